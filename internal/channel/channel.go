@@ -1,0 +1,62 @@
+// Package channel defines a channel's identity, settings and input status.
+package channel
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// Errors of channel lookup and publisher authentication.
+var (
+	ErrNotFound   = errors.New("channel does not exist")
+	ErrGone       = errors.New("channel is disabled or deleted")
+	ErrInvalidKey = errors.New("stream key is missing or wrong")
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}$`)
+
+// ValidateName checks a channel, broadcast, pool or worker name; parameter names it in the error.
+func ValidateName(parameter, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s name %.80q must have 1 to 64 letters, digits, '_', '.' or '-', and not start with '.' or '-'", parameter, name)
+	}
+	return nil
+}
+
+// ID is drawn at random when a channel is created or restored, so a recreated channel shares no
+// state and no URI with its predecessor. It is never 0.
+type ID uint64
+
+// GetShard returns the index of the shard that holds the channel's playlists.
+func (id ID) GetShard(shardCount int) int { return int(uint64(id) % uint64(shardCount)) }
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Channel holds the settings that the site controls.
+type Channel struct {
+	ID       ID
+	Name     string
+	Viewers  int
+	Priority int // A higher value is shed later.
+	Disabled bool
+}
+
+// InputStatus is what ingest last observed about a channel's publisher.
+type InputStatus struct {
+	Protocol string `json:"protocol,omitempty"` // http, mpegts, rtmp, rtmps or srt.
+	Server   string `json:"server,omitempty"`
+	media.Format
+	Bitrate                 int      `json:"bitrate"` // Bits per second.
+	KeyframeIntervalSeconds float64  `json:"keyframe_interval_seconds"`
+	Warnings                []string `json:"warnings,omitempty"`
+}
+
+// Disconnect says why a publisher was last disconnected or refused.
+type Disconnect struct {
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason"`
+}

@@ -1,0 +1,31 @@
+package channel
+
+import "time"
+
+// Metadata key prefixes that a shard owner writes in the transaction that commits the change.
+const (
+	// LiveKeyPrefix + ID.String() exists from EventStarted until EventEnded. Its value is empty.
+	LiveKeyPrefix = "v1/live/"
+	// EventKeyPrefix + Event.ID holds an Event as JSON until it has been delivered.
+	EventKeyPrefix = "v1/events/"
+)
+
+// Event types. A reconnect within the reconnect window causes neither.
+const (
+	EventStarted = "broadcast.started"
+	EventEnded   = "broadcast.ended"
+)
+
+// EventVersion is the format version of Event.
+const EventVersion = 1
+
+// Event is a change in whether a channel is playable, and the body of a webhook.
+type Event struct {
+	Version int `json:"version"`
+	// ID is unique. The IDs of one channel sort in the order of its events.
+	ID        string    `json:"id"`
+	Type      string    `json:"type"`
+	Channel   string    `json:"channel"`
+	Broadcast string    `json:"broadcast"`
+	Time      time.Time `json:"time"` // Wall clock of the shard's owner; informational.
+}

@@ -1,0 +1,70 @@
+// Package cluster describes the servers of a cluster as one server sees them.
+package cluster
+
+import (
+	"fmt"
+	"hash/crc32"
+)
+
+// ServerID is the compact form of a server's name. It is never 0.
+type ServerID uint32
+
+// ComputeServerID derives the ID from a server's name. Registration refuses colliding names.
+func ComputeServerID(name string) ServerID {
+	return max(1, ServerID(crc32.ChecksumIEEE([]byte(name))))
+}
+
+func (id ServerID) String() string { return fmt.Sprintf("%08x", uint32(id)) }
+
+// Server is one registered server.
+type Server struct {
+	ID        ServerID `json:"id"`
+	Name      string   `json:"name"`
+	Zone      string   `json:"zone,omitempty"`
+	PeerURL   string   `json:"peer_url"`   // Base URL for other servers.
+	PublicURL string   `json:"public_url"` // Base URL for workers, publishers and operators.
+	// StartRevision is the metadata revision at which this process registered. It changes with every start.
+	StartRevision int64 `json:"start_revision"`
+	// Live is false once the server has been silent while the metadata store made progress.
+	Live bool `json:"live"`
+	// Draining is set while the server hands over its work. It still serves reads.
+	Draining bool `json:"draining"`
+}
+
+// IsEligible reports whether the server may receive shards, workers and new object copies.
+func (s Server) IsEligible() bool { return s.Live && !s.Draining }
+
+// View is an immutable snapshot of the membership. It is a hint: no promise depends on its accuracy.
+type View struct {
+	Self    ServerID
+	Servers []Server // Sorted by name; includes Self once registered.
+	// HasQuorum is false if this server has not reached the metadata store for longer than an election.
+	HasQuorum bool
+}
+
+// FindServer returns the server with the given ID.
+func (v *View) FindServer(id ServerID) (Server, bool) {
+	for _, server := range v.Servers {
+		if server.ID == id {
+			return server, true
+		}
+	}
+	return Server{}, false
+}
+
+// FindController returns the eligible server that has run longest. It does the cluster-wide work
+// that needs only soft state, so two servers may briefly both consider themselves the controller.
+func (v *View) FindController() (controller Server, found bool) {
+	for _, server := range v.Servers {
+		if server.IsEligible() && (!found || server.StartRevision < controller.StartRevision) {
+			controller, found = server, true
+		}
+	}
+	return controller, found
+}
+
+// Membership provides the current view.
+type Membership interface {
+	// GetView returns the current view, and a channel that is closed when it has been replaced.
+	GetView() (*View, <-chan struct{})
+}

@@ -1,0 +1,120 @@
+package media
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/wire"
+)
+
+const (
+	// SourceName is the name of the playlist that lists the source segments.
+	SourceName = "source"
+	// MaxRenditionCount is the longest ladder.
+	MaxRenditionCount = 8
+)
+
+var renditionNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,31}$`)
+
+// Rendition is one configured step of the ladder. Its size and frame rate are upper bounds.
+type Rendition struct {
+	Name      string  `json:"name"       yaml:"name"`
+	Width     int     `json:"width"      yaml:"width"`
+	Height    int     `json:"height"     yaml:"height"`
+	FrameRate float64 `json:"frame_rate" yaml:"frame_rate"`
+	Bitrate   int     `json:"bitrate"    yaml:"bitrate"` // Video bits per second.
+}
+
+// Ladder lists the transcoded renditions, lowest first. Other packages identify a rendition by its index.
+type Ladder []Rendition
+
+// NewDefaultLadder returns the ladder that applies unless one is configured.
+func NewDefaultLadder() Ladder {
+	return Ladder{
+		{Name: "160p30", Width: 284, Height: 160, FrameRate: 30, Bitrate: 230_000},
+		{Name: "360p30", Width: 640, Height: 360, FrameRate: 30, Bitrate: 630_000},
+		{Name: "480p30", Width: 852, Height: 480, FrameRate: 30, Bitrate: 1_400_000},
+		{Name: "720p60", Width: 1280, Height: 720, FrameRate: 60, Bitrate: 3_400_000},
+	}
+}
+
+// Validate checks the names, the values and the order of the renditions.
+func (l Ladder) Validate() error {
+	if len(l) == 0 || len(l) > MaxRenditionCount {
+		return fmt.Errorf("ladder has %d renditions, expected 1 to %d", len(l), MaxRenditionCount)
+	}
+	for index, r := range l {
+		switch {
+		case !renditionNamePattern.MatchString(r.Name) || r.Name == SourceName || l.FindIndex(r.Name) != index:
+			return fmt.Errorf("ladder name %q must be unique, match %s and differ from %q", r.Name, renditionNamePattern, SourceName)
+		case r.Height < 16 || r.Width < r.Height || r.FrameRate < 1 || r.Bitrate < 1000:
+			return fmt.Errorf("ladder rendition %+v needs width >= height >= 16, frame_rate >= 1 and bitrate >= 1000", r)
+		case index > 0 && (r.Width < l[index-1].Width || r.Height < l[index-1].Height || r.FrameRate < l[index-1].FrameRate):
+			return fmt.Errorf("ladder rendition %q is smaller or slower than %q; list the lowest first", r.Name, l[index-1].Name)
+		}
+	}
+	return nil
+}
+
+// FindIndex returns the index of the named rendition, or -1.
+func (l Ladder) FindIndex(name string) int {
+	return slices.IndexFunc(l, func(r Rendition) bool { return r.Name == name })
+}
+
+// Output is a rendition fitted to one source format.
+type Output struct {
+	Width, Height int // Even.
+	FrameDivisor  int // One source frame in FrameDivisor is encoded.
+	Bitrate       int // Video bits per second.
+}
+
+// CodeFields implements wire.Message.
+func (o *Output) CodeFields(c *wire.Codec) {
+	wire.Int(c, &o.Width)
+	wire.Int(c, &o.Height)
+	wire.Int(c, &o.FrameDivisor)
+	wire.Int(c, &o.Bitrate)
+}
+
+// CountPixels returns the number of output pixels for a source segment of frameCount frames.
+func (o Output) CountPixels(frameCount int) int64 {
+	return int64(o.Width) * int64(o.Height) * int64((frameCount+o.FrameDivisor-1)/o.FrameDivisor)
+}
+
+// Fit returns the outputs for a source. They correspond to a prefix of the ladder, which ends
+// before the first rendition whose pixel rate would not be below the source's, or that would
+// repeat the previous output. The aspect ratio is kept, and nothing is upscaled.
+func (l Ladder) Fit(source Format) []Output {
+	// frameRateTolerance keeps a measured 30.3 fps from being halved for a 30 fps rendition.
+	const frameRateTolerance = 1.1
+	longSide, shortSide := float64(max(source.Width, source.Height)), float64(min(source.Width, source.Height))
+	outputs := make([]Output, 0, len(l))
+	for _, r := range l {
+		scale := min(1, float64(r.Width)/longSide, float64(r.Height)/shortSide)
+		output := Output{
+			Width:        scaleDimension(source.Width, scale),
+			Height:       scaleDimension(source.Height, scale),
+			FrameDivisor: max(1, int(math.Ceil(source.FrameRate/(r.FrameRate*frameRateTolerance)))),
+			Bitrate:      r.Bitrate,
+		}
+		if scale == 1 && (output.FrameDivisor == 1 || endsWithSameVideo(outputs, output)) {
+			break
+		}
+		outputs = append(outputs, output)
+	}
+	return outputs
+}
+
+func scaleDimension(length int, scale float64) int {
+	return max(2, min(length&^1, 2*int(math.Round(float64(length)*scale/2))))
+}
+
+func endsWithSameVideo(outputs []Output, output Output) bool {
+	if len(outputs) == 0 {
+		return false
+	}
+	last := outputs[len(outputs)-1]
+	return last.Width == output.Width && last.Height == output.Height && last.FrameDivisor == output.FrameDivisor
+}
