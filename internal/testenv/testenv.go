@@ -1,0 +1,31 @@
+// Package testenv holds what tests need from their environment.
+package testenv
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// RequireProgram returns the path of an external program. Without it the test is skipped, or fails in CI.
+func RequireProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") != "" {
+		t.Fatalf("program %q is required in CI: %v", name, err)
+	} else if err != nil {
+		t.Skipf("program %q is not on PATH; install it to run this test", name)
+	}
+	return path
+}
+
+// WaitUntil polls condition until it holds, and fails the test after timeout.
+func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v: expected that %s", timeout, description)
+		}
+	}
+}
