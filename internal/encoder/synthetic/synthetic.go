@@ -1,0 +1,82 @@
+// Package synthetic is an encoder that stands in for codec hardware. It spends a fixed computation
+// per output pixel and emits deterministic, checksummed bytes that are not playable.
+package synthetic
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/encoder"
+)
+
+const (
+	defaultRoundsPerPixel = 1
+	maxRoundsPerPixel     = 1000
+	// roundsPerCheck is the computation between two checks for cancellation: about 2 ms.
+	roundsPerCheck = 1 << 20
+)
+
+// Options configure the encoder.
+type Options struct {
+	// RoundsPerPixel is the number of dependent multiply-and-shift rounds, about 5 CPU cycles
+	// each, per output pixel. 0 selects 1.
+	RoundsPerPixel int `json:"rounds_per_pixel" yaml:"rounds_per_pixel"`
+}
+
+// Encoder implements encoder.Encoder.
+type Encoder struct {
+	roundsPerPixel int64
+}
+
+// New validates the options and returns an encoder.
+func New(options Options) (*Encoder, error) {
+	if options.RoundsPerPixel < 0 || options.RoundsPerPixel > maxRoundsPerPixel {
+		return nil, fmt.Errorf("rounds_per_pixel is %d, expected 0 to %d", options.RoundsPerPixel, maxRoundsPerPixel)
+	}
+	return &Encoder{roundsPerPixel: int64(max(options.RoundsPerPixel, defaultRoundsPerPixel))}, nil
+}
+
+// NewFromSettings implements encoder.Factory.
+func NewFromSettings(settings encoder.Settings) (encoder.Encoder, error) {
+	if settings.Kind != encoder.KindSynthetic {
+		return nil, fmt.Errorf("encoder kind is %q, expected %q", settings.Kind, encoder.KindSynthetic)
+	}
+	var options Options
+	if settings.Options != "" {
+		if err := json.NewDecoder(strings.NewReader(settings.Options)).Decode(&options); err != nil {
+			return nil, fmt.Errorf("synthetic encoder options %q: %w", settings.Options, err)
+		}
+	}
+	return New(options)
+}
+
+// Encode implements encoder.Encoder.
+func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([]byte, error) {
+	totalRounds := request.Output.CountPixels(request.Info.FrameCount) * e.roundsPerPixel
+	state := request.SourceChecksum | 1
+	for completed := int64(0); completed < totalRounds; {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		roundCount := min(roundsPerCheck, totalRounds-completed)
+		state = mixState(state, roundCount)
+		completed += roundCount
+		request.ReportProgress(float64(completed) / float64(totalRounds))
+	}
+	runtime.KeepAlive(&state) // The result does not depend on state; keep its computation.
+	return Generate(request.Description, 0), nil
+}
+
+// mixState runs a chain in which each round depends on the previous one, so that neither the
+// compiler nor the processor can shorten it.
+//
+//go:noinline
+func mixState(state uint64, roundCount int64) uint64 {
+	for range roundCount {
+		state = (state ^ state>>29) * 0xbf58476d1ce4e5b9
+	}
+	return state
+}
