@@ -63,6 +63,14 @@ func (l Ladder) FindIndex(name string) int {
 	return slices.IndexFunc(l, func(r Rendition) bool { return r.Name == name })
 }
 
+// GetName returns the name of the rendition at index; a negative index stands for the source.
+func (l Ladder) GetName(index int) string {
+	if index < 0 {
+		return SourceName
+	}
+	return l[index].Name
+}
+
 // Output is a rendition fitted to one source format.
 type Output struct {
 	Width, Height int // Even.

@@ -1,0 +1,49 @@
+package playlist
+
+// Description is the operator's view of a channel's window.
+type Description struct {
+	Live      bool                 `json:"live"`
+	Broadcast string               `json:"broadcast,omitempty"`
+	Segments  []SegmentDescription `json:"segments"` // Oldest first.
+}
+
+// SegmentDescription is one source segment with its renditions.
+type SegmentDescription struct {
+	Sequence        int64              `json:"sequence"`
+	DurationSeconds float64            `json:"duration_seconds"`
+	Size            int                `json:"size"`
+	Discontinuity   bool               `json:"discontinuity,omitempty"`
+	Renditions      []EntryDescription `json:"renditions"` // Lowest first.
+}
+
+// EntryDescription is the outcome of one rendition of one segment.
+type EntryDescription struct {
+	Name     string `json:"name"`
+	State    string `json:"state"`              // pending, published or gap.
+	Reason   string `json:"reason,omitempty"`   // For a gap: deadline, shed or input.
+	Fallback string `json:"fallback,omitempty"` // For a gap: the rendition that stands in.
+	Pool     string `json:"pool,omitempty"`
+	Worker   string `json:"worker,omitempty"`
+}
+
+// Describe returns the committed state of the window.
+func (c *Channel) Describe() Description {
+	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
+	for index, s := range c.segments {
+		entries := make([]EntryDescription, len(s.entries))
+		for rendition, e := range s.entries {
+			d := EntryDescription{Name: c.settings.Ladder.GetName(rendition), State: "pending"}
+			if e.state == listed && e.gap == NoGap {
+				d.State, d.Pool, d.Worker = "published", e.pool, e.worker
+			} else if e.state == listed {
+				d.State, d.Reason, d.Fallback = "gap", e.gap.String(), c.settings.Ladder.GetName(e.fallback)
+			}
+			entries[rendition] = d
+		}
+		description.Segments[index] = SegmentDescription{
+			Sequence: s.sequence, DurationSeconds: s.Info.Duration.Seconds(), Size: s.Object.Size,
+			Discontinuity: s.Discontinuity, Renditions: entries,
+		}
+	}
+	return description
+}

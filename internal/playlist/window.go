@@ -1,0 +1,57 @@
+package playlist
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+const (
+	// A live playlist keeps at least minWindowLength entries and minWindowDuration of media.
+	minWindowLength   = 6
+	minWindowDuration = 5 * media.TargetDuration
+	// minListingDuration keeps the segments of a burst in the window until every client has reloaded.
+	minListingDuration = 6 * media.TargetDuration
+	// maxWindowLength bounds the state of a channel, and thereby its segment rate.
+	maxWindowLength = 128
+	// endedListingDuration is how long playlists remain after their broadcast has ended.
+	endedListingDuration = 15 * time.Second
+
+	// RemovalGrace is how long a segment must stay readable after it has left the window: its own
+	// duration plus that of the playlist (RFC 8216, 6.2.2).
+	RemovalGrace = media.MaxSegmentDuration + minListingDuration + 2*media.TargetDuration
+)
+
+// proposeTrim slides the window, or empties it some time after the broadcast has ended. The start
+// of the window is committed, so it never moves backward with a change of owner.
+func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
+	complete := c.segments[:c.countCompleteSegments()]
+	removalCount := countExpiredSegments(complete, now)
+	if c.isEnded && !c.hasRequestRecord && len(complete) > 0 && len(complete) == len(c.segments) {
+		c.wakeAt = min(c.wakeAt, c.activeAt+endedListingDuration)
+		removalCount = 0
+		if now >= c.wakeAt {
+			removalCount = len(complete)
+		}
+	}
+	if removalCount == 0 {
+		return records
+	}
+	return append(records, Record{Kind: KindTrim, Channel: c.id, Sequence: c.firstSequence + int64(removalCount)})
+}
+
+func countExpiredSegments(segments []*segment, now time.Duration) int {
+	var remainingDuration time.Duration
+	for _, s := range segments {
+		remainingDuration += s.Info.Duration
+	}
+	for index, s := range segments {
+		remainingDuration -= s.Info.Duration
+		remainingCount := len(segments) - index - 1
+		if now < s.savedAt+minListingDuration || remainingCount < minWindowLength ||
+			(remainingDuration < minWindowDuration && remainingCount < maxWindowLength/2) {
+			return index
+		}
+	}
+	return 0
+}
