@@ -1,0 +1,210 @@
+// Package publisher uploads the numbered segments of one broadcast, in order, and retries each on
+// any server until it is acknowledged.
+package publisher
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+const (
+	defaultProgressTimeout = time.Second
+	// attemptTimeout ends an attempt that has made no progress, so that its server can be tried again.
+	attemptTimeout = 10 * time.Second
+	minRetryDelay  = 25 * time.Millisecond
+	maxRetryDelay  = 400 * time.Millisecond
+)
+
+// Options configures a Publisher.
+type Options struct {
+	// Servers holds base URLs. The first is used until it fails, then the one that last acknowledged.
+	Servers   []string
+	Channel   string
+	StreamKey string
+	// Broadcast defaults to a random name.
+	Broadcast string
+	// HTTPClient defaults to http.DefaultClient.
+	HTTPClient *http.Client
+	// ProgressTimeout is how long an attempt may send and receive nothing before another server is
+	// tried in parallel. The default is 1 s.
+	ProgressTimeout time.Duration
+	// OnAttempt, if set, receives every finished or canceled request, on the goroutine that called
+	// Publish or End and before that call returns.
+	OnAttempt func(Attempt)
+}
+
+// Segment is the content of one upload.
+type Segment struct {
+	Data []byte
+	// OpaqueSource, such as 1080p60, marks Data as opaque bytes. It is empty for MPEG-TS.
+	OpaqueSource string
+	// Duration is sent only for an opaque segment.
+	Duration time.Duration
+}
+
+// Publisher is one broadcast. It is not safe for concurrent use.
+type Publisher struct {
+	options     Options
+	nextIndex   int64
+	serverIndex int
+}
+
+// New returns a Publisher whose first segment has index 0. It sends nothing.
+func New(options Options) (*Publisher, error) {
+	if options.Broadcast == "" {
+		options.Broadcast = strings.ToLower(rand.Text())
+	}
+	if options.HTTPClient == nil {
+		options.HTTPClient = http.DefaultClient
+	}
+	if options.ProgressTimeout <= 0 {
+		options.ProgressTimeout = defaultProgressTimeout
+	}
+	if err := errors.Join(channel.ValidateName("channel", options.Channel), channel.ValidateName("broadcast", options.Broadcast)); err != nil {
+		return nil, err
+	}
+	if options.StreamKey == "" {
+		return nil, errors.New("stream key is empty")
+	}
+	if len(options.Servers) == 0 {
+		return nil, errors.New("server list is empty")
+	}
+	for _, server := range options.Servers {
+		if parsed, err := url.Parse(server); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("server %q is not an http:// or https:// URL", server)
+		}
+	}
+	return &Publisher{options: options}, nil
+}
+
+// GetBroadcast returns the broadcast's name.
+func (p *Publisher) GetBroadcast() string { return p.options.Broadcast }
+
+// GetNextIndex returns the index under which Publish sends the next segment.
+func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
+
+// Publish uploads the next segment and returns its sequence number once it is saved. It fails only
+// with a *RefusedError or because ctx has ended; the index then stays the same. segment.Data may be
+// reused when Publish returns.
+func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int64, err error) {
+	upload := request{
+		method:      http.MethodPut,
+		path:        p.getBroadcastPath() + "/" + strconv.FormatInt(p.nextIndex, 10),
+		contentType: "video/mp2t",
+		body:        segment.Data,
+	}
+	if segment.OpaqueSource != "" {
+		upload.contentType = "application/octet-stream"
+		upload.path += "?" + url.Values{
+			"duration": {strconv.FormatFloat(segment.Duration.Seconds(), 'f', -1, 64)},
+			"source":   {segment.OpaqueSource},
+		}.Encode()
+	}
+	attempt, err := p.sendUntilAnswered(ctx, upload)
+	if err != nil {
+		return 0, fmt.Errorf("publish segment %d of channel %q: %w", p.nextIndex, p.options.Channel, err)
+	}
+	p.nextIndex++
+	return attempt.Sequence, nil
+}
+
+// End ends the broadcast, with the same retries as Publish.
+func (p *Publisher) End(ctx context.Context) error {
+	if _, err := p.sendUntilAnswered(ctx, request{method: http.MethodDelete, path: p.getBroadcastPath()}); err != nil {
+		return fmt.Errorf("end broadcast %q of channel %q: %w", p.options.Broadcast, p.options.Channel, err)
+	}
+	return nil
+}
+
+func (p *Publisher) getBroadcastPath() string {
+	return "/v1/ingest/" + p.options.Channel + "/" + p.options.Broadcast
+}
+
+// sendUntilAnswered returns the first attempt that a server accepted or refused for good.
+//
+// A stalled attempt is hedged, not canceled: if every acknowledgement took longer than
+// ProgressTimeout, canceling would never let one arrive. A server has at most one attempt at a time.
+func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attempt, error) {
+	ctx, cancel := context.WithCancel(parent)
+	serverCount := len(p.options.Servers)
+	results := make(chan Attempt, serverCount)
+	running := make(map[int]*bodyReader, 1) // By server index.
+	receive := func(attempt Attempt) {
+		delete(running, attempt.serverIndex)
+		if p.options.OnAttempt != nil {
+			p.options.OnAttempt(attempt)
+		}
+	}
+	defer func() {
+		cancel()
+		for len(running) > 0 {
+			receive(<-results)
+		}
+	}()
+
+	var lastFailure error
+	attemptCount, nextServer, retryDelay := 0, p.serverIndex, minRetryDelay
+	var newest *bodyReader // Of the latest attempt, while it runs.
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-parent.Done():
+			if lastFailure != nil {
+				return Attempt{}, fmt.Errorf("%w; last failure: %w", context.Cause(parent), lastFailure)
+			}
+			return Attempt{}, context.Cause(parent)
+		case <-timer.C:
+			if newest != nil {
+				if remaining := p.options.ProgressTimeout - newest.getIdleTime(); remaining > 0 {
+					timer.Reset(remaining)
+					continue
+				}
+			}
+			timer.Reset(p.options.ProgressTimeout)
+			if len(running) == serverCount {
+				continue
+			}
+			for running[nextServer] != nil {
+				nextServer = (nextServer + 1) % serverCount
+			}
+			newest = newBodyReader(r.body)
+			running[nextServer] = newest
+			attempt := Attempt{
+				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, Number: attemptCount,
+				Server: p.options.Servers[nextServer], serverIndex: nextServer,
+			}
+			go func(body *bodyReader) { results <- p.send(ctx, r, body, attempt) }(newest)
+			attemptCount++
+			nextServer = (nextServer + 1) % serverCount
+		case attempt := <-results:
+			isNewest := running[attempt.serverIndex] == newest
+			receive(attempt)
+			if _, isRefused := errors.AsType[*RefusedError](attempt.Err); isRefused || attempt.Err == nil {
+				p.serverIndex = attempt.serverIndex
+				return attempt, attempt.Err
+			}
+			if parent.Err() == nil {
+				lastFailure = attempt.Err
+			}
+			if isNewest {
+				newest = nil
+				if attemptCount < serverCount {
+					timer.Reset(0)
+				} else {
+					timer.Reset(retryDelay)
+					retryDelay = min(2*retryDelay, maxRetryDelay)
+				}
+			}
+		}
+	}
+}
