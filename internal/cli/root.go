@@ -1,0 +1,28 @@
+// Package cli defines the commands of the sparecast binary, one file per command.
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+// NewRootCommand returns the command tree. Cancelling a command's context requests a graceful stop.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "sparecast",
+		Short:         "Live transcoding to HLS on preemptible workers",
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(appendHelpHint)
+	root.AddCommand(
+		newVersionCommand(),
+	)
+	return root
+}
+
+func appendHelpHint(command *cobra.Command, err error) error {
+	return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+}

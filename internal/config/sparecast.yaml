@@ -1,0 +1,124 @@
+# Sparecast server configuration. A key that is left out has its default.
+# Relative paths are relative to this file. To override a key such as log.level, set
+# SPARECAST_LOG_LEVEL or pass --set log.level=debug.
+
+# Format version of this file.
+version: 1
+
+# Unique name of this server. Required.
+name: ""
+# Failure domain, such as a rack. The two copies of a segment go to different zones.
+zone: ""
+# Holds the segments and the etcd member. One directory per server.
+data_directory: data
+
+# The keys from here to members must be equal on all servers of a cluster.
+
+# Identifies the cluster. Required.
+cluster_id: ""
+# Channels are spread over this many shards. It cannot change after the first start.
+shard_count: 64
+
+encoder:
+  # Required: ffmpeg makes playable video; synthetic only burns CPU, for tests.
+  kind: ""
+
+# Transcoded renditions, lowest first. Size and frame rate are upper bounds; bitrate is in bit/s.
+ladder:
+  - {name: 160p30, width: 284, height: 160, frame_rate: 30, bitrate: 230000}
+  - {name: 360p30, width: 640, height: 360, frame_rate: 30, bitrate: 630000}
+  - {name: 480p30, width: 852, height: 480, frame_rate: 30, bitrate: 1400000}
+  - {name: 720p60, width: 1280, height: 720, frame_rate: 60, bitrate: 3400000}
+
+# How long a segment stays stored.
+retention: 2m
+# A broadcast ends after this long without a segment.
+reconnect_window: 30s
+# Decisions are batched for this long before they are committed to etcd.
+commit_interval: 50ms
+# If true, master.m3u8 refers to the playlists with EXT-X-GAP tags, on which many players fail.
+master_lists_gaps: false
+
+# The servers that run an etcd member: 3 or 5 (1 tolerates no failure). Required.
+# A server that is not listed is only an etcd client. Each entry has the keys name, peer_url,
+# etcd_client_url and etcd_peer_url.
+members: []
+
+# Addresses as HOST:PORT. An empty viewer, rtmp, rtmps or srt address disables that listener.
+listen:
+  # Ingest, HLS, admin API, workers, metrics and dashboard.
+  http: 127.0.0.1:8100
+  # HLS only, for a CDN or an edge cache.
+  viewer: ""
+  rtmp: 127.0.0.1:8101
+  # Needs a certificate.
+  rtmps: ""
+  # UDP.
+  srt: 127.0.0.1:8102
+  # Traffic between servers.
+  peer: 127.0.0.1:8103
+  # Used only by members.
+  etcd_client: 127.0.0.1:8104
+  etcd_peer: 127.0.0.1:8105
+
+# Base URLs under which others reach this server.
+advertise:
+  # For workers, publishers and operators. Default: from listen.http.
+  public_url: ""
+  # For other servers. Default: from this server's entry in members, otherwise from listen.peer.
+  peer_url: ""
+
+storage:
+  # Memory for segment bytes.
+  memory_limit: 1GiB
+  # Disk space for segments. New writes are refused above it. 0 leaves only the filesystem's limit.
+  disk_limit: 0
+
+# Limits of this server. Requests above them are refused.
+limits:
+  # Open connections per listener.
+  connections: 50000
+  # Attached workers.
+  workers: 20000
+  # Live channels in the shards that this server owns.
+  channels: 10000
+
+# PEM files. With these three, peer and etcd traffic uses mutual TLS and listen.http uses TLS.
+tls:
+  ca: ""
+  certificate: ""
+  key: ""
+  # Optional: presented on the public listeners instead, for example from a public CA.
+  public_certificate: ""
+  public_key: ""
+
+# Must be true to run without TLS when listen.http, peer, etcd_client or etcd_peer is not on loopback.
+allow_plaintext: false
+
+# Files that hold one secret of at least 16 characters each.
+secrets:
+  # Authenticates servers to each other. Required.
+  cluster_secret_file: ""
+  # The first admin token, and the first join token of the pool "default". They are stored once,
+  # at the cluster's first start; 'sparecast token' manages tokens from then on.
+  admin_token_file: ""
+  join_token_file: ""
+  # If set, requests to listen.viewer must carry this secret.
+  origin_secret_file: ""
+  # Signs webhooks. Required with webhook.url.
+  webhook_secret_file: ""
+
+webhook:
+  # Receives broadcast.started and broadcast.ended. If empty, events are discarded.
+  url: ""
+  # An event is discarded after delivery has been pending for this long.
+  max_age: 24h
+
+# A draining server keeps its connected publishers for at most this long.
+drain_timeout: 5m
+
+log:
+  # debug, info, warn or error.
+  level: info
+  # text or json.
+  format: text
