@@ -1,0 +1,151 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+// attempt is this worker's execution of one job. The worker never judges a deadline: it delivers
+// what it has encoded, and a server decides whether that is too late.
+type attempt struct {
+	workerproto.Assignment
+	grant       workerproto.Grant
+	cancel      context.CancelFunc
+	slotGranted chan struct{}
+	progress    atomic.Uint32 // 0 to workerproto.ProgressScale.
+
+	// The worker's mutex guards these fields.
+	state       workerproto.State
+	hasInput    bool
+	encodeStart time.Time
+	isReported  bool // A heartbeat has carried the final state.
+}
+
+func (w *Worker) startAttempt(ctx context.Context, assignment workerproto.Assignment, server string) error {
+	grant, err := workerproto.ParseCapability(assignment.Capability)
+	if err != nil {
+		return err
+	}
+	if w.options.OnAssignment != nil {
+		w.options.OnAssignment(Assignment{Description: grant.Describe(), Job: grant.Job, Server: server, Time: time.Now()})
+	}
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if index := w.findAttempt(grant.Job); index >= 0 && !w.attempts[index].state.IsFinal() {
+		return nil // A new owner assigned a job that is already running here.
+	} else if index >= 0 {
+		w.attempts = slices.Delete(w.attempts, index, index+1)
+	}
+	a := &attempt{Assignment: assignment, grant: grant, slotGranted: make(chan struct{})}
+	ctx, a.cancel = context.WithCancel(ctx)
+	w.attempts = append(w.attempts, a)
+	if !w.stopDeadline.IsZero() {
+		w.setState(a, workerproto.StateReturned)
+		return nil
+	}
+	jobEncoder := w.encoder
+	w.attemptRoutines.Go(func() { w.finishAttempt(ctx, a, w.runAttempt(ctx, a, jobEncoder)) })
+	return nil
+}
+
+func (w *Worker) runAttempt(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) error {
+	result, err := w.encodeJob(ctx, a, jobEncoder)
+	if err != nil {
+		return err
+	}
+	if len(result) == 0 || len(result) > media.MaxSegmentSize {
+		return fmt.Errorf("encoder returned %d bytes, expected 1 to %d", len(result), media.MaxSegmentSize)
+	}
+	w.mutex.Lock()
+	w.setState(a, workerproto.StateUploading)
+	w.mutex.Unlock()
+	return w.uploadResult(ctx, a, result)
+}
+
+// encodeJob fetches the inputs, waits for a slot and encodes.
+func (w *Worker) encodeJob(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) ([]byte, error) {
+	var inputs [][]byte
+	for index, ref := range a.grant.ListInputs() {
+		entry := w.sources.acquireEntry(ref.Key)
+		defer w.sources.releaseEntry(entry)
+		data, err := entry.load(ctx, func() ([]byte, error) { return w.fetchInput(ctx, a, index, ref) })
+		if err != nil {
+			return nil, fmt.Errorf("fetch input %d: %w", index, err)
+		}
+		inputs = append(inputs, data)
+	}
+
+	w.mutex.Lock()
+	a.hasInput = true
+	w.startEncodes()
+	w.mutex.Unlock()
+	select {
+	case <-a.slotGranted:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	return jobEncoder.Encode(ctx, encoder.Request{
+		Description: a.grant.Describe(),
+		Preroll:     inputs[:len(inputs)-1],
+		Source:      inputs[len(inputs)-1],
+		ReportProgress: func(fraction float64) {
+			a.progress.Store(min(uint32(max(fraction, 0)*workerproto.ProgressScale), workerproto.ProgressScale))
+		},
+	})
+}
+
+func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {
+	state := workerproto.StateFinished
+	if err != nil && ctx.Err() == nil && getStatus(err) != http.StatusGone {
+		w.logger.Warn("job failed", "job", a.grant.Job, "error", err)
+		state = workerproto.StateFailed
+		if errors.Is(err, encoder.ErrInput) {
+			state = workerproto.StateInvalidInput
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.setState(a, state)
+}
+
+// cancelAttempt stops a job unless it is uploading: the server refuses an unwanted result cheaply,
+// whereas an interrupted upload costs a connection.
+func (w *Worker) cancelAttempt(id job.ID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if index := w.findAttempt(id); index >= 0 && w.attempts[index].state < workerproto.StateUploading {
+		w.setState(w.attempts[index], workerproto.StateFinished)
+	}
+}
+
+// fillHeartbeat overwrites the heartbeat's description of the worker.
+func (w *Worker) fillHeartbeat(heartbeat *workerproto.Heartbeat) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	heartbeat.Slots, heartbeat.Leaving, heartbeat.Attempts = w.slots, !w.stopDeadline.IsZero(), heartbeat.Attempts[:0]
+	if heartbeat.Leaving {
+		w.returnLateAttempts()
+	}
+	for _, a := range w.attempts[:min(len(w.attempts), workerproto.MaxAttempts)] {
+		heartbeat.Attempts = append(heartbeat.Attempts, workerproto.Attempt{Job: a.grant.Job, State: a.state, Progress: uint16(a.progress.Load())})
+		a.isReported = a.state.IsFinal()
+	}
+}
+
+func (w *Worker) removeReportedAttempts() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool { return a.isReported })
+	w.stopIfIdle()
+}

@@ -1,0 +1,84 @@
+package worker
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+// endpoint is a base URL and, if known, the name of the server that should answer there.
+type endpoint struct{ url, name string }
+
+// directory decides which servers a worker tries, and in which order.
+type directory struct {
+	configuredURLs []string
+	servers        []workerproto.Server // From the latest Welcome.
+	// usesBalancer is set if servers are reached through a configured URL and selected by
+	// workerproto.ServerHeader, instead of at their own URLs.
+	usesBalancer bool
+	moveTarget   workerproto.Server
+	failed       endpoint
+}
+
+func newDirectory(urls []string) directory {
+	var d directory
+	for _, url := range urls {
+		d.configuredURLs = append(d.configuredURLs, strings.TrimRight(url, "/"))
+	}
+	return d
+}
+
+// listCandidates returns the target of a move first, the server that failed last, and all others in
+// random order, which spreads the workers of a failed server evenly.
+func (d *directory) listCandidates() []endpoint {
+	var candidates []endpoint
+	for _, server := range d.servers {
+		candidates = append(candidates, d.locateServer(server))
+	}
+	shuffleEndpoints(candidates)
+	knownCount := len(candidates)
+	for _, url := range d.configuredURLs {
+		if d.usesBalancer || !slices.ContainsFunc(candidates, func(e endpoint) bool { return e.url == url }) {
+			candidates = append(candidates, endpoint{url: url})
+		}
+	}
+	shuffleEndpoints(candidates[knownCount:])
+	if index := slices.Index(candidates, d.failed); index >= 0 {
+		candidates = append(slices.Delete(candidates, index, index+1), d.failed)
+	}
+	if d.moveTarget.Name != "" {
+		candidates = slices.Insert(candidates, 0, d.locateServer(d.moveTarget))
+	}
+	return candidates
+}
+
+func (d *directory) locateServer(server workerproto.Server) endpoint {
+	if d.usesBalancer {
+		return endpoint{url: d.configuredURLs[0], name: server.Name}
+	}
+	return endpoint{url: server.URL, name: server.Name}
+}
+
+// markJoined records the Welcome that arrived from url.
+//
+// A single configured URL that is not the answering server's own is taken for a load balancer. It
+// may instead be an alias of one server, so a move that misses its target reverses the assumption.
+func (d *directory) markJoined(url string, welcome *workerproto.Welcome) {
+	switch {
+	case len(d.configuredURLs) > 1:
+	case d.servers == nil:
+		d.usesBalancer = url != welcome.Self.URL
+	case d.moveTarget.Name != "" && d.moveTarget.Name != welcome.Self.Name:
+		d.usesBalancer = !d.usesBalancer && !slices.ContainsFunc(d.servers, func(s workerproto.Server) bool { return s.URL == d.configuredURLs[0] })
+	}
+	d.servers = append(welcome.Others, welcome.Self)
+	d.moveTarget, d.failed = workerproto.Server{}, endpoint{}
+}
+
+func (d *directory) markFailed(failed endpoint) { d.failed = failed }
+
+func shuffleEndpoints(endpoints []endpoint) {
+	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+}

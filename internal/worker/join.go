@@ -1,0 +1,122 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+const (
+	// reconnectJitter spreads the handshakes of the thousands of workers that lose a server together.
+	reconnectJitter = 200 * time.Millisecond
+	maxJoinBackoff  = 2 * time.Second
+	// The handshake timeout doubles after each pass over the servers, so a silent server is skipped
+	// quickly and a distant worker still connects.
+	minHandshakeTimeout = time.Second
+	maxHandshakeTimeout = 8 * time.Second
+)
+
+// join tries servers until one accepts the worker. It returns no session if ctx is cancelled or the
+// error is permanent.
+func (w *Worker) join(ctx context.Context) (*session, error) {
+	backoff, timeout := reconnectJitter, minHandshakeTimeout
+	for ctx.Err() == nil {
+		var failures []error
+		for _, candidate := range w.directory.listCandidates() {
+			session, welcome, err := w.dialServer(ctx, candidate, timeout)
+			if err != nil {
+				failures = append(failures, fmt.Errorf("join %s: %w", candidate.url, err))
+				continue
+			}
+			if err := w.applyWelcome(candidate, welcome); err != nil {
+				session.stream.Close()
+				return nil, err
+			}
+			return session, nil
+		}
+		if err := findPermanentRefusal(failures); err != nil {
+			return nil, err
+		}
+		if ctx.Err() == nil {
+			w.logger.Warn("no server accepted the worker; retrying", "error", errors.Join(failures...))
+		}
+		backoff, timeout = min(2*backoff, maxJoinBackoff), min(2*timeout, maxHandshakeTimeout)
+		sleepUpTo(ctx, backoff)
+	}
+	return nil, nil
+}
+
+// findPermanentRefusal returns a refusal of the token or the protocol version if every server that
+// answered gave one. A single server may lag behind a new token or an upgrade.
+func findPermanentRefusal(failures []error) (permanent error) {
+	for _, failure := range failures {
+		switch getStatus(failure) {
+		case 0:
+		case http.StatusUnauthorized, http.StatusUpgradeRequired:
+			permanent = failure
+		default:
+			return nil
+		}
+	}
+	return permanent
+}
+
+func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.Duration) (*session, *workerproto.Welcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	header := newRequestHeader(target, w.options.JoinToken)
+	header.Set(workerproto.ProtocolHeader, workerproto.SupportedVersions.String())
+	header.Set(workerproto.WorkerHeader, w.options.Name)
+	header.Set(workerproto.ResumeHeader, w.resumeToken)
+	//nolint:bodyclose // Dial closes the body.
+	connection, response, err := websocket.Dial(ctx, target.url+workerproto.SessionPath,
+		&websocket.DialOptions{HTTPClient: w.controlClient, HTTPHeader: header})
+	if err != nil {
+		if response != nil {
+			err = readStatusError(response)
+		}
+		return nil, nil, err
+	}
+
+	version, err := strconv.ParseUint(response.Header.Get(workerproto.ProtocolHeader), 10, 8)
+	stream := workerproto.NewStream(connection, byte(version), workerproto.MaxUpdateSize)
+	defer context.AfterFunc(ctx, stream.Close)()
+	var welcome workerproto.Welcome
+	if err == nil {
+		err = stream.Receive(&welcome)
+	}
+	if err != nil {
+		stream.Close()
+		return nil, nil, fmt.Errorf("read the server's welcome: %w", err)
+	}
+	return &session{worker: w, stream: stream, route: &route{endpoint: endpoint{url: target.url, name: welcome.Self.Name}}}, &welcome, nil
+}
+
+func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) error {
+	if w.encoder == nil || welcome.Encoder != w.encoderSettings {
+		created, err := w.options.NewEncoder(welcome.Encoder)
+		if err != nil {
+			return fmt.Errorf("the cluster's encoder %q cannot run on this worker: %w", welcome.Encoder.Kind, err)
+		}
+		w.encoder, w.encoderSettings = created, welcome.Encoder
+	}
+	w.directory.markJoined(source.url, welcome)
+	w.logger.Info("joined server", "server", welcome.Self.Name, "url", source.url, "encoder", welcome.Encoder.Kind)
+	return nil
+}
+
+// sleepUpTo waits for a random time below limit, or until ctx is cancelled.
+func sleepUpTo(ctx context.Context, limit time.Duration) {
+	select {
+	case <-time.After(rand.N(limit)):
+	case <-ctx.Done():
+	}
+}

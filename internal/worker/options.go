@@ -1,0 +1,98 @@
+package worker
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+// Options configure a Worker.
+type Options struct {
+	// Servers are the base URLs of one or more servers, or of one load balancer.
+	Servers   []string
+	JoinToken string
+	// Name identifies the worker within its pool, in segment records and for quarantine.
+	Name string
+	// Slots is the initial number of concurrent encodes, 1 to workerproto.MaxSlots.
+	Slots int
+	// NewEncoder is called when a server first announces the cluster's encoder, and when that changes.
+	NewEncoder encoder.Factory
+
+	// The remaining fields are optional.
+
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	Proxy       func(*http.Request) (*url.URL, error)
+	TLSConfig   *tls.Config
+	// OnAssignment and OnUpload observe the worker. They are called concurrently and must not block.
+	OnAssignment func(Assignment)
+	OnUpload     func(Upload)
+	Logger       *slog.Logger
+}
+
+// Assignment records that a server leased a job to the worker.
+type Assignment struct {
+	encoder.Description
+	Job    job.ID
+	Server string // The server's name.
+	Time   time.Time
+}
+
+// Upload records one request that carried a result.
+type Upload struct {
+	encoder.Description
+	Job        job.ID
+	Server     string // The server's name.
+	Checksum   uint64
+	Size       int
+	Status     int // 201 if accepted, 410 if the job is closed, 0 without a response.
+	Start, End time.Time
+}
+
+func (o *Options) validate() error {
+	if len(o.Servers) == 0 {
+		return errors.New("no server address is given")
+	}
+	for _, server := range o.Servers {
+		if parsed, err := url.Parse(server); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return fmt.Errorf("server address %q must have the form https://host:port or http://host:port", server)
+		}
+	}
+	switch {
+	case o.JoinToken == "":
+		return errors.New("join token is empty")
+	case o.Slots < 1 || o.Slots > workerproto.MaxSlots:
+		return fmt.Errorf("slots is %d, expected 1 to %d", o.Slots, workerproto.MaxSlots)
+	case o.NewEncoder == nil:
+		return errors.New("option NewEncoder is nil")
+	}
+	return channel.ValidateName("worker", o.Name)
+}
+
+// newTransport returns an HTTP/1.1 transport, which costs a server less per byte than HTTP/2.
+func (o *Options) newTransport() *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Transport{
+		Protocols:           &protocols,
+		Proxy:               o.Proxy,
+		DialContext:         o.DialContext,
+		TLSClientConfig:     o.TLSConfig.Clone(),
+		TLSHandshakeTimeout: transferTimeout,
+		DisableCompression:  true,
+		IdleConnTimeout:     30 * time.Second,
+		// One fetch and one upload per slot.
+		MaxConnsPerHost:     2 * o.Slots,
+		MaxIdleConnsPerHost: 2 * o.Slots,
+	}
+}

@@ -1,0 +1,148 @@
+// Package worker is the role that runs on a borrowed machine. It keeps no state and only dials out.
+//
+// Jobs outlive sessions: when a server fails, the worker joins another, reports the jobs that it
+// still holds, and transfers their bytes through the new server.
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+// Worker encodes the jobs that servers assign to it.
+type Worker struct {
+	options       Options
+	logger        *slog.Logger
+	controlClient *http.Client
+	dataClient    *http.Client
+	sources       sourceCache
+	// heartbeatDue requests a heartbeat before the next periodic one.
+	heartbeatDue chan struct{}
+	// stopDue is signalled when a worker under notice has no job left or its grace period is over.
+	stopDue         chan struct{}
+	attemptRoutines sync.WaitGroup
+
+	// Only the goroutine that runs the sessions uses these fields.
+	directory       directory
+	encoder         encoder.Encoder
+	encoderSettings encoder.Settings
+	resumeToken     string
+
+	mutex        sync.Mutex // Guards the fields below, and the mutable fields of each attempt.
+	slots        int
+	attempts     []*attempt // In order of assignment; a final one stays until it has been reported.
+	stopDeadline time.Time  // The end of the grace period; zero before a preemption notice.
+	route        *route     // Nil between sessions.
+	routeReady   chan struct{}
+}
+
+// New validates the options and returns a worker that is not yet connected.
+func New(options Options) (*Worker, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	controlTransport := options.newTransport()
+	controlTransport.DisableKeepAlives = true
+	return &Worker{
+		options:       options,
+		logger:        options.Logger,
+		controlClient: &http.Client{Transport: controlTransport},
+		dataClient:    &http.Client{Transport: options.newTransport()},
+		heartbeatDue:  make(chan struct{}, 1),
+		stopDue:       make(chan struct{}, 1),
+		directory:     newDirectory(options.Servers),
+		slots:         options.Slots,
+		routeReady:    make(chan struct{}),
+	}, nil
+}
+
+// Run works until ctx is cancelled, which abandons all jobs, or until Preempt has completed. It
+// retries through any outage, and returns an error only if the cluster refuses the join token or
+// the protocol version, or if its encoder cannot run here. Call it once.
+func (w *Worker) Run(ctx context.Context) error {
+	defer w.dataClient.CloseIdleConnections()
+	defer w.attemptRoutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-w.stopDue:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	for {
+		session, err := w.join(ctx)
+		if session == nil {
+			return err
+		}
+		err = session.run(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			w.logger.Warn("session ended", "server", session.route.name, "error", err)
+			w.directory.markFailed(session.route.endpoint)
+			sleepUpTo(ctx, reconnectJitter)
+		}
+	}
+}
+
+// Preempt gives notice that the machine is reclaimed after gracePeriod. The worker finishes the
+// jobs that fit into that time and returns the others at once; then Run returns. It does not block.
+func (w *Worker) Preempt(gracePeriod time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.stopDeadline.IsZero() {
+		return
+	}
+	w.stopDeadline = time.Now().Add(gracePeriod)
+	time.AfterFunc(gracePeriod, func() { notify(w.stopDue) })
+	w.returnLateAttempts()
+	notify(w.heartbeatDue)
+	w.stopIfIdle()
+}
+
+// SetSlots changes the number of concurrent encodes. With 0 the worker stays connected and starts
+// no job. Running encodes continue.
+func (w *Worker) SetSlots(slots int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.slots = min(max(slots, 0), workerproto.MaxSlots)
+	w.startEncodes()
+	notify(w.heartbeatDue)
+}
+
+// GetServer returns the name of the server to which the worker is attached, or "".
+func (w *Worker) GetServer() string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.route == nil {
+		return ""
+	}
+	return w.route.name
+}
+
+// stopIfIdle ends Run once a worker under notice has nothing to do or report. The caller holds the mutex.
+func (w *Worker) stopIfIdle() {
+	if !w.stopDeadline.IsZero() && len(w.attempts) == 0 {
+		notify(w.stopDue)
+	}
+}
+
+// notify signals a channel of capacity 1 without blocking.
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

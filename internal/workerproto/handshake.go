@@ -1,0 +1,66 @@
+// Package workerproto defines the protocol between workers and servers: one WebSocket control
+// stream per worker, and HTTP/1.1 requests for segment bytes.
+package workerproto
+
+import (
+	"fmt"
+	"time"
+)
+
+// Routes on a server's public listener.
+const (
+	// SessionPath is upgraded to the control stream. The bearer token is the join token.
+	SessionPath = "/v1/worker/session"
+	// InputPath + index returns a job's input; see Grant.ListInputs. The bearer token is a capability.
+	InputPath = "/v1/worker/input/"
+	// ResultPath receives a job's result by PUT. The bearer token is a capability.
+	ResultPath = "/v1/worker/result"
+)
+
+// Request and response headers.
+const (
+	// ProtocolHeader holds the worker's VersionRange in the request, and the selected version in the response.
+	ProtocolHeader = "Sparecast-Protocol"
+	// WorkerHeader holds the worker's name.
+	WorkerHeader = "Sparecast-Worker"
+	// ServerHeader names the server that a load balancer should select. Servers ignore it.
+	ServerHeader = "Sparecast-Server"
+	// ResumeHeader holds the latest Update.ResumeToken that the worker received.
+	ResumeHeader = "Sparecast-Resume"
+	// ChecksumHeader holds the XXH3-64 of a result in hexadecimal.
+	ChecksumHeader = "Sparecast-Checksum"
+)
+
+const (
+	// HeartbeatInterval separates the heartbeats of a worker that holds jobs. An idle worker sends
+	// every second one.
+	HeartbeatInterval = 250 * time.Millisecond
+	// MaxSlots is the largest number of concurrent encodes of one worker.
+	MaxSlots = 256
+	// MaxAttempts is the largest number of jobs that one worker holds, including transfers.
+	MaxAttempts = 4 * MaxSlots
+)
+
+// VersionRange is an inclusive range of protocol versions.
+type VersionRange struct{ Min, Max byte }
+
+// SupportedVersions are the protocol versions of this build.
+var SupportedVersions = VersionRange{Min: 1, Max: 1}
+
+func (r VersionRange) String() string { return fmt.Sprintf("%d-%d", r.Min, r.Max) }
+
+// Negotiate returns the highest version that a server with range r shares with a worker that sent
+// the given ProtocolHeader.
+func (r VersionRange) Negotiate(header string) (byte, error) {
+	var offered VersionRange
+	if _, err := fmt.Sscanf(header, "%d-%d", &offered.Min, &offered.Max); err != nil || offered.Min > offered.Max {
+		return 0, fmt.Errorf("header %s is %.40q, expected a version range such as %s", ProtocolHeader, header, r)
+	}
+	switch {
+	case offered.Max < r.Min:
+		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: upgrade the worker", offered, r)
+	case offered.Min > r.Max:
+		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: upgrade the server, or run an older worker", offered, r)
+	}
+	return min(offered.Max, r.Max), nil
+}
