@@ -1,0 +1,113 @@
+package routing
+
+import (
+	"context"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+type empty = struct{}
+
+type endRequest struct {
+	Channel   channel.ID
+	Broadcast string
+}
+
+var (
+	appendSource = procedure[playlist.Source, playlist.Receipt]{
+		"/peer/v1/shard/append-source", failoverTimeout,
+		func(ctx context.Context, m *shard.Manager, source playlist.Source) (playlist.Receipt, error) {
+			return m.AppendSource(ctx, source)
+		},
+	}
+	endBroadcast = procedure[endRequest, empty]{
+		"/peer/v1/shard/end-broadcast", failoverTimeout,
+		func(ctx context.Context, m *shard.Manager, request endRequest) (empty, error) {
+			return empty{}, m.EndBroadcast(ctx, request.Channel, request.Broadcast)
+		},
+	}
+	checkJob = procedure[job.ID, empty]{
+		"/peer/v1/shard/check-job", failoverTimeout,
+		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.CheckJob(id) },
+	}
+	rejectInput = procedure[job.ID, empty]{
+		"/peer/v1/shard/reject-input", failoverTimeout,
+		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.RejectInput(id) },
+	}
+	// A result may wait for the entry before it, for at most a segment duration.
+	acceptResult = procedure[job.Result, empty]{
+		"/peer/v1/shard/accept-result", failoverTimeout + media.MaxSegmentDuration,
+		func(ctx context.Context, m *shard.Manager, result job.Result) (empty, error) {
+			return empty{}, m.AcceptResult(ctx, result)
+		},
+	}
+	describeChannel = procedure[channel.ID, playlist.Description]{
+		"/peer/v1/shard/describe-channel", failoverTimeout,
+		func(ctx context.Context, m *shard.Manager, id channel.ID) (playlist.Description, error) {
+			confirmation, err := m.Confirm(ctx)
+			if err != nil {
+				return playlist.Description{}, err
+			}
+			return confirmation.DescribeChannel(id)
+		},
+	}
+)
+
+// RegisterPeerRoutes serves the requests that other servers route to this one.
+func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
+	appendSource.register(router, r.manager)
+	endBroadcast.register(router, r.manager)
+	checkJob.register(router, r.manager)
+	rejectInput.register(router, r.manager)
+	acceptResult.register(router, r.manager)
+	describeChannel.register(router, r.manager)
+	waitForPlaylist.register(router, r.manager)
+	router.HandleFunc("POST "+readPlaylistsPath, r.serveReadBatch)
+}
+
+func (p *procedure[Request, Response]) register(router httpapi.Router, manager *shard.Manager) {
+	p.method.Handle(router, func(ctx context.Context, request Request) (reply[Response], error) {
+		response, err := p.perform(ctx, manager, request)
+		return reply[Response]{response, newFailure(err)}, nil
+	})
+}
+
+// AppendSource saves a stored segment. Errors other than those of package playlist and
+// channel.ErrGone leave the outcome unknown; a retry is safe.
+func (r *Router) AppendSource(ctx context.Context, source playlist.Source) (playlist.Receipt, error) {
+	return appendSource.call(ctx, r, source.Object.Channel, source)
+}
+
+// EndBroadcast ends a channel's current broadcast.
+func (r *Router) EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error {
+	_, err := endBroadcast.call(ctx, r, id, endRequest{id, broadcast})
+	return err
+}
+
+// CheckJob returns an error that wraps job.ErrClosed if a result would be refused.
+func (r *Router) CheckJob(ctx context.Context, id job.ID) error {
+	_, err := checkJob.call(ctx, r, id.Channel, id)
+	return err
+}
+
+// RejectInput turns a job that no encoder can process into a gap.
+func (r *Router) RejectInput(ctx context.Context, id job.ID) error {
+	_, err := rejectInput.call(ctx, r, id.Channel, id)
+	return err
+}
+
+// AcceptResult returns nil once the result is listed, or an error that wraps job.ErrClosed if it never will be.
+func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
+	_, err := acceptResult.call(ctx, r, result.ID.Channel, result)
+	return err
+}
+
+// DescribeChannel returns a channel's recent segments.
+func (r *Router) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+	return describeChannel.call(ctx, r, id, id)
+}

@@ -1,0 +1,109 @@
+// Package routing delivers a request about a channel to the owner of its shard, on this server or
+// another, and repeats it through a change of owner. Every routed request is idempotent.
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/peer"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+const (
+	// failoverTimeout covers an etcd election followed by a takeover.
+	failoverTimeout = 5 * time.Second
+	retryDelay      = 25 * time.Millisecond
+)
+
+// ErrNoQuorum is returned at once while this server is cut off from the metadata store.
+var ErrNoQuorum = errors.New("this server cannot reach a quorum of the metadata store; retry on another server")
+
+// Router routes requests to shard owners.
+type Router struct {
+	manager    *shard.Manager
+	membership cluster.Membership
+	client     *http.Client
+	readers    sync.Map // Peer URL to *playlistReader.
+}
+
+// NewRouter returns a router that reaches other servers through client.
+func NewRouter(manager *shard.Manager, membership cluster.Membership, client *http.Client) *Router {
+	return &Router{manager: manager, membership: membership, client: client}
+}
+
+// GetOwner returns the server that probably owns the channel's shard, or 0.
+func (r *Router) GetOwner(id channel.ID) cluster.ServerID {
+	return r.manager.GetOwnership(id).GetServer()
+}
+
+// route calls attempt until it ends with something other than shard.ErrNotOwner. attempt receives
+// the owner's peer URL, which is empty for this server. Its context ends when the owner changes.
+func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration, attempt func(ctx context.Context, peerURL string) error) error {
+	deadline := time.Now().Add(timeout)
+	for {
+		view, _ := r.membership.GetView()
+		if !view.HasQuorum {
+			return ErrNoQuorum
+		}
+		ownership := r.manager.GetOwnership(id)
+		err := shard.ErrNotOwner
+		if owner, isKnown := view.FindServer(ownership.GetServer()); isKnown {
+			if owner.ID == view.Self {
+				owner.PeerURL = ""
+			}
+			attemptCtx, cancel := context.WithDeadline(ctx, deadline)
+			stop := context.AfterFunc(ownership.Context, cancel)
+			err = attempt(attemptCtx, owner.PeerURL)
+			stop()
+			cancel()
+		}
+		if !errors.Is(err, shard.ErrNotOwner) && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		if !time.Now().Before(deadline) {
+			return fmt.Errorf("no answer from the shard's owner within %v: %w", timeout, err)
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-ownership.Context.Done():
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// reply is the response of a procedure.
+type reply[Response any] struct {
+	Response Response
+	Failure  *failure `json:",omitempty"`
+}
+
+// procedure is an operation that the owner of a channel's shard performs.
+type procedure[Request, Response any] struct {
+	method  peer.Method[Request, reply[Response]]
+	timeout time.Duration
+	perform func(ctx context.Context, manager *shard.Manager, request Request) (Response, error)
+}
+
+func (p *procedure[Request, Response]) call(ctx context.Context, r *Router, id channel.ID, request Request) (response Response, err error) {
+	err = r.route(ctx, id, p.timeout, func(ctx context.Context, peerURL string) error {
+		if peerURL == "" {
+			response, err = p.perform(ctx, r.manager, request)
+			return err
+		}
+		answer, err := p.method.Call(ctx, r.client, peerURL, request)
+		if err != nil {
+			return fmt.Errorf("%w: %w", shard.ErrNotOwner, err)
+		}
+		response = answer.Response
+		return answer.Failure.toError()
+	})
+	return response, err
+}

@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+// planClaims returns the shards that view.Self should claim. Every server computes the same plan
+// from the same inputs; while their inputs differ, the conditional claim picks one of them.
+//
+// Shards without an eligible owner go to the servers with the fewest. If there are none such and
+// mayRebalance is set, a server that is two or more shards below the fullest takes one from it.
+func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (claims []int) {
+	type candidate struct {
+		ownerRecord
+		shards []int
+	}
+	var candidates []*candidate
+	var self *candidate
+	for _, server := range view.Servers {
+		if server.IsEligible() {
+			candidates = append(candidates, &candidate{ownerRecord: ownerRecord{server.ID, server.StartRevision}})
+			if server.ID == view.Self {
+				self = candidates[len(candidates)-1]
+			}
+		}
+	}
+	if self == nil {
+		return nil
+	}
+	var orphans []int
+	for index, owner := range owners {
+		position := slices.IndexFunc(candidates, func(c *candidate) bool {
+			// A later start than the view knows is news that the view has yet to receive.
+			return c.server == owner.server && c.startRevision <= owner.startRevision
+		})
+		if position < 0 {
+			orphans = append(orphans, index)
+		} else {
+			candidates[position].shards = append(candidates[position].shards, index)
+		}
+	}
+	compareLoad := func(a, b *candidate) int { return cmp.Compare(len(a.shards), len(b.shards)) }
+	for _, index := range orphans {
+		emptiest := slices.MinFunc(candidates, compareLoad)
+		if emptiest.shards = append(emptiest.shards, index); emptiest == self {
+			claims = append(claims, index)
+		}
+	}
+	fullest, emptiest := slices.MaxFunc(candidates, compareLoad), slices.MinFunc(candidates, compareLoad)
+	if mayRebalance && len(orphans) == 0 && len(self.shards) == len(emptiest.shards) && len(fullest.shards) >= len(self.shards)+2 {
+		return []int{fullest.shards[int(view.Self)%len(fullest.shards)]}
+	}
+	return claims
+}

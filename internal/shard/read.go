@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/wire"
+)
+
+const (
+	// minConfirmationInterval bounds the load that viewers put on the store, whatever their number.
+	minConfirmationInterval = 4 * time.Millisecond
+	confirmationTimeout     = 2 * time.Second
+	// maxSequenceLead is how far past its last entry a client may ask a playlist to advance.
+	maxSequenceLead = 2
+)
+
+// Reasons for not returning a playlist.
+var (
+	ErrOffline          = errors.New("channel is offline")
+	ErrSequenceTooLarge = errors.New("_HLS_msn is more than two segments ahead of the playlist")
+)
+
+// Multivariant stands for the multivariant playlist in Query.Rendition.
+const Multivariant = playlist.SourceIndex - 1
+
+// Query selects a playlist.
+type Query struct {
+	Channel   channel.ID
+	Rendition int // A ladder index, playlist.SourceIndex or Multivariant.
+	View      playlist.View
+}
+
+// CodeFields implements wire.Message.
+func (q *Query) CodeFields(c *wire.Codec) {
+	wire.Fixed(c, &q.Channel)
+	wire.Int(c, &q.Rendition)
+	wire.Int(c, &q.View)
+}
+
+// Confirmation proves which epochs were current at some instant after Confirm was called.
+// Whatever an owner has applied in such an epoch includes everything that any client had seen before.
+type Confirmation struct {
+	manager *Manager
+	epochs  []int64
+}
+
+// Confirm reads the epochs from the store. Concurrent calls share one read.
+func (m *Manager) Confirm(ctx context.Context) (Confirmation, error) {
+	epochs, err := m.confirmations.Do(ctx, struct{}{})
+	return Confirmation{m, epochs}, err
+}
+
+func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+	defer cancel()
+	version, _, err := m.options.Store.Get(ctx, ownerVersionKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotOwner, err)
+	}
+	if m.confirmedEpochs == nil || version.Revision != m.confirmedVersion {
+		entries, _, err := m.options.Store.List(ctx, ownerPrefix)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotOwner, err)
+		}
+		epochs := make([]int64, len(m.shards))
+		for _, entry := range entries {
+			index, err := decodeEntry(entry, ownerPrefix, len(epochs), new(ownerRecord))
+			if err != nil {
+				return nil, err
+			}
+			epochs[index] = entry.Revision
+		}
+		m.confirmedEpochs, m.confirmedVersion = epochs, version.Revision
+	}
+	return [][]int64{m.confirmedEpochs}, nil
+}
+
+// lockShard returns the channel's shard, locked, if its epoch is the confirmed one.
+func (c Confirmation) lockShard(id channel.ID) (*shard, error) {
+	s, err := c.manager.lockShard(id)
+	if err == nil && s.epoch != c.epochs[s.index] {
+		s.mutex.Unlock()
+		return nil, ErrNotOwner
+	}
+	return s, err
+}
+
+// ReadPlaylist returns a playlist, which the caller must not modify. If minSequence is not negative,
+// it waits until a media playlist has that entry or has ended.
+func (c Confirmation) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
+	if query.Rendition < Multivariant || query.Rendition >= len(c.manager.options.Settings.Ladder) || query.View > playlist.ViewFilled {
+		return nil, fmt.Errorf("query %+v is out of range", query)
+	}
+	for {
+		s, err := c.lockShard(query.Channel)
+		if err != nil {
+			return nil, err
+		}
+		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence)
+		s.mutex.Unlock()
+		if changed == nil {
+			return text, err
+		}
+		if err := s.wait(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readPlaylist returns the playlist, or a channel to wait on before trying again.
+func (c *channelState) readPlaylist(query Query, minSequence int64) ([]byte, <-chan struct{}, error) {
+	if c == nil || c.log.IsOffline() {
+		return nil, nil, ErrOffline
+	}
+	if query.Rendition == Multivariant {
+		return c.log.RenderMultivariant(query.View), nil, nil
+	}
+	position := c.log.GetPosition(query.Rendition)
+	switch {
+	case position.IsEnded || minSequence < position.NextSequence:
+		return c.log.RenderMedia(query.Rendition, query.View), nil, nil
+	case minSequence >= position.NextSequence+maxSequenceLead:
+		return nil, nil, ErrSequenceTooLarge
+	}
+	return nil, c.getChanged(query.Rendition), nil
+}
+
+// DescribeChannel returns the channel's window.
+func (c Confirmation) DescribeChannel(id channel.ID) (playlist.Description, error) {
+	s, err := c.lockShard(id)
+	if err != nil {
+		return playlist.Description{}, err
+	}
+	defer s.mutex.Unlock()
+	if state := s.channels[id]; state != nil {
+		return state.log.Describe(), nil
+	}
+	return playlist.Description{Segments: []playlist.SegmentDescription{}}, nil
+}
