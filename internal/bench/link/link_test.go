@@ -1,0 +1,87 @@
+package link
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func connect(t *testing.T, l *Link) (client, server net.Conn) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err = l.DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	server, err = listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { l.Reset(); server.Close() })
+	return client, server
+}
+
+func requireNothingArrives(t *testing.T, server net.Conn) {
+	t.Helper()
+	require.NoError(t, server.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	_, err := server.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.NoError(t, server.SetReadDeadline(time.Time{}))
+}
+
+func TestPauseHoldsWritesUntilResume(t *testing.T) {
+	l := New(Options{})
+	client, server := connect(t, l)
+	l.Pause()
+	go func() { _, _ = client.Write([]byte("late")); client.Close() }()
+	requireNothingArrives(t, server)
+	l.Resume()
+	data, err := io.ReadAll(server)
+	require.NoError(t, err)
+	require.Equal(t, "late", string(data))
+}
+
+func TestPauseHidesClose(t *testing.T) {
+	l := New(Options{})
+	client, server := connect(t, l)
+	l.Pause()
+	require.NoError(t, client.Close())
+	requireNothingArrives(t, server)
+	l.Resume()
+	_, err := server.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestSilenceLeavesSocketsOpenAndResetDoesNot(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 10 * time.Millisecond} {
+		l := New(Options{RoundTrip: roundTrip})
+		client, server := connect(t, l)
+		l.Silence()
+		_, err := client.Read(make([]byte, 1))
+		require.ErrorIs(t, err, ErrDown)
+		require.NoError(t, client.Close())
+		requireNothingArrives(t, server)
+		l.Reset()
+		_, err = server.Read(make([]byte, 1))
+		require.ErrorIs(t, err, syscall.ECONNRESET)
+	}
+}
+
+func TestTransferTakesAtLeastItsModelledTime(t *testing.T) {
+	client, server := connect(t, New(Options{Rate: 8e6, RoundTrip: 100 * time.Millisecond}))
+	const size = 100_000
+	go func() {
+		data := make([]byte, size)
+		_, _ = io.ReadFull(server, data)
+		_, _ = server.Write(data)
+	}()
+	start := time.Now()
+	_, err := client.Write(make([]byte, size))
+	require.NoError(t, err)
+	_, err = io.ReadFull(client, make([]byte, size))
+	require.NoError(t, err)
+	require.Greater(t, time.Since(start), 290*time.Millisecond, "100 ms to send, to receive and of round trip")
+}
