@@ -99,8 +99,8 @@ allow_plaintext: false
 secrets:
   # Authenticates servers to each other. Required.
   cluster_secret_file: ""
-  # The first admin token, and the first join token of the pool "default". They are stored once,
-  # at the cluster's first start; 'sparecast token' manages tokens from then on.
+  # An admin token, and a join token of the pool "default". Each is added when a server first
+  # starts with it; once revoked with 'sparecast token', it stays revoked.
   admin_token_file: ""
   join_token_file: ""
   # If set, requests to listen.viewer must carry this secret.

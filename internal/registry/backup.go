@@ -1,0 +1,212 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// BackupVersion is the format version of Backup.
+const BackupVersion = 1
+
+// Backup is the registry at one revision. It holds hashes instead of secrets, and no channel IDs,
+// so a restored channel shares no URI with the original.
+type Backup struct {
+	Version   int               `json:"version"`
+	CreatedAt time.Time         `json:"created_at"`
+	Channels  []ChannelSettings `json:"channels"`
+	Pools     []Pool            `json:"pools"`
+	Tokens    []*token          `json:"tokens"`
+}
+
+// ConflictPolicy decides about a channel or pool that exists with other settings than in the backup.
+type ConflictPolicy string
+
+// Conflict policies.
+const (
+	ConflictFail      ConflictPolicy = "fail"
+	ConflictSkip      ConflictPolicy = "skip"
+	ConflictOverwrite ConflictPolicy = "overwrite"
+)
+
+// RestoreResult counts the channels, pools and tokens of a backup by what happened to them.
+type RestoreResult struct {
+	Created     int `json:"created"`
+	Unchanged   int `json:"unchanged"`
+	Skipped     int `json:"skipped"`
+	Overwritten int `json:"overwritten"`
+}
+
+// CreateBackup returns the current registry.
+func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
+	backup, err := readCurrent(ctx, r, func() (Backup, error) {
+		backup := Backup{BackupVersion, time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
+		for record := range r.mirror.channels.iterate() {
+			if record.exists() {
+				backup.Channels = append(backup.Channels, record.ChannelSettings)
+			}
+		}
+		return backup, nil
+	})
+	slices.SortFunc(backup.Channels, func(a, b ChannelSettings) int { return strings.Compare(a.Name, b.Name) })
+	return backup, err
+}
+
+var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+func (b Backup) validate() error {
+	if b.Version != BackupVersion {
+		return fmt.Errorf("%w: backup version is %d, expected %d", ErrInvalidArgument, b.Version, BackupVersion)
+	}
+	seen := map[string]bool{}
+	isRepeated := func(value string) bool {
+		wasSeen := seen[value]
+		seen[value] = true
+		return wasSeen
+	}
+	for index, settings := range b.Channels {
+		if err := settings.validate(); err != nil {
+			return fmt.Errorf("channels[%d]: %w", index, err)
+		}
+		if isRepeated("channel "+settings.Name) || isRepeated("key "+settings.KeyHash) || !hashPattern.MatchString(settings.KeyHash) {
+			return fmt.Errorf("%w: channel %q needs a unique name and a unique stream_key_sha256 of 64 hex digits", ErrInvalidArgument, settings.Name)
+		}
+	}
+	for index, pool := range b.Pools {
+		if err := validateName("pool", pool.Name); err != nil {
+			return fmt.Errorf("pools[%d]: %w", index, err)
+		}
+		if isRepeated("pool " + pool.Name) {
+			return fmt.Errorf("%w: pool %q is repeated", ErrInvalidArgument, pool.Name)
+		}
+	}
+	for index, record := range b.Tokens {
+		if record == nil || !hashPattern.MatchString(record.Hash) || record.ID != record.Hash[:tokenIDLength] || isRepeated("token "+record.Hash) {
+			return fmt.Errorf("%w: tokens[%d] needs a unique sha256 of 64 hex digits that starts with its id", ErrInvalidArgument, index)
+		}
+		if err := record.validate(); err != nil {
+			return fmt.Errorf("tokens[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// Restore adds the backup's contents and deletes nothing. It checks the whole backup first, so an
+// invalid backup or a conflict changes nothing. It commits in batches, and can be repeated after an
+// interruption. A token that is revoked in either the registry or the backup ends up revoked.
+func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPolicy) (RestoreResult, error) {
+	if !slices.Contains([]ConflictPolicy{ConflictFail, ConflictSkip, ConflictOverwrite}, policy) {
+		return RestoreResult{}, fmt.Errorf("%w: on_conflict is %.80q, expected fail, skip or overwrite", ErrInvalidArgument, policy)
+	}
+	if err := backup.validate(); err != nil {
+		return RestoreResult{}, err
+	}
+	// Tokens come last, because the backup may revoke the caller's token.
+	var steps []func(*restoration)
+	for _, settings := range backup.Channels {
+		steps = append(steps, func(s *restoration) { s.restoreChannel(settings) })
+	}
+	for _, pool := range backup.Pools {
+		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
+	}
+	for _, record := range backup.Tokens {
+		steps = append(steps, func(s *restoration) { s.restoreToken(*record) })
+	}
+	result := RestoreResult{}
+	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) { return runRestoreSteps(newDraft(r.mirror), steps, policy, result) }); err != nil {
+		return result, err
+	}
+	for chunk := range slices.Chunk(steps, maxBatchKeyCount/keysPerChannelWrite) {
+		total, err := write(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (RestoreResult, error) {
+			return runRestoreSteps(d, chunk, policy, result)
+		})
+		if err != nil {
+			return result, fmt.Errorf("restore is incomplete and can be repeated: %w", err)
+		}
+		result = total
+	}
+	return result, nil
+}
+
+type restoration struct {
+	*draft
+	policy    ConflictPolicy
+	result    RestoreResult
+	conflicts []string
+}
+
+// runRestoreSteps adds to counts. After a conflict the draft still holds the other steps' writes,
+// each of which is valid by itself.
+func runRestoreSteps(d *draft, steps []func(*restoration), policy ConflictPolicy, counts RestoreResult) (RestoreResult, error) {
+	s := restoration{draft: d, policy: policy, result: counts}
+	for _, step := range steps {
+		step(&s)
+	}
+	if len(s.conflicts) > 0 {
+		examples := strings.Join(s.conflicts[:min(len(s.conflicts), 5)], "; ")
+		return counts, fmt.Errorf("%w in %d entries, with on_conflict=%s: %s", ErrConflict, len(s.conflicts), policy, examples)
+	}
+	return s.result, nil
+}
+
+// decideWrite counts one entry and reports whether to store it.
+func (s *restoration) decideWrite(entry string, exists, isEqual bool) bool {
+	switch {
+	case !exists:
+		s.result.Created++
+		return true
+	case isEqual:
+		s.result.Unchanged++
+	case s.policy == ConflictOverwrite:
+		s.result.Overwritten++
+		return true
+	default:
+		s.recordConflict(entry + " exists with other settings")
+	}
+	return false
+}
+
+func (s *restoration) recordConflict(description string) {
+	if s.policy == ConflictSkip {
+		s.result.Skipped++
+	} else {
+		s.conflicts = append(s.conflicts, description)
+	}
+}
+
+func (s *restoration) restoreChannel(settings ChannelSettings) {
+	if s.isKeyTaken(settings) {
+		s.recordConflict("the stream key of channel " + settings.Name + " belongs to another channel")
+		return
+	}
+	existing := s.channels.getDrafted(s.draft, settings.Name)
+	if existing.exists() {
+		settings.Viewers = existing.Viewers // The backup's count is outdated, and no conflict.
+	}
+	if s.decideWrite("channel "+settings.Name, existing.exists(), existing.exists() && existing.ChannelSettings == settings) {
+		s.putChannel(settings)
+	}
+}
+
+func (s *restoration) restorePool(pool Pool) {
+	existing := s.pools.getDrafted(s.draft, pool.Name)
+	if s.decideWrite("pool "+pool.Name, existing != nil, existing != nil && *existing == pool) {
+		s.pools.putDrafted(s.draft, pool.Name, pool)
+	}
+}
+
+func (s *restoration) restoreToken(record token) {
+	switch existing := s.tokens.getDrafted(s.draft, record.Hash); {
+	case existing == nil:
+		s.result.Created++
+	case existing.RevokedAt.IsZero() && !record.RevokedAt.IsZero():
+		s.result.Overwritten++
+	default:
+		s.result.Unchanged++
+		return
+	}
+	s.putToken(record)
+}

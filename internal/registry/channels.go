@@ -1,0 +1,212 @@
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	mathrand "math/rand/v2"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+const (
+	// tombstoneLifetime is how long a deleted channel is gone rather than not found.
+	tombstoneLifetime = 24 * time.Hour
+	maxViewerCount    = 1_000_000_000
+	maxPriority       = 1_000_000
+	// keysPerChannelWrite counts the record and the two status keys of a replaced tombstone.
+	keysPerChannelWrite = 3
+)
+
+// streamKeyPattern admits what needs no escaping in an RTMP URL, an SRT stream ID or a header.
+var streamKeyPattern = regexp.MustCompile(`^[A-Za-z0-9_-][A-Za-z0-9_.~-]{7,127}$`)
+
+// NewStreamKey returns a stream key with 130 random bits.
+func NewStreamKey() string { return "live_" + rand.Text() }
+
+// ChannelUpdate holds the settings to change. A nil field keeps its value, or gets its default.
+type ChannelUpdate struct {
+	Viewers   *int    `json:"viewers,omitempty"`
+	Priority  *int    `json:"priority,omitempty"`
+	Disabled  *bool   `json:"disabled,omitempty"`
+	StreamKey *string `json:"stream_key,omitempty"`
+}
+
+// PutResult is the outcome of PutChannel.
+type PutResult struct {
+	Channel   channel.Channel
+	IsCreated bool
+	StreamKey string // Set only if this call set the key.
+}
+
+func validateName(parameter, name string) error {
+	if err := channel.ValidateName(parameter, name); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	return nil
+}
+
+func (s ChannelSettings) validate() error {
+	switch {
+	case s.Viewers < 0 || s.Viewers > maxViewerCount:
+		return fmt.Errorf("%w: viewers of channel %.80q is %d, expected 0 to %d", ErrInvalidArgument, s.Name, s.Viewers, maxViewerCount)
+	case s.Priority < -maxPriority || s.Priority > maxPriority:
+		return fmt.Errorf("%w: priority of channel %.80q is %d, expected %d to %d", ErrInvalidArgument, s.Name, s.Priority, -maxPriority, maxPriority)
+	}
+	return validateName("channel", s.Name)
+}
+
+func assignIfSet[T any](target, value *T) {
+	if value != nil {
+		*target = *value
+	}
+}
+
+// PutChannel creates or updates a channel.
+func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUpdate) (PutResult, error) {
+	return write(ctx, r, keysPerChannelWrite, func(d *draft) (PutResult, error) { return d.updateChannel(name, update) })
+}
+
+// RotateStreamKey replaces the stream key of an existing channel with a random one.
+func (r *Registry) RotateStreamKey(ctx context.Context, name string) (PutResult, error) {
+	return write(ctx, r, 1, func(d *draft) (PutResult, error) {
+		if !d.channels.getDrafted(d, name).exists() {
+			return PutResult{}, channel.ErrNotFound
+		}
+		return d.updateChannel(name, ChannelUpdate{StreamKey: new(NewStreamKey())})
+	})
+}
+
+// DeleteChannel replaces a channel with a tombstone. It succeeds again while the tombstone lasts.
+func (r *Registry) DeleteChannel(ctx context.Context, name string) error {
+	_, err := write(ctx, r, 1, func(d *draft) (any, error) {
+		record := d.channels.getDrafted(d, name)
+		if record == nil {
+			return nil, channel.ErrNotFound
+		}
+		if record.exists() {
+			d.keyOwners[record.KeyHash] = ""
+			d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: ChannelSettings{Name: name}, DeletedAt: time.Now().UTC()})
+		}
+		return nil, nil
+	})
+	return err
+}
+
+// UpdateViewers sets the viewer counts of existing channels and returns the other names, sorted. All
+// counts are validated first, then committed in batches; after an error the call can be repeated.
+func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]int) (unknownNames []string, err error) {
+	names := slices.Sorted(maps.Keys(viewersByName))
+	for _, name := range names {
+		if err := (ChannelSettings{Name: name, Viewers: viewersByName[name]}).validate(); err != nil {
+			return nil, err
+		}
+	}
+	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
+		unknownInChunk, err := write(ctx, r, len(chunk), func(d *draft) (unknown []string, _ error) {
+			for _, name := range chunk {
+				if record := d.channels.getDrafted(d, name); record.exists() {
+					settings := record.ChannelSettings
+					settings.Viewers = viewersByName[name]
+					d.putChannel(settings)
+				} else {
+					unknown = append(unknown, name)
+				}
+			}
+			return unknown, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		unknownNames = append(unknownNames, unknownInChunk...)
+	}
+	return unknownNames, nil
+}
+
+func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, error) {
+	previous := d.channels.getDrafted(d, name)
+	result := PutResult{IsCreated: !previous.exists()}
+	settings := ChannelSettings{Name: name}
+	if !result.IsCreated {
+		settings = previous.ChannelSettings
+	} else if update.StreamKey == nil {
+		update.StreamKey = new(NewStreamKey())
+	}
+	assignIfSet(&settings.Viewers, update.Viewers)
+	assignIfSet(&settings.Priority, update.Priority)
+	assignIfSet(&settings.Disabled, update.Disabled)
+	if update.StreamKey != nil {
+		result.StreamKey, settings.KeyHash = *update.StreamKey, hashSecret(*update.StreamKey)
+		if !streamKeyPattern.MatchString(result.StreamKey) {
+			return PutResult{}, fmt.Errorf("%w: stream_key must have 8 to 128 letters, digits, '_', '-', '.' or '~', and not start with '.' or '~'", ErrInvalidArgument)
+		}
+	}
+	if err := settings.validate(); err != nil {
+		return PutResult{}, err
+	}
+	if d.isKeyTaken(settings) {
+		return PutResult{}, fmt.Errorf("%w: stream_key belongs to another channel", ErrConflict)
+	}
+	result.Channel = d.putChannel(settings).toChannel()
+	return result, nil
+}
+
+func (d *draft) isKeyTaken(settings ChannelSettings) bool {
+	owner, isDrafted := d.keyOwners[settings.KeyHash]
+	if record := loadRecord[channelRecord](&d.channelsByKey, settings.KeyHash); !isDrafted && record != nil {
+		owner = record.Name
+	}
+	return owner != "" && owner != settings.Name
+}
+
+// putChannel stores valid settings. A channel that does not exist gets a new ID.
+func (d *draft) putChannel(settings ChannelSettings) *channelRecord {
+	previous := d.channels.getDrafted(d, settings.Name)
+	record := channelRecord{ID: channel.ID(max(1, mathrand.Uint64())), ChannelSettings: settings}
+	switch {
+	case previous.exists() && previous.ChannelSettings == settings:
+		return previous
+	case previous.exists():
+		record.ID, d.keyOwners[previous.KeyHash] = previous.ID, ""
+	case previous != nil:
+		d.deleteTombstone(previous)
+	}
+	d.keyOwners[settings.KeyHash] = settings.Name
+	d.channels.putDrafted(d, settings.Name, record)
+	return &record
+}
+
+// deleteTombstone also deletes the status, which servers may still write shortly after DeleteChannel.
+func (d *draft) deleteTombstone(tombstone *channelRecord) {
+	for _, key := range []string{d.channels.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
+		d.records[key] = nil
+	}
+}
+
+// deleteExpiredTombstones runs on every server. A wrong clock only changes when 410 becomes 404.
+func (r *Registry) deleteExpiredTombstones(ctx context.Context) {
+	var expired []*channelRecord
+	for record := range r.mirror.channels.iterate() {
+		if !record.exists() && time.Since(record.DeletedAt) > tombstoneLifetime {
+			expired = append(expired, record)
+		}
+	}
+	for chunk := range slices.Chunk(expired, maxBatchKeyCount/keysPerChannelWrite) {
+		_, err := write(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (any, error) {
+			for _, tombstone := range chunk {
+				if d.channels.getDrafted(d, tombstone.Name) == tombstone {
+					d.deleteTombstone(tombstone)
+				}
+			}
+			return nil, nil
+		})
+		if err != nil {
+			r.options.Logger.Warn("cannot delete expired channel tombstones", "error", err)
+			return
+		}
+	}
+}

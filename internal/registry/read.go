@@ -1,0 +1,73 @@
+package registry
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	readTimeout = 3 * time.Second
+	// minBarrierInterval bounds the load that wrong names and keys can put on the store.
+	minBarrierInterval = 5 * time.Millisecond
+)
+
+// barrier is one linearizable read of the head, shared by the callers that arrived before it started.
+type barrier struct {
+	done         chan struct{}
+	headRevision int64
+	err          error
+}
+
+func (r *Registry) joinBarrier() *barrier {
+	r.barrierMutex.Lock()
+	defer r.barrierMutex.Unlock()
+	if r.nextBarrier == nil {
+		r.nextBarrier = &barrier{done: make(chan struct{})}
+		r.hasBarrier <- struct{}{}
+	}
+	return r.nextBarrier
+}
+
+func (r *Registry) runBarriers(ctx context.Context) {
+	for waitForSignal(ctx, r.hasBarrier) == nil {
+		r.barrierMutex.Lock()
+		current := r.nextBarrier
+		r.nextBarrier = nil
+		r.barrierMutex.Unlock()
+		start := time.Now()
+		head, _, err := r.options.Store.Get(ctx, headKey)
+		current.headRevision, current.err = head.Revision, err
+		close(current.done)
+		time.Sleep(minBarrierInterval - time.Since(start))
+	}
+}
+
+// readCurrent calls read on a state that includes every write that completed before the call.
+func readCurrent[T any](ctx context.Context, r *Registry, read func() (T, error)) (result T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if err := r.WaitUntilLoaded(ctx); err != nil {
+		return result, err
+	}
+	shared := r.joinBarrier()
+	if err := waitForSignal(ctx, shared.done); err != nil {
+		return result, err
+	}
+	if shared.err != nil {
+		return result, shared.err
+	}
+	if err := r.mirror.waitForHead(ctx, shared.headRevision); err != nil {
+		return result, err
+	}
+	r.mirror.mutex.RLock()
+	defer r.mirror.mutex.RUnlock()
+	return read()
+}
+
+// readOptimistically returns a success from the mirror as it is, and confirms an error with readCurrent.
+func readOptimistically[T any](ctx context.Context, r *Registry, read func() (T, error)) (T, error) {
+	if result, err := read(); err == nil {
+		return result, nil
+	}
+	return readCurrent(ctx, r, read)
+}
