@@ -28,6 +28,7 @@ type attempt struct {
 	state       workerproto.State
 	hasInput    bool
 	encodeStart time.Time
+	encodeTime  time.Duration
 	isReported  bool // A heartbeat has carried the final state.
 }
 
@@ -68,6 +69,7 @@ func (w *Worker) runAttempt(ctx context.Context, a *attempt, jobEncoder encoder.
 		return fmt.Errorf("encoder returned %d bytes, expected 1 to %d", len(result), media.MaxSegmentSize)
 	}
 	w.mutex.Lock()
+	a.encodeTime = max(time.Since(a.encodeStart), 1)
 	w.setState(a, workerproto.StateUploading)
 	w.mutex.Unlock()
 	return w.uploadResult(ctx, a, result)
@@ -133,12 +135,15 @@ func (w *Worker) cancelAttempt(id job.ID) {
 func (w *Worker) fillHeartbeat(heartbeat *workerproto.Heartbeat) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	heartbeat.Slots, heartbeat.Leaving, heartbeat.Attempts = w.slots, !w.stopDeadline.IsZero(), heartbeat.Attempts[:0]
-	if heartbeat.Leaving {
+	heartbeat.Slots, heartbeat.Attempts = w.slots, heartbeat.Attempts[:0]
+	if !w.stopDeadline.IsZero() {
+		heartbeat.GracePeriod = max(time.Until(w.stopDeadline), 1)
 		w.returnLateAttempts()
 	}
 	for _, a := range w.attempts[:min(len(w.attempts), workerproto.MaxAttempts)] {
-		heartbeat.Attempts = append(heartbeat.Attempts, workerproto.Attempt{Job: a.grant.Job, State: a.state, Progress: uint16(a.progress.Load())})
+		heartbeat.Attempts = append(heartbeat.Attempts, workerproto.Attempt{
+			Job: a.grant.Job, State: a.state, Progress: uint16(a.progress.Load()), EncodeTime: a.encodeTime,
+		})
 		a.isReported = a.state.IsFinal()
 	}
 }

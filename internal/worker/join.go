@@ -75,7 +75,7 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 	header := newRequestHeader(target, w.options.JoinToken)
 	header.Set(workerproto.ProtocolHeader, workerproto.SupportedVersions.String())
 	header.Set(workerproto.WorkerHeader, w.options.Name)
-	header.Set(workerproto.ResumeHeader, w.resumeToken)
+	header.Set(workerproto.InstanceHeader, strconv.FormatUint(w.instance, 16))
 	//nolint:bodyclose // Dial closes the body.
 	connection, response, err := websocket.Dial(ctx, target.url+workerproto.SessionPath,
 		&websocket.DialOptions{HTTPClient: w.controlClient, HTTPHeader: header})

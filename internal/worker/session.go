@@ -66,9 +66,6 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 				return fmt.Errorf("assignment: %w", err)
 			}
 		}
-		if update.ResumeToken != "" {
-			w.resumeToken = update.ResumeToken
-		}
 		if update.MoveTo.Name != "" {
 			w.directory.moveTarget = update.MoveTo
 			return nil
@@ -88,12 +85,11 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 		if heartbeat.RequestsReply {
 			s.unansweredTicks.CompareAndSwap(0, 1)
 		}
-		if !isPeriodic || heartbeat.RequestsReply || len(heartbeat.Attempts) > 0 {
-			if s.stream.Send(&heartbeat) != nil {
-				return
-			}
-			s.worker.removeReportedAttempts()
+		if s.stream.Send(&heartbeat) != nil {
+			return
 		}
+		sendTime := time.Now()
+		s.worker.removeReportedAttempts()
 
 		select {
 		case <-ctx.Done():
@@ -110,5 +106,6 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 				s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
 			}
 		}
+		time.Sleep(workerproto.MinHeartbeatInterval - time.Since(sendTime))
 	}
 }

@@ -7,6 +7,7 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 // Worker encodes the jobs that servers assign to it.
 type Worker struct {
 	options       Options
+	instance      uint64
 	logger        *slog.Logger
 	controlClient *http.Client
 	dataClient    *http.Client
@@ -32,7 +34,6 @@ type Worker struct {
 	directory       directory
 	encoder         encoder.Encoder
 	encoderSettings encoder.Settings
-	resumeToken     string
 
 	mutex        sync.Mutex // Guards the fields below, and the mutable fields of each attempt.
 	slots        int
@@ -54,6 +55,7 @@ func New(options Options) (*Worker, error) {
 	controlTransport.DisableKeepAlives = true
 	return &Worker{
 		options:       options,
+		instance:      rand.Uint64(),
 		logger:        options.Logger,
 		controlClient: &http.Client{Transport: controlTransport},
 		dataClient:    &http.Client{Transport: options.newTransport()},

@@ -18,24 +18,30 @@ import (
 )
 
 const (
-	tokenVersion  = 1
-	signatureSize = 16
-	minSecretSize = 16
+	capabilityVersion = 1
+	signatureSize     = 16
+	minSecretSize     = 16
 )
 
-// ErrInvalidToken is wrapped if a token is malformed or was not signed by this cluster.
-var ErrInvalidToken = errors.New("token is missing, malformed or not signed by this cluster")
+// ErrInvalidCapability is wrapped if a capability is malformed or was not signed by this cluster.
+var ErrInvalidCapability = errors.New("job capability is missing, malformed or not signed by this cluster")
+
+// Identity names one worker process on every server. Only Pool is authenticated.
+type Identity struct {
+	Pool, Name string
+	Instance   uint64
+}
 
 // Grant is the content of a capability: permission for one worker to read the inputs of one job and
 // to write its result. It holds no expiry time, because no clock is shared; servers honour it only
 // while the job is open.
 type Grant struct {
-	Job          job.ID
-	Source       object.Ref
-	Preroll      []object.Ref
-	Info         media.SegmentInfo
-	Output       media.Output
-	Pool, Worker string
+	Job     job.ID
+	Source  object.Ref
+	Preroll []object.Ref
+	Info    media.SegmentInfo
+	Output  media.Output
+	Holder  Identity
 }
 
 // CodeFields implements wire.Message.
@@ -45,8 +51,9 @@ func (g *Grant) CodeFields(c *wire.Codec) {
 	wire.Slice(c, &g.Preroll, (*object.Ref).CodeFields)
 	g.Info.CodeFields(c)
 	g.Output.CodeFields(c)
-	wire.Bytes(c, &g.Pool)
-	wire.Bytes(c, &g.Worker)
+	wire.Bytes(c, &g.Holder.Pool)
+	wire.Bytes(c, &g.Holder.Name)
+	wire.Fixed(c, &g.Holder.Instance)
 }
 
 // ListInputs returns the preroll segments, oldest first, followed by the source.
@@ -60,45 +67,46 @@ func (g *Grant) Describe() encoder.Description {
 // ParseCapability reads a capability without verifying it. Workers use it; servers use Signer.Verify.
 func ParseCapability(capability string) (Grant, error) {
 	var grant Grant
-	payload, _, err := splitToken(capability)
+	payload, _, err := splitCapability(capability)
 	if err == nil {
-		err = wire.Decode(payload, tokenVersion, &grant)
+		err = wire.Decode(payload, capabilityVersion, &grant)
 	}
 	return grant, err
 }
 
-// Signer makes and verifies URL-safe tokens with a truncated HMAC-SHA-256. It is safe for concurrent use.
+// Signer makes and verifies capabilities: URL-safe grants with a truncated HMAC-SHA-256. It is safe for concurrent use.
 type Signer struct {
 	hashes sync.Pool
 }
 
-// NewSigner derives a key from the cluster secret. A token is valid only for the same purpose.
-func NewSigner(secret []byte, purpose string) (*Signer, error) {
+// NewSigner derives a key from the cluster secret.
+func NewSigner(secret []byte) (*Signer, error) {
 	if len(secret) < minSecretSize {
 		return nil, fmt.Errorf("cluster secret has %d bytes, expected at least %d", len(secret), minSecretSize)
 	}
 	derivation := hmac.New(sha256.New, secret)
-	derivation.Write([]byte(purpose))
+	derivation.Write([]byte("sparecast job capability"))
 	key := derivation.Sum(nil)
 	return &Signer{hashes: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}, nil
 }
 
-// Sign returns a token that holds message.
-func (s *Signer) Sign(message wire.Message) string {
-	payload := wire.Append(make([]byte, 0, 256), tokenVersion, message)
+// Sign returns the capability for grant.
+func (s *Signer) Sign(grant *Grant) string {
+	payload := wire.Append(make([]byte, 0, 256), capabilityVersion, grant)
 	return base64.RawURLEncoding.EncodeToString(s.appendSignature(payload, payload))
 }
 
-// Verify checks the token's signature, and only then decodes it into message.
-func (s *Signer) Verify(token string, message wire.Message) error {
-	payload, signature, err := splitToken(token)
+// Verify checks the capability's signature, and only then decodes it.
+func (s *Signer) Verify(capability string) (*Grant, error) {
+	payload, signature, err := splitCapability(capability)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !hmac.Equal(signature, s.appendSignature(nil, payload)) {
-		return ErrInvalidToken
+		return nil, ErrInvalidCapability
 	}
-	return wire.Decode(payload, tokenVersion, message)
+	var grant Grant
+	return &grant, wire.Decode(payload, capabilityVersion, &grant)
 }
 
 func (s *Signer) appendSignature(buffer, payload []byte) []byte {
@@ -109,10 +117,10 @@ func (s *Signer) appendSignature(buffer, payload []byte) []byte {
 	return mac.Sum(buffer)[:len(buffer)+signatureSize]
 }
 
-func splitToken(token string) (payload, signature []byte, err error) {
-	data, err := base64.RawURLEncoding.Strict().DecodeString(token)
+func splitCapability(capability string) (payload, signature []byte, err error) {
+	data, err := base64.RawURLEncoding.Strict().DecodeString(capability)
 	if err != nil || len(data) <= signatureSize {
-		return nil, nil, ErrInvalidToken
+		return nil, nil, ErrInvalidCapability
 	}
 	return data[:len(data)-signatureSize], data[len(data)-signatureSize:], nil
 }

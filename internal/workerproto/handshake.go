@@ -25,16 +25,17 @@ const (
 	WorkerHeader = "Sparecast-Worker"
 	// ServerHeader names the server that a load balancer should select. Servers ignore it.
 	ServerHeader = "Sparecast-Server"
-	// ResumeHeader holds the latest Update.ResumeToken that the worker received.
-	ResumeHeader = "Sparecast-Resume"
+	// InstanceHeader holds a random hexadecimal number that distinguishes processes of the same name.
+	InstanceHeader = "Sparecast-Instance"
 	// ChecksumHeader holds the XXH3-64 of a result in hexadecimal.
 	ChecksumHeader = "Sparecast-Checksum"
 )
 
 const (
-	// HeartbeatInterval separates the heartbeats of a worker that holds jobs. An idle worker sends
-	// every second one.
+	// HeartbeatInterval separates periodic heartbeats. A worker also sends one when an encode ends.
 	HeartbeatInterval = 250 * time.Millisecond
+	// MinHeartbeatInterval is the least time between any two heartbeats.
+	MinHeartbeatInterval = 10 * time.Millisecond
 	// MaxSlots is the largest number of concurrent encodes of one worker.
 	MaxSlots = 256
 	// MaxAttempts is the largest number of jobs that one worker holds, including transfers.

@@ -51,8 +51,6 @@ func (a *Assignment) CodeFields(c *wire.Codec) {
 type Update struct {
 	Cancellations []job.ID
 	Assignments   []Assignment
-	// ResumeToken, unless empty, carries what the server has measured about the worker to its next server.
-	ResumeToken string
 	// MoveTo, unless its name is empty, ends the session and names the worker's next server.
 	MoveTo Server
 }
@@ -61,7 +59,6 @@ type Update struct {
 func (u *Update) CodeFields(c *wire.Codec) {
 	wire.Slice(c, &u.Cancellations, (*job.ID).CodeFields)
 	wire.Slice(c, &u.Assignments, (*Assignment).CodeFields)
-	wire.Bytes(c, &u.ResumeToken)
 	u.MoveTo.CodeFields(c)
 }
 
@@ -90,6 +87,8 @@ type Attempt struct {
 	Job      job.ID
 	State    State
 	Progress uint16 // 0 to ProgressScale.
+	// EncodeTime is the time for which a successful encode occupied its slot; 0 until then.
+	EncodeTime time.Duration
 }
 
 // CodeFields implements wire.Message.
@@ -97,6 +96,7 @@ func (a *Attempt) CodeFields(c *wire.Codec) {
 	a.Job.CodeFields(c)
 	wire.Int(c, &a.State)
 	wire.Int(c, &a.Progress)
+	wire.Int(c, &a.EncodeTime)
 	if c.IsDecoding() && (a.State > StateReturned || a.Progress > ProgressScale) {
 		c.Fail("attempt has state %d and progress %d, expected at most %d and %d", a.State, a.Progress, StateReturned, ProgressScale)
 	}
@@ -106,8 +106,8 @@ func (a *Attempt) CodeFields(c *wire.Codec) {
 // the jobs that other servers assigned, so a new session needs no other synchronization.
 type Heartbeat struct {
 	Slots int
-	// Leaving is set after a preemption notice: the worker starts no further job.
-	Leaving bool
+	// GracePeriod is the time that remains after a preemption notice; 0 without a notice.
+	GracePeriod time.Duration
 	// RequestsReply asks for an Update, by which the worker detects a silent server.
 	RequestsReply bool
 	Attempts      []Attempt
@@ -116,7 +116,7 @@ type Heartbeat struct {
 // CodeFields implements wire.Message.
 func (h *Heartbeat) CodeFields(c *wire.Codec) {
 	wire.Int(c, &h.Slots)
-	wire.Bool(c, &h.Leaving)
+	wire.Int(c, &h.GracePeriod)
 	wire.Bool(c, &h.RequestsReply)
 	wire.Slice(c, &h.Attempts, (*Attempt).CodeFields)
 	if c.IsDecoding() && (h.Slots < 0 || h.Slots > MaxSlots || len(h.Attempts) > MaxAttempts) {

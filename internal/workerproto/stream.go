@@ -11,7 +11,7 @@ import (
 
 // Size limits of control messages, in bytes.
 const (
-	MaxHeartbeatSize = 32 << 10
+	MaxHeartbeatSize = 48 << 10
 	MaxUpdateSize    = 1 << 20
 )
 

@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"regexp"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
+	"github.com/pocket-arena/sparecast/internal/worker"
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+const joinTokenVariable = "SPARECAST_JOIN_TOKEN"
+
+type workerFlags struct {
+	servers        []string
+	joinTokenFile  string
+	caFile         string
+	name           string
+	slots          int
+	gracePeriod    time.Duration
+	allowPlaintext bool
+}
+
+func newWorkerCommand() *cobra.Command {
+	var settings workerFlags
+	command := &cobra.Command{
+		Use:   "worker --server URL",
+		Short: "Lend this machine's cores to a cluster",
+		Long: "Encodes the jobs that the cluster assigns. The worker keeps no state and only dials out.\n" +
+			"It reads the join token from --join-token-file or " + joinTokenVariable + ", and honours HTTPS_PROXY.\n" +
+			"On SIGTERM or SIGINT it finishes the jobs that fit into --grace-period and returns the others.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWorker(command.Context(), &settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&settings.servers, "server", nil, "base URL of a server or load balancer; repeat it or separate with commas")
+	flags.StringVar(&settings.joinTokenFile, "join-token-file", "", "file that holds the join token (default: $"+joinTokenVariable+")")
+	flags.StringVar(&settings.caFile, "ca-file", "", "PEM certificate of the cluster's authority (default: the system's authorities)")
+	flags.StringVar(&settings.name, "name", "", "name in logs and segment records (default: the host name with a random suffix)")
+	flags.IntVar(&settings.slots, "slots", 0, "number of concurrent encodes (default: the number of available cores)")
+	flags.DurationVar(&settings.gracePeriod, "grace-period", 5*time.Second, "time between SIGTERM and the loss of the machine")
+	flags.BoolVar(&settings.allowPlaintext, "allow-plaintext", false, "allow http:// addresses other than loopback, which exposes the join token")
+	_ = command.MarkFlagRequired("server") // Fails only for an undefined flag.
+	return command
+}
+
+// runWorker treats the cancellation of ctx as a preemption notice.
+func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) error {
+	options, err := settings.buildOptions()
+	if err != nil {
+		return err
+	}
+	options.Logger = logger.With("worker", options.Name)
+	role, err := worker.New(options)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { role.Preempt(settings.gracePeriod) })()
+	return role.Run(context.WithoutCancel(ctx))
+}
+
+func (f *workerFlags) buildOptions() (options worker.Options, err error) {
+	options = worker.Options{
+		Servers:    f.servers,
+		JoinToken:  os.Getenv(joinTokenVariable),
+		Name:       f.name,
+		Slots:      f.slots,
+		NewEncoder: synthetic.NewFromSettings,
+		Proxy:      http.ProxyFromEnvironment,
+	}
+	for _, server := range f.servers {
+		if !f.allowPlaintext && isPlaintextOffLoopback(server) {
+			return options, fmt.Errorf("--server %q would send the join token unencrypted; use https:// or pass --allow-plaintext", server)
+		}
+	}
+	if f.joinTokenFile != "" {
+		if options.JoinToken, err = config.ReadSecret(f.joinTokenFile); err != nil {
+			return options, fmt.Errorf("--join-token-file: %w", err)
+		}
+	} else if options.JoinToken == "" {
+		return options, fmt.Errorf("no join token: pass --join-token-file or set %s", joinTokenVariable)
+	}
+	if options.Name == "" {
+		options.Name = generateWorkerName()
+	}
+	if options.Slots == 0 {
+		options.Slots = min(runtime.GOMAXPROCS(0), workerproto.MaxSlots)
+	}
+	if f.caFile != "" {
+		certificates, err := os.ReadFile(f.caFile)
+		if err != nil {
+			return options, fmt.Errorf("--ca-file: %w", err)
+		}
+		options.TLSConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !options.TLSConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return options, fmt.Errorf("--ca-file %q holds no PEM certificate", f.caFile)
+		}
+	}
+	return options, nil
+}
+
+func isPlaintextOffLoopback(address string) bool {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Scheme != "http" || parsed.Hostname() == "localhost" {
+		return false
+	}
+	host, err := netip.ParseAddr(parsed.Hostname())
+	return err != nil || !host.IsLoopback()
+}
+
+var hostLabelPattern = regexp.MustCompile(`[A-Za-z0-9][A-Za-z0-9-]{0,47}`)
+
+func generateWorkerName() string {
+	hostName, _ := os.Hostname() // The fallback below applies after an error.
+	return fmt.Sprintf("%s-%06x", hostLabelPattern.FindString(hostName+".worker"), rand.N(1<<24))
+}
