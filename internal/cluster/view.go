@@ -2,9 +2,13 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 )
+
+// ErrNoQuorum refuses a request while View.HasQuorum is false.
+var ErrNoQuorum = errors.New("this server cannot reach a quorum of the metadata store; retry on another server")
 
 // ServerID is the compact form of a server's name. It is never 0.
 type ServerID uint32

@@ -22,9 +22,6 @@ const (
 	retryDelay      = 25 * time.Millisecond
 )
 
-// ErrNoQuorum is returned at once while this server is cut off from the metadata store.
-var ErrNoQuorum = errors.New("this server cannot reach a quorum of the metadata store; retry on another server")
-
 // Router routes requests to shard owners.
 type Router struct {
 	manager    *shard.Manager
@@ -50,7 +47,7 @@ func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration
 	for {
 		view, _ := r.membership.GetView()
 		if !view.HasQuorum {
-			return ErrNoQuorum
+			return cluster.ErrNoQuorum
 		}
 		ownership := r.manager.GetOwnership(id)
 		err := shard.ErrNotOwner
