@@ -1,0 +1,154 @@
+package scheduler
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+const (
+	// initialSpeed is assumed until any worker is measured. It is high, so that no job looks infeasible.
+	initialSpeed = 200e6
+	// speedWindow is the encode time, in seconds, over which a worker's speed is averaged.
+	speedWindow = 2.0
+	// minLearningRate is the weight of one sample in the estimates that all workers share.
+	minLearningRate = 0.005
+	// maxLogError bounds the influence of one sample on those estimates, and so that of a lying worker.
+	maxLogError = 0.5
+)
+
+// costModel holds what is learned across workers.
+type costModel struct {
+	// costs are the work per output pixel of each rendition. Updates keep their product at 1,
+	// because only ratios are observable: a common factor belongs to the workers' speeds.
+	costs            [media.MaxRenditionCount]float64
+	costSampleCounts [media.MaxRenditionCount]int
+	// typicalSpeed is assumed for a worker that is not measured yet.
+	typicalSpeed     float64
+	speedSampleCount int
+}
+
+func newCostModel() costModel {
+	model := costModel{typicalSpeed: initialSpeed}
+	for rendition := range model.costs {
+		model.costs[rendition] = 1
+	}
+	return model
+}
+
+// encodeSample is one encode as its worker reported it.
+type encodeSample struct {
+	rendition int
+	pixelRate float64
+}
+
+// learnCosts compares two consecutive encodes of one worker, whose speed cancels out.
+func (m *costModel) learnCosts(previous, current encodeSample) {
+	p, c := previous.rendition, current.rendition
+	if p == c || previous.pixelRate == 0 {
+		return
+	}
+	m.costSampleCounts[p]++
+	m.costSampleCounts[c]++
+	logError := math.Log(previous.pixelRate * m.costs[p] / (current.pixelRate * m.costs[c]))
+	rate := max(minLearningRate, 4/float64(8+min(m.costSampleCounts[p], m.costSampleCounts[c])))
+	factor := math.Exp(rate * min(max(logError, -maxLogError), maxLogError) / 2)
+	m.costs[c] *= factor
+	m.costs[p] /= factor
+}
+
+func (m *costModel) learnTypicalSpeed(speed float64) {
+	m.speedSampleCount++
+	logError := math.Log(speed / m.typicalSpeed)
+	if m.speedSampleCount > 8 {
+		logError = min(max(logError, -maxLogError), maxLogError)
+	}
+	m.typicalSpeed *= math.Exp(max(minLearningRate, 1/float64(m.speedSampleCount)) * logError)
+}
+
+// speedEstimate is the speed of one slot, from the worker's own reports. It guides matching only.
+type speedEstimate struct {
+	speed      float64 // 0 until measured.
+	bucket     int
+	evidence   float64 // Seconds of encoding behind speed, at most speedWindow.
+	lastSample encodeSample
+}
+
+func (e *speedEstimate) isMeasured() bool { return e.speed > 0 }
+
+func (e *speedEstimate) recordSpeed(speed, seconds float64) {
+	speed = min(max(speed, minSpeed), maxSpeed)
+	if e.isMeasured() && math.Abs(math.Log(speed/e.speed)) > maxLogError {
+		e.evidence = min(e.evidence, seconds) // The host's load has changed.
+	}
+	e.speed += (speed - e.speed) * seconds / (seconds + e.evidence)
+	e.evidence = min(e.evidence+seconds, speedWindow)
+	e.bucket = computeBucket(e.speed)
+}
+
+func (s *Scheduler) getSpeed(w *worker) float64 { return cmp.Or(w.speed, s.model.typicalSpeed) }
+
+func (w *worker) estimateUpload(rendition int) time.Duration {
+	return cmp.Or(w.uploadTimes[rendition], w.fetchTime)
+}
+
+// smoothDelay moves an estimate toward a sample. One outlier at most doubles a settled estimate.
+func smoothDelay(estimate, sample time.Duration) time.Duration {
+	if estimate == 0 {
+		return sample
+	}
+	return estimate + min((sample-estimate)/4, estimate)
+}
+
+func (s *Scheduler) recordEncode(a *attempt, encodeTime time.Duration) {
+	w := a.worker
+	sample := encodeSample{rendition: a.id.Rendition, pixelRate: a.task.pixels / encodeTime.Seconds()}
+	if s.tuning.CostLearning {
+		s.model.learnCosts(w.lastSample, sample)
+	}
+	w.lastSample = sample
+	w.recordSpeed(s.getWork(a.task)/encodeTime.Seconds(), encodeTime.Seconds())
+	// After a wait for a slot, the delay is only an upper bound of the transfer time.
+	if delay := s.now - a.assignedAt - encodeTime; a.hadFreeSlot || delay < w.fetchTime {
+		w.fetchTime = smoothDelay(w.fetchTime, delay)
+	}
+}
+
+func (s *Scheduler) recordAcceptance(a *attempt) {
+	w := a.worker
+	w.failureCount = 0
+	if a.isInherited {
+		return
+	}
+	if a.phase == uploading {
+		w.uploadTimes[a.id.Rendition] = smoothDelay(w.uploadTimes[a.id.Rendition], s.now-a.endsAt)
+	}
+	if len(w.attempts) >= w.slotLimit {
+		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
+	}
+	w.meter.recordAttempt(s.getWork(a.task), a.meterStart, w.readMeter(s.now))
+	if w.isMeasured() {
+		s.model.learnTypicalSpeed(w.speed)
+	}
+}
+
+// recordLateAttempt learns from an attempt that is stopped for being too slow. Without it, a worker
+// that never finishes would keep its old speed.
+func (s *Scheduler) recordLateAttempt(a *attempt) {
+	w := a.worker
+	if a.isInherited || w.liveness != responsive {
+		return
+	}
+	if slowdown := a.getSlowdown(); a.phase == encoding && slowdown > 1 {
+		w.recordSpeed(s.getSpeed(w)/slowdown, a.recentElapsed)
+	}
+	w.slotLimit = max(1, w.getUsableSlots()*3/4)
+	s.recordUnproductiveTime(a)
+	s.recordFailure(w)
+}
+
+func (s *Scheduler) recordUnproductiveTime(a *attempt) {
+	a.worker.meter.recordAttempt(0, a.meterStart, a.worker.readMeter(s.now))
+}

@@ -1,0 +1,110 @@
+package scheduler
+
+import (
+	"container/list"
+	"iter"
+	"math"
+	"math/bits"
+)
+
+const (
+	bucketCount = 1024
+	// bucketsPerOctave makes the speeds within one bucket differ by about 2%.
+	bucketsPerOctave = 32
+	// minSpeed and maxSpeed, in work per second, bound every estimate.
+	minSpeed = 1 << 10
+	maxSpeed = 1 << 41
+	// probeBucket holds the workers whose speed is unknown or stale. It sorts before every speed,
+	// so these workers are measured on small jobs.
+	probeBucket = 0
+)
+
+func computeBucket(speed float64) int {
+	return 1 + int(bucketsPerOctave*math.Log2(min(max(speed, minSpeed), maxSpeed)/minSpeed))
+}
+
+// speedIndex orders the available workers by speed, with constant-time updates.
+type speedIndex struct {
+	buckets     [bucketCount]list.List
+	occupied    [bucketCount / 64]uint64
+	workerCount int
+}
+
+func (x *speedIndex) insertWorker(w *worker, bucket int) {
+	w.indexBucket, w.indexElement = bucket, x.buckets[bucket].PushBack(w)
+	x.occupied[bucket/64] |= 1 << (bucket % 64)
+	x.workerCount++
+}
+
+func (x *speedIndex) removeWorker(w *worker) {
+	if w.indexElement == nil {
+		return
+	}
+	x.buckets[w.indexBucket].Remove(w.indexElement)
+	if x.buckets[w.indexBucket].Len() == 0 {
+		x.occupied[w.indexBucket/64] &^= 1 << (w.indexBucket % 64)
+	}
+	w.indexElement = nil
+	x.workerCount--
+}
+
+// iterateUpward yields the workers of the given bucket and all above it, slowest first.
+func (x *speedIndex) iterateUpward(bucket int) iter.Seq[*worker] {
+	return func(yield func(*worker) bool) {
+		mask := ^uint64(0) << (bucket % 64)
+		for word := bucket / 64; word < len(x.occupied); word, mask = word+1, ^uint64(0) {
+			for set := x.occupied[word] & mask; set != 0; set &= set - 1 {
+				if !x.yieldBucket(word*64+bits.TrailingZeros64(set), yield) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// iterateDownward yields all workers, fastest first.
+func (x *speedIndex) iterateDownward() iter.Seq[*worker] {
+	return func(yield func(*worker) bool) {
+		for word := len(x.occupied) - 1; word >= 0; word-- {
+			for set := x.occupied[word]; set != 0; set &^= 1 << (bits.Len64(set) - 1) {
+				if !x.yieldBucket(word*64+bits.Len64(set)-1, yield) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (x *speedIndex) yieldBucket(bucket int, yield func(*worker) bool) bool {
+	for element := x.buckets[bucket].Front(); element != nil; element = element.Next() {
+		if !yield(element.Value.(*worker)) {
+			return false
+		}
+	}
+	return true
+}
+
+// availabilityHeap implements heap.Interface over the busy workers, by availableAt.
+type availabilityHeap []*worker
+
+func (h availabilityHeap) Len() int           { return len(h) }
+func (h availabilityHeap) Less(i, j int) bool { return h[i].availableAt < h[j].availableAt }
+
+func (h availabilityHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *availabilityHeap) Push(value any) {
+	w := value.(*worker)
+	w.heapIndex = len(*h)
+	*h = append(*h, w)
+}
+
+func (h *availabilityHeap) Pop() any {
+	last := len(*h) - 1
+	w := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	w.heapIndex = -1
+	return w
+}

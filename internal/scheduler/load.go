@@ -1,0 +1,123 @@
+package scheduler
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// Load is what shedding needs to know about one server's scheduler.
+type Load struct {
+	// Capacity is the work per second of the usable workers, as proven by accepted results.
+	Capacity float64 `json:"capacity"`
+	// UnprovenCapacity is a guess for the usable workers that have no accepted result yet.
+	UnprovenCapacity float64 `json:"unproven_capacity"`
+	// Outgoing is the capacity on its way to other servers. It is not part of Capacity.
+	Outgoing map[cluster.ServerID]float64 `json:"outgoing,omitempty"`
+	// Backlog is the work of the jobs that wait for a worker, without those of bursting channels.
+	Backlog float64 `json:"backlog"`
+	// AbandonedWork is the total work of the jobs that never got an attempt. It only grows.
+	AbandonedWork float64 `json:"abandoned_work"`
+	// Costs are the work per output pixel of each rendition.
+	Costs [media.MaxRenditionCount]float64 `json:"costs"`
+
+	WorkerCount    int `json:"worker_count"`
+	SlotCount      int `json:"slot_count"`
+	BusySlotCount  int `json:"busy_slot_count"`
+	QueuedJobCount int `json:"queued_job_count"`
+	OpenJobCount   int `json:"open_job_count"`
+}
+
+// PoolStatus sums the usable workers of one pool.
+type PoolStatus struct {
+	Name          string  `json:"name"`
+	WorkerCount   int     `json:"worker_count"`
+	SlotCount     int     `json:"slot_count"`
+	BusySlotCount int     `json:"busy_slot_count"`
+	Capacity      float64 `json:"capacity"`
+}
+
+// Counters are totals since the scheduler was created.
+type Counters struct {
+	AddedJobs       uint64
+	AcceptedResults uint64
+	AbandonedJobs   uint64 // No worker could finish them in time.
+	RejectedInputs  uint64
+	Assignments     uint64 // Retries and hedges included.
+	Retries         uint64
+	Hedges          uint64
+	ExpiredLeases   uint64
+	FailedAttempts  uint64
+	AbortedAttempts uint64 // Predicted to miss their deadline.
+	Preemptions     uint64
+	AdoptedAttempts uint64
+	ReleasedWorkers uint64
+}
+
+// GetCounters returns the totals.
+func (s *Scheduler) GetCounters() Counters { return s.counters }
+
+// GetLoad returns the current load. It scans all workers, so it is meant for periodic reports.
+func (s *Scheduler) GetLoad(now time.Duration) Load {
+	s.advanceClock(now)
+	load := Load{
+		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, Costs: s.model.costs,
+		QueuedJobCount: len(s.burstQueue.tasks), OpenJobCount: len(s.tasks),
+	}
+	var total PoolStatus
+	for _, w := range s.workers {
+		switch {
+		case w.destination != 0:
+			load.Outgoing[w.destination] += w.getCapacity()
+		case w.isUsable(s.now):
+			total.addWorker(w)
+			if w.meter.slotSeconds == 0 {
+				load.UnprovenCapacity += s.model.typicalSpeed
+			}
+		}
+	}
+	load.Capacity, load.WorkerCount, load.SlotCount, load.BusySlotCount = total.Capacity, total.WorkerCount, total.SlotCount, total.BusySlotCount
+	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return t.endsAt <= s.now })
+	for _, t := range s.transfers {
+		load.Outgoing[t.destination] += t.capacity
+	}
+	for _, queue := range s.queues {
+		load.QueuedJobCount += len(queue.tasks)
+		for _, t := range queue.tasks {
+			load.Backlog += s.getWork(t)
+		}
+	}
+	return load
+}
+
+// GetPools returns the pools that have usable workers, sorted by name.
+func (s *Scheduler) GetPools() []PoolStatus {
+	byName := map[string]*PoolStatus{}
+	for _, w := range s.workers {
+		if w.isUsable(s.now) {
+			if byName[w.pool] == nil {
+				byName[w.pool] = &PoolStatus{Name: w.pool}
+			}
+			byName[w.pool].addWorker(w)
+		}
+	}
+	pools := make([]PoolStatus, 0, len(byName))
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		pools = append(pools, *byName[name])
+	}
+	return pools
+}
+
+func (p *PoolStatus) addWorker(w *worker) {
+	p.WorkerCount++
+	p.SlotCount += w.slots
+	p.Capacity += w.getCapacity()
+	for _, a := range w.attempts {
+		if a.phase == encoding {
+			p.BusySlotCount++
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+const (
+	// progressDecay is the weight that older progress keeps at each heartbeat.
+	progressDecay = 0.75
+	// progressPrior is the evidence, in seconds, that an attempt runs at its worker's usual speed.
+	// It keeps an encoder's start-up delay from looking like a stall.
+	progressPrior = 0.5
+	// abortLateness is the predicted lateness at which an attempt is cancelled rather than hedged.
+	abortLateness = 500 * time.Millisecond
+	// minUploadTimeout is the shortest time after which an unfinished upload is hedged.
+	minUploadTimeout = time.Second
+	// inheritedLifetime bounds how long another server's job occupies a slot: no deadline is later.
+	inheritedLifetime = 2 * media.TargetDuration
+)
+
+// prediction estimates when an attempt's encode ends. All instants are arrival times at the server.
+type prediction struct {
+	fraction   float64
+	observedAt time.Duration // When fraction was reached.
+	// recentElapsed and recentExpected are decaying sums, in seconds, of the time that has passed
+	// and of the time that the progress made in it should have taken.
+	recentElapsed, recentExpected float64
+	endsAt                        time.Duration
+	isLate                        bool
+}
+
+// getSlowdown returns the ratio of the attempt's recent pace to the expected one.
+func (p *prediction) getSlowdown() float64 {
+	return (p.recentElapsed + progressPrior) / (p.recentExpected + progressPrior)
+}
+
+func (a *attempt) predictAcceptance() time.Duration {
+	return a.endsAt + a.worker.estimateUpload(a.id.Rendition)
+}
+
+// clampFraction also maps NaN to 0.
+func clampFraction(fraction float64) float64 {
+	if fraction > 0 {
+		return min(fraction, 1)
+	}
+	return 0
+}
+
+// estimateEncodeSeconds returns the whole encode time of an attempt at its worker's usual speed.
+func (s *Scheduler) estimateEncodeSeconds(a *attempt) float64 {
+	if a.task == nil {
+		return media.TargetDuration.Seconds()
+	}
+	return s.getWork(a.task) / s.getSpeed(a.worker)
+}
+
+func (s *Scheduler) recordProgress(a *attempt, fraction float64) {
+	if a.phase != encoding || s.now <= a.observedAt {
+		return
+	}
+	fraction = max(a.fraction, clampFraction(fraction))
+	a.recentElapsed = a.recentElapsed*progressDecay + (s.now - a.observedAt).Seconds()
+	a.recentExpected = a.recentExpected*progressDecay + (fraction-a.fraction)*s.estimateEncodeSeconds(a)
+	a.fraction, a.observedAt = fraction, s.now
+}
+
+// predictAttempts replays the worker's queue: it sets each attempt's endsAt, and the worker's freeAt.
+func (s *Scheduler) predictAttempts(w *worker) {
+	slotCount, ends := max(1, w.getUsableSlots()), s.slotEnds[:0]
+	for _, a := range w.attempts {
+		if a.phase == uploading {
+			continue
+		}
+		if a.phase == waiting && len(ends) < slotCount {
+			a.phase, a.observedAt = encoding, max(s.now, a.assignedAt+w.fetchTime)
+		}
+		if a.phase == encoding {
+			a.endsAt = a.observedAt + toDuration((1-a.fraction)*s.estimateEncodeSeconds(a)*a.getSlowdown())
+			if a.endsAt <= s.now { // An overdue encode is expected to take as long again.
+				a.endsAt = s.now + max(s.now-a.endsAt, TickInterval)
+			}
+			ends = append(ends, a.endsAt)
+			continue
+		}
+		slot := slices.Index(ends, slices.Min(ends))
+		a.endsAt = max(ends[slot], a.assignedAt+w.fetchTime) + toDuration(s.estimateEncodeSeconds(a))
+		ends[slot] = a.endsAt
+	}
+	w.freeAt = s.now
+	if len(ends) >= slotCount {
+		slices.Sort(ends)
+		w.freeAt = ends[len(ends)-slotCount]
+	}
+	s.slotEnds = ends
+}
+
+// reviewAttempts hedges the worker's attempts that are predicted late, and aborts the hopeless ones.
+func (s *Scheduler) reviewAttempts(w *worker) {
+	s.predictAttempts(w)
+	for _, a := range slices.Backward(w.attempts) {
+		if a.task == nil {
+			if s.now-a.assignedAt > inheritedLifetime {
+				s.endAttempt(a)
+			}
+			continue
+		}
+		lateness := a.predictAcceptance() - a.task.Deadline
+		isLate := lateness > 0
+		if a.phase == uploading {
+			isLate = s.now-a.endsAt > max(minUploadTimeout, 3*w.estimateUpload(a.id.Rendition))
+		}
+		switch {
+		case a.phase == waiting && isLate:
+			s.cancelAttempt(a)
+		case a.phase == encoding && s.tuning.Feasibility && s.isHopeless(a, lateness):
+			s.counters.AbortedAttempts++
+			s.recordLateAttempt(a)
+			s.cancelAttempt(a)
+		case isLate != a.isLate:
+			a.isLate = isLate
+			s.updateTask(a.task)
+		}
+	}
+	s.updateWorker(w)
+}
+
+// isHopeless requires reported progress, because an encoder may report none until it ends.
+func (s *Scheduler) isHopeless(a *attempt, lateness time.Duration) bool {
+	return a.fraction > 0 && lateness > abortLateness+(a.endsAt-s.now)/4
+}

@@ -1,0 +1,61 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+// transferDuration is how long a released worker takes to reconnect and be measured elsewhere.
+const transferDuration = time.Second
+
+// transfer is the capacity of a released worker that its destination does not report yet.
+type transfer struct {
+	destination cluster.ServerID
+	capacity    float64
+	endsAt      time.Duration
+}
+
+// ReleaseWorkers moves workers with about the given capacity to another server. They get no new
+// jobs, and each is released when it has delivered the ones it holds. An infinite capacity moves all.
+func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.ServerID, capacity float64) {
+	s.advanceClock(now)
+	var candidates []*worker
+	for _, w := range s.workers {
+		if w.isUsable(s.now) && w.liveness == responsive {
+			candidates = append(candidates, w)
+		}
+	}
+	// Those that drain first move first, so that the destination gets them soon.
+	slices.SortStableFunc(candidates, func(a, b *worker) int { return cmp.Compare(s.estimateDrain(a), s.estimateDrain(b)) })
+	for _, w := range candidates {
+		// Moving a worker of more than twice the remainder would increase the imbalance.
+		if workerCapacity := s.estimateCapacity(w); workerCapacity < 2*capacity {
+			capacity -= workerCapacity
+			w.destination = destination
+			s.updateWorker(w)
+		}
+	}
+}
+
+func (s *Scheduler) estimateDrain(w *worker) time.Duration {
+	drainedAt := s.now
+	for _, a := range w.attempts {
+		drainedAt = max(drainedAt, a.endsAt)
+	}
+	return drainedAt
+}
+
+// estimateCapacity values a worker without accepted results as one typical slot.
+func (s *Scheduler) estimateCapacity(w *worker) float64 {
+	return cmp.Or(w.getCapacity(), s.model.typicalSpeed)
+}
+
+func (s *Scheduler) releaseWorker(w *worker) {
+	s.counters.ReleasedWorkers++
+	s.transfers = append(s.transfers, transfer{w.destination, w.getCapacity(), s.now + transferDuration})
+	s.actions = append(s.actions, Action{Kind: ActionRelease, Worker: w.id, Server: w.destination})
+	s.removeWorker(w)
+}

@@ -1,0 +1,188 @@
+package scheduler
+
+import (
+	"container/heap"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// WorkerID names one connection of a worker. It is never 0 and never reused.
+type WorkerID uint64
+
+// Worker is what a worker states when it connects.
+type Worker struct {
+	ID    WorkerID
+	Pool  string
+	Slots int
+	// Running lists the jobs that the worker received from an earlier server and is still encoding.
+	Running []Progress
+}
+
+// Progress says how far one encode is.
+type Progress struct {
+	Job      job.ID
+	Fraction float64 // In [0, 1].
+}
+
+const (
+	// initialSlotLimit is the number of slots that a worker may use before it has delivered results.
+	initialSlotLimit = 4
+	// assignAheadMargin is added to a worker's transfer time to absorb prediction errors.
+	assignAheadMargin = 40 * time.Millisecond
+	// staleSpeedAge is the idle time after which a worker is measured again.
+	staleSpeedAge = 10 * time.Second
+	// maxAssignmentsPerSlot bounds the jobs that one worker holds, uploads included.
+	maxAssignmentsPerSlot = 8
+)
+
+type worker struct {
+	id    WorkerID
+	pool  string
+	slots int // As claimed.
+	// slotLimit grows with accepted results and shrinks with late ones, like a congestion window,
+	// so a false slot count captures few jobs.
+	slotLimit int
+	attempts  []*attempt // In order of assignment.
+
+	lease
+	speedEstimate
+	meter capacityMeter
+	// fetchTime is the delay from an assignment to the start of its encode, as seen by the server.
+	fetchTime time.Duration
+	// uploadTimes are the delays from the end of an encode to the acceptance of its result.
+	uploadTimes [media.MaxRenditionCount]time.Duration
+
+	failureCount   int // Consecutive.
+	suspendedUntil time.Duration
+	isLeaving      bool
+	isRemoved      bool
+	destination    cluster.ServerID // Set while the worker drains in order to move.
+
+	lastAssignedAt time.Duration
+	freeAt         time.Duration // When the next slot is predicted to be free.
+	availableAt    time.Duration // When the next job should be assigned.
+
+	// A worker is in at most one of Scheduler.available and Scheduler.busy.
+	indexElement *list.Element
+	indexBucket  int
+	heapIndex    int
+	listIndex    int
+}
+
+func (w *worker) getUsableSlots() int { return min(w.slots, w.slotLimit) }
+
+// isUsable reports whether the worker counts as capacity of this server.
+func (w *worker) isUsable(now time.Duration) bool {
+	return w.liveness != expired && !w.isLeaving && !w.isRemoved && w.destination == 0 && now >= w.suspendedUntil && w.slots > 0
+}
+
+func (w *worker) findAttempt(id job.ID) *attempt {
+	for _, a := range w.attempts {
+		if a.id == id {
+			return a
+		}
+	}
+	return nil
+}
+
+// AddWorker attaches a worker. Its running jobs occupy slots, and count as attempts if those jobs
+// are open here or are added later.
+func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
+	s.RemoveWorker(now, hello.ID)
+	w := &worker{
+		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
+		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers),
+	}
+	s.workersByID[w.id] = w
+	s.workers = append(s.workers, w)
+	for _, progress := range hello.Running[:min(len(hello.Running), w.slots)] {
+		s.inheritAttempt(w, progress)
+	}
+	s.updateWorker(w)
+}
+
+// RemoveWorker detaches a worker whose connection has ended, and queues its jobs again.
+func (s *Scheduler) RemoveWorker(now time.Duration, id WorkerID) {
+	s.advanceClock(now)
+	if w := s.workersByID[id]; w != nil {
+		s.removeWorker(w)
+	}
+}
+
+func (s *Scheduler) removeWorker(w *worker) {
+	w.isRemoved = true
+	for len(w.attempts) > 0 {
+		s.endAttempt(w.attempts[0])
+	}
+	s.updateWorker(w)
+	delete(s.workersByID, w.id)
+	last := len(s.workers) - 1
+	s.workers[w.listIndex], s.workers[last].listIndex = s.workers[last], w.listIndex
+	s.workers = slices.Delete(s.workers, last, last+1)
+}
+
+// SetSlots changes a worker's slot count; 0 pauses it. Jobs that already have a slot keep it.
+func (s *Scheduler) SetSlots(now time.Duration, id WorkerID, slots int) {
+	if w := s.renewLease(now, id); w != nil {
+		w.slots = min(max(slots, 0), MaxSlotCount)
+		s.cancelAttempts(w, func(a *attempt) bool { return a.phase == waiting })
+	}
+}
+
+// NotifyPreemption reports that a worker will be stopped after grace. It stops counting as capacity,
+// and the jobs that it cannot deliver by then are given to others at once.
+func (s *Scheduler) NotifyPreemption(now time.Duration, id WorkerID, grace time.Duration) {
+	if w := s.renewLease(now, id); w != nil {
+		w.isLeaving, w.destination = true, 0
+		s.cancelAttempts(w, func(a *attempt) bool { return a.phase != uploading && a.predictAcceptance()-s.now > grace })
+	}
+}
+
+// QuarantineWorker cancels a worker's attempts, discards its measured capacity, and gives it no job
+// for the given duration.
+func (s *Scheduler) QuarantineWorker(now time.Duration, id WorkerID, duration time.Duration) {
+	s.advanceClock(now)
+	if w := s.workersByID[id]; w != nil {
+		w.suspendedUntil = s.now + duration
+		s.cancelAttempts(w, func(*attempt) bool { return true })
+		w.meter, w.slotLimit = capacityMeter{}, 1
+	}
+}
+
+// updateWorker predicts the worker's attempts again, and files it as available, busy or neither.
+// Every change to a worker or its attempts ends with a call to it.
+func (s *Scheduler) updateWorker(w *worker) {
+	s.predictAttempts(w)
+	acceptsJobs := w.isUsable(s.now) && w.liveness == responsive && len(w.attempts) < maxAssignmentsPerSlot*w.getUsableSlots()
+	w.availableAt = w.freeAt
+	if s.tuning.AssignAhead && w.isMeasured() {
+		w.availableAt -= w.fetchTime + assignAheadMargin
+	}
+	isAvailable := acceptsJobs && w.availableAt <= s.now
+
+	switch isBusy := acceptsJobs && !isAvailable; {
+	case isBusy && w.heapIndex < 0:
+		heap.Push(&s.busy, w)
+	case isBusy:
+		heap.Fix(&s.busy, w.heapIndex)
+	case w.heapIndex >= 0:
+		heap.Remove(&s.busy, w.heapIndex)
+	}
+
+	bucket := w.bucket
+	if len(w.attempts) == 0 && s.now-w.lastAssignedAt > staleSpeedAge {
+		bucket = probeBucket
+	}
+	if !isAvailable || bucket != w.indexBucket {
+		s.available.removeWorker(w)
+	}
+	if isAvailable && w.indexElement == nil {
+		s.available.insertWorker(w, bucket)
+		s.needsMatch = true
+	}
+}

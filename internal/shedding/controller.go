@@ -1,0 +1,240 @@
+package shedding
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+const (
+	// serverTimeout is the time without a report after which a server counts as failed.
+	serverTimeout = 4 * ReportInterval
+	// startupHold is how long a new controller collects reports before it moves the line.
+	startupHold = 2 * ReportInterval
+	// failoverHold is how long the line stays while a failed server's workers and shards move.
+	failoverHold = 4 * time.Second
+)
+
+// Options configures a Controller. A zero field selects its default.
+type Options struct {
+	Tuning *Tuning
+}
+
+// Tuning holds the policy parameters. The simulator varies them to measure each mechanism;
+// journal/shedding.md has the results.
+type Tuning struct {
+	// Utilization is the share of the capacity that is admitted while jobs do not queue up, in (0, 1].
+	Utilization float64 `yaml:"utilization"`
+	// RestoreHold is how long capacity must have lasted before it is used, once it has proven unstable.
+	RestoreHold time.Duration `yaml:"restore_hold"`
+	// FastRestoreHold applies instead while capacity has not proven unstable.
+	FastRestoreHold time.Duration `yaml:"fast_restore_hold"`
+	// TargetBacklog is the queued work, in time at full capacity, above which less is admitted.
+	TargetBacklog time.Duration `yaml:"target_backlog"`
+	// DrainTime is the time in which an excess backlog is worked off. 0 ignores the backlog.
+	DrainTime time.Duration `yaml:"drain_time"`
+	// Rebalancing moves workers between servers in proportion to their admitted demand.
+	Rebalancing bool `yaml:"rebalancing"`
+}
+
+// NewDefaultTuning returns the parameters that the product uses.
+func NewDefaultTuning() Tuning {
+	return Tuning{
+		Utilization:     0.985,
+		RestoreHold:     20 * time.Second,
+		FastRestoreHold: time.Second,
+		TargetBacklog:   400 * time.Millisecond,
+		DrainTime:       5 * time.Second,
+		Rebalancing:     true,
+	}
+}
+
+// Status is the controller's view of the cluster. Capacity and demand are work per second.
+type Status struct {
+	Line         Line           `json:"line"`
+	Capacity     float64        `json:"capacity"`
+	Demand       float64        `json:"demand"`
+	Admitted     float64        `json:"admitted"`
+	Backlog      float64        `json:"backlog"`
+	ChannelCount int            `json:"channel_count"`
+	WorkerCount  int            `json:"worker_count"`
+	SlotCount    int            `json:"slot_count"`
+	Servers      []ServerStatus `json:"servers"`
+}
+
+// ServerStatus is one server's part of a Status.
+type ServerStatus struct {
+	Server       cluster.ServerID `json:"server"`
+	Capacity     float64          `json:"capacity"` // Includes workers on their way to the server.
+	Demand       float64          `json:"demand"`
+	Admitted     float64          `json:"admitted"`
+	ChannelCount int              `json:"channel_count"`
+	WorkerCount  int              `json:"worker_count"`
+}
+
+type serverState struct {
+	Report
+	reportedAt time.Duration
+	// incoming is the capacity that other servers have released to this one.
+	incoming float64
+	// abandonedWork has accumulated since the last decision.
+	abandonedWork float64
+	moves         []Move // To be sent with the next directive.
+}
+
+// Controller computes the cluster's cut line and worker moves. All its state is soft.
+// It is not safe for concurrent use.
+type Controller struct {
+	tuning  Tuning
+	servers []*serverState // Sorted by ID.
+	line    Line
+	budget  budgetState
+
+	hasDecided      bool
+	holdUntil       time.Duration
+	decidedAt       time.Duration
+	nextRebalanceAt time.Duration
+}
+
+// NewController returns a controller that continues from the lines that the servers report.
+func NewController(options Options) (*Controller, error) {
+	t := *cmp.Or(options.Tuning, new(NewDefaultTuning()))
+	if !(t.Utilization > 0 && t.Utilization <= 1) {
+		return nil, fmt.Errorf("utilization %v is outside (0, 1]", t.Utilization)
+	}
+	if min(t.RestoreHold, t.FastRestoreHold, t.TargetBacklog, t.DrainTime) < 0 {
+		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)
+	}
+	return &Controller{tuning: t, budget: newBudgetState(t)}, nil
+}
+
+// HandleReport records a server's report and returns its directive. It decides at most twice per
+// ReportInterval, so its cost grows linearly with the number of servers.
+func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
+	if len(c.servers) == 0 {
+		c.holdUntil, c.decidedAt = now+startupHold, now
+	}
+	server := c.recordReport(now, report)
+	if !c.hasDecided && report.Line.shedsMoreThan(c.line) {
+		c.line = report.Line
+	}
+	if now-c.decidedAt >= ReportInterval/2 {
+		c.decide(now)
+	}
+	directive := Directive{Line: c.line, Moves: server.moves}
+	server.moves = nil
+	return directive
+}
+
+func (c *Controller) recordReport(now time.Duration, report Report) *serverState {
+	index, found := c.findServer(report.Server)
+	if !found {
+		c.servers = slices.Insert(c.servers, index, &serverState{Report: report})
+	}
+	server := c.servers[index]
+	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
+	server.Report, server.reportedAt = report, now
+	return server
+}
+
+func (c *Controller) findServer(id cluster.ServerID) (index int, found bool) {
+	return slices.BinarySearchFunc(c.servers, id, func(s *serverState, id cluster.ServerID) int { return cmp.Compare(s.Server, id) })
+}
+
+func (c *Controller) decide(now time.Duration) {
+	elapsed := now - c.decidedAt
+	c.decidedAt = now
+	c.servers = slices.DeleteFunc(c.servers, func(s *serverState) bool {
+		hasFailed := now-s.reportedAt > serverTimeout
+		if hasFailed && s.ChannelCount+s.Load.WorkerCount > 0 {
+			c.holdUntil = now + failoverHold
+		}
+		return hasFailed
+	})
+	total := c.sumReports()
+	if now >= c.holdUntil {
+		if !c.hasDecided && c.line.IsShedding() {
+			c.budget.inheritLimit(now, total)
+		}
+		c.hasDecided = true
+		c.moveLine(total, c.budget.computeBudget(now, elapsed, total, c.line.IsShedding()))
+	}
+	if c.tuning.Rebalancing && c.hasDecided && now >= c.nextRebalanceAt {
+		c.planMoves(now, total)
+	}
+}
+
+// totals sums the latest reports.
+type totals struct {
+	capacity, unprovenCapacity float64
+	demand, admitted           float64
+	backlog, abandonedWork     float64
+	slotsPerServer             float64
+	isLineApplied              bool // Whether admitted was measured under the current line.
+}
+
+func (c *Controller) sumReports() totals {
+	total := totals{isLineApplied: true}
+	for _, server := range c.servers {
+		server.incoming = 0
+	}
+	for _, server := range c.servers {
+		for destination, capacity := range server.Load.Outgoing {
+			if index, found := c.findServer(destination); found {
+				c.servers[index].incoming += capacity
+			}
+		}
+	}
+	for _, server := range c.servers {
+		total.capacity += server.Load.Capacity + server.incoming
+		total.unprovenCapacity += server.Load.UnprovenCapacity
+		total.demand += server.Demand
+		total.admitted += server.Admitted
+		total.backlog += server.Load.Backlog
+		total.abandonedWork += server.abandonedWork
+		total.slotsPerServer += float64(server.Load.SlotCount) / float64(len(c.servers))
+		total.isLineApplied = total.isLineApplied && server.Line == c.line
+		server.abandonedWork = 0
+	}
+	return total
+}
+
+// moveLine moves the line if the admitted work has left the budget's range.
+func (c *Controller) moveLine(total totals, budget budgetRange) {
+	mustShed := total.admitted > budget.shedAbove
+	mayRestore := c.line.IsShedding() && total.isLineApplied && (total.admitted < budget.restoreBelow || total.demand <= budget.target)
+	if !mustShed && !mayRestore {
+		return
+	}
+	var groups []DemandGroup
+	for _, server := range c.servers {
+		groups = append(groups, server.Groups...)
+	}
+	slices.SortStableFunc(groups, func(a, b DemandGroup) int { return a.Rank.Compare(b.Rank) })
+	if line := findLine(groups, budget.target); line.shedsMoreThan(c.line) == mustShed {
+		c.line = line
+	}
+}
+
+// GetStatus returns the sums of the latest reports.
+func (c *Controller) GetStatus() Status {
+	status := Status{Line: c.line, Servers: make([]ServerStatus, 0, len(c.servers))}
+	for _, server := range c.servers {
+		capacity := server.Load.Capacity + server.incoming
+		status.Servers = append(status.Servers, ServerStatus{
+			Server: server.Server, Capacity: capacity, Demand: server.Demand, Admitted: server.Admitted,
+			ChannelCount: server.ChannelCount, WorkerCount: server.Load.WorkerCount,
+		})
+		status.Capacity += capacity
+		status.Demand += server.Demand
+		status.Admitted += server.Admitted
+		status.Backlog += server.Load.Backlog
+		status.ChannelCount += server.ChannelCount
+		status.WorkerCount += server.Load.WorkerCount
+		status.SlotCount += server.Load.SlotCount
+	}
+	return status
+}

@@ -1,0 +1,77 @@
+package shedding
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// rebalanceInterval lets released workers appear in their destination's reports before the next plan.
+	rebalanceInterval = 1500 * time.Millisecond
+	// minImbalance is the smallest shortfall, relative to a server's fair share, that is corrected.
+	minImbalance = 0.005
+	// backlogHorizon is the time in which a server should work off its backlog with borrowed workers.
+	backlogHorizon = 20 * time.Second
+)
+
+// planMoves gives every server capacity in proportion to its admitted demand. One line applies to
+// all, so a server below its share would miss deadlines while the others have idle workers.
+func (c *Controller) planMoves(now time.Duration, total totals) {
+	type balance struct {
+		server  *serverState
+		surplus float64
+	}
+	getNeed := func(server *serverState) float64 {
+		if server.Draining {
+			return 0
+		}
+		return server.Admitted + server.Load.Backlog/backlogHorizon.Seconds()
+	}
+	var totalNeed, totalSupply float64
+	for _, server := range c.servers {
+		totalNeed += getNeed(server)
+		totalSupply += server.getSupply()
+	}
+	if totalNeed == 0 || totalSupply == 0 || !total.isLineApplied {
+		return
+	}
+	// With spare capacity a larger imbalance is harmless, and every move costs a reconnect.
+	tolerance := min(max(minImbalance, (1-totalNeed/totalSupply)/8), 0.1)
+	var donors, recipients []balance
+	hasDrainingDonor := slices.ContainsFunc(c.servers, func(s *serverState) bool { return s.Draining && s.Load.WorkerCount > 0 })
+	for _, server := range c.servers {
+		share := totalSupply * getNeed(server) / totalNeed
+		switch surplus := server.getSupply() - share; {
+		case surplus > 0:
+			donors = append(donors, balance{server, surplus})
+		case -surplus > tolerance*share || hasDrainingDonor && surplus < 0:
+			recipients = append(recipients, balance{server, surplus})
+		}
+	}
+	slices.SortStableFunc(donors, func(a, b balance) int { return cmp.Compare(b.surplus, a.surplus) })
+	slices.SortStableFunc(recipients, func(a, b balance) int { return cmp.Compare(a.surplus, b.surplus) })
+	for _, recipient := range recipients {
+		for deficit := -recipient.surplus; deficit > 0 && len(donors) > 0; {
+			donor := &donors[0]
+			capacity := min(deficit, donor.surplus)
+			deficit -= capacity
+			move := Move{To: recipient.server.Server, Capacity: capacity}
+			if donor.surplus -= capacity; donor.surplus <= 0 {
+				donors = donors[1:]
+				if donor.server.Draining {
+					move.Capacity = math.MaxFloat32
+				}
+			}
+			donor.server.moves = append(donor.server.moves, move)
+			c.nextRebalanceAt = now + rebalanceInterval
+		}
+	}
+}
+
+// getSupply returns the capacity that the server has or is about to have. A worker that has just
+// arrived is both incoming and unproven.
+func (s *serverState) getSupply() float64 {
+	return s.Load.Capacity + max(s.incoming, s.Load.UnprovenCapacity)
+}

@@ -1,0 +1,39 @@
+package shedding
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/scheduler"
+)
+
+// ReportInterval is the period at which every server builds and sends a Report.
+const ReportInterval = 250 * time.Millisecond
+
+// Report is one server's message to the controller. Its size does not depend on the number of
+// channels. It is complete, so a new controller needs nothing from its predecessor.
+type Report struct {
+	Server cluster.ServerID `json:"server"`
+	// Draining is set by the caller to have the server's workers moved away.
+	Draining bool           `json:"draining,omitempty"`
+	Load     scheduler.Load `json:"load"`
+	// Line is the line in force on the server.
+	Line         Line `json:"line"`
+	ChannelCount int  `json:"channel_count"`
+	// Demand is the work per second of the full ladder, and Admitted the part that Line admits.
+	Demand   float64       `json:"demand"`
+	Admitted float64       `json:"admitted"`
+	Groups   []DemandGroup `json:"groups"` // Sorted by rank.
+}
+
+// Directive is the controller's answer to a Report.
+type Directive struct {
+	Line  Line   `json:"line"`
+	Moves []Move `json:"moves,omitempty"`
+}
+
+// Move asks the reporting server to release workers to another server.
+type Move struct {
+	To       cluster.ServerID `json:"to"`
+	Capacity float64          `json:"capacity"`
+}
