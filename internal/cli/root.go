@@ -18,6 +18,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.SetFlagErrorFunc(appendHelpHint)
 	root.AddCommand(
+		newWorkerCommand(),
 		newVersionCommand(),
 	)
 	return root
