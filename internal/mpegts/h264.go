@@ -1,0 +1,74 @@
+package mpegts
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// Limits of the picture size. They admit 2160p in either orientation and 32:9 at 1440 lines.
+const (
+	minDimension  = 16
+	maxDimension  = 8192
+	maxPixelCount = 4096 * 2304
+)
+
+var shortStartCode = []byte{0, 0, 1}
+
+// IterateHeaders yields the type and bytes of each NAL unit of an Annex B access unit up to the
+// first slice. The slice is yielded with everything after it, so picture data is never scanned.
+func IterateHeaders(accessUnit []byte) iter.Seq2[h264.NALUType, []byte] {
+	return func(yield func(h264.NALUType, []byte) bool) {
+		_, rest, _ := bytes.Cut(accessUnit, shortStartCode)
+		for len(rest) > 0 {
+			unitType := h264.NALUType(rest[0] & 0x1f)
+			if IsSlice(unitType) {
+				yield(unitType, rest)
+				return
+			}
+			var unit []byte
+			unit, rest, _ = bytes.Cut(rest, shortStartCode)
+			if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && !yield(unitType, unit) {
+				return
+			}
+		}
+	}
+}
+
+// IsSlice reports whether a NAL unit of this type holds picture data.
+func IsSlice(unitType h264.NALUType) bool {
+	return unitType >= h264.NALUTypeNonIDR && unitType <= h264.NALUTypeIDR
+}
+
+// IsKeyframe reports whether an Annex B access unit is an IDR picture.
+func IsKeyframe(accessUnit []byte) bool {
+	for unitType := range IterateHeaders(accessUnit) {
+		if unitType == h264.NALUTypeIDR {
+			return true
+		}
+	}
+	return false
+}
+
+// ParseSPS returns the size and VideoCodec of a sequence parameter set, and its FrameRate if it
+// declares a plausible one.
+func ParseSPS(unit []byte) (media.Format, error) {
+	var sps h264.SPS
+	if err := sps.Unmarshal(unit); err != nil {
+		return media.Format{}, fmt.Errorf("invalid H.264 sequence parameter set: %w", err)
+	}
+	width, height := sps.Width(), sps.Height()
+	if min(width, height) < minDimension || max(width, height) > maxDimension || width*height > maxPixelCount {
+		return media.Format{}, fmt.Errorf("video size %dx%d is outside the limits: %d to %d per side, %d pixels",
+			width, height, minDimension, maxDimension, maxPixelCount)
+	}
+	format := media.Format{Width: width, Height: height, VideoCodec: fmt.Sprintf("avc1.%x", unit[1:4])}
+	if rate := sps.FPS(); rate >= 1 && rate <= MaxFrameRate {
+		format.FrameRate = rate
+	}
+	return format, nil
+}
