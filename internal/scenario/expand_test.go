@@ -86,7 +86,9 @@ func TestEncodeEndCrossesPausesAndSlowdowns(t *testing.T) {
 		{Interval{2 * time.Second, 10 * time.Second}, 0}, {Interval{11 * time.Second, 15 * time.Second}, 0.5},
 	}}
 	for pixelCount, expected := range map[int64]float64{50: 1.5, 150: 10.5, 300: 13, 500: 16} {
-		require.InDelta(t, expected, plan.GetEncodeEnd(worker, time.Second, pixelCount).Seconds(), 1e-6)
+		end := plan.GetEncodeEnd(worker, time.Second, pixelCount)
+		require.InDelta(t, expected, end.Seconds(), 1e-6)
+		require.InDelta(t, pixelCount, plan.CountEncodedPixels(worker, time.Second, end), 1e-3)
 	}
 }
 

@@ -96,6 +96,9 @@ type SpeedChange struct {
 	Factor float64 // 0 is a pause, which also suspends the worker's network traffic.
 }
 
+// IsPause reports whether the worker is suspended instead of slowed.
+func (c SpeedChange) IsPause() bool { return c.Factor == 0 }
+
 // GetStopTime returns when the worker stops running: at End, or after its grace period.
 func (w *Worker) GetStopTime() time.Duration {
 	if w.Exit == ExitNotice && w.End != Never {
@@ -138,6 +141,16 @@ func (p *Plan) GetEncodeEnd(w *Worker, start time.Duration, pixelCount int64) ti
 		now = change.End
 	}
 	return min(Never, now+time.Duration(remaining))
+}
+
+// CountEncodedPixels returns the output pixels that one of the worker's slots produces between
+// start and end. It is the inverse of GetEncodeEnd.
+func (p *Plan) CountEncodedPixels(w *Worker, start, end time.Duration) float64 {
+	seconds := (end - start).Seconds()
+	for _, change := range w.Changes {
+		seconds += (change.Factor - 1) * max(0, min(end, change.End)-max(start, change.Start)).Seconds()
+	}
+	return seconds * p.SlotPixelRate * w.Speed
 }
 
 // Upload is the schedule of one source segment.

@@ -1,0 +1,76 @@
+package audience
+
+import (
+	"path"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The parsers here extract only what a client needs to continue. The checker judges the syntax.
+
+type mediaPlaylist struct {
+	firstSequence int64
+	entries       []entry
+}
+
+type entry struct {
+	uri      string
+	duration time.Duration
+	isGap    bool
+}
+
+func (p mediaPlaylist) getNextSequence() int64 { return p.firstSequence + int64(len(p.entries)) }
+
+// listFrom returns the entries whose sequence number is at least sequence.
+func (p mediaPlaylist) listFrom(sequence int64) []entry {
+	return p.entries[min(max(sequence-p.firstSequence, 0), int64(len(p.entries))):]
+}
+
+func (e entry) resolvePath(channel, rendition string) string {
+	return path.Join(getPlaylistDirectory(channel, rendition), e.uri)
+}
+
+func parseMediaPlaylist(text string) mediaPlaylist {
+	p := mediaPlaylist{entries: make([]entry, 0, 8)}
+	var next entry
+	for line := range strings.FieldsSeq(text) {
+		tag, value, _ := strings.Cut(line, ":")
+		switch {
+		case tag == "#EXT-X-MEDIA-SEQUENCE":
+			p.firstSequence, _ = strconv.ParseInt(value, 10, 64)
+		case tag == "#EXT-X-GAP":
+			next.isGap = true
+		case tag == "#EXTINF":
+			seconds, _, _ := strings.Cut(value, ",")
+			next.duration, _ = time.ParseDuration(seconds + "s")
+		case line[0] != '#':
+			next.uri = line
+			p.entries, next = append(p.entries, next), entry{}
+		}
+	}
+	return p
+}
+
+// variantPattern captures the bandwidth, the rendition and the view of a variant.
+var variantPattern = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n([^/\n]+)/(filled|index)\.m3u8$`)
+
+type variant struct {
+	bandwidth float64
+	rendition string
+	isFilled  bool
+}
+
+// selectVariant returns the highest variant within maxBandwidth, otherwise the lowest one.
+func selectVariant(multivariantPlaylist string, maxBandwidth float64) (selected variant, isFound bool) {
+	for _, match := range variantPattern.FindAllStringSubmatch(multivariantPlaylist, -1) {
+		bandwidth, _ := strconv.ParseFloat(match[1], 64)
+		isUpgrade := bandwidth > selected.bandwidth && bandwidth <= maxBandwidth
+		isNeededDowngrade := bandwidth < selected.bandwidth && selected.bandwidth > maxBandwidth
+		if !isFound || isUpgrade || isNeededDowngrade {
+			selected, isFound = variant{bandwidth: bandwidth, rendition: match[2], isFilled: match[3] == "filled"}, true
+		}
+	}
+	return selected, isFound
+}
