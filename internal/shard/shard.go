@@ -122,7 +122,7 @@ func (s *shard) countBatch(size int, isSnapshot bool) {
 
 // needsSnapshot bounds both the time of a takeover and the share of the writes that are snapshots.
 func (s *shard) needsSnapshot() bool {
-	const minLogSize, maxLogLength = 16 << 10, 400
+	const minLogSize, maxLogLength = 4 << 10, 400
 	return s.logSize > minLogSize+2*s.snapshotSize || s.logLength >= maxLogLength
 }
 

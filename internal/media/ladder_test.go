@@ -1,0 +1,42 @@
+package media
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFit(t *testing.T) {
+	for source, expected := range map[Format]string{
+		{Width: 1920, Height: 1080, FrameRate: 60}:    "284x160/2 640x360/2 852x480/2 1280x720/1",
+		{Width: 3840, Height: 2160, FrameRate: 29.97}: "284x160/1 640x360/1 852x480/1 1280x720/1",
+		{Width: 1280, Height: 720, FrameRate: 50}:     "284x160/2 640x360/2 852x480/2",
+		{Width: 1080, Height: 1920, FrameRate: 25}:    "160x284/1 360x640/1 480x852/1 720x1280/1",
+		{Width: 720, Height: 720, FrameRate: 30}:      "160x160/1 360x360/1 480x480/1",
+		{Width: 3440, Height: 1440, FrameRate: 120}:   "284x118/4 640x268/4 852x356/4 1280x536/2",
+		{Width: 480, Height: 270, FrameRate: 60}:      "284x160/2 480x270/2",
+		{Width: 160, Height: 90, FrameRate: 30}:       "",
+	} {
+		var sizes []string
+		for _, output := range NewDefaultLadder().Fit(source) {
+			sizes = append(sizes, fmt.Sprintf("%dx%d/%d", output.Width, output.Height, output.FrameDivisor))
+		}
+		require.Equal(t, expected, strings.Join(sizes, " "), "source %+v", source)
+	}
+}
+
+func TestValidate(t *testing.T) {
+	require.NoError(t, NewDefaultLadder().Validate())
+	for expected, change := range map[string]func(Ladder){
+		"must be unique":        func(l Ladder) { l[1].Name = l[0].Name },
+		`differ from "source"`:  func(l Ladder) { l[1].Name = SourceName },
+		"bitrate >= 1000":       func(l Ladder) { l[1].Bitrate = 630 },
+		"list the lowest first": func(l Ladder) { l[0], l[1] = l[1], l[0] },
+	} {
+		ladder := NewDefaultLadder()
+		change(ladder)
+		require.ErrorContains(t, ladder.Validate(), expected)
+	}
+}
