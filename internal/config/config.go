@@ -163,3 +163,11 @@ func (c Config) FindMember() (Member, bool) {
 	}
 	return c.Members[index], true
 }
+
+// GetDefaultMemberCount returns how many servers of a new cluster run an etcd member.
+func GetDefaultMemberCount(serverCount int) int {
+	if serverCount < 3 {
+		return 1
+	}
+	return 3
+}

@@ -23,9 +23,10 @@ import (
 func Load(path string, getenv func(name string) string, overrides []string) (Config, error) {
 	c := NewDefault()
 	if path != "" {
-		if err := c.readFile(path); err != nil {
+		if err := decodeFile(path, &c); err != nil {
 			return c, fmt.Errorf("configuration file %s: %w", path, err)
 		}
+		resolvePaths(filepath.Dir(path), c.listPaths()...)
 	}
 	for _, key := range ListKeys() {
 		name := "SPARECAST_" + strings.ToUpper(strings.ReplaceAll(key, ".", "_"))
@@ -44,7 +45,7 @@ func Load(path string, getenv func(name string) string, overrides []string) (Con
 	if err != nil {
 		return c, err
 	}
-	c.resolvePaths(workingDirectory)
+	resolvePaths(workingDirectory, c.listPaths()...)
 	member, _ := c.FindMember()
 	c.Advertise.PublicURL = cmp.Or(c.Advertise.PublicURL, c.TLS.GetScheme()+"://"+c.Listen.HTTP)
 	c.Advertise.PeerURL = cmp.Or(c.Advertise.PeerURL, member.PeerURL, c.TLS.GetScheme()+"://"+c.Listen.Peer)
@@ -54,7 +55,7 @@ func Load(path string, getenv func(name string) string, overrides []string) (Con
 	return c, nil
 }
 
-func (c *Config) readFile(path string) error {
+func decodeFile(path string, target any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -64,17 +65,13 @@ func (c *Config) readFile(path string) error {
 	if err := yaml.Unmarshal(data, &header); err == nil && header.Version != Version {
 		return fmt.Errorf("version is %d, expected %d", header.Version, Version)
 	}
-	if err := DecodeYAML(data, c); err != nil {
-		return err
-	}
-	c.resolvePaths(filepath.Dir(path))
-	return nil
+	return decodeYAML(data, target)
 }
 
 var unknownFieldPattern = regexp.MustCompile(`field (.+) not found in type \S+`)
 
-// DecodeYAML decodes one YAML document over target and rejects unknown keys.
-func DecodeYAML(data []byte, target any) error {
+// decodeYAML decodes one YAML document over target and rejects unknown keys.
+func decodeYAML(data []byte, target any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
@@ -87,12 +84,16 @@ func DecodeYAML(data []byte, target any) error {
 	return nil
 }
 
-func (c *Config) resolvePaths(baseDirectory string) {
-	for _, path := range []*string{
+func (c *Config) listPaths() []*string {
+	return []*string{
 		&c.DataDirectory, &c.TLS.CA, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.PublicCertificate, &c.TLS.PublicKey,
 		&c.Secrets.ClusterSecretFile, &c.Secrets.AdminTokenFile, &c.Secrets.JoinTokenFile,
 		&c.Secrets.OriginSecretFile, &c.Secrets.WebhookSecretFile,
-	} {
+	}
+}
+
+func resolvePaths(baseDirectory string, paths ...*string) {
+	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(baseDirectory, *path)
 		}
@@ -113,7 +114,7 @@ func (c *Config) Set(assignment string) error {
 	case value == "":
 		return fmt.Errorf("override of %s has an empty value", key)
 	default:
-		if err := DecodeYAML([]byte(value), field.Addr().Interface()); err != nil {
+		if err := decodeYAML([]byte(value), field.Addr().Interface()); err != nil {
 			return fmt.Errorf("override %s=%s: %w", key, value, err)
 		}
 	}

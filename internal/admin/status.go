@@ -1,0 +1,74 @@
+package admin
+
+import "github.com/pocket-arena/sparecast/internal/registry"
+
+// Values of ServerStatus.EtcdRole.
+const (
+	EtcdLeader   = "leader"
+	EtcdFollower = "follower"
+	EtcdLearner  = "learner"
+	EtcdClient   = "client"
+)
+
+// Status is the response of GET /v1/status: the cluster as one server sees it.
+type Status struct {
+	ClusterID  string                 `json:"cluster_id"`
+	Server     string                 `json:"server"` // The server that answered.
+	Controller string                 `json:"controller"`
+	Encoder    string                 `json:"encoder"`
+	HasQuorum  bool                   `json:"has_quorum"`
+	ShardCount int                    `json:"shard_count"`
+	Servers    []ServerStatus         `json:"servers"`
+	Channels   registry.ChannelCounts `json:"channels"`
+	// Capacity is what the workers can encode, and Demand what the full ladder of every live channel
+	// needs. Both are in the scheduler's unit of cost per second.
+	Capacity   float64           `json:"capacity"`
+	Demand     float64           `json:"demand"`
+	CutLine    CutLine           `json:"cut_line"`
+	Renditions []RenditionStatus `json:"renditions"` // Lowest first.
+	Pools      []PoolStatus      `json:"pools"`
+}
+
+// ServerStatus describes one registered server.
+type ServerStatus struct {
+	Name        string `json:"name"`
+	Zone        string `json:"zone,omitempty"`
+	URL         string `json:"url"`
+	Live        bool   `json:"live"`
+	Draining    bool   `json:"draining"`
+	EtcdRole    string `json:"etcd_role,omitempty"`
+	ShardCount  int    `json:"shard_count"`
+	WorkerCount int    `json:"worker_count"`
+	// Error says why the server's own figures are missing.
+	Error string `json:"error,omitempty"`
+}
+
+// CutLine is the boundary of shedding. Every rendition above Rendition is shed on all channels.
+type CutLine struct {
+	Rendition string  `json:"rendition,omitempty"` // Empty if nothing is shed.
+	ShedShare float64 `json:"shed_share"`          // The fraction of channels on which Rendition is shed.
+}
+
+// RenditionStatus counts playlist entries, summed over the running servers since each started.
+type RenditionStatus struct {
+	Name      string `json:"name"`
+	Published int64  `json:"published"`
+	Shed      int64  `json:"shed"`
+	Missed    int64  `json:"missed"`
+}
+
+// PoolStatus describes one worker pool.
+type PoolStatus struct {
+	registry.Pool
+	WorkerCount int     `json:"worker_count"`
+	SlotCount   int     `json:"slot_count"`
+	Capacity    float64 `json:"capacity"`
+}
+
+// CountWorkers returns the number of attached workers.
+func (s Status) CountWorkers() (workerCount int) {
+	for _, server := range s.Servers {
+		workerCount += server.WorkerCount
+	}
+	return workerCount
+}

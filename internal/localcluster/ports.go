@@ -1,0 +1,73 @@
+package localcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+)
+
+// Offsets of a server's ports.
+const (
+	httpPort = iota
+	rtmpPort
+	srtPort
+	peerPort
+	etcdClientPort
+	etcdPeerPort
+	viewerPort
+	rtmpsPort
+	portsPerServer
+)
+
+const (
+	blockSize = 100
+	// MaxServerCount is the number of servers whose ports fit in one block.
+	MaxServerCount = (blockSize - 1) / portsPerServer
+	// Free blocks are drawn below the kernel's ephemeral range, so that no outgoing connection takes
+	// the port of a stopped server.
+	firstFreePort, freeBlockCount = 10_000, 220
+)
+
+// portBlock is a range of loopback ports. Listening on its last port excludes other local clusters.
+type portBlock struct {
+	basePort int
+	lock     net.Listener
+}
+
+func reservePorts(basePort, serverCount int) (block *portBlock, err error) {
+	if basePort != 0 {
+		return reserveBlock(basePort, serverCount)
+	}
+	for _, index := range rand.Perm(freeBlockCount) {
+		if block, err = reserveBlock(firstFreePort+index*blockSize, MaxServerCount); err == nil {
+			break
+		}
+	}
+	return block, err
+}
+
+func reserveBlock(basePort, serverCount int) (*portBlock, error) {
+	if basePort < 1 || basePort+blockSize > 1<<16 {
+		return nil, fmt.Errorf("base port is %d, expected 1 to %d", basePort, 1<<16-blockSize)
+	}
+	block := &portBlock{basePort: basePort}
+	var err error
+	if block.lock, err = net.Listen("tcp", block.getAddress(0, blockSize-1)); err != nil {
+		return nil, fmt.Errorf("base port %d is in use; choose another: %w", basePort, err)
+	}
+	for offset := range serverCount * portsPerServer {
+		listener, err := net.Listen("tcp", block.getAddress(0, offset))
+		if err != nil {
+			block.release()
+			return nil, fmt.Errorf("base port %d is in use; choose another: %w", basePort, err)
+		}
+		listener.Close()
+	}
+	return block, nil
+}
+
+func (b *portBlock) getAddress(serverIndex, offset int) string {
+	return fmt.Sprintf("127.0.0.1:%d", b.basePort+serverIndex*portsPerServer+offset)
+}
+
+func (b *portBlock) release() { b.lock.Close() }
