@@ -18,7 +18,7 @@ import (
 // attempt is this worker's execution of one job. The worker never judges a deadline: it delivers
 // what it has encoded, and a server decides whether that is too late.
 type attempt struct {
-	workerproto.Assignment
+	capability  string
 	grant       workerproto.Grant
 	cancel      context.CancelFunc
 	slotGranted chan struct{}
@@ -32,8 +32,8 @@ type attempt struct {
 	isReported  bool // A heartbeat has carried the final state.
 }
 
-func (w *Worker) startAttempt(ctx context.Context, assignment workerproto.Assignment, server string) error {
-	grant, err := workerproto.ParseCapability(assignment.Capability)
+func (w *Worker) startAttempt(ctx context.Context, capability, server string) error {
+	grant, err := workerproto.ParseCapability(capability)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (w *Worker) startAttempt(ctx context.Context, assignment workerproto.Assign
 	} else if index >= 0 {
 		w.attempts = slices.Delete(w.attempts, index, index+1)
 	}
-	a := &attempt{Assignment: assignment, grant: grant, slotGranted: make(chan struct{})}
+	a := &attempt{capability: capability, grant: grant, slotGranted: make(chan struct{})}
 	ctx, a.cancel = context.WithCancel(ctx)
 	w.attempts = append(w.attempts, a)
 	if !w.stopDeadline.IsZero() {
@@ -138,7 +138,6 @@ func (w *Worker) fillHeartbeat(heartbeat *workerproto.Heartbeat) {
 	heartbeat.Slots, heartbeat.Attempts = w.slots, heartbeat.Attempts[:0]
 	if !w.stopDeadline.IsZero() {
 		heartbeat.GracePeriod = max(time.Until(w.stopDeadline), 1)
-		w.returnLateAttempts()
 	}
 	for _, a := range w.attempts[:min(len(w.attempts), workerproto.MaxAttempts)] {
 		heartbeat.Attempts = append(heartbeat.Attempts, workerproto.Attempt{

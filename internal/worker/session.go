@@ -61,8 +61,8 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 		for _, id := range update.Cancellations {
 			w.cancelAttempt(id)
 		}
-		for _, assignment := range update.Assignments {
-			if err := w.startAttempt(ctx, assignment, s.route.name); err != nil {
+		for _, capability := range update.Assignments {
+			if err := w.startAttempt(ctx, capability, s.route.name); err != nil {
 				return fmt.Errorf("assignment: %w", err)
 			}
 		}

@@ -10,14 +10,6 @@ import (
 
 // The methods of Worker in this file require its mutex.
 
-const (
-	// uploadAllowance is the part of a grace period that is reserved for uploading results.
-	uploadAllowance = 300 * time.Millisecond
-	// minReliableProgress is the progress from which it predicts the remaining time better than
-	// the server's estimate, which process start-up does not distort.
-	minReliableProgress = workerproto.ProgressScale / 5
-)
-
 func (w *Worker) findAttempt(id job.ID) int {
 	return slices.IndexFunc(w.attempts, func(a *attempt) bool { return a.grant.Job == id })
 }
@@ -53,39 +45,4 @@ func (w *Worker) startEncodes() {
 			freeSlots--
 		}
 	}
-}
-
-// returnLateAttempts returns the jobs that are not expected to finish within the grace period.
-func (w *Worker) returnLateAttempts() {
-	now := time.Now()
-	budget := w.stopDeadline.Sub(now) - uploadAllowance
-	slotBusyTimes := make([]time.Duration, max(w.slots, 1))
-	for _, state := range []workerproto.State{workerproto.StateEncoding, workerproto.StateWaiting} {
-		for _, a := range w.attempts {
-			if a.state != state {
-				continue
-			}
-			slot := slices.Index(slotBusyTimes, slices.Min(slotBusyTimes))
-			finishTime := a.estimateRemainingTime(now)
-			if state == workerproto.StateWaiting {
-				finishTime += slotBusyTimes[slot]
-			}
-			if finishTime > budget {
-				w.setState(a, workerproto.StateReturned)
-			} else {
-				slotBusyTimes[slot] = finishTime
-			}
-		}
-	}
-}
-
-func (a *attempt) estimateRemainingTime(now time.Time) time.Duration {
-	if a.state == workerproto.StateWaiting {
-		return a.ExpectedDuration
-	}
-	elapsed, progress := now.Sub(a.encodeStart), time.Duration(a.progress.Load())
-	if progress < minReliableProgress {
-		return max(a.ExpectedDuration-elapsed, elapsed)
-	}
-	return elapsed * (workerproto.ProgressScale - progress) / progress
 }

@@ -86,7 +86,7 @@ func (w *Worker) fetchInput(ctx context.Context, a *attempt, index int, ref obje
 		if err != nil {
 			return err
 		}
-		request.Header = newRequestHeader(server, a.Capability)
+		request.Header = newRequestHeader(server, a.capability)
 		if err := w.doRequest(request, http.StatusOK, data); err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func (w *Worker) uploadResult(ctx context.Context, a *attempt, result []byte) er
 		if err != nil {
 			return err
 		}
-		request.Header = newRequestHeader(server, a.Capability)
+		request.Header = newRequestHeader(server, a.capability)
 		request.Header.Set(workerproto.ChecksumHeader, strconv.FormatUint(checksum, 16))
 		start := time.Now()
 		err = w.doRequest(request, http.StatusCreated, nil)

@@ -99,8 +99,9 @@ func (w *Worker) Run(ctx context.Context) error {
 	}
 }
 
-// Preempt gives notice that the machine is reclaimed after gracePeriod. The worker finishes the
-// jobs that fit into that time and returns the others at once; then Run returns. It does not block.
+// Preempt gives notice that the machine is reclaimed after gracePeriod. The worker tells its
+// server, which at once takes back the jobs that do not fit into that time. Run returns when the
+// others are delivered. Preempt does not block.
 func (w *Worker) Preempt(gracePeriod time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -109,7 +110,6 @@ func (w *Worker) Preempt(gracePeriod time.Duration) {
 	}
 	w.stopDeadline = time.Now().Add(gracePeriod)
 	time.AfterFunc(gracePeriod, func() { notify(w.stopDue) })
-	w.returnLateAttempts()
 	notify(w.heartbeatDue)
 	w.stopIfIdle()
 }

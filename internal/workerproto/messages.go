@@ -32,25 +32,12 @@ func (w *Welcome) CodeFields(c *wire.Codec) {
 	wire.Bytes(c, &w.Encoder.Options)
 }
 
-// Assignment leases one job to a worker.
-type Assignment struct {
-	// Capability describes the job and authorizes its transfers; see ParseCapability.
-	Capability string
-	// ExpectedDuration is the server's estimate of the encode time on this worker.
-	ExpectedDuration time.Duration
-}
-
-// CodeFields implements wire.Message.
-func (a *Assignment) CodeFields(c *wire.Codec) {
-	wire.Bytes(c, &a.Capability)
-	wire.Int(c, &a.ExpectedDuration)
-}
-
 // Update is a message from a server. An empty one answers Heartbeat.RequestsReply.
 // A worker applies the fields in their order.
 type Update struct {
 	Cancellations []job.ID
-	Assignments   []Assignment
+	// Assignments are the capabilities of newly leased jobs; see ParseCapability.
+	Assignments []string
 	// MoveTo, unless its name is empty, ends the session and names the worker's next server.
 	MoveTo Server
 }
@@ -58,7 +45,7 @@ type Update struct {
 // CodeFields implements wire.Message.
 func (u *Update) CodeFields(c *wire.Codec) {
 	wire.Slice(c, &u.Cancellations, (*job.ID).CodeFields)
-	wire.Slice(c, &u.Assignments, (*Assignment).CodeFields)
+	wire.Slice(c, &u.Assignments, func(capability *string, c *wire.Codec) { wire.Bytes(c, capability) })
 	u.MoveTo.CodeFields(c)
 }
 
@@ -73,7 +60,7 @@ const (
 	StateFinished                  // The result was accepted, or the job is closed or cancelled.
 	StateFailed                    // Another worker may succeed.
 	StateInvalidInput              // The encoder returned encoder.ErrInput.
-	StateReturned                  // It would not finish within the preemption notice.
+	StateReturned                  // It arrived after a preemption notice.
 )
 
 // IsFinal reports whether the attempt has ended.

@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/dispatch"
+	"github.com/pocket-arena/sparecast/internal/scheduler"
+	"github.com/pocket-arena/sparecast/internal/shedding"
+)
+
+// Status is the cluster as the controller sees it. Capacity and demand are cost-weighted output
+// pixels per second.
+type Status struct {
+	Controller string `json:"controller"` // The server's name; "" before the first answer.
+	// AgeSeconds is the time since this server received the status: at most 1 while the controller answers.
+	AgeSeconds float64       `json:"age_seconds"`
+	Line       shedding.Line `json:"line"`
+	Capacity   float64       `json:"capacity"`
+	Demand     float64       `json:"demand"`   // Of the full ladder.
+	Admitted   float64       `json:"admitted"` // The part of Demand that Line does not shed.
+
+	ChannelCount   int `json:"channel_count"`
+	WorkerCount    int `json:"worker_count"`
+	SlotCount      int `json:"slot_count"`
+	BusySlotCount  int `json:"busy_slot_count"`
+	QueuedJobCount int `json:"queued_job_count"`
+
+	Servers     []ServerStatus         `json:"servers"` // Sorted by name.
+	Pools       []scheduler.PoolStatus `json:"pools"`   // Sorted by name.
+	Quarantined []dispatch.WorkerName  `json:"quarantined,omitempty"`
+}
+
+// ServerStatus is one server's part of a Status.
+type ServerStatus struct {
+	Name string `json:"name"`
+	shedding.ServerStatus
+	SlotCount      int `json:"slot_count"`
+	BusySlotCount  int `json:"busy_slot_count"`
+	QueuedJobCount int `json:"queued_job_count"`
+}
+
+func buildStatus(view *cluster.View, totals shedding.Status, servers map[cluster.ServerID]dispatch.Status) *Status {
+	status := &Status{
+		Line: totals.Line, Capacity: totals.Capacity, Demand: totals.Demand, Admitted: totals.Admitted,
+		ChannelCount: totals.ChannelCount, WorkerCount: totals.WorkerCount, SlotCount: totals.SlotCount,
+		Pools: []scheduler.PoolStatus{},
+	}
+	for _, reported := range totals.Servers {
+		server, _ := view.FindServer(reported.Server)
+		details := servers[reported.Server]
+		load := details.Load
+		status.Servers = append(status.Servers, ServerStatus{
+			Name: server.Name, ServerStatus: reported,
+			SlotCount: load.SlotCount, BusySlotCount: load.BusySlotCount, QueuedJobCount: load.QueuedJobCount,
+		})
+		status.BusySlotCount += load.BusySlotCount
+		status.QueuedJobCount += load.QueuedJobCount
+		status.Quarantined = append(status.Quarantined, details.Quarantined...)
+		for _, pool := range details.Pools {
+			status.addPool(pool)
+		}
+	}
+	slices.SortFunc(status.Servers, func(a, b ServerStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return status
+}
+
+func (s *Status) addPool(part scheduler.PoolStatus) {
+	index, found := slices.BinarySearchFunc(s.Pools, part.Name, func(p scheduler.PoolStatus, name string) int { return cmp.Compare(p.Name, name) })
+	if !found {
+		s.Pools = slices.Insert(s.Pools, index, scheduler.PoolStatus{Name: part.Name})
+	}
+	sum := &s.Pools[index]
+	sum.WorkerCount += part.WorkerCount
+	sum.SlotCount += part.SlotCount
+	sum.BusySlotCount += part.BusySlotCount
+	sum.Capacity += part.Capacity
+}
+
+// registerMetrics exports the cluster status. Every server has the same values: aggregate with max, not sum.
+func (c *Controller) registerMetrics() {
+	addGauge := func(name, help string, getValue func(Status) float64) {
+		promauto.With(c.options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return getValue(c.GetStatus()) })
+	}
+	addGauge("sparecast_cluster_capacity", "Cost-weighted pixels per second that the cluster's workers can encode.",
+		func(s Status) float64 { return s.Capacity })
+	addGauge("sparecast_cluster_demand", "Cost-weighted pixels per second of the full ladder of all live channels.",
+		func(s Status) float64 { return s.Demand })
+	addGauge("sparecast_cluster_admitted", "The part of the demand that is not shed.",
+		func(s Status) float64 { return s.Admitted })
+	addGauge("sparecast_cluster_cut_line_rendition", "Ladder index that the cut line runs through; 0 if nothing is shed.",
+		func(s Status) float64 { return float64(s.Line.Rendition) })
+	addGauge("sparecast_cluster_workers", "Usable workers on all servers.",
+		func(s Status) float64 { return float64(s.WorkerCount) })
+	addGauge("sparecast_cluster_status_age_seconds", "Time since this server last received the status from the controller.",
+		func(s Status) float64 { return s.AgeSeconds })
+}
