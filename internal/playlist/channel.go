@@ -109,7 +109,7 @@ func (s *segment) codeFields(codec *wire.Codec) {
 		isListed := e.state == listed
 		if wire.Bool(codec, &isListed); isListed {
 			e.state = listed
-			e.decision.codeFields(codec)
+			e.codeFields(codec)
 		}
 	})
 }

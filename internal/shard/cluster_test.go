@@ -97,7 +97,9 @@ func (c *testCluster) getServer(index int) *testServer {
 	return c.servers[index%len(c.servers)]
 }
 
-func (c *testCluster) findOwner(id channel.ID) int {
+// findOwner returns the index of the server that owns channel 1.
+func (c *testCluster) findOwner() int {
+	const id = channel.ID(1)
 	for index := range c.servers {
 		if c.getServer(index).shards[id.GetShard(testShardCount)].Load() != nil {
 			return index

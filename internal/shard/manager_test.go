@@ -31,7 +31,7 @@ func TestDeposedOwnerNeitherCommitsNorServes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 1, nil)
 		c.save(c.newSource(1, 0))
-		deposed := c.getServer(c.findOwner(1))
+		deposed := c.getServer(c.findOwner())
 		deposed.client.SetWatchPaused(true) // It never hears of its successor.
 		deposed.client.SetPartitioned(true)
 		time.Sleep(2 * time.Second)
@@ -52,11 +52,11 @@ func TestRunningJobSurvivesTakeover(t *testing.T) {
 		var jobCount atomic.Int64
 		c := startTestCluster(t, 1, func(job.Job) { jobCount.Add(1) })
 		c.save(c.newSource(1, 0))
-		c.getServer(c.findOwner(1)).stop()
+		c.getServer(c.findOwner()).stop()
 		time.Sleep(2 * time.Second)
 		require.EqualValues(t, 6, jobCount.Load(), "the successor derives the three admitted jobs again")
 
-		successor := c.getServer(c.findOwner(1))
+		successor := c.getServer(c.findOwner())
 		require.NoError(t, successor.AcceptResult(t.Context(), job.Result{ID: job.ID{Channel: 1}, Object: c.newRef(1, 7)}))
 		time.Sleep(5600 * time.Millisecond)
 		require.ErrorIs(t, successor.CheckJob(job.ID{Channel: 1, Rendition: 1}), job.ErrClosed, "the deadline counts from the save")
@@ -79,7 +79,7 @@ func TestWatermarkSparesListedObjectsAndRefusesExpiredUploads(t *testing.T) {
 			require.LessOrEqual(t, watermark.Load(), revisions[max(0, index-15)])
 		}
 		require.Greater(t, watermark.Load(), revisions[5])
-		_, err := c.getServer(c.findOwner(1)).AppendSource(t.Context(), pausedUpload)
+		_, err := c.getServer(c.findOwner()).AppendSource(t.Context(), pausedUpload)
 		require.ErrorIs(t, err, playlist.ErrStaleObject)
 
 		time.Sleep(2 * time.Minute)
@@ -90,7 +90,7 @@ func TestWatermarkSparesListedObjectsAndRefusesExpiredUploads(t *testing.T) {
 func TestEventsFollowTheBroadcast(t *testing.T) {
 	for name, end := range map[string]func(*testCluster){
 		"clean end": func(c *testCluster) {
-			require.NoError(c.t, c.getServer(c.findOwner(1)).EndBroadcast(c.t.Context(), 1, "broadcast"))
+			require.NoError(c.t, c.getServer(c.findOwner()).EndBroadcast(c.t.Context(), 1, "broadcast"))
 		},
 		"silence": func(*testCluster) { time.Sleep(30 * time.Second) },
 		"ban": func(c *testCluster) {
@@ -121,7 +121,7 @@ func TestEventsFollowTheBroadcast(t *testing.T) {
 				c.save(c.newSource(1, 0))
 				requireEvents(0)
 				time.Sleep(8 * time.Second)
-				c.getServer(c.findOwner(1)).stop()
+				c.getServer(c.findOwner()).stop()
 				time.Sleep(2 * time.Second)
 				requireEvents(1, channel.EventStarted)
 				end(c)
@@ -136,7 +136,7 @@ func TestBlockingReadReturnsWithTheEntry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 1, nil)
 		c.save(c.newSource(1, 0))
-		owner := c.getServer(c.findOwner(1))
+		owner := c.getServer(c.findOwner())
 		_, err := owner.readPlaylist(t.Context(), sourceQuery, 3)
 		require.ErrorIs(t, err, ErrSequenceTooLarge)
 

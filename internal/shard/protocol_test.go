@@ -214,7 +214,7 @@ func runWithFaultAtStep(t *testing.T, step int64, fault kvtest.Fault, cutsOff bo
 			return fault
 		})
 	}
-	owner := w.getServer(w.findOwner(1))
+	owner := w.getServer(w.findOwner())
 	time.AfterFunc(4900*time.Millisecond, func() { owner.SetDraining(true) })
 	w.run(1, 3)
 	assert.Less(t, w.maxSaveTime, 8*time.Second)
