@@ -1,100 +1,159 @@
-// Package replica keeps every object on two servers.
+// Package replica keeps every object on two servers. It confirms a write only when two disks have
+// it, reads from whichever copy answers, and restores lost copies.
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/store"
+	"github.com/pocket-arena/sparecast/internal/vfs"
+)
+
+// Defaults and limits of Options.
+const (
+	DefaultMaxMemoryBytes       = 768 << 20
+	MinMemoryBytes              = 2 * media.MaxSegmentSize
+	DefaultRepairBytesPerSecond = 128 << 20
 )
 
 // Options configures a Replica.
 type Options struct {
-	Directory      string
-	MaxDiskBytes   int64 // 0 means the filesystem's capacity.
-	MaxMemoryBytes int64 // 0 means the default.
-	Membership     cluster.Membership
-	Client         *http.Client
-	GetRevision    func() int64
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
-}
-
-// WriteRequest describes one object to store.
-type WriteRequest struct {
-	Channel   channel.ID
-	Body      io.Reader
-	Size      int // -1 if unknown.
-	Preferred cluster.ServerID
-	Validate  func(data []byte, checksum uint64) error // Optional; must not retain data.
+	// Directory is the path of the local store. It is created and locked.
+	Directory string
+	// Disk, if set, is used instead of Directory.
+	Disk vfs.Directory
+	// MaxDiskBytes bounds the local store; 0 means the filesystem's capacity.
+	MaxDiskBytes int64
+	// MaxMemoryBytes bounds the bytes of uploads, reads and cached objects together; 0 means the default.
+	MaxMemoryBytes int64
+	// RepairBytesPerSecond bounds the copies that this server sends for repair; 0 means the default.
+	RepairBytesPerSecond int64
+	Membership           cluster.Membership
+	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
+	Client *http.Client
+	// GetRevision returns the newest known metadata revision.
+	GetRevision func() int64
+	Logger      *slog.Logger          // Optional.
+	Registerer  prometheus.Registerer // Optional.
 }
 
 // Status is a snapshot of the replica's counters.
 type Status struct {
-	Objects         int
+	store.Status
+	// UnderReplicated counts the local objects that are known to lack two copies on eligible servers.
 	UnderReplicated int
-	DiskBytes       int64
-	MemoryBytes     int64
+	// MemoryBytes is the buffer memory in use, without objects that are only cached.
+	MemoryBytes int64
+	Hedges      int64 // Additional requests sent because of a slow server.
+	Repairs     int64 // Copies restored by this server.
 }
 
 // Replica is one server's part of the replicated store.
-type Replica struct{ options Options }
+type Replica struct {
+	options Options
+	pool    *buffer.Pool
+	store   *store.Store
+	repair  *repairer
 
-var objects sync.Map
+	ctx        context.Context // Ends with Close.
+	cancel     context.CancelFunc
+	background sync.WaitGroup
 
-// Open opens the local store and starts repair.
-func Open(options Options) (*Replica, error) { return &Replica{options}, nil }
-
-// Close stops the replica.
-func (r *Replica) Close() error { return nil }
-
-// RegisterPeerRoutes registers the routes that other servers call.
-func (r *Replica) RegisterPeerRoutes(httpapi.Router) {}
-
-// SetWatermarks allows the deletion of objects below their shard's watermark.
-func (r *Replica) SetWatermarks([]int64) {}
-
-// GetStatus returns the current counters.
-func (r *Replica) GetStatus() Status { return Status{} }
-
-// WaitUntilReplicated returns once no local object lacks copies on eligible servers.
-func (r *Replica) WaitUntilReplicated(context.Context) error { return nil }
-
-// Write stores an object.
-func (r *Replica) Write(_ context.Context, request WriteRequest) (object.Ref, error) {
-	data, err := io.ReadAll(io.LimitReader(request.Body, media.MaxSegmentSize+1))
-	if err != nil || len(data) < max(1, request.Size) {
-		return object.Ref{}, ErrTruncated
-	}
-	if len(data) > media.MaxSegmentSize || request.Size >= 0 && len(data) > request.Size {
-		return object.Ref{}, ErrTooLarge
-	}
-	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: r.options.GetRevision(), Nonce: rand.Uint64()}, Size: len(data), Checksum: object.ComputeChecksum(data), Holders: [2]cluster.ServerID{1, 2}}
-	if request.Validate != nil {
-		if err := request.Validate(data, ref.Checksum); err != nil {
-			return object.Ref{}, fmt.Errorf("%w: %w", ErrInvalid, err)
-		}
-	}
-	objects.Store(ref, data)
-	return ref, nil
+	targets       atomic.Pointer[targetSet]
+	targetsMutex  sync.Mutex // Serializes the replacement of targets.
+	fetchesMutex  sync.Mutex
+	fetches       map[object.Ref]*sharedFetch
+	diskReadSlots chan struct{}
+	searchSlots   chan struct{}
+	// suspectHedges limits hedges to servers that are slow themselves, which under overload are all.
+	suspectHedges *rate.Limiter
+	hedgeCount    atomic.Int64
 }
 
-// Read returns an object's bytes. The caller releases the buffer.
-func (r *Replica) Read(_ context.Context, ref object.Ref) (*buffer.Buffer, error) {
-	if data, found := objects.Load(ref); found {
-		return buffer.Wrap(data.([]byte)), nil
+func (o *Options) validate() error {
+	switch {
+	case o.Directory == "" && o.Disk == nil:
+		return errors.New("option Directory is empty")
+	case o.Membership == nil || o.Client == nil || o.GetRevision == nil:
+		return errors.New("options Membership, Client and GetRevision must not be nil")
+	case o.Client.Timeout != 0:
+		return fmt.Errorf("option Client.Timeout is %v, expected 0", o.Client.Timeout)
+	case o.MaxMemoryBytes < MinMemoryBytes:
+		return fmt.Errorf("option MaxMemoryBytes is %d, expected at least %d", o.MaxMemoryBytes, MinMemoryBytes)
+	case o.RepairBytesPerSecond < 0:
+		return fmt.Errorf("option RepairBytesPerSecond is %d, expected at least 0", o.RepairBytesPerSecond)
 	}
-	return nil, ErrNotFound
+	return nil
+}
+
+// Open recovers the local store and starts repair.
+func Open(options Options) (*Replica, error) {
+	options.MaxMemoryBytes = cmp.Or(options.MaxMemoryBytes, DefaultMaxMemoryBytes)
+	options.RepairBytesPerSecond = cmp.Or(options.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	pool, err := buffer.NewPool(options.MaxMemoryBytes)
+	if err == nil && options.Disk == nil {
+		options.Disk, err = vfs.OpenDirectory(options.Directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	local, err := store.Open(store.Options{
+		Directory: options.Disk, Pool: pool, MaxDiskBytes: options.MaxDiskBytes,
+		MaxQueuedBytes: options.MaxMemoryBytes / 2, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open object store %q: %w", options.Directory, err)
+	}
+	r := &Replica{
+		options: options, pool: pool, store: local, fetches: map[object.Ref]*sharedFetch{},
+		diskReadSlots: make(chan struct{}, maxDiskReads), searchSlots: make(chan struct{}, maxSearches),
+		suspectHedges: rate.NewLimiter(10, 20),
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.targets.Store(&targetSet{})
+	r.repair = newRepairer(r)
+	if options.Registerer != nil {
+		if err := options.Registerer.Register(collector{r}); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
+	r.background.Go(r.repair.run)
+	return r, nil
+}
+
+// Close ends repair and all peer streams, completes the queued disk writes and unlocks the directory.
+func (r *Replica) Close() error {
+	r.cancel()
+	r.background.Wait()
+	return r.store.Close()
+}
+
+// SetWatermarks allows the deletion of every object whose Key.Revision is below the element for its
+// channel's shard. Such objects can no longer be read or written.
+func (r *Replica) SetWatermarks(watermarks []int64) { r.store.SetWatermarks(watermarks) }
+
+// GetStatus returns the current counters.
+func (r *Replica) GetStatus() Status {
+	return Status{
+		Status: r.store.GetStatus(), UnderReplicated: int(r.repair.deficitCount.Load()),
+		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
+	}
 }

@@ -1,0 +1,137 @@
+package replica_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/replica/replicatest"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/vfs/vfstest"
+)
+
+func writeObjects(t *testing.T, c *replicatest.Cluster) map[object.Ref][]byte {
+	objects := map[object.Ref][]byte{}
+	for index := range 20 {
+		data := generateData(index, 1+index*5000)
+		objects[writeObject(t, c.Nodes[0], data, c.Nodes[1].ID)] = data
+	}
+	return objects
+}
+
+func waitUntilStored(t *testing.T, node *replicatest.Node, objectCount int) {
+	t.Helper()
+	testenv.WaitUntil(t, waitTimeout, "the server has every object", func() bool { return node.GetStatus().Objects == objectCount })
+}
+
+func markDead(server *cluster.Server) { server.Live = false }
+
+func TestObjectsSurviveSuccessiveLossOfBothHolders(t *testing.T) {
+	c := replicatest.Start(t, 5)
+	objects := writeObjects(t, c)
+	for index := range 3 {
+		c.Nodes[index].Stop()
+		c.Nodes[index].UpdateServer(markDead)
+		for _, node := range c.Nodes[index+1:] {
+			require.NoError(t, node.WaitUntilReplicated(t.Context()))
+		}
+	}
+	c.Nodes[0].Disk = vfstest.NewDisk(0)
+	c.Nodes[0].Start()
+	for ref, data := range objects {
+		requireContent(t, c.Nodes[0], ref, data)
+	}
+}
+
+func TestServerWithEmptyDiskIsRefilled(t *testing.T) {
+	c := replicatest.Start(t, 2)
+	objects := writeObjects(t, c)
+	c.Nodes[1].Stop()
+	c.Nodes[1].UpdateServer(markDead)
+	testenv.WaitUntil(t, waitTimeout, "the deficit is reported", func() bool { return c.Nodes[0].GetStatus().UnderReplicated == len(objects) })
+	for range 2 { // The second time, only StartRevision and the address change.
+		c.Nodes[1].Stop()
+		c.Nodes[1].Disk = vfstest.NewDisk(0)
+		c.Nodes[1].Start()
+		waitUntilStored(t, c.Nodes[1], len(objects))
+		testenv.WaitUntil(t, waitTimeout, "no deficit is reported", func() bool { return c.Nodes[0].GetStatus().UnderReplicated == 0 })
+	}
+	requireNoBufferLeak(t, c)
+}
+
+func TestDrainMovesEveryCopy(t *testing.T) {
+	c := replicatest.Start(t, 3)
+	objects := writeObjects(t, c)
+	c.Nodes[0].UpdateServer(func(server *cluster.Server) { server.Draining = true })
+	require.NoError(t, c.Nodes[0].WaitUntilReplicated(t.Context()))
+	require.Equal(t, len(objects), c.Nodes[1].GetStatus().Objects)
+	require.Equal(t, len(objects), c.Nodes[2].GetStatus().Objects)
+	require.NotContains(t, writeObject(t, c.Nodes[0], []byte("x"), 0).Holders, c.Nodes[0].ID)
+}
+
+func TestCorruptCopyIsReplaced(t *testing.T) {
+	c := replicatest.Start(t, 2)
+	node, data := c.Nodes[0], generateData(0, 50_000)
+	ref := writeObject(t, node, data, 0)
+	node.Stop()
+	node.Start()
+	require.Equal(t, 1, node.Disk.Corrupt(data[:16]))
+	requireContent(t, node, ref, data)
+	testenv.WaitUntil(t, waitTimeout, "the copy is written again", func() bool {
+		status := node.GetStatus()
+		return status.Corruptions == 1 && status.Objects == 1
+	})
+	c.Nodes[1].Stop()
+	node.Stop()
+	node.Start()
+	requireContent(t, node, ref, data)
+}
+
+// Every confirmed write must be on two disks, so it survives a power loss of all servers in the
+// middle of the writes together with the loss of any one disk.
+func TestConfirmedWritesSurvivePowerLossAndLossOfOneDisk(t *testing.T) {
+	for seed := range 6 {
+		c := replicatest.Start(t, 3)
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		writesBeforeLoss := 20 + random.IntN(100)
+		var mutex sync.Mutex
+		var group sync.WaitGroup
+		objects := map[object.Ref][]byte{}
+		for writerIndex := range 12 {
+			group.Go(func() {
+				for index := writerIndex * 1000; ; index++ {
+					data := generateData(index, 1+index*7919%100_000)
+					ref, err := c.Nodes[writerIndex%3].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader(data), Size: len(data)})
+					if err != nil {
+						return
+					}
+					mutex.Lock()
+					if objects[ref] = data; len(objects) == writesBeforeLoss {
+						for _, node := range c.Nodes {
+							node.Disk.LosePower()
+						}
+					}
+					mutex.Unlock()
+				}
+			})
+		}
+		group.Wait()
+		require.GreaterOrEqual(t, len(objects), writesBeforeLoss)
+		for _, node := range c.Nodes {
+			node.Stop()
+		}
+		c.Nodes[seed%3].Disk = vfstest.NewDisk(0)
+		for _, node := range c.Nodes {
+			node.Start()
+		}
+		for ref, data := range objects {
+			requireContent(t, c.Nodes[random.IntN(3)], ref, data)
+		}
+	}
+}

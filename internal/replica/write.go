@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/buffer"
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
+	"github.com/pocket-arena/sparecast/internal/object"
+)
+
+const (
+	copyCount = len(object.Ref{}.Holders)
+	// writeTimeout bounds the time from the end of the body to the second durable copy.
+	writeTimeout = 6 * time.Second
+)
+
+// WriteRequest describes one object to store.
+type WriteRequest struct {
+	Channel channel.ID
+	// Body is read to its end. The caller bounds the time that this may take.
+	Body io.Reader
+	// Size is the length of Body, or -1 if unknown.
+	Size int
+	// Preferred, if not 0, gets the second copy when it is eligible, responsive and in another zone.
+	Preferred cluster.ServerID
+	// Validate, if set, can refuse the body before anything is stored. It must not retain data.
+	Validate func(data []byte, checksum uint64) error
+}
+
+// Write stores an object under a new key, and returns once two servers have it durably. Errors wrap
+// ErrTruncated, ErrTooLarge, ErrInvalid or ErrUnavailable; only the last can leave unreferenced
+// copies, which expire like any other.
+func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, error) {
+	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: r.options.GetRevision(), Nonce: rand.Uint64()}}
+	content, err := receiveBody(r.pool, request.Body, request.Size)
+	if err != nil {
+		return object.Ref{}, err
+	}
+	defer content.Release()
+	ref.Size, ref.Checksum = len(content.Bytes()), object.ComputeChecksum(content.Bytes())
+	if request.Validate != nil {
+		if err := request.Validate(content.Bytes(), ref.Checksum); err != nil {
+			return object.Ref{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	w := replication{set: r.getTargets(), ref: ref, content: content, preferred: request.Preferred}
+	if err := r.replicate(ctx, &w); err != nil {
+		return object.Ref{}, fmt.Errorf("%w: %d of %d copies are durable: %w", ErrUnavailable, len(w.durable), copyCount, err)
+	}
+	ref.Holders = [copyCount]cluster.ServerID{w.durable[0].ID, w.durable[1].ID}
+	r.pool.AddToCache(ref, content)
+	return ref, nil
+}
+
+type putOutcome struct {
+	target *target
+	err    error
+}
+
+// replication is the state of one write. Each server is tried at most once, so the elements of
+// durable are distinct.
+type replication struct {
+	set       *targetSet
+	ref       object.Ref
+	content   *buffer.Buffer
+	preferred cluster.ServerID
+	outcomes  chan putOutcome // Has room for every server, so a late outcome never blocks.
+
+	tried    []*target
+	expected []*target // Durable, or pending for less than the hedge delay.
+	durable  []*target
+	failures []error
+}
+
+func (r *Replica) replicate(ctx context.Context, w *replication) error {
+	w.outcomes = make(chan putOutcome, len(w.set.targets))
+	w.startPuts(nil)
+	w.sendProbes()
+	hedgeDelay, deadline := getHedgeDelay(w.ref.Size), monotonic.Now()+writeTimeout
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	for len(w.durable) < copyCount {
+		if len(w.tried)-len(w.failures) < copyCount {
+			return errors.Join(append(w.failures, errors.New("no other server is eligible"))...)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case outcome := <-w.outcomes:
+			if w.recordOutcome(outcome); outcome.err != nil && w.startPuts(nil) > 0 {
+				timer.Reset(hedgeDelay)
+			}
+		case <-timer.C:
+			if monotonic.Now() > deadline {
+				return errors.Join(append(w.failures, fmt.Errorf("timeout after %v", writeTimeout))...)
+			}
+			if len(w.outcomes) == 0 { // Otherwise it is this goroutine that was slow.
+				w.markPendingSuspect()
+				r.hedgeCount.Add(int64(w.startPuts(r.suspectHedges.Allow)))
+			}
+			timer.Reset(hedgeDelay)
+		}
+	}
+	return nil
+}
+
+// startPuts adds servers until two copies are expected, and returns their number. allowSuspect, if
+// set, is asked before each use of a suspect server.
+func (w *replication) startPuts(allowSuspect func() bool) int {
+	firstIndex := len(w.tried)
+	for len(w.expected) < copyCount {
+		t, suspect := w.set.selectTarget(w.ref, w.preferred, w.tried, w.expected)
+		if t == nil || suspect && allowSuspect != nil && !allowSuspect() {
+			break
+		}
+		w.tried, w.expected = append(w.tried, t), append(w.expected, t)
+	}
+	if len(w.tried) < copyCount {
+		return 0
+	}
+	// The stored holders are only a hint for repair.
+	for index, t := range w.expected[:min(copyCount, len(w.expected))] {
+		w.ref.Holders[index] = t.ID
+	}
+	outcomes := w.outcomes
+	for _, t := range w.tried[firstIndex:] {
+		t.startPut(w.ref, w.content, func(err error) { outcomes <- putOutcome{t, err} })
+	}
+	return len(w.tried) - firstIndex
+}
+
+// sendProbes tests suspect servers with a copy that the write does not wait for.
+func (w *replication) sendProbes() {
+	for _, t := range w.set.targets {
+		if t.IsEligible() && !slices.Contains(w.tried, t) && t.claimProbe() {
+			t.startPut(w.ref, w.content, func(error) {})
+		}
+	}
+}
+
+func (w *replication) recordOutcome(outcome putOutcome) {
+	w.expected = slices.DeleteFunc(w.expected, func(t *target) bool { return t == outcome.target })
+	if outcome.err != nil {
+		w.failures = append(w.failures, outcome.target.describeError(outcome.err))
+		return
+	}
+	w.expected, w.durable = append(w.expected, outcome.target), append(w.durable, outcome.target)
+}
+
+// markPendingSuspect stops relying on the overdue puts. They still count if they complete.
+func (w *replication) markPendingSuspect() {
+	for _, t := range w.expected {
+		if !slices.Contains(w.durable, t) {
+			t.markSuspect()
+		}
+	}
+	w.expected = append(w.expected[:0], w.durable...)
+}
