@@ -1,0 +1,164 @@
+package metadata
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const (
+	observeInterval    = 100 * time.Millisecond
+	compactionInterval = 5 * time.Second
+	syncProbeInterval  = 500 * time.Millisecond
+	syncProbeCount     = 3 // A disk is slow only if this many consecutive probes are.
+	slowSyncLatency    = 100 * time.Millisecond
+	transferTimeout    = time.Second
+)
+
+// observation is the state that etcd keeps behind locks. It is sampled in the background, so
+// reporting it never blocks on a slow or failed member.
+type observation struct {
+	configuration configuration
+	databaseSize  int64
+}
+
+// repeat calls step after every interval until ctx ends.
+func repeat(ctx context.Context, interval time.Duration, step func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			step()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (i *instance) getConfiguration() configuration {
+	members := configuration{}
+	for _, member := range i.server.Cluster().Members() {
+		members[memberID(member.ID)] = !member.IsLearner
+	}
+	return members
+}
+
+func (i *instance) observe() {
+	i.observation.Store(&observation{configuration: i.getConfiguration(), databaseSize: i.server.Backend().Size()})
+}
+
+func (i *instance) isLeader() bool { return memberID(i.server.Lead()) == i.id }
+
+// confirmQuorum returns the revision once this member has applied every entry committed before the call.
+func (i *instance) confirmQuorum(ctx context.Context) (revision int64, err error) {
+	err = recoverPanic(func() error {
+		response, err := i.kv.Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+		revision = response.GetHeader().GetRevision()
+		return err
+	})
+	return revision, err
+}
+
+// startMaintenance starts the tasks that last as long as the instance.
+func (s *supervisor) startMaintenance(i *instance) {
+	go repeat(i.ctx, observeInterval, i.observe)
+	go s.catchUp(i)
+	go s.compactHistory(i)
+	go s.probeDisk(i)
+	go repeat(i.ctx, syncProbeInterval, func() {
+		if latency := time.Duration(s.syncLatency.Load()); latency > slowSyncLatency {
+			s.transferLeadership(i, latency/4)
+		}
+	})
+}
+
+// catchUp waits until the member holds every committed entry, and then promotes it if it is a learner.
+func (s *supervisor) catchUp(i *instance) {
+	ctx, finish := context.WithCancel(i.ctx)
+	defer finish()
+	repeat(ctx, tickInterval, func() {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if i.server.Lead() == 0 {
+			return
+		}
+		if _, err := i.confirmQuorum(attempt); err != nil {
+			return
+		}
+		if !i.getConfiguration()[i.id] {
+			_, _ = i.server.PromoteMember(attempt, uint64(i.id)) // The next attempt observes the outcome.
+			return
+		}
+		i.observe()
+		i.isCaughtUp.Store(true)
+		s.options.Logger.Info("metadata member has caught up and votes")
+		finish()
+	})
+}
+
+// compactHistory retains one to two intervals of history. A watch that lags further takes a new snapshot.
+func (s *supervisor) compactHistory(i *instance) {
+	var previous, compacted int64
+	repeat(i.ctx, compactionInterval, func() {
+		if !i.isLeader() {
+			return
+		}
+		ctx, cancel := context.WithTimeout(i.ctx, compactionInterval)
+		defer cancel()
+		if previous > compacted {
+			// A failure, such as a newer compaction by another leader, is covered by the next call.
+			_, _ = i.server.Compact(ctx, &pb.CompactionRequest{Revision: previous})
+			compacted = previous
+		}
+		previous, _ = i.confirmQuorum(ctx)
+	})
+}
+
+// probeDisk measures the latency of a synchronous write beside the log.
+func (s *supervisor) probeDisk(i *instance) {
+	file, err := os.OpenFile(filepath.Join(i.directory, "probe"), os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o600)
+	if err != nil {
+		i.cancel(err)
+		return
+	}
+	defer file.Close()
+	latencies := make([]time.Duration, syncProbeCount)
+	repeat(i.ctx, syncProbeInterval, func() {
+		start := time.Now()
+		if _, err := file.WriteAt([]byte{0}, 0); err != nil {
+			i.cancel(err)
+		}
+		latency := time.Since(start)
+		if s.options.extraSyncLatency != nil {
+			latency += s.options.extraSyncLatency()
+		}
+		latencies = append(latencies[1:], latency)
+		s.syncLatency.Store(int64(slices.Min(latencies)))
+	})
+}
+
+// transferLeadership, if this member leads, hands over to the caught-up voter with the fastest disk,
+// provided that its latency is below maxLatency.
+func (s *supervisor) transferLeadership(i *instance, maxLatency time.Duration) {
+	if !i.isLeader() {
+		return
+	}
+	var successor *report
+	for name, r := range s.poller.getReports() {
+		if name != s.options.Name && r.IsCaughtUp && r.LeaderID == i.id && r.SyncLatency < maxLatency {
+			successor, maxLatency = r, r.SyncLatency
+		}
+	}
+	if successor == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(i.ctx, transferTimeout)
+	defer cancel()
+	err := i.run(func() error { return i.server.MoveLeader(ctx, uint64(i.id), uint64(successor.ID)) })
+	s.options.Logger.Info("transferring metadata leadership", "successor", successor.Name, "error", err)
+}

@@ -1,0 +1,137 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/peer"
+)
+
+const (
+	getReportMethod = peer.Method[struct{}, *report]("/peer/v1/metadata/report")
+
+	reportTimeout      = time.Second
+	fastPollInterval   = 100 * time.Millisecond // While this server is not ready.
+	steadyPollInterval = 500 * time.Millisecond
+)
+
+// State is what a member's etcd is doing.
+type State string
+
+// The states of a member.
+const (
+	StateUnreachable State = "unreachable"
+	StateStopped     State = "stopped"  // Waiting for a leader, or for all members.
+	StateStarting    State = "starting" // Reading its disk, or starting or stopping etcd.
+	StateRunning     State = "running"
+)
+
+// report is what a member tells the other servers about itself. It is immutable once published.
+type report struct {
+	Name        string   `json:"name"`
+	ClusterID   uint64   `json:"cluster_id"`
+	MemberNames []string `json:"member_names"`
+	State       State    `json:"state"`
+
+	// Set in StateStopped. StopID is random and changes with every stop, so two reports with the
+	// same StopID prove that the member did not run in between.
+	StopID       uint64   `json:"stop_id,omitempty"`
+	Term         uint64   `json:"term,omitempty"`
+	Last         position `json:"last,omitzero"`
+	IsUnreadable bool     `json:"is_unreadable,omitempty"` // A log on its disk is corrupt.
+	HasFailed    bool     `json:"has_failed,omitempty"`    // Its last run ended in a local error.
+
+	// Set in StateRunning.
+	ID            memberID              `json:"id,omitempty"`
+	LeaderID      memberID              `json:"leader_id,omitempty"`
+	Configuration configuration         `json:"configuration,omitempty"`
+	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"`
+	DatabaseSize  int64                 `json:"database_size,omitempty"`
+	SyncLatency   time.Duration         `json:"sync_latency,omitempty"`
+	Invitations   map[string]invitation `json:"invitations,omitempty"` // By name, from the member that led a recovery.
+}
+
+// invitation assigns a new voter identity to a member. It is valid for one stop only, so the
+// identity is used at most once.
+type invitation struct {
+	StopID uint64   `json:"stop_id"`
+	ID     memberID `json:"id"`
+}
+
+// reports holds the reports of the reachable members by name.
+type reports map[string]*report
+
+// findLeader returns the report of a member that considers itself the leader, or nil.
+func (rs reports) findLeader() *report {
+	for _, r := range rs {
+		if r.ID != 0 && r.LeaderID == r.ID {
+			return r
+		}
+	}
+	return nil
+}
+
+// poller keeps the latest report of every member.
+type poller struct {
+	options        *Options
+	getLocalReport func() *report // Nil on a server that is only a client.
+
+	mutex  sync.Mutex
+	latest reports
+	errors map[string]error
+}
+
+// pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
+func (p *poller) pollMember(ctx context.Context, member Member, isReady func() bool) {
+	for ctx.Err() == nil {
+		r, err := p.fetchReport(ctx, member)
+		p.mutex.Lock()
+		if p.errors[member.Name] = err; err == nil {
+			p.latest[member.Name] = r
+		} else {
+			delete(p.latest, member.Name)
+		}
+		p.mutex.Unlock()
+		interval := fastPollInterval
+		if isReady() && (err != nil || r.IsCaughtUp) {
+			interval = steadyPollInterval
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *poller) fetchReport(ctx context.Context, member Member) (*report, error) {
+	if member.Name == p.options.Name {
+		return p.getLocalReport(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	r, err := getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, struct{}{})
+	if err == nil && (r == nil || r.Name != member.Name || r.ClusterID != p.options.computeEtcdClusterID()) {
+		err = fmt.Errorf("the server at %s is not member %q of this cluster", member.PeerURL, member.Name)
+	}
+	return r, err
+}
+
+func (p *poller) getReports() reports {
+	p.mutex.Lock()
+	latest := maps.Clone(p.latest)
+	p.mutex.Unlock()
+	if p.getLocalReport != nil {
+		latest[p.options.Name] = p.getLocalReport()
+	}
+	return latest
+}
+
+// getError returns the reason why a member is unreachable.
+func (p *poller) getError(name string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.errors[name]
+}
