@@ -20,6 +20,7 @@ import (
 
 const (
 	repairConcurrency   = 32
+	suspectCostFactor   = 8
 	repairRetryInterval = time.Second
 	// minRepairCost is charged for a small object, so that the byte rate also bounds the object rate.
 	minRepairCost = 32 << 10
@@ -128,12 +129,18 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
 	for index, deficit := range deficits {
-		// Live writes come first: a server that is too slow for them gets no repair traffic.
-		t, suspect := set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders)
-		if t == nil || suspect && !t.claimProbe() {
+		t, _ := set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders)
+		if t == nil {
 			continue
 		}
-		if p.waitForBudget(ctx, deficit.ref.Size) != nil {
+		// Live writes come first: a slow server gets a fraction of the rate, a silent one only probes.
+		cost := max(deficit.ref.Size, minRepairCost)
+		if suspect, succeededAt := t.getState(); suspect && monotonic.Now() < succeededAt+repairRetryInterval {
+			cost *= suspectCostFactor
+		} else if suspect && !t.claimProbe() {
+			continue
+		}
+		if p.waitForBudget(ctx, cost) != nil {
 			break
 		}
 		group.Go(func() error {
@@ -157,8 +164,8 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	return remaining
 }
 
-func (p *repairer) waitForBudget(ctx context.Context, size int) error {
-	for cost := max(size, minRepairCost); cost > 0; cost -= repairBurst {
+func (p *repairer) waitForBudget(ctx context.Context, cost int) error {
+	for ; cost > 0; cost -= repairBurst {
 		if err := p.limiter.WaitN(ctx, min(cost, repairBurst)); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -167,7 +168,7 @@ func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, exc
 		if !t.IsEligible() || slices.ContainsFunc(excluded, func(other *target) bool { return other.ID == t.ID }) {
 			continue
 		}
-		rank := [4]uint64{3: (ref.Nonce ^ uint64(t.ID)) * 0x9e3779b97f4a7c15}
+		rank := [4]uint64{3: rand.NewPCG(ref.Nonce, uint64(t.ID)).Uint64()}
 		if isSuspect, succeededAt := t.getState(); isSuspect { // A slow server is better than a silent one.
 			rank[0] = ^uint64(succeededAt / time.Second)
 		}

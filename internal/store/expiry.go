@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/object"
 )
 
 // spareLifetime is how long an empty file waits for reuse before it is removed. Files expire in
 // bursts, and overwriting a file is cheaper than filling a new one.
 const spareLifetime = 20 * time.Second
+
+const unreadableRetryInterval = 10 * time.Second
 
 // SetWatermarks allows the deletion of every object whose Key.Revision is below the element for its
 // channel's shard. No other event deletes an intact object.
@@ -30,12 +31,16 @@ func (s *Store) IsExpired(key object.Key) bool {
 func (s *Store) runExpiry() {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	for {
+	for retriedAt := (time.Time{}); ; {
 		select {
 		case <-s.closing:
 			return
 		case <-s.expiryDue:
 		case <-ticker.C:
+			if time.Since(retriedAt) > unreadableRetryInterval {
+				s.retryUnreadableFiles()
+				retriedAt = time.Now()
+			}
 		}
 		s.mutex.Lock()
 		files := slices.Collect(maps.Values(s.files))
@@ -65,7 +70,7 @@ func (s *Store) expireEntries(file *logFile) {
 	}
 	if file.userCount == 0 {
 		delete(s.files, file.id.sequence)
-		file.entries, file.spareSince = nil, monotonic.Now()
+		file.entries, file.spareSince = nil, time.Now()
 		s.spares = append(s.spares, file)
 	}
 }
@@ -73,7 +78,7 @@ func (s *Store) expireEntries(file *logFile) {
 func (s *Store) takeSurplusSpare() *logFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.spares) == 0 || monotonic.Now() < s.spares[0].spareSince+spareLifetime {
+	if len(s.spares) == 0 || time.Since(s.spares[0].spareSince) < spareLifetime {
 		return nil
 	}
 	spare := s.spares[0]

@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"syscall"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
 )
@@ -76,15 +78,22 @@ func (s *Store) createFile(id fileID, diskBytes int64) (*logFile, error) {
 	return file, nil
 }
 
-// removeFile deletes a file that is in neither s.files nor s.spares. If the disk refuses, the next
-// Open finds the file again.
+// removeFile deletes a file that is in neither s.files nor s.spares. If the disk refuses, the file
+// becomes a spare, so that a disk that works again has lost no space.
 func (s *Store) removeFile(file *logFile) {
-	if err := errors.Join(file.Close(), s.options.Directory.Remove(file.id.String())); err != nil {
-		s.options.Logger.Warn("Removing a log file failed", "file", file.id.String(), "error", err)
+	err := s.options.Directory.Remove(file.id.String())
+	removed := err == nil || errors.Is(err, fs.ErrNotExist)
+	if removed {
+		_ = file.Close() // Its content is no longer needed.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.status.DiskBytes -= int64(s.options.FileSize)
+	if removed {
+		s.status.DiskBytes -= int64(s.options.FileSize)
+	} else {
+		file.spareSince = time.Now()
+		s.spares = append(s.spares, file)
+	}
 }
 
 // sealFile ends the writes to the current file, if any. Its summary is written in the background.

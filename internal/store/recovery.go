@@ -15,7 +15,7 @@ import (
 const recoveryConcurrency = 8
 
 // recoverFiles builds the index and returns the highest sequence number in use. An unreadable file
-// is left untouched for the next Open; its objects have other copies.
+// does not prevent the start, because its objects have other copies.
 func (s *Store) recoverFiles() (sequence uint64, err error) {
 	names, err := s.options.Directory.ListNames()
 	if err != nil {
@@ -43,6 +43,9 @@ func (s *Store) recoverFiles() (sequence uint64, err error) {
 				return fmt.Errorf("log file %s: %w", id, err)
 			} else if err != nil {
 				s.options.Logger.Error("Skipping an unreadable log file", "file", id.String(), "error", err)
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				s.unreadable = append(s.unreadable, id)
 			}
 			return nil
 		})
@@ -61,6 +64,25 @@ func (s *Store) recoverFiles() (sequence uint64, err error) {
 		}
 	}
 	return sequence, err
+}
+
+// retryUnreadableFiles adds the files that Open had to skip, once the disk works again.
+func (s *Store) retryUnreadableFiles() {
+	s.unreadable = slices.DeleteFunc(s.unreadable, func(id fileID) bool {
+		file, err := s.recoverFile(id)
+		if err != nil {
+			return false
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.files[id.sequence] = file
+		for entryIndex, e := range file.entries {
+			if _, found := s.index[e.Nonce]; !found {
+				s.index[e.Nonce] = location{id.sequence, entryIndex}
+			}
+		}
+		return true
+	})
 }
 
 func (s *Store) recoverFile(id fileID) (*logFile, error) {

@@ -60,7 +60,7 @@ type logFile struct {
 	// expiredCount entries at the start of entries are below their watermarks and out of the index.
 	expiredCount int
 	userCount    int // Readers, and the writer until the file is sealed.
-	spareSince   time.Duration
+	spareSince   time.Time
 }
 
 // location has no pointer, so the garbage collector does not scan the index.
@@ -77,6 +77,7 @@ type Store struct {
 	expiryDue  chan struct{}
 	closing    chan struct{}
 	background sync.WaitGroup
+	unreadable []fileID // After Open, used only by runExpiry.
 
 	mutex sync.Mutex
 	// index is keyed by Key.Nonce, which is random; the entry has the whole key.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
-	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/vfs"
 )
@@ -70,7 +69,7 @@ type writer struct {
 	file     *logFile // nil before the first write and after a failure.
 	offset   int      // The end of file's last batch.
 	failure  error
-	failedAt time.Duration
+	failedAt time.Time
 
 	staging []byte // A batch's header and packed objects.
 	entries []entry
@@ -87,7 +86,7 @@ func (w *writer) run() {
 		case <-s.writeReady:
 		case <-s.closing:
 		}
-		start := monotonic.Now()
+		start := time.Now()
 		s.mutex.Lock()
 		requests, s.queue, closed = s.queue, requests[:0], s.closed
 		isBacklogged := s.queuedBytes >= maxBatchSize
@@ -99,14 +98,14 @@ func (w *writer) run() {
 		}
 		clear(requests)
 		if len(requests) > 0 && !isBacklogged {
-			time.Sleep(start + commitInterval - monotonic.Now())
+			time.Sleep(commitInterval - time.Since(start))
 		}
 	}
 }
 
 // commitBatch writes the first count requests, or fails them.
 func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
-	if w.failure != nil && monotonic.Now() < w.failedAt+failureBackoff {
+	if w.failure != nil && time.Since(w.failedAt) < failureBackoff {
 		return len(requests), w.failure
 	}
 	if w.file == nil || w.countFittingRequests(requests[:1]) == 0 {
@@ -123,7 +122,7 @@ func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
 		logger.Info("Disk writes succeed again")
 	}
 	if w.failure = err; err != nil {
-		w.failedAt = monotonic.Now()
+		w.failedAt = time.Now()
 		w.sealFile() // The next attempt uses another file, in case only this one is damaged.
 		return len(requests), err
 	}
@@ -153,12 +152,14 @@ func (w *writer) countFittingRequests(requests []*putRequest) int {
 func (w *writer) writeBatch(requests []*putRequest) error {
 	w.entries, w.vector = w.entries[:0], append(w.vector[:0], nil)
 	size := getMaxHeaderSize(len(requests))
+	clear(w.staging[:size])
 	for _, request := range requests {
 		if request.ref.Size < packingLimit {
 			w.entries = append(w.entries, entry{request.ref, w.offset + size})
 			size += copy(w.staging[size:], request.content.Bytes())
 		}
 	}
+	clear(w.staging[size:buffer.AlignUp(size)])
 	size = buffer.AlignUp(size)
 	w.vector[0] = w.staging[:size]
 	for _, request := range requests {

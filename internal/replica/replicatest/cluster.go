@@ -23,6 +23,8 @@ import (
 type Options struct {
 	NodeCount int
 	TLS       bool
+	// DisablePause leaves the accepted sockets unwrapped, as they are in production.
+	DisablePause bool
 	// Configure, if set, adjusts a node's options before each start.
 	Configure func(index int, options *replica.Options)
 }
@@ -102,7 +104,9 @@ func (n *Node) Start() {
 	c, router := n.cluster, http.NewServeMux()
 	n.server = httptest.NewUnstartedServer(router)
 	n.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-	n.server.Listener = pausableListener{n.server.Listener, n}
+	if !c.options.DisablePause {
+		n.server.Listener = pausableListener{n.server.Listener, n}
+	}
 	if c.options.TLS {
 		n.server.StartTLS()
 	} else {
