@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/scenario"
+	"github.com/pocket-arena/sparecast/internal/sim"
+)
+
+func newSimCommand() *cobra.Command {
+	var (
+		options                       sim.Options
+		planOptions                   scenario.Options
+		seed                          int64
+		assignments                   []string
+		reportPath, htmlPath, svgPath string
+	)
+	command := &cobra.Command{
+		Use:   "sim SCENARIO",
+		Short: "Run a scenario in virtual time on the product's scheduler",
+		Long: "Runs a scenario in virtual time on the product's scheduler, shedding and playlist code, with modelled\n" +
+			"workers, network and storage. The same arguments always give the same report.",
+		Example: "  sparecast sim scenarios/preempt-half.yaml --report report.json --html report.html\n" +
+			"  sparecast sim scenarios/preempt-half.yaml --policy edf\n" +
+			"  sparecast sim scenarios/steady.yaml --set 'model.encode_costs=[1.1,2.2,2.7,6.1]' --set model.encode_noise=0.15",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.ScenarioName, options.Parameters = filepath.Base(arguments[0]), sim.NewDefaultParameters()
+			for _, assignment := range assignments {
+				if err := options.Parameters.SetValue(assignment); err != nil {
+					return err
+				}
+			}
+			if command.Flags().Changed("seed") {
+				planOptions.Seed = &seed
+			}
+			loaded, err := scenario.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			plan, err := scenario.Expand(loaded, planOptions)
+			if err != nil {
+				return err
+			}
+			result, err := sim.Run(command.Context(), plan, options)
+			if err != nil {
+				return err
+			}
+			err = errors.Join(result.WriteSummary(command.OutOrStdout()),
+				writeSimOutput(reportPath, result.WriteJSON), writeSimOutput(htmlPath, result.WriteHTML), writeSimOutput(svgPath, result.WriteSVG))
+			if err == nil && len(result.Violations) > 0 {
+				err = fmt.Errorf("the run has %d violations", len(result.Violations))
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
+	flags.StringVar(&htmlPath, "html", "", "write a self-contained HTML report to this `file`")
+	flags.StringVar(&svgPath, "svg", "", "write the plots to this SVG `file`")
+	flags.StringVar(&options.Policy, "policy", sim.PolicySparecast, "scheduling policy: "+strings.Join(sim.ListPolicies(), ", "))
+	flags.IntVar(&options.ServerCount, "servers", 3, "number of servers; a baseline policy always has one queue")
+	flags.Float64Var(&planOptions.Scale, "scale", 1, "multiply every count by this factor")
+	flags.Int64Var(&seed, "seed", 0, "replace the scenario's seed")
+	flags.DurationVar(&planOptions.Duration, "duration", 0, "replace the scenario's duration")
+	flags.StringArrayVar(&assignments, "set", nil, "set a parameter as `section.key=value`; docs/scheduling.md lists them")
+	return command
+}
+
+// writeSimOutput does nothing if path is empty.
+func writeSimOutput(path string, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("create report: %w", err)
+	}
+	return errors.Join(write(file), file.Close())
+}
