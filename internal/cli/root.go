@@ -19,6 +19,7 @@ func NewRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(appendHelpHint)
 	root.AddCommand(
 		newWorkerCommand(),
+		newSimCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -184,7 +184,9 @@ func (b *baseline) FinishEncode(_ time.Duration, workerID scheduler.WorkerID, id
 	}
 }
 
-func (b *baseline) AcceptResult(now time.Duration, _ scheduler.WorkerID, id job.ID) { b.CloseJob(now, id) }
+func (b *baseline) AcceptResult(now time.Duration, _ scheduler.WorkerID, id job.ID) {
+	b.CloseJob(now, id)
+}
 
 // ReturnJob has nothing to do: a simulated worker returns only jobs that are already decided.
 func (b *baseline) ReturnJob(time.Duration, scheduler.WorkerID, job.ID) {}

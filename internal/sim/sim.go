@@ -39,7 +39,7 @@ type simulation struct {
 	controllerServer *server
 	connections      []*connection // By WorkerID - 1.
 
-	fetchCount int
+	fetchCount  int
 	accumulator *report.Accumulator
 	shedOrder   shedOrderCheck
 	err         error // The first failure of a state machine; it ends the run.
@@ -127,7 +127,9 @@ func (s *simulation) drawDelay(mean time.Duration) time.Duration {
 }
 
 // drawServiceTime returns a delay that is half constant and half exponential.
-func (s *simulation) drawServiceTime(mean time.Duration) time.Duration { return mean/2 + s.drawDelay(mean/2) }
+func (s *simulation) drawServiceTime(mean time.Duration) time.Duration {
+	return mean/2 + s.drawDelay(mean/2)
+}
 
 func (s *simulation) getConnection(id scheduler.WorkerID) *connection { return s.connections[id-1] }
 
