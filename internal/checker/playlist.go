@@ -75,6 +75,9 @@ func (ch *channel) addUnavailability(index int, response *history.PlaylistRespon
 		p.nextAbsence.PolledFrom = response.Start
 	}
 	p.polledUntil = max(p.polledUntil, response.End)
+	if response.Status == 200 && !response.IsBlocking {
+		return // The body is exact evidence, however slowly it was delivered.
+	}
 	at := response.End - ch.checker.options.DeliveryAllowance
 	if response.Status != 200 {
 		at = max(at, response.Start)
@@ -108,22 +111,23 @@ func (ch *channel) addEntry(index int, sequence int64, parsed *parsedEntry, resp
 		return
 	}
 	e, uriHash := &s.entries[index], maphash.Bytes(ch.checker.seed, parsed.uri)
-	if e.State == history.Unobserved {
+	switch {
+	case e.State == history.Unobserved:
 		e.State, e.ListedAt, e.uriHash = parsed.state, response.End, uriHash
 		e.duration, e.discontinuitySequence = parsed.duration, parsed.discontinuitySequence
 		if p := &ch.playlists[index]; sequence >= p.nextSequence {
 			e.Absence = p.nextAbsence
 		}
 		ch.checkNewEntry(index, s, string(parsed.uri))
-	} else if e.State != parsed.state || e.uriHash != uriHash || e.duration != parsed.duration || e.discontinuitySequence != parsed.discontinuitySequence {
+	case e.State != parsed.state || e.uriHash != uriHash || e.duration != parsed.duration || e.discontinuitySequence != parsed.discontinuitySequence:
 		ch.reportViolation(entryChanged, index, sequence, response.End,
 			"%s lists it as %v, duration %v, discontinuity sequence %d, URI %s (changed: %t); at %v it was %v, %v, %d",
 			response.Server, parsed.state, parsed.duration, parsed.discontinuitySequence, parsed.uri, e.uriHash != uriHash,
 			e.ListedAt, e.State, e.duration, e.discontinuitySequence)
 		return
-	} else if response.End < e.ListedAt {
+	case response.End < e.ListedAt:
 		e.ListedAt = response.End
-	} else {
+	default:
 		return
 	}
 	if e.AbsentAt > e.ListedAt {

@@ -144,7 +144,7 @@ func (b Boundary) check(violations *violationLog, lowerName, higherName string) 
 		lastBucket = slices.Max(slices.AppendSeq(slices.AppendSeq([]int64{lastBucket}, maps.Keys(side.Segments)), maps.Keys(side.Runs)))
 	}
 	var longestRuns [sideCount]Witness
-	var mixedFrom, reportedUntil time.Duration
+	mixedFrom, reportedUntil := bucketLength, time.Duration(0)
 	for bucket := range lastBucket + 1 {
 		start := time.Duration(bucket) * bucketLength
 		end := start + bucketLength
@@ -165,7 +165,7 @@ func (b Boundary) check(violations *violationLog, lowerName, higherName string) 
 		if !hasBelow || !hasAbove {
 			// The first segments of the next bucket may be saved as late as its end.
 			mixedFrom = end + bucketLength
-		} else if start-max(mixedFrom, bucketLength) >= maxMixedDuration && start >= reportedUntil {
+		} else if start-mixedFrom >= maxMixedDuration && start >= reportedUntil {
 			violations.add(shedChannels, location{below.Channel, lowerName, below.Sequence}, start,
 				"from %v to %v, in every %v, one segment had %s shed and another a job for %s or higher, last %s #%d",
 				mixedFrom, start, bucketLength, lowerName, higherName, above.Channel, above.Sequence)

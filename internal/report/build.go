@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// WarmUp and CoolDown are the start and the end of a run that shares and rates exclude.
-	WarmUp   = 20 * time.Second
+	// WarmUp is the start of a run that shares and rates exclude.
+	WarmUp = 20 * time.Second
+	// CoolDown is the end of a run that shares and rates exclude.
 	CoolDown = 8 * time.Second
 
 	integrationStep = 50 * time.Millisecond

@@ -99,7 +99,9 @@ func (c *chart) drawSeries(top, height float64, isArea bool, color string, getVa
 
 // getWindow returns the rows that are averaged for a second.
 func (c *chart) getWindow(second int) []Row {
-	return c.report.Timeline[max(0, second-smoothingSeconds/2):min(len(c.report.Timeline), second+smoothingSeconds/2)]
+	rows := c.report.Timeline
+	end := min(len(rows), max(smoothingSeconds, second+smoothingSeconds/2))
+	return rows[max(0, end-smoothingSeconds):end]
 }
 
 func (c *chart) drawRates() {

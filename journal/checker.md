@@ -1,0 +1,34 @@
+# Checking the promises from outside, while the run proceeds
+
+## Problem
+
+A 30-minute run at 30,000 channels has about 70 million playlist responses, too many to keep and
+check afterwards. Events also reach the recorder out of order, and every observation is late by an
+unknown amount. A checker that reports a slow client as a late server will be ignored; one that
+grants a fixed tolerance everywhere hides real violations.
+
+## Options
+
+Only the chosen designs were built. The others were rejected by argument and have no numbers.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Order of responses | A general linearizability search: it needs the whole history. | A log only grows, so two times per entry suffice: the earliest end of a response with it, and the latest start of one without it. The test is the same in whichever order they are recorded. |
+| Lateness | First sighting minus upload: it blames the server for the polling interval. | A violation needs evidence of absence after the limit. Cases without evidence are counted as inconclusive. |
+| Blocking reloads | Evidence from request starts alone: a server could hold a request for ever and never be late. | A request that a healthy server holds or refuses is evidence too. |
+| Events out of order | Sorting them in a buffer: it holds every body for the length of the buffer. | Parse at once, keep hashes, and combine events 30 s after a segment's first one. |
+| Shed order across channels | Excusing conflicts near any observed change: a server that sheds at random changes all the time, and would always be excused. | Limits on how long a conflict lasts, from 500 ms buckets that merge across processes. |
+
+## What failed
+
+The first version took every slow response as a held request, less 500 ms for delivery. The test
+that delays requests, responses and recording by up to 900 ms each gave a false `result_delayed` in
+a valid history. A complete answer to a request that doesn't block is exact evidence by itself, so
+only blocking and failed requests now count as held. With that change all 20 seeds pass.
+
+## Cost
+
+`go test -bench Record -benchtime 1x -count 3 -cpu 1 ./internal/checker` checks a modelled history
+of 3,000 channels, 20 segments and three renditions, with each playlist read every 4 s. It took
+2.9, 3.3 and 3.2 µs per event, settling and garbage collection included (one core of a 32 vCPU AMD
+EPYC VM, shared with other load). That is about 300,000 events per second per core, so it was not optimized.
