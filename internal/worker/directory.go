@@ -8,6 +8,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
+// maxFallbackCount bounds the time that a worker behind a load balancer spends on unreachable URLs.
+const maxFallbackCount = 3
+
 // endpoint is a base URL and, if known, the name of the server that should answer there.
 type endpoint struct{ url, name string }
 
@@ -54,6 +57,18 @@ func (d *directory) listCandidates() []endpoint {
 	return candidates
 }
 
+// listFallbacks returns the servers' own URLs if the candidates all name one configured URL. That
+// URL may be an alias of a server that has failed, and not a load balancer.
+func (d *directory) listFallbacks() (fallbacks []endpoint) {
+	for _, server := range d.servers {
+		if d.usesBalancer && server.URL != d.configuredURLs[0] {
+			fallbacks = append(fallbacks, endpoint{url: server.URL, name: server.Name})
+		}
+	}
+	shuffleEndpoints(fallbacks)
+	return fallbacks[:min(len(fallbacks), maxFallbackCount)]
+}
+
 func (d *directory) locateServer(server workerproto.Server) endpoint {
 	if d.usesBalancer {
 		return endpoint{url: d.configuredURLs[0], name: server.Name}
@@ -61,17 +76,17 @@ func (d *directory) locateServer(server workerproto.Server) endpoint {
 	return endpoint{url: server.URL, name: server.Name}
 }
 
-// markJoined records the Welcome that arrived from url.
+// markJoined records the Welcome that arrived from source.
 //
-// A single configured URL that is not the answering server's own is taken for a load balancer. It
-// may instead be an alias of one server, so a move that misses its target reverses the assumption.
-func (d *directory) markJoined(url string, welcome *workerproto.Welcome) {
+// A single configured URL that is not the answering server's own is taken for a load balancer,
+// unless it has just ignored the requested name: then it may be an alias of one server.
+func (d *directory) markJoined(source endpoint, welcome *workerproto.Welcome) {
 	switch {
 	case len(d.configuredURLs) > 1:
-	case d.servers == nil:
-		d.usesBalancer = url != welcome.Self.URL
-	case d.moveTarget.Name != "" && d.moveTarget.Name != welcome.Self.Name:
-		d.usesBalancer = !d.usesBalancer && !slices.ContainsFunc(d.servers, func(s workerproto.Server) bool { return s.URL == d.configuredURLs[0] })
+	case source.url != d.configuredURLs[0], source.name != "" && source.name != welcome.Self.Name:
+		d.usesBalancer = false
+	default:
+		d.usesBalancer = source.url != welcome.Self.URL
 	}
 	d.servers = append(welcome.Others, welcome.Self)
 	d.moveTarget, d.failed = workerproto.Server{}, endpoint{}

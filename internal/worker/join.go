@@ -30,7 +30,7 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 	backoff, timeout := reconnectJitter, minHandshakeTimeout
 	for ctx.Err() == nil {
 		var failures []error
-		for _, candidate := range w.directory.listCandidates() {
+		for _, candidate := range append(w.directory.listCandidates(), w.directory.listFallbacks()...) {
 			session, welcome, err := w.dialServer(ctx, candidate, timeout)
 			if err != nil {
 				failures = append(failures, fmt.Errorf("join %s: %w", candidate.url, err))
@@ -108,7 +108,7 @@ func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) err
 		}
 		w.encoder, w.encoderSettings = created, welcome.Encoder
 	}
-	w.directory.markJoined(source.url, welcome)
+	w.directory.markJoined(source, welcome)
 	w.logger.Info("joined server", "server", welcome.Self.Name, "url", source.url, "encoder", welcome.Encoder.Kind)
 	return nil
 }

@@ -44,10 +44,10 @@ func (s *session) run(ctx context.Context) error {
 	err := s.receiveUpdates(ctx)
 	cancel()
 	<-sendingDone
-	if cause := context.Cause(s.route.ctx); cause != nil {
-		return cause
+	if err != nil {
+		s.route.abandon(err)
 	}
-	return err
+	return context.Cause(s.route.ctx)
 }
 
 func (s *session) receiveUpdates(ctx context.Context) error {

@@ -29,7 +29,7 @@ const (
 // detects a silent server for the transfers too, without mistaking a slow link for one.
 type route struct {
 	endpoint
-	// ctx is cancelled only if the server is silent. After a move, transfers in progress complete.
+	// ctx is cancelled if the session fails. After a move, transfers in progress complete.
 	ctx     context.Context
 	abandon context.CancelCauseFunc
 }

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/worker"
+)
+
+func TestWorkerNeedsOnlyAddressAndToken(t *testing.T) {
+	t.Setenv(joinTokenVariable, "token-from-the-environment")
+	settings := workerFlags{servers: []string{"http://127.0.0.1:1", "http://[::1]:1", "https://sparecast.example"}}
+	options, err := settings.buildOptions()
+	require.NoError(t, err)
+	require.Equal(t, "token-from-the-environment", options.JoinToken)
+	_, err = worker.New(options)
+	require.NoError(t, err, "the default name and slot count are valid")
+
+	settings.joinTokenFile = filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(settings.joinTokenFile, []byte("a-join-token-that-is-in-a-file\n"), 0o600))
+	options, err = settings.buildOptions()
+	require.NoError(t, err)
+	require.Equal(t, "a-join-token-that-is-in-a-file", options.JoinToken)
+}
+
+func TestWorkerFlagErrors(t *testing.T) {
+	t.Setenv(joinTokenVariable, "")
+	_, err := (&workerFlags{}).buildOptions()
+	require.ErrorContains(t, err, joinTokenVariable)
+
+	t.Setenv(joinTokenVariable, "token")
+	settings := workerFlags{servers: []string{"http://sparecast.example"}}
+	_, err = settings.buildOptions()
+	require.ErrorContains(t, err, "--allow-plaintext")
+
+	settings.allowPlaintext, settings.caFile = true, os.DevNull
+	_, err = settings.buildOptions()
+	require.ErrorContains(t, err, "no PEM certificate")
+}
