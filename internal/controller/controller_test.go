@@ -42,8 +42,12 @@ func (s *testServer) BuildReport() shedding.Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reportCount++
+	admitted := 400.0
+	if s.line.IsShedding() {
+		admitted = 100 * float64(s.line.Rendition)
+	}
 	return shedding.Report{
-		Server: s.view.Load().Self, Load: s.GetStatus().Load, Line: s.line, ChannelCount: 1, Demand: 400, Admitted: 400,
+		Server: s.view.Load().Self, Load: s.GetStatus().Load, Line: s.line, ChannelCount: 1, Demand: 400, Admitted: admitted,
 		Groups: []shedding.DemandGroup{{Work: []float32{100, 100, 100, 100}}},
 	}
 }
@@ -57,8 +61,8 @@ func (s *testServer) ApplyDirective(directive shedding.Directive) {
 
 func (s *testServer) GetStatus() dispatch.Status {
 	return dispatch.Status{
-		Load:        scheduler.Load{Capacity: s.capacity, WorkerCount: 2, SlotCount: 4, BusySlotCount: 3},
-		Pools:       []scheduler.PoolStatus{{Name: "runners", WorkerCount: 2, SlotCount: 4, Capacity: s.capacity}},
+		Load:        scheduler.Load{Capacity: s.capacity, Backlog: max(0, 400-s.capacity) / 4, WorkerCount: 2, SlotCount: 400, BusySlotCount: 3},
+		Pools:       []scheduler.PoolStatus{{Name: "runners", WorkerCount: 2, SlotCount: 400, Capacity: s.capacity}},
 		Quarantined: []dispatch.WorkerName{{Pool: "runners", Name: s.view.Load().Self.String()}},
 	}
 }
@@ -112,7 +116,7 @@ func TestEveryServerCachesClusterStatus(t *testing.T) {
 		require.EqualValues(t, 1200, status.Demand)
 		require.Equal(t, 9, status.BusySlotCount)
 		require.Equal(t, "server-2", status.Servers[2].Name)
-		require.Equal(t, []scheduler.PoolStatus{{Name: "runners", WorkerCount: 6, SlotCount: 12, Capacity: 3000}}, status.Pools)
+		require.Equal(t, []scheduler.PoolStatus{{Name: "runners", WorkerCount: 6, SlotCount: 1200, Capacity: 3000}}, status.Pools)
 		require.False(t, status.Line.IsShedding())
 	}
 }

@@ -95,7 +95,7 @@ func TestInvalidResultIsRefusedAndWorkerQuarantined(t *testing.T) {
 
 	c.startWorker("healthy", &testWorker{})
 	server.AddJob(jobs[0])
-	c.requireResult(jobs[0], "healthy", 0)
+	c.requireResult(jobs[0], "healthy")
 }
 
 func TestInterruptedUploadIsNotMisbehaviour(t *testing.T) {
@@ -114,7 +114,7 @@ func TestInterruptedUploadIsNotMisbehaviour(t *testing.T) {
 	defer response.Body.Close()
 
 	require.GreaterOrEqual(t, response.StatusCode, http.StatusBadRequest)
-	require.Empty(t, server.Dispatcher.GetStatus().Quarantined)
+	require.Empty(t, server.GetStatus().Quarantined)
 	require.NoError(t, c.CheckJob(t.Context(), open.ID))
 }
 
@@ -205,7 +205,7 @@ func TestMalformedHeartbeatQuarantinesWorker(t *testing.T) {
 	require.NoError(t, stream.Send(&workerproto.Heartbeat{Slots: 1}))
 	require.NoError(t, stream.Send(&workerproto.Heartbeat{Slots: workerproto.MaxSlots + 1}))
 	require.Error(t, stream.Receive(&workerproto.Update{}))
-	require.Equal(t, []dispatch.WorkerName{{Pool: poolName, Name: "one"}}, server.Dispatcher.GetStatus().Quarantined)
+	require.Equal(t, []dispatch.WorkerName{{Pool: poolName, Name: "one"}}, server.GetStatus().Quarantined)
 }
 
 func TestWorkerUsesTLSThroughConnectProxy(t *testing.T) {
@@ -239,7 +239,7 @@ func TestWorkerUsesTLSThroughConnectProxy(t *testing.T) {
 		o.Proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: proxy.Listener.Addr().String()})
 	})
 	for range 5 {
-		c.requireResult(c.addJob(c.servers[0]), "one", 0)
+		c.requireResult(c.addJob(c.servers[0]), "one")
 	}
 	require.Contains(t, []int64{2, 3}, tunnelCount.Load(), "one control connection, and at most two for transfers")
 }

@@ -59,7 +59,7 @@ type testCluster struct {
 
 type testServer struct {
 	*dispatch.Dispatcher
-	*replicatest.Node
+	node     *replicatest.Node
 	identity cluster.Server
 	metrics  *prometheus.Registry
 	handler  *http.ServeMux
@@ -77,7 +77,7 @@ func startCluster(t *testing.T, configure ...func(*dispatch.Options)) *testClust
 	c := &testCluster{t: t, openJobs: map[job.ID]*testServer{}, results: map[job.ID]job.Result{}}
 	var members []cluster.Server
 	for index, node := range replicatest.Start(t, 3).Nodes {
-		s := &testServer{Node: node, metrics: prometheus.NewRegistry(), handler: http.NewServeMux(), viewChanged: make(chan struct{})}
+		s := &testServer{node: node, metrics: prometheus.NewRegistry(), handler: http.NewServeMux(), viewChanged: make(chan struct{})}
 		listener := httptest.NewUnstartedServer(s.handler)
 		listener.Listener = gatedListener{Listener: listener.Listener, gate: &s.network}
 		listener.Start()
@@ -89,7 +89,7 @@ func startCluster(t *testing.T, configure ...func(*dispatch.Options)) *testClust
 		s.view = &cluster.View{Self: s.identity.ID, Servers: members, HasQuorum: true}
 		options := dispatch.Options{
 			Secret: clusterSecret, Encoder: encoder.Settings{Kind: encoder.KindSynthetic}, Validate: synthetic.Validate,
-			Membership: s, Pools: c, Objects: countingStore{s.Node, s}, Registerer: s.metrics,
+			Membership: s, Pools: c, Objects: countingStore{s.node, s}, Registerer: s.metrics,
 		}
 		for _, apply := range configure {
 			apply(&options)
@@ -120,7 +120,7 @@ func (s *testServer) changeView(change func(*cluster.View)) {
 	s.view, s.viewChanged = &view, make(chan struct{})
 }
 
-func (s *testServer) countWorkers() int { return s.Dispatcher.GetStatus().Load.WorkerCount }
+func (s *testServer) countWorkers() int { return s.GetStatus().Load.WorkerCount }
 
 // sumCounter adds up the series of a counter.
 func (s *testServer) sumCounter(t *testing.T, name string) (sum float64) {
@@ -186,7 +186,7 @@ func (c *testCluster) createJobs(server *testServer, renditionCount int) (jobs [
 	c.sequence++
 	source := make([]byte, 100_000)
 	_, _ = rand.NewChaCha8([32]byte{byte(c.sequence)}).Read(source)
-	ref, err := server.Write(c.t.Context(), replica.WriteRequest{Channel: 1, Body: bytes.NewReader(source), Size: len(source)})
+	ref, err := server.node.Write(c.t.Context(), replica.WriteRequest{Channel: 1, Body: bytes.NewReader(source), Size: len(source)})
 	require.NoError(c.t, err)
 	for rendition, output := range outputs[:renditionCount] {
 		id := job.ID{Channel: 1, Sequence: c.sequence, Rendition: rendition}
@@ -209,7 +209,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 // requireResult waits for the job's result and checks its author and its stored bytes.
-func (c *testCluster) requireResult(expected job.Job, workerName string, salt uint64) {
+func (c *testCluster) requireResult(expected job.Job, workerName string) {
 	c.t.Helper()
 	var result job.Result
 	c.waitUntil("job "+expected.ID.String()+" has a result", func() (found bool) {
@@ -220,10 +220,10 @@ func (c *testCluster) requireResult(expected job.Job, workerName string, salt ui
 	})
 	require.Equal(c.t, poolName, result.Pool)
 	require.Equal(c.t, workerName, result.Worker)
-	stored, err := c.servers[2].Read(c.t.Context(), result.Object)
+	stored, err := c.servers[2].node.Read(c.t.Context(), result.Object)
 	require.NoError(c.t, err)
 	defer stored.Release()
-	require.Equal(c.t, object.ComputeChecksum(synthetic.Generate(describeJob(expected), salt)), object.ComputeChecksum(stored.Bytes()))
+	require.Equal(c.t, object.ComputeChecksum(synthetic.Generate(describeJob(expected), 0)), object.ComputeChecksum(stored.Bytes()))
 }
 
 func describeJob(j job.Job) encoder.Description {

@@ -35,7 +35,7 @@ func TestRunningJobSurvivesLossOfItsServer(t *testing.T) {
 				return c.servers[1].countWorkers()+c.servers[2].countWorkers() == 1
 			})
 			w.encodes.open()
-			c.requireResult(added, "one", 0)
+			c.requireResult(added, "one")
 			require.EqualValues(t, 1, w.startedCount.Load())
 			require.Zero(t, c.servers[0].writeCount.Load())
 		})
@@ -49,7 +49,7 @@ func TestUploadToPausedServerIsRetriedOnAnother(t *testing.T) {
 	c.waitForEncodes(w, 1)
 	c.servers[0].network.close()
 	w.encodes.open()
-	c.requireResult(added, "one", 0)
+	c.requireResult(added, "one")
 	require.Equal(t, "server-0", w.listUploads()[0].Server)
 	require.Zero(t, w.listUploads()[0].Status)
 }
@@ -74,12 +74,12 @@ func TestWorkerObeysMove(t *testing.T) {
 				address = startBalancer(c)
 			}
 			w := c.startWorker("one", &testWorker{}, func(o *worker.Options) { o.Servers = []string{address} })
-			c.requireResult(c.addJob(c.servers[0]), "one", 0)
+			c.requireResult(c.addJob(c.servers[0]), "one")
 
 			target := c.servers[2]
 			c.servers[0].ApplyDirective(shedding.Directive{Moves: []shedding.Move{{To: target.identity.ID, Capacity: math.Inf(1)}}})
 			c.waitUntil("the worker has moved", func() bool { return w.GetServer() == "server-2" })
-			c.requireResult(c.addJob(target), "one", 0)
+			c.requireResult(c.addJob(target), "one")
 			require.EqualValues(t, 1, target.writeCount.Load(), "transfers follow the control stream")
 		})
 	}

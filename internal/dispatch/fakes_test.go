@@ -143,7 +143,7 @@ func (c *testCluster) launchWorker(name string, w *testWorker, configure ...func
 	}()
 	c.t.Cleanup(func() {
 		w.network.open()
-		<-w.stopped
+		require.NoError(c.t, <-w.stopped)
 	})
 	return w
 }
@@ -156,9 +156,9 @@ func (c *testCluster) startWorker(name string, w *testWorker, configure ...func(
 }
 
 // startBlockedWorker starts a worker whose encodes last until w.encodes is opened.
-func (c *testCluster) startBlockedWorker(name string, w *testWorker, configure ...func(*worker.Options)) *testWorker {
+func (c *testCluster) startBlockedWorker(name string, w *testWorker) *testWorker {
 	w.encodes.close()
-	return c.startWorker(name, w, configure...)
+	return c.startWorker(name, w)
 }
 
 func (c *testCluster) waitForEncodes(w *testWorker, count int64) {

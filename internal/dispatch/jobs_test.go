@@ -21,10 +21,10 @@ func TestSyntheticEncoderProducesAcceptedResultAndCapacity(t *testing.T) {
 	c := startCluster(t)
 	server := c.servers[0]
 	c.startWorker("one", &testWorker{}, func(o *worker.Options) { o.NewEncoder = synthetic.NewFromSettings })
-	c.requireResult(c.addJob(server), "one", 0)
+	c.requireResult(c.addJob(server), "one")
 
-	c.waitUntil("the result has proven capacity", func() bool { return server.Dispatcher.GetStatus().Load.Capacity > 0 })
-	require.Equal(t, poolName, server.Dispatcher.GetStatus().Pools[0].Name)
+	c.waitUntil("the result has proven capacity", func() bool { return server.GetStatus().Load.Capacity > 0 })
+	require.Equal(t, poolName, server.GetStatus().Pools[0].Name)
 	require.EqualValues(t, 1, server.sumCounter(t, "sparecast_jobs_assigned_total"))
 }
 
@@ -37,7 +37,7 @@ func TestJobsOfOneSegmentShareOneFetch(t *testing.T) {
 		server.AddJob(added)
 	}
 	for _, added := range jobs {
-		c.requireResult(added, "one", 0)
+		c.requireResult(added, "one")
 	}
 	require.EqualValues(t, 1, server.fetchCount.Load())
 }
@@ -50,7 +50,7 @@ func TestEncoderReceivesPrerollInOrder(t *testing.T) {
 	dependent := c.createJobs(server, 1)[0]
 	dependent.Preroll = preroll
 	server.AddJob(dependent)
-	c.requireResult(dependent, "one", 0)
+	c.requireResult(dependent, "one")
 
 	request := w.lastRequest.Load()
 	require.Len(t, request.Preroll, 2)
@@ -69,7 +69,7 @@ func TestClosingJobCancelsItsEncode(t *testing.T) {
 
 	w.encodes.open()
 	next := c.addJob(c.servers[0])
-	c.requireResult(next, "one", 0)
+	c.requireResult(next, "one")
 	require.False(t, slices.ContainsFunc(w.listUploads(), func(u worker.Upload) bool { return u.Job == closed.ID }))
 }
 
@@ -82,7 +82,7 @@ func TestZombieWithDifferentValidBytesIsRefusedBeforeStorage(t *testing.T) {
 	zombie.network.close()
 	c.waitUntil("the lease has expired", func() bool { return server.sumCounter(t, "sparecast_leases_expired_total") == 1 })
 	c.startWorker("successor", &testWorker{})
-	c.requireResult(added, "successor", 0)
+	c.requireResult(added, "successor")
 
 	zombie.encodes.open()
 	c.waitForEncodes(zombie, 0)
@@ -90,9 +90,9 @@ func TestZombieWithDifferentValidBytesIsRefusedBeforeStorage(t *testing.T) {
 	c.waitUntil("the late result is refused", func() bool {
 		return slices.ContainsFunc(zombie.listUploads(), func(u worker.Upload) bool { return u.Status == http.StatusGone })
 	})
-	c.requireResult(added, "successor", 0)
+	c.requireResult(added, "successor")
 	require.EqualValues(t, 1, server.writeCount.Load()+c.servers[1].writeCount.Load()+c.servers[2].writeCount.Load())
-	require.Empty(t, server.Dispatcher.GetStatus().Quarantined, "a late result is not misbehaviour")
+	require.Empty(t, server.GetStatus().Quarantined, "a late result is not misbehaviour")
 }
 
 func TestFailedAttemptIsRetriedOnAnotherWorker(t *testing.T) {
@@ -102,7 +102,7 @@ func TestFailedAttemptIsRetriedOnAnotherWorker(t *testing.T) {
 	c.waitForEncodes(faulty, 1)
 	c.startWorker("healthy", &testWorker{})
 	faulty.encodes.open()
-	c.requireResult(added, "healthy", 0)
+	c.requireResult(added, "healthy")
 	require.Empty(t, faulty.listUploads())
 }
 
@@ -131,11 +131,11 @@ func TestNoticeFinishesJobThatFits(t *testing.T) {
 	later := c.addJob(c.servers[0])
 	w.encodes.open()
 	require.NoError(t, <-w.stopped)
-	c.requireResult(running, "leaving", 0)
+	c.requireResult(running, "leaving")
 	require.EqualValues(t, 1, w.startedCount.Load())
 
 	c.startWorker("successor", &testWorker{})
-	c.requireResult(later, "successor", 0)
+	c.requireResult(later, "successor")
 }
 
 func TestNoticeReturnsJobThatDoesNotFit(t *testing.T) {
@@ -146,7 +146,7 @@ func TestNoticeReturnsJobThatDoesNotFit(t *testing.T) {
 	w.Preempt(50 * time.Millisecond)
 	require.NoError(t, <-w.stopped)
 	c.startWorker("successor", &testWorker{})
-	c.requireResult(added, "successor", 0)
+	c.requireResult(added, "successor")
 	require.Empty(t, w.listUploads())
 }
 
@@ -154,11 +154,11 @@ func TestWorkerWithoutSlotsGetsNoJob(t *testing.T) {
 	c := startCluster(t)
 	server := c.servers[0]
 	w := c.startWorker("one", &testWorker{})
-	c.waitUntil("the slot is known", func() bool { return server.Dispatcher.GetStatus().Load.SlotCount == 1 })
+	c.waitUntil("the slot is known", func() bool { return server.GetStatus().Load.SlotCount == 1 })
 	w.SetSlots(0)
-	c.waitUntil("the slot is withdrawn", func() bool { return server.Dispatcher.GetStatus().Load.SlotCount == 0 })
+	c.waitUntil("the slot is withdrawn", func() bool { return server.GetStatus().Load.SlotCount == 0 })
 	added := c.addJob(server)
-	require.Equal(t, 1, server.Dispatcher.GetStatus().Load.QueuedJobCount)
+	require.Equal(t, 1, server.GetStatus().Load.QueuedJobCount)
 	w.SetSlots(2)
-	c.requireResult(added, "one", 0)
+	c.requireResult(added, "one")
 }

@@ -88,7 +88,7 @@ func (d *directory) markJoined(source endpoint, welcome *workerproto.Welcome) {
 	default:
 		d.usesBalancer = source.url != welcome.Self.URL
 	}
-	d.servers = append(welcome.Others, welcome.Self)
+	d.servers = slices.Concat(welcome.Others, []workerproto.Server{welcome.Self})
 	d.moveTarget, d.failed = workerproto.Server{}, endpoint{}
 }
 
