@@ -20,6 +20,14 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(
 		newWorkerCommand(),
 		newSimCommand(),
+		newDevCommand(),
+		newInitCommand(),
+		newStatusCommand(),
+		newChannelCommand(),
+		newPoolCommand(),
+		newTokenCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newVersionCommand(),
 	)
 	return root

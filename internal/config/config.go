@@ -2,11 +2,14 @@
 package config
 
 import (
+	"encoding/json"
 	"io"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -15,8 +18,8 @@ const Version = 1
 
 // Values of Encoder.Kind.
 const (
-	EncoderSynthetic = "synthetic"
-	EncoderFFmpeg    = "ffmpeg"
+	EncoderSynthetic = encoder.KindSynthetic
+	EncoderFFmpeg    = encoder.KindFFmpeg
 )
 
 // Config is the configuration of one server.
@@ -48,7 +51,15 @@ type Config struct {
 
 // Encoder selects what workers run.
 type Encoder struct {
-	Kind string `yaml:"kind"`
+	Kind      string            `yaml:"kind"`
+	Synthetic synthetic.Options `yaml:"synthetic"`
+}
+
+// GetSettings returns what a server sends to its workers.
+func (e Encoder) GetSettings() encoder.Settings {
+	optionsByKind := map[string]any{EncoderSynthetic: e.Synthetic, EncoderFFmpeg: struct{}{}}
+	options, _ := json.Marshal(optionsByKind[e.Kind]) // The options have no field that can fail.
+	return encoder.Settings{Kind: e.Kind, Options: string(options)}
 }
 
 // Member is a server that runs an etcd member.
@@ -138,6 +149,7 @@ func NewDefault() Config {
 		Version:         Version,
 		DataDirectory:   "data",
 		ShardCount:      64,
+		Encoder:         Encoder{Synthetic: synthetic.Options{RoundsPerPixel: 1}},
 		Ladder:          media.NewDefaultLadder(),
 		Retention:       2 * time.Minute,
 		ReconnectWindow: 30 * time.Second,

@@ -23,8 +23,9 @@ import (
 func Load(path string, getenv func(name string) string, overrides []string) (Config, error) {
 	c := NewDefault()
 	if path != "" {
-		if err := decodeFile(path, &c); err != nil {
-			return c, fmt.Errorf("configuration file %s: %w", path, err)
+		var err error
+		if c, err = ReadFile(path); err != nil {
+			return c, err
 		}
 		resolvePaths(filepath.Dir(path), c.listPaths()...)
 	}
@@ -51,6 +52,15 @@ func Load(path string, getenv func(name string) string, overrides []string) (Con
 	c.Advertise.PeerURL = cmp.Or(c.Advertise.PeerURL, member.PeerURL, c.TLS.GetScheme()+"://"+c.Listen.Peer)
 	if err := c.Validate(); err != nil {
 		return c, fmt.Errorf("configuration is invalid:\n%w", err)
+	}
+	return c, nil
+}
+
+// ReadFile returns the file's values over the defaults, without resolving paths or validating.
+func ReadFile(path string) (Config, error) {
+	c := NewDefault()
+	if err := decodeFile(path, &c); err != nil {
+		return c, fmt.Errorf("configuration file %s: %w", path, err)
 	}
 	return c, nil
 }

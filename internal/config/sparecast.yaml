@@ -12,7 +12,7 @@ zone: ""
 # Holds the segments and the etcd member. One directory per server.
 data_directory: data
 
-# The keys from here to members must be equal on all servers of a cluster.
+# The keys from here to members, and webhook, must be equal on all servers of a cluster.
 
 # Identifies the cluster. Required.
 cluster_id: ""
@@ -22,6 +22,9 @@ shard_count: 64
 encoder:
   # Required: ffmpeg makes playable video; synthetic only burns CPU, for tests.
   kind: ""
+  synthetic:
+    # Computation per output pixel; one round takes about 5 CPU cycles.
+    rounds_per_pixel: 1
 
 # Transcoded renditions, lowest first. Size and frame rate are upper bounds; bitrate is in bit/s.
 ladder:
@@ -109,7 +112,7 @@ secrets:
   webhook_secret_file: ""
 
 webhook:
-  # Receives broadcast.started and broadcast.ended. If empty, events are discarded.
+  # Receives broadcast.started and broadcast.ended. If empty, no events are recorded.
   url: ""
   # An event is discarded after delivery has been pending for this long.
   max_age: 24h

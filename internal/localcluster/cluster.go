@@ -105,6 +105,9 @@ func (c *Cluster) startServers(ctx context.Context) error {
 	if err := c.prepareDirectory(); err != nil {
 		return err
 	}
+	if err := os.RemoveAll(c.getPath(manifestName)); err != nil {
+		return err
+	}
 	for range c.options.ServerCount {
 		if _, err := c.AddServer(); err != nil {
 			return err

@@ -63,7 +63,7 @@ func (c *Cluster) prepareMembers() error {
 		c.template.Members = append(c.template.Members, member)
 	}
 	// etcd stores its members' URLs, and cannot start under others.
-	previous, err := config.Load(c.getPath(getServerName(0)+".yaml"), func(string) string { return "" }, nil)
+	previous, err := config.ReadFile(c.getPath(getServerName(0) + ".yaml"))
 	if err == nil && !slices.Equal(previous.Members, c.template.Members) {
 		return fmt.Errorf("directory %s holds a cluster with %d etcd members that listens on %s; use its base port and server count, or another directory",
 			c.options.Directory, len(previous.Members), previous.Listen.HTTP)

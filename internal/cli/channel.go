@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/registry"
+)
+
+func newChannelCommand() *cobra.Command {
+	return newCommandGroup("channel", "Manage channels and stream keys",
+		newChannelPutCommand("create", "Create a channel and print its stream key", createChannel),
+		newChannelPutCommand("update", "Change a channel's settings", updateChannel),
+		newChannelSwitchCommand("disable", "Ban a channel: disconnect its publisher and stop serving it", true),
+		newChannelSwitchCommand("enable", "Lift a channel's ban", false),
+		newChannelListCommand(),
+		newOperatorCommand(
+			&cobra.Command{Use: "get NAME", Aliases: []string{"show", "status"}, Short: "Show a channel's input and recent segments", Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, client *admin.Client, arguments []string) (admin.ChannelDetail, error) {
+				return client.GetChannel(ctx, arguments[0])
+			}, printChannelDetail),
+		newOperatorCommand(
+			&cobra.Command{Use: "rotate-key NAME", Short: "Replace the stream key and disconnect the old key's publisher", Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
+				return client.RotateStreamKey(ctx, arguments[0])
+			}, printChannel),
+		newOperatorCommand(
+			&cobra.Command{Use: "delete NAME", Short: "Delete a channel, its stream key and its playlists", Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
+				return map[string]string{"deleted": arguments[0]}, client.DeleteChannel(ctx, arguments[0])
+			}, func(w io.Writer, result map[string]string) {
+				fmt.Fprintf(w, "Deleted channel %s.\n", result["deleted"])
+			}),
+	)
+}
+
+type putChannelFunction func(ctx context.Context, client *admin.Client, name string, update registry.ChannelUpdate) (admin.Channel, error)
+
+func newChannelPutCommand(verb, summary string, putChannel putChannelFunction) *cobra.Command {
+	command := &cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)}
+	flags := command.Flags()
+	viewers := flags.Int("viewers", 0, "viewer count; among equal priorities, channels with fewer viewers are shed first")
+	priority := flags.Int("priority", 0, "channels with a higher priority are shed later")
+	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
+		var update registry.ChannelUpdate
+		if flags.Changed("viewers") {
+			update.Viewers = viewers
+		}
+		if flags.Changed("priority") {
+			update.Priority = priority
+		}
+		return putChannel(ctx, client, arguments[0], update)
+	}, printChannel)
+}
+
+func newChannelSwitchCommand(verb, summary string, isDisabled bool) *cobra.Command {
+	return newOperatorCommand(&cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
+			return updateChannel(ctx, client, arguments[0], registry.ChannelUpdate{Disabled: &isDisabled})
+		}, printChannel)
+}
+
+// createChannel sends no stream key, so that losing a race cannot replace another creator's key.
+func createChannel(ctx context.Context, client *admin.Client, name string, update registry.ChannelUpdate) (admin.Channel, error) {
+	errExists := fmt.Errorf("channel %q exists; 'sparecast channel rotate-key' gives it a new stream key", name)
+	if _, err := client.GetChannel(ctx, name); err == nil {
+		return admin.Channel{}, errExists
+	} else if refusal, found := errors.AsType[*admin.ResponseError](err); !found || refusal.Status != http.StatusNotFound {
+		return admin.Channel{}, err
+	}
+	created, err := client.PutChannel(ctx, name, update)
+	if err == nil && created.StreamKey == "" {
+		err = errExists
+	}
+	return created, err
+}
+
+// updateChannel keeps a mistyped name from creating a channel.
+func updateChannel(ctx context.Context, client *admin.Client, name string, update registry.ChannelUpdate) (admin.Channel, error) {
+	if _, err := client.GetChannel(ctx, name); err != nil {
+		return admin.Channel{}, err
+	}
+	return client.PutChannel(ctx, name, update)
+}
+
+func newChannelListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List channels", Args: cobra.NoArgs}
+	search := command.Flags().String("search", "", "only channels whose name contains this `text`")
+	isLive := command.Flags().Bool("live", false, "only live channels; with --live=false, only the others")
+	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (admin.ChannelPage, error) {
+		query := admin.ChannelQuery{Search: *search, Limit: admin.MaxPageSize}
+		if command.Flags().Changed("live") {
+			query.Live = isLive
+		}
+		for channels := []admin.Channel{}; ; {
+			page, err := client.ListChannels(ctx, query)
+			if channels = append(channels, page.Channels...); err != nil || page.Next == "" {
+				return admin.ChannelPage{Channels: channels, Total: len(channels)}, err
+			}
+			query.After = page.Next
+		}
+	}, printChannelList)
+}

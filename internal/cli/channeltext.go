@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+)
+
+// escapeText keeps control characters in text from publishers and workers away from the terminal.
+func escapeText(text string) string {
+	if strings.ContainsFunc(text, unicode.IsControl) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+func describeChannelState(channel admin.Channel) string {
+	switch {
+	case channel.Disabled:
+		return "disabled"
+	case channel.Live:
+		return "live"
+	}
+	return "offline"
+}
+
+func printChannelList(w io.Writer, page admin.ChannelPage) {
+	fmt.Fprintln(w, "CHANNEL\tSTATE\tVIEWERS\tPRIORITY")
+	for _, channel := range page.Channels {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority)
+	}
+}
+
+func printChannel(w io.Writer, channel admin.Channel) {
+	fmt.Fprintf(w, "Channel\t%s\nState\t%s\nViewers\t%d\nPriority\t%d\n", channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority)
+	if channel.StreamKey != "" {
+		fmt.Fprintf(w, "Stream key\t%s (shown only now)\n", channel.StreamKey)
+	}
+}
+
+func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {
+	printChannel(w, detail.Channel)
+	if input := detail.Input; input != nil {
+		fmt.Fprintf(w, "Input\t%s to %s: %s %dx%d, %.4g fps, audio %s, %.2f Mbit/s, keyframe interval %.3g s\n",
+			input.Protocol, input.Server, input.VideoCodec, input.Width, input.Height, input.FrameRate,
+			cmp.Or(input.AudioCodec, "none"), float64(input.Bitrate)/1e6, input.KeyframeIntervalSeconds)
+		for _, warning := range input.Warnings {
+			fmt.Fprintf(w, "Warning\t%s\n", escapeText(warning))
+		}
+	}
+	if disconnect := detail.LastDisconnect; disconnect != nil {
+		fmt.Fprintf(w, "Last disconnect\t%s: %s\n", disconnect.Time.Format(time.RFC3339), escapeText(disconnect.Reason))
+	}
+	if detail.SegmentsError != "" {
+		fmt.Fprintf(w, "Segments\tunavailable: %s\n", escapeText(detail.SegmentsError))
+	}
+	if len(detail.Segments) > 0 {
+		fmt.Fprint(w, "\nSEQUENCE\tDURATION\tRENDITIONS\n")
+	}
+	for _, segment := range detail.Segments {
+		fmt.Fprintf(w, "%d\t%.2f s", segment.Sequence, segment.DurationSeconds)
+		for _, entry := range segment.Renditions {
+			fmt.Fprintf(w, "\t%s %s", entry.Name, describeEntry(entry))
+		}
+		fmt.Fprintln(w)
+	}
+}
+
+func describeEntry(entry playlist.EntryDescription) string {
+	if entry.Reason != "" {
+		return fmt.Sprintf("gap (%s; plays %s)", entry.Reason, entry.Fallback)
+	}
+	return entry.State
+}

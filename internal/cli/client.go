@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/pki"
+)
+
+// addClientFlags declares the connection flags of an operator command, and returns the function that
+// builds the client. A flag takes precedence over its variable, and both over the client file.
+func addClientFlags(command *cobra.Command) func() (*admin.Client, error) {
+	flags := command.Flags()
+	clientFile := flags.String("client", "", "client `file` from init or dev (SPARECAST_CLIENT)")
+	servers := flags.StringSlice("server", nil, "base `URL` of a server; repeatable (SPARECAST_SERVER)")
+	tokenFile := flags.String("admin-token-file", "", "`file` that holds the admin token (or the token in SPARECAST_ADMIN_TOKEN)")
+	caFile := flags.String("ca-file", "", "`file` with the cluster's CA certificate (SPARECAST_CA_FILE)")
+	allowPlaintext := flags.Bool("allow-plaintext", false, "permit http:// servers off loopback, which exposes the admin token")
+	return func() (_ *admin.Client, err error) {
+		var settings config.Client
+		if path := cmp.Or(*clientFile, os.Getenv("SPARECAST_CLIENT")); path != "" {
+			if settings, err = config.LoadClient(path); err != nil {
+				return nil, err
+			}
+		}
+		if list := cmp.Or(strings.Join(*servers, ","), os.Getenv("SPARECAST_SERVER")); list != "" {
+			settings.Servers = strings.Split(list, ",")
+		}
+		settings.CAFile = cmp.Or(*caFile, os.Getenv("SPARECAST_CA_FILE"), settings.CAFile)
+		settings.AllowPlaintext = settings.AllowPlaintext || *allowPlaintext
+		token := os.Getenv("SPARECAST_ADMIN_TOKEN")
+		if path := cmp.Or(*tokenFile, settings.AdminTokenFile); *tokenFile != "" || (token == "" && path != "") {
+			if token, err = config.ReadSecret(path); err != nil {
+				return nil, fmt.Errorf("admin token: %w", err)
+			}
+		}
+		return newAdminClient(settings, token)
+	}
+}
+
+func newAdminClient(settings config.Client, token string) (*admin.Client, error) {
+	if len(settings.Servers) == 0 || token == "" {
+		return nil, errors.New("no server or no admin token: pass --client with the client.yaml that init or dev wrote, " +
+			"or set SPARECAST_CLIENT, or SPARECAST_SERVER and SPARECAST_ADMIN_TOKEN")
+	}
+	transport, err := newTransport(settings.Servers, settings.CAFile, settings.AllowPlaintext)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(admin.ClientOptions{Servers: settings.Servers, Token: token, HTTPClient: &http.Client{Transport: transport}})
+}
+
+// newTransport refuses servers to which a token would travel unencrypted.
+func newTransport(servers []string, caFile string, allowPlaintext bool) (*http.Transport, error) {
+	for _, server := range servers {
+		if parsed, err := url.Parse(server); err == nil && parsed.Scheme == "http" && !config.IsLoopback(parsed.Hostname()) && !allowPlaintext {
+			return nil, fmt.Errorf("server %q would receive the token unencrypted; use https:// or pass --allow-plaintext", server)
+		}
+	}
+	tlsConfig, err := pki.LoadClientConfig(caFile)
+	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig}, err
+}
+
+// newOperatorCommand makes command call the admin API, and print the result as JSON or with
+// printText, whose tab-separated columns are aligned.
+func newOperatorCommand[Result any](
+	command *cobra.Command,
+	call func(ctx context.Context, client *admin.Client, arguments []string) (Result, error),
+	printText func(io.Writer, Result),
+) *cobra.Command {
+	newClient := addClientFlags(command)
+	printsJSON := command.Flags().Bool("json", false, "print the result as JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		client, err := newClient()
+		if err != nil {
+			return err
+		}
+		result, err := call(command.Context(), client, arguments)
+		if err != nil {
+			return err
+		}
+		if *printsJSON {
+			encoder := json.NewEncoder(command.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(result)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		printText(table, result)
+		return table.Flush()
+	}
+	return command
+}
+
+// newCommandGroup returns a command that fails for an unknown subcommand.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}

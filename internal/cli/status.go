@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+)
+
+func newStatusCommand() *cobra.Command {
+	return newOperatorCommand(
+		&cobra.Command{Use: "status", Short: "Show the servers, the capacity and what is shed", Args: cobra.NoArgs},
+		func(ctx context.Context, client *admin.Client, _ []string) (admin.Status, error) {
+			return client.GetStatus(ctx)
+		},
+		printStatus,
+	)
+}
+
+func printStatus(w io.Writer, status admin.Status) {
+	fmt.Fprintf(w, "Cluster\t%s, %s encoder, as seen by %s\n", status.ClusterID, status.Encoder, status.Server)
+	if !status.HasQuorum {
+		fmt.Fprintf(w, "Quorum\tLOST: %s cannot reach etcd, so the rest may be outdated\n", status.Server)
+	}
+	fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
+	fmt.Fprintf(w, "Workers\t%d, %s\n", status.CountWorkers(), describeLoad(status))
+	fmt.Fprintf(w, "Shed\t%s\n", describeCutLine(status.CutLine))
+	fmt.Fprintln(w, "\nSERVER\tSTATE\tZONE\tETCD\tSHARDS\tWORKERS\tURL")
+	for _, server := range status.Servers {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\n", server.Name, describeServerState(server, status.Controller),
+			cmp.Or(server.Zone, "-"), cmp.Or(server.EtcdRole, "-"), server.ShardCount, server.WorkerCount, server.URL)
+	}
+	fmt.Fprintln(w, "\nRENDITION\tPUBLISHED\tSHED\tMISSED")
+	for _, rendition := range status.Renditions {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", rendition.Name, rendition.Published, rendition.Shed, rendition.Missed)
+	}
+	fmt.Fprintln(w, "\nPOOL\tSTATE\tWORKERS\tSLOTS")
+	for _, pool := range status.Pools {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", pool.Name, describePoolState(pool.Pool), pool.WorkerCount, pool.SlotCount)
+	}
+}
+
+func describeServerState(server admin.ServerStatus, controller string) string {
+	switch {
+	case !server.Live:
+		return "down"
+	case server.Error != "":
+		return "unreachable"
+	case server.Draining:
+		return "draining"
+	case server.Name == controller:
+		return "live, controller"
+	}
+	return "live"
+}
+
+func describeLoad(status admin.Status) string {
+	if status.Capacity <= 0 {
+		return "no measured capacity"
+	}
+	return fmt.Sprintf("demand %.0f%% of capacity", 100*status.Demand/status.Capacity)
+}
+
+func describeCutLine(line admin.CutLine) string {
+	if line.Rendition == "" {
+		return "nothing"
+	}
+	return fmt.Sprintf("%s on %.0f%% of channels, and all above it", line.Rendition, 100*line.ShedShare)
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/registry"
+)
+
+func newTokenCommand() *cobra.Command {
+	return newCommandGroup("token", "Manage admin tokens and workers' join tokens",
+		newTokenCreateCommand(),
+		newOperatorCommand(&cobra.Command{Use: "list", Short: "List tokens, without their secrets", Args: cobra.NoArgs},
+			func(ctx context.Context, client *admin.Client, _ []string) (admin.TokenList, error) {
+				return client.ListTokens(ctx)
+			},
+			printTokens),
+		newOperatorCommand(&cobra.Command{Use: "revoke ID", Short: "Revoke a token for good", Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
+				return map[string]string{"revoked": arguments[0]}, client.RevokeToken(ctx, arguments[0])
+			}, func(w io.Writer, result map[string]string) { fmt.Fprintf(w, "Revoked token %s.\n", result["revoked"]) }),
+	)
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "create {--pool NAME | --admin}",
+		Short:   "Create a token and print its secret, which cannot be read again",
+		Example: "  (umask 077; sparecast token create --pool ci --expires-in 720h > ci.token)",
+		Args:    cobra.NoArgs,
+	}
+	request, flags := admin.TokenRequest{Role: registry.RoleJoin}, command.Flags()
+	flags.StringVar(&request.Pool, "pool", "", "create a join token for the pool with this `name`")
+	isAdmin := flags.Bool("admin", false, "create an admin token")
+	flags.StringVar(&request.ExpiresIn, "expires-in", "", "lifetime as a `duration` such as 720h (default: no expiry)")
+	flags.StringVar(&request.Description, "description", "", "`text` shown by 'token list'")
+	command.MarkFlagsOneRequired("pool", "admin")
+	command.MarkFlagsMutuallyExclusive("pool", "admin")
+	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (admin.CreatedToken, error) {
+		if *isAdmin {
+			request.Role = registry.RoleAdmin
+		}
+		return client.CreateToken(ctx, request)
+	}, func(w io.Writer, token admin.CreatedToken) {
+		fmt.Fprintf(command.ErrOrStderr(), "Created %s token %s.\n", token.Role, token.ID)
+		fmt.Fprintln(w, token.Secret)
+	})
+}
+
+func printTokens(w io.Writer, list admin.TokenList) {
+	fmt.Fprintln(w, "ID\tROLE\tPOOL\tSTATE\tCREATED\tDESCRIPTION")
+	for _, token := range list.Tokens {
+		state := "valid"
+		switch {
+		case !token.RevokedAt.IsZero():
+			state = "revoked"
+		case !token.IsValid():
+			state = "expired"
+		case !token.ExpiresAt.IsZero():
+			state = "valid until " + token.ExpiresAt.Format(time.RFC3339)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", token.ID, token.Role, cmp.Or(token.Pool, "-"), state, token.CreatedAt.Format(time.RFC3339), escapeText(token.Description))
+	}
+}

@@ -1,0 +1,56 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Request headers.
+const (
+	IDHeader        = "Sparecast-Event-Id"
+	TimestampHeader = "Sparecast-Timestamp" // Unix seconds of this attempt.
+	SignatureHeader = "Sparecast-Signature"
+)
+
+const (
+	requestTimeout  = 10 * time.Second
+	maxResponseSize = 64 << 10
+)
+
+// ComputeSignature returns the value of SignatureHeader: "v1=" and the HMAC-SHA256 of
+// ID.TIMESTAMP.BODY in hex.
+func ComputeSignature(secret, id, timestamp string, body []byte) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	fmt.Fprintf(mac, "%s.%s.%s", id, timestamp, body)
+	return fmt.Sprintf("v1=%x", mac.Sum(nil))
+}
+
+func (s *Sender) postEvent(ctx context.Context, id string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.options.URL, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(IDHeader, id)
+	request.Header.Set(TimestampHeader, timestamp)
+	request.Header.Set(SignatureHeader, ComputeSignature(s.options.Secret, id, timestamp, body))
+	response, err := s.client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // The *url.Error would log the URL.
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxResponseSize) // Only lets the connection be reused.
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("status is %d, expected 2xx", response.StatusCode)
+	}
+	return nil
+}
