@@ -1,10 +1,7 @@
-VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
-GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/pocket-arena/sparecast/internal/cli.version=$(VERSION)'
-
 .PHONY: build demo test lint smoke clean
 
 build:
-	$(GO_BUILD) -o bin/sparecast ./cmd/sparecast
+	CGO_ENABLED=0 go build -trimpath -o bin/sparecast ./cmd/sparecast
 
 demo: build
 	bin/sparecast dev

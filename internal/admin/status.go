@@ -39,6 +39,10 @@ type ServerStatus struct {
 	EtcdRole    string `json:"etcd_role,omitempty"`
 	ShardCount  int    `json:"shard_count"`
 	WorkerCount int    `json:"worker_count"`
+	// PublisherCount counts the connected streams (RTMP, SRT and continuous MPEG-TS).
+	PublisherCount int `json:"publisher_count"`
+	// UnderReplicated counts the server's objects that lack two copies on servers that are not draining.
+	UnderReplicated int `json:"under_replicated"`
 	// Error says why the server's own figures are missing.
 	Error string `json:"error,omitempty"`
 }

@@ -18,6 +18,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.SetFlagErrorFunc(appendHelpHint)
 	root.AddCommand(
+		newServerCommand(),
 		newWorkerCommand(),
 		newSimCommand(),
 		newDevCommand(),

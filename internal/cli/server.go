@@ -1,0 +1,25 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/server"
+)
+
+func newServerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run a server, or drain or remove one",
+		Long:  "Runs a server until SIGINT or SIGTERM, and then hands its shards and workers over to the others.",
+		Args:  cobra.NoArgs,
+	}
+	loadConfig := AddConfigFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		configuration, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		return server.Run(command.Context(), configuration, configuration.Log.NewLogger(command.ErrOrStderr()))
+	}
+	return command
+}

@@ -1,0 +1,138 @@
+package server
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/controller"
+	"github.com/pocket-arena/sparecast/internal/dispatch"
+	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
+	"github.com/pocket-arena/sparecast/internal/membership"
+	"github.com/pocket-arena/sparecast/internal/metadata"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
+	"github.com/pocket-arena/sparecast/internal/origin"
+	"github.com/pocket-arena/sparecast/internal/peer"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/registry"
+	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/routing"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+// maxSegmentReads is the number of segments that one server sends to viewers and caches at a time.
+const maxSegmentReads = 4096
+
+// build constructs the components, each after those that it uses. It starts none.
+func (s *server) build() error {
+	for _, step := range []func() error{s.loadCredentials, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) loadCredentials() (err error) {
+	if s.secrets, err = s.config.ReadSecrets(); err != nil {
+		return err
+	}
+	if s.tls, err = loadTLS(s.config.TLS); err != nil {
+		return err
+	}
+	s.credentials = peer.NewCredentials(s.secrets.ClusterSecret, s.tls.peer)
+	s.peerClient = s.credentials.NewCallClient()
+	s.metrics = prometheus.NewRegistry()
+	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return nil
+}
+
+func (s *server) buildMetadata() (err error) {
+	options := metadata.Options{
+		Name: s.config.Name, ClusterID: s.config.ClusterID, Directory: filepath.Join(s.config.DataDirectory, "metadata"),
+		PeerListenAddress: s.config.Listen.EtcdPeer, ClientListenAddress: s.config.Listen.EtcdClient,
+		PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
+	}
+	for _, member := range s.config.Members {
+		options.Members = append(options.Members, metadata.Member{
+			Name: member.Name, EtcdPeerURL: member.EtcdPeerURL, EtcdClientURL: member.EtcdClientURL, PeerURL: member.PeerURL,
+		})
+	}
+	if files := s.config.TLS; files.IsEnabled() {
+		options.TLS = &metadata.TLSFiles{CAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key}
+	}
+	if s.metadata, err = metadata.New(options); err != nil {
+		return err
+	}
+	s.membership, err = membership.New(membership.Options{
+		Store: s.metadata, Name: s.config.Name, Zone: s.config.Zone, Logger: s.logger,
+		PeerURL: s.config.Advertise.PeerURL, PublicURL: s.config.Advertise.PublicURL, History: s.config.Retention + 2*time.Minute,
+	})
+	if err != nil {
+		return err
+	}
+	s.registry, err = registry.New(registry.Options{
+		Store: s.metadata, Logger: s.logger, InitialAdminToken: s.secrets.AdminToken, InitialJoinToken: s.secrets.JoinToken,
+	})
+	return err
+}
+
+func (s *server) buildStorage() (err error) {
+	s.replica, err = replica.Open(replica.Options{
+		Directory:    filepath.Join(s.config.DataDirectory, "objects"),
+		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: int64(s.config.Storage.MemoryLimit),
+		Membership: s.membership, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
+		Logger: s.logger, Registerer: s.metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("open the object store: %w", err)
+	}
+	return nil
+}
+
+func (s *server) buildScheduling() (err error) {
+	s.dispatcher, err = dispatch.New(dispatch.Options{
+		Secret: []byte(s.secrets.ClusterSecret), Encoder: encoder.Settings{Kind: s.config.Encoder.Kind}, Validate: synthetic.Validate,
+		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
+		Logger: s.logger, Registerer: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.controller, err = controller.New(controller.Options{
+		Membership: s.membership, Client: s.peerClient, Dispatcher: s.dispatcher, Logger: s.logger, Registerer: s.metrics,
+	})
+	return err
+}
+
+func (s *server) buildShards() (err error) {
+	s.shards, err = shard.NewManager(shard.Options{
+		ShardCount: s.config.ShardCount, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
+		Settings: playlist.Settings{Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow},
+		Store:    s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher,
+		Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.router = routing.NewRouter(s.shards, s.membership, s.peerClient)
+	s.dispatcher.SetJobOwner(s.router)
+	return nil
+}
+
+func (s *server) buildHandlers() (err error) {
+	s.origin, err = origin.New(origin.Options{
+		Ladder: s.config.Ladder, MasterListsGaps: s.config.MasterListsGaps, MaxSegmentReads: maxSegmentReads,
+		Registry: s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.admin, err = admin.NewHandler(admin.Options{Registry: s.registry, Describer: s.router, Logger: s.logger})
+	return err
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/membership"
+	"github.com/pocket-arena/sparecast/internal/metadata"
+	"github.com/pocket-arena/sparecast/internal/peer"
+)
+
+const (
+	handoverTimeout = 3 * time.Second
+	// unreadyDuration lets load balancers notice the failing probe, and workers move, before a stop.
+	unreadyDuration = time.Second
+	peerCallTimeout = time.Second
+)
+
+var errDraining = errors.New("server is draining; use another server")
+
+var setDraining = peer.Method[bool, struct{}]("/peer/v1/server/set-draining")
+
+// drainState holds the timer that disconnects the remaining publishers. It exists while the server drains.
+type drainState struct {
+	mutex sync.Mutex
+	timer *time.Timer
+}
+
+func (d *drainState) isActive() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.timer != nil
+}
+
+// setDraining makes the other servers take this one's shards and workers, or ends that.
+func (s *server) setDraining(_ context.Context, isDraining bool) (struct{}, error) {
+	s.drain.mutex.Lock()
+	defer s.drain.mutex.Unlock()
+	if isDraining == (s.drain.timer != nil) {
+		return struct{}{}, nil
+	}
+	if isDraining {
+		s.drain.timer = time.AfterFunc(s.config.DrainTimeout, s.disconnectPublishers)
+	} else {
+		s.drain.timer.Stop()
+		s.drain.timer = nil
+	}
+	s.membership.SetDraining(isDraining)
+	s.logger.Info("drain state changed", "draining", isDraining)
+	return struct{}{}, nil
+}
+
+// leave hands over the shards, saves what connected publishers have sent, and deregisters.
+func (s *server) leave() {
+	ctx, cancel := context.WithTimeout(s.lifetime, handoverTimeout)
+	defer cancel()
+	_, _ = s.setDraining(ctx, true)
+	for startTime := time.Now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		view, _ := s.membership.GetView()
+		isHandedOver := s.shards.CountShardsByServer()[view.Self] == 0 && time.Since(startTime) > unreadyDuration
+		if isHandedOver || !view.HasQuorum || countOtherEligible(view, view.Self) == 0 {
+			break
+		}
+	}
+	s.disconnectPublishers()
+	ctx, cancel = context.WithTimeout(s.lifetime, peerCallTimeout)
+	defer cancel()
+	if err := s.membership.Leave(ctx); err != nil {
+		s.logger.Warn("announcing the stop failed", "error", err)
+	}
+}
+
+func countOtherEligible(view *cluster.View, id cluster.ServerID) (count int) {
+	for _, server := range view.Servers {
+		if server.IsEligible() && server.ID != id {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
+	view, _ := s.membership.GetView()
+	name, isDraining := r.PathValue("name"), r.Method == http.MethodPost
+	target, isKnown := view.FindServer(cluster.ComputeServerID(name))
+	switch {
+	case !view.HasQuorum:
+		httpapi.WriteError(w, http.StatusServiceUnavailable, cluster.ErrNoQuorum)
+	case !isKnown:
+		httpapi.WriteError(w, http.StatusNotFound, fmt.Errorf("server %.80q is not registered", name))
+	case !target.Live:
+		httpapi.WriteError(w, http.StatusConflict, fmt.Errorf("server %q is not running", name))
+	case isDraining && countOtherEligible(view, target.ID) < 2:
+		httpapi.WriteError(w, http.StatusConflict, fmt.Errorf("draining server %q would leave fewer than two servers to store segments", name))
+	default:
+		ctx, cancel := context.WithTimeout(r.Context(), peerCallTimeout)
+		defer cancel()
+		if _, err := setDraining.Call(ctx, s.peerClient, target.PeerURL, isDraining); err != nil {
+			httpapi.WriteError(w, http.StatusServiceUnavailable, err)
+			return
+		}
+		httpapi.WriteJSON(w, http.StatusOK, map[string]bool{"draining": isDraining})
+	}
+}
+
+// serveRemoval forgets a stopped server, and gives up on its etcd member.
+func (s *server) serveRemoval(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("name")
+	isMember := slices.ContainsFunc(s.metadata.GetStatus().Members, func(m metadata.MemberStatus) bool { return m.Name == name })
+	err := s.membership.RemoveServer(r.Context(), name)
+	if isMember && (err == nil || errors.Is(err, membership.ErrUnknownServer)) {
+		if err = s.metadata.RemoveMember(r.Context(), name); errors.Is(err, metadata.ErrUnknownMember) {
+			err = nil
+		}
+	}
+	switch {
+	case errors.Is(err, membership.ErrUnknownServer):
+		httpapi.WriteError(w, http.StatusNotFound, err)
+	case errors.Is(err, membership.ErrServerLive):
+		httpapi.WriteError(w, http.StatusConflict, fmt.Errorf("%w; drain and stop it first", err))
+	case err != nil:
+		httpapi.WriteError(w, http.StatusServiceUnavailable, err)
+	default:
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+func (s *server) disconnectPublishers() {}

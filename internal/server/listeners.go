@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/pocket-arena/sparecast/internal/peer"
+)
+
+const (
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 16 << 10
+	// maxClientStreams lets a cache hold many blocking reloads on one HTTP/2 connection.
+	maxClientStreams = 2000
+	// shutdownTimeout is how long requests in progress may take once the server stops.
+	shutdownTimeout = 300 * time.Millisecond
+)
+
+// listen opens every configured listener, so that a taken port fails the start at once.
+func (s *server) listen() error {
+	publicTLS := s.tls.public
+	if !s.config.TLS.IsEnabled() {
+		publicTLS = nil // The certificate is for RTMPS only.
+	}
+	addresses := s.config.Listen
+	return errors.Join(
+		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
+		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.newPublicHandler()),
+		s.serveHTTP("viewer", addresses.Viewer, nil, maxClientStreams, s.newViewerHandler()),
+	)
+}
+
+// openListener returns nil for an empty address.
+func (s *server) openListener(name, address string) (net.Listener, error) {
+	if address == "" {
+		return nil, nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen.%s: %w", name, err)
+	}
+	return netutil.LimitListener(listener, s.config.Limits.Connections), nil
+}
+
+func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStreams int, handler http.Handler) error {
+	listener, err := s.openListener(name, address)
+	if listener == nil {
+		return err
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	// Bodies have no common time limit, because streams and worker sessions last for hours. Each handler sets its own.
+	httpServer := &http.Server{
+		Handler: handler, TLSConfig: tlsConfig.Clone(), Protocols: &protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: idleTimeout},
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),
+	}
+	s.runFallibleTask(func(context.Context) error {
+		if tlsConfig != nil {
+			return httpServer.ServeTLS(listener, "", "")
+		}
+		return httpServer.Serve(listener)
+	})
+	s.runTask(func(ctx context.Context) {
+		<-ctx.Done()
+		shutdownCtx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		_ = httpServer.Shutdown(shutdownCtx) // Close ends the requests that remain.
+		_ = httpServer.Close()
+	})
+	return nil
+}

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
+)
+
+// originSecretHeader carries the secret that a CDN presents to the viewer listener.
+const originSecretHeader = "Sparecast-Origin-Secret"
+
+func (s *server) newPeerHandler() http.Handler {
+	mux := http.NewServeMux()
+	s.metadata.RegisterPeerRoutes(mux)
+	s.replica.RegisterPeerRoutes(mux)
+	s.router.RegisterPeerRoutes(mux)
+	s.controller.RegisterPeerRoutes(mux)
+	getServerReport.Handle(mux, s.buildReport)
+	setDraining.Handle(mux, s.setDraining)
+	return mux
+}
+
+func (s *server) newPublicHandler() http.Handler {
+	mux := newMux()
+	s.registerPublicRoutes(mux)
+	return mux
+}
+
+func (s *server) registerPublicRoutes(router httpapi.Router) {
+	s.registerProbes(router)
+	s.origin.RegisterRoutes(router)
+	s.dispatcher.RegisterRoutes(router)
+	s.admin.RegisterRoutes(router)
+	router.HandleFunc("GET /v1/status", s.admin.RequireAdmin(s.serveStatus))
+	router.HandleFunc("POST /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
+	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
+	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireAdmin(s.serveRemoval))
+	router.HandleFunc("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP)
+}
+
+// newViewerHandler serves only what a CDN may see. The probes need no secret.
+func (s *server) newViewerHandler() http.Handler {
+	viewers := newMux()
+	s.origin.RegisterRoutes(viewers)
+	mux := http.NewServeMux()
+	s.registerProbes(mux)
+	secret := []byte(s.secrets.OriginSecret)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if len(secret) > 0 && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), secret) != 1 {
+			httpapi.WriteError(w, http.StatusForbidden, fmt.Errorf("header %s is missing or wrong", originSecretHeader))
+			return
+		}
+		viewers.ServeHTTP(w, r)
+	})
+	return mux
+}
+
+// newMux returns a router whose own errors are JSON too.
+func newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		httpapi.WriteError(w, http.StatusNotFound, fmt.Errorf("no route for %.16s %.120q", r.Method, r.URL.Path))
+	})
+	return mux
+}
+
+func (s *server) registerProbes(router httpapi.Router) {
+	isOK := map[string]string{"status": "ok"}
+	router.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { httpapi.WriteJSON(w, http.StatusOK, isOK) })
+	router.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := s.checkReadiness(); err != nil {
+			httpapi.WriteError(w, http.StatusServiceUnavailable, err)
+		} else {
+			httpapi.WriteJSON(w, http.StatusOK, isOK)
+		}
+	})
+}
+
+// checkReadiness says why the server should get no new clients, and why no other should be stopped now.
+func (s *server) checkReadiness() error {
+	view, _ := s.membership.GetView()
+	switch {
+	case !s.isStarted.Load():
+		return errors.New("server is starting")
+	case s.drain.isActive():
+		return errDraining
+	case !view.HasQuorum:
+		return cluster.ErrNoQuorum
+	}
+	// The remaining conditions apply to the whole cluster during a failover. If they made every
+	// server unready, a load balancer would have none left, so they only delay the first success.
+	if !s.wasReady.Load() {
+		if !s.metadata.IsReady() {
+			return errors.New("etcd member is catching up")
+		}
+		if count := s.shards.CountShardsByServer()[0]; count > 0 {
+			return fmt.Errorf("%d shards have no owner yet", count)
+		}
+		s.wasReady.Store(true)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+// Package server assembles the server role from its components, and starts and stops them in order.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/controller"
+	"github.com/pocket-arena/sparecast/internal/dispatch"
+	"github.com/pocket-arena/sparecast/internal/membership"
+	"github.com/pocket-arena/sparecast/internal/metadata"
+	"github.com/pocket-arena/sparecast/internal/origin"
+	"github.com/pocket-arena/sparecast/internal/peer"
+	"github.com/pocket-arena/sparecast/internal/registry"
+	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/routing"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+type server struct {
+	config  config.Config
+	secrets config.Secrets
+	tls     tlsConfigs
+	logger  *slog.Logger
+	metrics *prometheus.Registry
+
+	credentials peer.Credentials
+	peerClient  *http.Client
+
+	metadata   *metadata.Store
+	membership *membership.Tracker
+	registry   *registry.Registry
+	replica    *replica.Replica
+	dispatcher *dispatch.Dispatcher
+	controller *controller.Controller
+	shards     *shard.Manager
+	router     *routing.Router
+	origin     *origin.Origin
+	admin      *admin.Handler
+
+	isStarted atomic.Bool
+	wasReady  atomic.Bool
+	drain     drainState
+
+	// lifetime outlasts the request to stop, so that the server can hand over its work.
+	lifetime context.Context
+	abort    context.CancelCauseFunc
+	tasks    sync.WaitGroup
+}
+
+// Run runs a server until ctx ends, and then hands its work over to the others.
+func Run(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
+	s := &server{config: configuration, logger: logger.With("server", configuration.Name)}
+	s.lifetime, s.abort = context.WithCancelCause(context.Background())
+	defer s.close()
+	if err := s.build(); err != nil {
+		return err
+	}
+	if err := s.listen(); err != nil {
+		return err
+	}
+	runCtx, cancel := context.WithCancel(s.lifetime)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+
+	if err := s.start(runCtx); err != nil && runCtx.Err() == nil {
+		return err
+	}
+	<-runCtx.Done()
+	if s.lifetime.Err() != nil {
+		return context.Cause(s.lifetime)
+	}
+	if s.isStarted.Load() {
+		s.leave()
+	}
+	return nil
+}
+
+// start joins the cluster. The listeners are open already, and refuse what needs a quorum.
+func (s *server) start(ctx context.Context) error {
+	s.logger.Info("waiting for the metadata store")
+	if err := s.metadata.Start(ctx); err != nil {
+		return fmt.Errorf("start the metadata store: %w", err)
+	}
+	if err := s.checkClusterSettings(ctx); err != nil {
+		return err
+	}
+	s.runTask(s.registry.Run)
+	if err := s.registry.WaitUntilLoaded(ctx); err != nil {
+		return fmt.Errorf("load the registry: %w", err)
+	}
+	// Registering announces that this server can take shards, workers and copies, so it comes last.
+	s.runFallibleTask(s.membership.Run)
+	if err := s.membership.WaitUntilRegistered(ctx); err != nil {
+		return fmt.Errorf("register the server: %w", err)
+	}
+	s.runTask(s.dispatcher.Run)
+	s.runTask(s.controller.Run)
+	s.runTask(s.shards.Run)
+	s.runTask(func(ctx context.Context) {
+		s.shards.PublishWatermarks(ctx, s.config.Retention, s.replica.SetWatermarks)
+	})
+	s.isStarted.Store(true)
+	s.logger.Info("server started", "url", s.config.Advertise.PublicURL)
+	return nil
+}
+
+func (s *server) runTask(run func(context.Context)) {
+	s.tasks.Go(func() { run(s.lifetime) })
+}
+
+// runFallibleTask stops the server if the task fails.
+func (s *server) runFallibleTask(run func(context.Context) error) {
+	s.runTask(func(ctx context.Context) {
+		if err := run(ctx); err != nil {
+			s.abort(err)
+		}
+	})
+}
+
+func (s *server) close() {
+	s.abort(errors.New("server has stopped"))
+	s.tasks.Wait()
+	if s.metadata != nil {
+		s.metadata.Close()
+	}
+	if s.replica != nil {
+		if err := s.replica.Close(); err != nil {
+			s.logger.Error("closing the object store failed", "error", err)
+		}
+	}
+}
