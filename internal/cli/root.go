@@ -29,6 +29,7 @@ func NewRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	return root

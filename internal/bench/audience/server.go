@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/history"
 )
 
 // A blocked reload cannot tell a paused server from a playlist that has not advanced. Probes can:
@@ -50,18 +52,27 @@ func (a *Audience) ProbeServers(ctx context.Context) {
 	defer transport.CloseIdleConnections()
 	var probes sync.WaitGroup
 	for _, s := range a.servers {
-		probes.Go(func() {
-			for a.sleep(ctx, probeInterval) {
-				probe := request{transport: transport, server: s, path: "/readyz", timeout: probeTimeout, isPinned: true}
-				isReady := probe.send(ctx, discardBody) == http.StatusOK
-				s.isReady.Store(isReady)
-				if !isReady && slices.ContainsFunc(a.servers, func(other *server) bool { return other.isReady.Load() }) {
-					s.abandonRequests()
-				}
-			}
-		})
+		probes.Go(func() { a.probeServer(ctx, s, transport) })
 	}
 	probes.Wait()
+}
+
+func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.Transport) {
+	probe := request{transport: transport, server: s, path: "/readyz", timeout: probeTimeout, isPinned: true}
+	var lastReadyTime time.Duration
+	for a.sleep(ctx, probeInterval) {
+		start := a.options.Clock.Now()
+		isReady := probe.send(ctx, discardBody) == http.StatusOK
+		if isReady {
+			lastReadyTime = start
+		}
+		if s.isReady.Swap(isReady) != isReady && a.options.RecordsOutages && ctx.Err() == nil {
+			a.options.Recorder.Record(history.ServerFault{Server: s.url, Action: "outage", Time: lastReadyTime, IsRecovery: isReady})
+		}
+		if !isReady && slices.ContainsFunc(a.servers, func(other *server) bool { return other.isReady.Load() }) {
+			s.abandonRequests()
+		}
+	}
 }
 
 // selectServer returns a random server. It prefers one that is ready, and then one other than previous.

@@ -1,0 +1,65 @@
+package part
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/bench/runclock"
+)
+
+const (
+	// LagThreshold is the lateness of a timer from which it counts towards Health.LaggingTime.
+	LagThreshold = 100 * time.Millisecond
+	lagInterval  = 20 * time.Millisecond
+	maxErrors    = 5
+)
+
+// Health says whether a part generated the planned load.
+type Health struct {
+	MaxLag      time.Duration // The greatest lateness of a timer.
+	LaggingTime time.Duration // The sum of the latenesses above LagThreshold.
+	CPUTime     time.Duration // User plus system, of the process.
+	MaxRSSBytes int64
+	// ErrorCount counts the workers and channels that stopped early; Errors holds the first few causes.
+	ErrorCount int
+	Errors     []string
+}
+
+type healthMonitor struct {
+	mutex  sync.Mutex
+	health Health
+}
+
+func (m *healthMonitor) addError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.health.ErrorCount++
+	if len(m.health.Errors) < maxErrors {
+		m.health.Errors = append(m.health.Errors, err.Error())
+	}
+}
+
+// measureLag runs until ctx ends. Uploads, encodes and heartbeats are all driven by timers, so they
+// are about as late as this one.
+func (m *healthMonitor) measureLag(ctx context.Context, clock *runclock.Clock) {
+	for due := lagInterval; clock.SleepUntil(ctx, due); due = clock.Now() + lagInterval {
+		lag := clock.Now() - due
+		m.mutex.Lock()
+		m.health.MaxLag = max(m.health.MaxLag, lag)
+		if lag > LagThreshold {
+			m.health.LaggingTime += lag
+		}
+		m.mutex.Unlock()
+	}
+}
+
+func (m *healthMonitor) getHealth() Health {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	m.health.CPUTime, m.health.MaxRSSBytes = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), usage.Maxrss<<10
+	return m.health
+}
