@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/bench/part"
 	"github.com/pocket-arena/sparecast/internal/bench/runclock"
 	"github.com/pocket-arena/sparecast/internal/history"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
@@ -76,7 +77,7 @@ func (r *run) printPlan(partCount int) {
 		options.ScenarioName, plan.Duration, plan.Seed, plan.Scale, options.PayloadScale, r.viewerSample, serverCount, partCount)
 	if !options.ExternalWorkers {
 		r.printf("a slot of speed 1 takes %.3g ns per pixel, or %.2f s for one segment's ladder",
-			1e9/plan.SlotPixelRate, plan.Channels[0].GetDemand()*4/plan.SlotPixelRate)
+			1e9/plan.SlotPixelRate, plan.Channels[0].GetDemand()*media.TargetDuration.Seconds()/plan.SlotPixelRate)
 	}
 	if len(plan.ServerEvents) > 0 {
 		serverCount = max(1, serverCount-1)

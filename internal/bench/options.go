@@ -97,8 +97,8 @@ func (o *Options) validate() error {
 	}
 	servers := o.Cluster.ListServers()
 	for index, server := range servers {
-		if slices.ContainsFunc(servers[:index], func(other Server) bool { return other.Name == server.Name || other.URL == server.URL }) {
-			return fmt.Errorf("server %s (%s) repeats the name or URL of another", server.Name, server.URL)
+		if slices.ContainsFunc(servers[:index], func(other Server) bool { return other.URL == server.URL }) {
+			return fmt.Errorf("server URL %s is given twice", server.URL)
 		}
 	}
 	return o.Validate()

@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -54,7 +52,7 @@ func newSimCommand() *cobra.Command {
 				return err
 			}
 			err = errors.Join(result.WriteSummary(command.OutOrStdout()),
-				writeSimOutput(reportPath, result.WriteJSON), writeSimOutput(htmlPath, result.WriteHTML), writeSimOutput(svgPath, result.WriteSVG))
+				writeReportFile(reportPath, result.WriteJSON), writeReportFile(htmlPath, result.WriteHTML), writeReportFile(svgPath, result.WriteSVG))
 			if err == nil && len(result.Violations) > 0 {
 				err = fmt.Errorf("the run has %d violations", len(result.Violations))
 			}
@@ -72,16 +70,4 @@ func newSimCommand() *cobra.Command {
 	flags.DurationVar(&planOptions.Duration, "duration", 0, "replace the scenario's duration")
 	flags.StringArrayVar(&assignments, "set", nil, "set a parameter as `section.key=value`; docs/scheduling.md lists them")
 	return command
-}
-
-// writeSimOutput does nothing if path is empty.
-func writeSimOutput(path string, write func(io.Writer) error) error {
-	if path == "" {
-		return nil
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return fmt.Errorf("create report: %w", err)
-	}
-	return errors.Join(write(file), file.Close())
 }
