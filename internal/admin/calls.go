@@ -90,6 +90,12 @@ func (c *Client) DrainServer(ctx context.Context, name string) error {
 	return err
 }
 
+// ResumeServer ends a server's drain.
+func (c *Client) ResumeServer(ctx context.Context, name string) error {
+	_, err := call[any](ctx, c, request{method: http.MethodDelete, path: "/v1/servers/" + url.PathEscape(name) + "/drain"})
+	return err
+}
+
 // RemoveServer removes a server from the cluster for good.
 func (c *Client) RemoveServer(ctx context.Context, name string) error {
 	_, err := call[any](ctx, c, request{method: http.MethodDelete, path: "/v1/servers/" + url.PathEscape(name), timeout: bulkTimeout})

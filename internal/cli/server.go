@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/server"
 )
 
@@ -21,5 +22,10 @@ func newServerCommand() *cobra.Command {
 		}
 		return server.Run(command.Context(), configuration, configuration.Log.NewLogger(command.ErrOrStderr()))
 	}
+	command.AddCommand(
+		newDrainCommand(),
+		newServerActionCommand("resume", "End a server's drain", "takes work again", (*admin.Client).ResumeServer),
+		newServerActionCommand("remove", "Forget a stopped server and its etcd member for good", "is removed", (*admin.Client).RemoveServer),
+	)
 	return command
 }

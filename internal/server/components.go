@@ -23,6 +23,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/replica"
 	"github.com/pocket-arena/sparecast/internal/routing"
 	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/webhook"
 )
 
 // maxSegmentReads is the number of segments that one server sends to viewers and caches at a time.
@@ -30,7 +31,7 @@ const maxSegmentReads = 4096
 
 // build constructs the components, each after those that it uses. It starts none.
 func (s *server) build() error {
-	for _, step := range []func() error{s.loadCredentials, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers} {
+	for _, step := range []func() error{s.loadCredentials, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildWebhooks} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -134,5 +135,15 @@ func (s *server) buildHandlers() (err error) {
 		return err
 	}
 	s.admin, err = admin.NewHandler(admin.Options{Registry: s.registry, Describer: s.router, Logger: s.logger})
+	return err
+}
+
+func (s *server) buildWebhooks() (err error) {
+	if s.config.Webhook.URL != "" {
+		s.webhooks, err = webhook.New(webhook.Options{
+			URL: s.config.Webhook.URL, Secret: s.secrets.WebhookSecret, MaxAge: s.config.Webhook.MaxAge,
+			Store: s.metadata, Membership: s.membership, Logger: s.logger, Registerer: s.metrics,
+		})
+	}
 	return err
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/replica"
 	"github.com/pocket-arena/sparecast/internal/routing"
 	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/webhook"
 )
 
 type server struct {
@@ -46,6 +47,7 @@ type server struct {
 	router     *routing.Router
 	origin     *origin.Origin
 	admin      *admin.Handler
+	webhooks   *webhook.Sender // Nil without a webhook URL.
 
 	isStarted atomic.Bool
 	wasReady  atomic.Bool
@@ -109,6 +111,9 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(func(ctx context.Context) {
 		s.shards.PublishWatermarks(ctx, s.config.Retention, s.replica.SetWatermarks)
 	})
+	if s.webhooks != nil {
+		s.runTask(s.webhooks.Run)
+	}
 	s.isStarted.Store(true)
 	s.logger.Info("server started", "url", s.config.Advertise.PublicURL)
 	return nil

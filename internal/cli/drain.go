@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+)
+
+const drainPollInterval = 500 * time.Millisecond
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a server's work to the others, and wait until it can be stopped",
+		Long: "Fails the server's /readyz, hands over its shards and workers, and copies its segments to other servers.\n" +
+			"Connected publishers stay until they leave or drain_timeout passes. The server keeps running.",
+		Args: cobra.ExactArgs(1),
+	}
+	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.ServerStatus, error) {
+		if err := client.DrainServer(ctx, arguments[0]); err != nil {
+			return admin.ServerStatus{}, err
+		}
+		return waitUntilDrained(ctx, client, arguments[0], command.ErrOrStderr())
+	}, func(w io.Writer, server admin.ServerStatus) {
+		fmt.Fprintf(w, "Server %s is drained and can be stopped.\n", server.Name)
+	})
+}
+
+func waitUntilDrained(ctx context.Context, client *admin.Client, name string, progress io.Writer) (admin.ServerStatus, error) {
+	var previousLine string
+	for {
+		select {
+		case <-ctx.Done():
+			return admin.ServerStatus{}, fmt.Errorf("server %s is still draining: %w", name, ctx.Err())
+		case <-time.After(drainPollInterval):
+		}
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return admin.ServerStatus{}, err
+		}
+		index := slices.IndexFunc(status.Servers, func(server admin.ServerStatus) bool { return server.Name == name })
+		if index < 0 || !status.Servers[index].Live {
+			return admin.ServerStatus{}, fmt.Errorf("server %s stopped before it was drained", name)
+		}
+		server := status.Servers[index]
+		if server.Draining && server.Error == "" && server.ShardCount+server.WorkerCount+server.PublisherCount+server.UnderReplicated == 0 {
+			return server, nil
+		}
+		line := fmt.Sprintf("Waiting for %d shards, %d workers, %d publishers and %d segments",
+			server.ShardCount, server.WorkerCount, server.PublisherCount, server.UnderReplicated)
+		if line != previousLine {
+			fmt.Fprintln(progress, line)
+		}
+		previousLine = line
+	}
+}
+
+// newServerActionCommand returns a command that calls the admin API with a server's name.
+func newServerActionCommand(verb, summary, outcome string, call func(*admin.Client, context.Context, string) error) *cobra.Command {
+	type result struct {
+		Server string `json:"server"`
+	}
+	return newOperatorCommand(&cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, client *admin.Client, arguments []string) (result, error) {
+			return result{arguments[0]}, call(client, ctx, arguments[0])
+		}, func(w io.Writer, r result) { fmt.Fprintf(w, "Server %s %s.\n", r.Server, outcome) })
+}
