@@ -10,19 +10,23 @@ import (
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
-// silenceLimit is the number of heartbeat intervals without a reply after which a server is
-// abandoned. Counting ticks rather than time keeps a pause of the worker from being blamed on the server.
-const silenceLimit = 4
+// A server's silence is counted in heartbeat ticks rather than in time, so that a pause of the
+// worker is not blamed on the server.
+const (
+	// replyRequestTicks is the silence from which heartbeats request a reply.
+	replyRequestTicks = 2
+	// silenceLimitTicks is the silence at which the server is abandoned: 1 s after the first request.
+	silenceLimitTicks = replyRequestTicks + 4
+)
 
 var errServerSilent = errors.New("server is silent")
 
 // session is one control stream.
 type session struct {
-	worker *Worker
-	stream *workerproto.Stream
-	route  *route
-	// unansweredTicks counts the ticks from the oldest unanswered request for a reply; 0 without one.
-	unansweredTicks atomic.Int32
+	worker      *Worker
+	stream      *workerproto.Stream
+	route       *route
+	silentTicks atomic.Int32 // Since the last message from the server.
 }
 
 // run serves the stream until it fails, or until the server moves the worker, which is no error.
@@ -57,7 +61,7 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 		if err := s.stream.Receive(&update); err != nil {
 			return err
 		}
-		s.unansweredTicks.Store(0)
+		s.silentTicks.Store(0)
 		for _, id := range update.Cancellations {
 			w.cancelAttempt(id)
 		}
@@ -74,17 +78,14 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 }
 
 // sendHeartbeats returns when the stream fails or the server is silent. Send does not block for
-// long: the few heartbeats before silenceLimit fit into the socket's buffer.
+// long: the few heartbeats before silenceLimitTicks fit into the socket's buffer.
 func (s *session) sendHeartbeats(ctx context.Context) {
 	ticker := time.NewTicker(workerproto.HeartbeatInterval)
 	defer ticker.Stop()
 	var heartbeat workerproto.Heartbeat
-	for tickCount, isPeriodic := 0, false; ; {
+	for {
 		s.worker.fillHeartbeat(&heartbeat)
-		heartbeat.RequestsReply = isPeriodic && tickCount%2 == 0
-		if heartbeat.RequestsReply {
-			s.unansweredTicks.CompareAndSwap(0, 1)
-		}
+		heartbeat.RequestsReply = s.silentTicks.Load() >= replyRequestTicks
 		if s.stream.Send(&heartbeat) != nil {
 			return
 		}
@@ -95,15 +96,10 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.worker.heartbeatDue:
-			isPeriodic = false
 		case <-ticker.C:
-			tickCount, isPeriodic = tickCount+1, true
-			ticks := s.unansweredTicks.Load()
-			if ticks >= silenceLimit {
+			if s.silentTicks.Add(1) >= silenceLimitTicks {
 				s.route.abandon(errServerSilent)
 				return
-			} else if ticks > 0 {
-				s.unansweredTicks.CompareAndSwap(ticks, ticks+1)
 			}
 		}
 		time.Sleep(workerproto.MinHeartbeatInterval - time.Since(sendTime))
