@@ -20,6 +20,12 @@ var metrics = []metric{
 	newMetric("repairs_total", "Copies restored by this server.", prometheus.CounterValue, func(s Status) int64 { return s.Repairs }),
 	newMetric("objects", "Objects on this server's disk.", prometheus.GaugeValue, func(s Status) int64 { return int64(s.Objects) }),
 	newMetric("under_replicated_objects", "Local objects known to lack two copies on eligible servers.", prometheus.GaugeValue, func(s Status) int64 { return int64(s.UnderReplicated) }),
+	newMetric("disk_failing", "1 while writes to this server's disk fail persistently.", prometheus.GaugeValue, func(s Status) int64 {
+		if s.Failing {
+			return 1
+		}
+		return 0
+	}),
 	newMetric("disk_bytes", "Size of the log files.", prometheus.GaugeValue, func(s Status) int64 { return s.DiskBytes }),
 	newMetric("memory_bytes", "Buffer memory held by writes and reads in progress.", prometheus.GaugeValue, func(s Status) int64 { return s.MemoryBytes }),
 }

@@ -63,18 +63,22 @@ func (p *repairer) takeLosses() (losses []object.Ref) {
 	return losses
 }
 
-// run repairs under one set of eligible processes at a time.
+// run starts again whenever the set of eligible processes or the state of the local disk changes.
 func (p *repairer) run() {
 	r := p.replica
+	ticker := time.NewTicker(repairRetryInterval)
+	defer ticker.Stop()
 	for r.ctx.Err() == nil {
 		view, changed := r.options.Membership.GetView()
+		wasFailing := r.store.GetStatus().Failing
 		ctx, cancel := context.WithCancel(r.ctx)
 		var group sync.WaitGroup
 		group.Go(func() { p.runPasses(ctx) })
-		for current := view; ctx.Err() == nil && haveSameProcesses(view, current); {
+		for current := view; ctx.Err() == nil && haveSameProcesses(view, current) && r.store.GetStatus().Failing == wasFailing; {
 			select {
 			case <-changed:
 				current, changed = r.options.Membership.GetView()
+			case <-ticker.C:
 			case <-ctx.Done():
 			}
 		}

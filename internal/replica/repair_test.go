@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +74,21 @@ func TestDrainMovesEveryCopy(t *testing.T) {
 	require.Equal(t, len(objects), c.Nodes[1].GetStatus().Objects)
 	require.Equal(t, len(objects), c.Nodes[2].GetStatus().Objects)
 	require.NotContains(t, writeObject(t, c.Nodes[0], []byte("x"), 0).Holders, c.Nodes[0].ID)
+}
+
+func TestCopiesOnFailingDiskAreReplaced(t *testing.T) {
+	c := replicatest.Start(t, 3)
+	objects := writeObjects(t, c)
+	c.Nodes[0].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
+	testenv.WaitUntil(t, waitTimeout, "the objects are copied to the third server", func() bool {
+		writeObject(t, c.Nodes[0], []byte("traffic"), 0)
+		return c.Nodes[0].GetStatus().Repairs >= int64(len(objects))
+	})
+	c.Nodes[0].Stop()
+	c.Nodes[1].Stop()
+	for ref, data := range objects {
+		requireContent(t, c.Nodes[2], ref, data)
+	}
 }
 
 func TestCorruptCopyIsReplaced(t *testing.T) {

@@ -147,8 +147,12 @@ func (r *Replica) getLocally(ref object.Ref, done func(*buffer.Buffer, error)) {
 	}()
 }
 
+// queryLocally does not count the copies on a failing disk, so that repair replaces them.
 func (r *Replica) queryLocally(refs []object.Ref) []byte {
 	present := make([]byte, len(refs))
+	if r.store.GetStatus().Failing {
+		return present
+	}
 	for index, ref := range refs {
 		if r.store.HasObject(ref) {
 			present[index] = 1

@@ -50,6 +50,9 @@ type Status struct {
 	Writes       int64 // Objects made durable since Open.
 	WrittenBytes int64
 	Corruptions  int64 // Copies dropped since Open.
+	// Failing is set while writes have failed for a few seconds, for another reason than a full disk.
+	// The stored objects are then at risk.
+	Failing bool
 }
 
 // logFile's mutable fields are guarded by Store.mutex.

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
@@ -17,6 +19,8 @@ const (
 	stagingSize    = 2 << 20
 	// failureBackoff is how long writes fail without a disk access after one has failed.
 	failureBackoff = 200 * time.Millisecond
+	// failingThreshold is how long writes fail before Status.Failing is set.
+	failingThreshold = 2 * time.Second
 )
 
 type putRequest struct {
@@ -48,9 +52,9 @@ func (s *Store) enqueue(request *putRequest) (queued bool, err error) {
 		return false, ErrClosed
 	case s.IsExpired(ref.Key):
 		return false, ErrExpired
-	case file != nil:
+	case file != nil && !s.status.Failing:
 		return false, nil
-	case nonceUsed:
+	case file == nil && nonceUsed:
 		return false, fmt.Errorf("nonce %016x belongs to another object", ref.Nonce)
 	case s.queuedBytes >= s.options.MaxQueuedBytes:
 		return false, ErrBusy
@@ -64,12 +68,12 @@ func (s *Store) enqueue(request *putRequest) (queued bool, err error) {
 // writer is the state of the one goroutine that appends to the log. A page that holds a confirmed
 // object is never written again before its file is recycled, so a torn write cannot damage it.
 type writer struct {
-	store    *Store
-	sequence uint64   // The highest in use.
-	file     *logFile // nil before the first write and after a failure.
-	offset   int      // The end of file's last batch.
-	failure  error
-	failedAt time.Time
+	store                   *Store
+	sequence                uint64   // The highest in use.
+	file                    *logFile // nil before the first write and after a failure.
+	offset                  int      // The end of file's last batch.
+	failure                 error
+	firstFailedAt, failedAt time.Time // Of the current series of failures.
 
 	staging []byte // A batch's header and packed objects.
 	entries []entry
@@ -116,17 +120,28 @@ func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
 		count = w.countFittingRequests(requests)
 		err = w.writeBatch(requests[:count])
 	}
-	if logger := w.store.options.Logger; err != nil && w.failure == nil {
-		logger.Error("Disk writes fail", "error", err)
-	} else if err == nil && w.failure != nil {
-		logger.Info("Disk writes succeed again")
-	}
-	if w.failure = err; err != nil {
-		w.failedAt = time.Now()
+	if w.recordOutcome(err); err != nil {
 		w.sealFile() // The next attempt uses another file, in case only this one is damaged.
 		return len(requests), err
 	}
 	return count, nil
+}
+
+func (w *writer) recordOutcome(err error) {
+	s := w.store
+	switch {
+	case err == nil && w.failure == nil:
+		return
+	case err == nil:
+		s.options.Logger.Info("Disk writes succeed again")
+	case w.failure == nil:
+		s.options.Logger.Error("Disk writes fail", "error", err)
+		w.firstFailedAt = time.Now()
+	}
+	w.failure, w.failedAt = err, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.Failing = err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, syscall.ENOSPC) && time.Since(w.firstFailedAt) > failingThreshold
 }
 
 // countFittingRequests returns how many requests form a batch that leaves room for the summary.

@@ -1,0 +1,39 @@
+# Object store: files, memory, hedging and repair
+
+These choices follow from the failure cases; only the figures were measured (32 vCPU AMD EPYC VM, ext4,
+shared with other load). `data-plane.md` has the CPU comparisons.
+
+## Stale records in recycled files
+
+A recycled file is full of valid old records, and uploads can contain bytes that look like records. A
+generation number in the file's first page would make that page a single point of failure. Instead, a random
+salt in the file's *name* seeds every header checksum. One rename invalidates the old content, and each
+header stands alone, so recovery can try every page and a damaged batch hides no other.
+
+A scan costs a full read, so a sealed file gets a summary. Opening 12 GB of 3 MB objects took 56-79 ms, and 3
+million 1 kB objects 1.0-1.3 s. A scan is followed by a sync: after a process crash the last batch can be
+readable and not yet durable, and repair must not count it.
+
+The first version forgot a file whose removal failed, so a failing disk leaked 64 MiB per attempt. Such files
+now return to the spares, and files that were unreadable at the start are retried.
+
+## Memory
+
+Size classes strand memory when the mix of sizes changes, and a plain ring stops at the first buffer that
+a slow viewer holds. The ring here skips referenced buffers. A few hundred of them, evenly spread, still
+leave no gap for 3 MB, so a quarter of the bound is an overflow area of separate mappings. Those are never
+cached, which is what keeps readers away from the half that is reserved for writes.
+
+## Hedging
+
+A fixed hedge delay alone has two faults: every write waits for a paused peer until membership notices, and
+under overload every write adds a copy. Marking the late server as suspect cures both. Later writes avoid it,
+and when all servers are suspect there is nobody to hedge to, apart from a small budget. Suspicion that ends
+on a timer would put the slow server back on the critical path, so only a timely additional copy ends it.
+
+## Repair
+
+The holders stored with a copy are wrong after a hedge, a repair or a return with an old disk. So repair asks
+instead of remembering: first the stored holders, then everybody about the few objects left. Puts are
+idempotent, so holders need no coordination. A second survey follows after the write timeout, because a write
+can be confirmed by a dying peer and become durable locally only after the first survey has listed the objects.
