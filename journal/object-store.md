@@ -17,6 +17,9 @@ readable and not yet durable, and repair must not count it.
 The first version forgot a file whose removal failed, so a failing disk leaked 64 MiB per attempt. Such files
 now return to the spares, and files that were unreadable at the start are retried.
 
+To check the fault test, I removed in turn the batch sync, the directory sync, the sync after a scan, the salt
+and the scan's object checksum. It failed each time.
+
 ## Memory
 
 Size classes strand memory when the mix of sizes changes, and a plain ring stops at the first buffer that
@@ -30,6 +33,9 @@ A fixed hedge delay alone has two faults: every write waits for a paused peer un
 under overload every write adds a copy. Marking the late server as suspect cures both. Later writes avoid it,
 and when all servers are suspect there is nobody to hedge to, apart from a small budget. Suspicion that ends
 on a timer would put the slow server back on the critical path, so only a timely additional copy ends it.
+
+With the preferred peer paused for the last 2,500 of 3,000 writes (30 kB, in-memory disks, the view unchanged),
+the slowest write took 108-134 ms, the median about 5 ms, and 63-78 writes hedged, in three runs.
 
 ## Repair
 
