@@ -2,14 +2,9 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
-	"net/netip"
-	"net/url"
 	"os"
 	"regexp"
 	"runtime"
@@ -76,18 +71,18 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 }
 
 func (f *workerFlags) buildOptions() (options worker.Options, err error) {
+	transport, err := newTransport(f.servers, f.caFile, f.allowPlaintext)
+	if err != nil {
+		return options, err
+	}
 	options = worker.Options{
 		Servers:    f.servers,
 		JoinToken:  os.Getenv(joinTokenVariable),
 		Name:       f.name,
 		Slots:      f.slots,
 		NewEncoder: synthetic.NewFromSettings,
-		Proxy:      http.ProxyFromEnvironment,
-	}
-	for _, server := range f.servers {
-		if !f.allowPlaintext && isPlaintextOffLoopback(server) {
-			return options, fmt.Errorf("--server %q would send the join token unencrypted; use https:// or pass --allow-plaintext", server)
-		}
+		Proxy:      transport.Proxy,
+		TLSConfig:  transport.TLSClientConfig,
 	}
 	if f.joinTokenFile != "" {
 		if options.JoinToken, err = config.ReadSecret(f.joinTokenFile); err != nil {
@@ -102,26 +97,7 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	if options.Slots == 0 {
 		options.Slots = min(runtime.GOMAXPROCS(0), workerproto.MaxSlots)
 	}
-	if f.caFile != "" {
-		certificates, err := os.ReadFile(f.caFile)
-		if err != nil {
-			return options, fmt.Errorf("--ca-file: %w", err)
-		}
-		options.TLSConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !options.TLSConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return options, fmt.Errorf("--ca-file %q holds no PEM certificate", f.caFile)
-		}
-	}
 	return options, nil
-}
-
-func isPlaintextOffLoopback(address string) bool {
-	parsed, err := url.Parse(address)
-	if err != nil || parsed.Scheme != "http" || parsed.Hostname() == "localhost" {
-		return false
-	}
-	host, err := netip.ParseAddr(parsed.Hostname())
-	return err != nil || !host.IsLoopback()
 }
 
 var hostLabelPattern = regexp.MustCompile(`[A-Za-z0-9][A-Za-z0-9-]{0,47}`)

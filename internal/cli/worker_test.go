@@ -38,5 +38,5 @@ func TestWorkerFlagErrors(t *testing.T) {
 
 	settings.allowPlaintext, settings.caFile = true, os.DevNull
 	_, err = settings.buildOptions()
-	require.ErrorContains(t, err, "no PEM certificate")
+	require.ErrorContains(t, err, os.DevNull)
 }

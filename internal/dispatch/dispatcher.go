@@ -117,7 +117,15 @@ func (d *Dispatcher) Admit(settings channel.Channel, info media.SegmentInfo, out
 	return d.tracker.Admit(monotonic.Now(), settings, info, outputs)
 }
 
-// AddJob queues a job.
+// RemoveChannel stops counting the demand of a channel whose broadcast has ended or whose shard has
+// moved. Otherwise that happens only after the channel has been silent for some segments.
+func (d *Dispatcher) RemoveChannel(id channel.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.tracker.RemoveChannel(id)
+}
+
+// AddJob queues a job, unless it is open already.
 func (d *Dispatcher) AddJob(newJob job.Job) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -127,7 +135,7 @@ func (d *Dispatcher) AddJob(newJob job.Job) {
 	}
 }
 
-// CloseJob drops a job that is decided, or whose shard has another owner, and cancels its attempts.
+// CloseJob drops a job that is decided or past its deadline, and cancels its attempts.
 func (d *Dispatcher) CloseJob(id job.ID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -162,3 +162,17 @@ func TestWorkerWithoutSlotsGetsNoJob(t *testing.T) {
 	w.SetSlots(2)
 	c.requireResult(added, "one")
 }
+
+func TestJobThatAnotherOwnerDecidedIsNotRetried(t *testing.T) {
+	c := startCluster(t)
+	w := c.startBlockedWorker("one", &testWorker{})
+	added := c.addJob(c.servers[0])
+	c.waitForEncodes(w, 1)
+	c.mutex.Lock()
+	delete(c.openJobs, added.ID)
+	c.mutex.Unlock()
+	w.encodes.open()
+	c.waitUntil("the result is refused", func() bool { return len(w.listUploads()) == 1 })
+	require.Equal(t, http.StatusGone, w.listUploads()[0].Status)
+	require.Zero(t, c.servers[0].GetStatus().Load.OpenJobCount)
+}

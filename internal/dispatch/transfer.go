@@ -140,7 +140,10 @@ func (d *Dispatcher) serveResult(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only if the connection is broken.
 	err := d.runTransfer(r, func(ctx context.Context, grant *workerproto.Grant, _ bool) error {
 		err := d.receiveResult(ctx, r, grant)
-		if errors.Is(err, replica.ErrInvalid) {
+		if errors.Is(err, job.ErrClosed) {
+			// If the shard has moved, nothing else tells the scheduler not to retry the job.
+			d.CloseJob(grant.Job)
+		} else if errors.Is(err, replica.ErrInvalid) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.quarantineWorker(grant.Holder, err)
