@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/rpc"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,7 @@ type run struct {
 	selector     serverSelector
 	meter        usageMeter
 	parts        []*rpc.Client
+	firstError   sync.Once
 	// pendingEvents holds, by part, the worker events that the next exchange delivers.
 	pendingEvents []part.WorkerEvents
 }
@@ -157,6 +159,9 @@ func (r *run) exchangeEvents(ctx context.Context) (coverage history.Coverage, er
 	r.pendingEvents = make([]part.WorkerEvents, len(r.parts))
 	for _, reply := range replies {
 		coverage.Add(reply.Coverage)
+		if len(reply.Errors) > 0 {
+			r.firstError.Do(func() { r.printf("the run will be invalid: %s", reply.Errors[0]) })
+		}
 		r.selector.addActivity(r.clock.Now(), reply.Activity)
 		for index, events := range reply.EventsByPart {
 			r.pendingEvents[index].Append(events)

@@ -165,7 +165,7 @@ func (p *Part) Start(Empty, *Empty) error {
 
 // Exchange passes worker events between parts, and reports progress.
 func (p *Part) Exchange(received WorkerEvents, progress *Progress) error {
-	*progress = Progress{Activity: p.activity.exchange(received), Coverage: p.checker.GetProgress()}
+	*progress = Progress{Activity: p.activity.exchange(received), Coverage: p.checker.GetProgress(), Errors: p.health.getHealth().Errors}
 	return nil
 }
 

@@ -87,6 +87,7 @@ func (e *WorkerEvents) Append(other WorkerEvents) {
 // Progress is the reply of Exchange.
 type Progress struct {
 	Coverage history.Coverage // Since the start.
+	Errors   []string         // As in Health.
 	Activity
 }
 
