@@ -1,0 +1,78 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/replica"
+)
+
+var (
+	errDraining = newStatusError(http.StatusServiceUnavailable, "server is shutting down; reconnect to another server")
+	errReplaced = newStatusError(http.StatusGone, "another publisher took over the channel")
+)
+
+// statusError is an error for which ingest itself chose the HTTP status.
+type statusError struct {
+	status int
+	cause  error
+}
+
+func newStatusError(status int, format string, arguments ...any) error {
+	return &statusError{status, fmt.Errorf(format, arguments...)}
+}
+
+func (e *statusError) Error() string { return e.cause.Error() }
+func (e *statusError) Unwrap() error { return e.cause }
+
+// newInputError blames err on what the publisher sent, unless err has a status already.
+func newInputError(err error) error {
+	if err == nil || hasType[*statusError](err) {
+		return err
+	}
+	if hasType[*mpegts.UnsupportedCodecError](err) || hasType[*mpegts.NoVideoError](err) {
+		return &statusError{http.StatusUnsupportedMediaType, err}
+	}
+	return &statusError{http.StatusBadRequest, err}
+}
+
+func hasType[E error](err error) bool {
+	_, isFound := errors.AsType[E](err)
+	return isFound
+}
+
+// getHTTPStatus classifies the errors of every protocol. An unknown error is 503: retry anywhere.
+func getHTTPStatus(err error) int {
+	if chosen, isChosen := errors.AsType[*statusError](err); isChosen {
+		return chosen.status
+	}
+	switch {
+	case errors.Is(err, channel.ErrInvalidKey):
+		return http.StatusUnauthorized
+	case errors.Is(err, channel.ErrNotFound):
+		return http.StatusNotFound
+	case errors.Is(err, channel.ErrGone), errors.Is(err, playlist.ErrBroadcastClosed), errors.Is(err, playlist.ErrIndexExpired):
+		return http.StatusGone
+	case hasType[*playlist.IndexConflictError](err):
+		return http.StatusConflict
+	case errors.Is(err, playlist.ErrRateExceeded):
+		return http.StatusTooManyRequests
+	case errors.Is(err, replica.ErrTooLarge):
+		return http.StatusRequestEntityTooLarge
+	case errors.Is(err, replica.ErrTruncated) && errors.Is(err, os.ErrDeadlineExceeded):
+		return http.StatusRequestTimeout
+	case errors.Is(err, replica.ErrTruncated), errors.Is(err, replica.ErrInvalid):
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}
+
+func isRetryable(err error) bool {
+	status := getHTTPStatus(err)
+	return status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
+}

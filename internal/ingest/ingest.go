@@ -1,0 +1,171 @@
+// Package ingest receives broadcasts: numbered segments and continuous MPEG-TS over HTTP, RTMP, RTMPS
+// and SRT. Every segment takes the same two steps, in this order: its bytes become durable on two
+// servers, then the channel's owner commits it. Only then is it saved.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/replica"
+)
+
+// Defaults of Options.
+const (
+	DefaultMaxConnections = 10_000
+	DefaultMaxBitrate     = 50_000_000
+	DefaultIdleTimeout    = 10 * time.Second
+)
+
+// Protocol names in a channel's status and in metrics.
+const (
+	protocolNumbered = "http"
+	protocolMPEGTS   = "mpegts"
+	protocolRTMP     = "rtmp"
+	protocolRTMPS    = "rtmps"
+	protocolSRT      = "srt"
+)
+
+// Registry authenticates publishers and shows their status. Its Record methods do not block.
+type Registry interface {
+	AuthenticatePublisher(ctx context.Context, channelName, streamKey string) (channel.Channel, error)
+	FindChannelByKey(ctx context.Context, streamKey string) (channel.Channel, error)
+	RecordInput(channel.ID, channel.InputStatus)
+	RecordDisconnect(id channel.ID, reason string)
+}
+
+// ObjectWriter makes bytes durable on two servers.
+type ObjectWriter interface {
+	Write(context.Context, replica.WriteRequest) (object.Ref, error)
+}
+
+// Router reaches the owner of a channel's playlists.
+type Router interface {
+	GetOwner(channel.ID) cluster.ServerID
+	AppendSource(context.Context, playlist.Source) (playlist.Receipt, error)
+	EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error
+}
+
+// Options configures a Service. A zero limit selects its default.
+type Options struct {
+	ServerName string
+	Registry   Registry
+	Objects    ObjectWriter
+	Router     Router
+	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.
+	AdmitBroadcast func(channel.Channel) error
+	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
+	AllowOpaque bool
+	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.
+	MaxConnections int
+	// MaxBitrate is the limit for one MPEG-TS segment, in bits per second.
+	MaxBitrate int
+	// IdleTimeout disconnects a stream that delivers no frame for this long.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Service is one server's ingest.
+type Service struct {
+	options Options
+	metrics *metrics
+	// handshakeSlots has one element for each RTMP or SRT connection that is not a session yet.
+	handshakeSlots chan struct{}
+
+	mutex      sync.Mutex
+	sessions   map[*session]struct{}
+	newest     map[channel.ID]*session
+	isDraining bool
+}
+
+// New returns a Service. It receives nothing until RegisterRoutes or a Serve method is called.
+func New(options Options) (*Service, error) {
+	if options.Registry == nil || options.Objects == nil || options.Router == nil {
+		return nil, errors.New("ingest options Registry, Objects and Router are required")
+	}
+	if options.MaxConnections < 0 || options.MaxBitrate < 0 || options.IdleTimeout < 0 {
+		return nil, fmt.Errorf("ingest options MaxConnections %d, MaxBitrate %d and IdleTimeout %v must not be negative",
+			options.MaxConnections, options.MaxBitrate, options.IdleTimeout)
+	}
+	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	options.MaxBitrate = cmp.Or(options.MaxBitrate, DefaultMaxBitrate)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, DefaultIdleTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	return &Service{
+		options:        options,
+		metrics:        newMetrics(options.Registerer),
+		handshakeSlots: make(chan struct{}, options.MaxConnections),
+		sessions:       map[*session]struct{}{},
+		newest:         map[channel.ID]*session{},
+	}, nil
+}
+
+// CountPublishers returns the number of continuous streams. Publishers of numbered segments hold no
+// connection that matters, so they are not counted.
+func (s *Service) CountPublishers() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sessions)
+}
+
+// ClosePublishers disconnects every continuous stream and refuses new ones for good. It returns once
+// what they sent is saved; if ctx ends first, the rest is abandoned. The broadcasts do not end, so a
+// publisher that reconnects to another server continues its playlists.
+func (s *Service) ClosePublishers(ctx context.Context) error {
+	s.mutex.Lock()
+	s.isDraining = true
+	sessions := make([]*session, 0, len(s.sessions))
+	for session := range s.sessions {
+		session.stopReading(errDraining)
+		sessions = append(sessions, session)
+	}
+	s.mutex.Unlock()
+	var err error
+	for _, session := range sessions {
+		select {
+		case <-session.done:
+		case <-ctx.Done():
+			session.abort(errDraining)
+			err = fmt.Errorf("save the last segments of %d publishers: %w", len(sessions), context.Cause(ctx))
+		}
+	}
+	return err
+}
+
+func (s *Service) admitBroadcast(target channel.Channel) error {
+	if s.options.AdmitBroadcast == nil {
+		return nil
+	}
+	if err := s.options.AdmitBroadcast(target); err != nil {
+		return &statusError{http.StatusServiceUnavailable, err}
+	}
+	return nil
+}
+
+// recordRefusal publishes why a request or connection was refused. target is zero if it is unknown.
+func (s *Service) recordRefusal(target channel.Channel, protocol string, err error) {
+	status := getHTTPStatus(err)
+	s.metrics.countRefusal(protocol, status)
+	// Anybody can cause an unauthenticated refusal, and a server failure causes one per channel.
+	level := slog.LevelWarn
+	if target.ID == 0 || status == http.StatusUnauthorized || status == http.StatusServiceUnavailable {
+		level = slog.LevelDebug
+	}
+	s.options.Logger.Log(context.Background(), level, "publisher refused", "channel", target.Name, "protocol", protocol, "error", err)
+	if _, isFinal := errors.AsType[*statusError](err); target.ID != 0 && (isFinal || !isRetryable(err)) {
+		s.options.Registry.RecordDisconnect(target.ID, err.Error())
+	}
+}

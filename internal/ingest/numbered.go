@@ -1,0 +1,172 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"mime"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/segmenter"
+)
+
+const (
+	// uploadTimeout bounds the reading of one segment, and commitTimeout the rest of its request.
+	uploadTimeout = 30 * time.Second
+	commitTimeout = 10 * time.Second
+
+	// opaqueVideoCodec is what the multivariant playlist declares for an opaque source: High, level 4.2.
+	opaqueVideoCodec = "avc1.64002a"
+)
+
+var opaqueSourcePattern = regexp.MustCompile(`^([0-9]{2,4})p([0-9]{1,3}(?:\.[0-9]{1,3})?)$`)
+
+// upload is what the URL and headers of a numbered segment say.
+type upload struct {
+	source                          playlist.Source // Info is complete only for an opaque segment.
+	exactDuration, keyframeInterval time.Duration
+}
+
+func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+	u, err := s.parseUpload(r)
+	if err != nil {
+		return newInputError(err)
+	}
+	if u.source.Index == 0 {
+		if err := s.admitBroadcast(target); err != nil {
+			return err
+		}
+	}
+	if err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout)); err != nil {
+		return err
+	}
+	// A complete upload is saved even if its client has left, as FFmpeg's muxers do.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), uploadTimeout+commitTimeout)
+	defer cancel()
+	var receiveTime time.Time
+	u.source.Object, err = s.options.Objects.Write(ctx, replica.WriteRequest{
+		Channel: target.ID, Body: r.Body, Size: int(r.ContentLength), Preferred: s.options.Router.GetOwner(target.ID),
+		Validate: func(data []byte, _ uint64) error {
+			receiveTime = time.Now()
+			return newInputError(s.inspectUpload(&u, data))
+		},
+	})
+	if err != nil {
+		return err
+	}
+	receipt, err := s.options.Router.AppendSource(ctx, u.source)
+	if err != nil {
+		return err
+	}
+	status := http.StatusOK
+	if !receipt.IsDuplicate {
+		status = http.StatusCreated
+		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, receiveTime)
+		s.options.Registry.RecordInput(target.ID, s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval))
+	}
+	httpapi.WriteJSON(w, status, struct {
+		Sequence int64 `json:"sequence"`
+	}{receipt.Sequence})
+	return nil
+}
+
+// inspectUpload validates an MPEG-TS body and completes u from it.
+func (s *Service) inspectUpload(u *upload, data []byte) error {
+	if u.source.Info.Opaque {
+		return nil
+	}
+	inspection, err := mpegts.Inspect(data, u.exactDuration)
+	if err != nil {
+		return err
+	}
+	if inspection.Info.Dependent && (u.source.Index == 0 || u.source.Discontinuity) {
+		return fmt.Errorf("segment %d starts the broadcast or follows a discontinuity, so it must start with a keyframe", u.source.Index)
+	}
+	u.source.Info, u.keyframeInterval = inspection.Info, max(u.keyframeInterval, inspection.KeyframeInterval)
+	return s.checkBitrate(len(data), inspection.Info.Duration)
+}
+
+func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
+	u.source.Broadcast = r.PathValue("broadcast")
+	if err := channel.ValidateName("broadcast", u.source.Broadcast); err != nil {
+		return upload{}, err
+	}
+	index, err := strconv.ParseUint(strings.TrimSuffix(r.PathValue("index"), ".ts"), 10, 62)
+	if err != nil {
+		return upload{}, fmt.Errorf("index %.40q is not a non-negative integer", r.PathValue("index"))
+	}
+	u.source.Index = int64(index)
+	if r.ContentLength > media.MaxSegmentSize {
+		return upload{}, newStatusError(http.StatusRequestEntityTooLarge, "body is too large: %d bytes; the limit is %d", r.ContentLength, media.MaxSegmentSize)
+	}
+	query := r.URL.Query()
+	if query.Has("discontinuity") {
+		if u.source.Discontinuity, err = strconv.ParseBool(query.Get("discontinuity")); err != nil {
+			return upload{}, fmt.Errorf("parameter discontinuity %.40q is not true or false", query.Get("discontinuity"))
+		}
+	}
+	contentType := r.Header.Get("Content-Type")
+	switch mediaType, _, _ := mime.ParseMediaType(contentType); {
+	case contentType == "" || mediaType == "video/mp2t":
+		if u.exactDuration, err = parseSeconds(query, "exact_duration", media.MaxSegmentDuration); err == nil {
+			u.keyframeInterval, err = parseSeconds(query, "keyframe_interval", segmenter.MaxKeyframeInterval)
+		}
+	case mediaType != "application/octet-stream":
+		err = newStatusError(http.StatusUnsupportedMediaType, "Content-Type %.80q is not video/mp2t or application/octet-stream", contentType)
+	case !s.options.AllowOpaque:
+		err = newStatusError(http.StatusUnsupportedMediaType, "application/octet-stream is accepted only with the synthetic encoder; send video/mp2t")
+	default:
+		u.source.Info, err = parseOpaqueInfo(query)
+		u.keyframeInterval = u.source.Info.Duration
+	}
+	return u, err
+}
+
+// parseSeconds returns 0 if the parameter is absent.
+func parseSeconds(query url.Values, name string, limit time.Duration) (time.Duration, error) {
+	if !query.Has(name) {
+		return 0, nil
+	}
+	seconds, err := strconv.ParseFloat(query.Get(name), 64)
+	if isInRange := seconds >= 1e-5 && seconds <= limit.Seconds(); err != nil || !isInRange {
+		return 0, fmt.Errorf("parameter %s %.40q must be a number of seconds above 0 and at most %v", name, query.Get(name), limit.Seconds())
+	}
+	return time.Duration(math.Round(seconds * float64(time.Second))), nil
+}
+
+// parseOpaqueInfo describes a 16:9 source from parameters such as duration=4&source=1080p60.
+func parseOpaqueInfo(query url.Values) (media.SegmentInfo, error) {
+	const minHeight, maxHeight = 16, 2160
+	duration, err := parseSeconds(query, "duration", media.MaxSegmentDuration)
+	if err != nil {
+		return media.SegmentInfo{}, err
+	}
+	match := opaqueSourcePattern.FindStringSubmatch(query.Get("source"))
+	if duration == 0 || match == nil {
+		return media.SegmentInfo{}, fmt.Errorf("application/octet-stream needs parameters such as duration=4&source=1080p60, got duration %.40q and source %.40q",
+			query.Get("duration"), query.Get("source"))
+	}
+	height, _ := strconv.Atoi(match[1])
+	frameRate, _ := strconv.ParseFloat(match[2], 64)
+	if height < minHeight || height > maxHeight || frameRate < 1 || frameRate > mpegts.MaxFrameRate {
+		return media.SegmentInfo{}, fmt.Errorf("parameter source %q must have %d to %d lines and 1 to %d frames per second", match[0], minHeight, maxHeight, mpegts.MaxFrameRate)
+	}
+	return media.SegmentInfo{
+		Format: media.Format{
+			Width: (height * 16 / 9) &^ 1, Height: height, FrameRate: frameRate,
+			VideoCodec: opaqueVideoCodec, AudioCodec: mpegts.DefaultAudioCodec,
+		},
+		Duration: duration, FrameCount: max(1, int(math.Round(duration.Seconds()*frameRate))), Opaque: true,
+	}, nil
+}

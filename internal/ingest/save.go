@@ -1,0 +1,123 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/segmenter"
+)
+
+const (
+	// saveTimeout is how long one segment of a stream is retried. After that the publisher is
+	// disconnected, so that it tries another server.
+	saveTimeout   = 20 * time.Second
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+// segmentBuffers holds *[]byte. A segment's memory is needed only until it is saved, a small part of
+// the segment period, so all sessions share a few buffers.
+var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func getSegmentBuffer() []byte { return (*segmentBuffers.Get().(*[]byte))[:0] }
+
+type queuedSegment struct {
+	segmenter.Segment
+	cutTime time.Time
+}
+
+func (s *session) enqueueSegment(segment segmenter.Segment) error {
+	s.cutCount++
+	s.isBlocked.Store(true)
+	defer s.isBlocked.Store(false)
+	select {
+	case s.queue <- queuedSegment{segment, time.Now()}:
+		return nil
+	case <-s.saveContext.Done():
+		return context.Cause(s.saveContext)
+	}
+}
+
+// saveSegments saves the queue in order until it is closed. The first failure aborts the session.
+func (s *session) saveSegments() {
+	service := s.service
+	var warnings []string // A warning lasts for the session.
+	for segment := range s.queue {
+		size := len(segment.Data)
+		err := service.checkBitrate(size, segment.Info.Duration)
+		if err == nil {
+			err = s.saveSegment(segment.Segment)
+		}
+		if err != nil {
+			s.abort(err)
+			return
+		}
+		segmentBuffers.Put(&segment.Data)
+		s.savedCount.Add(1)
+		service.metrics.countSegment(s.protocol, size, segment.cutTime)
+
+		status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval)
+		if segment.DroppedAudioFrameCount > 0 {
+			status.Warnings = append(status.Warnings, warningDroppedAudio)
+		}
+		warnings = slices.Compact(slices.Sorted(slices.Values(append(status.Warnings, warnings...))))
+		status.Warnings = warnings
+		service.options.Registry.RecordInput(s.channel.ID, status)
+	}
+}
+
+// saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
+func (s *session) saveSegment(segment segmenter.Segment) error {
+	options := &s.service.options
+	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
+	return s.retry(func() (err error) {
+		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) {
+			return errReplaced // Index 0 would take the channel back.
+		}
+		ctx, cancel := context.WithTimeout(s.saveContext, commitTimeout)
+		defer cancel()
+		if source.Object.Size == 0 {
+			ref, err := options.Objects.Write(ctx, replica.WriteRequest{
+				Channel: s.channel.ID, Body: bytes.NewReader(segment.Data), Size: len(segment.Data), Preferred: options.Router.GetOwner(s.channel.ID),
+			})
+			if err != nil {
+				return err
+			}
+			source.Object = ref
+		}
+		if _, err = options.Router.AppendSource(ctx, source); errors.Is(err, playlist.ErrStaleObject) {
+			source.Object = object.Ref{}
+		}
+		return err
+	})
+}
+
+// retry repeats attempt while its error is retryable. The owner's rate limit is not a failure: it
+// slows a publisher that sends faster than real time.
+func (s *session) retry(attempt func() error) error {
+	deadline := time.Now().Add(saveTimeout)
+	for delay := minRetryDelay; s.saveContext.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		err := attempt()
+		switch {
+		case err == nil || !isRetryable(err):
+			return err
+		case errors.Is(err, playlist.ErrRateExceeded):
+			deadline = time.Now().Add(saveTimeout)
+		case time.Now().After(deadline):
+			return fmt.Errorf("saving failed for %v: %w", saveTimeout, err)
+		}
+		select {
+		case <-s.saveContext.Done():
+		case <-time.After(delay):
+		}
+	}
+	return context.Cause(s.saveContext)
+}

@@ -1,0 +1,197 @@
+package ingest
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/segmenter"
+)
+
+const (
+	// checkInterval is the period of a session's authentication and idle checks.
+	checkInterval = 500 * time.Millisecond
+	// queueLength segments may wait for a failover before the socket is no longer read.
+	queueLength = 8
+
+	reasonCleanEnd = "publisher ended the broadcast"
+)
+
+// session is one continuous stream, and one broadcast. It runs three goroutines: the caller's reads
+// and cuts, one saves the segments in order, and one watches the stream key and the idle time.
+type session struct {
+	service   *Service
+	channel   channel.Channel
+	protocol  string
+	streamKey string
+	broadcast string
+
+	// stopReading disconnects the publisher; what it sent is still saved. abort also stops that.
+	readContext, saveContext context.Context
+	stopReading, abort       context.CancelCauseFunc
+	done                     chan struct{}
+
+	segmenter  *segmenter.Segmenter
+	queue      chan queuedSegment
+	cutCount   int64
+	savedCount atomic.Int64
+	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
+	isBlocked  atomic.Bool // The queue is full, so silence is not the publisher's fault.
+}
+
+// openSession admits a stream and disconnects the channel's previous one on this server. One on
+// another server is refused by the channel's owner once this one has saved a segment. The caller
+// must call run.
+func (s *Service) openSession(ctx context.Context, target channel.Channel, protocol, streamKey string) (*session, error) {
+	if err := s.admitBroadcast(target); err != nil {
+		return nil, err
+	}
+	opened := &session{
+		service: s, channel: target, protocol: protocol, streamKey: streamKey,
+		broadcast: protocol + "-" + strings.ToLower(rand.Text()),
+		queue:     make(chan queuedSegment, queueLength), done: make(chan struct{}),
+	}
+	var err error
+	if opened.segmenter, err = segmenter.New(segmenter.Options{OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer}); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.newest[target.ID]
+	switch {
+	case s.isDraining:
+		return nil, errDraining
+	case previous != nil:
+		previous.stopReading(errReplaced)
+	case len(s.sessions) >= s.options.MaxConnections:
+		return nil, newStatusError(http.StatusServiceUnavailable, "server has reached its limit of %d publishers", s.options.MaxConnections)
+	}
+	opened.saveContext, opened.abort = context.WithCancelCause(ctx)
+	opened.readContext, opened.stopReading = context.WithCancelCause(opened.saveContext)
+	s.sessions[opened], s.newest[target.ID] = struct{}{}, opened
+	s.metrics.publishers.WithLabelValues(protocol).Inc()
+	return opened, nil
+}
+
+func (s *Service) closeSession(closed *session) {
+	closed.abort(nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, closed)
+	if s.newest[closed.channel.ID] == closed {
+		delete(s.newest, closed.channel.ID)
+	}
+	s.metrics.publishers.WithLabelValues(closed.protocol).Dec()
+	close(closed.done)
+}
+
+// run calls read, which returns nil at a clean end of the stream, and records the outcome. interrupt
+// makes read return; it is called at most once, and not after run has returned.
+func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) error {
+	defer s.service.closeSession(s)
+	logger := s.service.options.Logger.With("channel", s.channel.Name, "protocol", s.protocol, "broadcast", s.broadcast)
+	logger.Info("publisher connected")
+
+	var group sync.WaitGroup
+	group.Go(s.saveSegments)
+	group.Go(func() {
+		s.watch()
+		interrupt()
+	})
+	err := s.readStream(read)
+	s.stopReading(err)
+	close(s.queue)
+	group.Wait()
+
+	if cause := context.Cause(s.saveContext); cause != nil {
+		err = cause
+	} else if err == nil {
+		err = s.retry(func() error { return s.service.options.Router.EndBroadcast(s.saveContext, s.channel.ID, s.broadcast) })
+	}
+	if err != nil {
+		s.service.metrics.countRefusal(s.protocol, getHTTPStatus(err))
+		logger.Warn("publisher disconnected", "segment_count", s.savedCount.Load(), "error", err)
+		s.service.options.Registry.RecordDisconnect(s.channel.ID, err.Error())
+		return err
+	}
+	logger.Info(reasonCleanEnd, "segment_count", s.savedCount.Load())
+	s.service.options.Registry.RecordDisconnect(s.channel.ID, reasonCleanEnd)
+	return nil
+}
+
+// readStream reads to the end of the stream and queues its last complete frames.
+func (s *session) readStream(read func(mpegts.FrameWriter) error) error {
+	err := read(s)
+	if err == nil {
+		return newInputError(s.segmenter.Flush())
+	}
+	if cause := context.Cause(s.readContext); cause != nil {
+		err = cause
+	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = fmt.Errorf("connection closed before the end of the stream: %w", err)
+	}
+	// A segment with index 0 replaces the channel's broadcast. The publisher may have reconnected
+	// elsewhere by now, so a dead connection only ever extends a broadcast that it has begun.
+	if s.cutCount > 0 {
+		_ = s.segmenter.Flush() // err is the cause to report.
+	}
+	return newInputError(err)
+}
+
+func (s *session) WriteVideo(frame mpegts.Frame) error {
+	s.hasNewData.Store(true)
+	return s.segmenter.WriteVideo(frame)
+}
+
+func (s *session) WriteAudio(frame mpegts.Frame) error {
+	s.hasNewData.Store(true)
+	return s.segmenter.WriteAudio(frame)
+}
+
+// watch returns when reading must stop.
+func (s *session) watch() {
+	idleTimeout := s.service.options.IdleTimeout
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	// Idle time is counted in ticks, so that a pause of this process does not look like silence.
+	for idleTime := time.Duration(0); ; {
+		select {
+		case <-s.readContext.Done():
+			return
+		case <-ticker.C:
+		}
+		if idleTime += checkInterval; s.hasNewData.Swap(false) || s.isBlocked.Load() {
+			idleTime = 0
+		}
+		if idleTime >= idleTimeout {
+			s.stopReading(newStatusError(http.StatusRequestTimeout, "no audio or video frame arrived for %v", idleTimeout))
+		} else if err := s.reauthenticate(); err != nil {
+			s.abort(err)
+		}
+	}
+}
+
+// reauthenticate fails only on a definite answer: an unreachable registry disconnects nobody.
+func (s *session) reauthenticate() error {
+	ctx, cancel := context.WithTimeout(s.readContext, checkInterval)
+	defer cancel()
+	current, err := s.service.options.Registry.AuthenticatePublisher(ctx, s.channel.Name, s.streamKey)
+	switch {
+	case errors.Is(err, channel.ErrInvalidKey):
+		return fmt.Errorf("stream key was changed: %w", err)
+	case err != nil && !isRetryable(err):
+		return err
+	case err == nil && current.ID != s.channel.ID:
+		return fmt.Errorf("channel was created again: %w", channel.ErrGone)
+	}
+	return nil
+}

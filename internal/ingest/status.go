@@ -1,0 +1,55 @@
+package ingest
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// Warnings hold no measured value, so that the stored status changes rarely.
+const (
+	warningLongGOP      = "the keyframe interval exceeds the segment duration, so viewers join slowly and transcoding costs more; set it to 2 s"
+	warningProfile      = "browsers cannot play the source's H.264 profile; send 8-bit 4:2:0 video (FFmpeg: -pix_fmt yuv420p)"
+	warningDroppedAudio = "audio was dropped because its timestamps overlap or are too far from the video's"
+)
+
+// playableCodecPrefixes are the H.264 profiles Baseline, Main and High.
+var playableCodecPrefixes = []string{"avc1.42", "avc1.4d", "avc1.64"}
+
+func computeBitrate(size int, duration time.Duration) int {
+	return int(8 * float64(size) / duration.Seconds())
+}
+
+// checkBitrate treats a short segment, which may be little more than a keyframe, as a full one.
+func (s *Service) checkBitrate(size int, duration time.Duration) error {
+	if duration < media.TargetDuration/2 {
+		duration = media.TargetDuration
+	}
+	if bitrate := computeBitrate(size, duration); bitrate > s.options.MaxBitrate {
+		return &statusError{http.StatusRequestEntityTooLarge,
+			fmt.Errorf("bitrate is %.1f Mbit/s; the limit is %.1f Mbit/s", float64(bitrate)/1e6, float64(s.options.MaxBitrate)/1e6)}
+	}
+	return nil
+}
+
+// describeInput returns the status that one saved segment implies.
+func (s *Service) describeInput(protocol string, info media.SegmentInfo, size int, keyframeInterval time.Duration) channel.InputStatus {
+	status := channel.InputStatus{
+		Protocol: protocol, Server: s.options.ServerName, Format: info.Format,
+		Bitrate:                 computeBitrate(size, info.Duration),
+		KeyframeIntervalSeconds: math.Round(keyframeInterval.Seconds()*100) / 100,
+	}
+	if info.Dependent || keyframeInterval > media.MaxSegmentDuration {
+		status.Warnings = append(status.Warnings, warningLongGOP)
+	}
+	if !slices.ContainsFunc(playableCodecPrefixes, func(prefix string) bool { return strings.HasPrefix(info.VideoCodec, prefix) }) {
+		status.Warnings = append(status.Warnings, warningProfile)
+	}
+	return status
+}
