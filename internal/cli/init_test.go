@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"crypto/x509"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/pki"
+)
+
+func TestInitWritesSelfContainedServerDirectories(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const line = "init --encoder ffmpeg --server a=a.invalid --server b=192.0.2.2:9000 --server c=2001:db8::3 --zone b=rack-2 --set retention=5m --extra-host lb.invalid"
+	output := requireSuccess(t, line)
+	requireFailure(t, line, "replaces nothing")
+	requireFailure(t, "init --add --server a=192.0.2.9", "replaces nothing")
+	requireSuccess(t, "init --add --server d=d.invalid")
+	require.NoError(t, filepath.Walk("sparecast-cluster", func(path string, info fs.FileInfo, err error) error {
+		require.Zero(t, info.Mode().Perm()&0o077, path)
+		return err
+	}))
+	client, err := config.LoadClient("sparecast-cluster/client.yaml")
+	require.NoError(t, err)
+	require.Equal(t, []string{"https://a.invalid:8100", "https://192.0.2.2:9000", "https://[2001:db8::3]:8100"}, client.Servers)
+	trusted, err := pki.LoadClientConfig(client.CAFile)
+	require.NoError(t, err)
+
+	distinctSecrets := map[config.Secrets]bool{}
+	for name, host := range map[string]string{"a": "lb.invalid", "b": "192.0.2.2", "c": "2001:db8::3", "d": "d.invalid"} {
+		require.NoError(t, os.Rename(filepath.Join("sparecast-cluster", name), name))
+		require.NoFileExists(t, filepath.Join(name, caKeyName))
+		c, err := config.Load(filepath.Join(name, serverConfigName), os.Getenv, nil)
+		require.NoError(t, err)
+		_, isMember := c.FindMember()
+		require.Equal(t, name != "d", isMember)
+		require.Equal(t, name == "b", c.Zone == "rack-2")
+		require.Equal(t, "5m0s", c.Retention.String())
+		secrets, err := c.ReadSecrets()
+		require.NoError(t, err)
+		require.NotContains(t, output, secrets.AdminToken)
+		distinctSecrets[secrets] = true
+		mutual, err := pki.LoadMutualConfig(c.TLS.CA, c.TLS.Certificate, c.TLS.Key)
+		require.NoError(t, err)
+		_, err = mutual.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: trusted.RootCAs, DNSName: host})
+		require.NoError(t, err)
+	}
+	require.Len(t, distinctSecrets, 1)
+}
+
+func TestInitWritesNothingForInvalidArguments(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for arguments, expected := range map[string]string{
+		"--server a=h":                                    "--encoder is required",
+		"--encoder x264 --server a=h":                     `encoder.kind is "x264"`,
+		"--encoder ffmpeg --server 192.0.2.1":             "NAME=HOST",
+		"--encoder ffmpeg --server a=https://h":           "NAME=HOST",
+		"--encoder ffmpeg --server ../a=h":                "server name",
+		"--encoder ffmpeg --server a=h,b=h:8103":          "8 apart",
+		"--encoder ffmpeg --server a=h,b=i --members 2":   "members has 2 entries",
+		"--encoder ffmpeg --server a=h --zone b=z":        `--zone names "b"`,
+		"--encoder ffmpeg --server a=h --set listen.srt=": "derives that key",
+		"--add --server a=h":                              "an earlier init",
+	} {
+		requireFailure(t, "init "+arguments, expected)
+		require.NoDirExists(t, "sparecast-cluster")
+	}
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/admin/admintest"
+	"github.com/pocket-arena/sparecast/internal/registry"
+)
+
+// executeLine runs a command line whose arguments hold no spaces, and returns its standard output.
+func executeLine(t *testing.T, line string) (string, error) {
+	var output bytes.Buffer
+	root := NewRootCommand()
+	root.SetArgs(strings.Fields(line))
+	root.SetOut(&output)
+	root.SetErr(io.Discard)
+	err := root.ExecuteContext(t.Context())
+	return output.String(), err
+}
+
+func requireSuccess(t *testing.T, line string) string {
+	t.Helper()
+	output, err := executeLine(t, line)
+	require.NoError(t, err, line)
+	return output
+}
+
+func requireFailure(t *testing.T, line, expectedMessage string) {
+	t.Helper()
+	_, err := executeLine(t, line)
+	require.ErrorContains(t, err, expectedMessage, line)
+}
+
+func selectNewCluster(t *testing.T) *admintest.Server {
+	server := admintest.Start(t)
+	t.Setenv("SPARECAST_SERVER", server.URL)
+	t.Setenv("SPARECAST_ADMIN_TOKEN", admintest.Token)
+	return server
+}
+
+func TestChannelCommands(t *testing.T) {
+	selectNewCluster(t)
+	require.Regexp(t, `Stream key +live_`, requireSuccess(t, "channel create news --viewers 5 --priority 2"))
+	requireFailure(t, "channel create news", "exists")
+	requireFailure(t, "channel disable nwes", "does not exist")
+	requireFailure(t, "channel ban news", "unknown command")
+	requireSuccess(t, "channel update news --viewers 0")
+	requireSuccess(t, "channel disable news")
+	require.Regexp(t, `\nnews +disabled +0 +2\n$`, requireSuccess(t, "channel list"))
+	require.NotContains(t, requireSuccess(t, "channel get news --json"), "stream_key")
+	requireSuccess(t, "channel delete news")
+	require.JSONEq(t, `{"channels": [], "total": 0}`, requireSuccess(t, "channel list --json"))
+}
+
+func TestTokenAndPoolCommands(t *testing.T) {
+	server := selectNewCluster(t)
+	secret := strings.TrimSpace(requireSuccess(t, "token create --pool ci --description \x1b[2J"))
+	requireSuccess(t, "pool disable ci")
+	_, err := server.Registry.AuthenticateWorker(t.Context(), secret)
+	require.ErrorIs(t, err, registry.ErrPoolDisabled)
+	requireSuccess(t, "token revoke "+registry.ComputeTokenID(secret))
+	require.Regexp(t, `join +ci +revoked .*"\\x1b\[2J"`, requireSuccess(t, "token list"))
+}
+
+func TestBackupRestoresIntoANewCluster(t *testing.T) {
+	t.Chdir(t.TempDir())
+	selectNewCluster(t)
+	var created admin.Channel
+	require.NoError(t, json.Unmarshal([]byte(requireSuccess(t, "channel create news --json")), &created))
+	requireSuccess(t, "backup backup.json")
+	requireFailure(t, "backup backup.json", "exists")
+
+	restored := selectNewCluster(t)
+	require.Contains(t, requireSuccess(t, "restore backup.json"), "1 created")
+	found, err := restored.Registry.FindChannelByKey(t.Context(), created.StreamKey)
+	require.NoError(t, err)
+	require.NotEqual(t, created.ID, found.ID.String())
+}
+
+func TestConnectionSettings(t *testing.T) {
+	directory := t.TempDir()
+	clientFile := filepath.Join(directory, "client.yaml")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "token"), []byte(admintest.Token+"\n"), 0o600))
+	require.NoError(t, os.WriteFile(clientFile, []byte("admin_token_file: token\nservers: ["+admintest.Start(t).URL+"]"), 0o600))
+	requireFailure(t, "pool list", "--client")
+	requireSuccess(t, "pool list --client "+clientFile)
+	t.Setenv("SPARECAST_ADMIN_TOKEN", "wrong")
+	requireFailure(t, "pool list --client "+clientFile, "status 401")
+	requireSuccess(t, "pool list --client "+clientFile+" --admin-token-file "+filepath.Join(directory, "token"))
+
+	_, err := newTransport([]string{"http://server.invalid"}, "", false)
+	require.ErrorContains(t, err, "--allow-plaintext")
+}
