@@ -1,0 +1,105 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	maxLogSize = 1024
+	// pipeCloseTimeout bounds the wait for pipes that a child of the program still holds.
+	pipeCloseTimeout = 5 * time.Second
+)
+
+// errInterrupted marks a failure that says nothing about the input.
+var errInterrupted = errors.New("FFmpeg did not run to its end")
+
+// runProcess runs the program to its end. It returns at once when ctx ends, because a killed
+// process of idle priority can take long to exit on a busy machine.
+func runProcess(ctx context.Context, options *Options, arguments []string, input io.Reader, output io.Writer) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("timeout of %v expired", options.Timeout))
+	defer cancel()
+	log, checkedOutput := &logTail{}, &checkedWriter{writer: output}
+	command := exec.CommandContext(ctx, options.Program, arguments...)
+	command.Stdin, command.Stdout, command.Stderr = input, checkedOutput, log
+	command.Env, command.SysProcAttr, command.WaitDelay = buildEnvironment(), newProcessAttributes(), pipeCloseTimeout
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+
+	exit := make(chan error, 1)
+	go func() { exit <- superviseProcess(command, options.KeepsPriority) }()
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", errInterrupted, context.Cause(ctx))
+	case err := <-exit:
+		if checkedOutput.err != nil {
+			return checkedOutput.err // The exit status only reflects the closed pipe.
+		} else if err != nil {
+			return fmt.Errorf("%w; log: %q", err, bytes.TrimSpace(log.text))
+		}
+		return nil
+	}
+}
+
+func superviseProcess(command *exec.Cmd, keepsPriority bool) error {
+	// The kernel kills the child when the thread that started it ends, so no other goroutine may have it.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("%w: %w", errInterrupted, err)
+	}
+	if !keepsPriority {
+		if err := lowerPriority(command.Process.Pid); err != nil && !errors.Is(err, syscall.ESRCH) {
+			_, _ = command.Cancel(), command.Wait() // Their errors follow from err.
+			return fmt.Errorf("%w: lower its CPU priority: %w", errInterrupted, err)
+		}
+	}
+	err := command.Wait()
+	if command.ProcessState != nil && wasTerminated(command.ProcessState.Sys().(syscall.WaitStatus)) {
+		return fmt.Errorf("%w: %w", errInterrupted, err)
+	}
+	return err
+}
+
+// wasTerminated reports whether the process was ended from outside, for example for lack of memory.
+func wasTerminated(status syscall.WaitStatus) bool {
+	const exitStatusAfterSignal = 255 // FFmpeg handles SIGTERM and SIGINT.
+	return status.Signal() == syscall.SIGKILL || status.Signal() == syscall.SIGTERM || status.ExitStatus() == exitStatusAfterSignal
+}
+
+// buildEnvironment withholds the worker's secrets, and FFREPORT, with which FFmpeg writes files.
+// The rest stays, because hardware drivers are configured through the environment.
+func buildEnvironment() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "SPARECAST_") || strings.HasPrefix(variable, "FFREPORT=")
+	})
+}
+
+// logTail keeps the last maxLogSize bytes.
+type logTail struct{ text []byte }
+
+func (l *logTail) Write(data []byte) (int, error) {
+	l.text = append(l.text, data...)
+	l.text = l.text[max(0, len(l.text)-maxLogSize):]
+	return len(data), nil
+}
+
+// checkedWriter keeps its writer's error, which exec.Cmd would hide behind the exit status.
+type checkedWriter struct {
+	writer io.Writer
+	err    error
+}
+
+func (w *checkedWriter) Write(data []byte) (size int, err error) {
+	size, w.err = w.writer.Write(data)
+	return size, w.err
+}
