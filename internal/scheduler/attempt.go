@@ -35,8 +35,11 @@ const (
 
 // attempt is one job on one worker.
 type attempt struct {
-	id         job.ID
-	task       *task // Nil for an inherited attempt whose job is not open here.
+	id   job.ID
+	task *task // Nil for an inherited attempt whose job is not open here.
+	// pixels and deadline are copies from task, so that a heartbeat need not load it.
+	pixels     float64
+	deadline   time.Duration
 	worker     *worker
 	phase      phase
 	assignedAt time.Duration
@@ -56,9 +59,8 @@ func (s *Scheduler) assignTask(t *task, w *worker) {
 	}
 	s.counters.Assignments++
 	a := s.addAttempt(w, t.ID)
-	a.task, a.hadFreeSlot = t, w.freeAt <= s.now
-	t.attempts = append(t.attempts, a)
-	t.attemptCount++
+	a.hadFreeSlot = w.freeAt <= s.now
+	a.bindTask(t)
 	t.segment.holders = append(t.segment.holders, w)
 	w.lastAssignedAt = s.now
 	s.actions = append(s.actions, Action{Kind: ActionAssign, Worker: w.id, Job: &t.Job})
@@ -70,6 +72,12 @@ func (s *Scheduler) addAttempt(w *worker, id job.ID) *attempt {
 	a := &attempt{id: id, worker: w, assignedAt: s.now, meterStart: w.readMeter(s.now)}
 	w.attempts = append(w.attempts, a)
 	return a
+}
+
+func (a *attempt) bindTask(t *task) {
+	a.task, a.pixels, a.deadline = t, t.pixels, t.Deadline
+	t.attempts = append(t.attempts, a)
+	t.attemptCount++
 }
 
 func (s *Scheduler) inheritAttempt(w *worker, progress Progress) {
@@ -89,9 +97,7 @@ func (s *Scheduler) inheritAttempt(w *worker, progress Progress) {
 func (s *Scheduler) adoptAttempt(t *task) {
 	if a := s.inherited[t.ID]; a != nil {
 		delete(s.inherited, t.ID)
-		a.task = t
-		t.attempts = append(t.attempts, a)
-		t.attemptCount++
+		a.bindTask(t)
 		s.counters.AdoptedAttempts++
 		s.updateWorker(a.worker)
 	}

@@ -13,6 +13,8 @@ const (
 	initialSpeed = 200e6
 	// speedWindow is the encode time, in seconds, over which a worker's speed is averaged.
 	speedWindow = 2.0
+	// minSpeedStep is the smallest factor by which one unfinished attempt changes a speed.
+	minSpeedStep = 0.25
 	// minLearningRate is the weight of one sample in the estimates that all workers share.
 	minLearningRate = 0.005
 	// maxLogError bounds the influence of one sample on those estimates, and so that of a lying worker.
@@ -141,8 +143,9 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 	if a.isInherited || w.liveness != responsive {
 		return
 	}
-	if slowdown := a.getSlowdown(); a.phase == encoding && slowdown > 1 {
-		w.recordSpeed(s.getSpeed(w)/slowdown, a.recentElapsed)
+	if a.phase == encoding && a.recentExpected < a.recentElapsed {
+		w.evidence = 0
+		w.recordSpeed(s.getSpeed(w)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
 	}
 	w.slotLimit = max(1, w.getUsableSlots()*3/4)
 	s.recordUnproductiveTime(a)

@@ -36,6 +36,9 @@ func (s *Scheduler) RecordHeartbeat(now time.Duration, id WorkerID, running []Pr
 		return
 	}
 	w.jitter -= w.jitter / 64
+	if len(w.attempts) == 0 && w.indexElement != nil && (w.indexBucket == probeBucket || !w.isSpeedStale(s.now)) {
+		return // Nothing to predict, and the worker is filed correctly.
+	}
 	for _, progress := range running {
 		if a := w.findAttempt(progress.Job); a != nil {
 			s.recordProgress(a, progress.Fraction)

@@ -10,6 +10,8 @@ const (
 	maxCandidateCount = 8
 	// maxSkipCount bounds the unmatched jobs examined in one pass over a queue.
 	maxSkipCount = 16
+	// probeSlowdown is how much slower than typical an unmeasured worker is allowed to turn out.
+	probeSlowdown = 2
 )
 
 // matchJobs assigns waiting jobs to available workers. Within a rendition the earliest deadline goes
@@ -58,7 +60,7 @@ func (s *Scheduler) matchQueue(queue *taskQueue, firstBucket int, minWait time.D
 			return
 		}
 		t := queue.tasks[index]
-		if s.now-t.queuedAt >= minWait || t.attemptCount > 0 {
+		if (s.now-t.queuedAt >= minWait || t.attemptCount > 0) && !t.segment.hasGap {
 			if w := s.selectWorker(t, firstBucket); w != nil {
 				s.assignTask(t, w)
 				continue
@@ -79,10 +81,13 @@ func (s *Scheduler) findFastestAvailable() *worker {
 // ones free for retries. Failing that, it returns the fastest worker that meets the deadline.
 func (s *Scheduler) selectWorker(t *task, firstBucket int) *worker {
 	if target := s.computeTargetTime(t); target > s.now && t.attemptCount == 0 {
-		bucket := max(firstBucket, computeBucket(s.getWork(t)/(target-s.now).Seconds()))
-		if t.ID.Rendition == 0 && s.available.buckets[probeBucket].Len() > 0 {
-			bucket = probeBucket
+		if probes := s.available.buckets[probeBucket].Front(); probes != nil && s.isProbe(t, target) {
+			if w := probes.Value.(*worker); s.estimateAcceptance(t, w) <= target {
+				return w
+			}
+			s.available.buckets[probeBucket].MoveToBack(probes)
 		}
+		bucket := max(firstBucket, computeBucket(s.getWork(t)/(target-s.now).Seconds()))
 		candidateCount := 0
 		for w := range s.available.iterateUpward(bucket) {
 			if s.estimateAcceptance(t, w) <= target {
@@ -103,6 +108,11 @@ func (s *Scheduler) selectWorker(t *task, firstBucket int) *worker {
 		}
 	}
 	return nil
+}
+
+// isProbe reports whether a job is small enough to measure a worker with.
+func (s *Scheduler) isProbe(t *task, target time.Duration) bool {
+	return t.ID.Rendition == 0 || s.now+toDuration(probeSlowdown*s.getWork(t)/s.model.typicalSpeed) <= target
 }
 
 // matchAffinity gives new jobs to a worker that already fetches their source.

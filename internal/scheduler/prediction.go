@@ -54,7 +54,7 @@ func (s *Scheduler) estimateEncodeSeconds(a *attempt) float64 {
 	if a.task == nil {
 		return media.TargetDuration.Seconds()
 	}
-	return s.getWork(a.task) / s.getSpeed(a.worker)
+	return a.pixels * s.model.costs[a.id.Rendition] / s.getSpeed(a.worker)
 }
 
 func (s *Scheduler) recordProgress(a *attempt, fraction float64) {
@@ -100,6 +100,7 @@ func (s *Scheduler) predictAttempts(w *worker) {
 // reviewAttempts hedges the worker's attempts that are predicted late, and aborts the hopeless ones.
 func (s *Scheduler) reviewAttempts(w *worker) {
 	s.predictAttempts(w)
+	attemptCount := len(w.attempts)
 	for _, a := range slices.Backward(w.attempts) {
 		if a.task == nil {
 			if s.now-a.assignedAt > inheritedLifetime {
@@ -107,7 +108,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 			}
 			continue
 		}
-		lateness := a.predictAcceptance() - a.task.Deadline
+		lateness := a.predictAcceptance() - a.deadline
 		isLate := lateness > 0
 		if a.phase == uploading {
 			isLate = s.now-a.endsAt > max(minUploadTimeout, 3*w.estimateUpload(a.id.Rendition))
@@ -124,7 +125,10 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 			s.updateTask(a.task)
 		}
 	}
-	s.updateWorker(w)
+	if len(w.attempts) < attemptCount {
+		s.predictAttempts(w)
+	}
+	s.indexWorker(w)
 }
 
 // isHopeless requires reported progress, because an encoder may report none until it ends.

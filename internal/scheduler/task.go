@@ -50,7 +50,9 @@ type channelJobs struct {
 type segmentJobs struct {
 	sequence int64
 	isBurst  bool
-	holders  []*worker // Workers that were given one of the jobs, and so fetch the source.
+	// hasGap is set once a job of a burst has closed unserved. The higher renditions then do not start.
+	hasGap  bool
+	holders []*worker // Workers that were given one of the jobs, and so fetch the source.
 }
 
 // AddJob opens a job. A job that is already open or past its deadline is ignored.
@@ -96,6 +98,9 @@ func (s *Scheduler) CloseJob(now time.Duration, id job.ID) {
 func (s *Scheduler) closeTask(t *task) {
 	t.isClosed = true
 	delete(s.tasks, t.ID)
+	if t.queue == &s.burstQueue {
+		t.segment.hasGap = true
+	}
 	if t.queue != nil {
 		t.queue.removeTask(t)
 	}

@@ -48,6 +48,8 @@ type worker struct {
 	// so a false slot count captures few jobs.
 	slotLimit int
 	attempts  []*attempt // In order of assignment.
+	// attemptStorage backs attempts for most workers, which saves a cache miss per heartbeat.
+	attemptStorage [4]*attempt
 
 	lease
 	speedEstimate
@@ -65,7 +67,7 @@ type worker struct {
 
 	lastAssignedAt time.Duration
 	freeAt         time.Duration // When the next slot is predicted to be free.
-	availableAt    time.Duration // When the next job should be assigned.
+	availableAt    time.Duration // When to check next whether a job should be assigned.
 
 	// A worker is in at most one of Scheduler.available and Scheduler.busy.
 	indexElement *list.Element
@@ -75,6 +77,10 @@ type worker struct {
 }
 
 func (w *worker) getUsableSlots() int { return min(w.slots, w.slotLimit) }
+
+func (w *worker) isSpeedStale(now time.Duration) bool {
+	return len(w.attempts) == 0 && now-w.lastAssignedAt > staleSpeedAge
+}
 
 // isUsable reports whether the worker counts as capacity of this server.
 func (w *worker) isUsable(now time.Duration) bool {
@@ -98,6 +104,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
 		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers),
 	}
+	w.attempts = w.attemptStorage[:0]
 	s.workersByID[w.id] = w
 	s.workers = append(s.workers, w)
 	for _, progress := range hello.Running[:min(len(hello.Running), w.slots)] {
@@ -158,24 +165,37 @@ func (s *Scheduler) QuarantineWorker(now time.Duration, id WorkerID, duration ti
 // Every change to a worker or its attempts ends with a call to it.
 func (s *Scheduler) updateWorker(w *worker) {
 	s.predictAttempts(w)
+	s.indexWorker(w)
+}
+
+func (s *Scheduler) indexWorker(w *worker) {
 	acceptsJobs := w.isUsable(s.now) && w.liveness == responsive && len(w.attempts) < maxAssignmentsPerSlot*w.getUsableSlots()
-	w.availableAt = w.freeAt
+	availableAt := w.freeAt
 	if s.tuning.AssignAhead && w.isMeasured() {
-		w.availableAt -= w.fetchTime + assignAheadMargin
+		availableAt -= w.fetchTime + assignAheadMargin
+		// One transfer per slot at a time, or short jobs would queue up on a slow link.
+		if index := len(w.attempts) - max(1, w.getUsableSlots()); index >= 0 {
+			availableAt = max(availableAt, min(w.freeAt, w.attempts[index].assignedAt+w.fetchTime))
+		}
 	}
-	isAvailable := acceptsJobs && w.availableAt <= s.now
+	isAvailable := acceptsJobs && availableAt <= s.now
 
 	switch isBusy := acceptsJobs && !isAvailable; {
 	case isBusy && w.heapIndex < 0:
+		w.availableAt = availableAt
 		heap.Push(&s.busy, w)
 	case isBusy:
-		heap.Fix(&s.busy, w.heapIndex)
+		// An early wake-up is harmless, so most heartbeats leave the heap alone.
+		if availableAt < w.availableAt-TickInterval || w.availableAt <= s.now {
+			w.availableAt = availableAt
+			heap.Fix(&s.busy, w.heapIndex)
+		}
 	case w.heapIndex >= 0:
 		heap.Remove(&s.busy, w.heapIndex)
 	}
 
 	bucket := w.bucket
-	if len(w.attempts) == 0 && s.now-w.lastAssignedAt > staleSpeedAge {
+	if w.isSpeedStale(s.now) {
 		bucket = probeBucket
 	}
 	if !isAvailable || bucket != w.indexBucket {

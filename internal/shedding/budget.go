@@ -13,13 +13,26 @@ const (
 	minBacklog = 100 * time.Millisecond
 	// deadband is the relative difference between admitted work and budget that moves the line.
 	deadband = 0.006
-	// instabilityDrop is the relative loss of capacity that counts as a reversal after a restore.
-	instabilityDrop = 0.08
-	// instabilityMemory is how long a reversal keeps the long hold in force.
+	// overloadFactor is the ratio of admitted work to capacity that indicates a loss of workers.
+	overloadFactor = 1.05
+	// swingFactor is the ratio by which capacity must rise and then fall to count as unstable.
+	swingFactor = 1.12
+	// instabilityMemory is how long one swing keeps capacity unstable.
 	instabilityMemory = time.Minute
-	minEfficiency     = 0.3
-	// efficiencyRecovery is the gain in efficiency per second while jobs do not queue up.
-	efficiencyRecovery = 0.004
+	// farBelowFactor is the possible gain that justifies a restore soon after a loss.
+	farBelowFactor = 1.6
+	// maxOvercommit bounds the capacity that is assumed beyond the recent minimum.
+	maxOvercommit = 1.15
+	// settlingTime is how long the jobs admitted during an overload can remain open.
+	settlingTime = 2 * media.TargetDuration
+
+	minEfficiency = 0.3
+	// efficiencyGain is the loss of efficiency per second of capacity that was abandoned.
+	efficiencyGain = 0.15
+	// maxEfficiencyRate is the fastest change of efficiency per second, in both directions.
+	maxEfficiencyRate = 0.02
+	// efficiencyRampTime is the time without abandoned work after which efficiency recovers at that rate.
+	efficiencyRampTime = 30 * time.Second
 )
 
 // budgetRange is the work per second to admit. The line stays while the admitted work is in range.
@@ -31,46 +44,53 @@ type budgetRange struct {
 // terms correct it: a fast one drains the backlog that a loss leaves, and a slow one, efficiency,
 // learns how much of the capacity is usable, since a worker may be too slow for the waiting jobs.
 type budgetState struct {
-	tuning     Tuning
+	tuning Tuning
+	// capacities is sampled only during a shortfall. At other times idle and unmeasured workers
+	// make the capacity an underestimate.
 	capacities history
 	backlogs   history
 	efficiency float64
-	// unstableUntil is the end of the period in which RestoreHold applies.
-	unstableUntil time.Duration
+	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
+	cautiousUntil, unstableUntil time.Duration
+	overloadedAt, abandonedAt    time.Duration
 }
 
 func newBudgetState(tuning Tuning) budgetState {
+	retention := max(tuning.RestoreHold, tuning.FastRestoreHold, media.TargetDuration)
 	return budgetState{
-		tuning:     tuning,
-		capacities: history{retention: max(tuning.RestoreHold, tuning.FastRestoreHold)},
-		backlogs:   history{retention: media.TargetDuration},
-		efficiency: 1,
+		tuning: tuning, efficiency: 1,
+		capacities: history{retention: retention}, backlogs: history{retention: retention},
 	}
 }
 
 // inheritLimit makes a new controller as cautious as its predecessor may have been.
 func (b *budgetState) inheritLimit(now time.Duration, total totals) {
 	b.capacities.addSample(now, total.admitted/b.tuning.Utilization)
-	b.unstableUntil = now + b.tuning.RestoreHold/2
+	b.cautiousUntil = now + b.tuning.RestoreHold/2
 }
 
 func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, isShedding bool) budgetRange {
 	hasBacklog := total.backlog > total.capacity*minBacklog.Seconds() || total.abandonedWork > 0
+	if hasBacklog && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor {
+		b.overloadedAt, b.cautiousUntil = now, now+b.tuning.RestoreHold
+	}
 	if isShedding || hasBacklog {
-		b.detectInstability(now, total)
 		b.capacities.addSample(now, total.capacity)
+		if total.capacity < total.demand && b.capacities.hasSwing(total.capacity, swingFactor) {
+			b.unstableUntil = now + instabilityMemory
+		}
 	}
 	b.backlogs.addSample(now, total.backlog)
-	hold := b.tuning.FastRestoreHold
-	if now < b.unstableUntil {
-		hold = b.tuning.RestoreHold
-	}
-	capacity := min(total.capacity, b.capacities.findMinimum(now-hold))
+	capacity := b.estimateLastingCapacity(now, total)
 
 	// Channels with aligned phases fill the queue once per segment. Only the part that outlasts
-	// a segment duration is overload.
-	excessBacklog := b.backlogs.findMinimum(now-media.TargetDuration) - total.capacity*b.tuning.TargetBacklog.Seconds()
-	b.updateEfficiency(elapsed, total, excessBacklog)
+	// a segment duration, or a swing of unstable capacity, is overload.
+	backlogWindow := media.TargetDuration
+	if now < b.unstableUntil {
+		backlogWindow = max(backlogWindow, b.tuning.RestoreHold/2)
+	}
+	excessBacklog := b.backlogs.findMinimum(now-backlogWindow) - total.capacity*b.tuning.TargetBacklog.Seconds()
+	b.updateEfficiency(now, elapsed, total, excessBacklog)
 	target := capacity * b.tuning.Utilization * b.efficiency
 	if b.tuning.DrainTime > 0 && excessBacklog > 0 {
 		target -= min(excessBacklog/b.tuning.DrainTime.Seconds(), target/4)
@@ -82,57 +102,29 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 	return budget
 }
 
-// detectInstability looks for capacity that rose and fell again within RestoreHold.
-func (b *budgetState) detectInstability(now time.Duration, total totals) {
-	lowest, rise := math.Inf(1), 0.0
-	for _, sample := range b.capacities.samples {
-		lowest = min(lowest, sample.value)
-		if sample.value*(1-instabilityDrop) > total.capacity && lowest < total.demand {
-			rise = max(rise, 1-lowest/sample.value)
-		}
-	}
-	if rise > instabilityDrop {
-		b.unstableUntil = now + instabilityMemory
+// estimateLastingCapacity follows a loss at once, and a gain after a hold.
+func (b *budgetState) estimateLastingCapacity(now time.Duration, total totals) float64 {
+	since := now - b.tuning.RestoreHold
+	lowest := min(total.capacity, b.capacities.findMinimum(since))
+	switch {
+	case now < b.unstableUntil:
+		// The queue absorbs the excess over the minimum during a dip, and drains during the next peak.
+		return min(lowest+b.tuning.Overcommit*max(0, b.capacities.computeMean(since)-lowest), lowest*maxOvercommit)
+	case now < b.cautiousUntil && min(total.capacity, total.demand) < lowest*farBelowFactor:
+		return lowest
+	default:
+		return min(total.capacity, b.capacities.findMinimum(now-b.tuning.FastRestoreHold))
 	}
 }
 
-func (b *budgetState) updateEfficiency(elapsed time.Duration, total totals, excessBacklog float64) {
-	if total.capacity == 0 || b.tuning.DrainTime == 0 {
-		return
+func (b *budgetState) updateEfficiency(now, elapsed time.Duration, total totals, excessBacklog float64) {
+	step := maxEfficiencyRate * elapsed.Seconds()
+	switch {
+	case total.capacity == 0 || b.tuning.DrainTime == 0:
+	case total.abandonedWork > 0 && now-b.overloadedAt > settlingTime:
+		b.abandonedAt = now
+		b.efficiency = max(minEfficiency, b.efficiency-min(step, efficiencyGain*total.abandonedWork/total.capacity))
+	case excessBacklog < 0 && now > b.abandonedAt+media.TargetDuration:
+		b.efficiency = min(1, b.efficiency+step*min(1, float64(now-b.abandonedAt)/float64(efficiencyRampTime)))
 	}
-	if total.abandonedWork > 0 && total.admitted <= total.capacity*b.efficiency {
-		b.efficiency -= 0.25 * total.abandonedWork / total.capacity
-	} else if excessBacklog < 0 {
-		b.efficiency += efficiencyRecovery * elapsed.Seconds()
-	}
-	b.efficiency = min(max(b.efficiency, minEfficiency), 1)
-}
-
-// history holds the recent samples of one signal, oldest first.
-type history struct {
-	retention time.Duration
-	samples   []sample
-}
-
-type sample struct {
-	at    time.Duration
-	value float64
-}
-
-func (h *history) addSample(now time.Duration, value float64) {
-	for len(h.samples) > 0 && h.samples[0].at < now-h.retention {
-		h.samples = h.samples[1:]
-	}
-	h.samples = append(h.samples, sample{now, value})
-}
-
-// findMinimum returns the smallest sample since the given instant, or +Inf if there is none.
-func (h *history) findMinimum(since time.Duration) float64 {
-	minimum := math.Inf(1)
-	for _, sample := range h.samples {
-		if sample.at >= since {
-			minimum = min(minimum, sample.value)
-		}
-	}
-	return minimum
 }

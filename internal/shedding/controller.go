@@ -32,6 +32,8 @@ type Tuning struct {
 	RestoreHold time.Duration `yaml:"restore_hold"`
 	// FastRestoreHold applies instead while capacity has not proven unstable.
 	FastRestoreHold time.Duration `yaml:"fast_restore_hold"`
+	// Overcommit is how far from the minimum of unstable capacity toward its mean the budget lies, in [0, 1].
+	Overcommit float64 `yaml:"overcommit"`
 	// TargetBacklog is the queued work, in time at full capacity, above which less is admitted.
 	TargetBacklog time.Duration `yaml:"target_backlog"`
 	// DrainTime is the time in which an excess backlog is worked off. 0 ignores the backlog.
@@ -45,7 +47,8 @@ func NewDefaultTuning() Tuning {
 	return Tuning{
 		Utilization:     0.985,
 		RestoreHold:     20 * time.Second,
-		FastRestoreHold: time.Second,
+		FastRestoreHold: 500 * time.Millisecond,
+		Overcommit:      0.5,
 		TargetBacklog:   400 * time.Millisecond,
 		DrainTime:       5 * time.Second,
 		Rebalancing:     true,
@@ -102,8 +105,8 @@ type Controller struct {
 // NewController returns a controller that continues from the lines that the servers report.
 func NewController(options Options) (*Controller, error) {
 	t := *cmp.Or(options.Tuning, new(NewDefaultTuning()))
-	if !(t.Utilization > 0 && t.Utilization <= 1) {
-		return nil, fmt.Errorf("utilization %v is outside (0, 1]", t.Utilization)
+	if !(t.Utilization > 0 && t.Utilization <= 1 && t.Overcommit >= 0 && t.Overcommit <= 1) {
+		return nil, fmt.Errorf("utilization %v must be in (0, 1], and overcommit %v in [0, 1]", t.Utilization, t.Overcommit)
 	}
 	if min(t.RestoreHold, t.FastRestoreHold, t.TargetBacklog, t.DrainTime) < 0 {
 		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)

@@ -14,6 +14,8 @@ const (
 	minImbalance = 0.005
 	// backlogHorizon is the time in which a server should work off its backlog with borrowed workers.
 	backlogHorizon = 20 * time.Second
+	// standbyShare is the demand assumed for a server with less, relative to the mean.
+	standbyShare = 0.4
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to
@@ -23,11 +25,13 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		server  *serverState
 		surplus float64
 	}
+	// A server with few shards may receive more at any time, so it gets some of the spare workers.
+	minNeed := min(standbyShare*total.admitted, max(0, total.capacity-total.admitted)) / float64(len(c.servers))
 	getNeed := func(server *serverState) float64 {
 		if server.Draining {
 			return 0
 		}
-		return server.Admitted + server.Load.Backlog/backlogHorizon.Seconds()
+		return max(minNeed, server.Admitted+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	var totalNeed, totalSupply float64
 	for _, server := range c.servers {
@@ -35,6 +39,10 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		totalSupply += server.getSupply()
 	}
 	if totalNeed == 0 || totalSupply == 0 || !total.isLineApplied {
+		return
+	}
+	if c.planRescue() {
+		c.nextRebalanceAt = now + rebalanceInterval
 		return
 	}
 	// With spare capacity a larger imbalance is harmless, and every move costs a reconnect.
@@ -68,6 +76,24 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 			c.nextRebalanceAt = now + rebalanceInterval
 		}
 	}
+}
+
+// planRescue sends one worker to each server that has waiting jobs and no worker, however small its
+// share. With fewer workers than servers, the workers then take turns. It reports whether it moved any.
+func (c *Controller) planRescue() (hasMoves bool) {
+	for _, starved := range c.servers {
+		if starved.Draining || starved.Load.QueuedJobCount == 0 || starved.Load.WorkerCount > 0 || starved.incoming > 0 {
+			continue
+		}
+		donor := slices.MaxFunc(c.servers, func(a, b *serverState) int {
+			return cmp.Compare(a.Load.WorkerCount-len(a.moves), b.Load.WorkerCount-len(b.moves))
+		})
+		if donor.Load.WorkerCount > len(donor.moves) {
+			capacity := (donor.Load.Capacity + donor.Load.UnprovenCapacity) / float64(donor.Load.WorkerCount)
+			donor.moves, hasMoves = append(donor.moves, Move{To: starved.Server, Capacity: capacity}), true
+		}
+	}
+	return hasMoves
 }
 
 // getSupply returns the capacity that the server has or is about to have. A worker that has just

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,6 +20,7 @@ const batchWindow = 25 * time.Millisecond
 
 // simulatedChannel is a publisher together with the owner's state of its channel.
 type simulatedChannel struct {
+	member
 	*scenario.Channel
 	sim *simulation
 	id  channel.ID
@@ -32,23 +34,32 @@ type simulatedChannel struct {
 }
 
 func (s *simulation) scheduleChannel(spec *scenario.Channel) {
-	c := &simulatedChannel{Channel: spec, sim: s, id: channel.ID(s.random.Uint64() | 1<<8), batchAt: scenario.Never}
+	c := &simulatedChannel{Channel: spec, sim: s, id: channel.ID(s.barrier.random.Uint64() | 1<<8), batchAt: scenario.Never}
+	c.home = c.getOwner().partition
 	c.log = playlist.NewChannel(&s.playlistSettings, c.id)
 	s.channels, s.channelsByID[c.id] = append(s.channels, c), c
 	info := media.SegmentInfo{Format: spec.Format, Duration: media.TargetDuration, FrameCount: spec.GetFrameCount(), Opaque: true}
 	ref := object.Ref{Key: object.Key{Channel: c.id}, Size: int(spec.Bitrate * info.Duration.Seconds() / 8)}
 	for index, broadcast := range spec.Broadcasts {
-		name := strconv.Itoa(index)
-		for upload := range s.plan.ListUploads(spec, index) {
-			s.scheduleAt(upload.At+s.model.StoreTime, func() {
-				c.uploads = append(c.uploads, playlist.Source{Broadcast: name, Index: upload.Index, Object: ref, Info: info})
-				c.requestBatch(s.now)
-			})
-		}
+		uploads := slices.Collect(s.plan.ListUploads(spec, index))
+		c.scheduleUploads(playlist.Source{Broadcast: strconv.Itoa(index), Object: ref, Info: info}, uploads)
 		if broadcast.Exit == scenario.ExitNotice && broadcast.End < s.plan.Duration {
-			s.scheduleAt(broadcast.End, func() { c.getOwner().tracker.RemoveChannel(c.id) })
+			c.scheduleEvent(broadcast.End, func() { c.getOwner().tracker.RemoveChannel(c.id) })
 		}
 	}
+}
+
+// scheduleUploads schedules each upload when its predecessor has arrived.
+func (c *simulatedChannel) scheduleUploads(source playlist.Source, uploads []scenario.Upload) {
+	if len(uploads) == 0 {
+		return
+	}
+	c.scheduleEvent(uploads[0].At+c.sim.model.StoreTime, func() {
+		source.Index = uploads[0].Index
+		c.uploads = append(c.uploads, source)
+		c.requestBatch(c.home.now)
+		c.scheduleUploads(source, uploads[1:])
+	})
 }
 
 func (c *simulatedChannel) getOwner() *server { return c.sim.owners[c.id.GetShard(shardCount)] }
@@ -59,16 +70,16 @@ func (c *simulatedChannel) requestBatch(after time.Duration) {
 		return
 	}
 	phase := time.Duration(c.id.GetShard(shardCount)) * resolution % batchWindow
-	at := (max(after, c.sim.now) - phase + batchWindow).Truncate(batchWindow) + phase
+	at := (max(after, c.home.now) - phase + batchWindow).Truncate(batchWindow) + phase
 	if at < c.batchAt {
 		c.batchAt = at
-		c.sim.scheduleAt(at, c.runBatch)
+		c.scheduleEvent(at, c.runBatch)
 	}
 }
 
 func (c *simulatedChannel) runBatch() {
 	s, owner := c.sim, c.getOwner()
-	if s.now != c.batchAt {
+	if c.home.now < c.batchAt {
 		return
 	}
 	c.batchAt = scenario.Never
@@ -76,30 +87,30 @@ func (c *simulatedChannel) runBatch() {
 		return // The end of the commit, or the takeover, requests the next batch.
 	}
 	var records []playlist.Record
-	var admittedCount int
 	if len(c.uploads) > 0 {
 		source := c.uploads[0]
 		_, proposed, err := c.log.ProposeSource(source, func(outputs []media.Output) int {
-			admittedCount = owner.admitSegment(c, source.Info, outputs)
-			s.shedOrder.recordAdmission(s.now, admittedCount, len(outputs))
+			admittedCount := owner.admitSegment(c, source.Info, outputs)
+			outputCount := len(outputs)
+			c.home.deferToBarrier(func() { s.shedOrder.recordAdmission(s.barrier.now, admittedCount, outputCount) })
 			return admittedCount
 		})
 		if records = proposed; err == nil { // A refused upload is retried.
-			c.uploads = c.uploads[1:]
+			c.uploads = slices.Delete(c.uploads, 0, 1)
 		}
 	}
-	records = c.log.Propose(records, s.now)
+	records = c.log.Propose(records, c.home.now)
 	if len(records) == 0 {
 		c.requestNextBatch()
 		return
 	}
 	c.isCommitting = true
-	sentAt := s.now
-	s.scheduleAt(s.now+s.drawServiceTime(s.model.CommitTime), func() {
+	sentAt := c.home.now
+	c.scheduleEvent(c.home.now+c.home.drawServiceTime(s.model.CommitTime), func() {
 		c.isCommitting = false
 		for index := range records {
 			// The revision doubles as the instant of the commit, for a successor.
-			c.applyRecord(&records[index], playlist.Commit{Revision: int64(sentAt), SentAt: sentAt, ConfirmedAt: s.now})
+			c.applyRecord(&records[index], playlist.Commit{Revision: int64(sentAt), SentAt: sentAt, ConfirmedAt: c.home.now})
 		}
 		c.requestNextBatch()
 	})
@@ -107,7 +118,7 @@ func (c *simulatedChannel) runBatch() {
 
 func (c *simulatedChannel) requestNextBatch() {
 	if len(c.uploads) > 0 {
-		c.requestBatch(c.sim.now)
+		c.requestBatch(c.home.now)
 	} else {
 		c.requestBatch(c.log.GetWakeTime())
 	}
@@ -116,14 +127,14 @@ func (c *simulatedChannel) requestNextBatch() {
 func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.Commit) {
 	s := c.sim
 	if err := c.log.Apply(record, commit); err != nil {
-		s.recordError(fmt.Errorf("apply a record of channel %s: %w", c.Name, err))
+		c.home.deferToBarrier(func() { s.recordError(fmt.Errorf("apply a record of channel %s: %w", c.Name, err)) })
 		return
 	}
 	switch record.Kind {
 	case playlist.KindSource:
 		outcome := history.SegmentOutcome{
 			Channel: c.Name, Sequence: record.Sequence, Duration: media.TargetDuration,
-			UploadedAt: commit.SentAt, SavedAt: s.now, ListedAt: s.now, Entries: make([]history.EntryOutcome, len(c.Outputs)),
+			UploadedAt: commit.SentAt, SavedAt: c.home.now, ListedAt: c.home.now, Entries: make([]history.EntryOutcome, len(c.Outputs)),
 		}
 		for rendition, output := range c.Outputs {
 			outcome.Entries[rendition].Pixels = int64(float64(output.CountPixels(c.GetFrameCount())) * s.costFactors[rendition])
@@ -131,14 +142,14 @@ func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.
 		c.outcomes = append(c.outcomes, outcome)
 		c.addJobs(c.log.GetJobs(record.Sequence))
 	case playlist.KindEntry:
-		c.getOwner().usePolicy().CloseJob(s.now, record.GetJobID())
+		c.getOwner().usePolicy().CloseJob(c.home.now, record.GetJobID())
 		c.recordEntry(record)
 	}
 }
 
 func (c *simulatedChannel) addJobs(jobs []job.Job) {
 	for _, j := range jobs {
-		c.getOwner().usePolicy().AddJob(c.sim.now, j)
+		c.getOwner().usePolicy().AddJob(c.home.now, j)
 	}
 }
 
@@ -151,28 +162,29 @@ func (c *simulatedChannel) recordEntry(record *playlist.Record) {
 		return
 	}
 	entry := &c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition]
-	entry.State, entry.ListedAt = stateByGapReason[record.GetGapReason()], c.sim.now
+	entry.State, entry.ListedAt = stateByGapReason[record.GetGapReason()], c.home.now
 	for _, entry := range c.outcomes[0].Entries {
 		if entry.State == history.Unobserved {
 			return
 		}
 	}
 	c.sim.accumulator.AddOutcome(c.outcomes[0])
-	c.outcomes = c.outcomes[1:]
+	c.outcomes = slices.Delete(c.outcomes, 0, 1)
 }
 
 // recoverJobs gives the open jobs to the channel's new owner.
 func (c *simulatedChannel) recoverJobs() {
-	c.addJobs(c.log.Recover(c.sim.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
-	c.requestBatch(c.sim.now)
+	c.home = c.getOwner().partition
+	c.addJobs(c.log.Recover(c.home.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
+	c.requestBatch(c.home.now)
 }
 
 // acceptResult reports whether the owner accepts a stored result.
 func (c *simulatedChannel) acceptResult(id job.ID) bool {
-	ref := object.Ref{Key: object.Key{Channel: c.id, Nonce: c.sim.random.Uint64()}}
-	if c.log.AcceptResult(job.Result{ID: id, Object: ref}, c.sim.now) != nil {
+	ref := object.Ref{Key: object.Key{Channel: c.id, Nonce: c.home.random.Uint64()}}
+	if c.log.AcceptResult(job.Result{ID: id, Object: ref}, c.home.now) != nil {
 		return false
 	}
-	c.requestBatch(c.sim.now)
+	c.requestBatch(c.home.now)
 	return true
 }

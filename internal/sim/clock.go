@@ -5,38 +5,38 @@ import "time"
 // resolution is the step of virtual time.
 const resolution = time.Millisecond
 
-// clock runs callbacks in virtual time. Those of one step run in the order in which they were scheduled.
+// ringLength is the number of steps ahead for which events are held by index rather than in a map.
+const ringLength = 512
+
+type event struct {
+	member   *member // Nil if the event cannot move to another partition.
+	callback func()
+}
+
+// clock holds events by virtual time. Those of one step keep the order in which they were added.
 type clock struct {
 	now     time.Duration
-	pending map[time.Duration]*[]func()
-	spare   []*[]func()
+	ring    [ringLength][]event
+	distant map[time.Duration][]event
 }
 
-func (c *clock) scheduleAt(at time.Duration, callback func()) {
-	at = max(at.Round(resolution), c.now)
-	callbacks := c.pending[at]
-	if callbacks == nil {
-		if last := len(c.spare) - 1; last >= 0 {
-			callbacks, c.spare = c.spare[last], c.spare[:last]
-		} else {
-			callbacks = new([]func())
-		}
-		c.pending[at] = callbacks
-	}
-	*callbacks = append(*callbacks, callback)
-}
-
-// runStep runs the callbacks of the current step, those that they schedule for it included.
-func (c *clock) runStep() {
-	callbacks := c.pending[c.now]
-	if callbacks == nil {
+// addEvent adds an event of the past to the current step.
+func (c *clock) addEvent(at time.Duration, e event) {
+	at = max((at+resolution/2)/resolution*resolution, c.now)
+	if at-c.now >= ringLength*resolution {
+		c.distant[at] = append(c.distant[at], e)
 		return
 	}
-	for index := 0; index < len(*callbacks); index++ {
-		(*callbacks)[index]()
-	}
-	delete(c.pending, c.now)
-	clear(*callbacks)
-	*callbacks = (*callbacks)[:0]
-	c.spare = append(c.spare, callbacks)
+	events := &c.ring[at/resolution%ringLength]
+	*events = append(*events, e)
+}
+
+func (c *clock) getCurrentEvents() *[]event { return &c.ring[c.now/resolution%ringLength] }
+
+// advanceStep reuses the ring's element of the finished step for the step that comes into its range.
+func (c *clock) advanceStep() {
+	events, at := c.getCurrentEvents(), c.now+ringLength*resolution
+	*events = append(*events, c.distant[at]...)
+	delete(c.distant, at)
+	c.now += resolution
 }

@@ -16,21 +16,24 @@ type connection struct {
 }
 
 func (c *connection) drawDelivery(previous *time.Duration) time.Duration {
-	s := c.worker.sim
-	*previous = max(*previous, s.now+c.worker.RoundTrip/2+s.drawDelay(s.model.MessageDelay))
+	w, v := c.worker, c.server
+	*previous = max(*previous, v.now+w.RoundTrip/2+v.drawDelay(w.sim.model.MessageDelay))
 	return *previous
 }
 
+// sendToServer is for the worker's current connection, whose server shares its partition.
 func (c *connection) sendToServer(deliver func(p policy, now time.Duration)) {
-	s := c.worker.sim
-	s.scheduleAt(c.drawDelivery(&c.serverDeliveryAt), func() {
+	c.server.scheduleAt(c.drawDelivery(&c.serverDeliveryAt), func() {
 		if c.server.isRunning {
-			deliver(c.server.usePolicy(), s.now)
+			deliver(c.server.usePolicy(), c.server.now)
 		}
 	})
 }
 
 func (c *connection) sendToWorker(deliver func(*worker)) {
+	if c.worker.connection != c {
+		return
+	}
 	c.worker.scheduleAt(c.drawDelivery(&c.workerDeliveryAt), func() {
 		if c.worker.connection == c {
 			deliver(c.worker)

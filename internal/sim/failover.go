@@ -23,6 +23,7 @@ const (
 
 func (s *simulation) startServers() {
 	for index := range s.ServerCount {
+		s.partitions = append(s.partitions, newPartition(s.plan.Seed, index+1))
 		s.servers = append(s.servers, s.startServer(cluster.ServerID(index+1)))
 	}
 	for shard := range s.owners {
@@ -30,7 +31,7 @@ func (s *simulation) startServers() {
 	}
 	s.controllerServer = s.servers[0]
 	for _, event := range s.plan.ServerEvents {
-		s.scheduleAt(event.At, func() { s.failServer(event) })
+		s.barrier.scheduleAt(event.At, func() { s.failServer(event) })
 	}
 }
 
@@ -56,18 +57,18 @@ func (s *simulation) failServer(event scenario.ServerEvent) {
 	}
 	for _, c := range s.connections {
 		if w := c.worker; c.server == failed && w.connection == c {
-			w.scheduleAt(s.now+workerDelay+time.Duration(s.random.Int64N(int64(maxReconnectDelay))), func() {
+			w.scheduleAtBarrier(s.barrier.now+workerDelay+s.barrier.drawOffset(maxReconnectDelay), func() {
 				if w.connection == c {
 					w.connect(nil)
 				}
 			})
 		}
 	}
-	s.scheduleAt(s.now+peerDelay, func() { s.takeOver(failed) })
-	s.scheduleAt(s.now+event.Duration, func() {
+	s.barrier.scheduleAt(s.barrier.now+peerDelay, func() { s.takeOver(failed) })
+	s.barrier.scheduleAt(s.barrier.now+event.Duration, func() {
 		returned := s.startServer(failed.id)
 		s.servers[failed.id-1] = returned
-		s.scheduleAt(s.now+shardReturnDelay, func() { s.returnShard(returned) })
+		s.barrier.scheduleAt(s.barrier.now+shardReturnDelay, func() { s.returnShard(returned) })
 	})
 }
 
@@ -87,7 +88,7 @@ func (s *simulation) returnShard(returned *server) {
 	}
 	if donor := slices.MaxFunc(s.listRunningServers(), s.compareShardCounts); s.compareShardCounts(donor, returned) > 1 {
 		s.moveShard(slices.Index(s.owners[:], donor), returned)
-		s.scheduleAt(s.now+shardReturnInterval, func() { s.returnShard(returned) })
+		s.barrier.scheduleAt(s.barrier.now+shardReturnInterval, func() { s.returnShard(returned) })
 	}
 }
 

@@ -28,6 +28,7 @@ type policy interface {
 
 // server is one process of an owned server. A restart replaces it with another of the same ID.
 type server struct {
+	*partition
 	sim       *simulation
 	id        cluster.ServerID
 	startedAt time.Duration
@@ -43,7 +44,7 @@ type server struct {
 }
 
 func (s *simulation) startServer(id cluster.ServerID) *server {
-	v := &server{sim: s, id: id, startedAt: s.now, isRunning: true, tracker: shedding.NewTracker()}
+	v := &server{partition: s.partitions[id-1], sim: s, id: id, startedAt: s.barrier.now, isRunning: true, tracker: shedding.NewTracker()}
 	if s.Policy != PolicySparecast {
 		v.baseline = newBaseline(s.Policy, s.Parameters.Baseline, s.plan.SlotPixelRate)
 		v.policy = v.baseline
@@ -55,7 +56,7 @@ func (s *simulation) startServer(id cluster.ServerID) *server {
 	v.controller, err = shedding.NewController(shedding.Options{Tuning: &s.Parameters.Shedding})
 	s.recordError(err)
 	v.policy = v.scheduler
-	s.scheduleAt(s.now+time.Duration(s.random.Int64N(int64(shedding.ReportInterval))), v.sendReport)
+	v.scheduleAt(v.now+v.drawOffset(shedding.ReportInterval), v.sendReport)
 	return v
 }
 
@@ -65,23 +66,33 @@ func (v *server) usePolicy() policy {
 	return v.policy
 }
 
+func (v *server) runUntil(end time.Duration) {
+	for ; v.now < end; v.advanceStep() {
+		v.runStep()
+		v.runPolicy()
+		v.runStep()
+	}
+}
+
 func (v *server) runPolicy() {
 	s := v.sim
-	if s.now%scheduler.TickInterval == 0 && v.isRunning {
-		v.usePolicy().Tick(s.now)
+	if v.now%scheduler.TickInterval == 0 && v.isRunning {
+		v.usePolicy().Tick(v.now)
 	}
 	if !v.hasEvents || !v.isRunning {
 		return
 	}
 	v.hasEvents = false
-	for _, action := range v.policy.TakeActions(s.now) {
+	for _, action := range v.policy.TakeActions(v.now) {
 		switch action.Kind {
 		case scheduler.ActionAssign:
 			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.startJob(action.Job) })
 		case scheduler.ActionCancel:
 			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.cancelJob(action.Job.ID) })
 		case scheduler.ActionRelease:
-			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.connect(s.servers[action.Server-1]) })
+			s.getConnection(action.Worker).sendToWorker(func(w *worker) {
+				v.deferToBarrier(func() { w.connect(s.servers[action.Server-1]) })
+			})
 		}
 	}
 }
@@ -91,7 +102,7 @@ func (v *server) admitSegment(c *simulatedChannel, info media.SegmentInfo, outpu
 	if v.baseline != nil {
 		return v.baseline.admitSegment(float64(c.Rank)/float64(s.plan.RankCount+1), info, outputs)
 	}
-	return v.tracker.Admit(s.now, channel.Channel{ID: c.id, Viewers: s.plan.CountViewers(c.Rank, s.now)}, info, outputs)
+	return v.tracker.Admit(v.now, channel.Channel{ID: c.id, Viewers: s.plan.CountViewers(c.Rank, v.now)}, info, outputs)
 }
 
 func (v *server) sendReport() {
@@ -99,18 +110,16 @@ func (v *server) sendReport() {
 	if !v.isRunning {
 		return
 	}
-	s.scheduleAt(s.now+shedding.ReportInterval, v.sendReport)
-	report, destination := v.tracker.BuildReport(s.now, v.id, v.scheduler.GetLoad(s.now)), s.controllerServer
-	s.scheduleAt(s.now+s.drawDelay(s.model.MessageDelay), func() {
-		if !destination.isRunning {
+	v.scheduleAt(v.now+shedding.ReportInterval, v.sendReport)
+	report := v.tracker.BuildReport(v.now, v.id, v.scheduler.GetLoad(v.now))
+	v.deferToBarrier(func() {
+		if !s.controllerServer.isRunning {
 			return
 		}
-		directive := destination.controller.HandleReport(s.now, report)
-		s.scheduleAt(s.now+s.drawDelay(s.model.MessageDelay), func() {
-			v.tracker.ApplyDirective(s.now, directive)
-			for _, move := range directive.Moves {
-				v.scheduler.ReleaseWorkers(s.now, move.To, move.Capacity)
-			}
-		})
+		directive := s.controllerServer.controller.HandleReport(v.now, report)
+		v.tracker.ApplyDirective(v.now, directive)
+		for _, move := range directive.Moves {
+			v.scheduler.ReleaseWorkers(v.now, move.To, move.Capacity)
+		}
 	})
 }

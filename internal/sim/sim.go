@@ -5,7 +5,7 @@ package sim
 
 import (
 	"context"
-	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -23,11 +23,12 @@ const (
 )
 
 type simulation struct {
-	clock
+	// barrier holds the events that involve several partitions. They run at the end of their window.
+	barrier    *partition
+	partitions []*partition // By ServerID - 1.
 	Options
-	plan   *scenario.Plan
-	model  Model
-	random *rand.Rand
+	plan  *scenario.Plan
+	model Model
 	// costFactors scale the pixels of each rendition to encode work.
 	costFactors []float64
 
@@ -39,7 +40,6 @@ type simulation struct {
 	controllerServer *server
 	connections      []*connection // By WorkerID - 1.
 
-	fetchCount  int
 	accumulator *report.Accumulator
 	shedOrder   shedOrderCheck
 	err         error // The first failure of a state machine; it ends the run.
@@ -51,15 +51,9 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Rep
 	if err != nil {
 		return nil, err
 	}
-	for ; s.now < plan.Duration+drainTime && s.err == nil; s.now += resolution {
-		s.runStep()
-		for _, server := range s.servers {
-			server.runPolicy()
-		}
-		s.runStep()
-		if s.now%time.Second == 0 && ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		}
+	for s.barrier.now < plan.Duration+drainTime && s.err == nil {
+		s.runWindow()
+		s.recordError(context.Cause(ctx))
 	}
 	if s.err != nil {
 		return nil, s.err
@@ -67,13 +61,32 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Rep
 	return s.buildReport(), nil
 }
 
+func (s *simulation) runWindow() {
+	end := s.barrier.now + window
+	var group sync.WaitGroup
+	for _, v := range s.servers[1:] {
+		group.Go(func() { v.runUntil(end) })
+	}
+	s.servers[0].runUntil(end)
+	group.Wait()
+	for _, p := range s.partitions {
+		for _, callback := range p.deferred {
+			s.barrier.scheduleAt(0, callback)
+		}
+		p.deferred = p.deferred[:0]
+	}
+	for s.barrier.now < end {
+		s.barrier.runStep()
+		s.barrier.advanceStep()
+	}
+}
+
 func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	if err := options.applyDefaults(plan); err != nil {
 		return nil, err
 	}
 	s := &simulation{
-		clock: clock{pending: map[time.Duration]*[]func(){}}, Options: options, plan: plan, model: options.Parameters.Model,
-		random:           rand.New(rand.NewPCG(uint64(plan.Seed), 0x73696d)),
+		barrier: newPartition(plan.Seed, 0), Options: options, plan: plan, model: options.Parameters.Model,
 		playlistSettings: playlist.Settings{Ladder: plan.Ladder, ReconnectWindow: time.Minute},
 		channelsByID:     map[channel.ID]*simulatedChannel{},
 	}
@@ -119,16 +132,6 @@ func (s *simulation) recordError(err error) {
 	if s.err == nil {
 		s.err = err
 	}
-}
-
-// drawDelay returns an exponential delay.
-func (s *simulation) drawDelay(mean time.Duration) time.Duration {
-	return time.Duration(s.random.ExpFloat64() * float64(mean))
-}
-
-// drawServiceTime returns a delay that is half constant and half exponential.
-func (s *simulation) drawServiceTime(mean time.Duration) time.Duration {
-	return mean/2 + s.drawDelay(mean/2)
 }
 
 func (s *simulation) getConnection(id scheduler.WorkerID) *connection { return s.connections[id-1] }

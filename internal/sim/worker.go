@@ -20,65 +20,84 @@ const (
 
 // worker models the worker role: it fetches sources at once, encodes in order, and uploads outside the slot.
 type worker struct {
-	*scenario.Worker
-	sim              *simulation
-	connection       *connection
-	jobs             []*workerJob // Not yet encoded, in order of assignment.
-	downlink, uplink link
+	member
+	scenario.Worker
+	sim               *simulation
+	connection        *connection
+	jobs              []*workerJob // Not yet encoded, in order of assignment.
+	jobStorage        [4]*workerJob
+	heartbeatDueAt    time.Duration
+	heartbeatCallback func()
+	downlink, uplink  link
 	// The newest source fetch, which later jobs of the same segment share.
 	fetchedSegment job.ID
 	fetchedAt      time.Duration
 }
 
 type workerJob struct {
-	*job.Job
+	id                    job.ID
 	isFetched, isEncoding bool
 	work                  float64 // In pixels of a slot of speed 1.
-	fraction              float64
-	observedAt            time.Duration // When fraction was computed.
+	startedAt             time.Duration
+	resultSize            int
 }
 
 func (s *simulation) scheduleWorker(spec *scenario.Worker) {
-	w := &worker{Worker: spec, sim: s}
-	w.scheduleAt(spec.Start, func() {
+	w := &worker{Worker: *spec, sim: s}
+	w.jobs = w.jobStorage[:0]
+	w.scheduleAtBarrier(spec.Start, func() {
 		w.connect(nil)
-		w.scheduleAt(s.now+time.Duration(s.random.Int64N(int64(scheduler.DefaultHeartbeatInterval))), w.sendHeartbeat)
+		w.heartbeatDueAt = w.home.now + w.RoundTrip/2 - w.home.drawOffset(scheduler.DefaultHeartbeatInterval)
+		w.heartbeatCallback = w.deliverHeartbeat
+		w.scheduleHeartbeat()
 	})
 	if spec.End < s.plan.Duration+drainTime {
-		s.scheduleAt(spec.End, w.beginExit)
+		s.barrier.scheduleAt(spec.End, w.beginExit)
 	}
 	for _, change := range spec.Changes {
 		if change.Factor == 0 && change.End-change.Start > connectionTimeout {
-			s.scheduleAt(change.Start+connectionTimeout, w.closeConnection)
-			w.scheduleAt(change.End, func() { w.connect(nil) })
+			s.barrier.scheduleAt(change.Start+connectionTimeout, w.closeConnection)
+			w.scheduleAtBarrier(change.End, func() { w.connect(nil) })
 		}
 	}
 }
 
-// scheduleAt runs a callback on the worker: after the end of a pause, and never after its exit.
-func (w *worker) scheduleAt(at time.Duration, callback func()) {
+// findRunTime returns when the worker acts on an event: after the end of a pause, and never after its exit.
+func (w *worker) findRunTime(at time.Duration) (runAt time.Duration, isAlive bool) {
 	for _, change := range w.Changes {
 		if change.Factor == 0 && change.Contains(at) {
 			at = change.End
 		}
 	}
-	if at < w.GetStopTime() {
-		w.sim.scheduleAt(at, callback)
+	return at, at < w.GetStopTime()
+}
+
+func (w *worker) scheduleAt(at time.Duration, callback func()) {
+	if at, isAlive := w.findRunTime(at); isAlive {
+		w.scheduleEvent(at, callback)
+	}
+}
+
+func (w *worker) scheduleAtBarrier(at time.Duration, callback func()) {
+	if at, isAlive := w.findRunTime(at); isAlive {
+		w.sim.barrier.scheduleAt(at, callback)
 	}
 }
 
 // connect attaches the worker to a server, or to a random one if that is nil or not running.
+// It runs at a barrier.
 func (w *worker) connect(destination *server) {
 	s := w.sim
 	if destination == nil || !destination.isRunning {
 		running := s.listRunningServers()
-		destination = running[s.random.IntN(len(running))]
+		destination = running[s.barrier.random.IntN(len(running))]
 	}
+	w.home = destination.partition
 	c := &connection{id: scheduler.WorkerID(len(s.connections) + 1), worker: w, server: destination}
-	c.serverDeliveryAt = s.now + connectRoundTrips*(w.RoundTrip+2*s.model.MessageDelay)
+	c.serverDeliveryAt = w.home.now + connectRoundTrips*(w.RoundTrip+2*s.model.MessageDelay)
 	s.connections, w.connection = append(s.connections, c), c
 	w.jobs = slices.DeleteFunc(w.jobs, func(j *workerJob) bool { return !j.isEncoding })
-	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: w.Slots, Running: w.listProgress()}
+	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: w.Slots, Running: w.appendProgress(nil, w.home.now)}
 	c.sendToServer(func(p policy, now time.Duration) { p.AddWorker(now, hello) })
 }
 
@@ -93,33 +112,41 @@ func (w *worker) beginExit() {
 	if w.Exit == scenario.ExitSilent {
 		closeAt += connectionTimeout
 	}
-	s.scheduleAt(closeAt, w.closeConnection)
+	s.barrier.scheduleAt(closeAt, w.closeConnection)
 	if w.Exit == scenario.ExitNotice {
-		w.scheduleAt(s.now, func() {
-			c, grace := w.connection, w.GetStopTime()-s.now
+		w.scheduleAtBarrier(w.End, func() {
+			c, grace := w.connection, w.GetStopTime()-w.home.now
 			c.sendToServer(func(p policy, now time.Duration) { p.NotifyPreemption(now, c.id, grace) })
 		})
 	}
 }
 
-func (w *worker) sendHeartbeat() {
-	c, running := w.connection, w.listProgress()
-	c.sendToServer(func(p policy, now time.Duration) { p.RecordHeartbeat(now, c.id, running) })
-	w.scheduleAt(w.sim.now+scheduler.DefaultHeartbeatInterval, w.sendHeartbeat)
+// scheduleHeartbeat schedules only the arrival of the next heartbeat, not its sending, because
+// heartbeats are most of a run's events.
+func (w *worker) scheduleHeartbeat() {
+	s := w.sim
+	w.heartbeatDueAt = max(w.heartbeatDueAt+scheduler.DefaultHeartbeatInterval, w.home.now+resolution)
+	w.scheduleAt(w.heartbeatDueAt+w.home.drawDelay(s.model.MessageDelay), w.heartbeatCallback)
 }
 
-func (w *worker) listProgress() (running []scheduler.Progress) {
-	now := w.sim.now
+func (w *worker) deliverHeartbeat() {
+	if c := w.connection; c.server.isRunning {
+		w.home.progress = w.appendProgress(w.home.progress[:0], w.home.now-w.RoundTrip/2)
+		c.server.usePolicy().RecordHeartbeat(w.home.now, c.id, w.home.progress)
+	}
+	w.scheduleHeartbeat()
+}
+
+func (w *worker) appendProgress(running []scheduler.Progress, at time.Duration) []scheduler.Progress {
 	for _, j := range w.jobs {
 		if !j.isEncoding {
 			continue
 		}
-		seconds := (now - j.observedAt).Seconds()
+		seconds := (at - j.startedAt).Seconds()
 		for _, change := range w.Changes {
-			seconds -= (1 - change.Factor) * max(0, min(change.End, now)-max(change.Start, j.observedAt)).Seconds()
+			seconds -= (1 - change.Factor) * max(0, min(change.End, at)-max(change.Start, j.startedAt)).Seconds()
 		}
-		j.fraction, j.observedAt = j.fraction+seconds*w.Speed*w.sim.plan.SlotPixelRate/j.work, now
-		running = append(running, scheduler.Progress{Job: j.ID, Fraction: j.fraction})
+		running = append(running, scheduler.Progress{Job: j.id, Fraction: seconds * w.Speed * w.sim.plan.SlotPixelRate / j.work})
 	}
 	return running
 }
@@ -127,33 +154,34 @@ func (w *worker) listProgress() (running []scheduler.Progress) {
 func (w *worker) startJob(assigned *job.Job) {
 	s := w.sim
 	noise := s.model.EncodeNoise
-	j := &workerJob{Job: assigned, work: float64(assigned.Output.CountPixels(assigned.Info.FrameCount)) * s.costFactors[assigned.ID.Rendition]}
+	j := &workerJob{id: assigned.ID, resultSize: int(float64(assigned.Output.Bitrate) * assigned.Info.Duration.Seconds() / 8)}
+	j.work = float64(assigned.Output.CountPixels(assigned.Info.FrameCount)) * s.costFactors[j.id.Rendition]
 	if noise > 0 {
-		j.work *= math.Exp(noise*s.random.NormFloat64() - noise*noise/2)
+		j.work *= math.Exp(noise*w.home.random.NormFloat64() - noise*noise/2)
 	}
 	w.jobs = append(w.jobs, j)
-	if segment := (job.ID{Channel: j.ID.Channel, Sequence: j.ID.Sequence}); segment != w.fetchedSegment {
+	if segment := (job.ID{Channel: j.id.Channel, Sequence: j.id.Sequence}); segment != w.fetchedSegment {
 		w.fetchedSegment = segment
-		w.fetchedAt = w.downlink.reserveTransfer(s.now+w.RoundTrip+2*s.drawDelay(s.model.MessageDelay), j.Source.Size, w.LinkRate)
-		s.fetchCount++
+		w.fetchedAt = w.downlink.reserveTransfer(w.home.now+w.RoundTrip+2*w.home.drawDelay(s.model.MessageDelay), assigned.Source.Size, w.LinkRate)
+		w.home.fetchCount++
 	}
-	w.scheduleAt(max(s.now, w.fetchedAt), func() {
+	w.scheduleAt(max(w.home.now, w.fetchedAt), func() {
 		j.isFetched = true
 		w.startEncodes()
 	})
 }
 
 func (w *worker) cancelJob(id job.ID) {
-	w.jobs = slices.DeleteFunc(w.jobs, func(j *workerJob) bool { return j.ID == id })
+	w.jobs = slices.DeleteFunc(w.jobs, func(j *workerJob) bool { return j.id == id })
 	w.startEncodes()
 }
 
 func (w *worker) startEncodes() {
 	for _, j := range w.jobs[:min(len(w.jobs), w.Slots)] {
 		if j.isFetched && !j.isEncoding {
-			startedAt := w.sim.now
-			j.isEncoding, j.observedAt = true, startedAt
-			endsAt := w.sim.plan.GetEncodeEnd(w.Worker, startedAt, int64(j.work))
+			startedAt := w.home.now
+			j.isEncoding, j.startedAt = true, startedAt
+			endsAt := w.sim.plan.GetEncodeEnd(&w.Worker, startedAt, int64(j.work))
 			w.scheduleAt(endsAt, func() { w.finishEncode(j, endsAt-startedAt) })
 		}
 	}
@@ -163,25 +191,30 @@ func (w *worker) finishEncode(j *workerJob, encodeTime time.Duration) {
 	if !slices.Contains(w.jobs, j) {
 		return
 	}
-	s, c := w.sim, w.connection
-	w.cancelJob(j.ID)
-	c.sendToServer(func(p policy, now time.Duration) { p.FinishEncode(now, c.id, j.ID, encodeTime) })
-	size := int(float64(j.Output.Bitrate) * j.Info.Duration.Seconds() / 8)
-	w.scheduleAt(w.uplink.reserveTransfer(s.now, size, w.LinkRate), func() { w.deliverResult(j) })
+	c := w.connection
+	w.cancelJob(j.id)
+	c.sendToServer(func(p policy, now time.Duration) { p.FinishEncode(now, c.id, j.id, encodeTime) })
+	w.scheduleAt(w.uplink.reserveTransfer(w.home.now, j.resultSize, w.LinkRate), func() { w.deliverResult(j) })
 }
 
 // deliverResult stores an uploaded result through the worker's server, and offers it to the owner.
 func (w *worker) deliverResult(j *workerJob) {
-	s, c := w.sim, w.connection
-	s.scheduleAt(max(c.serverDeliveryAt, s.now+w.RoundTrip/2)+s.drawServiceTime(s.model.StoreTime), func() {
-		channel := s.channelsByID[j.ID.Channel]
+	c, p, channel := w.connection, w.home, w.sim.channelsByID[j.id.Channel]
+	offerResult := func() {
 		switch {
 		case !c.server.isRunning || !channel.getOwner().isRunning:
-			w.scheduleAt(s.now+uploadRetryDelay, func() { w.deliverResult(j) })
-		case channel.acceptResult(j.ID):
-			c.server.usePolicy().AcceptResult(s.now, c.id, j.ID)
+			w.scheduleAt(p.now+uploadRetryDelay, func() { w.deliverResult(j) })
+		case channel.acceptResult(j.id):
+			c.server.usePolicy().AcceptResult(p.now, c.id, j.id)
 		default:
-			c.server.usePolicy().ReturnJob(s.now, c.id, j.ID)
+			c.server.usePolicy().ReturnJob(p.now, c.id, j.id)
+		}
+	}
+	p.scheduleAt(max(c.serverDeliveryAt, p.now+w.RoundTrip/2)+p.drawServiceTime(w.sim.model.StoreTime), func() {
+		if channel.home == p && w.home == p {
+			offerResult()
+		} else {
+			p.deferToBarrier(offerResult)
 		}
 	})
 }

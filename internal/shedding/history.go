@@ -1,0 +1,57 @@
+package shedding
+
+import (
+	"math"
+	"time"
+)
+
+// history holds the recent samples of one signal, oldest first.
+type history struct {
+	retention time.Duration
+	samples   []sample
+}
+
+type sample struct {
+	at    time.Duration
+	value float64
+}
+
+func (h *history) addSample(now time.Duration, value float64) {
+	for len(h.samples) > 0 && h.samples[0].at < now-h.retention {
+		h.samples = h.samples[1:]
+	}
+	h.samples = append(h.samples, sample{now, value})
+}
+
+// findMinimum returns the smallest sample since the given instant, or +Inf if there is none.
+func (h *history) findMinimum(since time.Duration) float64 {
+	minimum := math.Inf(1)
+	for _, sample := range h.samples {
+		if sample.at >= since {
+			minimum = min(minimum, sample.value)
+		}
+	}
+	return minimum
+}
+
+// computeMean returns the mean of the samples since the given instant, or 0 if there is none.
+func (h *history) computeMean(since time.Duration) float64 {
+	var sum, count float64
+	for _, sample := range h.samples {
+		if sample.at >= since {
+			sum, count = sum+sample.value, count+1
+		}
+	}
+	return sum / max(1, count)
+}
+
+// hasSwing reports whether the signal has risen by factor, and fallen by factor to current.
+func (h *history) hasSwing(current, factor float64) bool {
+	lowest := math.Inf(1)
+	for _, sample := range h.samples {
+		if lowest = min(lowest, sample.value); sample.value > factor*max(lowest, current) {
+			return true
+		}
+	}
+	return false
+}
