@@ -54,7 +54,7 @@ func createSpecs(t testing.TB, count int) []serverSpec {
 
 func (spec serverSpec) buildOptions() Options {
 	level := slog.LevelError + 1
-	if testing.Verbose() {
+	if os.Getenv("SPARECAST_TEST_LOG") != "" {
 		level = slog.LevelInfo
 	}
 	return Options{
@@ -118,18 +118,11 @@ func startClient(t testing.TB, members []Member, modifiers ...func(*Options)) *S
 func waitUntilHealthy(t testing.TB, store *Store) (leaderIndex int) {
 	t.Helper()
 	testenv.WaitUntil(t, testTimeout, "all members have caught up", func() bool {
-		fresh := reports{}
-		for _, member := range store.options.Members {
-			r, err := store.poller.fetchReport(t.Context(), member)
-			if err != nil {
-				return false
-			}
-			fresh[member.Name] = r
-		}
+		fresh := store.poller.fetchReports(t.Context(), reportTimeout)
 		leader := fresh.findLeader()
 		for index, member := range store.options.Members {
 			r := fresh[member.Name]
-			if leader == nil || !r.IsCaughtUp || r.LeaderID != leader.ID || !leader.Configuration[r.ID] {
+			if leader == nil || r == nil || !r.IsCaughtUp || r.LeaderID != leader.ID || !leader.Configuration[r.ID] {
 				return false
 			}
 			if r == leader {

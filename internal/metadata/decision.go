@@ -58,10 +58,11 @@ func (rs reports) selectRecoverySource(names []string) (*report, error) {
 	}
 }
 
-// isLeaderless reports whether every member is reachable and none of them knows a leader. Only then
-// may a running member stop for a recovery, since otherwise it could not start again.
+// isLeaderless reports whether every member is reachable and none of them leads. Only then may a
+// running member stop for a recovery, since otherwise it could not start again. The followers'
+// opinions do not count: a learner has no election timeout, so it never forgets its last leader.
 func (rs reports) isLeaderless(names []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return rs[name] == nil || rs[name].LeaderID != 0 })
+	return rs.findLeader() == nil && !slices.ContainsFunc(names, func(name string) bool { return rs[name] == nil })
 }
 
 // canElectLeader reports whether, for some running member, a majority of the voters that it knows
@@ -77,7 +78,8 @@ func (rs reports) canElectLeader() bool {
 			// A candidate that leads a recovery may still be applying the entries that add its voters.
 			invited, isInvited := candidate.Invitations[r.Name]
 			isInvited = isInvited && (r.ID == invited.ID || r.StopID == invited.StopID)
-			if r == candidate || candidate.Configuration[r.ID] || isInvited || r.State == StateStarting {
+			isRecovering := isInvited || (r == candidate && r.Invitations != nil)
+			if candidate.Configuration[r.ID] || isRecovering || r.State == StateStarting {
 				count++
 			}
 		}

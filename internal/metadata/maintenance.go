@@ -16,6 +16,7 @@ const (
 	syncProbeInterval  = 500 * time.Millisecond
 	syncProbeCount     = 3 // A disk is slow only if this many consecutive probes are.
 	slowSyncLatency    = 100 * time.Millisecond
+	successorTimeout   = 250 * time.Millisecond // A slower member is not offered the leadership.
 	transferTimeout    = time.Second
 )
 
@@ -149,7 +150,7 @@ func (s *supervisor) transferLeadership(i *instance, maxLatency time.Duration) {
 		return
 	}
 	var successor *report
-	for name, r := range s.poller.getReports() {
+	for name, r := range s.poller.fetchReports(i.ctx, successorTimeout) {
 		if name != s.options.Name && r.IsCaughtUp && r.LeaderID == i.id && r.SyncLatency < maxLatency {
 			successor, maxLatency = r, r.SyncLatency
 		}

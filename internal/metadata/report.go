@@ -113,10 +113,35 @@ func (p *poller) fetchReport(ctx context.Context, member Member) (*report, error
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	r, err := getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, struct{}{})
-	if err == nil && (r == nil || r.Name != member.Name || r.ClusterID != p.options.computeEtcdClusterID()) {
-		err = fmt.Errorf("the server at %s is not member %q of this cluster", member.PeerURL, member.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case r == nil || r.Name != member.Name || r.ClusterID != p.options.computeEtcdClusterID():
+		return nil, fmt.Errorf("the server at %s is not member %q of this cluster", member.PeerURL, member.Name)
+	case r.State == StateUnreachable:
+		return nil, fmt.Errorf("member %q has shut down", member.Name)
 	}
-	return r, err
+	return r, nil
+}
+
+// fetchReports bypasses the cache. It omits the members that do not answer within timeout.
+func (p *poller) fetchReports(ctx context.Context, timeout time.Duration) reports {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results := make(chan *report)
+	for _, member := range p.options.Members {
+		go func() {
+			r, _ := p.fetchReport(ctx, member) // pollMember records the errors.
+			results <- r
+		}()
+	}
+	fresh := reports{}
+	for range p.options.Members {
+		if r := <-results; r != nil {
+			fresh[r.Name] = r
+		}
+	}
+	return fresh
 }
 
 func (p *poller) getReports() reports {

@@ -89,8 +89,12 @@ func (s *Store) Start(ctx context.Context) error {
 			s.tasks.Go(func() { s.poller.pollMember(s.ctx, member, s.IsReady) })
 		}
 	}
+	reminder := time.NewTicker(waitLogInterval)
+	defer reminder.Stop()
 	for s.poller.getReports().findLeader() == nil {
 		select {
+		case <-reminder.C:
+			s.options.Logger.Warn("waiting for a metadata leader", "members", s.GetStatus().describeMembers())
 		case <-time.After(decisionInterval):
 		case <-ctx.Done():
 			return fmt.Errorf("wait for a metadata leader (%s): %w", s.GetStatus().describeMembers(), context.Cause(ctx))
@@ -110,6 +114,9 @@ func (s *Store) checkMemberSetup() error {
 	}
 	if _, err := s.supervisor.disk.findNewestLog(); errors.Is(err, ErrForeignData) {
 		return err
+	}
+	if _, err := s.options.getTLSInfo().ServerConfig(); s.options.TLS != nil && err != nil {
+		return fmt.Errorf("load the TLS files: %w", err)
 	}
 	return nil
 }

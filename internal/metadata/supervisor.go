@@ -15,6 +15,7 @@ import (
 
 const (
 	decisionInterval = 25 * time.Millisecond
+	waitLogInterval  = 5 * time.Second
 	// A running member stops once a condition has held for this long, which exceeds the age of a report.
 	noQuorumTimeout   = 3 * fastPollInterval
 	excludedTimeout   = 2 * reportTimeout
@@ -81,7 +82,7 @@ func (s *supervisor) run(ctx context.Context) {
 			s.options.Logger.Error("metadata member failed; this server continues as a client", "error", err, "restart_delay", restartDelay)
 		}
 	}
-	s.publish(report{State: StateUnreachable})
+	s.publish(report{State: StateUnreachable}) // The peer listener may outlive this member.
 }
 
 // waitAndStart reports this member as stopped until one of the safe ways to start applies.
@@ -96,7 +97,7 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 		IsUnreadable: unreadable != nil, HasFailed: restartDelay > 0,
 	})
 	self, stopTime := s.published.Load(), time.Now()
-	logging := rate.Sometimes{Interval: 5 * time.Second}
+	logging := rate.Sometimes{Interval: waitLogInterval}
 	for ; ; time.Sleep(decisionInterval) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -135,13 +136,10 @@ func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) er
 	if source.Name != s.options.Name {
 		return fmt.Errorf("member %q has the newest log", source.Name)
 	}
-	for _, member := range s.options.Members {
-		current, err := s.poller.fetchReport(ctx, member)
-		if err != nil {
-			return err
-		}
-		if current.State != StateStopped || current.StopID != latest[member.Name].StopID {
-			return fmt.Errorf("member %q has restarted", member.Name)
+	fresh := s.poller.fetchReports(ctx, reportTimeout)
+	for name, r := range latest {
+		if fresh[name] == nil || fresh[name].StopID != r.StopID {
+			return fmt.Errorf("member %q has changed its state", name)
 		}
 	}
 	return nil

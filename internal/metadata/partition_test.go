@@ -1,0 +1,90 @@
+package metadata
+
+import (
+	"io"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/testenv"
+)
+
+// gate stalls the connections through a member's proxies, without closing them, while it is locked.
+type gate struct{ sync.RWMutex }
+
+type gatedWriter struct {
+	io.Writer
+	gate *gate
+}
+
+func (w gatedWriter) Write(data []byte) (int, error) {
+	w.gate.RLock()
+	w.gate.RUnlock() //nolint:staticcheck // The lock is only a barrier.
+	return w.Writer.Write(data)
+}
+
+// insertProxy moves a listen address behind a proxy on the advertised one.
+func (g *gate) insertProxy(t *testing.T, address *string) {
+	listener, err := net.Listen("tcp", *address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	target := reserveAddress(t)
+	*address = target
+	relay := func(from, to net.Conn) {
+		_, _ = io.Copy(gatedWriter{to, g}, from)
+		_, _ = from.Close(), to.Close()
+	}
+	go func() {
+		for {
+			downstream, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			if upstream, err := net.Dial("tcp", target); err != nil {
+				_ = downstream.Close()
+			} else {
+				go relay(downstream, upstream)
+				go relay(upstream, downstream)
+			}
+		}
+	}()
+}
+
+// Nobody can connect to the leader, which can still connect to everybody. Every server, including
+// the former leader, must continue through the other members.
+func TestAsymmetricPartitionOfLeader(t *testing.T) {
+	t.Parallel()
+	specs, gates := createSpecs(t, 3), make([]gate, 3)
+	for index := range specs {
+		gates[index].insertProxy(t, &specs[index].ListenAddress)
+		gates[index].insertProxy(t, &specs[index].EtcdPeerListenAddress)
+		gates[index].insertProxy(t, &specs[index].EtcdClientListenAddress)
+	}
+	servers := startServers(t, specs)
+	var workloads []*workload
+	for index, server := range servers {
+		workloads = append(workloads, startWorkload(t, server, specs[index].Name))
+	}
+	waitForAll := func(phase string) {
+		for index, w := range workloads {
+			w.waitForProgress()
+			t.Logf("phase=%s server=%d stall=%v", phase, index, w.takeLongestStall())
+		}
+	}
+	leader := waitUntilHealthy(t, servers[0].Store)
+	waitForAll("start")
+	observer := servers[(leader+1)%3]
+	gates[leader].Lock()
+	heal := sync.OnceFunc(gates[leader].Unlock)
+	defer heal()
+	testenv.WaitUntil(t, testTimeout, "another member leads", func() bool {
+		name := observer.GetStatus().Leader
+		return name != "" && name != specs[leader].Name
+	})
+	waitForAll("partition")
+	heal()
+	waitUntilHealthy(t, observer.Store)
+	waitForAll("heal")
+}
