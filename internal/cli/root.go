@@ -23,6 +23,7 @@ func NewRootCommand() *cobra.Command {
 		newSimCommand(),
 		newDevCommand(),
 		newInitCommand(),
+		newPushCommand(),
 		newStatusCommand(),
 		newChannelCommand(),
 		newPoolCommand(),

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	errDraining = newStatusError(http.StatusServiceUnavailable, "server is shutting down; reconnect to another server")
+	errDraining = newStatusError(http.StatusServiceUnavailable, "server is draining; reconnect to another server")
 	errReplaced = newStatusError(http.StatusGone, "another publisher took over the channel")
 )
 

@@ -65,7 +65,8 @@ type Options struct {
 	Objects    ObjectWriter
 	Router     Router
 	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.
-	AdmitBroadcast func(channel.Channel) error
+	// isStream is set if the broadcast depends on one connection to this server.
+	AdmitBroadcast func(target channel.Channel, isStream bool) error
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.
@@ -85,10 +86,9 @@ type Service struct {
 	// handshakeSlots has one element for each RTMP or SRT connection that is not a session yet.
 	handshakeSlots chan struct{}
 
-	mutex      sync.Mutex
-	sessions   map[*session]struct{}
-	newest     map[channel.ID]*session
-	isDraining bool
+	mutex    sync.Mutex
+	sessions map[*session]struct{}
+	newest   map[channel.ID]*session
 }
 
 // New returns a Service. It receives nothing until RegisterRoutes or a Serve method is called.
@@ -121,12 +121,11 @@ func (s *Service) CountPublishers() int {
 	return len(s.sessions)
 }
 
-// ClosePublishers disconnects every continuous stream and refuses new ones for good. It returns once
+// ClosePublishers disconnects every continuous stream; AdmitBroadcast can keep new ones out. It returns once
 // what they sent is saved; if ctx ends first, the rest is abandoned. The broadcasts do not end, so a
 // publisher that reconnects to another server continues its playlists.
 func (s *Service) ClosePublishers(ctx context.Context) error {
 	s.mutex.Lock()
-	s.isDraining = true
 	sessions := make([]*session, 0, len(s.sessions))
 	for session := range s.sessions {
 		session.stopReading(errDraining)
@@ -145,11 +144,11 @@ func (s *Service) ClosePublishers(ctx context.Context) error {
 	return err
 }
 
-func (s *Service) admitBroadcast(target channel.Channel) error {
+func (s *Service) admitBroadcast(target channel.Channel, isStream bool) error {
 	if s.options.AdmitBroadcast == nil {
 		return nil
 	}
-	if err := s.options.AdmitBroadcast(target); err != nil {
+	if err := s.options.AdmitBroadcast(target, isStream); err != nil {
 		return &statusError{http.StatusServiceUnavailable, err}
 	}
 	return nil

@@ -44,7 +44,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target chan
 		return newInputError(err)
 	}
 	if u.source.Index == 0 {
-		if err := s.admitBroadcast(target); err != nil {
+		if err := s.admitBroadcast(target, false); err != nil {
 			return err
 		}
 	}

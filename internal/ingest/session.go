@@ -52,7 +52,7 @@ type session struct {
 // another server is refused by the channel's owner once this one has saved a segment. The caller
 // must call run.
 func (s *Service) openSession(ctx context.Context, target channel.Channel, protocol, streamKey string) (*session, error) {
-	if err := s.admitBroadcast(target); err != nil {
+	if err := s.admitBroadcast(target, true); err != nil {
 		return nil, err
 	}
 	opened := &session{
@@ -68,8 +68,6 @@ func (s *Service) openSession(ctx context.Context, target channel.Channel, proto
 	defer s.mutex.Unlock()
 	previous := s.newest[target.ID]
 	switch {
-	case s.isDraining:
-		return nil, errDraining
 	case previous != nil:
 		previous.stopReading(errReplaced)
 	case len(s.sessions) >= s.options.MaxConnections:

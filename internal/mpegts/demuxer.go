@@ -9,8 +9,12 @@ import (
 // maxSizeBeforePMT is how many bytes may precede the first PMT.
 const maxSizeBeforePMT = 4 << 20
 
-// ErrTruncated means that the input ended inside a packet or a frame.
-var ErrTruncated = errors.New("MPEG-TS data is truncated")
+var (
+	// ErrNotMPEGTS means that a packet does not start with the sync byte.
+	ErrNotMPEGTS = errors.New("data is not MPEG-TS")
+	// ErrTruncated means that the input ended inside a packet or a frame.
+	ErrTruncated = errors.New("MPEG-TS data is truncated")
+)
 
 // Demuxer turns a transport stream into frames, whose timestamps keep their 33-bit values. It reads
 // the first program's first H.264 and first AAC track. It tolerates lost packets, as decoders do.
@@ -76,7 +80,7 @@ func (d *Demuxer) Flush() error {
 }
 
 func (d *Demuxer) newSyncError(value byte) error {
-	return fmt.Errorf("data is not MPEG-TS: byte %d is 0x%02x, expected the sync byte 0x%02x", d.offset, value, syncByte)
+	return fmt.Errorf("%w: byte %d is 0x%02x, expected the sync byte 0x%02x", ErrNotMPEGTS, d.offset, value, syncByte)
 }
 
 func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {

@@ -47,8 +47,33 @@ type Segment struct {
 	Data []byte
 	// OpaqueSource, such as 1080p60, marks Data as opaque bytes. It is empty for MPEG-TS.
 	OpaqueSource string
-	// Duration is sent only for an opaque segment.
+	// Duration is required for an opaque segment. For MPEG-TS, 0 lets the server estimate it.
 	Duration time.Duration
+	// Discontinuity marks a break that the format and the timestamps do not show.
+	Discontinuity bool
+	// KeyframeInterval, if positive, is shown in the channel's status.
+	KeyframeInterval time.Duration
+}
+
+// encodeQuery returns "" or a query with its question mark.
+func (s Segment) encodeQuery() string {
+	query := url.Values{}
+	setSeconds := func(name string, value time.Duration) {
+		if value > 0 {
+			query.Set(name, strconv.FormatFloat(value.Seconds(), 'f', -1, 64))
+		}
+	}
+	if s.OpaqueSource != "" {
+		query.Set("source", s.OpaqueSource)
+		setSeconds("duration", s.Duration)
+	} else {
+		setSeconds("exact_duration", s.Duration)
+		setSeconds("keyframe_interval", s.KeyframeInterval)
+	}
+	if s.Discontinuity {
+		query.Set("discontinuity", "true")
+	}
+	return strings.TrimSuffix("?"+query.Encode(), "?")
 }
 
 // Publisher is one broadcast. It is not safe for concurrent use.
@@ -98,16 +123,12 @@ func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
 func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int64, err error) {
 	upload := request{
 		method:      http.MethodPut,
-		path:        p.getBroadcastPath() + "/" + strconv.FormatInt(p.nextIndex, 10),
+		path:        p.getBroadcastPath() + "/" + strconv.FormatInt(p.nextIndex, 10) + segment.encodeQuery(),
 		contentType: "video/mp2t",
 		body:        segment.Data,
 	}
 	if segment.OpaqueSource != "" {
 		upload.contentType = "application/octet-stream"
-		upload.path += "?" + url.Values{
-			"duration": {strconv.FormatFloat(segment.Duration.Seconds(), 'f', -1, 64)},
-			"source":   {segment.OpaqueSource},
-		}.Encode()
 	}
 	attempt, err := p.sendUntilAnswered(ctx, upload)
 	if err != nil {

@@ -179,13 +179,17 @@ func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
 	return s.emitReadySegments(false)
 }
 
-// Flush ends the stream and emits what is left. It fails if the stream held no usable video.
+// Flush emits what is left, and fails if the stream has held no usable video. Frames written after
+// it follow a discontinuity.
 func (s *Segmenter) Flush() error {
 	s.endTimeline()
-	if err := s.emitReadySegments(true); err != nil || s.output.index > 0 {
+	if err := s.emitReadySegments(true); err != nil {
 		return err
 	}
 	switch {
+	case s.output.index > 0:
+		s.audio.discard(len(s.audio.frames))
+		return nil
 	case s.hasVideo:
 		return errors.New("stream ended before its first keyframe")
 	case len(s.audio.frames) > 0:

@@ -131,5 +131,3 @@ func (s *server) serveRemoval(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	}
 }
-
-func (s *server) disconnectPublishers() {}

@@ -36,6 +36,9 @@ func (s *server) listen() error {
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
 		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.newPublicHandler()),
 		s.serveHTTP("viewer", addresses.Viewer, nil, maxClientStreams, s.newViewerHandler()),
+		s.serveRTMP("rtmp", addresses.RTMP, nil),
+		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
+		s.serveSRT(addresses.SRT),
 	)
 }
 

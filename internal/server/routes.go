@@ -35,6 +35,7 @@ func (s *server) newPublicHandler() http.Handler {
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.origin.RegisterRoutes(router)
+	s.ingest.RegisterRoutes(router)
 	s.dispatcher.RegisterRoutes(router)
 	s.admin.RegisterRoutes(router)
 	router.HandleFunc("GET /v1/status", s.admin.RequireAdmin(s.serveStatus))

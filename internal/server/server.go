@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/controller"
 	"github.com/pocket-arena/sparecast/internal/dispatch"
+	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/membership"
 	"github.com/pocket-arena/sparecast/internal/metadata"
 	"github.com/pocket-arena/sparecast/internal/origin"
@@ -46,12 +47,14 @@ type server struct {
 	shards     *shard.Manager
 	router     *routing.Router
 	origin     *origin.Origin
+	ingest     *ingest.Service
 	admin      *admin.Handler
 	webhooks   *webhook.Sender // Nil without a webhook URL.
 
-	isStarted atomic.Bool
-	wasReady  atomic.Bool
-	drain     drainState
+	isStarted    atomic.Bool
+	wasReady     atomic.Bool
+	drain        drainState
+	liveChannels liveChannelCache
 
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
 	lifetime context.Context

@@ -24,7 +24,7 @@ type serverReport struct {
 var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/report")
 
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
-	return serverReport{
+	return serverReport{PublisherCount: s.ingest.CountPublishers(),
 		Shards:          s.shards.GetStatistics(),
 		WorkerCount:     s.dispatcher.GetStatus().Load.WorkerCount,
 		UnderReplicated: s.replica.GetStatus().UnderReplicated,

@@ -1,0 +1,70 @@
+package publisher
+
+import (
+	"errors"
+	"io"
+
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/segmenter"
+)
+
+// StreamSource is a Source that cuts MPEG-TS as a server would.
+type StreamSource struct {
+	reader    io.Reader
+	rewind    func() error
+	segmenter *segmenter.Segmenter
+	demuxer   *mpegts.Demuxer
+	buffer    []byte
+	ready     []Segment
+	endError  error // io.EOF or a failure, returned once ready is empty.
+}
+
+// NewStreamSource returns a source that reads reader to its end. If rewind is not nil, it is called
+// there and reading starts again, after a discontinuity.
+func NewStreamSource(reader io.Reader, rewind func() error) (*StreamSource, error) {
+	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
+	var err error
+	source.segmenter, err = segmenter.New(segmenter.Options{OnSegment: func(segment segmenter.Segment) error {
+		source.ready = append(source.ready, Segment{
+			Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
+		})
+		return nil
+	}})
+	source.demuxer = mpegts.NewDemuxer(source.segmenter)
+	return source, err
+}
+
+// ReadSegment implements Source.
+func (s *StreamSource) ReadSegment() (Segment, error) {
+	for len(s.ready) == 0 && s.endError == nil {
+		s.endError = s.readMore()
+	}
+	if len(s.ready) == 0 {
+		return Segment{}, s.endError
+	}
+	segment := s.ready[0]
+	s.ready = s.ready[1:]
+	return segment, nil
+}
+
+func (s *StreamSource) readMore() error {
+	count, readErr := s.reader.Read(s.buffer)
+	if _, err := s.demuxer.Write(s.buffer[:count]); err != nil {
+		return err
+	}
+	if !errors.Is(readErr, io.EOF) {
+		return readErr
+	}
+	// A recording that was interrupted ends inside a packet; its complete frames are still usable.
+	if err := s.demuxer.Flush(); err != nil && !errors.Is(err, mpegts.ErrTruncated) {
+		return err
+	}
+	if err := s.segmenter.Flush(); err != nil {
+		return err
+	}
+	if s.rewind == nil {
+		return io.EOF
+	}
+	s.demuxer = mpegts.NewDemuxer(s.segmenter)
+	return s.rewind()
+}
