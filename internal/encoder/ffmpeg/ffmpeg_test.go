@@ -89,7 +89,7 @@ func buildRequest(t testing.TB, segments [][]byte, index int, output media.Outpu
 // decodeFrameNumbers returns the number, modulo 25, that numberedFrames gave each frame.
 func decodeFrameNumbers(t *testing.T, segment []byte) (numbers []int) {
 	t.Helper()
-	for pixels := range slices.Chunk(runFFmpeg(t, segment, "-i - -an -fps_mode passthrough -vf scale=2:2 -f rawvideo -"), 6) {
+	for pixels := range slices.Chunk(runFFmpeg(t, segment, "-i - -an -fps_mode passthrough -enc_time_base 1:90000 -vf scale=2:2 -f rawvideo -"), 6) {
 		numbers = append(numbers, int(math.Round((float64(pixels[0])-24)/8)))
 	}
 	return numbers
