@@ -13,12 +13,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
 	"github.com/pocket-arena/sparecast/internal/worker"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
-const joinTokenVariable = "SPARECAST_JOIN_TOKEN"
+const (
+	joinTokenVariable = "SPARECAST_JOIN_TOKEN"
+	maxDefaultThreads = 4
+)
 
 type workerFlags struct {
 	servers        []string
@@ -28,6 +33,7 @@ type workerFlags struct {
 	slots          int
 	gracePeriod    time.Duration
 	allowPlaintext bool
+	ffmpeg         ffmpeg.Options
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -51,6 +57,13 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&settings.slots, "slots", 0, "number of concurrent encodes (default: the number of available cores)")
 	flags.DurationVar(&settings.gracePeriod, "grace-period", 5*time.Second, "time between SIGTERM and the loss of the machine")
 	flags.BoolVar(&settings.allowPlaintext, "allow-plaintext", false, "allow http:// addresses other than loopback, which exposes the join token")
+	flags.StringVar(&settings.ffmpeg.Program, "ffmpeg-program", ffmpeg.DefaultProgram, "path of FFmpeg 5.1 or later")
+	flags.StringVar(&settings.ffmpeg.Codec, "ffmpeg-codec", ffmpeg.DefaultCodec, "FFmpeg's H.264 encoder, such as h264_nvenc")
+	flags.IntVar(&settings.ffmpeg.Threads, "ffmpeg-threads", 0, "threads per encode (default: the cores per slot, at most 4)")
+	flags.StringSliceVar(&settings.ffmpeg.InputArguments, "ffmpeg-input-args", nil, "comma-separated arguments before -i")
+	flags.StringSliceVar(&settings.ffmpeg.OutputArguments, "ffmpeg-output-args", nil, "comma-separated output arguments, which override the built-in ones")
+	flags.StringVar(&settings.ffmpeg.Filter, "ffmpeg-filter", "", "video filters after scaling, such as format=nv12,hwupload")
+	flags.BoolVar(&settings.ffmpeg.KeepsPriority, "ffmpeg-keep-priority", false, "run FFmpeg at the worker's CPU priority, not only on idle cycles")
 	_ = command.MarkFlagRequired("server") // Fails only for an undefined flag.
 	return command
 }
@@ -80,7 +93,7 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 		JoinToken:  os.Getenv(joinTokenVariable),
 		Name:       f.name,
 		Slots:      f.slots,
-		NewEncoder: synthetic.NewFromSettings,
+		NewEncoder: f.newEncoder,
 		Proxy:      transport.Proxy,
 		TLSConfig:  transport.TLSClientConfig,
 	}
@@ -97,7 +110,18 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	if options.Slots == 0 {
 		options.Slots = min(runtime.GOMAXPROCS(0), workerproto.MaxSlots)
 	}
+	if f.ffmpeg.Threads == 0 {
+		f.ffmpeg.Threads = min(max(runtime.GOMAXPROCS(0)/options.Slots, 1), maxDefaultThreads)
+	}
 	return options, nil
+}
+
+// newEncoder implements encoder.Factory.
+func (f *workerFlags) newEncoder(settings encoder.Settings) (encoder.Encoder, error) {
+	if settings.Kind == encoder.KindFFmpeg {
+		return ffmpeg.NewFromSettings(settings, f.ffmpeg)
+	}
+	return synthetic.NewFromSettings(settings)
 }
 
 var hostLabelPattern = regexp.MustCompile(`[A-Za-z0-9][A-Za-z0-9-]{0,47}`)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -51,13 +52,14 @@ type Config struct {
 
 // Encoder selects what workers run.
 type Encoder struct {
-	Kind      string            `yaml:"kind"`
-	Synthetic synthetic.Options `yaml:"synthetic"`
+	Kind      string                `yaml:"kind"`
+	FFmpeg    ffmpeg.ClusterOptions `yaml:"ffmpeg"`
+	Synthetic synthetic.Options     `yaml:"synthetic"`
 }
 
 // GetSettings returns what a server sends to its workers.
 func (e Encoder) GetSettings() encoder.Settings {
-	optionsByKind := map[string]any{EncoderSynthetic: e.Synthetic, EncoderFFmpeg: struct{}{}}
+	optionsByKind := map[string]any{EncoderSynthetic: e.Synthetic, EncoderFFmpeg: e.FFmpeg}
 	options, _ := json.Marshal(optionsByKind[e.Kind]) // The options have no field that can fail.
 	return encoder.Settings{Kind: e.Kind, Options: string(options)}
 }
@@ -149,7 +151,7 @@ func NewDefault() Config {
 		Version:         Version,
 		DataDirectory:   "data",
 		ShardCount:      64,
-		Encoder:         Encoder{Synthetic: synthetic.Options{RoundsPerPixel: 1}},
+		Encoder:         Encoder{FFmpeg: ffmpeg.ClusterOptions{Preset: ffmpeg.DefaultPreset}, Synthetic: synthetic.Options{RoundsPerPixel: 1}},
 		Ladder:          media.NewDefaultLadder(),
 		Retention:       2 * time.Minute,
 		ReconnectWindow: 30 * time.Second,

@@ -22,6 +22,10 @@ shard_count: 64
 encoder:
   # Required: ffmpeg makes playable video; synthetic only burns CPU, for tests.
   kind: ""
+  # The codec and other arguments depend on the machine: see 'sparecast worker --help'.
+  ffmpeg:
+    # x264 preset, from ultrafast to slow. A slower one gives a better picture for more CPU.
+    preset: veryfast
   synthetic:
     # Computation per output pixel; one round takes about 5 CPU cycles.
     rounds_per_pixel: 1

@@ -31,6 +31,8 @@ func (c Config) Validate() error {
 	v.require(c.Encoder.Kind == EncoderFFmpeg || c.Encoder.Kind == EncoderSynthetic,
 		"encoder.kind is %q, expected %s or %s", c.Encoder.Kind, EncoderFFmpeg, EncoderSynthetic)
 	requireRange(v, "encoder.synthetic.rounds_per_pixel", c.Encoder.Synthetic.RoundsPerPixel, 1, 1000)
+	presetErr := c.Encoder.FFmpeg.Validate()
+	v.require(presetErr == nil, "encoder.ffmpeg.%w", presetErr)
 	requireRange(v, "shard_count", c.ShardCount, 1, 1024)
 	requireRange(v, "retention", c.Retention, time.Second, 24*time.Hour)
 	requireRange(v, "reconnect_window", c.ReconnectWindow, time.Second, time.Hour)

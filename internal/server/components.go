@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/controller"
 	"github.com/pocket-arena/sparecast/internal/dispatch"
 	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
 	"github.com/pocket-arena/sparecast/internal/membership"
 	"github.com/pocket-arena/sparecast/internal/metadata"
@@ -96,9 +97,11 @@ func (s *server) buildStorage() (err error) {
 	return nil
 }
 
+var validators = map[string]encoder.Validator{encoder.KindFFmpeg: ffmpeg.Validate, encoder.KindSynthetic: synthetic.Validate}
+
 func (s *server) buildScheduling() (err error) {
 	s.dispatcher, err = dispatch.New(dispatch.Options{
-		Secret: []byte(s.secrets.ClusterSecret), Encoder: encoder.Settings{Kind: s.config.Encoder.Kind}, Validate: synthetic.Validate,
+		Secret: []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Validate: validators[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		Logger: s.logger, Registerer: s.metrics,
 	})

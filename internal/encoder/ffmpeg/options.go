@@ -15,7 +15,6 @@ const (
 	DefaultProgram = "ffmpeg"
 	DefaultCodec   = "libx264"
 	DefaultPreset  = "veryfast"
-	DefaultThreads = 1
 
 	defaultTimeout = 30 * time.Second
 	maxThreads     = 64
@@ -27,7 +26,7 @@ var presets = []string{"ultrafast", "superfast", "veryfast", "faster", "fast", "
 // FFmpeg's arguments can read and write files, and a worker's machine belongs to someone else.
 type ClusterOptions struct {
 	// Preset is the x264 preset. Other codecs ignore it.
-	Preset string `json:"preset,omitempty"`
+	Preset string `json:"preset" yaml:"preset"`
 }
 
 // Validate checks that the preset is known or empty.
@@ -38,12 +37,6 @@ func (o ClusterOptions) Validate() error {
 	return nil
 }
 
-// BuildSettings returns what a server sends to its workers.
-func (o ClusterOptions) BuildSettings() encoder.Settings {
-	options, _ := json.Marshal(o) // A struct of strings always marshals.
-	return encoder.Settings{Kind: encoder.KindFFmpeg, Options: string(options)}
-}
-
 // Options configure the encoder. All but ClusterOptions are decided on the worker's machine.
 type Options struct {
 	ClusterOptions
@@ -51,7 +44,7 @@ type Options struct {
 	Program string
 	// Codec is an H.264 encoder of FFmpeg, such as h264_nvenc.
 	Codec string
-	// Threads is the number of threads that decode, and that encode, one job.
+	// Threads is the number of threads that decode, and that encode, one job. 0 selects 1.
 	Threads int
 	// InputArguments precede -i; OutputArguments follow the built-in output options and so override them.
 	InputArguments, OutputArguments []string
@@ -65,7 +58,7 @@ type Options struct {
 
 func (o *Options) complete() error {
 	o.Program, o.Codec, o.Preset = cmp.Or(o.Program, DefaultProgram), cmp.Or(o.Codec, DefaultCodec), cmp.Or(o.Preset, DefaultPreset)
-	o.Threads, o.Timeout = cmp.Or(o.Threads, DefaultThreads), cmp.Or(o.Timeout, defaultTimeout)
+	o.Threads, o.Timeout = cmp.Or(o.Threads, 1), cmp.Or(o.Timeout, defaultTimeout)
 	if o.Threads < 1 || o.Threads > maxThreads {
 		return fmt.Errorf("threads is %d, expected 1 to %d", o.Threads, maxThreads)
 	}
