@@ -88,7 +88,10 @@ func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
 			s.addJobs(m.options.Dispatcher, s.channels[record.Channel].log.GetJobs(record.Sequence))
 		case playlist.KindEntry:
 			s.closeJob(m.options.Dispatcher, record.GetJobID())
+		case playlist.KindClose, playlist.KindTimeout:
+			m.options.Dispatcher.RemoveChannel(record.Channel)
 		case playlist.KindDelete:
+			m.options.Dispatcher.RemoveChannel(record.Channel)
 			for id := range s.openJobs {
 				if id.Channel == record.Channel {
 					s.closeJob(m.options.Dispatcher, id)

@@ -40,6 +40,8 @@ type Dispatcher interface {
 	Admit(settings channel.Channel, info media.SegmentInfo, outputs []media.Output) int
 	AddJob(newJob job.Job)
 	CloseJob(id job.ID)
+	// RemoveChannel says that this server expects no more segments of the channel.
+	RemoveChannel(id channel.ID)
 }
 
 // Registry provides the channels' settings.
@@ -155,6 +157,9 @@ func (m *Manager) release(s *shard, reason string) {
 	defer s.mutex.Unlock()
 	s.isReleased = true
 	close(s.released)
+	for id := range s.channels {
+		m.options.Dispatcher.RemoveChannel(id)
+	}
 	var lastDeadline time.Duration
 	for _, deadline := range s.openJobs {
 		lastDeadline = max(lastDeadline, deadline)
