@@ -20,6 +20,7 @@ type Status struct {
 	// AgeSeconds is the time since this server received the status: at most 1 while the controller answers.
 	AgeSeconds float64       `json:"age_seconds"`
 	Line       shedding.Line `json:"line"`
+	ShedShare  float64       `json:"shed_share"` // Of the demand for Line.Rendition.
 	Capacity   float64       `json:"capacity"`
 	Demand     float64       `json:"demand"`   // Of the full ladder.
 	Admitted   float64       `json:"admitted"` // The part of Demand that Line does not shed.
@@ -46,7 +47,7 @@ type ServerStatus struct {
 
 func buildStatus(view *cluster.View, totals shedding.Status, servers map[cluster.ServerID]dispatch.Status) *Status {
 	status := &Status{
-		Line: totals.Line, Capacity: totals.Capacity, Demand: totals.Demand, Admitted: totals.Admitted,
+		Line: totals.Line, ShedShare: totals.ShedShare, Capacity: totals.Capacity, Demand: totals.Demand, Admitted: totals.Admitted,
 		ChannelCount: totals.ChannelCount, WorkerCount: totals.WorkerCount, SlotCount: totals.SlotCount,
 		Pools: []scheduler.PoolStatus{},
 	}

@@ -31,8 +31,8 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 	// Those that drain first move first, so that the destination gets them soon.
 	slices.SortStableFunc(candidates, func(a, b *worker) int { return cmp.Compare(s.estimateDrain(a), s.estimateDrain(b)) })
 	for _, w := range candidates {
-		// Moving a worker of more than twice the remainder would increase the imbalance.
-		if workerCapacity := s.estimateCapacity(w); workerCapacity < 2*capacity {
+		// A worker of twice the remainder would only reverse the imbalance, and be moved back.
+		if workerCapacity := s.estimateCapacity(w); workerCapacity < 1.5*capacity {
 			capacity -= workerCapacity
 			w.destination = destination
 			s.updateWorker(w)

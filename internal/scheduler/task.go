@@ -16,6 +16,9 @@ const (
 	// burstAllowance is how far a channel's media time may run ahead of real time before its
 	// higher renditions yield to all other channels' jobs.
 	burstAllowance = 3 * media.MaxSegmentDuration
+	// maxBurstWait is how long such a job waits for an idle worker. After a segment duration, the
+	// result of a later segment would close it anyway.
+	maxBurstWait = media.TargetDuration / 2
 	// expiryDelay is how long a job outlives its deadline if the caller does not close it. A result
 	// that was accepted in time is reported only after its commit.
 	expiryDelay = 2 * time.Second
@@ -50,9 +53,7 @@ type channelJobs struct {
 type segmentJobs struct {
 	sequence int64
 	isBurst  bool
-	// hasGap is set once a job of a burst has closed unserved. The higher renditions then do not start.
-	hasGap  bool
-	holders []*worker // Workers that were given one of the jobs, and so fetch the source.
+	holders  []*worker // Workers that were given one of the jobs, and so fetch the source.
 }
 
 // AddJob opens a job. A job that is already open or past its deadline is ignored.
@@ -78,7 +79,8 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 func (c *channelJobs) addSegmentJob(now time.Duration, j *job.Job) *segmentJobs {
 	c.taskCount++
 	if c.latest == nil || c.latest.sequence != j.ID.Sequence {
-		pacedUntil := max(c.pacedUntil, now) + j.Info.Duration
+		// The discount lets a real-time source regain its allowance after a burst.
+		pacedUntil := max(c.pacedUntil, now) + j.Info.Duration*7/8
 		c.latest = &segmentJobs{sequence: j.ID.Sequence, isBurst: pacedUntil > now+burstAllowance}
 		if !c.latest.isBurst {
 			c.pacedUntil = pacedUntil
@@ -98,9 +100,6 @@ func (s *Scheduler) CloseJob(now time.Duration, id job.ID) {
 func (s *Scheduler) closeTask(t *task) {
 	t.isClosed = true
 	delete(s.tasks, t.ID)
-	if t.queue == &s.burstQueue {
-		t.segment.hasGap = true
-	}
 	if t.queue != nil {
 		t.queue.removeTask(t)
 	}
@@ -155,7 +154,8 @@ func (s *Scheduler) abandonInfeasibleJobs() {
 	abandon := func(queue *taskQueue) {
 		for len(queue.tasks) > 0 {
 			t := queue.tasks[0]
-			if s.now+s.estimateShortestEncode(s.getWork(t), s.tiers.topSpeed) < t.Deadline {
+			isStaleBurst := queue == &s.burstQueue && s.now-t.queuedAt > maxBurstWait
+			if !isStaleBurst && s.now+s.estimateShortestEncode(s.getWork(t), s.tiers.topSpeed) < t.Deadline {
 				return
 			}
 			t.isAbandoned = true

@@ -46,7 +46,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		Renditions: make([]admin.RenditionStatus, len(s.config.Ladder)),
 	}
 	if load.Line.IsShedding() {
-		status.CutLine = admin.CutLine{Rendition: s.config.Ladder.GetName(load.Line.Rendition)}
+		status.CutLine = admin.CutLine{Rendition: s.config.Ladder.GetName(load.Line.Rendition), ShedShare: load.ShedShare}
 	}
 	for _, pool := range s.registry.GetPools() {
 		poolStatus := admin.PoolStatus{Pool: pool}

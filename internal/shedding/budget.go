@@ -12,11 +12,14 @@ const (
 	// While no job waits, a low capacity figure means that workers are not measured yet.
 	minBacklog = 100 * time.Millisecond
 	// deadband is the relative difference between admitted work and budget that moves the line.
-	deadband = 0.006
+	deadband         = 0.006
+	unstableDeadband = 0.02
 	// overloadFactor is the ratio of admitted work to capacity that indicates a loss of workers.
 	overloadFactor = 1.05
 	// swingFactor is the ratio by which capacity must rise and then fall to count as unstable.
 	swingFactor = 1.12
+	// swingWorkerCount is added to that amplitude, because one moving worker is a large part of a small pool.
+	swingWorkerCount = 4
 	// instabilityMemory is how long one swing keeps capacity unstable.
 	instabilityMemory = time.Minute
 	// farBelowFactor is the possible gain that justifies a restore soon after a loss.
@@ -47,9 +50,9 @@ type budgetState struct {
 	tuning Tuning
 	// capacities is sampled only during a shortfall. At other times idle and unmeasured workers
 	// make the capacity an underestimate.
-	capacities history
-	backlogs   history
-	efficiency float64
+	capacities        history
+	backlogs, demands history
+	efficiency        float64
 	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
 	cautiousUntil, unstableUntil time.Duration
 	overloadedAt, abandonedAt    time.Duration
@@ -59,7 +62,7 @@ func newBudgetState(tuning Tuning) budgetState {
 	retention := max(tuning.RestoreHold, tuning.FastRestoreHold, media.TargetDuration)
 	return budgetState{
 		tuning: tuning, efficiency: 1,
-		capacities: history{retention: retention}, backlogs: history{retention: retention},
+		capacities: history{retention: retention}, backlogs: history{retention: retention}, demands: history{retention: settlingTime},
 	}
 }
 
@@ -71,12 +74,18 @@ func (b *budgetState) inheritLimit(now time.Duration, total totals) {
 
 func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, isShedding bool) budgetRange {
 	hasBacklog := total.backlog > total.capacity*minBacklog.Seconds() || total.abandonedWork > 0
-	if hasBacklog && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor {
+	// While a cluster starts, the figures change because costs and speeds are being learned.
+	b.demands.addSample(now, total.demand)
+	isStarting := b.demands.findMinimum(now-settlingTime) < total.demand/4
+	if isStarting {
+		b.capacities.removeBefore(now - b.tuning.FastRestoreHold)
+		b.overloadedAt = now
+	} else if hasBacklog && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor {
 		b.overloadedAt, b.cautiousUntil = now, now+b.tuning.RestoreHold
 	}
 	if isShedding || hasBacklog {
 		b.capacities.addSample(now, total.capacity)
-		if total.capacity < total.demand && b.capacities.hasSwing(total.capacity, swingFactor) {
+		if total.capacity < total.demand && b.capacities.hasSwing(total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) {
 			b.unstableUntil = now + instabilityMemory
 		}
 	}
@@ -85,19 +94,21 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 
 	// Channels with aligned phases fill the queue once per segment. Only the part that outlasts
 	// a segment duration, or a swing of unstable capacity, is overload.
-	backlogWindow := media.TargetDuration
+	backlogWindow, tolerance := media.TargetDuration, deadband
 	if now < b.unstableUntil {
-		backlogWindow = max(backlogWindow, b.tuning.RestoreHold/2)
+		backlogWindow, tolerance = max(backlogWindow, b.tuning.RestoreHold/2), unstableDeadband
 	}
 	excessBacklog := b.backlogs.findMinimum(now-backlogWindow) - total.capacity*b.tuning.TargetBacklog.Seconds()
 	b.updateEfficiency(now, elapsed, total, excessBacklog)
-	target := capacity * b.tuning.Utilization * b.efficiency
+	// The relative fluctuation of a server's queue shrinks with the square root of its slot count.
+	utilization := b.tuning.Utilization * (1 - b.tuning.SafetyFactor/math.Sqrt(max(1, total.slotsPerServer)))
+	target := capacity * utilization * b.efficiency
 	if b.tuning.DrainTime > 0 && excessBacklog > 0 {
 		target -= min(excessBacklog/b.tuning.DrainTime.Seconds(), target/4)
 	}
-	budget := budgetRange{restoreBelow: target * (1 - deadband), target: target, shedAbove: math.Inf(1)}
+	budget := budgetRange{restoreBelow: target * (1 - tolerance), target: target, shedAbove: math.Inf(1)}
 	if hasBacklog {
-		budget.shedAbove = (target + total.unprovenCapacity) * (1 + deadband)
+		budget.shedAbove = (target + total.unprovenCapacity) * (1 + tolerance)
 	}
 	return budget
 }

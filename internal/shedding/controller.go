@@ -28,6 +28,8 @@ type Options struct {
 type Tuning struct {
 	// Utilization is the share of the capacity that is admitted while jobs do not queue up, in (0, 1].
 	Utilization float64 `yaml:"utilization"`
+	// SafetyFactor, divided by the square root of the slots per server, is left unused besides. It is in [0, 1).
+	SafetyFactor float64 `yaml:"safety_factor"`
 	// RestoreHold is how long capacity must have lasted before it is used, once it has proven unstable.
 	RestoreHold time.Duration `yaml:"restore_hold"`
 	// FastRestoreHold applies instead while capacity has not proven unstable.
@@ -45,7 +47,8 @@ type Tuning struct {
 // NewDefaultTuning returns the parameters that the product uses.
 func NewDefaultTuning() Tuning {
 	return Tuning{
-		Utilization:     0.985,
+		Utilization:     0.992,
+		SafetyFactor:    0.25,
 		RestoreHold:     20 * time.Second,
 		FastRestoreHold: 500 * time.Millisecond,
 		Overcommit:      0.5,
@@ -53,29 +56,6 @@ func NewDefaultTuning() Tuning {
 		DrainTime:       5 * time.Second,
 		Rebalancing:     true,
 	}
-}
-
-// Status is the controller's view of the cluster. Capacity and demand are work per second.
-type Status struct {
-	Line         Line           `json:"line"`
-	Capacity     float64        `json:"capacity"`
-	Demand       float64        `json:"demand"`
-	Admitted     float64        `json:"admitted"`
-	Backlog      float64        `json:"backlog"`
-	ChannelCount int            `json:"channel_count"`
-	WorkerCount  int            `json:"worker_count"`
-	SlotCount    int            `json:"slot_count"`
-	Servers      []ServerStatus `json:"servers"`
-}
-
-// ServerStatus is one server's part of a Status.
-type ServerStatus struct {
-	Server       cluster.ServerID `json:"server"`
-	Capacity     float64          `json:"capacity"` // Includes workers on their way to the server.
-	Demand       float64          `json:"demand"`
-	Admitted     float64          `json:"admitted"`
-	ChannelCount int              `json:"channel_count"`
-	WorkerCount  int              `json:"worker_count"`
 }
 
 type serverState struct {
@@ -107,6 +87,9 @@ func NewController(options Options) (*Controller, error) {
 	t := *cmp.Or(options.Tuning, new(NewDefaultTuning()))
 	if !(t.Utilization > 0 && t.Utilization <= 1 && t.Overcommit >= 0 && t.Overcommit <= 1) {
 		return nil, fmt.Errorf("utilization %v must be in (0, 1], and overcommit %v in [0, 1]", t.Utilization, t.Overcommit)
+	}
+	if !(t.SafetyFactor >= 0 && t.SafetyFactor < 1) {
+		return nil, fmt.Errorf("safety factor %v is outside [0, 1)", t.SafetyFactor)
 	}
 	if min(t.RestoreHold, t.FastRestoreHold, t.TargetBacklog, t.DrainTime) < 0 {
 		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)
@@ -172,11 +155,11 @@ func (c *Controller) decide(now time.Duration) {
 
 // totals sums the latest reports.
 type totals struct {
-	capacity, unprovenCapacity float64
-	demand, admitted           float64
-	backlog, abandonedWork     float64
-	slotsPerServer             float64
-	isLineApplied              bool // Whether admitted was measured under the current line.
+	capacity, unprovenCapacity  float64
+	demand, admitted            float64
+	backlog, abandonedWork      float64
+	workerCount, slotsPerServer float64
+	isLineApplied               bool // Whether admitted was measured under the current line.
 }
 
 func (c *Controller) sumReports() totals {
@@ -199,6 +182,7 @@ func (c *Controller) sumReports() totals {
 		total.backlog += server.Load.Backlog
 		total.abandonedWork += server.abandonedWork
 		total.slotsPerServer += float64(server.Load.SlotCount) / float64(len(c.servers))
+		total.workerCount += float64(server.Load.WorkerCount)
 		total.isLineApplied = total.isLineApplied && server.Line == c.line
 		server.abandonedWork = 0
 	}
@@ -220,24 +204,4 @@ func (c *Controller) moveLine(total totals, budget budgetRange) {
 	if line := findLine(groups, budget.target); line.shedsMoreThan(c.line) == mustShed {
 		c.line = line
 	}
-}
-
-// GetStatus returns the sums of the latest reports.
-func (c *Controller) GetStatus() Status {
-	status := Status{Line: c.line, Servers: make([]ServerStatus, 0, len(c.servers))}
-	for _, server := range c.servers {
-		capacity := server.Load.Capacity + server.incoming
-		status.Servers = append(status.Servers, ServerStatus{
-			Server: server.Server, Capacity: capacity, Demand: server.Demand, Admitted: server.Admitted,
-			ChannelCount: server.ChannelCount, WorkerCount: server.Load.WorkerCount,
-		})
-		status.Capacity += capacity
-		status.Demand += server.Demand
-		status.Admitted += server.Admitted
-		status.Backlog += server.Load.Backlog
-		status.ChannelCount += server.ChannelCount
-		status.WorkerCount += server.Load.WorkerCount
-		status.SlotCount += server.Load.SlotCount
-	}
-	return status
 }

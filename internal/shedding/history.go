@@ -17,10 +17,14 @@ type sample struct {
 }
 
 func (h *history) addSample(now time.Duration, value float64) {
-	for len(h.samples) > 0 && h.samples[0].at < now-h.retention {
+	h.removeBefore(now - h.retention)
+	h.samples = append(h.samples, sample{now, value})
+}
+
+func (h *history) removeBefore(limit time.Duration) {
+	for len(h.samples) > 0 && h.samples[0].at < limit {
 		h.samples = h.samples[1:]
 	}
-	h.samples = append(h.samples, sample{now, value})
 }
 
 // findMinimum returns the smallest sample since the given instant, or +Inf if there is none.
