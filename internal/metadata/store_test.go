@@ -157,6 +157,8 @@ func TestSnapshotsAndCompaction(t *testing.T) {
 		_, err := servers[0].endpoints[0].readRange(t.Context(), &pb.RangeRequest{Key: []byte("key/"), Revision: writerCount * commitCount})
 		return err != nil && strings.Contains(err.Error(), "compacted")
 	})
+	lagging := &watcher{store: servers[0].Store, prefix: "key/", revision: 2, stalledLimit: maxStalledCount}
+	require.ErrorIs(t, lagging.follow(t.Context(), servers[0].endpoints[0]), errCompacted)
 }
 
 func TestChangingMembers(t *testing.T) {

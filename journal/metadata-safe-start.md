@@ -1,0 +1,65 @@
+# Starting an etcd member whose disk may be old or empty
+
+Figures are from a 32 vCPU AMD EPYC VM shared with other load (load average 10 to 80), on loopback.
+
+## The problem
+
+A server may return with an empty disk or an old copy, and no operator may be needed. A Raft voter
+that forgets what it acknowledged can help elect a leader that lacks committed entries.
+`TestStaleMajorityWaitsForNewestLog` builds that case. With the selection deliberately changed to
+the oldest log, it fails with "counter is 10 after the commit of 35".
+
+With a live quorum the answer is the usual one: remove, add as a learner, promote. The hard part is
+the start without a quorum. The first three options were rejected by reading etcd 3.7.4, not by experiment.
+
+| Option | Finding |
+| --- | --- |
+| `ForceNewCluster` on the newest log | It discards entries above the persisted commit index, which is not synced, so it can drop acknowledged writes. It then serves writes with one voter. It would remove all voters if the member is a learner. |
+| Restart only a quorum, with the old identities | Safe if the quorum includes the newest log, but an old disk may hold an identity that was since removed, and a wiped one has none. It needs a second path for those. |
+| Join through etcd's "existing cluster" handshake | It takes the member ID from whichever peer answers first, possibly a lagging one. It waits seconds on a paused peer, and fails until the cluster version is decided. |
+| **Append configuration entries to the newest log** | Chosen. One path covers the first start, power loss, changed URLs and giving up on members. |
+
+The source marks its whole log as committed, and replaces every other member by a new, empty voter.
+An identity is never reused, so no voter has forgotten anything. An empty voter cannot campaign, and
+the source cannot commit until a majority has its whole log. A joiner writes its own empty log with
+the identity it was given, so there is no handshake. The server's ID is the high half of the member
+ID, so a log alone tells which identity belongs to which server.
+
+The price is a dependency on etcd's exported WAL package, and a copy of the database at every
+restart. From the process start to voting took a median of 229 ms with an almost empty database, and
+1.6 and 2.8 s with 220 MB under 2,500 puts/s. Restarting all three at that size took 4.6 s.
+
+## Races
+
+- Reports arrive at different times. The source fetches them twice and compares a random stop ID,
+  which proves that all members were stopped at one instant.
+- A removal proposed without a quorum would stay in the log, and a recovery would commit it. The
+  leader therefore does a linearizable read first, and never goes below two voters.
+- A joiner keeps its previous directory until it has caught up, so an interrupted rejoin loses no copy.
+- etcd answers 403 to a message for a previous identity at the same URL, and the sender takes that as
+  its own removal. The peer handler turns it into 503.
+
+## What failed
+
+- The first start restarted itself eleven times in one run. An empty voter knows no configuration,
+  concluded that no quorum could form, and stopped before the first election. Now the question is
+  whether any member can be elected.
+- Two of eight random schedules (25 rounds each) ended in a permanent stall, both with five members.
+  A learner has no election timeout, so it reported its dead leader forever, and never stopped for the
+  recovery. Now only a member's claim to lead counts. Six schedules of 30 rounds then passed, including both seeds.
+- In 4 of 25 graceful stops the stall was 580 to 730 ms. The successor was chosen from cached reports.
+  With fresh reports the maximum of 25 was 48 ms.
+
+## Surviving a disk error
+
+etcd ends the process through its logger. A zap hook instead ends the calling goroutine and tells the
+supervisor. That goroutine may hold locks, so `embed.Etcd.Close` could hang with its sockets
+open. The package therefore uses `etcdserver` directly and owns the listeners. The test sets
+`RLIMIT_FSIZE` to 0 on the leader, then on all members, and checks that no process exits.
+
+## Calls
+
+The local member is called in process. With all members in one process on 4 threads, a read cost 0.31 ms
+of CPU through a local follower and 0.58 ms through gRPC to the leader (one run; with 32 threads 1.0
+and 1.7 ms). The profile is dominated by the Raft messages of each read, so further savings must come
+from sharing reads among requests. Lease reads would avoid those messages, but trust clocks.
