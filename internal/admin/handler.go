@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/httpapi"
@@ -22,6 +23,9 @@ const (
 	maxBodySize     = 16 << 10
 	maxBulkBodySize = 128 << 20
 )
+
+// requestTimeout bounds a request from its headers to the end of its response.
+const requestTimeout = 5 * time.Minute
 
 // Describer asks a channel's owner for its recent segments.
 type Describer interface {
@@ -71,6 +75,9 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"POST /v1/restore":                       h.restoreBackup,
 	} {
 		router.HandleFunc(pattern, h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
+			// These fail only on a writer without a connection.
+			controller, deadline := http.NewResponseController(w), time.Now().Add(requestTimeout)
+			_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
 			switch status, body, err := serve(r); {
 			case err != nil:
 				writeError(w, err)

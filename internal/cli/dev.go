@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -44,6 +46,8 @@ func newDevCommand() *cobra.Command {
 			if settings.encoder == config.EncoderFFmpeg && !command.Flags().Changed("channels") {
 				settings.channelCount = 1
 			}
+			// A cluster's encoder cannot change, so each has its own default directory.
+			settings.dataDirectory = cmp.Or(settings.dataDirectory, filepath.Join("data", settings.encoder))
 			if err := runDev(command.Context(), command.OutOrStdout(), &settings); command.Context().Err() == nil {
 				return err
 			}
@@ -55,7 +59,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&settings.workerCount, "workers", min(max(runtime.GOMAXPROCS(0), 2), 4), "number of workers, with one slot each")
 	flags.IntVar(&settings.channelCount, "channels", 6, "number of demo channels; 0 for none; with ffmpeg the default is 1")
 	flags.StringVar(&settings.encoder, "encoder", config.EncoderSynthetic, "synthetic, or ffmpeg for playable video")
-	flags.StringVar(&settings.dataDirectory, "data-dir", "data", "`directory` for data, configurations and logs; an earlier run's is continued")
+	flags.StringVar(&settings.dataDirectory, "data-dir", "", "`directory` for data, configurations and logs; an earlier run's is continued (default data/ENCODER)")
 	flags.IntVar(&settings.basePort, "base-port", defaultBasePort, "first of at most 100 ports; 0 selects free ones")
 	flags.StringArrayVar(&settings.overrides, "set", nil, "set a configuration key on all servers, as `key=value`; repeatable")
 	flags.BoolVar(&settings.cyclesWorkers, "demo-shedding", false, "pause and resume workers periodically, to show shedding and recovery")

@@ -5,14 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"net/http"
 	"os/exec"
 	"runtime"
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/config"
@@ -52,7 +52,8 @@ func createDemoChannels(ctx context.Context, client *admin.Client, channelCount 
 func publishDemoChannel(ctx context.Context, cluster *localcluster.Cluster, settings *devFlags, index int, channel admin.Channel, console *statusConsole) {
 	// Staggered starts spread the jobs over the segment period.
 	delay := media.TargetDuration * time.Duration(index) / time.Duration(settings.channelCount)
-	for attempt, previousMessage := 0, ""; waitForDuration(ctx, delay); attempt, delay = attempt+1, demoRetryDelay {
+	failureLog := rate.Sometimes{Interval: time.Minute}
+	for attempt := 0; waitForDuration(ctx, delay); attempt, delay = attempt+1, demoRetryDelay {
 		urls := cluster.GetURLs()
 		first := (index + attempt) % len(urls)
 		options := publisher.Options{Servers: slices.Concat(urls[first:], urls[:first]), Channel: channel.Name, StreamKey: channel.StreamKey, HTTPClient: cluster.HTTPClient}
@@ -60,22 +61,25 @@ func publishDemoChannel(ctx context.Context, cluster *localcluster.Cluster, sett
 		if settings.encoder == config.EncoderFFmpeg {
 			publish = publishTestVideo
 		}
-		if err := publish(ctx, options); err != nil && ctx.Err() == nil && err.Error() != previousMessage {
-			previousMessage = err.Error()
-			console.printLine("%s stopped publishing, and retries: %v", channel.Name, err)
+		if err := publish(ctx, options); err != nil && ctx.Err() == nil {
+			failureLog.Do(func() { console.printLine("%s stopped publishing, and retries: %v", channel.Name, err) })
 		}
 	}
 }
 
-func publishSyntheticSource(ctx context.Context, options publisher.Options) error {
+func publishSource(ctx context.Context, options publisher.Options, source publisher.Source) error {
 	broadcast, err := publisher.New(options)
 	if err != nil {
 		return err
 	}
-	return broadcast.Run(ctx, &publisher.SyntheticSource{Source: "1080p60", SegmentSize: demoSegmentSize, Seed: uint64(time.Now().UnixNano())})
+	return broadcast.Run(ctx, source)
 }
 
-// publishTestVideo relays FFmpeg's output, so that the stream key is not among FFmpeg's arguments.
+func publishSyntheticSource(ctx context.Context, options publisher.Options) error {
+	return publishSource(ctx, options, &publisher.SyntheticSource{Source: "1080p60", SegmentSize: demoSegmentSize, Seed: uint64(time.Now().UnixNano())})
+}
+
+// publishTestVideo publishes FFmpeg's test pattern. The pipe paces FFmpeg, and ends it if this process dies.
 func publishTestVideo(ctx context.Context, options publisher.Options) error {
 	size := "1920x1080"
 	if runtime.GOMAXPROCS(0) < 4 {
@@ -84,7 +88,7 @@ func publishTestVideo(ctx context.Context, options publisher.Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	command := exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-loglevel", "error",
-		"-re", "-f", "lavfi", "-i", "testsrc2=rate=30:size="+size, "-f", "lavfi", "-i", "sine=frequency=330:beep_factor=2:sample_rate=48000",
+		"-f", "lavfi", "-i", "testsrc2=rate=30:size="+size, "-f", "lavfi", "-i", "sine=frequency=330:beep_factor=2:sample_rate=48000",
 		"-c:v", "libx264", "-preset", "ultrafast", "-pix_fmt", "yuv420p", "-g", "60", "-b:v", "4M", "-maxrate", "4M", "-bufsize", "4M",
 		"-c:a", "aac", "-f", "mpegts", "pipe:1")
 	var diagnostics bytes.Buffer
@@ -96,28 +100,16 @@ func publishTestVideo(ctx context.Context, options publisher.Options) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	err = postStream(ctx, options, stream)
+	source, err := publisher.NewStreamSource(stream, nil)
+	if err == nil {
+		err = publishSource(ctx, options, source)
+	}
 	cancel()
 	_ = command.Wait() // The kill determines the exit status; diagnostics has the cause of an earlier exit.
 	if diagnostics.Len() > 0 {
 		err = errors.Join(err, fmt.Errorf("ffmpeg: %.300s", bytes.TrimSpace(diagnostics.Bytes())))
 	}
 	return err
-}
-
-func postStream(ctx context.Context, options publisher.Options, stream io.Reader) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, options.Servers[0]+"/v1/ingest/"+options.Channel, io.NopCloser(stream))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+options.StreamKey)
-	response, err := options.HTTPClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	return fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(body))
 }
 
 // calibrateDemoLoad returns the synthetic encoder's rounds_per_pixel that gives demoLoad on this machine.

@@ -18,8 +18,8 @@ const (
 	tombstoneLifetime = 24 * time.Hour
 	maxViewerCount    = 1_000_000_000
 	maxPriority       = 1_000_000
-	// keysPerChannelWrite counts the record and the two status keys of a replaced tombstone.
-	keysPerChannelWrite = 3
+	// keysPerChannelWrite counts the record, its key owner and the two status keys of a replaced tombstone.
+	keysPerChannelWrite = 4
 )
 
 // streamKeyPattern admits what needs no escaping in an RTMP URL, an SRT stream ID or a header.
@@ -66,14 +66,22 @@ func assignIfSet[T any](target, value *T) {
 	}
 }
 
+// writeChannel validates name first, because it becomes part of a transaction shared with other requests.
+func writeChannel[T any](ctx context.Context, r *Registry, name string, mutate func(*draft) (T, error)) (result T, err error) {
+	if err := validateName("channel", name); err != nil {
+		return result, err
+	}
+	return write(ctx, r, keysPerChannelWrite, mutate)
+}
+
 // PutChannel creates or updates a channel.
 func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUpdate) (PutResult, error) {
-	return write(ctx, r, keysPerChannelWrite, func(d *draft) (PutResult, error) { return d.updateChannel(name, update) })
+	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) { return d.updateChannel(name, update) })
 }
 
 // RotateStreamKey replaces the stream key of an existing channel with a random one.
 func (r *Registry) RotateStreamKey(ctx context.Context, name string) (PutResult, error) {
-	return write(ctx, r, 1, func(d *draft) (PutResult, error) {
+	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) {
 		if !d.channels.getDrafted(d, name).exists() {
 			return PutResult{}, channel.ErrNotFound
 		}
@@ -83,13 +91,13 @@ func (r *Registry) RotateStreamKey(ctx context.Context, name string) (PutResult,
 
 // DeleteChannel replaces a channel with a tombstone. It succeeds again while the tombstone lasts.
 func (r *Registry) DeleteChannel(ctx context.Context, name string) error {
-	_, err := write(ctx, r, 1, func(d *draft) (any, error) {
+	_, err := writeChannel(ctx, r, name, func(d *draft) (any, error) {
 		record := d.channels.getDrafted(d, name)
 		if record == nil {
 			return nil, channel.ErrNotFound
 		}
 		if record.exists() {
-			d.keyOwners[record.KeyHash] = ""
+			d.keyOwners.deleteDrafted(d, record.KeyHash)
 			d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: ChannelSettings{Name: name}, DeletedAt: time.Now().UTC()})
 		}
 		return nil, nil
@@ -156,14 +164,11 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 }
 
 func (d *draft) isKeyTaken(settings ChannelSettings) bool {
-	owner, isDrafted := d.keyOwners[settings.KeyHash]
-	if record := loadRecord[channelRecord](&d.channelsByKey, settings.KeyHash); !isDrafted && record != nil {
-		owner = record.Name
-	}
-	return owner != "" && owner != settings.Name
+	owner := d.keyOwners.getDrafted(d, settings.KeyHash)
+	return owner != nil && *owner != settings.Name
 }
 
-// putChannel stores valid settings. A channel that does not exist gets a new ID.
+// putChannel stores valid settings whose key is not taken. A channel that does not exist gets a new ID.
 func (d *draft) putChannel(settings ChannelSettings) *channelRecord {
 	previous := d.channels.getDrafted(d, settings.Name)
 	record := channelRecord{ID: channel.ID(max(1, mathrand.Uint64())), ChannelSettings: settings}
@@ -171,11 +176,16 @@ func (d *draft) putChannel(settings ChannelSettings) *channelRecord {
 	case previous.exists() && previous.ChannelSettings == settings:
 		return previous
 	case previous.exists():
-		record.ID, d.keyOwners[previous.KeyHash] = previous.ID, ""
+		record.ID = previous.ID
 	case previous != nil:
 		d.deleteTombstone(previous)
 	}
-	d.keyOwners[settings.KeyHash] = settings.Name
+	if previous.exists() && previous.KeyHash != settings.KeyHash {
+		d.keyOwners.deleteDrafted(d, previous.KeyHash)
+	}
+	if !previous.exists() || previous.KeyHash != settings.KeyHash {
+		d.keyOwners.putDrafted(d, settings.KeyHash, settings.Name)
+	}
 	d.channels.putDrafted(d, settings.Name, record)
 	return &record
 }

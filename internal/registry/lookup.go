@@ -77,8 +77,10 @@ func (r *Registry) AuthenticatePublisher(ctx context.Context, channelName, strea
 func (r *Registry) FindChannelByKey(ctx context.Context, streamKey string) (channel.Channel, error) {
 	keyHash := hashSecret(streamKey)
 	return readOptimistically(ctx, r, func() (channel.Channel, error) {
-		if record := loadRecord[channelRecord](&r.mirror.channelsByKey, keyHash); record != nil {
-			return record.toEnabledChannel()
+		if name := r.mirror.keyOwners.get(keyHash); name != nil {
+			if record := r.mirror.channels.get(*name); record.exists() && record.KeyHash == keyHash {
+				return record.toEnabledChannel()
+			}
 		}
 		return channel.Channel{}, channel.ErrInvalidKey
 	})

@@ -15,7 +15,7 @@ import (
 type table[Record any] struct {
 	prefix  string
 	records sync.Map
-	// onChange receives nil for an absent record.
+	// onChange, if set, receives nil for an absent record.
 	onChange func(previous, current *Record)
 }
 
@@ -40,7 +40,9 @@ func (t *table[Record]) set(name string, record *Record) {
 	} else {
 		t.records.Store(name, record)
 	}
-	t.onChange(previous, record)
+	if t.onChange != nil {
+		t.onChange(previous, record)
+	}
 }
 
 // apply never removes a record that the change retains, so lookups continue during a snapshot.
@@ -73,22 +75,24 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 // mirror is the local copy of settingsPrefix. Single records can be read at any time; a reader that
 // needs the state of one revision holds mutex.
 type mirror struct {
-	channels      table[channelRecord]
-	channelsByID  sync.Map     // Without tombstones.
-	channelsByKey sync.Map     // By hash; without tombstones.
-	tokens        table[token] // By hash.
-	pools         table[Pool]
-	logger        *slog.Logger
+	channels     table[channelRecord]
+	channelsByID sync.Map      // Without tombstones.
+	keyOwners    table[string] // Channel name by stream key hash.
+	receipts     table[string] // ID of the last commit by server name.
+	tokens       table[token]  // By hash.
+	pools        table[Pool]
+	logger       *slog.Logger
 
 	mutex         sync.RWMutex
-	head          kv.Entry      // Revision is -1 until the first snapshot.
-	changed       chan struct{} // Closed and replaced after each change.
-	accessChanged chan struct{} // Likewise, but only if a token or pool changed.
+	revisions     map[string]int64 // By key; nil until the first snapshot.
+	changed       chan struct{}    // Closed and replaced after each change.
+	accessChanged chan struct{}    // Likewise, but only if a token or pool changed.
 }
 
 func newMirror(logger *slog.Logger) *mirror {
-	m := &mirror{logger: logger, head: kv.Entry{Revision: -1}, changed: make(chan struct{}), accessChanged: make(chan struct{})}
+	m := &mirror{logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
+	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *Pool) { broadcastSignal(&m.accessChanged) }
 	return m
@@ -102,12 +106,9 @@ func broadcastSignal(signal *chan struct{}) {
 func (m *mirror) indexChannel(previous, current *channelRecord) {
 	if current.exists() {
 		m.channelsByID.Store(current.ID, current)
-		m.channelsByKey.Store(current.KeyHash, current)
 	}
-	// An index entry may already belong to current, or to another channel that took over the key.
 	if previous.exists() {
 		m.channelsByID.CompareAndDelete(previous.ID, previous)
-		m.channelsByKey.CompareAndDelete(previous.KeyHash, previous)
 	}
 }
 
@@ -115,14 +116,16 @@ func (m *mirror) apply(change kv.Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.channels.apply(change, m.logger)
+	m.keyOwners.apply(change, m.logger)
+	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
 	if change.IsSnapshot {
-		m.head = kv.Entry{}
+		m.revisions = map[string]int64{}
 	}
 	for _, entry := range change.Entries {
-		if entry.Key == headKey {
-			m.head = entry
+		if m.revisions[entry.Key] = entry.Revision; entry.Revision == 0 {
+			delete(m.revisions, entry.Key)
 		}
 	}
 	broadcastSignal(&m.changed)
@@ -132,7 +135,7 @@ func (m *mirror) apply(change kv.Change) {
 func (m *mirror) waitForHead(ctx context.Context, revision int64) error {
 	for {
 		m.mutex.RLock()
-		isCurrent, changed := m.head.Revision >= revision, m.changed
+		isCurrent, changed := m.revisions != nil && m.revisions[headKey] >= revision, m.changed
 		m.mutex.RUnlock()
 		if isCurrent {
 			return nil

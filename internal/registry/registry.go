@@ -1,12 +1,12 @@
 // Package registry holds the channels, stream keys, worker pools and tokens of a cluster.
 //
 // Every server mirrors the registry and answers a successful lookup from memory, without locks.
-// Every write also replaces one key, the head, which gives two guarantees:
 //
-//   - A write is computed from the mirror and commits only if the head is unchanged, so writes are
-//     serializable, and constraints such as unique stream keys are checked in memory.
-//   - One linearizable read of the head tells how far the mirror must advance to be current. A lookup
-//     is refused only after that, so a new channel, key or token works at once on every server.
+//   - A write is computed from the mirror and commits only if every key that it read is unchanged,
+//     so writes are serializable.
+//   - Every write also replaces one key, the head. One linearizable read of the head tells how far
+//     the mirror must advance to be current. A lookup is refused only after that, so a new channel,
+//     key or token works at once on every server.
 package registry
 
 import (
@@ -39,8 +39,9 @@ var (
 
 // Options configures a Registry.
 type Options struct {
-	Store  kv.Store
-	Logger *slog.Logger
+	ServerName string // Unique in the cluster.
+	Store      kv.Store
+	Logger     *slog.Logger
 	// InitialAdminToken and InitialJoinToken (for DefaultPool) are optional. Each is added unless the
 	// registry has seen it before, so a revoked one stays revoked.
 	InitialAdminToken, InitialJoinToken string
@@ -63,8 +64,8 @@ type Registry struct {
 
 // New returns a registry. Call Run to start it.
 func New(options Options) (*Registry, error) {
-	if options.Store == nil || options.Logger == nil {
-		return nil, errors.New("registry options Store and Logger are required")
+	if options.ServerName == "" || options.Store == nil || options.Logger == nil {
+		return nil, errors.New("registry options ServerName, Store and Logger are required")
 	}
 	if options.InitialAdminToken != "" && options.InitialAdminToken == options.InitialJoinToken {
 		return nil, errors.New("the initial admin token and the initial join token must differ")

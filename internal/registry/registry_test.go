@@ -31,7 +31,7 @@ type testServer struct {
 
 func startServer(t *testing.T, store *kvtest.Store) testServer {
 	client := store.NewClient()
-	r, err := New(Options{Store: client, Logger: slog.New(slog.DiscardHandler), InitialAdminToken: testAdminToken, InitialJoinToken: testJoinToken})
+	r, err := New(Options{ServerName: fmt.Sprintf("%p", client), Store: client, Logger: slog.New(slog.DiscardHandler), InitialAdminToken: testAdminToken, InitialJoinToken: testJoinToken})
 	require.NoError(t, err)
 	var group sync.WaitGroup
 	group.Go(func() { r.Run(t.Context()) })
@@ -201,6 +201,21 @@ func TestConcurrentWritesAreSerializable(t *testing.T) {
 	})
 }
 
+func TestSlowServerIsNotStarvedByWritesToOtherChannels(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, fast, slow testServer) {
+		fast.countCalls(kvtest.MethodCommit)
+		slow.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{RequestDelay: 100 * time.Millisecond} })
+		var isDone atomic.Bool
+		go func() {
+			defer isDone.Store(true)
+			assert.NoError(t, getError(slow.PutChannel(t.Context(), "slow", ChannelUpdate{})))
+		}()
+		for index := 0; !isDone.Load(); index++ {
+			fast.putChannel(t, fmt.Sprint(index), ChannelUpdate{})
+		}
+	})
+}
+
 func TestOvertakenDuplicateIsRecognizedAsCommitted(t *testing.T) {
 	runWithServers(t, func(t *testing.T, store *kvtest.Store, a, b testServer) {
 		a.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
@@ -227,7 +242,7 @@ func TestBulkWritesUseFewTransactions(t *testing.T) {
 			group.Go(func() { assert.NoError(t, getError(a.PutChannel(t.Context(), fmt.Sprint(index), ChannelUpdate{}))) })
 		}
 		group.Wait()
-		require.LessOrEqual(t, commitCount.Swap(0), int64(20))
+		require.LessOrEqual(t, commitCount.Swap(0), int64(26))
 		unknown, err := a.UpdateViewers(t.Context(), viewers)
 		require.NoError(t, err)
 		require.Equal(t, []string{"missing"}, unknown)
@@ -245,11 +260,9 @@ func TestSnapshotReplacesTheMirror(t *testing.T) {
 	}
 	m.apply(kv.Change{IsSnapshot: true, Entries: []kv.Entry{newEntry("a", 1, "x"), newEntry("b", 2, "y"), newEntry("c", 3, "z")}})
 	m.apply(kv.Change{IsSnapshot: true, Entries: []kv.Entry{newEntry("a", 1, "y"), newEntry("b", 2, "z")}})
-	owners := map[any]string{}
-	for keyHash, record := range m.channelsByKey.Range {
-		owners[keyHash] = record.(*channelRecord).Name
-	}
-	require.Equal(t, map[any]string{"y": "a", "z": "b"}, owners)
+	require.Equal(t, "y", loadRecord[channelRecord](&m.channelsByID, channel.ID(1)).KeyHash)
+	require.Nil(t, m.channels.get("c"))
+	require.Len(t, m.revisions, 2)
 	require.Nil(t, loadRecord[channelRecord](&m.channelsByID, channel.ID(3)))
 }
 
@@ -258,7 +271,7 @@ func TestSecretsAreNotStored(t *testing.T) {
 		streamKey := a.putChannel(t, "news", ChannelUpdate{}).StreamKey
 		entries, _, err := store.NewClient().List(t.Context(), "v1/")
 		require.NoError(t, err)
-		require.Len(t, entries, 5) // The head, the channel, two tokens and a pool.
+		require.Len(t, entries, 7) // The head, a receipt, the channel, its key, two tokens and a pool.
 		for _, entry := range entries {
 			require.NotRegexp(t, streamKey+"|"+testAdminToken+"|"+testJoinToken, entry.Key+string(entry.Value))
 		}

@@ -3,10 +3,9 @@ package registry
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/kv"
@@ -17,33 +16,7 @@ const (
 	maxQueuedWriteCount = 10_000
 	// maxBatchKeyCount keeps a transaction short enough not to delay the shards' commits.
 	maxBatchKeyCount = 500
-	// headHistoryLength is the number of commit IDs in the head's value, newest first.
-	headHistoryLength = 32
 )
-
-// draft is the mirror at one revision plus the writes of one batch.
-type draft struct {
-	*mirror
-	records   map[string]any    // By metadata key; nil deletes the key.
-	keyOwners map[string]string // Channel name by stream key hash; "" if released.
-}
-
-func newDraft(m *mirror) *draft {
-	return &draft{mirror: m, records: map[string]any{}, keyOwners: map[string]string{}}
-}
-
-func (t *table[Record]) getDrafted(d *draft, name string) *Record {
-	value, found := d.records[t.prefix+name]
-	if !found {
-		return t.get(name)
-	}
-	record, _ := value.(*Record)
-	return record
-}
-
-func (t *table[Record]) putDrafted(d *draft, name string, record Record) {
-	d.records[t.prefix+name] = &record
-}
 
 type writeRequest struct {
 	ctx      context.Context
@@ -113,22 +86,16 @@ func countKeys(batch []*writeRequest) (keyCount int) {
 }
 
 // commitBatch returns false and no error after a conflict, once the mirror includes the other write.
+// A batch that writes nothing still has its conditions checked, which makes refusals linearizable.
 func (r *Registry) commitBatch(ctx context.Context, batch []*writeRequest) (isCommitted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	if err := r.mirror.waitForHead(ctx, 0); err != nil {
 		return false, err
 	}
-	d := newDraft(r.mirror)
-	r.mirror.mutex.RLock()
-	base := r.mirror.head
-	for _, request := range batch {
-		request.mutate(d)
-	}
-	r.mirror.mutex.RUnlock()
-
-	commitID := rand.Text()[:12]
-	transaction, err := d.buildTransaction(base, commitID)
+	commitID := rand.Text()
+	d := r.draftBatch(batch, commitID)
+	transaction, err := d.buildTransaction()
 	if err != nil {
 		return false, err
 	}
@@ -137,15 +104,15 @@ func (r *Registry) commitBatch(ctx context.Context, batch []*writeRequest) (isCo
 		return err == nil, err
 	}
 	if !results[0].Succeeded {
-		// The store may have submitted the transaction twice. The history tells if it took effect.
-		head := results[0].Actual[0]
-		revision = head.Revision
-		if history := parseHistory(head); !slices.Contains(history, commitID) {
-			if len(d.records) > 0 && !coversCommitsSince(history, base) {
-				return false, fmt.Errorf("%w: the mirror was over %d writes behind", kv.ErrUnavailable, headHistoryLength)
+		receiptIndex := slices.IndexFunc(results[0].Actual, func(entry kv.Entry) bool { return string(entry.Value) == strconv.Quote(commitID) })
+		if receiptIndex < 0 {
+			head, _, err := r.options.Store.Get(ctx, headKey)
+			if err != nil {
+				return false, err
 			}
-			return false, r.mirror.waitForHead(ctx, revision)
+			return false, r.mirror.waitForHead(ctx, head.Revision)
 		}
+		revision = results[0].Actual[receiptIndex].Revision
 	}
 	// The write is durable even if the mirror lags; the wait only lets this server's lookups see it.
 	ctx, cancel = context.WithTimeout(ctx, time.Second)
@@ -154,31 +121,19 @@ func (r *Registry) commitBatch(ctx context.Context, batch []*writeRequest) (isCo
 	return true, nil
 }
 
-// buildTransaction only checks the head if nothing is written, which makes refusals linearizable too.
-func (d *draft) buildTransaction(base kv.Entry, commitID string) (kv.Transaction, error) {
-	transaction := kv.Transaction{Conditions: []kv.Condition{{Key: headKey, Revision: base.Revision}}}
-	for key, record := range d.records {
-		if record == nil {
-			transaction.Deletes = append(transaction.Deletes, kv.Range{Start: key})
-			continue
-		}
-		value, err := json.Marshal(record)
-		if err != nil {
-			return transaction, fmt.Errorf("encode registry record: %w", err)
-		}
-		transaction.Puts = append(transaction.Puts, kv.Entry{Key: key, Value: value})
+// draftBatch makes a batch that writes also read and replace this server's receipt. The store may
+// submit a transaction twice: the duplicate then fails, and the receipt shows that the first took effect.
+func (r *Registry) draftBatch(batch []*writeRequest, commitID string) *draft {
+	r.mirror.mutex.RLock()
+	defer r.mirror.mutex.RUnlock()
+	d := newDraft(r.mirror)
+	for _, request := range batch {
+		request.mutate(d)
 	}
 	if len(d.records) > 0 {
-		history := append([]string{commitID}, parseHistory(base)...)
-		value := strings.Join(history[:min(len(history), headHistoryLength)], " ")
-		transaction.Puts = append(transaction.Puts, kv.Entry{Key: headKey, Value: []byte(value)})
+		d.receipts.getDrafted(d, r.options.ServerName)
+		d.receipts.putDrafted(d, r.options.ServerName, commitID)
+		d.records[headKey] = r.options.ServerName
 	}
-	return transaction, nil
-}
-
-func parseHistory(head kv.Entry) []string { return strings.Fields(string(head.Value)) }
-
-func coversCommitsSince(history []string, base kv.Entry) bool {
-	baseHistory := parseHistory(base)
-	return len(history) < headHistoryLength || (len(baseHistory) > 0 && slices.Contains(history, baseHistory[0]))
+	return d
 }

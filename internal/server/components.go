@@ -79,7 +79,7 @@ func (s *server) buildMetadata() (err error) {
 		return err
 	}
 	s.registry, err = registry.New(registry.Options{
-		Store: s.metadata, Logger: s.logger, InitialAdminToken: s.secrets.AdminToken, InitialJoinToken: s.secrets.JoinToken,
+		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, InitialAdminToken: s.secrets.AdminToken, InitialJoinToken: s.secrets.JoinToken,
 	})
 	return err
 }

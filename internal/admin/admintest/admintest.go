@@ -40,7 +40,7 @@ func (s *Server) DescribeChannel(context.Context, channel.ID) (playlist.Descript
 func Start(t *testing.T) *Server {
 	s, logger := &Server{Store: kvtest.NewStore().NewClient()}, slog.New(slog.DiscardHandler)
 	var err error
-	s.Registry, err = registry.New(registry.Options{Store: s.Store, Logger: logger, InitialAdminToken: Token})
+	s.Registry, err = registry.New(registry.Options{ServerName: "test", Store: s.Store, Logger: logger, InitialAdminToken: Token})
 	require.NoError(t, err)
 	var group sync.WaitGroup
 	group.Go(func() { s.Registry.Run(t.Context()) })
