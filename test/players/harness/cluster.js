@@ -1,0 +1,139 @@
+// A cluster of real processes with one channel, driven through the commands and the HTTP API.
+import {existsSync, readFileSync, rmSync} from 'node:fs';
+import {join} from 'node:path';
+import {fileURLToPath} from 'node:url';
+import {killProcess, listChildren, sendSignal, startProcess, waitUntil} from './processes.js';
+
+export const repositoryDirectory = fileURLToPath(new URL('../../..', import.meta.url));
+const binary = process.env.SPARECAST_BINARY ?? join(repositoryDirectory, 'bin/sparecast');
+const channelName = 'arena';
+
+export class Cluster {
+  workers = [];
+  children = [];
+  /** For each rendition, a map from sequence number to 'published' or the gap's reason. */
+  outcomes = new Map();
+  sourceSequences = new Set();
+  discontinuitySequences = new Set();
+
+  constructor(directory) {
+    this.directory = directory;
+    this.dataDirectory = join(directory, 'cluster');
+  }
+
+  async start(devArguments) {
+    const manifestPath = join(this.dataDirectory, 'cluster.json');
+    this.dev = this.startChild('dev', [binary, 'dev', '--encoder', 'ffmpeg', '--channels', '0', '--base-port', '0', '--data-dir', this.dataDirectory, ...devArguments]);
+    await waitUntil('the cluster is ready', 90, () => existsSync(manifestPath));
+    const manifest = JSON.parse(readFileSync(manifestPath));
+    Object.assign(this, {servers: manifest.servers, adminToken: manifest.admin_token, workers: manifest.workers ?? []});
+    this.streamKey = (await this.callAPI('PUT', `/v1/channels/${channelName}`, {viewers: 100})).stream_key;
+    this.recorder = setInterval(() => this.recordOutcomes(), 500);
+  }
+
+  startChild(name, command) {
+    const child = startProcess(command, join(this.directory, `${name}.log`));
+    this.children.push(child);
+    return child;
+  }
+
+  async callAPI(method, path, body) {
+    const response = await fetch(this.servers[0].url + path, {
+      method, body: JSON.stringify(body), headers: {Authorization: `Bearer ${this.adminToken}`}, signal: AbortSignal.timeout(10_000),
+    });
+    if (!response.ok) throw new Error(`${method} ${path} has status ${response.status}: ${await response.text()}`);
+    return response.json();
+  }
+
+  async recordOutcomes() {
+    // A request that fails during a fault is made up for by the next one, which covers the same window.
+    const {segments} = await this.callAPI('GET', `/v1/channels/${channelName}`).catch(() => ({}));
+    for (const {sequence, discontinuity, renditions} of segments ?? []) {
+      this.sourceSequences.add(sequence);
+      if (discontinuity) this.discontinuitySequences.add(sequence);
+      for (const {name, state, reason} of renditions.filter(({state}) => state !== 'pending')) {
+        if (!this.outcomes.has(name)) this.outcomes.set(name, new Map());
+        this.outcomes.get(name).set(sequence, reason ?? state);
+      }
+    }
+  }
+
+  listOutcomes(rendition) {
+    return [...this.outcomes.get(rendition)?.values() ?? []];
+  }
+
+  /** Waits until the newest count entries of a rendition have the outcome. */
+  waitForOutcome(rendition, outcome, count = 1) {
+    return waitUntil(`the last ${count} entries of ${rendition} are ${outcome}`, 90,
+      () => this.listOutcomes(rendition).slice(-count).filter((value) => value === outcome).length === count);
+  }
+
+  /** Returns one line per rendition, with one character per entry: '.' or the first letter of the gap's reason. */
+  formatOutcomes() {
+    return [...this.outcomes.keys()].map((name) =>
+      `${name.padEnd(8)}${this.listOutcomes(name).map((outcome) => outcome === 'published' ? '.' : outcome[0]).join('')}`);
+  }
+
+  getChannelURL(baseURL = this.servers[0].url) {
+    return `${baseURL}/hls/${channelName}`;
+  }
+
+  getWatchURL() {
+    return `${this.servers[0].url}/watch/${channelName}`;
+  }
+
+  addWorker(workerArguments) {
+    const worker = this.startChild('workers', [
+      binary, 'worker', '--server', this.servers.map(({url}) => url).join(','), '--join-token-file', join(this.dataDirectory, 'join.token'), ...workerArguments,
+    ]);
+    this.workers.push(worker);
+  }
+
+  removeWorker(signal, worker = this.workers.at(-1)) {
+    this.workers = this.workers.filter((other) => other !== worker);
+    sendSignal(worker.pid, signal);
+  }
+
+  /** Returns the running FFmpeg processes that make the given picture height, each with its worker. */
+  async listEncodes(height) {
+    const pattern = new RegExp(`scale=\\d+:${height},`);
+    const encodes = await Promise.all(this.workers.map(async (worker) => (await listChildren(worker.pid)).map((child) => ({...child, worker}))));
+    return encodes.flat().filter(({command}) => pattern.test(command));
+  }
+
+  /** Kills the worker that encodes the given height, and returns the pid of its FFmpeg. */
+  async killWorkerInJob(height) {
+    const {worker, pid} = await waitUntil(`a worker encodes height ${height}`, 30, async () => (await this.listEncodes(height))[0]);
+    this.removeWorker('SIGKILL', worker);
+    return pid;
+  }
+
+  /** Returns the server that owns the channel's shard. */
+  findOwner() {
+    return waitUntil('a server owns the channel', 30, async () => {
+      for (const server of this.servers) {
+        if (/^sparecast_live_channels 1$/m.test(await (await fetch(`${server.url}/metrics`)).text())) return server;
+      }
+    });
+  }
+
+  killServer(server) {
+    this.servers = this.servers.filter((other) => other !== server);
+    sendSignal(server.pid, 'SIGKILL');
+  }
+
+  /** Publishes a file over RTMP in real time. */
+  startBroadcaster(path, server = this.servers[0], inputArguments = []) {
+    return this.startChild('broadcaster', [
+      'ffmpeg', '-nostdin', '-loglevel', 'warning', '-re', ...inputArguments, '-i', path, '-c', 'copy', '-f', 'flv', `${server.rtmp_url}/live/${this.streamKey}`,
+    ]);
+  }
+
+  /** Stops all processes and deletes the servers' data. The logs remain. */
+  async stop() {
+    clearInterval(this.recorder);
+    this.dev?.kill('SIGTERM');
+    await Promise.all(this.children.map((child) => child === this.dev ? child.exited : killProcess(child)));
+    for (let number = 1; number <= 3; number++) rmSync(join(this.dataDirectory, `server-${number}`), {recursive: true, force: true});
+  }
+}

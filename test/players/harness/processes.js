@@ -1,0 +1,77 @@
+// Child processes and waiting.
+import {execFile, spawn} from 'node:child_process';
+import {createWriteStream} from 'node:fs';
+import {createServer} from 'node:net';
+import {createInterface} from 'node:readline';
+import {setTimeout as sleep} from 'node:timers/promises';
+import {promisify} from 'node:util';
+
+export const runProgram = promisify(execFile);
+
+const runningChildren = new Set();
+process.on('exit', () => runningChildren.forEach(killGroup));
+for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(1));
+
+/** Returns monotonic seconds. */
+export const getTime = () => performance.now() / 1000;
+
+export const sleepSeconds = (seconds) => sleep(seconds * 1000);
+
+/** Returns the first truthy result of condition. */
+export async function waitUntil(description, timeoutSeconds, condition) {
+  for (const deadline = getTime() + timeoutSeconds; getTime() < deadline; await sleep(100)) {
+    const result = await condition();
+    if (result) return result;
+  }
+  throw new Error(`timeout after ${timeoutSeconds} s: expected that ${description}`);
+}
+
+/** Starts a program in its own process group. Lines for which onLine returns true are not logged. */
+export function startProcess([program, ...args], logPath, {onLine = () => false, environment} = {}) {
+  const child = spawn(program, args, {detached: true, stdio: ['ignore', 'pipe', 'pipe'], env: {...process.env, ...environment}});
+  const log = createWriteStream(logPath, {flags: 'a'});
+  for (const input of [child.stdout, child.stderr]) {
+    createInterface({input}).on('line', (line) => onLine(line) || log.write(`${getTime().toFixed(2)} ${line}\n`));
+  }
+  runningChildren.add(child);
+  child.exited = new Promise((resolve) => {
+    child.on('error', (error) => resolve(error.message)).on('exit', (code, signal) => resolve(signal ?? `status ${code}`));
+  }).finally(() => runningChildren.delete(child));
+  return child;
+}
+
+/** Returns false if the process no longer exists. */
+export function sendSignal(pid, signal) {
+  try {
+    return process.kill(pid, signal);
+  } catch (error) {
+    if (error.code !== 'ESRCH') throw error;
+    return false;
+  }
+}
+
+function killGroup(child) {
+  if (runningChildren.has(child) && child.pid) sendSignal(-child.pid, 'SIGKILL');
+}
+
+export function killProcess(child) {
+  killGroup(child);
+  return child.exited;
+}
+
+/** Returns the pid and command line of each child of a process. */
+export async function listChildren(pid) {
+  const {stdout} = await runProgram('pgrep', ['--list-full', '--parent', String(pid)]).catch((error) => {
+    if (error.code !== 1) throw error; // 1 means no match.
+    return error;
+  });
+  return stdout.split('\n').filter(Boolean).map((line) => ({pid: parseInt(line, 10), command: line}));
+}
+
+export async function findFreePort() {
+  const server = createServer();
+  await new Promise((resolve) => server.listen(0, '127.0.0.1', resolve));
+  const {port} = server.address();
+  await new Promise((resolve) => server.close(resolve));
+  return port;
+}
