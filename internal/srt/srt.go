@@ -19,8 +19,6 @@ const (
 	// receiveBufferSize is requested for the UDP socket that all callers share. The kernel caps it at
 	// net.core.rmem_max.
 	receiveBufferSize = 16 << 20
-	// minVersion is libsrt 1.3.0, the first with stream IDs.
-	minVersion = 0x010300
 )
 
 // Listener accepts SRT callers on one UDP socket.
@@ -33,7 +31,7 @@ type Listener struct {
 func Listen(address string) (*Listener, error) {
 	hook := &shutdownHook{Logger: gosrt.NewLogger(nil)}
 	config := gosrt.DefaultConfig()
-	config.Logger, config.MinVersion = hook, minVersion
+	config.Logger = hook
 	config.ListenerControl = func(_, _ string, raw syscall.RawConn) error {
 		var err error
 		controlErr := raw.Control(func(descriptor uintptr) {
