@@ -1,0 +1,193 @@
+package ingest_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gortmplib"
+	"github.com/bluenviron/gortmplib/pkg/codecs"
+	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	gosrt "github.com/datarhei/gosrt"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/publisher"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+)
+
+// streamClient publishes MPEG-TS data over one protocol. It ignores write errors, because tests read
+// the outcome from the server's state.
+type streamClient struct {
+	send func(data []byte)
+	end  func() // Ends the broadcast cleanly.
+	drop func() // Closes the connection without that; nil if the protocol cannot.
+}
+
+var streamProtocols = map[string]func(testing.TB, *testServer) streamClient{"mpegts": dialPOST, "rtmp": dialRTMP, "srt": dialSRT}
+
+func dialPOST(t testing.TB, server *testServer) streamClient {
+	reader, writer := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.httpURL+"/v1/ingest/"+channelName, reader)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+streamKey)
+	go func() {
+		if response, err := server.httpClient.Do(request); err == nil {
+			response.Body.Close()
+		}
+	}()
+	t.Cleanup(func() { writer.Close() })
+	return streamClient{
+		send: func(data []byte) { _, _ = writer.Write(data) },
+		end:  func() { writer.Close() },
+		drop: func() { writer.CloseWithError(io.ErrClosedPipe) },
+	}
+}
+
+func connectSRT(address, streamID string) (gosrt.Conn, error) {
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Latency = streamID, time.Second // Time for retransmissions on a busy machine.
+	return gosrt.Dial("srt", address, config)
+}
+
+func dialSRT(t testing.TB, server *testServer) streamClient {
+	conn, err := connectSRT(server.srtAddress, streamKey)
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	const payloadSize, batchLength = 7 * mpegts.PacketSize, 100
+	var packetCount uint64
+	return streamClient{
+		// A live SRT sender has no flow control, so this one waits for each batch to be acknowledged.
+		send: func(data []byte) {
+			for batch := range slices.Chunk(data, batchLength*payloadSize) {
+				for payload := range slices.Chunk(batch, payloadSize) {
+					if _, err := conn.Write(payload); err != nil {
+						return
+					}
+					packetCount++
+				}
+				testenv.WaitUntil(t, waitTimeout, "the SRT packets are acknowledged", func() bool {
+					var statistics gosrt.Statistics
+					conn.Stats(&statistics)
+					return len(server.getState().disconnects) > 0 ||
+						(statistics.Accumulated.PktSentUnique >= packetCount && statistics.Instantaneous.PktSendBuf == 0)
+				})
+			}
+		},
+		end: func() { conn.Close() },
+	}
+}
+
+func connectRTMP(t testing.TB, address, key string) (*gortmplib.Client, error) {
+	client := &gortmplib.Client{URL: &url.URL{Scheme: "rtmp", Host: address, Path: "/live", Fragment: key}, Publish: true}
+	if err := client.Initialize(t.Context()); err != nil {
+		return nil, err
+	}
+	t.Cleanup(client.Close)
+	return client, nil
+}
+
+// rtmpWriter sends frames as FLV tags, with a sequence header wherever the input has parameter sets.
+type rtmpWriter struct {
+	t          testing.TB
+	client     *gortmplib.Client
+	timeOffset time.Duration
+	hasAudio   bool
+	dts        int64
+}
+
+func (w *rtmpWriter) convertTime(ticks int64) time.Duration {
+	if w.dts == 0 {
+		w.dts = ticks
+	}
+	w.dts = mpegts.UnwrapTimestamp(ticks, w.dts)
+	return (mpegts.ConvertToDuration(w.dts) + w.timeOffset).Round(time.Millisecond) % (time.Millisecond << 32)
+}
+
+func (w *rtmpWriter) WriteVideo(frame mpegts.Frame) error {
+	var units h264.AnnexB
+	require.NoError(w.t, units.Unmarshal(frame.Data))
+	var codec codecs.H264
+	units = slices.DeleteFunc(units, func(unit []byte) bool {
+		switch h264.NALUType(unit[0] & 0x1f) {
+		case h264.NALUTypeSPS:
+			codec.SPS = unit
+		case h264.NALUTypePPS:
+			codec.PPS = unit
+		default:
+			return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeAccessUnitDelimiter
+		}
+		return true
+	})
+	track := &gortmplib.Track{Codec: &codec}
+	writer := &gortmplib.Writer{Conn: w.client, Tracks: []*gortmplib.Track{track}}
+	if codec.SPS != nil {
+		_ = writer.Initialize()
+	}
+	dts := w.convertTime(frame.DTS)
+	_ = writer.WriteH264(track, dts+mpegts.ConvertToDuration(mpegts.UnwrapTimestamp(frame.PTS-frame.DTS, 0)).Round(time.Millisecond), dts, units)
+	return nil
+}
+
+func (w *rtmpWriter) WriteAudio(frame mpegts.Frame) error {
+	var packets mpeg4audio.ADTSPackets
+	require.NoError(w.t, packets.Unmarshal(frame.Data))
+	packet := packets[0]
+	tag := message.Audio{ChunkStreamID: message.AudioChunkStreamID, Codec: message.CodecMPEG4Audio, Rate: message.AudioRate44100, Depth: message.AudioDepth16, IsStereo: true}
+	if header := tag; !w.hasAudio {
+		w.hasAudio, header.AACType = true, message.AudioAACTypeConfig
+		header.AACConfig = &mpeg4audio.AudioSpecificConfig{Type: packet.Type, SampleRate: packet.SampleRate, ChannelConfig: packet.ChannelConfig}
+		_ = w.client.Write(&header)
+	}
+	tag.AACType, tag.AU, tag.DTS = message.AudioAACTypeAU, packet.AU, w.convertTime(frame.PTS)
+	_ = w.client.Write(&tag)
+	return nil
+}
+
+func dialRTMP(t testing.TB, server *testServer) streamClient { return dialRTMPWithOffset(t, server, 0) }
+
+func dialRTMPWithOffset(t testing.TB, server *testServer, timeOffset time.Duration) streamClient {
+	client, err := connectRTMP(t, server.rtmpAddress, streamKey)
+	require.NoError(t, err)
+	demuxer := mpegts.NewDemuxer(&rtmpWriter{t: t, client: client, timeOffset: timeOffset})
+	return streamClient{
+		send: func(data []byte) {
+			_, err := demuxer.Write(data)
+			require.NoError(t, err)
+		},
+		end: func() {
+			require.NoError(t, demuxer.Flush())
+			_ = client.Write(&message.CommandAMF0{ChunkStreamID: 3, Name: "deleteStream", Arguments: []any{nil, float64(1)}})
+		},
+		drop: client.Close,
+	}
+}
+
+// pushSegments cuts data as the push command does, and uploads it without pacing.
+func pushSegments(t testing.TB, server *testServer, data []byte) error {
+	broadcast, err := publisher.New(publisher.Options{
+		Servers: []string{server.httpURL}, Channel: channelName, StreamKey: streamKey, HTTPClient: server.httpClient,
+	})
+	require.NoError(t, err)
+	source, err := publisher.NewStreamSource(bytes.NewReader(data), nil)
+	require.NoError(t, err)
+	for {
+		segment, err := source.ReadSegment()
+		if errors.Is(err, io.EOF) {
+			return broadcast.End(t.Context())
+		}
+		if err == nil {
+			_, err = broadcast.Publish(t.Context(), segment)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package ingest_test
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+)
+
+// newStream returns segmentCount times 4 s. The server holds the last 4 s back until the stream ends.
+func newStream(t testing.TB, segmentCount int64, frameSize int) (data []byte) {
+	for index := range segmentCount {
+		data = append(data, mpegtstest.NewSegment(t, index, frameSize)...)
+	}
+	return data
+}
+
+func runForEachProtocol(t *testing.T, test func(t *testing.T, dial func(testing.TB, *testServer) streamClient)) {
+	t.Parallel()
+	for protocol, dial := range streamProtocols {
+		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
+			test(t, dial)
+		})
+	}
+}
+
+func (s *testServer) waitForPublishers(t *testing.T, count int) {
+	t.Helper()
+	testenv.WaitUntil(t, waitTimeout, "the publisher count is reached", func() bool { return s.service.CountPublishers() == count })
+}
+
+func TestSilenceSavesTheTailWithoutEndingTheBroadcast(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		server := startServer(t, func(options *ingest.Options) { options.IdleTimeout = 3 * time.Second })
+		dial(t, server).send(newStream(t, 2, 10))
+		state := server.waitForDisconnect(t, "no audio or video frame arrived for 3s")
+		require.Len(t, state.saved, 2)
+		require.Empty(t, state.ended)
+	})
+}
+
+func TestDroppedConnectionSavesOnlyCompleteFrames(t *testing.T) {
+	t.Parallel()
+	for _, dial := range []func(testing.TB, *testServer) streamClient{dialPOST, dialRTMP} {
+		server := startServer(t)
+		input := newStream(t, 2, 1000)
+		client := dial(t, server)
+		client.send(input[:len(input)*3/4])
+		server.waitForSegments(t, 1)
+		client.drop()
+		state := server.waitForDisconnect(t, "connection closed before the end of the stream")
+		require.Len(t, state.saved, 2)
+		require.Empty(t, state.ended)
+		tail, err := mpegts.Demux(server.getSegments()[1])
+		require.NoError(t, err)
+		require.Len(t, tail.Video[len(tail.Video)-1].Data, len(mpegtstest.NewVideoFrame(0, 0, false, 1000).Data))
+	}
+}
+
+func TestDeadConnectionNeverStartsABroadcast(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	client := dialRTMP(t, server)
+	client.send(newStream(t, 1, 10))
+	client.drop()
+	require.Empty(t, server.waitForDisconnect(t, "connection closed").saved)
+}
+
+func TestNewPublisherTakesOverFromAHalfOpenOne(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		server := startServer(t, func(options *ingest.Options) { options.MaxConnections = 1 })
+		dial(t, server).send(newStream(t, 2, 10))
+		server.waitForSegments(t, 1)
+		successor := dial(t, server)
+		successor.send(newStream(t, 1, 10)[:2*mpegts.PacketSize])
+		require.Len(t, server.waitForDisconnect(t, "another publisher took over").saved, 2)
+		successor.send(newStream(t, 1, 20))
+		successor.end()
+		state := server.waitForState(t, "the broadcast ends", func(state backendState) bool { return len(state.ended) > 0 })
+		require.Equal(t, []string{state.saved[2].Broadcast}, state.ended)
+		require.NotEqual(t, state.saved[0].Broadcast, state.saved[2].Broadcast)
+	})
+}
+
+func TestTakeoverOnAnotherServerDisconnects(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		server := startServer(t)
+		server.update(func(state *backendState) { state.appendErrors = []error{playlist.ErrBroadcastClosed} })
+		dial(t, server).send(newStream(t, 3, 10))
+		require.Empty(t, server.waitForDisconnect(t, "was replaced").saved)
+	})
+}
+
+func TestRevocationDisconnectsAnIdlePublisher(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		for expected, cause := range map[string]error{"stream key was changed": channel.ErrInvalidKey, "disabled": channel.ErrGone} {
+			server := startServer(t)
+			dial(t, server).send(newStream(t, 2, 10))
+			server.waitForSegments(t, 1)
+			server.update(func(state *backendState) { state.authenticationError = cause })
+			require.Len(t, server.waitForDisconnect(t, expected).saved, 1, "the tail of a revoked publisher is dropped")
+			server.waitForPublishers(t, 0)
+		}
+	})
+}
+
+func TestSegmentsSurviveAFailoverInOrder(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	client, outage := dialRTMP(t, server), errors.New("no quorum")
+	server.update(func(state *backendState) {
+		state.authenticationError = outage
+		state.appendErrors = []error{outage, outage, playlist.ErrStaleObject, playlist.ErrRateExceeded, outage}
+	})
+	client.send(newStream(t, 12, 10)) // More than the queue holds.
+	client.end()
+	state := server.waitForDisconnect(t, cleanEnd)
+	require.Len(t, state.saved, 12)
+	require.Equal(t, 13, state.writeCount, "only the stale object is stored again")
+	mpegtstest.RequireContinuousCounters(t, server.getSegments()...)
+}
+
+func TestClosePublishersSavesTheTail(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		server := startServer(t)
+		input := newStream(t, 2, 10)
+		dial(t, server).send(input[:len(input)*3/4])
+		server.waitForSegments(t, 1)
+		require.Equal(t, 1, server.service.CountPublishers())
+		require.NoError(t, server.service.ClosePublishers(t.Context()))
+		state := server.getState()
+		require.Len(t, state.saved, 2)
+		require.Empty(t, state.ended)
+		require.Contains(t, state.disconnects[0], "draining")
+		require.Zero(t, server.service.CountPublishers())
+	})
+}
+
+func TestExcessiveBitrateDisconnects(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(options *ingest.Options) { options.MaxBitrate = 400_000 })
+	dialPOST(t, server).send(newStream(t, 2, 1000))
+	require.Zero(t, server.waitForDisconnect(t, "the limit is 0.4 Mbit/s").writeCount)
+}
+
+func TestHandshakeRefusals(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(options *ingest.Options) {
+		options.AdmitBroadcast = func(channel.Channel, bool) error { return errors.New("server is overloaded") }
+	})
+	for _, key := range []string{"wrong", streamKey} {
+		_, err := connectRTMP(t, server.rtmpAddress, key)
+		require.Error(t, err)
+		_, err = connectSRT(server.srtAddress, key)
+		require.ErrorContains(t, err, "rejected")
+	}
+	require.Equal(t, slices.Repeat([]string{"server is overloaded"}, 2), server.getState().disconnects)
+	require.Zero(t, server.service.CountPublishers())
+}
+
+func TestPendingHandshakesAreLimited(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(options *ingest.Options) { options.MaxConnections = 1 })
+	silent, err := net.Dial("tcp", server.rtmpAddress)
+	require.NoError(t, err)
+	_, err = connectRTMP(t, server.rtmpAddress, streamKey)
+	require.Error(t, err)
+	silent.Close()
+	testenv.WaitUntil(t, waitTimeout, "the slot is free again", func() bool {
+		_, err = connectRTMP(t, server.rtmpAddress, streamKey)
+		return err == nil
+	})
+}
