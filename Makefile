@@ -4,7 +4,7 @@ build:
 	CGO_ENABLED=0 go build -trimpath -o bin/sparecast ./cmd/sparecast
 
 demo: build
-	bin/sparecast dev
+	bin/sparecast dev --demo-shedding
 
 test:
 	go test ./...

@@ -186,3 +186,21 @@ func TestClientRemembersTheServerThatAnswered(t *testing.T) {
 	_, err = newClient(t, failing.URL).ListPools(t.Context())
 	require.ErrorContains(t, err, "no backend")
 }
+
+func TestListSortsByViewers(t *testing.T) {
+	client := newClient(t, admintest.Start(t).URL)
+	for name, viewers := range map[string]int{"a": 0, "b": 70, "c": 9, "d": 9, "e": 9, "f": 800, "g": 0} {
+		_, err := client.PutChannel(t.Context(), name, registry.ChannelUpdate{Viewers: &viewers})
+		require.NoError(t, err)
+	}
+	names := ""
+	for query := (admin.ChannelQuery{SortsByViewers: true, Limit: 3}); names == "" || query.After != ""; names += "|" {
+		page, err := client.ListChannels(t.Context(), query)
+		require.NoError(t, err)
+		for _, c := range page.Channels {
+			names += c.Name
+		}
+		query.After = page.Next
+	}
+	require.Equal(t, "fbc|dea|g|", names)
+}

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -48,13 +50,16 @@ type ChannelDetail struct {
 type ChannelQuery struct {
 	Search string // A part of the name, in any case.
 	Live   *bool
-	After  string // ChannelPage.Next of the previous page.
-	Limit  int
+	// SortsByViewers lists the most watched channels first. Counts that change between two pages may
+	// make a channel appear twice or not at all.
+	SortsByViewers bool
+	After          string // ChannelPage.Next of the previous page.
+	Limit          int
 }
 
 // ChannelPage is the response of GET /v1/channels.
 type ChannelPage struct {
-	Channels []Channel `json:"channels"`       // Sorted by name.
+	Channels []Channel `json:"channels"`       // Sorted as the query asks; by name by default.
 	Total    int       `json:"total"`          // Matches on all pages.
 	Next     string    `json:"next,omitempty"` // Empty on the last page.
 }
@@ -139,14 +144,41 @@ func (h *Handler) listChannels(r *http.Request) (int, any, error) {
 		return strings.Contains(strings.ToLower(c.Name), search) && (query.Live == nil || *query.Live == h.isLive(c))
 	})
 	page := ChannelPage{Channels: []Channel{}, Total: len(matches)}
-	matches = matches[sort.Search(len(matches), func(index int) bool { return matches[index].Name > query.After }):]
+	if query.SortsByViewers {
+		slices.SortFunc(matches, query.compare)
+	}
+	if query.After != "" {
+		last := parseCursor(query.After)
+		matches = matches[sort.Search(len(matches), func(index int) bool { return query.compare(matches[index], last) > 0 }):]
+	}
 	if len(matches) > query.Limit {
-		matches, page.Next = matches[:query.Limit], matches[query.Limit-1].Name
+		matches, page.Next = matches[:query.Limit], query.formatCursor(matches[query.Limit-1])
 	}
 	for _, match := range matches {
 		page.Channels = append(page.Channels, h.convertChannel(match, ""))
 	}
 	return http.StatusOK, page, err
+}
+
+func (q ChannelQuery) compare(a, b channel.Channel) int {
+	if q.SortsByViewers && a.Viewers != b.Viewers {
+		return cmp.Compare(b.Viewers, a.Viewers)
+	}
+	return strings.Compare(a.Name, b.Name)
+}
+
+// formatCursor returns the sort key of the last channel of a page: NAME or NAME:VIEWERS.
+func (q ChannelQuery) formatCursor(last channel.Channel) string {
+	if q.SortsByViewers {
+		return fmt.Sprintf("%s:%d", last.Name, last.Viewers)
+	}
+	return last.Name
+}
+
+func parseCursor(cursor string) channel.Channel {
+	name, count, _ := strings.Cut(cursor, ":")
+	viewers, _ := strconv.Atoi(count) // Any string is a valid position; without a count it has 0 viewers.
+	return channel.Channel{Name: name, Viewers: viewers}
 }
 
 func parseChannelQuery(values url.Values) (ChannelQuery, error) {
@@ -158,6 +190,10 @@ func parseChannelQuery(values url.Values) (ChannelQuery, error) {
 			query.Search = value
 		case "after":
 			query.After = value
+		case "sort":
+			if query.SortsByViewers = value == "viewers"; !query.SortsByViewers && value != "name" {
+				return query, fmt.Errorf("%w: sort is %.80q, expected name or viewers", registry.ErrInvalidArgument, value)
+			}
 		case "live":
 			isLive, err := strconv.ParseBool(value)
 			if err != nil {
@@ -169,7 +205,7 @@ func parseChannelQuery(values url.Values) (ChannelQuery, error) {
 				return query, fmt.Errorf("%w: limit is %.80q, expected 1 to %d", registry.ErrInvalidArgument, value, MaxPageSize)
 			}
 		default:
-			return query, fmt.Errorf("%w: unknown parameter %.80q, expected search, live, after or limit", registry.ErrInvalidArgument, name)
+			return query, fmt.Errorf("%w: unknown parameter %.80q, expected search, live, sort, after or limit", registry.ErrInvalidArgument, name)
 		}
 	}
 	return query, nil
@@ -179,6 +215,9 @@ func (q ChannelQuery) encode() string {
 	values := url.Values{"search": {q.Search}, "after": {q.After}}
 	if q.Live != nil {
 		values.Set("live", strconv.FormatBool(*q.Live))
+	}
+	if q.SortsByViewers {
+		values.Set("sort", "viewers")
 	}
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))

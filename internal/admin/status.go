@@ -20,10 +20,11 @@ type Status struct {
 	ShardCount int                    `json:"shard_count"`
 	Servers    []ServerStatus         `json:"servers"`
 	Channels   registry.ChannelCounts `json:"channels"`
-	// Capacity is what the workers can encode, and Demand what the full ladder of every live channel
-	// needs. Both are in the scheduler's unit of cost per second.
+	// Capacity is what the workers can encode, Demand what the full ladder of every live channel
+	// needs, and Admitted the part of Demand that is not shed, in cost-weighted pixels per second.
 	Capacity   float64           `json:"capacity"`
 	Demand     float64           `json:"demand"`
+	Admitted   float64           `json:"admitted"`
 	CutLine    CutLine           `json:"cut_line"`
 	Renditions []RenditionStatus `json:"renditions"` // Lowest first.
 	Pools      []PoolStatus      `json:"pools"`
@@ -42,7 +43,10 @@ type ServerStatus struct {
 	// PublisherCount counts the connected streams (RTMP, SRT and continuous MPEG-TS).
 	PublisherCount int `json:"publisher_count"`
 	// UnderReplicated counts the server's objects that lack two copies on servers that are not draining.
-	UnderReplicated int `json:"under_replicated"`
+	UnderReplicated int  `json:"under_replicated"`
+	DiskFailing     bool `json:"disk_failing"`
+	// Renditions counts the entries that this server has listed since it started.
+	Renditions []RenditionStatus `json:"renditions,omitempty"`
 	// Error says why the server's own figures are missing.
 	Error string `json:"error,omitempty"`
 }
@@ -51,14 +55,27 @@ type ServerStatus struct {
 type CutLine struct {
 	Rendition string  `json:"rendition,omitempty"` // Empty if nothing is shed.
 	ShedShare float64 `json:"shed_share"`          // The fraction of channels on which Rendition is shed.
+	// Priority and Viewers are those of the highest-ranked channels on which Rendition is shed.
+	// They have no meaning if ShedShare is 0 or 1.
+	Priority int `json:"priority"`
+	Viewers  int `json:"viewers"`
 }
 
 // RenditionStatus counts playlist entries, summed over the running servers since each started.
 type RenditionStatus struct {
-	Name      string `json:"name"`
-	Published int64  `json:"published"`
-	Shed      int64  `json:"shed"`
-	Missed    int64  `json:"missed"`
+	Name        string `json:"name"`
+	Published   int64  `json:"published"`
+	Shed        int64  `json:"shed"`
+	Missed      int64  `json:"missed"`
+	InputErrors int64  `json:"input_errors"` // Gaps whose source no encoder could process.
+}
+
+// Add adds the counts of other.
+func (r *RenditionStatus) Add(other RenditionStatus) {
+	r.Published += other.Published
+	r.Shed += other.Shed
+	r.Missed += other.Missed
+	r.InputErrors += other.InputErrors
 }
 
 // PoolStatus describes one worker pool.

@@ -19,7 +19,7 @@ import (
 
 func printDevURLs(w io.Writer, cluster *localcluster.Cluster, settings *devFlags, channels []admin.Channel) {
 	first := cluster.GetServers()[0]
-	fmt.Fprintf(w, "\nDashboard  %s/  (admin token in %s)\n", first.URL, first.Config.Secrets.AdminTokenFile)
+	fmt.Fprintf(w, "\nDashboard  %s/#token=%s\n", first.URL, cluster.AdminToken)
 	fmt.Fprintf(w, "Servers    %s\n", strings.Join(cluster.GetURLs(), "  "))
 	for _, channel := range channels[:min(len(channels), 3)] {
 		fmt.Fprintf(w, "Playlist   %s/hls/%s/master.m3u8\n", first.URL, channel.Name)

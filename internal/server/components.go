@@ -32,7 +32,7 @@ const maxSegmentReads = 4096
 
 // build constructs the components, each after those that it uses. It starts none.
 func (s *server) build() error {
-	for _, step := range []func() error{s.loadCredentials, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks} {
+	for _, step := range []func() error{s.loadCredentials, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/dashboard"
 	"github.com/pocket-arena/sparecast/internal/httpapi"
 )
 
@@ -38,7 +39,9 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.ingest.RegisterRoutes(router)
 	s.dispatcher.RegisterRoutes(router)
 	s.admin.RegisterRoutes(router)
+	dashboard.RegisterRoutes(router)
 	router.HandleFunc("GET /v1/status", s.admin.RequireAdmin(s.serveStatus))
+	router.HandleFunc("GET /v1/status/history", s.admin.RequireAdmin(s.serveHistory))
 	router.HandleFunc("POST /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireAdmin(s.serveRemoval))

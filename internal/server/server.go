@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/controller"
+	"github.com/pocket-arena/sparecast/internal/dashboard"
 	"github.com/pocket-arena/sparecast/internal/dispatch"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/membership"
@@ -49,6 +50,7 @@ type server struct {
 	origin     *origin.Origin
 	ingest     *ingest.Service
 	admin      *admin.Handler
+	history    dashboard.History
 	webhooks   *webhook.Sender // Nil without a webhook URL.
 
 	isStarted    atomic.Bool
@@ -114,6 +116,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(func(ctx context.Context) {
 		s.shards.PublishWatermarks(ctx, s.config.Retention, s.replica.SetWatermarks)
 	})
+	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.collectStatus) })
 	if s.webhooks != nil {
 		s.runTask(s.webhooks.Run)
 	}

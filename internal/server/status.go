@@ -19,20 +19,25 @@ type serverReport struct {
 	WorkerCount     int
 	PublisherCount  int
 	UnderReplicated int
+	DiskFailing     bool
 }
 
 var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/report")
 
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
-	return serverReport{PublisherCount: s.ingest.CountPublishers(),
-		Shards:          s.shards.GetStatistics(),
-		WorkerCount:     s.dispatcher.GetStatus().Load.WorkerCount,
-		UnderReplicated: s.replica.GetStatus().UnderReplicated,
+	storage := s.replica.GetStatus()
+	return serverReport{
+		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().Load.WorkerCount, PublisherCount: s.ingest.CountPublishers(),
+		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing,
 	}, nil
 }
 
 func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	httpapi.WriteJSON(w, http.StatusOK, s.collectStatus(r.Context()))
+}
+
+func (s *server) serveHistory(w http.ResponseWriter, _ *http.Request) {
+	httpapi.WriteJSON(w, http.StatusOK, s.history.GetTimeline())
 }
 
 // collectStatus works without a quorum, and with unreachable servers.
@@ -42,11 +47,14 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: s.config.ShardCount, Channels: s.registry.CountChannels(),
-		Capacity: load.Capacity, Demand: load.Demand,
-		Renditions: make([]admin.RenditionStatus, len(s.config.Ladder)),
+		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
+		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
 	if load.Line.IsShedding() {
-		status.CutLine = admin.CutLine{Rendition: s.config.Ladder.GetName(load.Line.Rendition), ShedShare: load.ShedShare}
+		status.CutLine = admin.CutLine{
+			Rendition: s.config.Ladder.GetName(load.Line.Rendition), ShedShare: load.ShedShare,
+			Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
+		}
 	}
 	for _, pool := range s.registry.GetPools() {
 		poolStatus := admin.PoolStatus{Pool: pool}
@@ -57,27 +65,34 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		}
 		status.Pools = append(status.Pools, poolStatus)
 	}
-	var reports []serverReport
-	status.Servers, reports = s.collectReports(ctx, view)
-	for index := range status.Renditions {
-		totals := &status.Renditions[index]
-		totals.Name = s.config.Ladder[index].Name
-		for _, report := range reports {
-			if index < len(report.Shards.Renditions) {
-				outcomes := report.Shards.Renditions[index]
-				totals.Published += int64(outcomes[playlist.NoGap])
-				totals.Shed += int64(outcomes[playlist.GapShed])
-				totals.Missed += int64(outcomes[playlist.GapDeadline])
-			}
+	for _, server := range status.Servers {
+		for index, counts := range server.Renditions {
+			status.Renditions[index].Add(counts)
 		}
 	}
 	return status
 }
 
-func (s *server) collectReports(ctx context.Context, view *cluster.View) ([]admin.ServerStatus, []serverReport) {
+// convertOutcomes returns one element for each rendition of this server's ladder.
+func (s *server) convertOutcomes(outcomes []shard.Outcomes) []admin.RenditionStatus {
+	renditions := make([]admin.RenditionStatus, len(s.config.Ladder))
+	for index := range renditions {
+		var counts shard.Outcomes
+		if index < len(outcomes) {
+			counts = outcomes[index]
+		}
+		renditions[index] = admin.RenditionStatus{
+			Name: s.config.Ladder[index].Name, Published: int64(counts[playlist.NoGap]), Shed: int64(counts[playlist.GapShed]),
+			Missed: int64(counts[playlist.GapDeadline]), InputErrors: int64(counts[playlist.GapInput]),
+		}
+	}
+	return renditions
+}
+
+func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) []admin.ServerStatus {
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
-	statuses, reports := make([]admin.ServerStatus, len(view.Servers)), make([]serverReport, len(view.Servers))
+	statuses := make([]admin.ServerStatus, len(view.Servers))
 	shardCounts := s.shards.CountShardsByServer()
 	var group sync.WaitGroup
 	for index, server := range view.Servers {
@@ -94,13 +109,14 @@ func (s *server) collectReports(ctx context.Context, view *cluster.View) ([]admi
 			report, err := getServerReport.Call(ctx, s.peerClient, server.PeerURL, struct{}{})
 			if err != nil {
 				status.Error = err.Error()
+				return
 			}
-			reports[index] = report
+			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated
 		})
 	}
 	group.Wait()
-	return statuses, reports
+	return statuses
 }
 
 func (s *server) getEtcdRole(name string) string {

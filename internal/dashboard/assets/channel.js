@@ -1,0 +1,95 @@
+// The panel that shows one channel, and the parts of it that the channel list shares.
+
+import { describeEntry, diagnoseGaps, getOutcome } from "./diagnosis.js";
+import { createElement, createNotice, createTable } from "./dom.js";
+import { formatCount } from "./format.js";
+
+/**
+ * @import { Channel, ChannelDetail, Input, Segment } from "./api.js"
+ * @import { Child, Notice } from "./dom.js"
+ */
+
+/** @param {Channel} channel */
+export function createChannelState({ disabled, live }) {
+  const [color, label] = disabled ? ["missed", "Disabled"] : live ? ["published", "Live"] : ["inactive", "Offline"];
+  return createElement(`span.state.${color}`, {}, label);
+}
+
+/**
+ * Lists what is wrong with the channel now.
+ * @type {(channel: ChannelDetail) => Notice[]}
+ */
+export function diagnoseChannel(channel) {
+  const warnings = channel.live ? channel.input?.warnings ?? [] : [];
+  return [
+    channel.segments_error ? [{ color: "missed", title: "Segments unknown:", text: channel.segments_error }] : diagnoseGaps(channel),
+    warnings.map((text) => ({ color: "input", title: "Input warning:", text })),
+    !channel.live && channel.last_disconnect ? [{ color: "inactive", title: "Last disconnect:", text: channel.last_disconnect.reason }] : [],
+  ].flat();
+}
+
+/**
+ * Draws one row for each rendition, highest first, and one column for each segment, oldest first.
+ * @type {(segments: Segment[], isLarge: boolean) => Element}
+ */
+export function createSegmentGrid(segments, isLarge) {
+  // A new broadcast may have another number of renditions than the one before it.
+  const names = [...new Set(segments.flatMap((segment) => segment.renditions.map(({ name }) => name)))].reverse();
+  /** @type {(segment: Segment, name: string) => Element} */
+  function createCell({ sequence, renditions }, name) {
+    const entry = renditions.find((candidate) => candidate.name === name);
+    if (!entry) {
+      return createElement("span");
+    }
+    const { color, label } = getOutcome(entry);
+    return createElement(`span.cell.${color}`, { title: `Segment ${sequence}\n${describeEntry(entry)}` }, isLarge && entry.state === "gap" && label);
+  }
+  return createElement(isLarge ? "div.segments.large" : "div.segments", { "--column-count": segments.length },
+    ...names.flatMap((name) => [isLarge && createElement("strong", {}, name), ...segments.map((segment) => createCell(segment, name))]),
+    ...(isLarge ? ["", ...segments.map(({ sequence }) => String(sequence))].map((text) => createElement("small", {}, text)) : []));
+}
+
+/** @type {(input: Input) => [string, Child][]} */
+const listInputProperties = (input) => [
+  ["Publisher", `${input.protocol} through ${input.server}`],
+  ["Video", `${input.width}×${input.height}, ${formatCount(input.frame_rate)} fps, ${input.video_codec}`],
+  ["Audio", input.audio_codec ?? "none"],
+  ["Bitrate", `${(input.bitrate / 1e6).toFixed(2)} Mbit/s`],
+  ["Keyframe interval", `${input.keyframe_interval_seconds.toFixed(2)} s`],
+];
+
+/** @type {(properties: [string, Child][]) => Element} */
+const createPropertyList = (properties) => createElement("dl", {},
+  ...properties.filter(([, value]) => value).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]));
+
+/** @param {Segment[]} segments */
+function createGapTable(segments) {
+  const entries = segments.flatMap(({ sequence, renditions }) => renditions.map((entry) => ({ sequence, ...entry })));
+  return createTable([
+    { title: "Segment", createCell: ({ sequence }) => String(sequence) },
+    { title: "Rendition", createCell: (gap) => createElement(`span.state.${getOutcome(gap).color}`, {}, gap.name) },
+    { title: "Reason", createCell: (gap) => `${getOutcome(gap).label}: ${getOutcome(gap).cause}` },
+    { title: "Viewers got", createCell: ({ fallback }) => fallback },
+  ], entries.filter(({ state }) => state === "gap").reverse(), "No recent segment has a gap.");
+}
+
+/** @type {(channel: ChannelDetail) => Child[]} */
+export function createChannelDetail(channel) {
+  const { input, segments, last_disconnect: disconnect } = channel;
+  return [
+    createElement("div", {}, ...diagnoseChannel(channel).map(createNotice)),
+    createPropertyList([
+      ["State", createChannelState(channel)],
+      ["Viewers", formatCount(channel.viewers)],
+      ["Priority", String(channel.priority)],
+      ["Broadcast", channel.broadcast],
+      ["Last disconnect", disconnect && `${new Date(disconnect.time).toLocaleString()}: ${disconnect.reason}`],
+    ]),
+    createElement("h3", {}, channel.live ? "Input" : "Last input"),
+    input ? createPropertyList(listInputProperties(input)) : createElement("p.muted", {}, "Nothing has been received."),
+    createElement("h3", {}, "Recent segments"),
+    segments.length > 0 ? createSegmentGrid(segments, true) : createElement("p.muted", {}, "None."),
+    createElement("h3", {}, "Gaps"),
+    createGapTable(segments),
+  ];
+}
