@@ -15,8 +15,8 @@ events: [{at: 1s, action: kill, target: w}]
 func TestParseNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{validText, "", "file is empty"},
-		{"load: 0.8", "", "load is 0"},
-		{"load: 0.8", "load: .nan", "load is NaN"},
+		{"load: 0.8", "", "load is required"},
+		{"load: 0.8", "load: .nan", "got NaN"},
 		{"2m", "120", `line 1: "120" is not a duration`},
 		{"count: 3", "cuont: 3", `line 3: unknown key "cuont"`},
 		{"count: 3", "count: 3.000", `"3.000" is not an integer`},

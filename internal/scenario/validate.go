@@ -63,7 +63,8 @@ func requireOneOf[T ~string](v *validator, key string, value T, allowed ...T) {
 	v.require(slices.Contains(allowed, value), "%s is %q; expected one of %v", key, value, allowed)
 }
 
-func (v *validator) requireRange(key string, r Range, low, high float64) {
+func (v *validator) requireRange(key string, r Range, high float64) {
+	const low = 0.001
 	v.require(low <= r.Min && r.Min <= r.Max && r.Max <= high, "%s is [%v, %v]; expected %v <= min <= max <= %v", key, r.Min, r.Max, low, high)
 }
 
@@ -73,8 +74,8 @@ func (s *Scenario) Validate() error {
 		TargetWorkers: kindWorkers, TargetChannels: kindChannels, TargetViewers: kindViewers,
 		TargetIngestServer: kindServer, TargetJobServer: kindServer, TargetRandomServer: kindServer,
 	}}
-	requireBetween(v, "duration", s.Duration, Duration(time.Second), maxDuration)
-	requireBetween(v, "load", s.Load, 0.001, 1000)
+	v.require(s.Duration >= Duration(time.Second) && s.Duration <= maxDuration, "duration is required, from 1s to %v; got %v", maxDuration, s.Duration)
+	v.require(s.Load >= 0.001 && s.Load <= 1000, "load is required, from 0.001 to 1000; got %v", s.Load)
 	v.require(len(s.Channels) > 0, "channels is empty; expected at least one group")
 	v.require(len(s.Workers) > 0, "workers is empty; expected at least one pool")
 	for index, group := range s.Channels {
@@ -82,7 +83,7 @@ func (s *Scenario) Validate() error {
 		v.checkGroup(group.Group, kindChannels)
 		_, isKnown := sourceFormats[group.Source]
 		v.require(isKnown, "source is %q; expected 1080p60, 720p60 or 720p30", group.Source)
-		v.requireRange("bitrate_mbps", group.BitrateMbps, 0.001, 64)
+		v.requireRange("bitrate_mbps", group.BitrateMbps, 64)
 		requireOneOf(v, "phase", group.Phase, phaseUniform, phaseAligned)
 		requireBetween(v, "jitter", group.Jitter, 0, maxDuration)
 	}
@@ -90,15 +91,15 @@ func (s *Scenario) Validate() error {
 		v.prefix = fmt.Sprintf("workers[%d].", index)
 		v.checkGroup(pool.Group, kindWorkers)
 		requireBetween(v, "slots", pool.Slots, 1, 256)
-		v.requireRange("speed", pool.Speed, 0.001, 1000)
-		v.requireRange("link_mbps", pool.LinkMbps, 0.001, 1e6)
+		v.requireRange("speed", pool.Speed, 1000)
+		v.requireRange("link_mbps", pool.LinkMbps, 1e6)
 		requireBetween(v, "round_trip", pool.RoundTrip, 0, Duration(time.Minute))
 		requireBetween(v, "notice", pool.Notice, 0, maxDuration)
 	}
 	v.prefix = "viewers."
 	requireBetween(v, "count", s.Viewers.Count, 0, maxViewerCount)
 	requireBetween(v, "zipf", s.Viewers.Zipf, 0, 10)
-	v.requireRange("link_mbps", s.Viewers.LinkMbps, 0.001, 1e6)
+	v.requireRange("link_mbps", s.Viewers.LinkMbps, 1e6)
 	for index, event := range s.Events {
 		v.prefix = fmt.Sprintf("events[%d].", index)
 		v.checkEventTimes(event, s.Duration)

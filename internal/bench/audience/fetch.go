@@ -94,7 +94,7 @@ func digestObject(body io.Reader, event *history.ObjectFetch) error {
 		header = append(header, d.buffer[:min(count, claimSize-len(header))]...)
 		_, _ = d.hasher.Write(d.buffer[:count]) // It cannot fail.
 		event.Size += count
-		if err == io.EOF { //nolint:errorlint // A Reader returns io.EOF itself.
+		if err == io.EOF {
 			event.Hash, event.Claim = d.hasher.Sum64(), parseClaim(header)
 			return nil
 		} else if err != nil {
