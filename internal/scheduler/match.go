@@ -131,7 +131,9 @@ func (s *Scheduler) matchAffinity(queue *taskQueue) {
 
 func (s *Scheduler) acceptsRelatedJob(w *worker, t *task) bool {
 	acceptsJobs := w.indexElement != nil || w.heapIndex >= 0
-	return acceptsJobs && w.isMeasured() && w.freeAt-s.now <= s.tuning.AffinityWait &&
+	rendition := t.ID.Rendition
+	isNeededHigher := s.hasHigherJobs(rendition) && w.bucket >= s.tiers.firstBuckets[rendition+1]
+	return acceptsJobs && !isNeededHigher && w.isMeasured() && w.freeAt-s.now <= s.tuning.AffinityWait &&
 		s.estimateAcceptance(t, w) <= s.computeTargetTime(t)
 }
 

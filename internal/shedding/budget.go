@@ -55,7 +55,9 @@ type budgetState struct {
 	efficiency        float64
 	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
 	cautiousUntil, unstableUntil time.Duration
-	overloadedAt, abandonedAt    time.Duration
+	// swingPeak is the top of the latest swing. Capacity far above it is not part of the swings.
+	swingPeak                 float64
+	overloadedAt, abandonedAt time.Duration
 }
 
 func newBudgetState(tuning Tuning) budgetState {
@@ -86,7 +88,7 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 	if isShedding || hasBacklog {
 		b.capacities.addSample(now, total.capacity)
 		if total.capacity < total.demand && b.capacities.hasSwing(total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) {
-			b.unstableUntil = now + instabilityMemory
+			b.unstableUntil, b.swingPeak = now+instabilityMemory, b.capacities.findMaximum()
 		}
 	}
 	b.backlogs.addSample(now, total.backlog)
@@ -118,7 +120,7 @@ func (b *budgetState) estimateLastingCapacity(now time.Duration, total totals) f
 	since := now - b.tuning.RestoreHold
 	lowest := min(total.capacity, b.capacities.findMinimum(since))
 	switch {
-	case now < b.unstableUntil:
+	case now < b.unstableUntil && total.capacity < b.swingPeak*farBelowFactor:
 		// The queue absorbs the excess over the minimum during a dip, and drains during the next peak.
 		return min(lowest+b.tuning.Overcommit*max(0, b.capacities.computeMean(since)-lowest), lowest*maxOvercommit)
 	case now < b.cautiousUntil && min(total.capacity, total.demand) < lowest*farBelowFactor:

@@ -38,6 +38,13 @@ func (h *history) findMinimum(since time.Duration) float64 {
 	return minimum
 }
 
+func (h *history) findMaximum() (maximum float64) {
+	for _, sample := range h.samples {
+		maximum = max(maximum, sample.value)
+	}
+	return maximum
+}
+
 // computeMean returns the mean of the samples since the given instant, or 0 if there is none.
 func (h *history) computeMean(since time.Duration) float64 {
 	var sum, count float64

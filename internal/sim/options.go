@@ -74,7 +74,7 @@ func NewDefaultParameters() *Parameters {
 		Model:     Model{MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond, CommitTime: 15 * time.Millisecond},
 		Scheduler: scheduler.NewDefaultTuning(),
 		Shedding:  shedding.NewDefaultTuning(),
-		Baseline:  BaselineTuning{VisibilityTimeout: 30 * time.Second, MinBacklog: 100 * time.Millisecond, MaxBacklog: time.Second},
+		Baseline:  BaselineTuning{VisibilityTimeout: 30 * time.Second, MaxBacklog: time.Second},
 	}
 }
 

@@ -1,0 +1,183 @@
+package shedding
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+// testCluster connects trackers to a controller. A server's backlog is a fluid queue.
+type testCluster struct {
+	t          *testing.T
+	now        time.Duration
+	controller *Controller
+	servers    []*testServer
+	lineMoves  int
+}
+
+type testServer struct {
+	*Tracker
+	id                   cluster.ServerID
+	channelCount         int
+	capacity, backlog    float64
+	isSilent, isDraining bool
+	moves                []Move
+}
+
+func newTestCluster(t *testing.T, serverCount, channelsPerServer int) *testCluster {
+	c := &testCluster{t: t}
+	c.replaceController()
+	for index := range serverCount {
+		c.servers = append(c.servers, &testServer{Tracker: NewTracker(), id: cluster.ServerID(index + 1), channelCount: channelsPerServer})
+	}
+	c.setCapacity(1.25)
+	c.advance(10 * time.Second)
+	require.False(t, c.controller.line.IsShedding())
+	return c
+}
+
+func (c *testCluster) replaceController() {
+	var err error
+	c.controller, err = NewController(Options{})
+	require.NoError(c.t, err)
+}
+
+// setCapacity takes a share of each server's demand.
+func (c *testCluster) setCapacity(share float64) {
+	for _, server := range c.servers {
+		server.capacity = share * channelWork * float64(server.channelCount)
+	}
+}
+
+func (c *testCluster) advance(interval time.Duration) {
+	for end := c.now + interval; c.now < end; c.now += ReportInterval {
+		previous := c.servers[0].GetLine()
+		for serverIndex, server := range c.servers {
+			now := c.now + ReportInterval*time.Duration(serverIndex)/time.Duration(len(c.servers))
+			for index := 0; index < server.channelCount && c.now%(4*time.Second) == 0; index++ {
+				id := index*len(c.servers) + serverIndex
+				admitChannel(server.Tracker, now, id, id)
+			}
+			report := server.BuildReport(now, server.id, newLoad(server.capacity, server.backlog))
+			report.Draining = server.isDraining
+			server.backlog = min(max(0, server.backlog+(report.Admitted-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
+			if !server.isSilent {
+				directive := c.controller.HandleReport(now, report)
+				server.ApplyDirective(now, directive)
+				server.moves = append(server.moves, directive.Moves...)
+			}
+		}
+		if c.servers[0].GetLine() != previous {
+			c.lineMoves++
+		}
+	}
+}
+
+func (c *testCluster) getAdmittedShare() float64 {
+	status := c.controller.GetStatus()
+	return status.Admitted / status.Demand
+}
+
+func TestNewControllerRejectsInvalidTuning(t *testing.T) {
+	_, err := NewController(Options{Tuning: &Tuning{Utilization: math.NaN()}})
+	require.ErrorContains(t, err, "utilization NaN")
+}
+
+func TestLineFollowsALossAndItsEndOnSixtyServers(t *testing.T) {
+	c := newTestCluster(t, 60, 500)
+	c.setCapacity(0.6)
+	c.advance(time.Second)
+	require.InDelta(t, 0.59, c.getAdmittedShare(), 0.01)
+	status := c.controller.GetStatus()
+	require.Equal(t, 3, status.Line.Rendition)
+	require.InDelta(t, 0.41/0.73, status.ShedShare, 0.02)
+	c.advance(21 * time.Second)
+	c.setCapacity(1.25)
+	c.advance(1500 * time.Millisecond)
+	require.False(t, c.controller.line.IsShedding())
+}
+
+func TestLowestRenditionIsNeverShed(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	c.servers[0].backlog = 1000
+	c.setCapacity(0.001)
+	c.advance(2 * time.Second)
+	require.Equal(t, 1, admitChannel(c.servers[0].Tracker, c.now, 0, 0))
+	require.InDelta(t, 0.02, c.getAdmittedShare(), 1e-6)
+}
+
+func TestOscillatingCapacityDoesNotFlapTheLine(t *testing.T) {
+	c := newTestCluster(t, 3, 500)
+	for cycle := range 12 {
+		if cycle == 3 {
+			c.lineMoves = 0
+		}
+		c.setCapacity(0.8)
+		c.advance(5 * time.Second)
+		c.setCapacity(1.15)
+		c.advance(5 * time.Second)
+		require.Less(t, c.getAdmittedShare(), 0.92)
+	}
+	require.LessOrEqual(t, c.lineMoves, 1)
+	c.advance(25 * time.Second)
+	require.False(t, c.controller.line.IsShedding())
+}
+
+func TestSuccessorContinuesFromTheServersLine(t *testing.T) {
+	c := newTestCluster(t, 3, 500)
+	c.setCapacity(0.5)
+	c.advance(30 * time.Second)
+	expected := c.getAdmittedShare()
+	c.replaceController()
+	for range 40 {
+		c.advance(ReportInterval)
+		require.InDelta(t, expected, c.getAdmittedShare(), 0.01)
+	}
+}
+
+func TestLineHoldsWhileAFailedServersWorkersReconnect(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	c.servers[2].isSilent = true
+	c.advance(1500 * time.Millisecond)
+	c.servers[0].channelCount, c.servers[1].channelCount = 150, 150
+	c.advance(3 * time.Second)
+	c.setCapacity(1.25)
+	c.advance(5 * time.Second)
+	require.Zero(t, c.lineMoves)
+}
+
+func TestWorkersMoveTowardDemand(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	require.Empty(t, c.servers[0].moves)
+	c.servers[0].capacity += 2000
+	c.servers[1].capacity -= 2000
+	c.advance(time.Second)
+	require.Equal(t, []Move{{To: 2, Capacity: 2000}}, c.servers[0].moves)
+	require.Empty(t, c.servers[2].moves)
+}
+
+func TestDrainingServerGivesAwayAllWorkers(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	c.servers[0].isDraining = true
+	c.advance(time.Second)
+	moves := c.servers[0].moves
+	require.Len(t, moves, 2)
+	require.GreaterOrEqual(t, moves[0].Capacity+moves[1].Capacity, c.servers[0].capacity)
+}
+
+func TestServerWithJobsAndNoWorkerGetsOne(t *testing.T) {
+	controller, err := NewController(Options{})
+	require.NoError(t, err)
+	rich, starved := Report{Server: 1, Load: newLoad(1000, 0), Admitted: 900}, Report{Server: 2, Admitted: 1}
+	rich.Load.WorkerCount, starved.Load.QueuedJobCount = 2, 1
+	var moves []Move
+	for now := time.Duration(0); now < 1500*time.Millisecond; now += ReportInterval {
+		controller.HandleReport(now, starved)
+		moves = append(moves, controller.HandleReport(now, rich).Moves...)
+	}
+	require.Equal(t, []Move{{To: 2, Capacity: 500}}, moves)
+}
