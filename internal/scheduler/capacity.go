@@ -26,23 +26,25 @@ type capacityMeter struct {
 	reading           meterReading
 	work, slotSeconds float64 // Decaying sums over ended attempts.
 	deliveredSpeed    float64 // Per slot.
-	peakThroughput    float64
+	// recentWork and recentSeconds are decaying sums over the worker's busy time, up to accountedSeconds.
+	recentWork, recentSeconds, accountedSeconds float64
+	peakThroughput                              float64
 }
 
 // meterReading holds integrals over the time during which the worker had attempts, in seconds.
 type meterReading struct {
 	at           time.Duration
 	attemptShare float64 // Of the fraction of a slot that one attempt holds.
-	occupancy    float64 // Of the number of occupied slots.
+	busySeconds  float64
 }
 
 // readMeter advances the integrals. It must be called before the number of attempts changes.
 func (w *worker) readMeter(now time.Duration) meterReading {
 	reading := &w.meter.reading
 	if attemptCount := len(w.attempts); attemptCount > 0 {
-		occupancy := (now - reading.at).Seconds() * float64(min(attemptCount, max(1, w.getUsableSlots())))
-		reading.occupancy += occupancy
-		reading.attemptShare += occupancy / float64(attemptCount)
+		seconds := (now - reading.at).Seconds()
+		reading.busySeconds += seconds
+		reading.attemptShare += seconds * min(1, float64(max(1, w.getUsableSlots()))/float64(attemptCount))
 	}
 	reading.at = now
 	return *reading
@@ -56,14 +58,26 @@ func (m *capacityMeter) recordAttempt(acceptedWork float64, start, end meterRead
 	decay := math.Exp(-slotSeconds / meterWindow)
 	m.work = m.work*decay + acceptedWork
 	m.slotSeconds = m.slotSeconds*decay + slotSeconds
-	m.deliveredSpeed = m.work / max(m.slotSeconds-transferAllowance, m.slotSeconds/3)
-	concurrency := (end.occupancy - start.occupancy) / (end.at - start.at).Seconds()
-	m.peakThroughput = max(m.peakThroughput, m.deliveredSpeed*concurrency)
+	m.deliveredSpeed = computeRate(m.work, m.slotSeconds)
+
+	seconds := end.busySeconds - m.accountedSeconds
+	decay = math.Exp(-seconds / meterWindow)
+	m.recentWork = m.recentWork*decay + acceptedWork
+	m.recentSeconds, m.accountedSeconds = m.recentSeconds*decay+seconds, end.busySeconds
+	m.peakThroughput = max(m.peakThroughput, m.recentWork/m.recentSeconds)
+}
+
+func computeRate(work, seconds float64) float64 {
+	return work / max(seconds-transferAllowance, seconds/3)
 }
 
 // getCapacity returns the work per second that the worker is credited with. It is 0 before its
 // first accepted result.
 func (w *worker) getCapacity() float64 {
 	slotSpeed := min(w.speed, reportTolerance*w.meter.deliveredSpeed)
-	return min(slotSpeed*float64(w.getUsableSlots()), maxUnprovenFactor*w.meter.peakThroughput)
+	if slotSpeed == 0 {
+		return 0
+	}
+	throughput := max(w.meter.peakThroughput, computeRate(w.meter.recentWork, w.meter.recentSeconds))
+	return min(slotSpeed*float64(w.getUsableSlots()), maxUnprovenFactor*throughput)
 }

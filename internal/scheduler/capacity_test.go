@@ -18,7 +18,7 @@ func TestCapacityNeedsAnAcceptedResult(t *testing.T) {
 }
 
 // The worker has one slot of speed 1 and a full queue, but claims 200 slots and instant encodes.
-func TestFalseSpeedAndSlotsBarelyRaiseCapacity(t *testing.T) {
+func TestFalseSpeedAndSlotsHaveBoundedEffect(t *testing.T) {
 	const encodeTime = 200 * time.Millisecond
 	f := newFixture(t)
 	f.addWorker(1, 200)
@@ -38,8 +38,8 @@ func TestFalseSpeedAndSlotsBarelyRaiseCapacity(t *testing.T) {
 		if len(held) > 0 {
 			f.AcceptResult(f.time, 1, held[0].Job.ID)
 		}
-		if f.time > 10*time.Second {
-			require.Less(t, f.GetLoad(f.time).Capacity, 1.6*unitSpeed, "at %v", f.time)
+		if f.time > 2*time.Second {
+			require.Less(t, f.GetLoad(f.time).Capacity, 1.2*maxUnprovenFactor*unitSpeed, "at %v", f.time)
 		}
 	}
 	require.Positive(t, f.GetCounters().AcceptedResults)

@@ -79,7 +79,8 @@ func (f *fixture) addMeasuredWorkers(speeds ...float64) {
 		f.advance(2 * time.Second)
 		f.deliverResult(id, probe, 2*time.Second)
 	}
-	require.Empty(f.t, f.advance(tierUpdateInterval))
+	clear(f.tiers.demand[:]) // The probes are not typical demand.
+	require.Empty(f.t, f.advance(tierUpdateInterval+sweepInterval))
 }
 
 func (f *fixture) deliverResult(worker WorkerID, id job.ID, encodeTime time.Duration) {

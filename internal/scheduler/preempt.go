@@ -6,19 +6,24 @@ import (
 	"time"
 )
 
-// preemptionSlack is the remaining time below which a waiting job of the lowest rendition preempts.
+// preemptionSlack is the spare time below which a waiting job preempts a higher rendition.
 const preemptionSlack = 1500 * time.Millisecond
 
-// preemptForUrgentJobs frees slots for the lowest rendition. After a mass loss the surviving slots
+// preemptForUrgentJobs frees slots for lower renditions. After a mass loss the surviving slots
 // may all hold large jobs for seconds, while the lost small jobs have the earliest deadlines.
 func (s *Scheduler) preemptForUrgentJobs() {
-	queue := &s.queues[0]
-	if !s.tuning.Preemption || len(queue.tasks) == 0 {
-		return
+	for rendition := range s.queues {
+		if s.tuning.Preemption && len(s.queues[rendition].tasks) > 0 {
+			s.preemptForRendition(rendition)
+		}
 	}
+}
+
+// preemptForRendition cancels the highest renditions first, and among them those with the least progress.
+func (s *Scheduler) preemptForRendition(rendition int) {
+	queue := &s.queues[rendition]
 	urgentAt := s.now + preemptionSlack + toDuration(s.getWork(queue.tasks[0])/s.model.typicalSpeed)
-	urgentCount := queue.findIndex(urgentAt)
-	if urgentCount == 0 {
+	if queue.tasks[0].Deadline >= urgentAt {
 		return
 	}
 	var victims []*attempt
@@ -27,7 +32,7 @@ func (s *Scheduler) preemptForUrgentJobs() {
 			continue
 		}
 		for _, a := range w.attempts {
-			if a.task != nil && a.phase == encoding && a.id.Rendition > 0 {
+			if a.task != nil && a.phase == encoding && a.id.Rendition > rendition {
 				victims = append(victims, a)
 			}
 		}
@@ -46,7 +51,7 @@ func (s *Scheduler) preemptForUrgentJobs() {
 		})
 		if index >= 0 {
 			s.counters.Preemptions++
-			s.cancelAttempts(w, func(a *attempt) bool { return a == victim || a.phase == waiting && a.id.Rendition > 0 })
+			s.cancelAttempts(w, func(a *attempt) bool { return a == victim || a.phase == waiting && a.id.Rendition > rendition })
 			s.assignTask(queue.tasks[index], w)
 		}
 	}

@@ -153,10 +153,9 @@ func TestLineHoldsWhileAFailedServersWorkersReconnect(t *testing.T) {
 func TestWorkersMoveTowardDemand(t *testing.T) {
 	c := newTestCluster(t, 3, 100)
 	require.Empty(t, c.servers[0].moves)
-	c.servers[0].capacity += 2000
-	c.servers[1].capacity -= 2000
+	c.servers[0].capacity += 3000
 	c.advance(time.Second)
-	require.Equal(t, []Move{{To: 2, Capacity: 2000}}, c.servers[0].moves)
+	require.Equal(t, []Move{{To: 2, Capacity: 1000}, {To: 3, Capacity: 1000}}, c.servers[0].moves)
 	require.Empty(t, c.servers[2].moves)
 }
 
