@@ -1,0 +1,103 @@
+package main
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+)
+
+const (
+	// runsMainVariable makes the test binary act as sparecast.
+	runsMainVariable = "TEST_RUNS_MAIN"
+	timeout          = time.Minute
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runsMainVariable) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func newCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command(os.Args[0], arguments...)
+	command.Env = append(os.Environ(), runsMainVariable+"=1")
+	return command
+}
+
+func startDev(t *testing.T, directory string, basePort int) (*exec.Cmd, localcluster.Manifest) {
+	manifestPath := filepath.Join(directory, "cluster.json")
+	require.NoError(t, os.RemoveAll(manifestPath))
+	command := newCommand("dev", "--data-dir", directory, "--base-port", strconv.Itoa(basePort), "--workers", "1", "--channels", "1")
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	var manifest localcluster.Manifest
+	testenv.WaitUntil(t, timeout, "dev writes cluster.json", func() bool {
+		require.False(t, hasExited(command.Process.Pid), "dev exited")
+		data, err := os.ReadFile(manifestPath)
+		return err == nil && json.Unmarshal(data, &manifest) == nil
+	})
+	require.Len(t, manifest.Servers, 3)
+	require.Len(t, manifest.Workers, 1)
+	return command, manifest
+}
+
+func fetchText(url string) string {
+	response, err := http.Get(url)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	data, _ := io.ReadAll(response.Body)
+	return string(data)
+}
+
+// hasExited also holds for a zombie, which no process may reap in a container.
+func hasExited(pid int) bool {
+	status, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
+	return err != nil || strings.Contains(string(status), "State:\tZ")
+}
+
+func TestDevPublishesRestartsAndLeavesNoChildren(t *testing.T) {
+	directory := t.TempDir()
+	clientFlag := "--client=" + filepath.Join(directory, "client.yaml")
+	dev, manifest := startDev(t, directory, 0)
+	testenv.WaitUntil(t, timeout, "the demo channel has a rendition entry", func() bool {
+		return strings.Contains(fetchText(manifest.Servers[1].URL+"/hls/demo-1/160p30/index.m3u8"), "#EXTINF")
+	})
+	require.NoError(t, newCommand("channel", "create", "kept", clientFlag).Run())
+
+	require.NoError(t, syscall.Kill(manifest.Servers[0].PID, syscall.SIGKILL))
+	testenv.WaitUntil(t, timeout, "status shows the killed server", func() bool {
+		output, _ := newCommand("status", clientFlag).Output()
+		return strings.Contains(string(output), "server-1  down")
+	})
+	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, dev.Wait())
+	require.True(t, hasExited(manifest.Servers[2].PID))
+	require.True(t, hasExited(manifest.Workers[0].PID))
+
+	basePort, err := strconv.Atoi(strings.TrimPrefix(manifest.Servers[0].URL, "http://127.0.0.1:"))
+	require.NoError(t, err)
+	dev, manifest = startDev(t, directory, basePort)
+	require.NoError(t, newCommand("channel", "get", "kept", clientFlag).Run())
+	require.NoError(t, dev.Process.Kill())
+	testenv.WaitUntil(t, timeout, "the children die with dev", func() bool {
+		return hasExited(manifest.Servers[0].PID) && hasExited(manifest.Servers[1].PID) && hasExited(manifest.Servers[2].PID) && hasExited(manifest.Workers[0].PID)
+	})
+}
