@@ -27,6 +27,7 @@ export class Cluster {
     await waitUntil('the cluster is ready', 90, () => existsSync(manifestPath));
     const manifest = JSON.parse(readFileSync(manifestPath));
     Object.assign(this, {servers: manifest.servers, adminToken: manifest.admin_token, workers: manifest.workers ?? []});
+    this.serverDirectories = this.servers.map((server) => server.data_dir);
     this.streamKey = (await this.callAPI('PUT', `/v1/channels/${channelName}`, {viewers: 100})).stream_key;
     this.recorder = setInterval(() => this.recordOutcomes(), 500);
   }
@@ -94,16 +95,15 @@ export class Cluster {
     sendSignal(worker.pid, signal);
   }
 
-  /** Returns the running FFmpeg processes that make the given picture height, each with its worker. */
-  async listEncodes(height) {
-    const pattern = new RegExp(`scale=\\d+:${height},`);
-    const encodes = await Promise.all(this.workers.map(async (worker) => (await listChildren(worker.pid)).map((child) => ({...child, worker}))));
-    return encodes.flat().filter(({command}) => pattern.test(command));
+  /** Returns the running FFmpeg processes that make one of the picture heights, each with its worker. */
+  listEncodes(heights) {
+    const pattern = new RegExp(`scale=\\d+:(${heights.join('|')}),`);
+    return this.workers.flatMap((worker) => listChildren(worker.pid).map((child) => ({...child, worker}))).filter(({command}) => pattern.test(command));
   }
 
   /** Kills the worker that encodes the given height, and returns the pid of its FFmpeg. */
   async killWorkerInJob(height) {
-    const {worker, pid} = await waitUntil(`a worker encodes height ${height}`, 30, async () => (await this.listEncodes(height))[0]);
+    const {worker, pid} = await waitUntil(`a worker encodes height ${height}`, 30, () => this.listEncodes([height])[0]);
     this.removeWorker('SIGKILL', worker);
     return pid;
   }
@@ -123,9 +123,9 @@ export class Cluster {
   }
 
   /** Publishes a file over RTMP in real time. */
-  startBroadcaster(path, server = this.servers[0], inputArguments = []) {
+  startBroadcaster(path, server = this.servers[0]) {
     return this.startChild('broadcaster', [
-      'ffmpeg', '-nostdin', '-loglevel', 'warning', '-re', ...inputArguments, '-i', path, '-c', 'copy', '-f', 'flv', `${server.rtmp_url}/live/${this.streamKey}`,
+      'ffmpeg', '-nostdin', '-loglevel', 'warning', '-re', '-i', path, '-c', 'copy', '-f', 'flv', `${server.rtmp_url}/live/${this.streamKey}`,
     ]);
   }
 
@@ -134,6 +134,6 @@ export class Cluster {
     clearInterval(this.recorder);
     this.dev?.kill('SIGTERM');
     await Promise.all(this.children.map((child) => child === this.dev ? child.exited : killProcess(child)));
-    for (let number = 1; number <= 3; number++) rmSync(join(this.dataDirectory, `server-${number}`), {recursive: true, force: true});
+    this.serverDirectories?.forEach((directory) => rmSync(directory, {recursive: true, force: true}));
   }
 }

@@ -1,6 +1,6 @@
 // Child processes and waiting.
 import {execFile, spawn} from 'node:child_process';
-import {createWriteStream} from 'node:fs';
+import {createWriteStream, readdirSync, readFileSync} from 'node:fs';
 import {createServer} from 'node:net';
 import {createInterface} from 'node:readline';
 import {setTimeout as sleep} from 'node:timers/promises';
@@ -18,8 +18,8 @@ export const getTime = () => performance.now() / 1000;
 export const sleepSeconds = (seconds) => sleep(seconds * 1000);
 
 /** Returns the first truthy result of condition. */
-export async function waitUntil(description, timeoutSeconds, condition) {
-  for (const deadline = getTime() + timeoutSeconds; getTime() < deadline; await sleep(100)) {
+export async function waitUntil(description, timeoutSeconds, condition, intervalSeconds = 0.1) {
+  for (const deadline = getTime() + timeoutSeconds; getTime() < deadline; await sleepSeconds(intervalSeconds)) {
     const result = await condition();
     if (result) return result;
   }
@@ -59,13 +59,22 @@ export function killProcess(child) {
   return child.exited;
 }
 
-/** Returns the pid and command line of each child of a process. */
-export async function listChildren(pid) {
-  const {stdout} = await runProgram('pgrep', ['--list-full', '--parent', String(pid)]).catch((error) => {
-    if (error.code !== 1) throw error; // 1 means no match.
-    return error;
-  });
-  return stdout.split('\n').filter(Boolean).map((line) => ({pid: parseInt(line, 10), command: line}));
+/** Returns '' once the process has ended. */
+function readProcessFile(pid, name) {
+  try {
+    return readFileSync(`/proc/${pid}/${name}`, 'utf8');
+  } catch (error) {
+    if (error.code !== 'ENOENT' && error.code !== 'ESRCH') throw error;
+    return '';
+  }
+}
+
+export const isRunning = (pid) => readProcessFile(pid, 'cmdline') !== '';
+
+/** Returns the pid and command line of each child of a running process. */
+export function listChildren(pid) {
+  const childPids = readdirSync(`/proc/${pid}/task`).flatMap((thread) => readProcessFile(pid, `task/${thread}/children`).match(/\d+/g) ?? []);
+  return childPids.map((childPid) => ({pid: Number(childPid), command: readProcessFile(childPid, 'cmdline')}));
 }
 
 export async function findFreePort() {

@@ -1,0 +1,99 @@
+// The nginx edge configuration, before mock origins.
+import assert from 'node:assert/strict';
+import {createServer} from 'node:http';
+import test from 'node:test';
+import {originSecret, startEdge} from './harness/edge.js';
+import {getTime, sleepSeconds, waitUntil} from './harness/processes.js';
+import {createCaseDirectory} from './harness/source.js';
+
+const playlistPath = '/hls/arena/source/filled.m3u8';
+const segmentPath = '/hls/arena/segments/token.ts';
+
+/** respond(request, originIndex) resolves to the body, or to {status}. */
+async function startMockEdge(t, respond) {
+  const requests = [];
+  const origins = await Promise.all([0, 1, 2].map((originIndex) => new Promise((resolve) => {
+    const origin = createServer(async (request, response) => {
+      requests.push(request);
+      const result = await respond(request, originIndex);
+      const cacheRule = result.status ? 'no-store' : `max-age=${request.url.endsWith('.ts') ? 300 : 1}`;
+      response.writeHead(result.status ?? 200, {'Cache-Control': cacheRule}).end(result.status ? '' : result);
+    }).listen(0, '127.0.0.1', () => resolve(origin));
+  })));
+  const edge = await startEdge(origins.map((origin) => `http://127.0.0.1:${origin.address().port}`), createCaseDirectory(`edge/${t.name.replace(/\W+/g, '-')}`));
+  t.after(async () => {
+    await edge.stop();
+    origins.forEach((origin) => origin.close());
+  });
+  const getText = async (path) => {
+    const response = await fetch(edge.url + path);
+    const text = await response.text();
+    return response.ok ? text : response.status;
+  };
+  return {origins, requests, getText};
+}
+
+const runConcurrently = (count, action) => Promise.all(Array.from({length: count}, (_, index) => action(index)));
+const neverRespond = () => new Promise(() => {});
+
+test('edge', {concurrency: true}, (t) => Promise.all([
+  t.test('coalesces requests and sends the secret', async (t) => {
+    const {requests, getText} = await startMockEdge(t, async ({url}) => sleepSeconds(0.3).then(() => url.split('?')[0]));
+    assert.deepEqual(new Set(await runConcurrently(50, (index) => getText(`${segmentPath}?viewer=${index}`))), new Set([segmentPath]));
+    assert.equal(requests.length, 1);
+    assert.equal(requests[0].headers['sparecast-origin-secret'], originSecret);
+    await runConcurrently(50, () => getText(playlistPath));
+    assert.ok(requests.length <= 4, `origins got ${requests.length} requests`);
+    assert.equal(await getText('/v1/status'), 404);
+  }),
+
+  t.test('holds a blocking reload under its own key', async (t) => {
+    let appended;
+    const {getText} = await startMockEdge(t, ({url}) => url.includes('_HLS_msn=8') ? appended.then(() => '8') : '7');
+    assert.equal(await getText(playlistPath), '7');
+    appended = sleepSeconds(8);
+    assert.deepEqual(await runConcurrently(5, () => getText(`${playlistPath}?_HLS_msn=8`)), Array(5).fill('8'));
+  }),
+
+  t.test('passes over paused, unavailable and dead origins', async (t) => {
+    const behaviors = [neverRespond, () => ({status: 503}), () => 'ok'];
+    const {origins, requests, getText} = await startMockEdge(t, (_, originIndex) => behaviors[originIndex]());
+    for (const round of ['unavailable', 'dead']) {
+      for (const path of ['segments/N.ts', 'N/filled.m3u8', 'N/filled.m3u8?_HLS_msn=1']) {
+        const startTime = getTime();
+        assert.deepEqual(await runConcurrently(6, (index) => getText(`/hls/${round}/${path.replace('N', index)}`)), Array(6).fill('ok'));
+        t.diagnostic(`${path} with one origin paused and one ${round}: at most ${(getTime() - startTime).toFixed(2)} s`);
+      }
+      origins[1].close().closeAllConnections();
+    }
+    const pausedURLs = requests.filter(({socket}) => socket.server === origins[0]).map(({url}) => url);
+    assert.ok(pausedURLs.length > 0, 'no request reached the paused origin');
+    assert.equal(new Set(pausedURLs).size, pausedURLs.length, 'a request waited for the paused origin twice');
+  }),
+
+  t.test('never serves a playlist backward', async (t) => {
+    // Each response is newer than all before it, but one origin delivers late.
+    let version = 0;
+    const {getText} = await startMockEdge(t, (_, originIndex) => {
+      const text = String(++version).padEnd(3000);
+      return sleepSeconds(originIndex === 0 ? 1.5 : 0).then(() => text);
+    });
+    let newestSeen = 0;
+    await runConcurrently(8, async () => {
+      while (newestSeen < 6) {
+        const minimum = newestSeen;
+        const seen = parseInt(await getText(playlistPath), 10);
+        assert.ok(seen >= minimum && seen <= version, `got version ${seen} after ${minimum}`);
+        newestSeen = Math.max(newestSeen, seen);
+      }
+    });
+  }),
+
+  t.test('stops serving a disabled channel', async (t) => {
+    let result = 'live';
+    const {getText} = await startMockEdge(t, () => sleepSeconds(0.2).then(() => result));
+    assert.equal(await getText(playlistPath), 'live');
+    result = {status: 410};
+    await waitUntil('all requests get 410', 10, async () => (await runConcurrently(8, () => getText(playlistPath))).every((status) => status === 410));
+  }),
+]));

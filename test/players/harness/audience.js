@@ -1,0 +1,60 @@
+// All players, each as two viewers.
+import {writeFileSync} from 'node:fs';
+import {join} from 'node:path';
+import {launchChromium, startBrowserPlayer} from './browser.js';
+import {measurePlayback} from './measure.js';
+import {waitUntil} from './processes.js';
+import {startFFmpeg, startGStreamer, startMpv} from './programs.js';
+
+const programPlayers = {
+  ffmpeg: startFFmpeg,
+  mpv: startMpv,
+  hlsdemux: (options) => startGStreamer('playbin', options),
+  hlsdemux2: (options) => startGStreamer('playbin3', options),
+};
+const cappablePlayers = ['hls.js', 'shaka', 'video.js'];
+const allPlayers = [...cappablePlayers, 'native', ...Object.keys(programPlayers)];
+const selectedPlayers = process.env.PLAYERS?.split(',') ?? allPlayers;
+
+/**
+ * On loopback, a player that is left alone ("auto") ends on the source, which is never shed. So each
+ * player also runs "capped" at a rendition: by its own height limit, or else on that media playlist.
+ */
+export class Audience {
+  viewers = [];
+
+  constructor(directory) {
+    this.directory = directory;
+  }
+
+  async join(channelURL, rendition, group = '') {
+    this.browser ??= await launchChromium();
+    const viewers = selectedPlayers.flatMap((player) => ['auto', 'capped'].map((mode) => ({player, mode, name: `${group}${player}-${mode}`})));
+    for (const viewer of viewers) {
+      const isCapped = viewer.mode === 'capped';
+      const path = isCapped && !cappablePlayers.includes(viewer.player) ? `${rendition.name}/filled.m3u8` : 'master.m3u8';
+      const options = {url: `${channelURL}/${path}`, maxHeight: isCapped ? rendition.height : undefined, logPath: join(this.directory, `${viewer.name}.log`)};
+      Object.assign(viewer, await (programPlayers[viewer.player]?.(options) ?? startBrowserPlayer(this.browser, viewer.player, options)));
+      this.viewers.push(viewer);
+    }
+  }
+
+  measure() {
+    return Promise.all(this.viewers.map(async ({name, mode, readRecording}) => ({name, mode, ...measurePlayback(await readRecording())})));
+  }
+
+  /** Waits until each viewer meets the condition or has failed. The final assertions judge a timeout. */
+  async waitForAll(timeoutSeconds, condition) {
+    const isSettled = async () => (await this.measure()).every((result) => result.errors.length > 0 || condition(result));
+    await waitUntil('all viewers meet the condition', timeoutSeconds, isSettled, 1).catch((error) => console.error(`${this.directory}: ${error.message}`));
+  }
+
+  /** Stops the players and saves their frames. */
+  async stop() {
+    await Promise.all(this.viewers.map(async ({name, readRecording, stop}) => {
+      writeFileSync(join(this.directory, `${name}.json`), JSON.stringify(await readRecording()));
+      await stop();
+    }));
+    await this.browser?.close();
+  }
+}

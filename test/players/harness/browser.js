@@ -1,0 +1,82 @@
+// Players that run in Chromium.
+import {createWriteStream, readFileSync} from 'node:fs';
+import {createServer} from 'node:http';
+import {chromium} from 'playwright-core';
+import {getTime} from './processes.js';
+
+const scripts = {
+  'hls.js': 'hls.js/dist/hls.min.js',
+  'shaka': 'shaka-player/dist/shaka-player.compiled.js',
+  'video.js': 'video.js/dist/video.min.js',
+};
+
+export function launchChromium() {
+  return chromium.launch({
+    executablePath: process.env.CHROMIUM ?? '/usr/bin/chromium', handleSIGINT: false, handleSIGTERM: false,
+    args: ['--autoplay-policy=no-user-gesture-required', '--disable-gpu'],
+  });
+}
+
+/** Serves an empty page from another origin than the cluster's, so that players depend on its CORS headers. */
+const pageServer = createServer((_, response) => response.setHeader('Content-Type', 'text/html').end('<!doctype html><video width=320 height=180 autoplay></video>'));
+await new Promise((resolve) => pageServer.listen(0, '127.0.0.1', resolve).unref());
+
+/** Runs in the page. Each player has its default settings, apart from maxHeight. */
+async function playInPage({kind, url, maxHeight}) {
+  const video = document.querySelector('video');
+  const recording = window.recording = {frames: [], errors: []};
+  const recordFrame = (_, {mediaTime, height}) => {
+    if (!video.paused) recording.frames.push({time: performance.now() / 1000, mediaTime, height});
+    video.requestVideoFrameCallback(recordFrame);
+  };
+  video.requestVideoFrameCallback(recordFrame);
+  video.addEventListener('error', () => recording.errors.push(`media error: ${video.error?.message}`));
+  video.addEventListener('ended', () => recording.errors.push('playback ended'));
+  for (const name of ['waiting', 'seeking', 'resize', 'playing']) {
+    video.addEventListener(name, () => {
+      const ranges = Array.from({length: video.buffered.length}, (_, index) => `${video.buffered.start(index).toFixed(2)}-${video.buffered.end(index).toFixed(2)}`);
+      console.log(`${name} at ${video.currentTime.toFixed(2)}, height ${video.videoHeight}, buffered ${ranges}`);
+    });
+  }
+  if (kind === 'hls.js') {
+    const hls = new Hls();
+    hls.on(Hls.Events.ERROR, (_, {fatal, details}) => fatal ? recording.errors.push(details) : console.log(details));
+    hls.on(Hls.Events.MANIFEST_PARSED, () => {
+      if (maxHeight) hls.autoLevelCapping = hls.levels.findLastIndex(({height}) => height <= maxHeight);
+    });
+    hls.loadSource(url);
+    hls.attachMedia(video);
+  } else if (kind === 'shaka') {
+    const player = new shaka.Player();
+    player.addEventListener('error', ({detail}) =>
+      detail.severity === shaka.util.Error.Severity.CRITICAL ? recording.errors.push(`error ${detail.code}`) : console.log(`error ${detail.code}`));
+    player.configure({restrictions: {maxHeight: maxHeight ?? Infinity}});
+    await player.attach(video);
+    player.load(url).catch(({code}) => recording.errors.push(`load error ${code}`));
+  } else if (kind === 'video.js') {
+    const player = videojs(video, {autoplay: true, html5: {vhs: {limitRenditionByPlayerDimensions: false}}});
+    player.on('error', () => recording.errors.push(player.error().message));
+    player.qualityLevels().on('addqualitylevel', ({qualityLevel}) => {
+      if (qualityLevel.height > maxHeight) qualityLevel.enabled = false;
+    });
+    player.src({src: url, type: 'application/x-mpegURL'});
+  } else {
+    video.src = url;
+  }
+}
+
+/** Starts a player in its own context, so that it shares no cache or connection with another. */
+export async function startBrowserPlayer(browser, kind, {url, maxHeight, logPath}) {
+  const page = await browser.newPage({viewport: {width: 340, height: 200}});
+  const log = createWriteStream(logPath);
+  const writeLog = (text) => log.write(`${getTime().toFixed(2)} ${text}\n`);
+  page.on('console', (message) => writeLog(message.text())).on('pageerror', writeLog);
+  page.on('response', (response) => writeLog(`${response.status()} ${response.url()}`));
+  await page.goto(`http://127.0.0.1:${pageServer.address().port}/`);
+  if (scripts[kind]) await page.addScriptTag({content: readFileSync(new URL(`../node_modules/${scripts[kind]}`, import.meta.url), 'utf8')});
+  await page.evaluate(playInPage, {kind, url, maxHeight});
+  return {
+    readRecording: async () => JSON.parse(await page.evaluate(() => JSON.stringify({...window.recording, endTime: performance.now() / 1000}))),
+    stop: () => page.close(),
+  };
+}

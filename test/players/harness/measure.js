@@ -1,0 +1,25 @@
+// Turns the frames that a player showed into stall and skip times.
+
+/** A shorter delay between two frames is scheduling jitter. */
+const jitterSeconds = 0.25;
+
+/**
+ * stallSeconds sums the times for which one picture stood still, up to endTime. skippedSeconds sums
+ * the media that went by faster than the clock. rewoundSeconds sums the steps back in media time.
+ * heights lists the picture heights in the order in which they appeared.
+ */
+export function measurePlayback({frames, errors, endTime}) {
+  const result = {playedSeconds: 0, stallSeconds: 0, skippedSeconds: 0, rewoundSeconds: 0, heights: [], errors: [...new Set(errors)]};
+  frames.forEach(({time, mediaTime, height}, index) => {
+    if (result.heights.at(-1) !== height) result.heights.push(height);
+    const next = frames[index + 1] ?? {time: endTime, mediaTime};
+    const shownSeconds = next.time - time;
+    const mediaStep = next.mediaTime - mediaTime;
+    if (shownSeconds > jitterSeconds) result.stallSeconds += shownSeconds;
+    else result.playedSeconds += Math.max(0, shownSeconds);
+    if (mediaStep - Math.max(0, shownSeconds) > jitterSeconds) result.skippedSeconds += mediaStep;
+    if (mediaStep < -jitterSeconds) result.rewoundSeconds -= mediaStep;
+  });
+  result.isPlaying = frames.length > 0 && endTime - frames.at(-1).time < 1;
+  return result;
+}

@@ -1,0 +1,192 @@
+// Real players watch a real cluster through faults. CASES (a regular expression) and PLAYERS (a
+// comma-separated list) select a part of the matrix; PARALLEL_CASES sets how many run at once.
+import assert from 'node:assert/strict';
+import {writeFileSync} from 'node:fs';
+import {availableParallelism} from 'node:os';
+import {join} from 'node:path';
+import test from 'node:test';
+import {Audience} from './harness/audience.js';
+import {Cluster} from './harness/cluster.js';
+import {originSecret, startEdge} from './harness/edge.js';
+import {isRunning, killProcess, sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
+import {createCaseDirectory, prepareSource} from './harness/source.js';
+
+const maxInterruptionSeconds = 0.5;
+/** Longer than a player's distance from the live edge, so that it plays what a fault left behind. */
+const drainSeconds = 22;
+/** The time for which a broadcaster is away; OBS retries after 2 s by default. */
+const reconnectDelaySeconds = 2;
+const maxReconnectStallSeconds = 12;
+
+const source = {width: 384, height: 216, frameRate: 30, bitrate: '700k', seconds: 420};
+const ladder = [[72, 60_000], [108, 130_000], [144, 250_000]].map(([height, bitrate]) =>
+  ({name: `${height}p30`, width: height * 16 / 9, height, frame_rate: 30, bitrate}));
+const [lowest, middle, highest] = ladder;
+
+const fastWorker = ['--slots', '2', '--ffmpeg-threads', '1', '--ffmpeg-keep-priority'];
+/** Needs 2.7 s per job without using the CPU for it: enough for one rendition, but not for two. */
+const slowWorker = ['--slots', '1', '--ffmpeg-threads', '1', '--ffmpeg-keep-priority', '--ffmpeg-filter', 'realtime=speed=1.6'];
+
+/** Suspends each encode of the renditions until one of their entries has missed its deadline. */
+async function missDeadline(cluster, renditions) {
+  const countMisses = () => renditions.map(({name}) => cluster.listOutcomes(name).filter((outcome) => outcome === 'deadline').length);
+  const initialCounts = countMisses();
+  const suspendedPids = new Set();
+  await waitUntil(`${renditions.map(({name}) => name)} miss a deadline`, 90, () => {
+    for (const {pid} of cluster.listEncodes(renditions.map(({height}) => height))) {
+      if (sendSignal(pid, 'SIGSTOP')) suspendedPids.add(pid);
+    }
+    return countMisses().every((count, index) => count > initialCounts[index]);
+  }, 0.3);
+  suspendedPids.forEach((pid) => sendSignal(pid, 'SIGCONT'));
+}
+
+async function killWorker(cluster) {
+  const pid = await cluster.killWorkerInJob(highest.height);
+  await waitUntil('FFmpeg has died with its worker', 10, () => !isRunning(pid));
+}
+
+const cases = {
+  async 'worker-killed'({cluster, joinAudience}) {
+    await joinAudience();
+    await killWorker(cluster);
+    await missDeadline(cluster, [highest]);
+    await cluster.waitForOutcome(highest.name, 'published');
+    return {expectedHeights: [middle.height]};
+  },
+
+  async 'missed-deadlines'({cluster, joinAudience}) {
+    await joinAudience();
+    await killWorker(cluster);
+    for (const renditions of [[highest], [lowest], ladder]) {
+      await missDeadline(cluster, renditions);
+      await cluster.waitForOutcome(highest.name, 'published');
+    }
+    return {expectedHeights: [middle.height, source.height]};
+  },
+
+  /** The viewers of the group "late-" join when the whole window of their rendition is shed. */
+  async 'shed'({cluster, joinAudience}) {
+    await joinAudience();
+    while (cluster.workers.length > 2) cluster.removeWorker('SIGTERM');
+    await cluster.waitForOutcome(highest.name, 'shed', 3);
+    cluster.removeWorker('SIGKILL');
+    await cluster.waitForOutcome(middle.name, 'shed', 4);
+    await joinAudience('late-');
+    await cluster.waitForOutcome(lowest.name, 'published');
+    for (let count = 0; count < 4; count++) cluster.addWorker(slowWorker);
+    await cluster.waitForOutcome(highest.name, 'published', 2);
+    return {expectedHeights: [lowest.height]};
+  },
+
+  async 'owner-killed'({cluster, joinAudience, broadcaster}) {
+    let owner = await cluster.findOwner();
+    if (owner === broadcaster.server) { // Its loss would also end the broadcast.
+      await broadcaster.restart(cluster.servers.find((server) => server !== owner));
+      await waitForSegments(cluster, 8);
+      owner = await cluster.findOwner();
+    }
+    await joinAudience();
+    cluster.killServer(owner);
+    await cluster.findOwner();
+    await waitForSegments(cluster, 2);
+    return {};
+  },
+
+  async 'reconnect'({cluster, joinAudience, broadcaster}) {
+    await joinAudience();
+    await broadcaster.restart(broadcaster.server, reconnectDelaySeconds);
+    return waitForDiscontinuity(cluster);
+  },
+
+  async 'rtmp-server-killed'({cluster, joinAudience, broadcaster}) {
+    await joinAudience();
+    cluster.killServer(broadcaster.server);
+    await broadcaster.restart(cluster.servers[0], reconnectDelaySeconds);
+    return waitForDiscontinuity(cluster);
+  },
+};
+
+function waitForSegments(cluster, count) {
+  const expectedCount = cluster.sourceSequences.size + count;
+  return waitUntil(`${count} more segments are saved`, 30 + 4 * count, () => cluster.sourceSequences.size >= expectedCount);
+}
+
+async function waitForDiscontinuity(cluster) {
+  await waitUntil('the playlists have a discontinuity', 30, () => cluster.discontinuitySequences.size > 0);
+  await waitForSegments(cluster, 3);
+  return {isInterrupted: true};
+}
+
+function createBroadcaster(cluster, path) {
+  return {
+    async restart(server, delaySeconds = 0) {
+      if (this.process) await killProcess(this.process);
+      await sleepSeconds(delaySeconds);
+      Object.assign(this, {server, process: cluster.startBroadcaster(path, server)});
+    },
+  };
+}
+
+function listFailures(result, {expectedHeights = [], isInterrupted = false}) {
+  const checks = {
+    'had a fatal error': result.errors.length > 0,
+    'is not playing': !result.isPlaying || result.playedSeconds < drainSeconds,
+    'stalled': result.stallSeconds >= (isInterrupted ? maxReconnectStallSeconds : maxInterruptionSeconds),
+    'skipped or repeated media': !isInterrupted && result.skippedSeconds + result.rewoundSeconds >= maxInterruptionSeconds,
+    'did not show the fallbacks': result.mode === 'capped' && !expectedHeights.every((height) => result.heights.includes(height)),
+    'is not at its original quality': result.mode === 'capped' && result.heights.at(-1) !== highest.height,
+  };
+  return Object.keys(checks).filter((failure) => checks[failure]).map((failure) => `${result.name} ${failure}`);
+}
+
+function formatResult({name, playedSeconds, stallSeconds, skippedSeconds, rewoundSeconds, heights, errors}) {
+  const times = Object.entries({played: playedSeconds, stalled: stallSeconds, skipped: skippedSeconds, rewound: rewoundSeconds});
+  return `${name.padEnd(22)}${times.map(([label, seconds]) => `${label} ${seconds.toFixed(2).padStart(6)}`).join('  ')}  heights ${heights}  ${errors.join('; ')}`;
+}
+
+async function runCase(t, {play, keyframeInterval, workers, usesEdge}) {
+  const path = await prepareSource({...source, keyframeInterval});
+  const directory = createCaseDirectory(t.name);
+  const cluster = new Cluster(directory);
+  const audience = new Audience(directory);
+  t.after(() => audience.stop().finally(() => cluster.stop()));
+
+  const secretPath = join(directory, 'origin.secret');
+  writeFileSync(secretPath, originSecret);
+  await cluster.start(['--workers', '0', '--set', `ladder=${JSON.stringify(ladder)}`, '--set', `secrets.origin_secret_file=${secretPath}`]);
+  workers.forEach((workerArguments) => cluster.addWorker(workerArguments));
+  const edge = usesEdge ? await startEdge(cluster.servers.map((server) => server.viewer_url), directory) : undefined;
+  t.after(() => edge?.stop());
+  const broadcaster = createBroadcaster(cluster, path);
+  await broadcaster.restart(cluster.servers[0]);
+  await cluster.waitForOutcome(highest.name, 'published', 4);
+
+  const joinAudience = async (group) => {
+    await audience.join(cluster.getChannelURL(edge?.url), highest, group);
+    await audience.waitForAll(30, ({playedSeconds}) => playedSeconds > 2);
+  };
+  const expectations = await play({cluster, broadcaster, joinAudience}).finally(() => cluster.formatOutcomes().forEach((line) => t.diagnostic(line)));
+  await sleepSeconds(drainSeconds);
+  await audience.waitForAll(30, ({mode, heights, isPlaying}) => isPlaying && (mode === 'auto' || heights.at(-1) === highest.height));
+
+  const results = await audience.measure();
+  results.forEach((result) => t.diagnostic(formatResult(result)));
+  const failures = results.flatMap((result) => listFailures(result, expectations));
+  assert.ok(failures.length === 0, failures.join('\n'));
+}
+
+const slowWorkers = Array(5).fill(slowWorker);
+const fastWorkers = Array(3).fill(fastWorker);
+const matrix = [
+  ['shed', 60, slowWorkers], ['shed', 250, slowWorkers],
+  ['missed-deadlines', 60, slowWorkers], ['missed-deadlines', 250, slowWorkers],
+  ['owner-killed', 60, fastWorkers, true], ['reconnect', 60, fastWorkers], ['rtmp-server-killed', 60, fastWorkers, true],
+  ['worker-killed', 60, slowWorkers],
+];
+
+const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 8));
+test('players', {concurrency}, (t) => Promise.all(matrix.map(([caseName, keyframeInterval, workers, usesEdge]) => {
+  const name = `${caseName}-gop${keyframeInterval}`;
+  return name.match(process.env.CASES ?? '') && t.test(name, (t) => runCase(t, {play: cases[caseName], keyframeInterval, workers, usesEdge}));
+})));
