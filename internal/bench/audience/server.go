@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/history"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 // A blocked reload cannot tell a paused server from a playlist that has not advanced. Probes can:
@@ -23,6 +24,8 @@ const (
 type server struct {
 	url     string
 	isReady atomic.Bool
+	// successTime is the monotonic time of the latest response with status 200.
+	successTime atomic.Int64
 	// generation is the parent of the requests that are in progress.
 	generation atomic.Pointer[generation]
 }
@@ -62,7 +65,13 @@ func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.T
 	var lastReadyTime time.Duration
 	for a.sleep(ctx, probeInterval) {
 		start := a.options.Clock.Now()
-		isReady := probe.send(ctx, discardBody) == http.StatusOK
+		status := probe.send(ctx, discardBody)
+		// A server that still answers other requests is slow, not paused. Abandoning those requests
+		// would replace them with new connections and retries, and overload the other servers too.
+		if status == 0 && monotonic.Now()-time.Duration(s.successTime.Load()) < probeTimeout/2 {
+			continue
+		}
+		isReady := status == http.StatusOK
 		if isReady {
 			lastReadyTime = start
 		}
@@ -124,6 +133,8 @@ func (r request) send(ctx context.Context, readBody func(io.Reader) error) (stat
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		readBody = discardBody
+	} else {
+		r.server.successTime.Store(int64(monotonic.Now()))
 	}
 	if readBody(response.Body) != nil {
 		return 0
