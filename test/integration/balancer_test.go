@@ -1,0 +1,141 @@
+package integration
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+type balancer struct {
+	*localcluster.Process
+	url, rtmpURL, viewerAddress string
+}
+
+// startBalancer runs the shipped HAProxy configuration, and makes c.Admin and c.runCommand use it.
+func (c *testCluster) startBalancer() balancer {
+	httpAddress, rtmpAddress, viewerAddress := c.reserveAddress(), c.reserveAddress(), c.reserveAddress()
+	configuration, certificatePath := c.GetServers()[0].Config, ""
+	if files := configuration.TLS; files.IsEnabled() {
+		certificatePath = c.writeFile("balancer.pem", c.readFile(files.Certificate)+c.readFile(files.Key))
+	}
+	command := []string{
+		"env", "LB_USER=", "LB_CERTIFICATE=" + certificatePath, "LB_CLUSTER_CA=" + c.CAFile,
+		"LB_HTTP_BIND=" + httpAddress, "LB_RTMP_BIND=" + rtmpAddress, "LB_VIEWER_BIND=" + viewerAddress,
+	}
+	for index, server := range c.GetServers() {
+		listen := server.Config.Listen
+		for name, value := range map[string]string{"NAME": server.Name, "HTTP": listen.HTTP, "RTMP": listen.RTMP, "VIEWER": listen.Viewer} {
+			command = append(command, fmt.Sprintf("LB_%s_%d=%s", name, index+1, value))
+		}
+	}
+	command = append(command, testenv.RequireProgram(c.t, "haproxy"), "-dW", "-n", "1000", "-f", "../../deploy/haproxy/haproxy.cfg")
+	b := balancer{c.startProcess("haproxy", command...), configuration.TLS.GetScheme() + "://" + httpAddress, "rtmp://" + rtmpAddress, viewerAddress}
+	c.waitUntil("HAProxy forwards requests", func() bool { return c.fetchURL(b.url+"/readyz").status == http.StatusOK })
+
+	clientFile, err := config.Client{Servers: []string{b.url}, AdminTokenFile: configuration.Secrets.AdminTokenFile, CAFile: c.CAFile}.Render()
+	require.NoError(c.t, err)
+	c.ClientFile = c.writeFile("balancer-client.yaml", string(clientFile))
+	c.Admin, err = admin.NewClient(admin.ClientOptions{Servers: []string{b.url}, Token: c.AdminToken, HTTPClient: c.HTTPClient})
+	require.NoError(c.t, err)
+	return b
+}
+
+// startWorkers starts workers that know only serverURL, and that work however busy the machine is.
+func (c *testCluster) startWorkers(serverURL string, count int) {
+	for range count {
+		c.startProcess("worker", binaryPath, "worker", "--server", serverURL, "--join-token-file", c.JoinTokenFile,
+			"--ca-file", c.CAFile, "--slots", "1", "--ffmpeg-threads", "1", "--ffmpeg-keep-priority")
+	}
+	c.waitUntil("all workers have joined", func() bool { return c.getStatus().CountWorkers() == count })
+}
+
+// forbidDirectAccess makes the servers advertise an address that fails the test if a worker dials it.
+func forbidDirectAccess(t *testing.T) func(*config.Config) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var connectionCount atomic.Int64
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			connectionCount.Add(1)
+			connection.Close()
+		}
+	}()
+	t.Cleanup(func() {
+		listener.Close()
+		require.Zero(t, connectionCount.Load(), "connections that bypassed the load balancer")
+	})
+	return func(configuration *config.Config) {
+		configuration.Advertise.PublicURL = configuration.TLS.GetScheme() + "://" + listener.Addr().String()
+	}
+}
+
+func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
+	t.Parallel()
+	const workerCount, channelCount = 6, 12
+	c := startCluster(t, localcluster.Options{}, forbidDirectAccess(t))
+	b := c.startBalancer()
+	for _, path := range []string{"/metrics", "/metrics?name=up", "/%6detrics", "//metrics", "/v1/../metrics"} {
+		require.Equal(t, http.StatusNotFound, c.fetchURL(b.url+path).status, path)
+	}
+	for _, server := range c.GetServers() {
+		status := c.fetchURL(b.url+"/v1/status", "Authorization", "Bearer "+c.AdminToken, workerproto.ServerHeader, server.Name)
+		require.Contains(t, status.body, fmt.Sprintf(`"server":%q`, server.Name))
+	}
+
+	// The drained server starts without workers, so only rebalancing can give it one.
+	drained := c.GetServers()[0]
+	c.runCommand("server", "drain", drained.Name)
+	c.startWorkers(b.url, workerCount)
+	for index := range channelCount {
+		name := fmt.Sprintf("channel-%d", index)
+		c.startProcess("push", "env", "SPARECAST_STREAM_KEY="+c.createChannel(name), binaryPath, "push", name, "--server", b.url)
+	}
+	c.waitUntil("renditions are published", func() bool { return c.getStatus().Renditions[0].Published >= channelCount })
+	require.Zero(t, c.getServerStatus(drained).WorkerCount)
+	c.runCommand("server", "resume", drained.Name)
+	c.waitUntil("the resumed server has a worker", func() bool { return c.getServerStatus(drained).WorkerCount > 0 })
+
+	crashed := c.findServer("has a worker", func(server *localcluster.Server) bool { return c.getServerStatus(server).WorkerCount > 0 })
+	crashed.Kill()
+	c.waitUntil("the other servers have all workers", func() bool {
+		status := c.getStatus()
+		return status.CountWorkers() == workerCount && slices.ContainsFunc(status.Servers, func(s admin.ServerStatus) bool { return !s.Live })
+	})
+	publishedCount := c.getStatus().Renditions[0].Published
+	c.waitUntil("renditions are published again", func() bool { return c.getStatus().Renditions[0].Published >= publishedCount+channelCount })
+}
+
+func TestViewerListenerServesOnlyPlayback(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	server, streamKey := c.GetServers()[0], c.createChannel("finals")
+	c.uploadSegment(server.URL, "finals", streamKey, 0)
+	segmentPath := c.waitForSegments(server.URL, "finals", 1)[0]
+
+	for _, path := range []string{"/hls/finals/master.m3u8", getPlaylistPath("finals", "source"), segmentPath} {
+		require.Equal(t, http.StatusOK, c.fetchURL(server.ViewerURL+path, originSecretHeader, originSecret).status, path)
+		require.Equal(t, http.StatusForbidden, c.fetchURL(server.ViewerURL+path, originSecretHeader, "another-secret").status, path)
+		require.Equal(t, http.StatusForbidden, c.fetchURL(server.ViewerURL+path).status, path)
+	}
+	for _, route := range []string{
+		"GET /", "GET /metrics", "GET /hls/../metrics", "GET /v1/status", "GET /v1/channels", "GET /v1/backup", "GET /v1/tokens",
+		"PUT /v1/channels/finals", "DELETE /v1/channels/finals", "POST /v1/servers/server-1/drain", "POST /v1/ingest/finals",
+		"GET " + workerproto.SessionPath,
+	} {
+		method, path, _ := strings.Cut(route, " ")
+		answer := c.sendRequest(method, server.ViewerURL+path, "", originSecretHeader, originSecret, "Authorization", "Bearer "+c.AdminToken)
+		require.Equal(t, http.StatusNotFound, answer.status, route)
+	}
+}
