@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/dashboard"
 	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/watch"
 )
 
 // originSecretHeader carries the secret that a CDN presents to the viewer listener.
@@ -36,6 +37,7 @@ func (s *server) newPublicHandler() http.Handler {
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.origin.RegisterRoutes(router)
+	watch.RegisterRoutes(router)
 	s.ingest.RegisterRoutes(router)
 	s.dispatcher.RegisterRoutes(router)
 	s.admin.RegisterRoutes(router)
@@ -52,6 +54,7 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 func (s *server) newViewerHandler() http.Handler {
 	viewers := newMux()
 	s.origin.RegisterRoutes(viewers)
+	watch.RegisterRoutes(viewers)
 	mux := http.NewServeMux()
 	s.registerProbes(mux)
 	secret := []byte(s.secrets.OriginSecret)

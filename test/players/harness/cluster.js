@@ -24,7 +24,10 @@ export class Cluster {
   async start(devArguments) {
     const manifestPath = join(this.dataDirectory, 'cluster.json');
     this.dev = this.startChild('dev', [binary, 'dev', '--encoder', 'ffmpeg', '--channels', '0', '--base-port', '0', '--data-dir', this.dataDirectory, ...devArguments]);
-    await waitUntil('the cluster is ready', 90, () => existsSync(manifestPath));
+    await waitUntil('the cluster is ready', 90, () => {
+      if (this.dev.exitCode !== null) throw new Error(`sparecast dev has exited; see ${this.directory}/dev.log`);
+      return existsSync(manifestPath);
+    });
     const manifest = JSON.parse(readFileSync(manifestPath));
     Object.assign(this, {servers: manifest.servers, adminToken: manifest.admin_token, workers: manifest.workers ?? []});
     this.serverDirectories = this.servers.map((server) => server.data_dir);
