@@ -50,7 +50,7 @@ func NewDefaultTuning() Tuning {
 		Utilization:     0.992,
 		SafetyFactor:    0.25,
 		RestoreHold:     20 * time.Second,
-		FastRestoreHold: 500 * time.Millisecond,
+		FastRestoreHold: ReportInterval,
 		Overcommit:      0.5,
 		TargetBacklog:   400 * time.Millisecond,
 		DrainTime:       5 * time.Second,

@@ -17,10 +17,9 @@ const window = 25 * time.Millisecond
 // goroutine scheduling.
 type partition struct {
 	clock
-	random     *rand.Rand
-	deferred   []func()             // To run at the next barrier.
-	progress   []scheduler.Progress // Scratch space of deliverHeartbeat.
-	fetchCount int
+	random   *rand.Rand
+	deferred []func()             // To run at the next barrier.
+	progress []scheduler.Progress // Scratch space of deliverHeartbeat.
 }
 
 func newPartition(seed int64, index int) *partition {

@@ -163,7 +163,6 @@ func (w *worker) startJob(assigned *job.Job) {
 	if segment := (job.ID{Channel: j.id.Channel, Sequence: j.id.Sequence}); segment != w.fetchedSegment {
 		w.fetchedSegment = segment
 		w.fetchedAt = w.downlink.reserveTransfer(w.home.now+w.RoundTrip+2*w.home.drawDelay(s.model.MessageDelay), assigned.Source.Size, w.LinkRate)
-		w.home.fetchCount++
 	}
 	w.scheduleAt(max(w.home.now, w.fetchedAt), func() {
 		j.isFetched = true

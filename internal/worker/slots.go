@@ -30,7 +30,9 @@ func (w *Worker) setState(a *attempt, state workerproto.State) {
 	w.startEncodes()
 }
 
-// startEncodes gives each free slot to the oldest attempt whose input has arrived.
+// startEncodes gives the free slots to the oldest attempts. One whose input has not arrived keeps
+// its turn: the scheduler predicts this order, and a large job that overtook a small one would make
+// that miss its deadline.
 func (w *Worker) startEncodes() {
 	freeSlots := w.slots
 	for _, a := range w.attempts {
@@ -39,10 +41,12 @@ func (w *Worker) startEncodes() {
 		}
 	}
 	for _, a := range w.attempts {
-		if freeSlots > 0 && a.state == workerproto.StateWaiting && a.hasInput {
+		if freeSlots <= 0 || a.state != workerproto.StateWaiting {
+			continue
+		}
+		if freeSlots--; a.hasInput {
 			a.state, a.encodeStart = workerproto.StateEncoding, time.Now()
 			close(a.slotGranted)
-			freeSlots--
 		}
 	}
 }
