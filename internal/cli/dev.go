@@ -157,7 +157,8 @@ func startDevServers(ctx context.Context, settings *devFlags) (*localcluster.Clu
 // startDevWorkers returns once all workers are attached.
 func startDevWorkers(ctx context.Context, cluster *localcluster.Cluster, workerCount int) error {
 	for range workerCount {
-		if _, err := cluster.AddWorker("--slots", "1"); err != nil {
+		// At idle priority, any other load on a developer's machine would shed the demo's renditions.
+		if _, err := cluster.AddWorker("--slots", "1", "--ffmpeg-keep-priority"); err != nil {
 			return err
 		}
 	}

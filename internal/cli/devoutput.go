@@ -105,5 +105,5 @@ func formatStatusLine(status admin.Status) string {
 	}
 	return fmt.Sprintf("%d/%d servers, %d workers, %d live | %s | %d published, %d shed, %d missed | shedding %s",
 		liveServerCount, len(status.Servers), status.CountWorkers(), status.Channels.Live, describeLoad(status),
-		total.Published, total.Shed, total.Missed, describeCutLine(status.CutLine))
+		total.Published, total.Shed, total.Missed, describeCutLine(status))
 }

@@ -148,6 +148,7 @@ func TestDeletedChannelIsGoneUntilItsTombstoneExpires(t *testing.T) {
 		a.RecordDisconnect(second.Channel.ID, "deleted")
 		a.flushStatuses(ctx)
 		a.deleteExpiredTombstones(ctx)
+		synctest.Wait() // A deletion reaches another server's successful lookups only through its watch.
 		require.ErrorIs(t, getError(b.FindChannel(ctx, "news")), channel.ErrGone)
 		time.Sleep(tombstoneLifetime * 3 / 2)
 		require.ErrorIs(t, getError(b.FindChannel(ctx, "news")), channel.ErrNotFound)
