@@ -17,6 +17,16 @@ func TestCapacityNeedsAnAcceptedResult(t *testing.T) {
 	require.Zero(t, f.GetLoad(f.time).Capacity)
 }
 
+func TestResultThatOvertakesItsEncodeReportProvesCapacity(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, 1)
+	id := f.addJob(0, time.Second, timeout)
+	f.requireAssignment(f.takeActions(), 1, id)
+	f.advance(time.Second)
+	f.AcceptResult(f.time, 1, id)
+	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
+}
+
 // The worker has one slot of speed 1 and a full queue, but claims 200 slots and instant encodes.
 func TestFalseSpeedAndSlotsHaveBoundedEffect(t *testing.T) {
 	const encodeTime = 200 * time.Millisecond

@@ -126,6 +126,9 @@ func (s *Scheduler) recordAcceptance(a *attempt) {
 	}
 	if a.phase == uploading {
 		w.uploadTimes[a.id.Rendition] = smoothDelay(w.uploadTimes[a.id.Rendition], s.now-a.endsAt)
+	} else if !w.isMeasured() { // The upload has overtaken the report of its encode time.
+		seconds := max(s.now-a.assignedAt, time.Microsecond).Seconds()
+		w.recordSpeed(s.getWork(a.task)/seconds, seconds)
 	}
 	if len(w.attempts) >= w.slotLimit {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
