@@ -8,6 +8,7 @@ import test from 'node:test';
 import {Audience} from './harness/audience.js';
 import {Cluster} from './harness/cluster.js';
 import {originSecret, startEdge} from './harness/edge.js';
+import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
 import {isRunning, killProcess, sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
 import {createCaseDirectory, prepareSource} from './harness/source.js';
 
@@ -18,14 +19,7 @@ const drainSeconds = 22;
 const reconnectDelaySeconds = 2;
 const maxReconnectStallSeconds = 12;
 
-const source = {width: 384, height: 216, frameRate: 30, bitrate: '700k', seconds: 420};
-const ladder = [[72, 60_000], [108, 130_000], [144, 250_000]].map(([height, bitrate]) =>
-  ({name: `${height}p30`, width: height * 16 / 9, height, frame_rate: 30, bitrate}));
 const [lowest, middle, highest] = ladder;
-
-const fastWorker = ['--slots', '2', '--ffmpeg-threads', '1', '--ffmpeg-keep-priority'];
-/** Needs 2.7 s per job without using the CPU for it: enough for one rendition, but not for two. */
-const slowWorker = ['--slots', '1', '--ffmpeg-threads', '1', '--ffmpeg-keep-priority', '--ffmpeg-filter', 'realtime=speed=1.6'];
 
 /** Suspends each encode of the renditions until one of their entries has missed its deadline. */
 async function missDeadline(cluster, renditions) {
@@ -154,7 +148,7 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge}) {
 
   const secretPath = join(directory, 'origin.secret');
   writeFileSync(secretPath, originSecret);
-  await cluster.start(['--workers', '0', '--set', `ladder=${JSON.stringify(ladder)}`, '--set', `secrets.origin_secret_file=${secretPath}`]);
+  await cluster.start([...ladderArguments, '--set', `secrets.origin_secret_file=${secretPath}`]);
   workers.forEach((workerArguments) => cluster.addWorker(workerArguments));
   const edge = usesEdge ? await startEdge(cluster.servers.map((server) => server.viewer_url), directory) : undefined;
   t.after(() => edge?.stop());

@@ -2,13 +2,16 @@
 
 /** A shorter delay between two frames is scheduling jitter. */
 const jitterSeconds = 0.25;
+/** A browser shows its first frame early and may drop the next ones. A stall that outlasts this time counts in full. */
+const startupSeconds = 0.5;
 
 /**
  * stallSeconds sums the times for which one picture stood still, up to endTime. skippedSeconds sums
  * the media that went by faster than the clock. rewoundSeconds sums the steps back in media time.
  * heights lists the picture heights in the order in which they appeared.
  */
-export function measurePlayback({frames, errors, endTime}) {
+export function measurePlayback({frames: allFrames, errors, endTime}) {
+  const frames = allFrames.filter((_, index) => !(allFrames[index + 1]?.time < allFrames[0].time + startupSeconds));
   const result = {playedSeconds: 0, stallSeconds: 0, skippedSeconds: 0, rewoundSeconds: 0, heights: [], errors: [...new Set(errors)]};
   frames.forEach(({time, mediaTime, height}, index) => {
     if (result.heights.at(-1) !== height) result.heights.push(height);

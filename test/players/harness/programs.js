@@ -37,7 +37,7 @@ export function startMpv({url, logPath}) {
   const script = join(fileURLToPath(import.meta.url), '../frames.lua');
   const command = ['mpv', '--no-config', '--ytdl=no', '--quiet', '--vo=null', '--ao=null', '--vd-lavc-threads=1', `--script=${script}`, url];
   return startPlayer(command, logPath, (line, frames) => {
-    const match = line.match(/frame (\S+) (\d+)$/);
+    const match = line.match(/frame (\S+) (\d+) /);
     return match && frames.push({time: getTime(), mediaTime: Number(match[1]), height: Number(match[2])});
   });
 }
