@@ -106,8 +106,8 @@ func (f *pushFlags) buildOptions(channelName string) (options publisher.Options,
 	return options, err
 }
 
-func (f *pushFlags) openSource(path string, standardInput io.Reader) (_ publisher.Source, closeSource func() error, err error) {
-	closeSource = func() error { return nil }
+func (f *pushFlags) openSource(path string, standardInput io.Reader) (_ publisher.Source, closeSource func(), err error) {
+	closeSource = func() {}
 	if f.loop && path == "-" {
 		return nil, nil, errors.New("--loop cannot repeat standard input")
 	}
@@ -125,7 +125,7 @@ func (f *pushFlags) openSource(path string, standardInput io.Reader) (_ publishe
 		if err != nil {
 			return nil, nil, err
 		}
-		reader, closeSource = file, file.Close
+		reader, closeSource = file, func() { file.Close() }
 		if f.loop {
 			rewind = func() error {
 				_, err := file.Seek(0, io.SeekStart)

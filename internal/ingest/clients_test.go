@@ -66,6 +66,7 @@ func dialSRT(t testing.TB, server *testServer) streamClient {
 	return streamClient{
 		// A live SRT sender has no flow control, so this one waits for each batch to be acknowledged.
 		send: func(data []byte) {
+			disconnectCount := len(server.getState().disconnects)
 			for batch := range slices.Chunk(data, batchLength*payloadSize) {
 				for payload := range slices.Chunk(batch, payloadSize) {
 					if _, err := conn.Write(payload); err != nil {
@@ -76,7 +77,7 @@ func dialSRT(t testing.TB, server *testServer) streamClient {
 				testenv.WaitUntil(t, waitTimeout, "the SRT packets are acknowledged", func() bool {
 					var statistics gosrt.Statistics
 					conn.Stats(&statistics)
-					return len(server.getState().disconnects) > 0 ||
+					return len(server.getState().disconnects) > disconnectCount ||
 						(statistics.Accumulated.PktSentUnique >= packetCount && statistics.Instantaneous.PktSendBuf == 0)
 				})
 			}

@@ -205,9 +205,9 @@ func (s *testServer) waitForState(t testing.TB, description string, condition fu
 	return s.getState()
 }
 
-func (s *testServer) waitForSegments(t testing.TB, count int) backendState {
+func (s *testServer) waitForFirstSegment(t testing.TB) {
 	t.Helper()
-	return s.waitForState(t, "the segments are saved", func(state backendState) bool { return len(state.saved) >= count })
+	s.waitForState(t, "a segment is saved", func(state backendState) bool { return len(state.saved) > 0 })
 }
 
 // waitForDisconnect returns the state after the first disconnect, whose reason must contain expected.

@@ -95,7 +95,9 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, target chan
 		return err
 	}
 	err = session.run(
-		func(writer mpegts.FrameWriter) error { return readTransportStream(r.Body, writer) },
+		func(writer mpegts.FrameWriter) error {
+			return readTransportStream(&batchingReader{reader: r.Body}, writer)
+		},
 		func() { _ = controller.SetReadDeadline(time.Now()) },
 	)
 	if err != nil {

@@ -92,7 +92,10 @@ func (s *Service) serveRTMPConn(ctx context.Context, transport net.Conn, endHand
 	}
 	// A deadline can fail to be set only on a closed connection, which the next read reports.
 	_ = transport.SetDeadline(time.Now().Add(handshakeTimeout))
-	conn, err := rtmp.Accept(transport)
+	conn, err := rtmp.Accept(struct {
+		io.Reader
+		io.Writer
+	}{&batchingReader{reader: transport}, transport})
 	if err != nil {
 		s.options.Logger.Debug("RTMP handshake failed", "address", transport.RemoteAddr(), "error", err)
 		return

@@ -65,7 +65,7 @@ func (s *session) saveSegments() {
 		service.metrics.countSegment(s.protocol, size, segment.cutTime)
 
 		status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval)
-		if segment.DroppedAudioFrameCount > 0 {
+		if segment.DroppedAudioFrameCount > maxUnreportedAudioDrops {
 			status.Warnings = append(status.Warnings, warningDroppedAudio)
 		}
 		warnings = slices.Compact(slices.Sorted(slices.Values(append(status.Warnings, warnings...))))

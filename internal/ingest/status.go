@@ -19,6 +19,9 @@ const (
 	warningDroppedAudio = "audio was dropped because its timestamps overlap or are too far from the video's"
 )
 
+// maxUnreportedAudioDrops frames per segment cause no warning; an encoder's restart overlaps that many.
+const maxUnreportedAudioDrops = 5
+
 // playableCodecPrefixes are the H.264 profiles Baseline, Main and High.
 var playableCodecPrefixes = []string{"avc1.42", "avc1.4d", "avc1.64"}
 

@@ -197,10 +197,10 @@ func parseUint24(data []byte) uint32 {
 	return uint32(data[0])<<16 | uint32(data[1])<<8 | uint32(data[2])
 }
 
-// appendMessage appends a message with timestamp 0 in chunks of defaultChunkSize.
-func appendMessage(buffer []byte, chunkStreamID byte, m message) []byte {
+// encodeChunks returns a message with timestamp 0 in chunks of defaultChunkSize.
+func encodeChunks(chunkStreamID byte, m message) []byte {
 	length := len(m.body)
-	buffer = append(buffer, chunkStreamID, 0, 0, 0, byte(length>>16), byte(length>>8), byte(length), m.messageType)
+	buffer := []byte{chunkStreamID, 0, 0, 0, byte(length >> 16), byte(length >> 8), byte(length), m.messageType}
 	buffer = binary.LittleEndian.AppendUint32(buffer, m.streamID)
 	body := m.body
 	for ; len(body) > defaultChunkSize; body = body[defaultChunkSize:] {

@@ -220,11 +220,11 @@ func (c *Conn) writeCommand(streamID uint32, values ...any) error {
 	if err != nil {
 		return fmt.Errorf("encode RTMP command %v: %w", values[0], err)
 	}
-	_, err = c.writer.Write(appendMessage(nil, commandChunkStreamID, message{messageType: typeCommandAMF0, streamID: streamID, body: body}))
+	_, err = c.writer.Write(encodeChunks(commandChunkStreamID, message{messageType: typeCommandAMF0, streamID: streamID, body: body}))
 	return err
 }
 
 func (c *Conn) writeControl(messageType byte, body []byte) error {
-	_, err := c.writer.Write(appendMessage(nil, controlChunkStreamID, message{messageType: messageType, body: body}))
+	_, err := c.writer.Write(encodeChunks(controlChunkStreamID, message{messageType: messageType, body: body}))
 	return err
 }

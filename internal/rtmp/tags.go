@@ -13,9 +13,11 @@ import (
 
 // Values of FLV tag headers (FLV specification 10.1, annex E.4, and Enhanced RTMP v2).
 const (
+	videoCodecH263     = 2
 	videoCodecH264     = 7
 	videoEnhancedFlag  = 0x80
 	videoFrameCommand  = 5
+	audioCodecMP3      = 2
 	audioCodecEnhanced = 9
 	audioCodecAAC      = 10
 
@@ -30,9 +32,9 @@ const (
 )
 
 var (
-	videoCodecNames = map[byte]string{2: "Sorenson H.263 (flv1)", 3: "Screen Video", 4: "VP6", 5: "VP6", 6: "Screen Video 2", 9: "MPEG-4 Part 2", 12: "HEVC", 13: "AV1"}
+	videoCodecNames = map[byte]string{videoCodecH263: "Sorenson H.263 (flv1)", 3: "Screen Video", 4: "VP6", 5: "VP6", 6: "Screen Video 2", 9: "MPEG-4 Part 2", 12: "HEVC", 13: "AV1"}
 	audioCodecNames = map[byte]string{
-		0: "PCM", 1: "ADPCM", 2: "MP3", 3: "PCM", 4: "Nellymoser", 5: "Nellymoser", 6: "Nellymoser",
+		0: "PCM", 1: "ADPCM", audioCodecMP3: "MP3", 3: "PCM", 4: "Nellymoser", 5: "Nellymoser", 6: "Nellymoser",
 		7: "G.711", 8: "G.711", audioCodecAAC: "AAC", 11: "Speex", 14: "MP3",
 	}
 	fourCCNames = map[string]string{
@@ -198,8 +200,8 @@ func getAudioCodecName(codec byte) string {
 	return cmp.Or(audioCodecNames[codec], fmt.Sprint("with FLV ID ", codec))
 }
 
-// checkMetadata refuses a stream whose onMetaData describes audio and no video. Metadata is optional,
-// so anything else passes.
+// checkMetadata refuses a stream whose onMetaData describes audio and no video. It also names both
+// codecs of FFmpeg's FLV defaults, where the first tag would reveal only one. Metadata is optional.
 func checkMetadata(body []byte) error {
 	for _, value := range parseValues(body) {
 		properties, _ := value.(amf0.Object)
@@ -207,10 +209,14 @@ func checkMetadata(body []byte) error {
 			properties = amf0.Object(array)
 		}
 		audioCodec, hasAudio := properties.GetFloat64("audiocodecid")
-		_, hasVideoCodec := properties.Get("videocodecid")
+		videoCodec, hasVideoCodec := properties.Get("videocodecid")
 		_, hasWidth := properties.Get("width")
 		if hasAudio && !hasVideoCodec && !hasWidth {
 			return &mpegts.NoVideoError{AudioCodec: getAudioCodecName(byte(audioCodec))}
+		}
+		if videoCodec == float64(videoCodecH263) && audioCodec == audioCodecMP3 {
+			return fmt.Errorf("%w; %w", &mpegts.UnsupportedCodecError{Codec: videoCodecNames[videoCodecH263]},
+				&mpegts.UnsupportedCodecError{Codec: audioCodecNames[audioCodecMP3], IsAudio: true})
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@
 package srt
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -120,15 +121,35 @@ type Conn struct {
 	conn        gosrt.Conn
 	hook        *shutdownHook
 	hasShutDown atomic.Bool
+	packetCount atomic.Uint64 // Taken from gosrt so far.
+	unread      bytes.Buffer
 }
 
 // Read returns io.EOF only after the caller's shutdown message.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	count, err := c.conn.Read(buffer)
-	if errors.Is(err, io.EOF) && !c.hasShutDown.Load() {
-		err = errors.New("SRT connection timed out or was closed")
+	for c.unread.Len() == 0 {
+		packet, err := c.conn.ReadPacket()
+		if errors.Is(err, io.EOF) && !c.hasShutDown.Load() {
+			return 0, errors.New("SRT connection timed out or was closed")
+		} else if err != nil {
+			return 0, err
+		}
+		c.unread.Write(packet.Data())
+		packet.Decommission()
+		c.packetCount.Add(1)
 	}
-	return count, err
+	return c.unread.Read(buffer)
+}
+
+// waitUntilDrained returns once Read has taken every packet that arrived, or shortly before gosrt's
+// peer idle timeout of 5 s would close the connection anyway.
+func (c *Conn) waitUntilDrained() {
+	const pollInterval, timeout = 20 * time.Millisecond, 4500 * time.Millisecond
+	var statistics gosrt.Statistics
+	c.conn.Stats(&statistics)
+	for deadline := time.Now().Add(timeout); c.packetCount.Load() < statistics.Accumulated.PktRecvUnique && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
 }
 
 // Close tells the caller to stop and unblocks Read. It may be called more than once.
@@ -148,15 +169,11 @@ type shutdownHook struct {
 }
 
 func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() string) {
-	// The delay stays below gosrt's peer idle timeout of 5 s, which would close the connection anyway.
-	const deliveryMargin, maxDelay = 250 * time.Millisecond, 4500 * time.Millisecond
 	if topic != "control:recv:shutdown:dump" {
 		return
 	}
 	value, _ := h.conns.Load(socketID)
 	if conn, isOpen := value.(*Conn); isOpen && !conn.hasShutDown.Swap(true) {
-		var statistics gosrt.Statistics
-		conn.conn.Stats(&statistics)
-		time.Sleep(min(maxDelay, time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay)*time.Millisecond+deliveryMargin))
+		conn.waitUntilDrained()
 	}
 }

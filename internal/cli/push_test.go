@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
+)
+
+func TestPushPublishesStandardInput(t *testing.T) {
+	t.Setenv(streamKeyVariable, "key")
+	requests := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		requests <- r.Method + " " + r.Header.Get("Authorization") + " " + r.URL.Query().Get("exact_duration")
+		fmt.Fprint(w, `{"sequence":5}`)
+	}))
+	defer server.Close()
+	push := func(input []byte) (string, error) {
+		var output bytes.Buffer
+		command := NewRootCommand()
+		command.SetArgs([]string{"push", "arena", "-", "--server", server.URL})
+		command.SetIn(bytes.NewReader(input))
+		command.SetOut(&output)
+		err := command.ExecuteContext(t.Context())
+		return output.String(), err
+	}
+
+	output, err := push(mpegtstest.NewSegment(t, 0, 10))
+	require.NoError(t, err)
+	require.Regexp(t, "^segment 0 saved as sequence 5 .*\nbroadcast ended\n$", output)
+	require.Equal(t, []string{"PUT Bearer key 4", "DELETE Bearer key "}, []string{<-requests, <-requests})
+
+	_, err = push([]byte("\x00\x00\x00\x20ftypisom"))
+	require.ErrorContains(t, err, "ffmpeg -i FILE -c copy -f mpegts -")
+	require.Empty(t, requests)
+}
