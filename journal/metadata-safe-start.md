@@ -63,3 +63,27 @@ The local member is called in process. With all members in one process on 4 thre
 of CPU through a local follower and 0.58 ms through gRPC to the leader (one run; with 32 threads 1.0
 and 1.7 ms). The profile is dominated by the Raft messages of each read, so further savings must come
 from sharing reads among requests. Lease reads would avoid those messages, but trust clocks.
+
+## Keeping the database level
+
+A throwaway load test sent 120 commits/s of 21 puts of 300 bytes, plus about six 1 MiB values per
+second, with about 70 MB live. Although history was compacted every 5 s, the file kept growing
+with etcd's default hash-map free list: 177 MB after 30 s, 263 MB after 3 minutes, 294 MB after 6. The
+likely cause is that small allocations split the free runs that large values need. With the array free list
+the file stayed at 146 MB from 30 s to the end of a 3.5-minute run. Commit latency overlapped (one run each; p50
+per 30 s of 4.7 to 8.9 ms with the map, and 7.4 to 8.6 ms with the array), so the array was chosen. The rejoin
+times above were measured with the map.
+
+## Hedging large commits
+
+Under the race detector on a busy machine, a 2 MiB commit timed out after eight hedged attempts: a
+fixed hedge delay adds copies of exactly the requests that are already slow. The size-dependent part of
+the delay now doubles with each attempt, and resets when the leader changes, because only then is a
+request certainly at risk. The timeout also grows with the size. Commits under 100 kB are unaffected.
+
+## A watch that skipped an event
+
+With the race detector and a load average of 420, watches skipped one event, four times. In etcd's
+send loop, events are held back until the watch's creation is confirmed, but progress responses are not,
+and the client used progress revisions to filter duplicates. That race was found by reading, not traced.
+Progress is now requested only after the confirmation, and never filters events.

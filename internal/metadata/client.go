@@ -68,7 +68,7 @@ func (s *Store) Commit(ctx context.Context, transactions ...kv.Transaction) ([]k
 	if size > maxCommitSize {
 		return nil, 0, fmt.Errorf("metadata commit has %d bytes, limit is %d", size, maxCommitSize)
 	}
-	response, err := callHedged(ctx, s, "commit", time.Duration(size)*transferTimePerByte, func(ctx context.Context, e *endpoint) (*pb.TxnResponse, error) {
+	response, err := callHedged(ctx, s, "commit", (time.Duration(size) * transferTimePerByte).Truncate(10*time.Millisecond), func(ctx context.Context, e *endpoint) (*pb.TxnResponse, error) {
 		return e.commit(ctx, request)
 	})
 	if err != nil {

@@ -37,7 +37,8 @@ func (l *latencyEstimate) getHedgeDelay() time.Duration {
 // callHedged returns the first answer to attempt. It starts another attempt on the next member
 // whenever one fails or the hedge delay passes, and cycles through the members until callTimeout:
 // a request that was forwarded to a failed leader is lost without an error, so only a new attempt
-// ends the stall promptly. transferTime is the extra time that a large message needs.
+// ends the stall promptly. transferTime is the extra time that a large message needs. It doubles with
+// each attempt under the same leader, or the copies of a slow message would crowd each other out.
 func callHedged[T any](ctx context.Context, s *Store, method string, transferTime time.Duration, attempt func(context.Context, *endpoint) (T, error)) (T, error) {
 	type outcome struct {
 		index    int
@@ -50,10 +51,11 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 		lastError error
 		count     int
 	)
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+4*transferTime)
 	defer cancel()
 	start, endpoints, outcomes := time.Now(), s.rankEndpoints(), make(chan outcome)
-	hedgeDelay := s.latency.getHedgeDelay() + transferTime
+	hedgeDelay := s.latency.getHedgeDelay()
+	leader, backoff, backoffEnd := s.poller.getLeaderID(), transferTime, start.Add(hedgeDelay+transferTime)
 	next := time.NewTimer(hedgeDelay)
 	defer next.Stop()
 	startAttempt := func() {
@@ -90,12 +92,21 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 			}
 			lastError = result.err
 			if result.index == count-1 {
+				backoff, backoffEnd = transferTime, start
 				next.Reset(min(retryDelay*time.Duration(1+count/len(endpoints)), hedgeDelay))
 			}
 		case <-next.C:
+			next.Reset(hedgeDelay)
+			if current := s.poller.getLeaderID(); current != leader {
+				leader, backoff = current, transferTime
+			} else if transferTime > 0 && time.Now().Before(backoffEnd) {
+				continue
+			} else {
+				backoff *= 2
+			}
+			backoffEnd = time.Now().Add(backoff)
 			s.metrics.extraAttempts.Inc()
 			startAttempt()
-			next.Reset(hedgeDelay)
 		case <-ctx.Done():
 			s.metrics.callFailures.WithLabelValues(method).Inc()
 			return zero, fmt.Errorf("%w: %s after %d attempts: %w", kv.ErrUnavailable, method, count, errors.Join(ctx.Err(), lastError))

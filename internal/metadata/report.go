@@ -154,6 +154,19 @@ func (p *poller) getReports() reports {
 	return latest
 }
 
+// getLeaderID returns the leader according to the local member, whose report is never stale, or else
+// according to the others. It returns 0 if there is none.
+func (p *poller) getLeaderID() memberID {
+	latest := p.getReports()
+	if local := latest[p.options.Name]; local != nil && local.IsCaughtUp {
+		return local.LeaderID
+	}
+	if leader := latest.findLeader(); leader != nil {
+		return leader.ID
+	}
+	return 0
+}
+
 // getError returns the reason why a member is unreachable.
 func (p *poller) getError(name string) error {
 	p.mutex.Lock()

@@ -28,11 +28,14 @@ var (
 
 // watcher is the state of one Watch call.
 type watcher struct {
-	store        *Store
-	prefix       string
-	apply        func(kv.Change)
-	revision     int64 // Every change up to this revision has been applied; 0 before a snapshot.
-	stalledLimit int
+	store    *Store
+	prefix   string
+	apply    func(kv.Change)
+	revision int64 // Every change up to this revision has been applied; 0 before a snapshot.
+	// appliedRevision is that of the last Change. Only it filters duplicates, so that a progress
+	// response can never suppress an event.
+	appliedRevision int64
+	stalledLimit    int
 }
 
 // Watch implements kv.Store.
@@ -45,7 +48,7 @@ func (s *Store) Watch(ctx context.Context, prefix string, apply func(kv.Change))
 			if err != nil {
 				continue // List has retried until its timeout.
 			}
-			w.revision = revision
+			w.revision, w.appliedRevision = revision, revision
 			apply(kv.Change{Revision: revision, IsSnapshot: true, Entries: entries})
 		}
 		endpoints := s.rankEndpoints()
@@ -78,6 +81,7 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	var (
+		isCreated        bool
 		stalledCount     int
 		expectedRevision int64
 	)
@@ -85,6 +89,7 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 		select {
 		case response := <-responses:
 			before := w.revision
+			isCreated = isCreated || response.Created
 			if err := w.applyResponse(response); err != nil {
 				return err
 			}
@@ -96,6 +101,11 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 				return errStalled
 			}
 			expectedRevision = w.store.revision.Load()
+			if !isCreated {
+				// etcd holds back events until it has confirmed the creation, but not progress
+				// responses. One that overtook them would make this watch skip those events.
+				continue
+			}
 			select {
 			case progressRequests <- struct{}{}:
 			default:
@@ -155,8 +165,8 @@ func (w *watcher) applyResponse(response *pb.WatchResponse) error {
 			}
 			change.Entries = append(change.Entries, entry)
 		}
-		if change.Revision > w.revision {
-			w.revision = change.Revision
+		if change.Revision > w.appliedRevision {
+			w.revision, w.appliedRevision = change.Revision, change.Revision
 			w.apply(change)
 		}
 	}
