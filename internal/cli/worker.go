@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,13 +15,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
+	"github.com/pocket-arena/sparecast/internal/host"
 	"github.com/pocket-arena/sparecast/internal/worker"
-	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
 const (
 	joinTokenVariable = "SPARECAST_JOIN_TOKEN"
-	maxDefaultThreads = 4
+	idleCommandName   = "idle-encoder"
 )
 
 type workerFlags struct {
@@ -33,7 +32,9 @@ type workerFlags struct {
 	slots          int
 	gracePeriod    time.Duration
 	allowPlaintext bool
+	isDedicated    bool
 	ffmpeg         ffmpeg.Options
+	idleProcess    synthetic.IdleProcess
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -54,7 +55,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&settings.joinTokenFile, "join-token-file", "", "file that holds the join token (default: $"+joinTokenVariable+")")
 	flags.StringVar(&settings.caFile, "ca-file", "", "PEM certificate of the cluster's authority (default: the system's authorities)")
 	flags.StringVar(&settings.name, "name", "", "name in logs and segment records (default: the host name with a random suffix)")
-	flags.IntVar(&settings.slots, "slots", 0, "number of concurrent encodes (default: the number of available cores)")
+	flags.IntVar(&settings.slots, "slots", 0, "number of concurrent encodes (default: what the CPU and memory limits allow)")
 	flags.DurationVar(&settings.gracePeriod, "grace-period", 5*time.Second, "time between SIGTERM and the loss of the machine")
 	flags.BoolVar(&settings.allowPlaintext, "allow-plaintext", false, "allow http:// addresses other than loopback, which exposes the join token")
 	flags.StringVar(&settings.ffmpeg.Program, "ffmpeg-program", ffmpeg.DefaultProgram, "path of FFmpeg 5.1 or later")
@@ -63,8 +64,13 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringSliceVar(&settings.ffmpeg.InputArguments, "ffmpeg-input-args", nil, "comma-separated arguments before -i")
 	flags.StringSliceVar(&settings.ffmpeg.OutputArguments, "ffmpeg-output-args", nil, "comma-separated output arguments, which override the built-in ones")
 	flags.StringVar(&settings.ffmpeg.Filter, "ffmpeg-filter", "", "video filters after scaling, such as format=nv12,hwupload")
-	flags.BoolVar(&settings.ffmpeg.KeepsPriority, "ffmpeg-keep-priority", false, "run FFmpeg at the worker's CPU priority, not only on idle cycles")
+	// Gains steady capacity on a loaded machine. Off because that machine's own work pays for it; see journal/guest-worker.md.
+	flags.BoolVar(&settings.isDedicated, "dedicated", false, "encode at normal CPU priority, and keep all slots when the machine is busy")
 	_ = command.MarkFlagRequired("server") // Fails only for an undefined flag.
+	command.AddCommand(&cobra.Command{
+		Use: idleCommandName, Short: "Compute for a worker's synthetic encoder", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return synthetic.ServeIdleProcess(os.Stdin, os.Stdout) },
+	})
 	return command
 }
 
@@ -74,10 +80,23 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 	if err != nil {
 		return err
 	}
+	machine, err := host.Open()
+	if err != nil {
+		return err
+	}
+	budget := host.PlanBudget(machine.GetCores(), machine.ReadMemoryLimit(), settings.slots, settings.ffmpeg.Threads)
+	options.Slots, settings.ffmpeg.Threads = budget.Slots, budget.Threads
 	options.Logger = logger.With("worker", options.Name)
 	role, err := worker.New(options)
 	if err != nil {
 		return err
+	}
+	options.Logger.Info("worker started", "slots", budget.Slots, "cores", machine.GetCores(), "dedicated", settings.isDedicated)
+	if !settings.isDedicated {
+		go machine.GovernSlots(ctx, budget, func(slots int) {
+			options.Logger.Info("host load changed", "slots", slots)
+			role.SetSlots(slots)
+		})
 	}
 	defer context.AfterFunc(ctx, func() { role.Preempt(settings.gracePeriod) })()
 	return role.Run(context.WithoutCancel(ctx))
@@ -92,7 +111,6 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 		Servers:    f.servers,
 		JoinToken:  os.Getenv(joinTokenVariable),
 		Name:       f.name,
-		Slots:      f.slots,
 		NewEncoder: f.newEncoder,
 		Proxy:      transport.Proxy,
 		TLSConfig:  transport.TLSClientConfig,
@@ -107,21 +125,21 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	if options.Name == "" {
 		options.Name = generateWorkerName()
 	}
-	if options.Slots == 0 {
-		options.Slots = min(runtime.GOMAXPROCS(0), workerproto.MaxSlots)
-	}
-	if f.ffmpeg.Threads == 0 {
-		f.ffmpeg.Threads = min(max(runtime.GOMAXPROCS(0)/options.Slots, 1), maxDefaultThreads)
-	}
+	f.ffmpeg.KeepsPriority = f.isDedicated
+	// This path still names the running binary after an upgrade has replaced its file.
+	f.idleProcess.Command = []string{"/proc/self/exe", "worker", idleCommandName}
 	return options, nil
 }
 
 // newEncoder implements encoder.Factory.
 func (f *workerFlags) newEncoder(settings encoder.Settings) (encoder.Encoder, error) {
-	if settings.Kind == encoder.KindFFmpeg {
+	switch {
+	case settings.Kind == encoder.KindFFmpeg:
 		return ffmpeg.NewFromSettings(settings, f.ffmpeg)
+	case f.isDedicated:
+		return synthetic.NewFromSettings(settings)
 	}
-	return synthetic.NewFromSettings(settings)
+	return f.idleProcess.NewEncoder(settings)
 }
 
 var hostLabelPattern = regexp.MustCompile(`[A-Za-z0-9][A-Za-z0-9-]{0,47}`)

@@ -141,9 +141,10 @@ func (c *Cluster) GetWorkers() []*Process {
 	return slices.Clone(c.workers)
 }
 
-// AddWorker starts a worker of the default pool, with additional command-line arguments.
+// AddWorker starts a worker of the default pool, with additional command-line arguments. It is
+// dedicated, or it would yield to the cluster's other processes.
 func (c *Cluster) AddWorker(arguments ...string) (*Process, error) {
-	command := []string{c.options.Binary, "worker", "--server", strings.Join(c.GetURLs(), ","), "--join-token-file", c.JoinTokenFile}
+	command := []string{c.options.Binary, "worker", "--server", strings.Join(c.GetURLs(), ","), "--join-token-file", c.JoinTokenFile, "--dedicated"}
 	if c.CAFile != "" {
 		command = append(command, "--ca-file", c.CAFile)
 	}

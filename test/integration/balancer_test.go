@@ -56,7 +56,7 @@ func (c *testCluster) startBalancer() balancer {
 func (c *testCluster) startWorkers(serverURL string, count int) {
 	for range count {
 		c.startProcess("worker", binaryPath, "worker", "--server", serverURL, "--join-token-file", c.JoinTokenFile,
-			"--ca-file", c.CAFile, "--slots", "1", "--ffmpeg-threads", "1", "--ffmpeg-keep-priority")
+			"--ca-file", c.CAFile, "--slots", "1", "--ffmpeg-threads", "1", "--dedicated")
 	}
 	c.waitUntil("all workers have joined", func() bool { return c.getStatus().CountWorkers() == count })
 }
@@ -89,6 +89,7 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 	for _, path := range []string{"/metrics", "/metrics?name=up", "/%6detrics", "//metrics", "/v1/../metrics"} {
 		require.Equal(t, http.StatusNotFound, c.fetchURL(b.url+path).status, path)
 	}
+	require.Equal(t, http.StatusForbidden, c.fetchURL("http://"+b.viewerAddress+"/v1/status").status, "the viewer listener answers")
 	for _, server := range c.GetServers() {
 		status := c.fetchURL(b.url+"/v1/status", "Authorization", "Bearer "+c.AdminToken, workerproto.ServerHeader, server.Name)
 		require.Contains(t, status.body, fmt.Sprintf(`"server":%q`, server.Name))

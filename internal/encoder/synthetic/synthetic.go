@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"runtime"
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
@@ -29,6 +28,8 @@ type Options struct {
 // Encoder implements encoder.Encoder.
 type Encoder struct {
 	roundsPerPixel int64
+	roundsPerCall  int64
+	computeRounds  func(ctx context.Context, roundCount int64) error
 }
 
 // New validates the options and returns an encoder.
@@ -36,11 +37,21 @@ func New(options Options) (*Encoder, error) {
 	if options.RoundsPerPixel < 0 || options.RoundsPerPixel > maxRoundsPerPixel {
 		return nil, fmt.Errorf("rounds_per_pixel is %d, expected 0 to %d", options.RoundsPerPixel, maxRoundsPerPixel)
 	}
-	return &Encoder{roundsPerPixel: int64(max(options.RoundsPerPixel, defaultRoundsPerPixel))}, nil
+	return &Encoder{
+		roundsPerPixel: int64(max(options.RoundsPerPixel, defaultRoundsPerPixel)), roundsPerCall: roundsPerCheck,
+		computeRounds: func(ctx context.Context, roundCount int64) error {
+			mixState(1, roundCount)
+			return ctx.Err()
+		},
+	}, nil
 }
 
 // NewFromSettings implements encoder.Factory.
 func NewFromSettings(settings encoder.Settings) (encoder.Encoder, error) {
+	return parseSettings(settings)
+}
+
+func parseSettings(settings encoder.Settings) (*Encoder, error) {
 	if settings.Kind != encoder.KindSynthetic {
 		return nil, fmt.Errorf("encoder kind is %q, expected %q", settings.Kind, encoder.KindSynthetic)
 	}
@@ -56,17 +67,14 @@ func NewFromSettings(settings encoder.Settings) (encoder.Encoder, error) {
 // Encode implements encoder.Encoder.
 func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([]byte, error) {
 	totalRounds := request.Output.CountPixels(request.Info.FrameCount) * e.roundsPerPixel
-	state := request.SourceChecksum | 1
 	for completed := int64(0); completed < totalRounds; {
-		if err := ctx.Err(); err != nil {
+		roundCount := min(e.roundsPerCall, totalRounds-completed)
+		if err := e.computeRounds(ctx, roundCount); err != nil {
 			return nil, err
 		}
-		roundCount := min(roundsPerCheck, totalRounds-completed)
-		state = mixState(state, roundCount)
 		completed += roundCount
 		request.ReportProgress(float64(completed) / float64(totalRounds))
 	}
-	runtime.KeepAlive(&state) // The result does not depend on state; keep its computation.
 	return Generate(request.Description, 0), nil
 }
 

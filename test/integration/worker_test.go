@@ -1,0 +1,141 @@
+package integration
+
+import (
+	"fmt"
+	"net"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/workerproto"
+)
+
+func TestIncompatibleWorkerSaysWhatToUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{ServerCount: 1})
+	serverURL, err := url.Parse(c.GetURLs()[0])
+	require.NoError(t, err)
+	for versions, advice := range map[string]string{"0-0": "upgrade the worker", "200-201": "upgrade the server"} {
+		// The proxy makes this build's worker announce another build's versions.
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(serverURL)
+			r.Out.Header.Set(workerproto.ProtocolHeader, versions)
+		}})
+		t.Cleanup(proxy.Close)
+		worker := c.startProcess("worker", binaryPath, "worker", "--server", proxy.URL, "--join-token-file", c.JoinTokenFile)
+		c.waitUntil("the worker has exited", func() bool { return !worker.IsRunning() })
+		require.False(t, worker.GetExitState().Success())
+		require.Contains(t, c.readFile(worker.LogPath), fmt.Sprintf("versions %s and this server %s: %s", versions, workerproto.SupportedVersions, advice))
+	}
+}
+
+func TestWorkerBehindForwardProxy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{TLS: true}, forbidDirectAccess(t))
+	b, proxyAddress := c.startBalancer(), c.reserveAddress()
+	_, proxyPort, _ := net.SplitHostPort(proxyAddress)
+	proxy := c.startProcess("tinyproxy", testenv.RequireProgram(t, "tinyproxy"), "-d", "-c",
+		c.writeFile("tinyproxy.conf", "Listen 127.0.0.1\nPort "+proxyPort+"\nTimeout 60\nBasicAuth worker password\n"))
+
+	// Go bypasses the proxy for loopback addresses and for "localhost" in lower case.
+	serverURL := strings.Replace(b.url, "127.0.0.1", "LOCALHOST", 1)
+	c.startProcess("worker", "env", "NO_PROXY=", "no_proxy=", "HTTPS_PROXY=http://worker:password@"+proxyAddress,
+		binaryPath, "worker", "--dedicated", "--server", serverURL, "--ca-file", c.CAFile, "--join-token-file", c.JoinTokenFile)
+	c.waitUntil("the worker has joined", func() bool { return c.getStatus().CountWorkers() == 1 })
+	c.publishRTMP(b.rtmpURL, c.createChannel("finals"))
+	c.waitUntil("a rendition is published", func() bool { return c.getStatus().Renditions[0].Published > 0 })
+	require.GreaterOrEqual(t, strings.Count(c.readFile(proxy.LogPath), "CONNECT LOCALHOST:"), 2, "the control stream and the transfers")
+}
+
+// listIdleChildren returns the children of a process that have a thread of idle priority.
+func listIdleChildren(pid int) (children []int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		content, _ := os.ReadFile(list) // The thread may have exited.
+		for field := range strings.FieldsSeq(string(content)) {
+			if child, _ := strconv.Atoi(field); hasIdleThread(child) {
+				children = append(children, child)
+			}
+		}
+	}
+	return children
+}
+
+func hasIdleThread(pid int) bool {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	return slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+		id, _ := strconv.Atoi(thread.Name())
+		attributes, err := unix.SchedGetAttr(id, 0)
+		return err == nil && attributes.Policy == unix.SCHED_IDLE
+	})
+}
+
+// isExecuting is false for a zombie, whose reaping is up to the machine's init process.
+func isExecuting(pid int) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return err == nil && !strings.Contains(string(status), "State:\tZ")
+}
+
+func TestKilledWorkerLeavesNothing(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{config.EncoderSynthetic, config.EncoderFFmpeg} {
+		t.Run(kind, func(t *testing.T) {
+			c := startCluster(t, localcluster.Options{ServerCount: 2, Encoder: kind})
+			// Every directory in which a program would write by default is this one.
+			home, err := os.MkdirTemp("", "sparecast-worker-home")
+			require.NoError(t, err)
+			t.Cleanup(func() { os.RemoveAll(home) })
+			require.NoError(t, os.Chmod(home, 0o777))
+			command := []string{"env", "-C", home, "HOME=" + home, "TMPDIR=" + home, "SPARECAST_JOIN_TOKEN=" + c.JoinToken}
+			if os.Geteuid() == 0 {
+				command = append(command, "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "--no-new-privs", "--pdeathsig=KILL")
+			}
+			// The filter keeps each FFmpeg running for long enough to be seen.
+			worker := c.startProcess("worker", append(command, binaryPath, "worker", "--server", c.GetURLs()[0], "--slots", "256", "--ffmpeg-filter", "realtime=speed=2")...)
+			c.waitUntil("the worker has joined", func() bool { return c.getStatus().CountWorkers() == 1 })
+			c.publishRTMP(c.GetServers()[0].RTMPURL, c.createChannel("finals"))
+
+			var children []int
+			c.waitUntil("a child encodes at idle priority", func() bool {
+				children = listIdleChildren(worker.GetPID())
+				return len(children) > 0
+			})
+			require.False(t, hasIdleThread(worker.GetPID()), "heartbeats have normal priority")
+			worker.Kill()
+			c.waitUntil("the children have exited", func() bool { return !slices.ContainsFunc(children, isExecuting) })
+			files, err := os.ReadDir(home)
+			require.NoError(t, err)
+			require.Empty(t, files)
+		})
+	}
+}
+
+func TestWorkerGivesSlotsBackToBusyHost(t *testing.T) {
+	t.Parallel()
+	var allowed unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	cpu := 0
+	for !allowed.IsSet(cpu) {
+		cpu++
+	}
+	c := startCluster(t, localcluster.Options{ServerCount: 1})
+	c.startProcess("load", "taskset", "-c", strconv.Itoa(cpu), "sh", "-c", "while :; do :; done")
+	worker := c.startProcess("worker", "taskset", "-c", strconv.Itoa(cpu), binaryPath, "worker", "--server", c.GetURLs()[0], "--join-token-file", c.JoinTokenFile)
+	c.waitUntil("the cluster sees a worker without slots", func() bool {
+		status := c.getStatus()
+		return strings.Contains(c.readFile(worker.LogPath), "slots=0") && status.CountWorkers() == 1 && status.Pools[0].SlotCount == 0
+	})
+	require.Contains(t, c.readFile(worker.LogPath), "slots=1 cores=1 ")
+}
