@@ -158,7 +158,7 @@ func startDevServers(ctx context.Context, settings *devFlags) (*localcluster.Clu
 func startDevWorkers(ctx context.Context, cluster *localcluster.Cluster, workerCount int) error {
 	for range workerCount {
 		// At idle priority, any other load on a developer's machine would shed the demo's renditions.
-		if _, err := cluster.AddWorker("--slots", "1", "--ffmpeg-keep-priority"); err != nil {
+		if _, err := cluster.AddWorker("--slots", "1"); err != nil {
 			return err
 		}
 	}

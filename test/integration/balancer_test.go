@@ -53,12 +53,13 @@ func (c *testCluster) startBalancer() balancer {
 }
 
 // startWorkers starts workers that know only serverURL, and that work however busy the machine is.
-func (c *testCluster) startWorkers(serverURL string, count int) {
+func (c *testCluster) startWorkers(serverURL string, count int) (workers []*localcluster.Process) {
 	for range count {
-		c.startProcess("worker", binaryPath, "worker", "--server", serverURL, "--join-token-file", c.JoinTokenFile,
-			"--ca-file", c.CAFile, "--slots", "1", "--ffmpeg-threads", "1", "--dedicated")
+		workers = append(workers, c.startProcess("worker", binaryPath, "worker", "--server", serverURL, "--join-token-file", c.JoinTokenFile,
+			"--ca-file", c.CAFile, "--slots", "1", "--ffmpeg-threads", "1", "--dedicated"))
 	}
 	c.waitUntil("all workers have joined", func() bool { return c.getStatus().CountWorkers() == count })
+	return workers
 }
 
 // forbidDirectAccess makes the servers advertise an address that fails the test if a worker dials it.

@@ -110,13 +110,12 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 // runCommand runs an operator command to its end.
-func (c *testCluster) runCommand(arguments ...string) string {
+func (c *testCluster) runCommand(arguments ...string) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), conditionTimeout)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, binaryPath, append(arguments, "--client", c.ClientFile)...).CombinedOutput()
 	require.NoError(c.t, err, "%s", output)
-	return string(output)
 }
 
 func (c *testCluster) createChannel(name string) (streamKey string) {

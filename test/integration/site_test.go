@@ -49,7 +49,7 @@ func TestSiteLifecycle(t *testing.T) {
 		configuration.DrainTimeout = time.Hour
 	})
 	b, edgeURL := c.startBalancer(), c.startEdge()
-	c.startWorkers(b.url, workerCount)
+	workers := c.startWorkers(b.url, workerCount)
 
 	t.Log("create a channel, publish over RTMP and receive the webhook")
 	streamKey := c.createChannel("finals")
@@ -111,6 +111,9 @@ func TestSiteLifecycle(t *testing.T) {
 	httpPublisher.Kill()
 	c.runCommand("server", "drain", owner.Name)
 	require.NoError(t, owner.Stop(t.Context()))
+	for _, worker := range workers {
+		require.NoError(t, worker.Stop(t.Context()))
+	}
 	for _, server := range c.GetServers() {
 		require.NotContains(t, c.readFile(server.LogPath), streamKey)
 		server.Kill()

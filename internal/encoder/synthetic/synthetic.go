@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
@@ -40,7 +41,7 @@ func New(options Options) (*Encoder, error) {
 	return &Encoder{
 		roundsPerPixel: int64(max(options.RoundsPerPixel, defaultRoundsPerPixel)), roundsPerCall: roundsPerCheck,
 		computeRounds: func(ctx context.Context, roundCount int64) error {
-			mixState(1, roundCount)
+			runtime.KeepAlive(mixState(1, roundCount)) // No result depends on the computation.
 			return ctx.Err()
 		},
 	}, nil

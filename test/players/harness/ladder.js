@@ -5,6 +5,6 @@ export const ladder = [[72, 60_000], [108, 130_000], [144, 250_000]].map(([heigh
   ({name: `${height}p30`, width: height * 16 / 9, height, frame_rate: 30, bitrate}));
 export const ladderArguments = ['--workers', '0', '--set', `ladder=${JSON.stringify(ladder)}`];
 
-export const fastWorker = ['--slots', '2', '--ffmpeg-threads', '1', '--ffmpeg-keep-priority'];
+export const fastWorker = ['--slots', '2', '--ffmpeg-threads', '1', '--dedicated'];
 /** Needs 2.5 s per job without using the CPU for it: enough for one rendition, but not for two. */
-export const slowWorker = ['--slots', '1', '--ffmpeg-threads', '1', '--ffmpeg-keep-priority', '--ffmpeg-filter', 'realtime=speed=1.6'];
+export const slowWorker = ['--slots', '1', '--ffmpeg-threads', '1', '--dedicated', '--ffmpeg-filter', 'realtime=speed=1.6'];
