@@ -120,6 +120,7 @@ func (t *Totals) addAppendIntervals(previous, outcome *history.SegmentOutcome) {
 
 func (s *SecondTotals) addOutcome(previous, outcome *history.SegmentOutcome) {
 	s.SegmentCount++
+	s.MaxSourcePublish = max(s.MaxSourcePublish, outcome.ListedAt-outcome.UploadedAt)
 	for index, entry := range outcome.Entries {
 		s.Renditions[index].addState(entry.State)
 		if entry.State == history.Unobserved {

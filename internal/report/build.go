@@ -84,6 +84,7 @@ func buildTimeline(totals *Totals, run Run, from, to int) (rows []Row, achievabl
 			Second:             index,
 			PublishedPixels:    second.PublishedPixels,
 			SourceSegmentCount: second.SegmentCount,
+			SourcePublishMsMax: second.MaxSourcePublish.Milliseconds(),
 			MissedShare:        second.sumRenditions().computeMissedShare(),
 			Renditions:         map[string]Counts{},
 		}

@@ -89,6 +89,7 @@ type Row struct {
 	Demand             float64 `json:"demand"`
 	PublishedPixels    float64 `json:"published_pixels"`
 	SourceSegmentCount int64   `json:"source_segments"`
+	SourcePublishMsMax int64   `json:"source_publish_ms_max,omitempty"`
 	MissedShare        float64 `json:"missed_share"`
 	// MissedShareOnward covers this second and all later ones before MeasuredToSecond.
 	MissedShareOnward float64           `json:"missed_share_onward"`

@@ -50,12 +50,13 @@ func (c Counts) computeMissedShare() float64 {
 
 // SecondTotals sums the outcomes of the source segments that were saved in one second.
 type SecondTotals struct {
-	SegmentCount    int64
-	InversionCount  int64
-	TransitionCount int64
-	PublishedPixels float64
-	PlaylistSeconds float64  // Media duration of all observed rendition entries.
-	Renditions      []Counts // Lowest first.
+	SegmentCount     int64
+	InversionCount   int64
+	TransitionCount  int64
+	PublishedPixels  float64
+	PlaylistSeconds  float64  // Media duration of all observed rendition entries.
+	Renditions       []Counts // Lowest first.
+	MaxSourcePublish time.Duration
 }
 
 // Totals is everything that a report needs from one part of a run. It can be sent as JSON.
@@ -122,6 +123,7 @@ func (t *Totals) Merge(part *Totals) error {
 
 func (s *SecondTotals) add(other SecondTotals) {
 	s.SegmentCount += other.SegmentCount
+	s.MaxSourcePublish = max(s.MaxSourcePublish, other.MaxSourcePublish)
 	s.InversionCount += other.InversionCount
 	s.TransitionCount += other.TransitionCount
 	s.PublishedPixels += other.PublishedPixels
