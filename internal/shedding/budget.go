@@ -13,7 +13,7 @@ const (
 	minBacklog = 100 * time.Millisecond
 	// deadband is the relative difference between admitted work and budget that moves the line.
 	deadband         = 0.006
-	unstableDeadband = 0.02
+	unstableDeadband = 0.035
 	// overloadFactor is the ratio of admitted work to capacity that indicates a loss of workers.
 	overloadFactor = 1.05
 	// swingFactor is the ratio by which capacity must rise and then fall to count as unstable.
@@ -87,7 +87,7 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 	}
 	if isShedding || hasBacklog {
 		b.capacities.addSample(now, total.capacity)
-		if total.capacity < total.demand && b.capacities.hasSwing(total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) {
+		if total.capacity+total.unprovenCapacity < total.demand && b.capacities.hasSwing(total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) {
 			b.unstableUntil, b.swingPeak = now+instabilityMemory, b.capacities.findMaximum()
 		}
 	}

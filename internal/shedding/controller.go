@@ -3,6 +3,7 @@ package shedding
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -80,6 +81,7 @@ type Controller struct {
 	holdUntil       time.Duration
 	decidedAt       time.Duration
 	nextRebalanceAt time.Duration
+	previousSupply  float64
 }
 
 // NewController returns a controller that continues from the lines that the servers report.
@@ -148,6 +150,12 @@ func (c *Controller) decide(now time.Duration) {
 		c.hasDecided = true
 		c.moveLine(total, c.budget.computeBudget(now, elapsed, total, c.line.IsShedding()))
 	}
+	// While workers join or leave in bulk, reports of different ages show an imbalance that is not there.
+	supply := total.capacity + total.unprovenCapacity
+	if math.Abs(supply-c.previousSupply) > maxSupplyChange*supply {
+		c.nextRebalanceAt = max(c.nextRebalanceAt, now+ReportInterval*3/2)
+	}
+	c.previousSupply = supply
 	if c.tuning.Rebalancing && c.hasDecided && now >= c.nextRebalanceAt {
 		c.planMoves(now, total)
 	}

@@ -12,6 +12,8 @@ const (
 	rebalanceInterval = 1500 * time.Millisecond
 	// minImbalance is the smallest shortfall, relative to a server's fair share, that is corrected.
 	minImbalance = 0.005
+	// maxSupplyChange is the relative change of capacity between two decisions that postpones moves.
+	maxSupplyChange = 0.1
 	// backlogHorizon is the time in which a server should work off its backlog with borrowed workers.
 	backlogHorizon = 20 * time.Second
 	// standbyShare is the demand assumed for a server with less, relative to the mean.
