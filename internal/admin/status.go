@@ -39,6 +39,7 @@ type ServerStatus struct {
 	Draining    bool   `json:"draining"`
 	EtcdRole    string `json:"etcd_role,omitempty"`
 	ShardCount  int    `json:"shard_count"`
+	Shards      []int  `json:"shards,omitempty"` // Indexes of the owned shards.
 	WorkerCount int    `json:"worker_count"`
 	// PublisherCount counts the connected streams (RTMP, SRT and continuous MPEG-TS).
 	PublisherCount int `json:"publisher_count"`

@@ -83,6 +83,11 @@ func (s *serverSelector) releaseServer(index int) {
 
 // scheduleFaults runs each server event of the plan in group.
 func (r *run) scheduleFaults(ctx context.Context, group *errgroup.Group) {
+	if runFaults := r.options.RunFaults; runFaults != nil {
+		group.Go(func() error {
+			return runFaults(ctx, func(fault history.ServerFault) error { return r.recordFault(ctx, fault) })
+		})
+	}
 	for _, event := range r.options.Plan.ServerEvents {
 		group.Go(func() error {
 			if !r.clock.SleepUntil(ctx, event.At) {
@@ -103,7 +108,7 @@ func (r *run) runFault(ctx context.Context, event scenario.ServerEvent) error {
 	}
 	server := r.selector.servers[index]
 	fault := history.ServerFault{Server: server.URL, Action: string(event.Action)}
-	if _, err := callParts[part.Empty](ctx, r.parts, part.MethodRecordFault, sendToAll(fault)); err != nil {
+	if err := r.recordFault(ctx, fault); err != nil {
 		return err
 	}
 	r.printf("%s %s (%s)", event.Action, server.Name, event.Target)
@@ -118,6 +123,10 @@ func (r *run) runFault(ctx context.Context, event scenario.ServerEvent) error {
 	}
 	r.selector.releaseServer(index)
 	fault.IsRecovery = true
-	_, err = callParts[part.Empty](ctx, r.parts, part.MethodRecordFault, sendToAll(fault))
+	return r.recordFault(ctx, fault)
+}
+
+func (r *run) recordFault(ctx context.Context, fault history.ServerFault) error {
+	_, err := callParts[part.Empty](ctx, r.parts, part.MethodRecordFault, sendToAll(fault))
 	return err
 }

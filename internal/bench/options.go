@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/history"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scenario"
 )
@@ -84,6 +86,10 @@ type Options struct {
 	PartCommand []string
 	// ListenAddress, if set, is where PartCount parts connect that are started elsewhere.
 	ListenAddress string
+
+	// RunFaults, if set, injects faults that a scenario cannot express. It starts at time 0, and must
+	// call record before each injection and after each reversal. An empty server URL means all servers.
+	RunFaults func(ctx context.Context, record func(history.ServerFault) error) error
 
 	Output io.Writer // Receives progress lines.
 }

@@ -13,6 +13,10 @@ import (
 // may be saved and still be on time.
 const onTimeTolerance = time.Second
 
+// ownerFailureWindow is how long before or after the failure of its owner a segment may be saved
+// and still be affected: the time for which its jobs are open.
+const ownerFailureWindow = 8 * time.Second
+
 // Options configures an Accumulator.
 type Options struct {
 	RenditionNames []string      // The ladder, lowest first.
@@ -24,6 +28,7 @@ type Accumulator struct {
 	mutex           sync.Mutex
 	totals          *Totals
 	latestByChannel map[string]*history.SegmentOutcome
+	ownerFailures   map[string][]time.Duration // By channel.
 }
 
 // NewAccumulator returns an empty Accumulator.
@@ -34,6 +39,7 @@ func NewAccumulator(options Options) (*Accumulator, error) {
 	return &Accumulator{
 		totals:          newTotals(options.RenditionNames, options.Duration),
 		latestByChannel: map[string]*history.SegmentOutcome{},
+		ownerFailures:   map[string][]time.Duration{},
 	}, nil
 }
 
@@ -61,6 +67,19 @@ func (a *Accumulator) Record(event history.Event) {
 	}
 }
 
+// AddOwnerFailure records that the server that owns a channel fails at the given time.
+func (a *Accumulator) AddOwnerFailure(channel string, at time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.ownerFailures[channel] = append(a.ownerFailures[channel], at)
+}
+
+func (a *Accumulator) hasLowestGapWithoutOwnerFailure(outcome *history.SegmentOutcome) bool {
+	isConcurrent := func(at time.Duration) bool { return (outcome.SavedAt - at).Abs() <= ownerFailureWindow }
+	return len(outcome.Entries) > 0 && (outcome.Entries[0].State == history.Missed || outcome.Entries[0].State == history.Shed) &&
+		!slices.ContainsFunc(a.ownerFailures[outcome.Channel], isConcurrent)
+}
+
 // AddOutcome adds one source segment. The segments of a channel are added in sequence order. It
 // does not retain outcome.Entries.
 func (a *Accumulator) AddOutcome(outcome history.SegmentOutcome) {
@@ -76,6 +95,9 @@ func (a *Accumulator) AddOutcome(outcome history.SegmentOutcome) {
 	a.totals.addLatencies(&outcome)
 	if index := int(outcome.SavedAt / time.Second); index >= 0 && index < len(a.totals.Seconds) {
 		a.totals.Seconds[index].addOutcome(previous, &outcome)
+		if a.hasLowestGapWithoutOwnerFailure(&outcome) {
+			a.totals.LowestGapCount++
+		}
 	}
 	outcome.Entries = append(previous.Entries[:0], outcome.Entries...)
 	*previous = outcome

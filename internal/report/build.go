@@ -118,6 +118,7 @@ func buildClusterFigures(totals *Totals, run Run) *ClusterFigures {
 		SourcePublishMsMax:     totals.SourcePublish.findQuantile(1),
 		ResultListingMsP99:     totals.ResultListing.findQuantile(0.99),
 		ResultListingMsMax:     totals.ResultListing.findQuantile(1),
+		LowestGapCount:         totals.LowestGapCount,
 		StallSeconds:           totals.StallSeconds,
 		StorageWritesPerSecond: divide(float64(usage.StorageWriteCount), (usage.To - usage.From).Seconds()),
 		ServerCPUMsPerSegment:  divide(usage.CPUTime.Seconds()*1000, float64(totals.sumSeconds(from, to).SegmentCount)),

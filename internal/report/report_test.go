@@ -117,3 +117,15 @@ func TestRunShorterThanWarmUp(t *testing.T) {
 	require.NoError(t, r.WriteSVG(&output))
 	require.ErrorContains(t, a.GetTotals().Merge(addChannel(t, "a", nil)), "duration")
 }
+
+func TestLowestGapsExcludeOwnerFailures(t *testing.T) {
+	a, err := NewAccumulator(Options{RenditionNames: []string{"low"}, Duration: time.Minute})
+	require.NoError(t, err)
+	a.AddOwnerFailure("affected", 20*time.Second)
+	for _, name := range []string{"affected", "unaffected"} {
+		for index, savedAt := range []time.Duration{15 * time.Second, 25 * time.Second, 40 * time.Second} {
+			a.AddOutcome(history.SegmentOutcome{Channel: name, Sequence: int64(index), SavedAt: savedAt, Entries: []history.EntryOutcome{{State: history.Missed}}})
+		}
+	}
+	require.EqualValues(t, 1+3, a.GetTotals().LowestGapCount)
+}

@@ -71,6 +71,7 @@ type Totals struct {
 	ResultListing     Histogram
 	MaxAppendInterval time.Duration
 	StallSeconds      float64
+	LowestGapCount    int64 // Gaps of the lowest rendition, except around a failure of the channel's owner.
 
 	UploadAttemptCount int64
 	FailedUploadCounts map[int]int64 // By status.
@@ -113,6 +114,7 @@ func (t *Totals) Merge(part *Totals) error {
 	addCounts(t.FailedUploadCounts, part.FailedUploadCounts)
 	t.MaxAppendInterval = max(t.MaxAppendInterval, part.MaxAppendInterval)
 	t.StallSeconds += part.StallSeconds
+	t.LowestGapCount += part.LowestGapCount
 	t.UploadAttemptCount += part.UploadAttemptCount
 	// Every part records every fault.
 	if len(t.Faults) == 0 {

@@ -93,13 +93,13 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	statuses := make([]admin.ServerStatus, len(view.Servers))
-	shardCounts := s.shards.CountShardsByServer()
+	shards := s.shards.ListShardsByServer()
 	var group sync.WaitGroup
 	for index, server := range view.Servers {
 		status := &statuses[index]
 		*status = admin.ServerStatus{
 			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.Live, Draining: server.Draining,
-			ShardCount: shardCounts[server.ID],
+			ShardCount: len(shards[server.ID]), Shards: shards[server.ID],
 		}
 		if !server.Live {
 			continue

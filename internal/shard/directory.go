@@ -76,17 +76,26 @@ func (m *Manager) GetOwnership(id channel.ID) *Ownership {
 	return owners[id.GetShard(len(owners))]
 }
 
-// CountShardsByServer returns how many shards each server owns. Key 0 counts those whose owner has
-// failed, restarted or never existed.
-func (m *Manager) CountShardsByServer() map[cluster.ServerID]int {
+// ListShardsByServer returns the indexes of the shards that each server owns. Key 0 has those whose
+// owner has failed, restarted or never existed.
+func (m *Manager) ListShardsByServer() map[cluster.ServerID][]int {
 	view, _ := m.options.Membership.GetView()
-	counts := map[cluster.ServerID]int{}
-	for _, ownership := range *m.directory.owners.Load() {
-		if server, _ := view.FindServer(ownership.server); server.Live && server.StartRevision == ownership.startRevision {
-			counts[server.ID]++
-		} else {
-			counts[0]++
+	indexes := map[cluster.ServerID][]int{}
+	for index, ownership := range *m.directory.owners.Load() {
+		server, _ := view.FindServer(ownership.server)
+		if !server.Live || server.StartRevision != ownership.startRevision {
+			server.ID = 0
 		}
+		indexes[server.ID] = append(indexes[server.ID], index)
+	}
+	return indexes
+}
+
+// CountShardsByServer returns the lengths of the lists of ListShardsByServer.
+func (m *Manager) CountShardsByServer() map[cluster.ServerID]int {
+	counts := map[cluster.ServerID]int{}
+	for server, indexes := range m.ListShardsByServer() {
+		counts[server] = len(indexes)
 	}
 	return counts
 }

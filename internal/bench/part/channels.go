@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -89,6 +90,24 @@ func (p *Part) deleteChannels(ctx context.Context) error {
 		}
 		if err := client.DeleteChannel(ctx, c.name); err != nil {
 			return fmt.Errorf("delete channel %q: %w", c.name, err)
+		}
+		return nil
+	})
+}
+
+// markOwnedChannels tells the report which channels are about to lose their owner.
+func (p *Part) markOwnedChannels(serverURL string) error {
+	return p.callAdmin(func(client *admin.Client) error {
+		status, err := client.GetStatus(p.ctx)
+		if err != nil {
+			return fmt.Errorf("find the shards of %s: %w", serverURL, err)
+		}
+		for _, server := range status.Servers {
+			for _, c := range p.channels {
+				if (serverURL == "" || server.URL == serverURL) && slices.Contains(server.Shards, c.id.GetShard(status.ShardCount)) {
+					p.accumulator.AddOwnerFailure(c.name, p.clock.Now())
+				}
+			}
 		}
 		return nil
 	})

@@ -171,6 +171,11 @@ func (p *Part) Exchange(received WorkerEvents, progress *Progress) error {
 
 // RecordFault records a fault that the coordinator is about to inject, or has reverted.
 func (p *Part) RecordFault(fault history.ServerFault, _ *Empty) error {
+	if !fault.IsRecovery {
+		if err := p.markOwnedChannels(fault.Server); err != nil {
+			return err
+		}
+	}
 	fault.Time = p.clock.Now()
 	p.recorder.Record(fault)
 	for _, c := range p.channels {
