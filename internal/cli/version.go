@@ -8,8 +8,14 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// getVersion returns the module version, which the go command derives from the git tag and commit.
+// version is set by the Makefile, to the same value as in the package.
+var version string
+
+// getVersion falls back to the module version, which the go command derives from the git tag and commit.
 func getVersion() string {
+	if version != "" {
+		return version
+	}
 	if info, found := debug.ReadBuildInfo(); found {
 		return info.Main.Version
 	}

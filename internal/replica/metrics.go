@@ -30,12 +30,17 @@ var metrics = []metric{
 	newMetric("memory_bytes", "Buffer memory held by writes and reads in progress.", prometheus.GaugeValue, func(s Status) int64 { return s.MemoryBytes }),
 }
 
-// collector derives all metrics from one Status.
+var availableBytes = prometheus.NewDesc("sparecast_store_disk_available_bytes", "Bytes by which the log files can grow.", nil, nil)
+
+// collector derives the metrics from one Status.
 type collector struct{ replica *Replica }
 
 func (c collector) Describe(output chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, output) }
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
+	if available, err := c.replica.store.MeasureAvailableBytes(); err == nil {
+		output <- prometheus.MustNewConstMetric(availableBytes, prometheus.GaugeValue, float64(available))
+	}
 	status := c.replica.GetStatus()
 	for _, m := range metrics {
 		output <- prometheus.MustNewConstMetric(m.description, m.valueType, float64(m.getValue(status)))

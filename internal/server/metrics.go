@@ -1,11 +1,8 @@
 package server
 
 import (
-	"math"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sys/unix"
 )
 
 // registerMetrics exports the state that belongs to no single component.
@@ -28,18 +25,11 @@ func (s *server) registerMetrics() error {
 		}
 		return count
 	})
-	addGauge("sparecast_store_disk_available_bytes", "Bytes by which the log files can grow, within the filesystem and storage.disk_limit.", s.measureAvailableDiskBytes)
+	ladder := promauto.With(s.metrics).NewGaugeVec(prometheus.GaugeOpts{
+		Name: "sparecast_ladder_index", Help: "Position of a rendition in the ladder; 0 is the lowest.",
+	}, []string{"rendition"})
+	for index, rendition := range s.config.Ladder {
+		ladder.WithLabelValues(rendition.Name).Set(float64(index))
+	}
 	return nil
-}
-
-func (s *server) measureAvailableDiskBytes() float64 {
-	var filesystem unix.Statfs_t
-	if err := unix.Statfs(s.config.DataDirectory, &filesystem); err != nil {
-		return math.NaN()
-	}
-	available := float64(filesystem.Bavail) * float64(filesystem.Bsize)
-	if limit := int64(s.config.Storage.DiskLimit); limit > 0 {
-		return min(available, float64(max(0, limit-s.replica.GetStatus().DiskBytes)))
-	}
-	return available
 }

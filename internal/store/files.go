@@ -11,8 +11,18 @@ import (
 	"github.com/pocket-arena/sparecast/internal/buffer"
 )
 
-// maxReservedSpace, or 5% of the filesystem if that is less, is left for the metadata database.
-const maxReservedSpace = 2 << 30
+// computeReservedSpace returns the bytes of a filesystem that are left for the metadata database.
+func computeReservedSpace(totalBytes int64) int64 { return min(2<<30, totalBytes/20) }
+
+// MeasureAvailableBytes returns how much the log files can grow before writes fail with ErrFull.
+func (s *Store) MeasureAvailableBytes() (int64, error) {
+	available, total, err := s.options.Directory.GetSpace()
+	available -= computeReservedSpace(total)
+	if limit := s.options.MaxDiskBytes; limit > 0 {
+		available = min(available, limit-s.GetStatus().DiskBytes)
+	}
+	return max(0, available), err
+}
 
 // startFile makes a recycled or new file the target of writes. The name is durable before the first
 // write, because the headers are valid only under that name.
@@ -60,7 +70,7 @@ func (s *Store) createFile(id fileID, diskBytes int64) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if reserve := min(maxReservedSpace, total/20); available-size < reserve {
+	if reserve := computeReservedSpace(total); available-size < reserve {
 		return nil, fmt.Errorf("%w: the filesystem has %d bytes available, of which %d are reserved", ErrFull, available, reserve)
 	}
 	handle, err := directory.OpenFile(id.String())

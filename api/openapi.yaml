@@ -1,0 +1,750 @@
+openapi: 3.1.0
+info:
+  title: Sparecast
+  version: "1"
+  summary: Live transcoding to HLS on preemptible workers.
+  description: |
+    Any server accepts any request. An error is JSON with an `error` field. Status 503 means that the
+    request may be retried, on any server. A request body with an unknown field is refused.
+  license: {name: MIT, identifier: MIT}
+servers:
+  - url: http://127.0.0.1:8100
+    description: The first server of `sparecast dev`. A cluster from `sparecast init` uses HTTPS.
+security:
+  - adminToken: []
+tags:
+  - {name: channels, description: The channels and their stream keys.}
+  - {name: ingest, description: Publishing over HTTP. RTMP and SRT have their own listeners.}
+  - {name: playback, description: "HLS and a player. The routes under /hls/ are also on the viewer listener, and allow any origin."}
+  - {name: access, description: Tokens and worker pools.}
+  - {name: cluster, description: "Status, servers and backups."}
+  - {name: workers, description: The routes that `sparecast worker` uses.}
+  - {name: monitoring, description: "Probes, metrics and the dashboard's files."}
+
+paths:
+  /v1/channels:
+    get:
+      operationId: listChannels
+      tags: [channels]
+      summary: List a page of channels
+      parameters:
+        - {name: search, in: query, description: "A part of the name, in any case.", schema: {type: string}}
+        - {name: live, in: query, schema: {type: boolean}}
+        - name: sort
+          in: query
+          description: With `viewers`, most viewers first; a count that changes between pages may repeat or skip its channel.
+          schema: {type: string, enum: [name, viewers], default: name}
+        - {name: after, in: query, description: The `next` of the previous page., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [channels, total]
+                properties:
+                  channels: {type: array, items: {$ref: "#/components/schemas/Channel"}}
+                  total: {type: integer, description: Matches on all pages.}
+                  next: {type: string, description: Absent on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    put:
+      operationId: putChannel
+      tags: [channels]
+      summary: Create or update a channel
+      requestBody:
+        description: An absent field keeps its value.
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                viewers: {type: integer, minimum: 0}
+                priority: {type: integer, description: A higher value is shed later.}
+                disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
+                stream_key: {type: string, description: Generated if absent at creation.}
+      responses:
+        "200": {$ref: "#/components/responses/Channel"}
+        "201": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getChannel
+      tags: [channels]
+      summary: Get a channel with its input status and recent segments
+      responses:
+        "200":
+          description: The channel.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChannelDetail"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteChannel
+      tags: [channels]
+      summary: Delete a channel
+      responses:
+        "204": {description: The channel is deleted.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/rotate-key:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    post:
+      operationId: rotateStreamKey
+      tags: [channels]
+      summary: Replace the stream key with a generated one
+      responses:
+        "200": {$ref: "#/components/responses/Channel"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/viewers:
+    put:
+      operationId: updateViewers
+      tags: [channels]
+      summary: Set the viewer counts of many channels
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                viewers: {type: object, description: By channel name., additionalProperties: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The counts are stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [updated, unknown]
+                properties:
+                  updated: {type: integer}
+                  unknown: {type: array, description: Names without a channel., items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/ingest/{channel}/{broadcast}/{index}:
+    parameters:
+      - {$ref: "#/components/parameters/channel"}
+      - {$ref: "#/components/parameters/broadcast"}
+      - {name: index, in: path, required: true, description: Counts from 0., schema: {type: string, pattern: '^[0-9]+(\.ts)?$'}}
+    put:
+      operationId: putSegment
+      tags: [ingest]
+      summary: Save one source segment
+      description: A new broadcast replaces the channel's previous one, after a discontinuity.
+      security: [{streamKey: []}]
+      parameters:
+        - {name: discontinuity, in: query, description: The timestamps or the format change here., schema: {type: boolean}}
+        - {name: exact_duration, in: query, description: "For MPEG-TS: seconds until the next segment's first frame.", schema: {type: number}}
+        - {name: keyframe_interval, in: query, description: "For MPEG-TS: the source's keyframe interval in seconds.", schema: {type: number}}
+        - {name: duration, in: query, description: "Required for `application/octet-stream`: seconds.", schema: {type: number}}
+        - {name: source, in: query, description: "Required for `application/octet-stream`.", schema: {type: string, examples: [1080p60]}}
+      requestBody:
+        required: true
+        description: MPEG-TS is validated. Opaque bytes are accepted only with the synthetic encoder.
+        content: {video/mp2t: {}, application/octet-stream: {}}
+      responses:
+        "200":
+          description: An identical segment was saved before.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "201":
+          description: The segment is stored on two servers and committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "409":
+          description: The index has other bytes, or an index was skipped.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [error, expected_index]
+                properties:
+                  error: {type: string}
+                  expected_index: {type: integer}
+        "410": {$ref: "#/components/responses/Error", description: "The broadcast was replaced, the index has expired, or the channel is disabled or deleted."}
+        "413": {$ref: "#/components/responses/Error", description: The segment is too large.}
+        "415": {$ref: "#/components/responses/Error", description: The content type or a codec is not supported.}
+        "429": {$ref: "#/components/responses/Error", description: Segments arrive too fast; retry after `Retry-After`.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ingest/{channel}/{broadcast}:
+    parameters: [{$ref: "#/components/parameters/channel"}, {$ref: "#/components/parameters/broadcast"}]
+    delete:
+      operationId: endBroadcast
+      tags: [ingest]
+      summary: End a broadcast
+      security: [{streamKey: []}]
+      responses:
+        "204": {description: The broadcast has ended.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ingest/{channel}:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    post:
+      operationId: postStream
+      tags: [ingest]
+      summary: Publish a continuous MPEG-TS stream as a new broadcast
+      security: [{streamKey: []}]
+      requestBody: {required: true, content: {video/mp2t: {}}}
+      responses:
+        "200":
+          description: The stream has ended and its segments are saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [broadcast, segment_count]
+                properties:
+                  broadcast: {type: string}
+                  segment_count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+
+  /hls/{channel}/master.m3u8:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getMultivariantPlaylist
+      tags: [playback]
+      summary: Get the viewers' multivariant playlist
+      description: It refers to `filled.m3u8`, or to `index.m3u8` with the setting `master_lists_gaps`.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        default: {$ref: "#/components/responses/Error"}
+  /hls/{channel}/master-gaps.m3u8:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getMultivariantPlaylistWithGaps
+      tags: [playback]
+      summary: Get the multivariant playlist that refers to index.m3u8
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        default: {$ref: "#/components/responses/Error"}
+  /hls/{channel}/{rendition}/{playlist}:
+    parameters:
+      - {$ref: "#/components/parameters/channel"}
+      - {name: rendition, in: path, required: true, description: "`source` or a name in the ladder.", schema: {type: string, examples: [720p60]}}
+      - name: playlist
+        in: path
+        required: true
+        description: Both list a fallback for each gap. Only `index.m3u8` marks it with `EXT-X-GAP`.
+        schema: {type: string, enum: [index.m3u8, filled.m3u8]}
+    get:
+      operationId: getMediaPlaylist
+      tags: [playback]
+      summary: Get a media playlist
+      security: []
+      parameters:
+        - {name: _HLS_msn, in: query, description: Blocks until this sequence number is listed., schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        default: {$ref: "#/components/responses/Error"}
+  /hls/{channel}/segments/{segment}:
+    parameters:
+      - {$ref: "#/components/parameters/channel"}
+      - {name: segment, in: path, required: true, description: From a playlist. It is never reused., schema: {type: string}}
+    get:
+      operationId: getSegment
+      tags: [playback]
+      summary: Get a segment
+      security: []
+      responses:
+        "200": {description: The immutable bytes., content: {video/mp2t: {}}}
+        "206": {description: The requested range., content: {video/mp2t: {}}}
+        "304": {description: The `ETag` matches.}
+        default: {$ref: "#/components/responses/Error"}
+  /hls/:
+    options:
+      operationId: getPreflight
+      tags: [playback]
+      summary: Answer a CORS preflight request for any path under /hls/
+      security: []
+      responses:
+        "204": {description: The request is allowed.}
+  /watch/{channel}:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getPlayerPage
+      tags: [playback]
+      summary: Get a page that plays the channel
+      security: []
+      responses:
+        "200": {description: The page., content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /watch/assets/{file}:
+    parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getPlayerFile
+      tags: [playback]
+      summary: Get a script, style sheet or licence of the player page
+      security: []
+      responses:
+        "200": {description: The file., content: {"*/*": {}}}
+        "404": {description: No file has that name.}
+
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      tags: [access]
+      summary: List the tokens, without their secrets
+      responses:
+        "200":
+          description: The tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createToken
+      tags: [access]
+      summary: Create an admin token or a join token
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role]
+              properties:
+                role: {type: string, enum: [admin, join]}
+                pool: {type: string, description: Only for a join token. A new name creates the pool.}
+                description: {type: string}
+                expires_in: {type: string, description: No expiry if absent., examples: [720h]}
+      responses:
+        "201":
+          description: The token with its secret, which cannot be read again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: revokeToken
+      tags: [access]
+      summary: Revoke a token
+      responses:
+        "204": {description: The token is revoked.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools:
+    get:
+      operationId: listPools
+      tags: [access]
+      summary: List the worker pools
+      responses:
+        "200":
+          description: The pools.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pools]
+                properties:
+                  pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}:
+    parameters: [{name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}]
+    put:
+      operationId: putPool
+      tags: [access]
+      summary: Disable or enable a pool
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [disabled], properties: {disabled: {type: boolean}}}}}
+      responses:
+        "200":
+          description: The pool.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [cluster]
+      summary: Get the cluster as the answering server sees it, also without a quorum
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status/history:
+    get:
+      operationId: getStatusHistory
+      tags: [cluster]
+      summary: Get the samples of the last ten minutes, or since the answering server started
+      responses:
+        "200":
+          description: The samples, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [interval_seconds, samples]
+                properties:
+                  interval_seconds: {type: number}
+                  samples: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}/drain:
+    parameters: [{$ref: "#/components/parameters/server"}]
+    post:
+      operationId: drainServer
+      tags: [cluster]
+      summary: Move a server's shards and workers to the others
+      responses:
+        "200": {$ref: "#/components/responses/DrainState"}
+        "409": {$ref: "#/components/responses/Error", description: "The server is not running, or fewer than two would remain."}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: resumeServer
+      tags: [cluster]
+      summary: End a server's drain
+      responses:
+        "200": {$ref: "#/components/responses/DrainState"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}:
+    parameters: [{$ref: "#/components/parameters/server"}]
+    delete:
+      operationId: removeServer
+      tags: [cluster]
+      summary: Forget a stopped server and its etcd member
+      responses:
+        "204": {description: The server is removed.}
+        "409": {$ref: "#/components/responses/Error", description: The server is running.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      operationId: createBackup
+      tags: [cluster]
+      summary: Get the channels, pools and tokens, with hashes instead of secrets
+      responses:
+        "200":
+          description: The backup.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restore:
+    post:
+      operationId: restoreBackup
+      tags: [cluster]
+      summary: Add the content of a backup
+      parameters:
+        - name: on_conflict
+          in: query
+          description: Applies to a channel or pool that exists with other settings.
+          schema: {type: string, enum: [fail, skip, overwrite], default: fail}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+      responses:
+        "200":
+          description: The records of the backup, counted by what happened to them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [created, unchanged, skipped, overwritten]
+                properties:
+                  created: {type: integer}
+                  unchanged: {type: integer}
+                  skipped: {type: integer}
+                  overwritten: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/worker/session:
+    get:
+      operationId: openWorkerSession
+      tags: [workers]
+      summary: Open a worker's control stream
+      security: [{joinToken: []}]
+      parameters:
+        - {name: Sparecast-Protocol, in: header, required: true, description: The supported versions., schema: {type: string, examples: [1-1]}}
+        - {name: Sparecast-Worker, in: header, required: true, schema: {$ref: "#/components/schemas/Name"}}
+        - {name: Sparecast-Instance, in: header, required: true, description: A random hexadecimal number for each process., schema: {type: string}}
+      responses:
+        "101": {description: The connection is a WebSocket.}
+        "403": {$ref: "#/components/responses/Error", description: The pool is disabled or the worker is quarantined.}
+        "426": {$ref: "#/components/responses/Error", description: No protocol version is shared.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/worker/input/{index}:
+    parameters: [{name: index, in: path, required: true, description: The position among the job's inputs., schema: {type: integer, minimum: 0}}]
+    get:
+      operationId: getJobInput
+      tags: [workers]
+      summary: Get a source segment of a job
+      security: [{capability: []}]
+      responses:
+        "200": {description: The segment., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/worker/result:
+    put:
+      operationId: putJobResult
+      tags: [workers]
+      summary: Deliver the result of a job
+      security: [{capability: []}]
+      parameters:
+        - {name: Sparecast-Checksum, in: header, required: true, description: The XXH3-64 of the body in hexadecimal., schema: {type: string}}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "201": {description: The result is accepted.}
+        "410": {$ref: "#/components/responses/Error", description: The entry is decided or its deadline has passed.}
+        "422": {$ref: "#/components/responses/Error", description: The result is invalid.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: getLiveness
+      tags: [monitoring]
+      summary: Check that the process answers
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [monitoring]
+      summary: Check that the server should get new clients
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        "503": {$ref: "#/components/responses/Error", description: "The server is starting, draining or without a quorum."}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [monitoring]
+      summary: Get this server's Prometheus metrics
+      security: []
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
+  /:
+    get:
+      operationId: getDashboard
+      tags: [monitoring]
+      summary: Get the dashboard, which asks for an admin token
+      security: []
+      responses:
+        "200": {description: The page., content: {text/html: {}}}
+  /dashboard/{file}:
+    parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getDashboardFile
+      tags: [monitoring]
+      summary: Get a script, style sheet or image of the dashboard
+      security: []
+      responses:
+        "200": {description: The file., content: {"*/*": {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    adminToken: {type: http, scheme: bearer, description: From `sparecast init` or `POST /v1/tokens`.}
+    streamKey: {type: http, scheme: bearer, description: The channel's stream key.}
+    joinToken: {type: http, scheme: bearer, description: A token of a worker pool.}
+    capability: {type: http, scheme: bearer, description: Sent with each assignment; valid only for that job.}
+
+  parameters:
+    channel: {name: channel, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    broadcast: {name: broadcast, in: path, required: true, description: Chosen by the publisher., schema: {$ref: "#/components/schemas/Name"}}
+    server: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+
+  responses:
+    Error:
+      description: "400: invalid request. 401: wrong token or key. 404: no such resource. 409: conflict. 503: retry on any server."
+      content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+    Channel:
+      description: The channel; status 201 if it was created.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Channel"}}}
+    Playlist:
+      description: The playlist, which may be cached for 1 s.
+      content: {application/vnd.apple.mpegurl: {}}
+    DrainState:
+      description: The server's new state.
+      content: {application/json: {schema: {type: object, required: [draining], properties: {draining: {type: boolean}}}}}
+    Probe:
+      description: The check passed.
+      content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
+
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}$"}
+    Work: {type: number, description: "Output pixels per second, weighted by each rendition's measured cost."}
+    Receipt:
+      type: object
+      required: [sequence]
+      properties:
+        sequence: {type: integer, description: The segment's sequence number in every playlist.}
+    Channel:
+      type: object
+      required: [name, id, viewers, priority, disabled, live]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        id: {type: string, description: Random; a recreated channel has another.}
+        viewers: {type: integer}
+        priority: {type: integer}
+        disabled: {type: boolean}
+        live: {type: boolean}
+        stream_key: {type: string, description: Only in the response to the request that set it.}
+    ChannelDetail:
+      allOf: [{$ref: "#/components/schemas/Channel"}]
+      type: object
+      required: [segments]
+      properties:
+        input: {$ref: "#/components/schemas/Input"}
+        last_disconnect:
+          type: object
+          description: Why a publisher was last disconnected or refused.
+          required: [time, reason]
+          properties:
+            time: {type: string, format: date-time}
+            reason: {type: string}
+        broadcast: {type: string}
+        segments: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/Segment"}}
+        segments_error: {type: string, description: Present if the channel's owner did not answer.}
+    Input:
+      type: object
+      description: What ingest last observed.
+      required: [width, height, frame_rate, video_codec, bitrate, keyframe_interval_seconds]
+      properties:
+        protocol: {type: string, enum: [http, mpegts, rtmp, rtmps, srt]}
+        server: {type: string}
+        width: {type: integer}
+        height: {type: integer}
+        frame_rate: {type: number}
+        video_codec: {type: string, description: RFC 6381 name.}
+        audio_codec: {type: string, description: RFC 6381 name; absent without audio.}
+        bitrate: {type: integer, description: Bits per second.}
+        keyframe_interval_seconds: {type: number}
+        warnings: {type: array, items: {type: string}}
+    Segment:
+      type: object
+      required: [sequence, duration_seconds, size, renditions]
+      properties:
+        sequence: {type: integer}
+        duration_seconds: {type: number}
+        size: {type: integer, description: Bytes of the source.}
+        discontinuity: {type: boolean}
+        renditions:
+          type: array
+          description: Lowest first.
+          items:
+            type: object
+            required: [name, state]
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [pending, published, gap]}
+              reason: {type: string, enum: [deadline, shed, input], description: Only for a gap.}
+              fallback: {type: string, description: The rendition that is listed instead of a gap.}
+              pool: {type: string}
+              worker: {type: string}
+    Token:
+      type: object
+      required: [id, role, created_at]
+      properties:
+        id: {type: string}
+        role: {type: string, enum: [admin, join]}
+        pool: {type: string}
+        description: {type: string}
+        created_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time}
+        revoked_at: {type: string, format: date-time}
+        token: {type: string, description: The secret; only in the response that created it.}
+        sha256: {type: string, description: The secret's hash; only in a backup.}
+    Pool:
+      type: object
+      required: [name, disabled]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        disabled: {type: boolean}
+    Backup:
+      type: object
+      required: [version, channels, pools, tokens]
+      properties:
+        version: {type: integer}
+        created_at: {type: string, format: date-time}
+        channels:
+          type: array
+          items:
+            type: object
+            required: [name, stream_key_sha256]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              viewers: {type: integer}
+              priority: {type: integer}
+              disabled: {type: boolean}
+              stream_key_sha256: {type: string}
+        pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+    RenditionCounts:
+      type: array
+      description: Playlist entries by outcome, lowest rendition first.
+      items:
+        type: object
+        required: [name, published, shed, missed, input_errors]
+        properties:
+          name: {type: string}
+          published: {type: integer}
+          shed: {type: integer}
+          missed: {type: integer}
+          input_errors: {type: integer}
+    Sample:
+      type: object
+      required: [age_seconds, capacity, demand, admitted, worker_count, renditions]
+      properties:
+        age_seconds: {type: number}
+        capacity: {$ref: "#/components/schemas/Work"}
+        demand: {$ref: "#/components/schemas/Work"}
+        admitted: {$ref: "#/components/schemas/Work"}
+        worker_count: {type: integer}
+        renditions: {$ref: "#/components/schemas/RenditionCounts", description: Since the previous sample.}
+    Status:
+      type: object
+      required: [cluster_id, server, controller, encoder, has_quorum, shard_count, servers, channels, capacity, demand, admitted, cut_line, renditions, pools]
+      properties:
+        cluster_id: {type: string}
+        server: {type: string, description: The server that answered.}
+        controller: {type: string}
+        encoder: {type: string, enum: [ffmpeg, synthetic]}
+        has_quorum: {type: boolean}
+        shard_count: {type: integer}
+        servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
+        channels:
+          type: object
+          required: [total, live, disabled]
+          properties:
+            total: {type: integer}
+            live: {type: integer}
+            disabled: {type: integer}
+        capacity: {$ref: "#/components/schemas/Work", description: What the workers can encode.}
+        demand: {$ref: "#/components/schemas/Work", description: What the full ladder of every live channel needs.}
+        admitted: {$ref: "#/components/schemas/Work", description: The part of the demand that is not shed.}
+        cut_line:
+          type: object
+          required: [shed_share, priority, viewers]
+          properties:
+            rendition: {type: string, description: All higher renditions are shed on every channel. Absent if nothing is shed.}
+            shed_share: {type: number, description: The part of that rendition's demand that is shed.}
+            priority: {type: integer, description: Of the highest-ranked channels that lose it; no meaning if `shed_share` is 0 or 1.}
+            viewers: {type: integer, description: Of the same channels.}
+        renditions: {$ref: "#/components/schemas/RenditionCounts", description: The sum over `servers`.}
+        pools:
+          type: array
+          items:
+            allOf: [{$ref: "#/components/schemas/Pool"}]
+            type: object
+            required: [worker_count, slot_count, capacity]
+            properties:
+              worker_count: {type: integer}
+              slot_count: {type: integer}
+              capacity: {$ref: "#/components/schemas/Work"}
+    Server:
+      type: object
+      required: [name, url, live, draining, shard_count, worker_count, publisher_count, under_replicated, disk_failing]
+      properties:
+        name: {type: string}
+        zone: {type: string}
+        url: {type: string}
+        live: {type: boolean}
+        draining: {type: boolean}
+        etcd_role: {type: string, enum: [leader, follower, learner, client]}
+        shard_count: {type: integer}
+        worker_count: {type: integer}
+        publisher_count: {type: integer, description: Connected continuous streams.}
+        under_replicated: {type: integer, description: Objects that lack two copies on servers that are not draining.}
+        disk_failing: {type: boolean}
+        renditions: {$ref: "#/components/schemas/RenditionCounts", description: Since the server started.}
+        error: {type: string, description: Why the server's own figures are missing.}

@@ -1,0 +1,153 @@
+# Alert rules for Sparecast. docs/monitoring.md says what to do for each.
+# Scrape each cluster under its own job name, which must start with "sparecast".
+# Metrics named sparecast_cluster_* are equal on all servers, so they are aggregated with max or min.
+groups:
+  - name: sparecast-promises
+    rules:
+      # Saved: every source segment is stored twice and listed within 8 s.
+      - alert: SparecastSourceLate
+        expr: |
+          sum by (job) (increase(sparecast_ingest_save_seconds_count[5m]))
+            - sum by (job) (increase(sparecast_ingest_save_seconds_bucket{le=~"8|8.0"}[5m])) > 0.5
+        labels: {severity: critical}
+        annotations: {summary: Source segments took longer than 8 s to be saved and listed.}
+      - alert: SparecastIngestFailing
+        expr: |
+          sum by (job) (rate(sparecast_ingest_refusals_total{status="503"}[2m]))
+            > 0.05 * sum by (job) (rate(sparecast_source_segments_total[2m]))
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: Ingest answers 503 for more than 5% of the segments.}
+      - alert: SparecastShardsUnowned
+        expr: min by (job) (sparecast_shards_unowned) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Shards have no owner, so their channels are stopped."}
+
+      # Append-only: a playlist lists only stored bytes, and they never change.
+      - alert: SparecastCopiesMissing
+        expr: sum by (job) (sparecast_store_under_replicated_objects) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: "Segments have only one copy, and repair does not catch up."}
+      - alert: SparecastCopyCorrupted
+        expr: increase(sparecast_store_corruptions_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: A stored copy had a wrong checksum.}
+      - alert: SparecastPlaybackFailing
+        expr: |
+          sum by (job) (rate(sparecast_origin_errors_total{status="503"}[2m]))
+            > 0.01 * sum by (job) (rate(sparecast_origin_responses_total[2m]))
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: More than 1% of the playlist and segment requests get 503.}
+
+      # Gaps: a missed deadline is rare.
+      - alert: SparecastDeadlinesMissed
+        expr: |
+          sum by (job) (rate(sparecast_entries_total{outcome="missed"}[5m]))
+            / sum by (job) (rate(sparecast_entries_total{outcome!="shed"}[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: More than 1% of the jobs miss their deadline.}
+      - alert: SparecastInputsUndecodable
+        expr: |
+          sum by (job) (rate(sparecast_entries_total{outcome="input"}[5m]))
+            / sum by (job) (rate(sparecast_entries_total{outcome!="shed"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: More than 5% of the jobs fail on their source segment.}
+
+      # Shed order: the lowest rendition is the last to go.
+      - alert: SparecastLowestRenditionMissed
+        expr: |
+          sum by (job) (rate(sparecast_entries_total{outcome=~"missed|shed"}[5m]) and on (job, rendition) sparecast_ladder_index == 0)
+            / sum by (job) (rate(sparecast_entries_total[5m]) and on (job, rendition) sparecast_ladder_index == 0) > 0.005
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: More than 0.5% of the lowest rendition's entries are gaps.}
+      - alert: SparecastControllerUnreachable
+        expr: sparecast_cluster_status_age_seconds > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The server gets no cut line, so it sheds in its own order."}
+
+  - name: sparecast-capacity
+    rules:
+      - alert: SparecastNoWorkers
+        expr: sum by (job) (sparecast_workers) == 0 and sum by (job) (sparecast_live_channels) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Channels are live, but no worker is attached."}
+      # The cut line admits more than the capacity only if nothing but the lowest rendition is left.
+      - alert: SparecastLowestRenditionDoesNotFit
+        expr: |
+          max by (job) (sparecast_cluster_admitted) > max by (job) (sparecast_cluster_capacity)
+            and max by (job) (sparecast_cluster_cut_line_rendition) <= 1
+            and sum by (job) (sparecast_workers) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: The workers cannot encode even the lowest rendition for every channel.}
+      - alert: SparecastSheddingPersists
+        expr: max by (job) (sparecast_cluster_cut_line_rendition) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: Renditions have been shed for 30 minutes.}
+      - alert: SparecastWorkersQuarantined
+        expr: sum by (job) (sparecast_workers_quarantined) > 0
+        labels: {severity: warning}
+        annotations: {summary: Workers are quarantined.}
+
+  - name: sparecast-servers
+    rules:
+      - alert: SparecastScrapeFailing
+        expr: up{job=~"sparecast.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: Prometheus cannot scrape the server.}
+      - alert: SparecastClusterUnreachable
+        expr: max by (job) (up{job=~"sparecast.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: Prometheus can scrape no server of the cluster.}
+      - alert: SparecastServerDown
+        expr: max by (job) (sparecast_cluster_servers_down) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: A registered server sends no heartbeats.}
+      - alert: SparecastNoQuorum
+        expr: sparecast_has_quorum == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: The server reaches no majority of the etcd members.}
+      - alert: SparecastQuorumAtRisk
+        expr: max by (job) (sparecast_metadata_caught_up_members) < max by (job) (sparecast_metadata_configured_members)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: An etcd member does not vote.}
+      - alert: SparecastMetadataLarge
+        expr: max by (job) (sparecast_metadata_database_bytes) > 4 * 2 ^ 30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The etcd database uses more than half of its 8 GiB quota.}
+      - alert: SparecastDiskFailing
+        expr: sparecast_store_disk_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: Writes to the server's disk fail.}
+      - alert: SparecastDiskAlmostFull
+        expr: sparecast_store_disk_available_bytes < 0.25 * sparecast_store_disk_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The server's segments can grow by less than 25%.}
+      - alert: SparecastWebhooksFailing
+        expr: |
+          sum by (job) (sparecast_webhook_backlog) > 0
+            and sum by (job) (rate(sparecast_webhook_attempts_total{result="failed"}[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Webhook requests fail, and events are waiting."}
+      - alert: SparecastWebhooksDiscarded
+        expr: sum by (job) (increase(sparecast_webhook_discarded_total[15m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: Events were discarded without delivery.}

@@ -1,0 +1,12 @@
+# An example Prometheus configuration for a cluster from 'sparecast init'.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yaml]
+scrape_configs:
+  - job_name: sparecast
+    scheme: https
+    tls_config: {ca_file: ca.crt}
+    static_configs:
+      # Every server by its own address, not through a load balancer.
+      - targets: ["10.0.0.1:8100", "10.0.0.2:8100", "10.0.0.3:8100"]
