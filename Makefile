@@ -1,7 +1,15 @@
-.PHONY: build demo test test-players update-hls lint smoke clean
+.PHONY: build demo test test-players test-dashboard test-install update-hls lint smoke install install-files dist clean
+
+PREFIX ?= /usr/local
+NFPM ?= nfpm
+RELEASE := 0.1.0
+# In a git checkout the commit's time and hash follow, so that a later package has a higher version.
+VERSION ?= $(RELEASE)$(if $(wildcard .git),$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=+git%cd.%h))
+GO_BUILD = CGO_ENABLED=0 go build -trimpath -buildvcs=false
+VERSION_FLAG = -X github.com/pocket-arena/sparecast/internal/cli.version=$(VERSION)
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/sparecast ./cmd/sparecast
+	$(GO_BUILD) -ldflags '$(VERSION_FLAG)' -o bin/sparecast ./cmd/sparecast
 
 demo: build
 	bin/sparecast dev --demo-shedding
@@ -13,6 +21,17 @@ test:
 PLAYER_TESTS ?= measure edge players watch fullsize
 test-players: build test/players/node_modules
 	status=0; for name in $(PLAYER_TESTS); do node --test-reporter=spec test/players/$$name.test.js || status=1; done; exit $$status
+
+# Needs Node.js and Chromium.
+test-dashboard: build test/players/node_modules
+	test/players/node_modules/.bin/tsc --project test/dashboard
+	node --test-reporter=spec test/dashboard/dashboard.test.js
+
+# Runs the main job from the content of the .deb, outside the checkout.
+test-install: dist
+	rm -rf dist/root
+	dpkg-deb --extract dist/sparecast_*_$$(go env GOHOSTARCH).deb dist/root
+	PATH="$$PWD/dist/root/usr/bin:$$PATH" test/install/run-main-job
 
 test/players/node_modules: test/players/package-lock.json
 	npm ci --prefix test/players
@@ -28,6 +47,33 @@ lint:
 
 smoke: build
 	bin/sparecast bench scenarios/smoke.yaml --report bin/smoke.json
+
+install: build
+	$(MAKE) install-files BINARY=bin/sparecast
+
+# Installs BINARY, which may be for another architecture; bin/sparecast generates the completions.
+install-files: prefix = $(DESTDIR)$(PREFIX)
+install-files:
+	install -D -m 755 $(BINARY) "$(prefix)/bin/sparecast"
+	install -D -m 644 -t "$(prefix)/lib/systemd/system" deploy/systemd/*.service deploy/systemd/*.slice
+	install -D -m 644 deploy/systemd/sysusers.conf "$(prefix)/lib/sysusers.d/sparecast.conf"
+	install -D -m 644 LICENSE "$(prefix)/share/doc/sparecast/copyright"
+	find README.md api docs deploy scenarios -type f ! -path 'deploy/debian/*' -exec install -D -m 644 {} "$(prefix)/share/doc/sparecast/{}" ';'
+	for entry in bash:bash-completion/completions/sparecast zsh:zsh/vendor-completions/_sparecast fish:fish/vendor_completions.d/sparecast.fish; do \
+	  bin/sparecast completion $${entry%:*} > bin/completion && install -D -m 644 bin/completion "$(prefix)/share/$${entry#*:}" || exit; \
+	done
+
+# Needs nfpm: go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
+dist: build
+	rm -rf dist
+	set -e; for GOARCH in amd64 arm64; do \
+	  export GOOS=linux GOARCH; \
+	  $(GO_BUILD) -ldflags '-s -w $(VERSION_FLAG)' -o dist/sparecast-linux-$$GOARCH ./cmd/sparecast; \
+	  $(MAKE) --silent install-files BINARY=dist/sparecast-linux-$$GOARCH DESTDIR=dist/root PREFIX=/usr; \
+	  VERSION=$(VERSION) $(NFPM) package --config deploy/debian/nfpm.yaml --packager deb --target dist; \
+	done
+	rm -rf dist/root
+	cd dist && sha256sum sparecast* > SHA256SUMS
 
 clean:
 	rm -rf bin dist

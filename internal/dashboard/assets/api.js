@@ -7,8 +7,8 @@
  * @typedef {{name: string, disabled: boolean, worker_count: number, slot_count: number, capacity: number}} Pool
  * @typedef {{rendition?: string, shed_share: number, priority: number, viewers: number}} CutLine
  * @typedef {{cluster_id: string, server: string, controller: string, encoder: string, has_quorum: boolean, shard_count: number,
- *   servers: Server[] | null, channels: {total: number, live: number}, capacity: number, demand: number, admitted: number,
- *   cut_line: CutLine, renditions: RenditionCounts[], pools: Pool[] | null}} Status
+ *   servers: Server[], channels: {total: number, live: number}, capacity: number, demand: number, admitted: number,
+ *   cut_line: CutLine, renditions: RenditionCounts[], pools: Pool[]}} Status
  * @typedef {{age_seconds: number, capacity: number, demand: number, admitted: number, worker_count: number,
  *   renditions: RenditionCounts[]}} Sample
  * @typedef {{interval_seconds: number, samples: Sample[]}} Timeline

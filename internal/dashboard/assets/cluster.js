@@ -21,8 +21,8 @@ export function renderCluster(status, timeline) {
 
 /** @type {(status: Status, timeline: Timeline) => Element[]} */
 function createFigures(status, timeline) {
-  const servers = status.servers ?? [];
-  const slotCount = (status.pools ?? []).reduce((sum, pool) => sum + pool.slot_count, 0);
+  const servers = status.servers;
+  const slotCount = status.pools.reduce((sum, pool) => sum + pool.slot_count, 0);
   const recent = countRecentEntries(timeline);
   return [
     ["Live channels", formatCount(status.channels.live), `of ${formatCount(status.channels.total)}`],
@@ -101,7 +101,7 @@ function createServerTable({ servers, controller }) {
     { title: "State", createCell: createServerState },
     { title: "Shards", isNumber: true, createCell: (server) => formatCount(server.shard_count) },
     { title: "Workers", isNumber: true, createCell: (server) => formatCount(server.worker_count) },
-  ], (servers ?? []).toSorted((a, b) => a.name.localeCompare(b.name, "en-US", { numeric: true })), "No server is registered.");
+  ], servers.toSorted((a, b) => a.name.localeCompare(b.name, "en-US", { numeric: true })), "No server is registered.");
 }
 
 /** @param {Status} status */
@@ -110,4 +110,4 @@ const createPoolTable = ({ pools }) => createTable([
   { title: "Workers", isNumber: true, createCell: (pool) => formatCount(pool.worker_count) },
   { title: "Slots", isNumber: true, createCell: (pool) => formatCount(pool.slot_count) },
   { title: "Capacity", isNumber: true, createCell: (pool) => formatWork(pool.capacity) },
-], pools ?? [], "No pool exists. A join token creates one.");
+], pools, "No pool exists. A join token creates one.");

@@ -25,7 +25,7 @@ export function countRecentEntries({ samples }, rendition) {
 }
 
 /** @param {Status} status */
-export const countWorkers = (status) => (status.servers ?? []).reduce((sum, server) => sum + server.worker_count, 0);
+export const countWorkers = (status) => status.servers.reduce((sum, server) => sum + server.worker_count, 0);
 
 /** @param {Status} status */
 export function describeCutLine({ cut_line: line, renditions }) {
@@ -44,7 +44,7 @@ export function describeCutLine({ cut_line: line, renditions }) {
 
 /** @type {(status: Status) => Notice[]} */
 function diagnoseServers(status) {
-  const servers = status.servers ?? [];
+  const servers = status.servers;
   const notices = [];
   if (!status.has_quorum) {
     notices.push({ color: "missed", title: "No quorum.", text: `Server ${status.server} cannot reach a majority of the etcd members. It saves and lists nothing, and the figures below may be outdated.` });
