@@ -12,7 +12,7 @@ description: |-
   Turns live RTMP, SRT and HTTP sources into HLS renditions on borrowed cores,
   and sheds renditions in a planned order when workers run short. This package
   holds the server, the worker and the operator commands.
-depends: [init-system-helpers, systemd | systemd-standalone-sysusers | systemd-sysusers]
+depends: [systemd | systemd-standalone-sysusers | systemd-sysusers]
 recommends: [ffmpeg, ca-certificates]
 contents:
   - {src: dist/root/usr, dst: /usr, type: tree}
