@@ -92,9 +92,11 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 	return records
 }
 
-// RestartIdleTimer restarts the reconnect window. The caller uses it after a period in which it
-// could not commit, because publishers were not silent by their own fault.
-func (c *Channel) RestartIdleTimer(now time.Duration) { c.activeAt = now }
+// EndOutage must follow a period in which the channel could not be served. Publishers get a new
+// reconnect window, and viewers get time to reload before the publishers' backlog slides the window.
+func (c *Channel) EndOutage(now time.Duration) {
+	c.activeAt, c.trimmableAt, c.wakeAt = now, now+reloadGrace, 0
+}
 
 func (c *Channel) isClosed(name string) bool {
 	return slices.Contains(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))

@@ -48,6 +48,8 @@ type Channel struct {
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
 	wakeAt   time.Duration
+	// trimmableAt is the end of the reloadGrace.
+	trimmableAt time.Duration
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
 	hasRequestRecord bool
 	rendered         [][2][]byte // By ladder index + 1 and View; nil after a change.

@@ -116,7 +116,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 // findInstant returns an instant no later than the commit of a revision; if it knows none, the
 // segment's deadline counts as passed.
 func (c *Channel) Recover(now time.Duration, findInstant func(revision int64) (time.Duration, bool)) []job.Job {
-	c.activeAt, c.wakeAt = now, 0
+	c.EndOutage(now)
 	var jobs []job.Job
 	for _, s := range c.segments {
 		var isKnown bool

@@ -12,6 +12,8 @@ const (
 	minWindowDuration = 5 * media.TargetDuration
 	// minListingDuration keeps the segments of a burst in the window until every client has reloaded.
 	minListingDuration = 6 * media.TargetDuration
+	// reloadGrace is how long the window's start stays after an outage, in which no client could reload.
+	reloadGrace = 3 * media.TargetDuration
 	// maxWindowLength bounds the state of a channel, and thereby its segment rate.
 	maxWindowLength = 128
 	// endedListingDuration is how long playlists remain after their broadcast has ended.
@@ -25,6 +27,10 @@ const (
 // proposeTrim slides the window, or empties it some time after the broadcast has ended. The start
 // of the window is committed, so it never moves backward with a change of owner.
 func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
+	if now < c.trimmableAt {
+		c.wakeAt = min(c.wakeAt, c.trimmableAt)
+		return records
+	}
 	complete := c.segments[:c.countCompleteSegments()]
 	removalCount := countExpiredSegments(complete, now)
 	if c.isEnded && !c.hasRequestRecord && len(complete) > 0 && len(complete) == len(c.segments) {

@@ -104,7 +104,7 @@ func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
 	}
 	if commit.ConfirmedAt-commit.SentAt > outageDuration {
 		for _, state := range s.channels {
-			state.log.RestartIdleTimer(commit.ConfirmedAt)
+			state.log.EndOutage(commit.ConfirmedAt)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"encoding/json"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,6 +45,42 @@ func TestDeposedOwnerNeitherCommitsNorServes(t *testing.T) {
 		conflicting.Object.Checksum++
 		_, err = deposed.AppendSource(t.Context(), conflicting)
 		require.ErrorIs(t, err, ErrNotOwner)
+	})
+}
+
+func TestPartitionedOwnerEndsBlockingReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		c.save(c.newSource(1, 0))
+		owner := c.getServer(c.findOwner())
+		time.AfterFunc(time.Second, func() { owner.client.SetPartitioned(true) })
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		_, err := owner.readPlaylist(ctx, sourceQuery, 1)
+		require.ErrorIs(t, err, ErrNotOwner)
+	})
+}
+
+func TestBacklogAfterAnOutageLeavesTimeToReload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		first := c.newSource(1, 0)
+		c.save(first)
+		c.store.SetStalled(true)
+		time.Sleep(40 * time.Second)
+		c.store.SetStalled(false)
+		for index := range int64(10) {
+			c.save(c.newSource(1, 1+index))
+		}
+		isListed := func() bool {
+			text, err := c.getServer(c.findOwner()).readPlaylist(t.Context(), sourceQuery, -1)
+			require.NoError(t, err)
+			return strings.Contains(text, string(first.Object.AppendToken(nil)))
+		}
+		time.Sleep(9 * time.Second)
+		require.True(t, isListed())
+		time.Sleep(8 * time.Second)
+		require.False(t, isListed())
 	})
 }
 

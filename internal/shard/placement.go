@@ -35,7 +35,7 @@ func (m *Manager) runPlacement(ctx context.Context) {
 	for {
 		view, viewChanged := m.options.Membership.GetView()
 		now := m.options.Now()
-		if !view.HasQuorum || now-previousRun > pauseThreshold {
+		if self, _ := view.FindServer(view.Self); !self.Live || !view.HasQuorum || now-previousRun > pauseThreshold {
 			nextRebalanceAt = now + rebalanceDelay
 		}
 		previousRun = now
@@ -65,6 +65,11 @@ func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int
 	for index, ownership := range *m.directory.owners.Load() {
 		owners[index], epochs[index] = ownership.ownerRecord, ownership.epoch
 		s := m.shards[index].Load()
+		if s != nil && !view.HasQuorum {
+			// This server would not hear of a successor, so the waiting requests must go elsewhere now.
+			m.release(s, "server has no quorum")
+			continue
+		}
 		if s != nil && s.epoch >= ownership.epoch {
 			owners[index], epochs[index] = self, s.epoch
 			continue
