@@ -20,6 +20,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/pki"
 	"github.com/pocket-arena/sparecast/internal/playlist"
@@ -134,6 +135,17 @@ func (b *backend) AppendSource(_ context.Context, source playlist.Source) (playl
 	}
 	state.saved = append(state.saved, source)
 	return playlist.Receipt{Sequence: int64(len(state.saved) - 1)}, nil
+}
+
+func (b *backend) DescribeChannel(context.Context, channel.ID) (playlist.Description, error) {
+	saved := b.getState().saved
+	if len(saved) == 0 {
+		return playlist.Description{}, nil
+	}
+	last := saved[len(saved)-1].Info
+	return playlist.Description{
+		Segments: make([]playlist.SegmentDescription, len(saved)), EndTicks: last.StartTicks + mpegts.ConvertToTicks(last.Duration),
+	}, nil
 }
 
 func (b *backend) EndBroadcast(_ context.Context, _ channel.ID, broadcast string) error {

@@ -55,6 +55,7 @@ type ObjectWriter interface {
 type Router interface {
 	GetOwner(channel.ID) cluster.ServerID
 	AppendSource(context.Context, playlist.Source) (playlist.Receipt, error)
+	DescribeChannel(context.Context, channel.ID) (playlist.Description, error)
 	EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error
 }
 

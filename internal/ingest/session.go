@@ -45,7 +45,7 @@ type session struct {
 	cutCount   int64
 	savedCount atomic.Int64
 	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
-	isBlocked  atomic.Bool // The queue is full, so silence is not the publisher's fault.
+	isBlocked  atomic.Bool // The session waits for the cluster, so silence is not the publisher's fault.
 }
 
 // openSession admits a stream and disconnects the channel's previous one on this server. One on
@@ -61,7 +61,9 @@ func (s *Service) openSession(ctx context.Context, target channel.Channel, proto
 		queue:     make(chan queuedSegment, queueLength), done: make(chan struct{}),
 	}
 	var err error
-	if opened.segmenter, err = segmenter.New(segmenter.Options{OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer}); err != nil {
+	if opened.segmenter, err = segmenter.New(segmenter.Options{
+		OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindStartTicks: opened.findStartTicks,
+	}); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()

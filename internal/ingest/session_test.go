@@ -90,6 +90,8 @@ func TestNewPublisherTakesOverFromAHalfOpenOne(t *testing.T) {
 		state := server.waitForState(t, "the broadcast ends", func(state backendState) bool { return len(state.ended) > 0 })
 		require.Equal(t, []string{state.saved[2].Broadcast}, state.ended)
 		require.NotEqual(t, state.saved[0].Broadcast, state.saved[2].Broadcast)
+		tail := state.saved[1].Info
+		require.Equal(t, tail.StartTicks+mpegts.ConvertToTicks(tail.Duration), state.saved[2].Info.StartTicks, "timestamps continue")
 	})
 }
 

@@ -115,11 +115,14 @@ func hasNewFormat(previous, next *media.SegmentInfo) bool {
 	return format != previous.Format || previous.Opaque != next.Opaque
 }
 
+func getEndTicks(info *media.SegmentInfo) int64 {
+	return (info.StartTicks + int64((info.Duration*ticksPerSecond+time.Second/2)/time.Second)) % tickModulus
+}
+
 func isDiscontinuous(previous, next *media.SegmentInfo) bool {
 	if hasNewFormat(previous, next) {
 		return true
 	}
-	expectedTicks := previous.StartTicks + int64(previous.Duration*ticksPerSecond/time.Second)
-	distance := (next.StartTicks - expectedTicks) & (tickModulus - 1)
+	distance := (next.StartTicks - getEndTicks(previous)) & (tickModulus - 1)
 	return !next.Opaque && min(distance, tickModulus-distance) > maxTimestampError
 }

@@ -5,6 +5,8 @@ type Description struct {
 	Live      bool                 `json:"live"`
 	Broadcast string               `json:"broadcast,omitempty"`
 	Segments  []SegmentDescription `json:"segments"` // Oldest first.
+	// EndTicks is the 33-bit DTS at which the newest segment ends. It is valid if there are Segments.
+	EndTicks int64 `json:"end_ticks"`
 }
 
 // SegmentDescription is one source segment with its renditions.
@@ -29,6 +31,7 @@ type EntryDescription struct {
 // Describe returns the committed state of the window.
 func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
+	description.EndTicks = getEndTicks(&c.broadcast.lastInfo)
 	for index, s := range c.segments {
 		entries := make([]EntryDescription, len(s.entries))
 		for rendition, e := range s.entries {

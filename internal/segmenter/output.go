@@ -38,6 +38,11 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 // buildSegment muxes the oldest cut segment and removes its frames from the queues.
 func (s *Segmenter) buildSegment(c cut) Segment {
 	output, stream := &s.output, &s.output.stream
+	if output.index == 0 && s.options.FindStartTicks != nil {
+		if ticks, exists := s.options.FindStartTicks(); exists {
+			output.startTicks, output.lastAudioPTS = ticks, ticks-1
+		}
+	}
 	first := s.video.frames[0]
 	offset, durationTicks := output.startTicks-first.DTS, c.endDTS-first.DTS
 

@@ -53,6 +53,9 @@ type Options struct {
 	OnSegment func(Segment) error
 	// GetBuffer, if set, supplies the memory to which each Segment.Data is appended.
 	GetBuffer func() []byte
+	// FindStartTicks, if set, is called before the first segment. It may return the 33-bit DTS at
+	// which an earlier broadcast ends, for this one to continue.
+	FindStartTicks func() (ticks int64, exists bool)
 }
 
 // Segmenter implements mpegts.FrameWriter. Only the low 33 bits of a timestamp count. After an
