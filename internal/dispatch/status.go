@@ -11,9 +11,11 @@ import (
 
 // Status describes one server's workers and queue.
 type Status struct {
-	Load  scheduler.Load         `json:"load"`
-	Pools []scheduler.PoolStatus `json:"pools"`
-	Line  shedding.Line          `json:"line"`
+	// SessionCount includes the workers that Load leaves out: silent, leaving, or without a slot.
+	SessionCount int                    `json:"session_count"`
+	Load         scheduler.Load         `json:"load"`
+	Pools        []scheduler.PoolStatus `json:"pools"`
+	Line         shedding.Line          `json:"line"`
 	// Quarantined lists the workers that this server has quarantined.
 	Quarantined []WorkerName `json:"quarantined,omitempty"`
 }
@@ -23,10 +25,11 @@ func (d *Dispatcher) GetStatus() Status {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return Status{
-		Load:        d.scheduler.GetLoad(monotonic.Now()),
-		Pools:       d.scheduler.GetPools(),
-		Line:        d.tracker.GetLine(),
-		Quarantined: slices.Collect(maps.Keys(d.quarantine.localEndTimes)),
+		SessionCount: len(d.sessions),
+		Load:         d.scheduler.GetLoad(monotonic.Now()),
+		Pools:        d.scheduler.GetPools(),
+		Line:         d.tracker.GetLine(),
+		Quarantined:  slices.Collect(maps.Keys(d.quarantine.localEndTimes)),
 	}
 }
 

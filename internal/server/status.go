@@ -27,7 +27,7 @@ var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/repor
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
-		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().Load.WorkerCount, PublisherCount: s.ingest.CountPublishers(),
+		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing,
 	}, nil
 }

@@ -92,6 +92,7 @@ func TestKilledWorkerLeavesNothing(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{config.EncoderSynthetic, config.EncoderFFmpeg} {
 		t.Run(kind, func(t *testing.T) {
+			testenv.RequireProgram(t, "ffmpeg")
 			c := startCluster(t, localcluster.Options{ServerCount: 2, Encoder: kind})
 			// Every directory in which a program would write by default is this one.
 			home, err := os.MkdirTemp("", "sparecast-worker-home")
@@ -102,7 +103,7 @@ func TestKilledWorkerLeavesNothing(t *testing.T) {
 			if os.Geteuid() == 0 {
 				command = append(command, "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "--no-new-privs", "--pdeathsig=KILL")
 			}
-			// The filter keeps each FFmpeg running for long enough to be seen.
+			// With this many slots some remain on a busy machine. The filter keeps FFmpeg running for long enough to be seen.
 			worker := c.startProcess("worker", append(command, binaryPath, "worker", "--server", c.GetURLs()[0], "--slots", "256", "--ffmpeg-filter", "realtime=speed=2")...)
 			c.waitUntil("the worker has joined", func() bool { return c.getStatus().CountWorkers() == 1 })
 			c.publishRTMP(c.GetServers()[0].RTMPURL, c.createChannel("finals"))
@@ -124,13 +125,14 @@ func TestKilledWorkerLeavesNothing(t *testing.T) {
 
 func TestWorkerGivesSlotsBackToBusyHost(t *testing.T) {
 	t.Parallel()
+	testenv.RequireProgram(t, "ffmpeg")
 	var allowed unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
 	cpu := 0
 	for !allowed.IsSet(cpu) {
 		cpu++
 	}
-	c := startCluster(t, localcluster.Options{ServerCount: 1})
+	c := startCluster(t, localcluster.Options{ServerCount: 1, Encoder: config.EncoderFFmpeg})
 	c.startProcess("load", "taskset", "-c", strconv.Itoa(cpu), "sh", "-c", "while :; do :; done")
 	worker := c.startProcess("worker", "taskset", "-c", strconv.Itoa(cpu), binaryPath, "worker", "--server", c.GetURLs()[0], "--join-token-file", c.JoinTokenFile)
 	c.waitUntil("the cluster sees a worker without slots", func() bool {

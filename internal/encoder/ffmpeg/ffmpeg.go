@@ -32,11 +32,13 @@ func New(options Options) (*Encoder, error) {
 	if err := options.complete(); err != nil {
 		return nil, err
 	}
-	e := &Encoder{options: options}
-	if err := e.checkInstallation(context.Background()); err != nil {
+	// At idle priority the check would time out on a busy machine, and the worker would exit.
+	probe := &Encoder{options: options}
+	probe.options.KeepsPriority = true
+	if err := probe.checkInstallation(context.Background()); err != nil {
 		return nil, err
 	}
-	return e, nil
+	return &Encoder{options: options}, nil
 }
 
 // Encode implements encoder.Encoder.

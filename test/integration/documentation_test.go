@@ -1,0 +1,37 @@
+package integration
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+)
+
+func TestDocumentedExamplesRun(t *testing.T) {
+	t.Parallel()
+	for _, program := range []string{"curl", "jq", "openssl"} {
+		testenv.RequireProgram(t, program)
+	}
+	c := startCluster(t, localcluster.Options{TLS: true})
+	b := c.startBalancer()
+	c.uploadSegment(b.url, "lobby", c.createChannel("lobby"), 0)
+	c.waitUntil("a channel is live", func() bool { return len(c.listLiveChannels()) == 1 })
+
+	script := `set -eo pipefail; PATH="$0:$PATH"` + "\n"
+	for _, example := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(c.readFile("../../docs/integration.md"), -1) {
+		script += example[1]
+	}
+	shell := exec.CommandContext(t.Context(), "bash", "-c", script, filepath.Dir(binaryPath))
+	shell.Dir = c.directory
+	shell.Env = append(shell.Environ(), "SPARECAST_URL="+b.url, "SPARECAST_ADMIN_TOKEN="+c.AdminToken, "CURL_CA_BUNDLE="+c.CAFile, "SPARECAST_CLIENT="+c.ClientFile)
+	output, err := shell.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, expected := range []string{"live_", `"updated":1`, `"disabled":true`, "\nlobby\n", "0 created"} {
+		require.Contains(t, string(output), expected)
+	}
+}
