@@ -103,14 +103,19 @@ func TestKilledWorkerLeavesNothing(t *testing.T) {
 			if os.Geteuid() == 0 {
 				command = append(command, "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "--no-new-privs", "--pdeathsig=KILL")
 			}
-			// With this many slots some remain on a busy machine. The filter keeps FFmpeg running for long enough to be seen.
-			worker := c.startProcess("worker", append(command, binaryPath, "worker", "--server", c.GetURLs()[0], "--slots", "256", "--ffmpeg-filter", "realtime=speed=2")...)
-			c.waitUntil("the worker has joined", func() bool { return c.getStatus().CountWorkers() == 1 })
+			// The filter keeps FFmpeg running for long enough to be seen.
+			worker := c.startProcess("worker", append(command, binaryPath, "worker", "--server", c.GetURLs()[0], "--ffmpeg-filter", "realtime=speed=2")...)
 			c.publishRTMP(c.GetServers()[0].RTMPURL, c.createChannel("finals"))
 
 			var children []int
 			c.waitUntil("a child encodes at idle priority", func() bool {
 				children = listIdleChildren(worker.GetPID())
+				// On a busy machine a worker has slots only for its first second.
+				if len(children) == 0 && strings.HasSuffix(c.readFile(worker.LogPath), "slots=0\n") {
+					worker.Kill()
+					require.NoError(t, os.Truncate(worker.LogPath, 0))
+					require.NoError(t, worker.Start())
+				}
 				return len(children) > 0
 			})
 			require.False(t, hasIdleThread(worker.GetPID()), "heartbeats have normal priority")
