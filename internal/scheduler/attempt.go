@@ -45,6 +45,8 @@ type attempt struct {
 	assignedAt time.Duration
 	// isInherited attempts began under another server, so their timing measures nothing.
 	isInherited bool
+	// isExploration is set if the job was assigned although it looked infeasible.
+	isExploration bool
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
 	hadFreeSlot bool
 	meterStart  meterReading

@@ -164,3 +164,16 @@ func TestReleasedWorkerDrainsFirst(t *testing.T) {
 	require.Zero(t, load.Capacity)
 	require.InEpsilon(t, unitSpeed, load.Outgoing[7], 0.01)
 }
+
+func TestIdleWorkerCorrectsAPessimisticEstimate(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	id := f.addJob(0, 20*time.Second, 7*time.Second)
+	require.Empty(t, f.takeActions(), "the job looks infeasible")
+	f.requireAssignment(f.advance(sweepInterval), 1, id)
+	f.heartbeats[1] = []Progress{{id, 0.01}}
+	require.Empty(t, f.advance(2*time.Second), "a slow start does not abort it")
+	f.deliverResult(1, id, 2*time.Second)
+	next := f.addJob(0, 20*time.Second, 7*time.Second)
+	f.requireAssignment(f.takeActions(), 1, next)
+}

@@ -132,6 +132,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 }
 
 // isHopeless requires reported progress, because an encoder may report none until it ends.
+// An exploration runs to its deadline, because the prediction is what it tests.
 func (s *Scheduler) isHopeless(a *attempt, lateness time.Duration) bool {
-	return a.fraction > 0 && lateness > abortLateness+(a.endsAt-s.now)/4
+	return a.fraction > 0 && !a.isExploration && lateness > abortLateness+(a.endsAt-s.now)/4
 }

@@ -57,9 +57,10 @@ type Scheduler struct {
 	heartbeatInterval, leaseDuration time.Duration
 	tuning                           Tuning
 
-	now         time.Duration
-	leaseClock  time.Duration // Advances with now, except while the server is stalled.
-	nextSweepAt time.Duration
+	now               time.Duration
+	leaseClock        time.Duration // Advances with now, except while the server is stalled.
+	nextExplorationAt time.Duration
+	nextSweepAt       time.Duration
 
 	workersByID map[WorkerID]*worker
 	workers     []*worker // Gives scans a deterministic order.
@@ -119,6 +120,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.tiers.updateThresholds(s.now, s.workers)
 	s.matchJobs()
 	s.preemptForUrgentJobs()
+	s.exploreIdleWorker()
 	s.abandonInfeasibleJobs()
 }
 

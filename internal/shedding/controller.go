@@ -167,6 +167,7 @@ type totals struct {
 	demand, admitted            float64
 	backlog, abandonedWork      float64
 	workerCount, slotsPerServer float64
+	slotCount, busySlotCount    float64
 	isLineApplied               bool // Whether admitted was measured under the current line.
 }
 
@@ -191,6 +192,8 @@ func (c *Controller) sumReports() totals {
 		total.abandonedWork += server.abandonedWork
 		total.slotsPerServer += float64(server.Load.SlotCount) / float64(len(c.servers))
 		total.workerCount += float64(server.Load.WorkerCount)
+		total.slotCount += float64(min(server.Load.SlotCount, maxTrustedSlots*server.Load.WorkerCount))
+		total.busySlotCount += float64(server.Load.BusySlotCount)
 		total.isLineApplied = total.isLineApplied && server.Line == c.line
 		server.abandonedWork = 0
 	}

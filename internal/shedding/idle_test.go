@@ -1,0 +1,24 @@
+package shedding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestIdleSlotsCountAsCapacity(t *testing.T) {
+	meter, now := newIdleSlotMeter(), time.Duration(0)
+	observe := func(interval time.Duration, total totals) (capacity float64) {
+		for end := now + interval; now < end; now += ReportInterval {
+			capacity = meter.estimateCapacity(now, total)
+		}
+		return capacity
+	}
+	idle := totals{admitted: 100, slotCount: 5, busySlotCount: 1}
+	require.Zero(t, observe(idleWindow/2, idle))
+	require.InDelta(t, 500, observe(idleWindow, idle), 1)
+	require.InDelta(t, 200, observe(ReportInterval, totals{admitted: 100, slotCount: 2, busySlotCount: 1}), 1, "a loss counts at once")
+	require.Zero(t, observe(ReportInterval, totals{admitted: 100, slotCount: 5, busySlotCount: 1, abandonedWork: 1}))
+	require.Zero(t, observe(2*idleWindow, totals{admitted: 100, slotCount: 5, busySlotCount: 4}))
+}
