@@ -54,7 +54,7 @@ func (r *Router) ReadPlaylist(ctx context.Context, query shard.Query) (text []by
 		}
 		result, err := r.getReader(peerURL).Do(ctx, query)
 		if err != nil {
-			return fmt.Errorf("%w: %w", shard.ErrNotOwner, err)
+			return fmt.Errorf("%w: %w", errUnreachable, err)
 		}
 		if text = result.text; result.failure.Message != "" {
 			return &result.failure

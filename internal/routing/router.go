@@ -19,8 +19,14 @@ import (
 const (
 	// failoverTimeout covers an etcd election followed by a takeover.
 	failoverTimeout = 5 * time.Second
-	retryDelay      = 25 * time.Millisecond
+	// A change of owner ends every wait at once. The delays can therefore be long, and must be: the
+	// thousands of requests that wait for a failed owner would take the CPU that the takeover needs.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
 )
+
+// errUnreachable wraps the failure of a call to another server.
+var errUnreachable = fmt.Errorf("%w, and the owner is unreachable", shard.ErrNotOwner)
 
 // Router routes requests to shard owners.
 type Router struct {
@@ -44,7 +50,7 @@ func (r *Router) GetOwner(id channel.ID) cluster.ServerID {
 // the owner's peer URL, which is empty for this server. Its context ends when the owner changes.
 func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration, attempt func(ctx context.Context, peerURL string) error) error {
 	deadline := time.Now().Add(timeout)
-	for {
+	for retryDelay := minRetryDelay; ; {
 		view, _ := r.membership.GetView()
 		if !view.HasQuorum {
 			return cluster.ErrNoQuorum
@@ -67,11 +73,16 @@ func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration
 		if !time.Now().Before(deadline) {
 			return fmt.Errorf("no answer from the shard's owner within %v: %w", timeout, err)
 		}
+		if errors.Is(err, errUnreachable) {
+			retryDelay = maxRetryDelay
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ownership.Context.Done():
+			retryDelay = minRetryDelay
 		case <-time.After(retryDelay):
+			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 	}
 }
@@ -97,7 +108,7 @@ func (p *procedure[Request, Response]) call(ctx context.Context, r *Router, id c
 		}
 		answer, err := p.method.Call(ctx, r.client, peerURL, request)
 		if err != nil {
-			return fmt.Errorf("%w: %w", shard.ErrNotOwner, err)
+			return fmt.Errorf("%w: %w", errUnreachable, err)
 		}
 		response = answer.Response
 		return answer.Failure.toError()
