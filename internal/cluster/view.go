@@ -29,6 +29,8 @@ type Server struct {
 	PublicURL string   `json:"public_url"` // Base URL for workers, publishers and operators.
 	// StartRevision is the metadata revision at which this process registered. It changes with every start.
 	StartRevision int64 `json:"start_revision"`
+	// RecoveryRevision is the last revision that this process knew during its latest outage, or 0.
+	RecoveryRevision int64 `json:"recovery_revision,omitempty"`
 	// Live is false once the server has been silent while the metadata store made progress.
 	Live bool `json:"live"`
 	// Draining is set while the server hands over its work. It still serves reads.
@@ -37,6 +39,8 @@ type Server struct {
 
 // IsEligible reports whether the server may receive shards, workers and new object copies.
 func (s Server) IsEligible() bool { return s.Live && !s.Draining }
+
+func (s Server) getSeniority() int64 { return max(s.StartRevision, s.RecoveryRevision) }
 
 // View is an immutable snapshot of the membership. It is a hint: no promise depends on its accuracy.
 type View struct {
@@ -56,11 +60,11 @@ func (v *View) FindServer(id ServerID) (Server, bool) {
 	return Server{}, false
 }
 
-// FindController returns the eligible server that has run longest. It does the cluster-wide work
-// that needs only soft state, so two servers may briefly both consider themselves the controller.
+// FindController returns the eligible server that has been stable longest. It does the cluster-wide
+// work that needs only soft state, so two servers may briefly both consider themselves the controller.
 func (v *View) FindController() (controller Server, found bool) {
 	for _, server := range v.Servers {
-		if server.IsEligible() && (!found || server.StartRevision < controller.StartRevision) {
+		if server.IsEligible() && (!found || server.getSeniority() < controller.getSeniority()) {
 			controller, found = server, true
 		}
 	}

@@ -26,12 +26,18 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	quorumTimer := time.AfterFunc(quorumTimeout, dropQuorum)
 	defer quorumTimer.Stop()
 	var (
-		stored    record  // The last known state of this server's key.
-		revisions []int64 // Of the latest periodic heartbeats.
+		stored      record        // The last known state of this server's key.
+		revisions   []int64       // Of the latest periodic heartbeats.
+		confirmedAt time.Duration // No later than the last commit.
 	)
 	for isPeriodic := true; ; {
 		// The interval restarts with each write, so heartbeats never burst after a stall.
 		next := time.After(heartbeatInterval)
+		if stored.revision != 0 && monotonic.Now()-confirmedAt > quorumTimeout {
+			// A controller that returns must not take the role back: its state is outdated.
+			t.update(func() { t.self.server.RecoveryRevision = t.GetRevision() })
+		}
+		sentAt := monotonic.Now()
 		err := t.writeRecord(ctx, &stored)
 		switch {
 		case err == nil:
@@ -39,6 +45,7 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 				revisions = append(revisions, stored.revision)
 			}
 			quorumTimer.Reset(quorumTimeout)
+			confirmedAt = sentAt
 			t.update(func() {
 				t.hasQuorum = true
 				if len(revisions) == silentIntervalCount {

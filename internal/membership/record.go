@@ -33,6 +33,7 @@ func (r *record) CodeFields(c *wire.Codec) {
 	wire.Bytes(c, &r.server.PeerURL)
 	wire.Bytes(c, &r.server.PublicURL)
 	wire.Int(c, &r.server.StartRevision)
+	wire.Int(c, &r.server.RecoveryRevision)
 	wire.Bool(c, &r.server.Draining)
 	wire.Fixed(c, &r.processID)
 	wire.Bool(c, &r.hasLeft)

@@ -181,3 +181,18 @@ func TestClockErrsTowardThePast(t *testing.T) {
 		require.False(t, ok, "the revision is older than History")
 	})
 }
+
+func TestReturningServerDoesNotBecomeTheControllerAgain(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		servers[0].client.SetPartitioned(true)
+		time.Sleep(10 * time.Second)
+		servers[0].client.SetPartitioned(false)
+		time.Sleep(4 * time.Second)
+		for _, server := range servers {
+			view := server.getSettledView()
+			require.True(t, view.Servers[0].Live)
+			controller, _ := view.FindController()
+			require.Equal(t, "server-01", controller.Name)
+		}
+	})
+}
