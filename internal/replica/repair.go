@@ -98,6 +98,8 @@ func haveSameProcesses(a, b *cluster.View) bool {
 func (p *repairer) runPasses(ctx context.Context) {
 	local, recheckAt := p.replica.store, monotonic.Now()+writeTimeout
 	refs := local.ListObjects()
+	// Whoever waits for a count of 0 before removing a server must not see the one of the previous view.
+	p.deficitCount.Store(int64(len(refs)))
 	for isRechecked := false; ; {
 		refs = p.runPass(ctx, append(refs, p.takeLosses()...))
 		var retry <-chan time.Time

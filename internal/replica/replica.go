@@ -54,7 +54,7 @@ type Options struct {
 // Status is a snapshot of the replica's counters.
 type Status struct {
 	store.Status
-	// UnderReplicated counts the local objects that are known to lack two copies on eligible servers.
+	// UnderReplicated counts the local objects that are not confirmed to have two copies on eligible servers.
 	UnderReplicated int
 	// MemoryBytes is the buffer memory in use, without objects that are only cached.
 	MemoryBytes int64
