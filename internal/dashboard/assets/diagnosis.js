@@ -65,7 +65,8 @@ function diagnoseServers(status) {
 
 /** @type {(status: Status) => Notice | undefined} */
 function diagnoseCapacity(status) {
-  if (status.channels.live > 0 && countWorkers(status) === 0) {
+  // A worker that is moving between servers is attached to none, but still counts as capacity.
+  if (status.channels.live > 0 && countWorkers(status) === 0 && status.capacity === 0) {
     return { color: "missed", title: "No workers.", text: "Viewers get only the source, and stall if their link is slower than it." };
   }
   if (!status.cut_line.rendition) {
