@@ -1,0 +1,56 @@
+# The cut line
+
+Unless marked otherwise, figures are from `sparecast sim --scale 0.2` (three servers, seed 1), as
+`capacity_share` / `missed_share` / `transitions_per_minute`.
+
+## The problem
+
+Shedding by backlog is efficient but flaps: the tuned priority baseline has 0.910 / 0.015 / 1.30 in
+`noisy-capacity`. Feed-forward shedding at 95% utilization with a 20 s hold is stable, but cannot exceed
+0.95, and the hold alone costs 16 points in `preempt-most`. We wanted both.
+
+## Each mechanism by itself
+
+Each row changes one setting, with `--set shedding.KEY=VALUE`. These runs precede the last three changes below.
+
+| Setting | `preempt-800` | `preempt-most` | `noisy-capacity` |
+| --- | --- | --- | --- |
+| Defaults | 0.988 / 0.0004 / 0.03 | 0.951 / 0.0112 / 0.30 | 0.946 / 0.0021 / 0.14 |
+| `utilization=0.95` | 0.966 / 0.0004 / 0.04 | 0.945 / 0.0112 / 0.30 | 0.917 / 0.0016 / 0.14 |
+| `fast_restore_hold=20s` (always hold) | 0.979 / 0.0003 / 0.03 | 0.789 / 0.0120 / 0.30 | 0.946 / 0.0021 / 0.14 |
+| `restore_hold=0s` (never hold) | 0.988 / 0.0003 / 0.03 | 0.950 / 0.0112 / 0.31 | 0.972 / 0.0027 / 0.57 |
+| `overcommit=0` | 0.988 / 0.0004 / 0.03 | 0.951 / 0.0112 / 0.30 | 0.895 / 0.0015 / 0.07 |
+| `rebalancing=false` | 0.921 / 0.0029 / 0.12 | 0.941 / 0.0117 / 0.31 | 0.939 / 0.0052 / 0.23 |
+| `drain_time=0s` (no feedback) | 0.988 / 0.0004 / 0.03 | 0.952 / 0.0113 / 0.29 | 0.944 / 0.0023 / 0.15 |
+| `safety_factor=0` | 0.996 / 0.0004 / 0.03 | 0.956 / 0.0113 / 0.30 | 0.953 / 0.0027 / 0.16 |
+
+- Feedback matters only where some capacity is unusable. Without it, misses rise from 0.0016 to 0.0039 in
+  `distant-workers`, from 0.0021 to 0.0033 in `aligned-phases` and from 0.0075 to 0.0089 in `busy-hosts`.
+- The safety factor is for small pools. Adding it at scale 0.02 took the misses of `preempt-800` from
+  0.0018 to 0.0011, and of `noisy-capacity` from 0.0063 to 0.0039 (worst of three seeds).
+- Deadlines leave about 3 s of slack, so the queue can carry a 7 s dip. That is why admitting more than the
+  minimum works. At scale 0.4, an overcommit of 0.4, 0.5 and 0.6 gave 0.940, 0.952 and 0.958, with 0.08, 0.09
+  and 0.11 transitions. We chose 0.5, because real servers miss more than simulated ones.
+
+## Wrong guesses and failures
+
+- **Counting every abandoned job as inefficiency.** Those of a mass loss drove the factor to its floor, and
+  `preempt-most` had 0.747 (full scale). Jobs abandoned within 8 s of an overload no longer count.
+- **Restoring at once, and backing off after the first reversal,** cost one needless flap: 0.138 transitions
+  in `noisy-capacity` against 0.108 with caution after every loss (full scale).
+- **Measurement noise looked like unstable capacity** in a pool of ten workers (0.797 in `preempt-most` at
+  scale 0.02) and while costs were being learned at start-up. The threshold now grows for small pools, and
+  no hold applies while demand ramps up from nothing.
+- **Shedding a bursting channel's renditions** would break the shed order across channels, so the scheduler
+  deprioritizes its jobs instead. For the same reason a server without a controller stays within one rendition.
+
+The last three changes:
+
+- A deadband of 3.5% instead of 2% while capacity is unstable took the transitions from 0.22 to 0.16 at scale 0.02
+  (measured together with the delay of moves, below).
+- The fast hold went from 500 to 250 ms, which gained 0.25 points in `preempt-most`.
+- In one seed of three, `preempt-most` had 0.912 (full scale). Reports of different ages during the mass join
+  showed a false imbalance, 1,000 workers moved, and their brief double count looked like a swing. Moves now
+  wait while capacity changes quickly, and a swing counts only below the demand.
+
+Most of the remaining loss in `preempt-most` is the work that was running on the lost workers.
