@@ -29,6 +29,10 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	}
 	// A server with few shards may receive more at any time, so it gets some of the spare workers.
 	minNeed := min(standbyShare*total.admitted, max(0, total.capacity-total.admitted)) / float64(len(c.servers))
+	// A share below one worker would move one back and forth, and lose its measurements each time.
+	if minNeed*total.workerCount < total.admitted+minNeed*float64(len(c.servers)-1) {
+		minNeed = 0
+	}
 	getNeed := func(server *serverState) float64 {
 		if server.Draining {
 			return 0
