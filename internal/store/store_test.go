@@ -254,3 +254,15 @@ func TestRealDirectory(t *testing.T) {
 	require.NoError(t, err)
 	requireStored(t, openStore(t, directory, 0), refs[30:]...)
 }
+
+func TestAvailableBytesRespectTheReserveAndTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for maxDiskBytes, expected := range map[int64]int64{0: 1<<40 - 2<<30, 3 * testFileSize: 2 * testFileSize} {
+			s := openStore(t, vfstest.NewDisk(0).Mount(), maxDiskBytes)
+			require.NoError(t, <-startPut(t, s, newRef(1, 1, 10)))
+			available, err := s.MeasureAvailableBytes()
+			require.NoError(t, err)
+			require.Equal(t, expected, available, "MaxDiskBytes is %d", maxDiskBytes)
+		}
+	})
+}
