@@ -196,9 +196,9 @@ func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
 		return planClaims(view, records, mayRebalance)
 	}
 	// Server 4 is silent, and server 3 has restarted since it claimed shard 2.
-	require.Equal(t, []int{3}, plan(1, false, 1, 2, 3, 4, 4, 4))
+	require.Equal(t, []int{2}, plan(1, false, 1, 2, 3, 4, 4, 4))
 	require.Equal(t, []int{4}, plan(2, false, 1, 2, 3, 4, 4, 4))
-	require.Equal(t, []int{2, 5}, plan(3, false, 1, 2, 3, 4, 4, 4))
+	require.Equal(t, []int{3, 5}, plan(3, false, 1, 2, 3, 4, 4, 4))
 	require.Empty(t, plan(4, true, 1, 2, 3, 4, 4, 4))
 
 	require.Empty(t, plan(3, false, 1, 1, 2))

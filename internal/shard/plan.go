@@ -10,7 +10,7 @@ import (
 // planClaims returns the shards that view.Self should claim. Every server computes the same plan
 // from the same inputs; while their inputs differ, the conditional claim picks one of them.
 //
-// Shards without an eligible owner go to the servers with the fewest. If there are none such and
+// Shards without an eligible owner go to the other servers with the fewest. If there are none such and
 // mayRebalance is set, a server that is two or more shards below the fullest takes one from it.
 func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (claims []int) {
 	type candidate struct {
@@ -44,7 +44,12 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 	}
 	compareLoad := func(a, b *candidate) int { return cmp.Compare(len(a.shards), len(b.shards)) }
 	for _, index := range orphans {
-		emptiest := slices.MinFunc(candidates, compareLoad)
+		// A server that restarted before it was declared silent has lost its workers to the others.
+		successors := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.server == owners[index].server })
+		if len(successors) == 0 {
+			successors = candidates
+		}
+		emptiest := slices.MinFunc(successors, compareLoad)
 		if emptiest.shards = append(emptiest.shards, index); emptiest == self {
 			claims = append(claims, index)
 		}
