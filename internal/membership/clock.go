@@ -29,7 +29,7 @@ type sample struct {
 func (c *clock) GetRevision() int64 { return c.revision.Load() }
 
 // GetInstantBefore returns a monotonic instant that is no later than the commit of revision. It
-// fails if revision precedes this process's registration or Options.History.
+// fails if revision precedes the oldest sample.
 func (c *clock) GetInstantBefore(revision int64) (instant time.Duration, ok bool) {
 	found, ok := c.findLast(func(s sample) bool { return s.revision < revision })
 	return found.sent, ok
@@ -68,4 +68,37 @@ func (c *clock) addSample(sent time.Duration, revision int64) {
 	for len(c.samples) > 1 && now-c.samples[1].received >= c.history {
 		c.samples = c.samples[1:]
 	}
+}
+
+// SampleAge is a sample in a form that does not depend on a process's clock.
+type SampleAge struct {
+	Sent, Received time.Duration // How long before ListSamples.
+	Revision       int64
+}
+
+// ListSamples returns the clock's history, for PrependSamples on a server that has just started.
+func (c *clock) ListSamples() []SampleAge {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	now, ages := monotonic.Now(), make([]SampleAge, len(c.samples))
+	for index, s := range c.samples {
+		ages[index] = SampleAge{Sent: now - s.sent, Received: now - s.received, Revision: s.revision}
+	}
+	return ages
+}
+
+// PrependSamples extends the clock to before the start of this process. The other server must have
+// listed ages after the instant requestedAt. Each interval widens by the duration of the request.
+func (c *clock) PrependSamples(ages []SampleAge, requestedAt time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := monotonic.Now()
+	var earlier []sample
+	for _, age := range ages {
+		s := sample{sent: requestedAt - age.Sent, received: now - age.Received, revision: age.Revision}
+		if len(c.samples) > 0 && s.received < c.samples[0].sent {
+			earlier = append(earlier, s)
+		}
+	}
+	c.samples = append(earlier, c.samples...)
 }

@@ -196,3 +196,27 @@ func TestReturningServerDoesNotBecomeTheControllerAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestNewServerCopiesTheClockHistory(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, store *kvtest.Store, servers []*testServer) {
+		results, revision, err := store.NewClient().Commit(t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: "marker"}}})
+		require.True(t, err == nil && results[0].Succeeded)
+		committedAt := monotonic.Now()
+		time.Sleep(5 * time.Second)
+		added := startServer(t, store, "added")
+		_, isKnown := added.GetInstantBefore(revision)
+		require.False(t, isKnown)
+
+		requestedAt := monotonic.Now()
+		time.Sleep(100 * time.Millisecond)
+		samples := servers[0].ListSamples()
+		time.Sleep(100 * time.Millisecond)
+		added.PrependSamples(samples, requestedAt)
+		instant, isKnown := added.GetInstantBefore(revision)
+		require.True(t, isKnown)
+		require.LessOrEqual(t, instant, committedAt)
+		require.Greater(t, instant, committedAt-400*time.Millisecond)
+		require.Less(t, added.GetRevisionAt(monotonic.Now()-committedAt), revision)
+		require.Greater(t, added.GetRevisionAt(4*time.Second), revision)
+	})
+}

@@ -24,6 +24,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
 	getServerReport.Handle(mux, s.buildReport)
+	listClockSamples.Handle(mux, s.listClockSamples)
 	setDraining.Handle(mux, s.setDraining)
 	return mux
 }

@@ -110,6 +110,7 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.membership.WaitUntilRegistered(ctx); err != nil {
 		return fmt.Errorf("register the server: %w", err)
 	}
+	s.copyClockHistory(ctx)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)
 	s.runTask(s.shards.Run)
