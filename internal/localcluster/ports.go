@@ -23,9 +23,9 @@ const (
 	blockSize = 100
 	// MaxServerCount is the number of servers whose ports fit in one block.
 	MaxServerCount = (blockSize - 1) / portsPerServer
-	// Free blocks are drawn below the kernel's ephemeral range, so that no outgoing connection takes
-	// the port of a stopped server.
-	firstFreePort, freeBlockCount = 10_000, 220
+	// Free blocks are drawn below the ephemeral range, which begins at 16,384 on some systems, so that
+	// no outgoing connection takes the port of a stopped server.
+	firstFreePort, freeBlockCount = 10_000, 63
 )
 
 // portBlock is a range of loopback ports. Listening on its last port excludes other local clusters.
