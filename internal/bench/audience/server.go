@@ -63,21 +63,23 @@ func (a *Audience) ProbeServers(ctx context.Context) {
 func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.Transport) {
 	probe := request{transport: transport, server: s, path: "/readyz", timeout: probeTimeout, isPinned: true}
 	var lastReadyTime time.Duration
-	for a.sleep(ctx, probeInterval) {
+	for wasReady := true; a.sleep(ctx, probeInterval); {
 		start := a.options.Clock.Now()
 		status := probe.send(ctx, discardBody)
+		isReady := status == http.StatusOK
+		if isReady {
+			lastReadyTime = start
+		}
+		if isReady != wasReady && a.options.RecordsOutages && ctx.Err() == nil {
+			a.options.Recorder.Record(history.ServerFault{Server: s.url, Action: "outage", Time: lastReadyTime, IsRecovery: isReady})
+		}
+		wasReady = isReady
 		// A server that still answers other requests is slow, not paused. Abandoning those requests
 		// would replace them with new connections and retries, and overload the other servers too.
 		if status == 0 && monotonic.Now()-time.Duration(s.successTime.Load()) < probeTimeout/2 {
 			continue
 		}
-		isReady := status == http.StatusOK
-		if isReady {
-			lastReadyTime = start
-		}
-		if s.isReady.Swap(isReady) != isReady && a.options.RecordsOutages && ctx.Err() == nil {
-			a.options.Recorder.Record(history.ServerFault{Server: s.url, Action: "outage", Time: lastReadyTime, IsRecovery: isReady})
-		}
+		s.isReady.Store(isReady)
 		if !isReady && slices.ContainsFunc(a.servers, func(other *server) bool { return other.isReady.Load() }) {
 			s.abandonRequests()
 		}
