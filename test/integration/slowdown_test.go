@@ -68,9 +68,9 @@ func TestHostSlowdown(t *testing.T) {
 	}
 }
 
-// timeJob compresses 32 MiB of the binary in processCount processes, and returns the CPU time per process too.
+// timeJob compresses 12 MiB of the binary in processCount processes, and returns the CPU time per process too.
 func timeJob(t *testing.T, prefix []string, processCount int) (elapsed, cpuTime time.Duration) {
-	arguments := slices.Concat(prefix, []string{"sh", "-c", strings.Repeat(`head -c 32M "$0" | xz -6 -T1 >/dev/null & `, processCount) + "wait", binaryPath})
+	arguments := slices.Concat(prefix, []string{"sh", "-c", strings.Repeat(`head -c 12M "$0" | xz -6 -T1 >/dev/null & `, processCount) + "wait", binaryPath})
 	job, startTime := exec.Command(arguments[0], arguments[1:]...), time.Now()
 	require.NoError(t, job.Run())
 	return time.Since(startTime), (job.ProcessState.UserTime() + job.ProcessState.SystemTime()) / time.Duration(processCount)
