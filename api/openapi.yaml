@@ -741,6 +741,7 @@ components:
         live: {type: boolean}
         draining: {type: boolean}
         etcd_role: {type: string, enum: [leader, follower, learner, client]}
+        shards: {type: array, description: The indices of the shards that the server owns., items: {type: integer}}
         shard_count: {type: integer}
         worker_count: {type: integer}
         publisher_count: {type: integer, description: Connected continuous streams.}
