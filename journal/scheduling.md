@@ -82,4 +82,6 @@ On a 32 vCPU AMD EPYC VM shared with other load, `steady` at full scale first to
 flat and dominated by cache misses over 4.8 million heartbeats. Removing their allocations and most heap
 updates gave 25 s. Running each server with its workers and channels in parallel, with a barrier every
 25 ms of virtual time, gave 17 s and kept the result deterministic. These were single runs under varying load;
-three later ones took 18.8 to 20.3 s at a load average of 50. The goal of 12 s is not shown.
+three later ones took 18.8 to 20.3 s at a load average of 50. A locked thread per server then took a 110 s run from
+6.1, 6.8 and 6.2 s to 6.7, 5.2 and 5.6 s (alternating), and the full run takes 13.6 to 14.2 s at a load average of 20.
+The goal is 12 s; an idle machine was not measured.

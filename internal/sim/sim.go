@@ -5,7 +5,6 @@ package sim
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -51,8 +50,10 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Rep
 	if err != nil {
 		return nil, err
 	}
+	runners := s.startRunners()
+	defer runners.stop()
 	for s.barrier.now < plan.Duration+drainTime && s.err == nil {
-		s.runWindow()
+		s.runWindow(runners)
 		s.recordError(context.Cause(ctx))
 	}
 	if s.err != nil {
@@ -61,14 +62,9 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Rep
 	return s.buildReport(), nil
 }
 
-func (s *simulation) runWindow() {
+func (s *simulation) runWindow(runners *runners) {
 	end := s.barrier.now + window
-	var group sync.WaitGroup
-	for _, v := range s.servers[1:] {
-		group.Go(func() { v.runUntil(end) })
-	}
-	s.servers[0].runUntil(end)
-	group.Wait()
+	runners.runUntil(end)
 	for _, p := range s.partitions {
 		for _, callback := range p.deferred {
 			s.barrier.scheduleAt(0, callback)
