@@ -14,7 +14,7 @@ import (
 
 // Warnings hold no measured value, so that the stored status changes rarely.
 const (
-	warningLongGOP      = "the keyframe interval exceeds the segment duration, so viewers join slowly and transcoding costs more; set it to 2 s"
+	warningLongGOP      = "the keyframe interval exceeds the segment duration, so viewers are offered only the transcoded renditions, which cost more; set it to 2 s"
 	warningProfile      = "browsers cannot play the source's H.264 profile; send 8-bit 4:2:0 video (FFmpeg: -pix_fmt yuv420p)"
 	warningDroppedAudio = "audio was dropped because its timestamps overlap or are too far from the video's"
 )

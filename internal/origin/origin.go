@@ -61,6 +61,7 @@ type Options struct {
 type Origin struct {
 	options      Options
 	segmentReads chan struct{} // Semaphore.
+	joins        chan struct{} // Semaphore.
 
 	playlistCount, segmentCount, segmentBytes prometheus.Counter
 	errorCounts                               *prometheus.CounterVec
@@ -79,6 +80,7 @@ func New(options Options) (*Origin, error) {
 	return &Origin{
 		options:       options,
 		segmentReads:  make(chan struct{}, options.MaxSegmentReads),
+		joins:         make(chan struct{}, maxConcurrentJoins),
 		playlistCount: responses.WithLabelValues("playlist"),
 		segmentCount:  responses.WithLabelValues("segment"),
 		segmentBytes:  factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments served."}),

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,6 +102,7 @@ func TestResponses(t *testing.T) {
 		{formatSegmentPath("live", 2), "404", "no-store", "expired"},
 		{formatSegmentPath("offline", 1), "404", "no-store", "has no segment"},
 		{"live/segments/AAAA.ts", "404", "no-store", "has no segment"},
+		{strings.TrimSuffix(formatSegmentPath("live", 1), ".ts") + "~AAAA.ts", "404", "no-store", "has no segment"},
 	} {
 		_, get := startOrigin(t)
 		response := get(test.path)

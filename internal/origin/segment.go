@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,13 +10,19 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/buffer"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/replica"
 )
 
 // segmentWriteTimeout is how long a slow client may hold a segment's memory.
 const segmentWriteTimeout = 30 * time.Second
+
+// maxConcurrentJoins bounds the CPU and the memory that segments with a preroll take.
+const maxConcurrentJoins = 4
 
 var (
 	segmentType = []string{"video/mp2t"}
@@ -26,9 +33,8 @@ var (
 )
 
 func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-	token, hasSuffix := strings.CutSuffix(r.PathValue("segment"), ".ts")
-	ref, err := object.ParseToken(token)
-	if err != nil || !hasSuffix || ref.Channel != target.ID {
+	refs, isValid := parseSegmentName(r.PathValue("segment"), target.ID)
+	if !isValid {
 		return fmt.Errorf("%w: channel %q has no segment %.80q", errNotFound, target.Name, r.PathValue("segment"))
 	}
 	select {
@@ -37,7 +43,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	default:
 		return fmt.Errorf("server is sending its limit of %d segments", cap(o.segmentReads))
 	}
-	segment, err := o.options.Objects.Read(r.Context(), ref)
+	segment, err := o.readSegment(r.Context(), refs)
 	if errors.Is(err, replica.ErrNotFound) {
 		return fmt.Errorf("%w: segment has expired or never existed", errNotFound)
 	} else if err != nil {
@@ -48,18 +54,58 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"], header["Accept-Ranges"] = segmentType, immutableRule, byteRanges
 	header["Access-Control-Expose-Headers"] = exposedHeaders
-	header["Etag"] = []string{`"` + strconv.FormatUint(ref.Checksum, 16) + `"`}
+	header["Etag"] = []string{`"` + strconv.FormatUint(refs[len(refs)-1].Checksum, 16) + `"`}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(segmentWriteTimeout)) // Both HTTP versions support it.
 	if isPartialOrConditional(r) {
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(segment.Bytes()))
 	} else {
 		// ServeContent would copy the bytes and send them 32 KiB at a time.
-		header["Content-Length"] = []string{strconv.Itoa(ref.Size)}
+		header["Content-Length"] = []string{strconv.Itoa(len(segment.Bytes()))}
 		_, _ = w.Write(segment.Bytes()) // A failure means that the client has disconnected.
 	}
 	o.segmentCount.Inc()
-	o.segmentBytes.Add(float64(ref.Size))
+	o.segmentBytes.Add(float64(len(segment.Bytes())))
 	return nil
+}
+
+// parseSegmentName returns the references of a segment's preroll, if it has any, and then its own.
+func parseSegmentName(name string, id channel.ID) (refs []object.Ref, isValid bool) {
+	tokens, hasSuffix := strings.CutSuffix(name, ".ts")
+	for token := range strings.SplitSeq(tokens, playlist.PrerollSeparator) {
+		ref, err := object.ParseToken(token)
+		if err != nil || ref.Channel != id || len(refs) > playlist.MaxListedPreroll {
+			return nil, false
+		}
+		refs = append(refs, ref)
+	}
+	return refs, hasSuffix
+}
+
+// readSegment returns a stored object, or the last of refs joined with its preroll.
+func (o *Origin) readSegment(ctx context.Context, refs []object.Ref) (*buffer.Buffer, error) {
+	if len(refs) == 1 {
+		return o.options.Objects.Read(ctx, refs[0])
+	}
+	select {
+	case o.joins <- struct{}{}:
+		defer func() { <-o.joins }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	var segments [][]byte
+	for _, ref := range refs {
+		stored, err := o.options.Objects.Read(ctx, ref)
+		if err != nil {
+			return nil, err
+		}
+		defer stored.Release()
+		segments = append(segments, stored.Bytes())
+	}
+	joined, err := mpegts.JoinPreroll(segments[:len(segments)-1], segments[len(segments)-1])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotFound, err)
+	}
+	return buffer.Wrap(joined), nil
 }
 
 func isPartialOrConditional(r *http.Request) bool {

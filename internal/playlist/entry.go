@@ -3,7 +3,6 @@ package playlist
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/job"
@@ -93,11 +92,8 @@ func (s *segment) setDeadlines(previous *segment) {
 func (c *Channel) GetJobs(sequence int64) []job.Job {
 	s := c.findSegment(sequence)
 	var preroll []object.Ref
-	for earlier := s; earlier.Info.Dependent && !earlier.Discontinuity; {
-		if earlier = c.findSegment(earlier.sequence - 1); earlier == nil {
-			break
-		}
-		preroll = slices.Insert(preroll, 0, earlier.Object)
+	for _, earlier := range c.findPreroll(s) {
+		preroll = append(preroll, earlier.Object)
 	}
 	outputs := c.settings.Ladder.Fit(s.Info.Format)
 	jobs := make([]job.Job, 0, s.admittedCount)

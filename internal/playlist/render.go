@@ -59,7 +59,7 @@ func (c *Channel) RenderMedia(rendition int, view View) []byte {
 	text = strconv.AppendInt(append(text, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...), c.discontinuitySequence, 10)
 	text = append(text, '\n')
 	for _, s := range segments {
-		text = s.appendEntry(text, rendition, view)
+		text = c.appendEntry(text, s, rendition, view)
 	}
 	if c.GetPosition(rendition).IsEnded {
 		text = append(text, "#EXT-X-ENDLIST\n"...)
@@ -68,7 +68,7 @@ func (c *Channel) RenderMedia(rendition int, view View) []byte {
 	return text
 }
 
-func (s *segment) appendEntry(text []byte, rendition int, view View) []byte {
+func (c *Channel) appendEntry(text []byte, s *segment, rendition int, view View) []byte {
 	if s.Discontinuity {
 		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 	}
@@ -80,8 +80,14 @@ func (s *segment) appendEntry(text []byte, rendition int, view View) []byte {
 		text = append(text, '\n')
 	}
 	text = strconv.AppendFloat(append(text, "#EXTINF:"...), s.Info.Duration.Seconds(), 'f', 3, 64)
-	text = s.getObject(rendition).AppendToken(append(text, ",\n../"+SegmentDirectory+"/"...))
-	return append(text, ".ts\n"...)
+	text = append(text, ",\n../"+SegmentDirectory+"/"...)
+	ref := s.getObject(rendition)
+	if rendition != SourceIndex && ref == &s.Object {
+		for _, earlier := range c.findListedPreroll(s) {
+			text = append(earlier.Object.AppendToken(text), PrerollSeparator...)
+		}
+	}
+	return append(ref.AppendToken(text), ".ts\n"...)
 }
 
 // RenderMultivariant returns the multivariant playlist over a view, highest variant first. It lists
@@ -98,8 +104,13 @@ func (c *Channel) RenderMultivariant(view View) []byte {
 		}
 		text = fmt.Appendf(text, "\n%s/%s\n", name, view.GetFileName())
 	}
-	appendVariant(media.SourceName, info.Format, c.broadcast.peakBitrates[0])
-	for rendition, output := range slices.Backward(c.settings.Ladder.Fit(info.Format)) {
+	// Players freeze when they switch to a segment that starts inside a GOP, and video.js on each
+	// such segment. So viewers are not offered a source that has them.
+	outputs := c.settings.Ladder.Fit(info.Format)
+	if view == ViewGaps || len(outputs) == 0 || !c.hasDependentSegment() {
+		appendVariant(media.SourceName, info.Format, c.broadcast.peakBitrates[0])
+	}
+	for rendition, output := range slices.Backward(outputs) {
 		format := media.Format{Width: output.Width, Height: output.Height, FrameRate: info.FrameRate / float64(output.FrameDivisor)}
 		bandwidth := c.broadcast.peakBitrates[rendition+1]
 		if !info.Opaque {

@@ -33,6 +33,9 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 	}
 	complete := c.segments[:c.countCompleteSegments()]
 	removalCount := countExpiredSegments(complete, now)
+	if removalCount > 0 {
+		removalCount -= len(c.findListedPreroll(complete[removalCount]))
+	}
 	if c.isEnded && !c.hasRequestRecord && len(complete) > 0 && len(complete) == len(c.segments) {
 		c.wakeAt = min(c.wakeAt, c.activeAt+endedListingDuration)
 		removalCount = 0

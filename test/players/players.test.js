@@ -41,6 +41,7 @@ async function killWorker(cluster) {
 }
 
 const cases = {
+  /** A short form of missed-deadlines, for CI. */
   async 'worker-killed'({cluster, joinAudience}) {
     await joinAudience();
     await killWorker(cluster);
@@ -56,10 +57,10 @@ const cases = {
       await missDeadline(cluster, renditions);
       await cluster.waitForOutcome(highest.name, 'published');
     }
-    return {expectedHeights: [middle.height, source.height]};
+    return {expectedHeights: [source.height]};
   },
 
-  /** The viewers of the group "late-" join when the whole window of their rendition is shed. */
+  /** The viewers of the group "late-" join when only the lowest rendition is left. */
   async 'shed'({cluster, joinAudience}) {
     await joinAudience();
     while (cluster.workers.length > 2) cluster.removeWorker('SIGTERM');
@@ -122,14 +123,17 @@ function createBroadcaster(cluster, path) {
   };
 }
 
-function listFailures(result, {expectedHeights = [], isInterrupted = false}) {
+/** A source whose GOPs span segments is not in the viewers' multivariant playlist. */
+const getBestHeight = (mode, keyframeInterval) => mode === 'capped' || keyframeInterval > 4 * source.frameRate ? highest.height : source.height;
+
+function listFailures(result, keyframeInterval, {expectedHeights = [], isInterrupted = false}) {
   const checks = {
     'had a fatal error': result.errors.length > 0,
     'is not playing': !result.isPlaying || result.playedSeconds < drainSeconds,
     'stalled': result.stallSeconds >= (isInterrupted ? maxReconnectStallSeconds : maxInterruptionSeconds),
     'skipped or repeated media': !isInterrupted && result.skippedSeconds + result.rewoundSeconds >= maxInterruptionSeconds,
     'did not show the fallbacks': result.mode === 'capped' && !expectedHeights.every((height) => result.heights.includes(height)),
-    'is not at its original quality': result.mode === 'capped' && result.heights.at(-1) !== highest.height,
+    'is not at its original quality': result.heights.at(-1) !== getBestHeight(result.mode, keyframeInterval),
   };
   return Object.keys(checks).filter((failure) => checks[failure]).map((failure) => `${result.name} ${failure}`);
 }
@@ -162,11 +166,11 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge}) {
   };
   const expectations = await play({cluster, broadcaster, joinAudience}).finally(() => cluster.formatOutcomes().forEach((line) => t.diagnostic(line)));
   await sleepSeconds(drainSeconds);
-  await audience.waitForAll(30, ({mode, heights, isPlaying}) => isPlaying && (mode === 'auto' || heights.at(-1) === highest.height));
+  await audience.waitForAll(30, ({mode, heights, isPlaying}) => isPlaying && heights.at(-1) === getBestHeight(mode, keyframeInterval));
 
   const results = await audience.measure();
   results.forEach((result) => t.diagnostic(formatResult(result)));
-  const failures = results.flatMap((result) => listFailures(result, expectations));
+  const failures = results.flatMap((result) => listFailures(result, keyframeInterval, expectations));
   assert.ok(failures.length === 0, failures.join('\n'));
 }
 
@@ -179,7 +183,7 @@ const matrix = [
   ['worker-killed', 60, slowWorkers],
 ];
 
-const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 8));
+const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 6));
 test('players', {concurrency}, (t) => Promise.all(matrix.map(([caseName, keyframeInterval, workers, usesEdge]) => {
   const name = `${caseName}-gop${keyframeInterval}`;
   return name.match(process.env.CASES ?? '') && t.test(name, (t) => runCase(t, {play: cases[caseName], keyframeInterval, workers, usesEdge}));

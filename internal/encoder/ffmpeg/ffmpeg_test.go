@@ -59,7 +59,7 @@ func cutStream(t testing.TB, data []byte, frameCount int) (segments [][]byte) {
 		}
 	}
 	for video, audio := stream.Video, stream.Audio; len(video) > 0; {
-		ranks, count := rankByPTS(video), min(frameCount, len(video))
+		ranks, count := mpegts.RankByPTS(video), min(frameCount, len(video))
 		for slices.Max(ranks[:count]) >= count {
 			count++
 		}
@@ -341,5 +341,26 @@ func BenchmarkEncode(b *testing.B) {
 				require.NoError(b, Validate(request.Description, result))
 			}
 		})
+	}
+}
+
+func TestJoinedPrerollMakesSourceSelfContained(t *testing.T) {
+	t.Parallel()
+	for _, bFrameCount := range []string{"0", "3"} {
+		segments := cutStream(t, runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=30 -vf "+numberedFrames+
+			" -c:v libx264 -bf "+bFrameCount+" -b_strategy 0 -g 250 -sc_threshold 0 -frames:v 135 -f mpegts -"), 45)
+		joined, err := mpegts.JoinPreroll(segments[:2], segments[2])
+		require.NoError(t, err)
+		source, err := mpegts.Probe(segments[2])
+		require.NoError(t, err)
+		inspection, err := mpegts.Inspect(joined, source.Duration)
+		require.NoError(t, err)
+		require.False(t, inspection.Info.Dependent)
+		require.Equal(t, source.StartTicks, inspection.Info.StartTicks)
+		expected, actual := decodeFrameNumbers(t, slices.Concat(segments...)), decodeFrameNumbers(t, joined)
+		require.Equal(t, expected[len(expected)-source.FrameCount:], actual[len(actual)-source.FrameCount:])
+
+		_, err = mpegts.JoinPreroll([][]byte{segments[0], segments[2]}, segments[1])
+		require.ErrorContains(t, err, "does not belong")
 	}
 }

@@ -1,12 +1,7 @@
 package ffmpeg
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/mpegts"
@@ -35,7 +30,7 @@ func newTimeline(request encoder.Request) (*timeline, error) {
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
-	frames, err := collectPreroll(request.Preroll, source.Video[0])
+	frames, err := mpegts.CollectPreroll(request.Preroll, source.Video[0])
 	if err != nil {
 		return nil, err
 	}
@@ -46,9 +41,9 @@ func newTimeline(request encoder.Request) (*timeline, error) {
 		stepTicks: max(1, mpegts.ConvertToTicks(request.Info.Duration)/int64(len(source.Video))),
 	}
 	t.startTicks = int64(maxReorderDepth+prerollCount) * t.stepTicks
-	for index, rank := range rankByPTS(frames) {
+	for index, rank := range mpegts.RankByPTS(frames) {
 		frame := frames[index]
-		if isEncoded := rank >= prerollCount && (rank-prerollCount)%divisor == 0; !isEncoded && isDisposable(frame) {
+		if isEncoded := rank >= prerollCount && (rank-prerollCount)%divisor == 0; !isEncoded && mpegts.IsDisposable(frame) {
 			continue
 		}
 		frame.DTS, frame.PTS = int64(index)*t.stepTicks, int64(maxReorderDepth+rank)*t.stepTicks
@@ -62,70 +57,11 @@ func newTimeline(request encoder.Request) (*timeline, error) {
 
 func countOutputFrames(sourceCount, divisor int) int { return (sourceCount + divisor - 1) / divisor }
 
-// collectPreroll returns the frames that must be decoded before first, on first's unwrapped clock.
-func collectPreroll(segments [][]byte, first mpegts.Frame) ([]mpegts.Frame, error) {
-	if first.IsKeyframe {
-		return nil, nil
-	}
-	var frames []mpegts.Frame
-	for index, data := range segments {
-		stream, err := mpegts.Demux(data)
-		if err != nil {
-			return nil, fmt.Errorf("preroll segment %d: %w", index, err)
-		}
-		for _, frame := range stream.Video {
-			if frame.IsKeyframe && hasParameterSet(frame) {
-				frames = frames[:0]
-			}
-			frame.PTS = mpegts.UnwrapTimestamp(frame.PTS, first.DTS)
-			frames = append(frames, frame)
-		}
-	}
-	if !slices.ContainsFunc(frames, func(frame mpegts.Frame) bool { return frame.IsKeyframe }) {
-		return nil, errors.New("neither the source's first frame nor its preroll has a keyframe")
-	}
-	return frames, nil
-}
-
-// rankByPTS returns each frame's index in presentation order.
-func rankByPTS(frames []mpegts.Frame) []int {
-	order := make([]int, len(frames))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(frames[a].PTS, frames[b].PTS) })
-	ranks := make([]int, len(frames))
-	for rank, index := range order {
-		ranks[index] = rank
-	}
-	return ranks
-}
-
-func hasParameterSet(frame mpegts.Frame) bool {
-	for unitType := range mpegts.IterateHeaders(frame.Data) {
-		if unitType == h264.NALUTypeSPS || unitType == h264.NALUTypePPS {
-			return true
-		}
-	}
-	return false
-}
-
-// isDisposable reports whether other frames decode the same without this one.
-func isDisposable(frame mpegts.Frame) bool {
-	const referenceMask = 0x60 // nal_ref_idc
-	for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
-		if mpegts.IsSlice(unitType) {
-			return unit[0]&referenceMask == 0 && !hasParameterSet(frame)
-		}
-	}
-	return false
-}
-
 // buildRendition returns the source with its video replaced by outputCount frames that are not
 // reordered. Frame n gets the (n*divisor)-th smallest PTS and DTS of the source. So the segment
 // starts with the source's timestamps, and both increase across a switch in either direction.
 func (t *timeline) buildRendition(frames []mpegts.Frame) mpegts.Stream {
-	for index, rank := range rankByPTS(t.source.Video) {
+	for index, rank := range mpegts.RankByPTS(t.source.Video) {
 		if rank%t.divisor == 0 {
 			frame := &frames[rank/t.divisor]
 			frame.PTS, frame.DTS = t.source.Video[index].PTS, t.source.Video[rank].DTS

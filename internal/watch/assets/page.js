@@ -51,6 +51,8 @@ function listQualities() {
 function startPlayer() {
   if (!Hls.isSupported()) {
     video.src = playlistURL;
+    // Chromium can fail on a live playlist that loads while paused. If autoplay is refused, the controls remain.
+    video.play().catch(() => {});
     return;
   }
   player = new Hls({backBufferLength: 30});

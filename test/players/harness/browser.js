@@ -61,7 +61,9 @@ async function playInPage({kind, url, maxHeight}) {
     });
     player.src({src: url, type: 'application/x-mpegURL'});
   } else {
+    // With the autoplay attribute alone, Chromium can use up a live playlist while paused, and then fails.
     video.src = url;
+    video.play().catch((error) => console.log(error.message));
   }
 }
 
@@ -72,6 +74,10 @@ export async function startBrowserPlayer(browser, kind, {url, maxHeight, logPath
   const writeLog = (text) => log.write(`${getTime().toFixed(2)} ${text}\n`);
   page.on('console', (message) => writeLog(message.text())).on('pageerror', writeLog);
   page.on('response', (response) => writeLog(`${response.status()} ${response.url()}`));
+  const session = await page.context().newCDPSession(page);
+  session.on('Media.playerErrorsRaised', ({errors}) => writeLog(JSON.stringify(errors)));
+  session.on('Media.playerMessagesLogged', ({messages}) => messages.forEach(({level, message}) => level !== 'info' && writeLog(message)));
+  await session.send('Media.enable');
   await page.goto(`http://127.0.0.1:${pageServer.address().port}/`);
   if (scripts[kind]) await page.addScriptTag({content: readFileSync(new URL(`../node_modules/${scripts[kind]}`, import.meta.url), 'utf8')});
   await page.evaluate(playInPage, {kind, url, maxHeight});
