@@ -9,7 +9,16 @@ import (
 	"syscall"
 
 	"github.com/pocket-arena/sparecast/internal/cli"
+	"github.com/pocket-arena/sparecast/internal/wakeup"
 )
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "server" {
+		if err := wakeup.RestartWithTimerSlack(); err != nil {
+			fmt.Fprintln(os.Stderr, "sparecast: warning: the server will use more CPU time:", err)
+		}
+	}
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

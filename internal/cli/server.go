@@ -5,6 +5,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/server"
+	"github.com/pocket-arena/sparecast/internal/wakeup"
 )
 
 func newServerCommand() *cobra.Command {
@@ -20,6 +21,7 @@ func newServerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		go wakeup.ScaleProcessors(command.Context())
 		return server.Run(command.Context(), configuration, configuration.Log.NewLogger(command.ErrOrStderr()))
 	}
 	command.AddCommand(

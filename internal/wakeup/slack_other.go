@@ -1,0 +1,6 @@
+//go:build !linux
+
+package wakeup
+
+// RestartWithTimerSlack does nothing, because only Linux has timer slack.
+func RestartWithTimerSlack() error { return nil }
