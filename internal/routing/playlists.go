@@ -32,11 +32,7 @@ type waitRequest struct {
 var waitForPlaylist = procedure[waitRequest, []byte]{"/peer/v1/shard/wait-for-playlist", blockingTimeout, readLocalPlaylist}
 
 func readLocalPlaylist(ctx context.Context, m *shard.Manager, request waitRequest) ([]byte, error) {
-	confirmation, err := m.Confirm(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return confirmation.ReadPlaylist(ctx, request.Query, request.MinSequence)
+	return m.ReadPlaylist(ctx, request.Query, request.MinSequence)
 }
 
 // WaitForPlaylist is ReadPlaylist, delayed until the playlist has the entry minSequence or has ended.

@@ -137,11 +137,7 @@ func (c *testCluster) newSource(id channel.ID, index int64) playlist.Source {
 }
 
 func (s *testServer) readPlaylist(ctx context.Context, query Query, minSequence int64) (string, error) {
-	confirmation, err := s.Confirm(ctx)
-	if err != nil {
-		return "", err
-	}
-	text, err := confirmation.ReadPlaylist(ctx, query, minSequence)
+	text, err := s.ReadPlaylist(ctx, query, minSequence)
 	return string(text), err
 }
 

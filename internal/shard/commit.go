@@ -76,7 +76,7 @@ func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
 	if s.isReleased {
 		return nil
 	}
-	s.headRevision = commit.Revision
+	s.headRevision, s.commitSentAt = commit.Revision, commit.SentAt
 	for index := range p.records {
 		record := &p.records[index]
 		if err := s.applyRecord(record, commit); err != nil {

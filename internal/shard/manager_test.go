@@ -41,6 +41,10 @@ func TestDeposedOwnerNeitherCommitsNorServes(t *testing.T) {
 
 		_, err := deposed.readPlaylist(t.Context(), sourceQuery, -1)
 		require.ErrorIs(t, err, ErrNotOwner)
+		for minSequence := range int64(4) { // Listed, awaited, and too far ahead.
+			_, err = deposed.readPlaylist(t.Context(), sourceQuery, minSequence)
+			require.ErrorIs(t, err, ErrNotOwner)
+		}
 		conflicting := c.newSource(1, 1)
 		conflicting.Object.Checksum++
 		_, err = deposed.AppendSource(t.Context(), conflicting)

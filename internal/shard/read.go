@@ -93,21 +93,47 @@ func (c Confirmation) lockShard(id channel.ID) (*shard, error) {
 // ReadPlaylist returns a playlist, which the caller must not modify. If minSequence is not negative,
 // it waits until a media playlist has that entry or has ended.
 func (c Confirmation) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
-	if query.Rendition < Multivariant || query.Rendition >= len(c.manager.options.Settings.Ladder) || query.View > playlist.ViewFilled {
-		return nil, fmt.Errorf("query %+v is out of range", query)
-	}
-	for {
-		s, err := c.lockShard(query.Channel)
-		if err != nil {
-			return nil, err
-		}
-		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence)
-		s.mutex.Unlock()
-		if changed == nil {
+	text, _, err := c.manager.waitForPlaylist(ctx, query, minSequence, c.lockShard)
+	return text, err
+}
+
+// ReadPlaylist is Confirm followed by Confirmation.ReadPlaylist. A request that has to wait usually
+// needs no read of the store: the commit that ends the wait has compared the epoch.
+func (m *Manager) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
+	if minSequence >= 0 {
+		arrivedAt := m.options.Now()
+		text, commitSentAt, err := m.waitForPlaylist(ctx, query, minSequence, m.lockShard)
+		if commitSentAt > arrivedAt || errors.Is(err, ErrNotOwner) || ctx.Err() != nil && err != nil {
 			return text, err
 		}
+	}
+	confirmation, err := m.Confirm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return confirmation.ReadPlaylist(ctx, query, minSequence)
+}
+
+// waitForPlaylist also returns the commitSentAt of the shard that answered, or 0.
+func (m *Manager) waitForPlaylist(
+	ctx context.Context, query Query, minSequence int64, lockShard func(channel.ID) (*shard, error),
+) ([]byte, time.Duration, error) {
+	if query.Rendition < Multivariant || query.Rendition >= len(m.options.Settings.Ladder) || query.View > playlist.ViewFilled {
+		return nil, 0, fmt.Errorf("query %+v is out of range", query)
+	}
+	for {
+		s, err := lockShard(query.Channel)
+		if err != nil {
+			return nil, 0, err
+		}
+		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence)
+		commitSentAt := s.commitSentAt
+		s.mutex.Unlock()
+		if changed == nil {
+			return text, commitSentAt, err
+		}
 		if err := s.wait(ctx, changed); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 }

@@ -27,6 +27,8 @@ type shard struct {
 
 	head         headRecord // Includes the batch in flight.
 	headRevision int64
+	// commitSentAt precedes the newest applied transaction, so the epoch was current after that instant.
+	commitSentAt time.Duration
 	nextFloorAt  time.Duration
 	// snapshotSize is the size of the newest snapshot; logSize and logLength count the batches since.
 	snapshotSize, logSize, logLength int
