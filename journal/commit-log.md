@@ -9,11 +9,11 @@ The store is etcd, which carries about 5,000 puts/s, and the peak needs 3,750 en
 
 **Propose, commit, apply.** A channel has no speculative state. `playlist.Channel` proposes records against its committed
 state, the shard commits them, and only `Apply` makes them visible. The price is one upload per channel per commit
-(20 per second), which is 80 times the real rate. The alternative, a second copy of the state that runs ahead of the log,
+(10 per second), which is 40 times the real rate. The alternative, a second copy of the state that runs ahead of the log,
 would have needed a rollback after every fenced commit.
 
 **One transaction per server, not per shard.** Each shard is a nested transaction with its own comparison, so a fenced shard
-does not hold up the others. Three servers make 60 Raft entries/s at any load; one transaction per shard would make 1,280.
+does not hold up the others. Three servers make 30 Raft entries/s at any load; one transaction per shard would make 640.
 
 **A head key beside the log.** The first sketch compared only the epoch and "position p is absent". Reading it against a
 delayed duplicate showed the flaw: once a snapshot has trimmed p, the duplicate succeeds again, and rewrites the floor and the live

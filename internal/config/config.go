@@ -155,7 +155,7 @@ func NewDefault() Config {
 		Ladder:          media.NewDefaultLadder(),
 		Retention:       2 * time.Minute,
 		ReconnectWindow: 30 * time.Second,
-		CommitInterval:  50 * time.Millisecond,
+		CommitInterval:  100 * time.Millisecond,
 		Members:         []Member{},
 		Listen: Listen{
 			HTTP: "127.0.0.1:8100", RTMP: "127.0.0.1:8101", SRT: "127.0.0.1:8102",

@@ -42,7 +42,7 @@ retention: 2m
 # A broadcast ends after this long without a segment.
 reconnect_window: 30s
 # Decisions are batched for this long before they are committed to etcd.
-commit_interval: 50ms
+commit_interval: 100ms
 # If true, master.m3u8 refers to the playlists with EXT-X-GAP tags, on which many players fail.
 master_lists_gaps: false
 

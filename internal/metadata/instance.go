@@ -74,6 +74,7 @@ func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) con
 		SnapshotCatchUpEntries: 2000, // Kept in memory. A member that lags further receives a snapshot.
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
+		BackendBatchInterval:   time.Second,             // The write-ahead log is what makes a commit durable.
 		BackendFreelistType:    bbolt.FreelistArrayType, // The default, a hash map, fragments the file when values are large.
 		QuotaBackendBytes:      maxDatabaseSize,
 		MaxRequestBytes:        maxRequestSize,

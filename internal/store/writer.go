@@ -13,8 +13,8 @@ import (
 
 const (
 	// commitInterval is the least time between the starts of two commits, unless maxBatchSize bytes
-	// wait. A commit has a fixed CPU cost, which larger batches share (journal/data-plane.md).
-	commitInterval = 5 * time.Millisecond
+	// wait. A commit has a fixed CPU cost, which larger batches share (journal/server-cpu.md).
+	commitInterval = 20 * time.Millisecond
 	maxBatchSize   = 16 << 20
 	stagingSize    = 2 << 20
 	// failureBackoff is how long writes fail without a disk access after one has failed.
