@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	startTimeout = time.Minute
-	warmUpTime   = 5 * time.Second
-	volumeCount  = 2
+	// masterStartTime covers the period in which the master refuses some assignments.
+	masterStartTime = 18 * time.Second
+	warmUpTime      = 5 * time.Second
+	volumeCount     = 2
 )
 
 // measureSeaweedFS runs a master and two volume servers, and loads them through the volume API.
@@ -60,12 +61,9 @@ func measureSeaweedFS(ctx context.Context, o options) (float64, error) {
 		}
 		servers = append(servers, server)
 	}
-	for deadline := time.Now().Add(startTimeout); ; time.Sleep(200 * time.Millisecond) {
-		if err := client.runSet(ctx, 0); err == nil {
-			break
-		} else if time.Now().After(deadline) || ctx.Err() != nil {
-			return 0, fmt.Errorf("%s does not accept writes: %w", o.weedProgram, err)
-		}
+	time.Sleep(masterStartTime)
+	if err := client.runSet(ctx, 0); err != nil { // The first write creates the volumes.
+		return 0, fmt.Errorf("%s does not accept writes: %w", o.weedProgram, err)
 	}
 	go evictOldPages(ctx, filepath.Join(o.dataDirectory, "*", "*.dat"))
 	if err := client.runSets(ctx, o.rate, warmUpTime); err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/scheduler"
 	"github.com/pocket-arena/sparecast/internal/shedding"
+	"github.com/pocket-arena/sparecast/internal/socket"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -28,6 +29,7 @@ type Dispatcher struct {
 	signer  *workerproto.Signer
 	metrics *metrics
 	owner   JobOwner
+	poller  *socket.Poller // Has the control streams.
 
 	mutex     sync.Mutex // Guards all fields below. Read the clock after locking, so that it never decreases.
 	scheduler *scheduler.Scheduler
@@ -56,7 +58,12 @@ func New(options Options) (*Dispatcher, error) {
 	if err != nil {
 		return nil, err
 	}
+	poller, err := socket.NewPoller()
+	if err != nil {
+		return nil, err
+	}
 	d := &Dispatcher{
+		poller:             poller,
 		options:            options,
 		logger:             options.Logger,
 		signer:             signer,
@@ -96,6 +103,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
+			d.poller.Poll() // Heartbeats have no effect between ticks, so they need no wake-ups of their own.
 			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
 			}

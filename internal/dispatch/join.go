@@ -42,6 +42,11 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // Accept has sent the error response.
 	}
+	if err := d.poller.AdoptConn(r); err != nil {
+		d.logger.Warn("starting a worker's session failed", "worker", identity.Name, "error", err)
+		_ = connection.CloseNow()
+		return
+	}
 	s := &session{
 		identity:  identity,
 		joinToken: httpapi.GetBearerToken(r),

@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/socket"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -122,11 +123,10 @@ func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
 		defer input.Release()
 		header := w.Header()
 		header.Set("Content-Type", "application/octet-stream")
-		header.Set("Content-Length", strconv.Itoa(len(input.Bytes())))
 		header.Set("Cache-Control", "no-store")
 		// Either call fails only if the connection is broken; the worker then retries.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
-		_, _ = w.Write(input.Bytes())
+		_ = socket.WriteBody(w, r, input.Bytes())
 		return nil
 	})
 	if err != nil {
@@ -175,9 +175,11 @@ func (d *Dispatcher) receiveResult(ctx context.Context, r *http.Request, grant *
 		_, _ = io.Copy(io.Discard, r.Body)
 		return err
 	}
+	body := socket.NewBodyReader(r)
+	defer body.Close()
 	ref, err := d.options.Objects.Write(ctx, replica.WriteRequest{
 		Channel: grant.Job.Channel,
-		Body:    r.Body,
+		Body:    body,
 		Size:    int(r.ContentLength),
 		Validate: func(data []byte, checksum uint64) error {
 			if checksum != declared {

@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/replica"
 	"github.com/pocket-arena/sparecast/internal/segmenter"
+	"github.com/pocket-arena/sparecast/internal/socket"
 )
 
 const (
@@ -54,9 +55,11 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target chan
 	// A complete upload is saved even if its client has left, as FFmpeg's muxers do.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), uploadTimeout+commitTimeout)
 	defer cancel()
+	body := socket.NewBodyReader(r)
+	defer body.Close()
 	var receiveTime time.Time
 	u.source.Object, err = s.options.Objects.Write(ctx, replica.WriteRequest{
-		Channel: target.ID, Body: r.Body, Size: int(r.ContentLength), Preferred: s.options.Router.GetOwner(target.ID),
+		Channel: target.ID, Body: body, Size: int(r.ContentLength), Preferred: s.options.Router.GetOwner(target.ID),
 		Validate: func(data []byte, _ uint64) error {
 			receiveTime = time.Now()
 			return newInputError(s.inspectUpload(&u, data))

@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/socket"
 )
 
 // segmentWriteTimeout is how long a slow client may hold a segment's memory.
@@ -60,8 +61,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(segment.Bytes()))
 	} else {
 		// ServeContent would copy the bytes and send them 32 KiB at a time.
-		header["Content-Length"] = []string{strconv.Itoa(len(segment.Bytes()))}
-		_, _ = w.Write(segment.Bytes()) // A failure means that the client has disconnected.
+		_ = socket.WriteBody(w, r, segment.Bytes()) // A failure means that the client has disconnected.
 	}
 	o.segmentCount.Inc()
 	o.segmentBytes.Add(float64(len(segment.Bytes())))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/socket"
 )
 
 const (
@@ -55,7 +56,7 @@ func (c Credentials) NewDataClient() *http.Client {
 func (c Credentials) newTransport(protocols *http.Protocols) *http.Transport {
 	return &http.Transport{
 		Protocols:           protocols,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         (&socket.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}).DialContext,
 		TLSClientConfig:     c.tls.Clone(),
 		TLSHandshakeTimeout: 2 * dialTimeout,
 		DisableCompression:  true,

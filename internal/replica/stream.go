@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/buffer"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/socket"
 	"github.com/pocket-arena/sparecast/internal/wire"
 )
 
@@ -161,7 +162,10 @@ func writeFrame(conn net.Conn, staged []byte, f *frame, isLast bool) ([]byte, er
 	}
 	err := conn.SetWriteDeadline(time.Now().Add(streamTimeout))
 	if err == nil && isLarge {
-		_, err = (&net.Buffers{staged, f.payload.Bytes()}).WriteTo(conn)
+		err = socket.CoalesceWrites(conn, func() error {
+			_, err := (&net.Buffers{staged, f.payload.Bytes()}).WriteTo(conn)
+			return err
+		})
 	} else if err == nil {
 		_, err = conn.Write(staged)
 	}
@@ -205,7 +209,9 @@ func (r *receiver) receiveFrame(f *frame) (payloadErr, err error) {
 		_, err = r.reader.Discard(f.payloadSize)
 		return payloadErr, err
 	}
-	if _, err = io.ReadFull(r.reader, payload.Bytes()); err != nil {
+	body := socket.NewBulkReader(r.conn, r.reader, f.payloadSize)
+	defer body.Close()
+	if _, err = io.ReadFull(body, payload.Bytes()); err != nil {
 		payload.Release()
 		return nil, err
 	}

@@ -10,9 +10,8 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/pocket-arena/sparecast/internal/peer"
+	"github.com/pocket-arena/sparecast/internal/socket"
 )
 
 const (
@@ -47,11 +46,11 @@ func (s *server) openListener(name, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, nil
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := socket.Listen(address, s.config.Limits.Connections)
 	if err != nil {
 		return nil, fmt.Errorf("listen.%s: %w", name, err)
 	}
-	return netutil.LimitListener(listener, s.config.Limits.Connections), nil
+	return listener, nil
 }
 
 func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStreams int, handler http.Handler) error {
@@ -65,7 +64,7 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 	protocols.SetUnencryptedHTTP2(true)
 	// Bodies have no common time limit, because streams and worker sessions last for hours. Each handler sets its own.
 	httpServer := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig.Clone(), Protocols: &protocols,
+		Handler: handler, TLSConfig: tlsConfig.Clone(), Protocols: &protocols, ConnContext: socket.AddConnToContext,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: idleTimeout},
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),

@@ -1,0 +1,139 @@
+// Package socket holds a server's TCP connections, and moves bytes through them with few system calls
+// and wake-ups (journal/server-cpu.md). Each function also accepts other connections, unoptimized.
+package socket
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// stagingSize is the size of the system calls beneath TLS, which would make one per 16 KiB record.
+	stagingSize = 128 << 10
+	// directSize is the size from which a transfer is not worth a copy through a staging buffer.
+	directSize = 48 << 10
+)
+
+// A connection holds a staging buffer only during a transfer.
+var stagingBuffers = sync.Pool{New: func() any { return new([stagingSize]byte) }}
+
+// Conn is a TCP connection. It supports one reader at a time.
+type Conn struct {
+	net.Conn
+	socket  syscall.RawConn
+	onClose func()
+
+	readsAhead atomic.Bool // Set by a BulkReader while much is still to come.
+	unread     []byte      // The rest of input.
+	input      *[stagingSize]byte
+
+	writeMutex sync.Mutex
+	staged     []byte // Nil outside CoalesceWrites.
+}
+
+func newConn(conn *net.TCPConn, onClose func()) *Conn {
+	socket, _ := conn.SyscallConn() // It fails only for a nil connection.
+	return &Conn{Conn: conn, socket: socket, onClose: sync.OnceFunc(onClose)}
+}
+
+// Dialer opens connections of type *Conn.
+type Dialer struct{ net.Dialer }
+
+// DialContext fits http.Transport. network must name TCP.
+func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := d.Dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(conn.(*net.TCPConn), func() {}), nil
+}
+
+// findConn returns the *Conn that conn is or encrypts, or nil.
+func findConn(conn net.Conn) *Conn {
+	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
+		conn = encrypted.NetConn()
+	}
+	c, _ := conn.(*Conn)
+	return c
+}
+
+// Close closes the connection.
+func (c *Conn) Close() error {
+	defer c.onClose()
+	return c.Conn.Close()
+}
+
+func (c *Conn) Read(buffer []byte) (count int, err error) {
+	if c.input == nil {
+		if !c.readsAhead.Load() || len(buffer) >= directSize {
+			return c.Conn.Read(buffer)
+		}
+		c.input = stagingBuffers.Get().(*[stagingSize]byte)
+		count, err = c.Conn.Read(c.input[:]) // A socket returns either bytes or an error.
+		c.unread = c.input[:count]
+	}
+	count = copy(buffer, c.unread)
+	if c.unread = c.unread[count:]; len(c.unread) == 0 {
+		stagingBuffers.Put(c.input)
+		c.input, c.unread = nil, nil
+	}
+	return count, err
+}
+
+func (c *Conn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.staged == nil {
+		return c.Conn.Write(data)
+	}
+	if len(data) < directSize && len(c.staged)+len(data) <= stagingSize {
+		c.staged = append(c.staged, data...)
+		return len(data), nil
+	}
+	stagedSize := len(c.staged)
+	count, err := (&net.Buffers{c.staged, data}).WriteTo(c.Conn)
+	c.staged = c.staged[:0]
+	return max(0, int(count)-stagedSize), err
+}
+
+// CoalesceWrites calls write, and joins the small writes to conn that it makes. All have been sent
+// when it returns. Calls for one connection must not overlap.
+func CoalesceWrites(conn net.Conn, write func() error) error {
+	c := findConn(conn)
+	if c == nil {
+		return write()
+	}
+	staging := stagingBuffers.Get().(*[stagingSize]byte)
+	defer stagingBuffers.Put(staging)
+	c.writeMutex.Lock()
+	c.staged = staging[:0]
+	c.writeMutex.Unlock()
+
+	err := write()
+
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if err == nil && len(c.staged) > 0 {
+		if _, err = c.Conn.Write(c.staged); err != nil {
+			c.Close() // The layers above believe that these bytes were sent.
+		}
+	}
+	c.staged = nil
+	return err
+}
+
+// WriteBody sends the whole body of a response, with its Content-Length.
+func WriteBody(w http.ResponseWriter, r *http.Request, body []byte) error {
+	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	return CoalesceWrites(getRequestConn(r), func() error {
+		_, err := w.Write(body)
+		return errors.Join(err, http.NewResponseController(w).Flush())
+	})
+}
