@@ -28,6 +28,7 @@ func TestHostSlowdown(t *testing.T) {
 	}
 	c := startCluster(t, localcluster.Options{Encoder: config.EncoderFFmpeg}, func(configuration *config.Config) {
 		configuration.Ladder = config.NewDefault().Ladder
+		configuration.ShardCount = 1 // One server has all jobs for the only worker.
 	})
 	generator := c.startFFmpeg("generator", "-f lavfi -i testsrc2=size=1920x1080:rate=60 -t 8 -pix_fmt yuv420p -c:v libx264 -preset veryfast -b:v 6M -g 120", c.getPath("source.ts"))
 	c.waitUntil("the source is generated", func() bool { return !generator.IsRunning() })
@@ -53,15 +54,14 @@ func TestHostSlowdown(t *testing.T) {
 				alone, cpuTime := timeJob(t, slices.Concat(test.prefix, pinned), test.processCount)
 				worker := c.startProcess("worker", slices.Concat(pinned,
 					[]string{binaryPath, "worker", "--server", c.GetURLs()[0], "--join-token-file", c.JoinTokenFile}, test.workerFlags)...)
-				time.Sleep(12 * time.Second) // The scheduler learns the worker's speed.
-				before, beforeTime := readChildTime(t, worker), time.Now()
-				time.Sleep(4 * time.Second)
-				coresBefore := (readChildTime(t, worker) - before).Seconds() / time.Since(beforeTime).Seconds()
-				beside, _ := timeJob(t, slices.Concat(test.prefix, pinned), test.processCount)
+				time.Sleep(10 * time.Second) // The scheduler learns the worker's speed.
+				coresBefore := measureCores(worker, func() { time.Sleep(4 * time.Second) })
+				var beside time.Duration
+				coresDuring := measureCores(worker, func() { beside, _ = timeJob(t, slices.Concat(test.prefix, pinned), test.processCount) })
 				worker.Kill()
 				// CPU time far below the time alone means that other load has disturbed the run.
-				t.Logf("alone %.2f s (CPU %.2f s), beside %.2f s, slowdown %+.1f%%; the worker used %.1f cores before; %s",
-					alone.Seconds(), cpuTime.Seconds(), beside.Seconds(), 100*(beside.Seconds()/alone.Seconds()-1), coresBefore,
+				t.Logf("alone %.2f s (CPU %.2f s), beside %.2f s, slowdown %+.1f%%; the worker used %.1f cores before and %.2f during; %s",
+					alone.Seconds(), cpuTime.Seconds(), beside.Seconds(), 100*(beside.Seconds()/alone.Seconds()-1), coresBefore, coresDuring,
 					regexp.MustCompile(`slots=\d+`).FindAllString(c.readFile(worker.LogPath), -1))
 			}
 		})
@@ -76,11 +76,20 @@ func timeJob(t *testing.T, prefix []string, processCount int) (elapsed, cpuTime 
 	return time.Since(startTime), (job.ProcessState.UserTime() + job.ProcessState.SystemTime()) / time.Duration(processCount)
 }
 
-// readChildTime returns the user time of a process's exited children.
-func readChildTime(t *testing.T, process *localcluster.Process) time.Duration {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.GetPID()))
-	require.NoError(t, err)
-	tickCount, err := strconv.Atoi(strings.Fields(string(stat))[15])
-	require.NoError(t, err)
-	return time.Duration(tickCount) * 10 * time.Millisecond
+// measureCores returns the CPU time per second of a process and its children while action runs.
+func measureCores(process *localcluster.Process, action func()) float64 {
+	readSeconds := func() (total float64) {
+		for _, pid := range append(listChildren(process.GetPID()), process.GetPID()) {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // A child may have exited.
+			for index, field := range strings.Fields(string(stat)) {
+				if tickCount, _ := strconv.Atoi(field); index >= 13 && index <= 16 {
+					total += float64(tickCount) / 100
+				}
+			}
+		}
+		return total
+	}
+	before, startTime := readSeconds(), time.Now()
+	action()
+	return (readSeconds() - before) / time.Since(startTime).Seconds()
 }

@@ -59,15 +59,13 @@ func TestWorkerBehindForwardProxy(t *testing.T) {
 	require.GreaterOrEqual(t, strings.Count(c.readFile(proxy.LogPath), "CONNECT LOCALHOST:"), 2, "the control stream and the transfers")
 }
 
-// listIdleChildren returns the children of a process that have a thread of idle priority.
-func listIdleChildren(pid int) (children []int) {
+func listChildren(pid int) (children []int) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	for _, list := range lists {
 		content, _ := os.ReadFile(list) // The thread may have exited.
 		for field := range strings.FieldsSeq(string(content)) {
-			if child, _ := strconv.Atoi(field); hasIdleThread(child) {
-				children = append(children, child)
-			}
+			child, _ := strconv.Atoi(field)
+			children = append(children, child)
 		}
 	}
 	return children
@@ -109,7 +107,7 @@ func TestKilledWorkerLeavesNothing(t *testing.T) {
 
 			var children []int
 			c.waitUntil("a child encodes at idle priority", func() bool {
-				children = listIdleChildren(worker.GetPID())
+				children = slices.DeleteFunc(listChildren(worker.GetPID()), func(pid int) bool { return !hasIdleThread(pid) })
 				// On a busy machine a worker has slots only for its first second.
 				if len(children) == 0 && strings.HasSuffix(c.readFile(worker.LogPath), "slots=0\n") {
 					worker.Kill()
