@@ -21,6 +21,9 @@ const (
 	probeTimeout  = 600 * time.Millisecond
 )
 
+// quorumLossDelay is how long a server that is cut off from the others still passes its probes.
+const quorumLossDelay = 2500 * time.Millisecond
+
 type server struct {
 	url     string
 	isReady atomic.Bool
@@ -71,7 +74,11 @@ func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.T
 			lastReadyTime = start
 		}
 		if isReady != wasReady && a.options.RecordsOutages && ctx.Err() == nil {
-			a.options.Recorder.Record(history.ServerFault{Server: s.url, Action: "outage", Time: lastReadyTime, IsRecovery: isReady})
+			fault := history.ServerFault{Server: s.url, Action: "outage", Time: lastReadyTime, IsRecovery: isReady}
+			if status == http.StatusServiceUnavailable {
+				fault.Time -= quorumLossDelay
+			}
+			a.options.Recorder.Record(fault)
 		}
 		wasReady = isReady
 		// A server that still answers other requests is slow, not paused. Abandoning those requests
