@@ -1,4 +1,4 @@
-.PHONY: build demo test test-players test-dashboard test-install update-hls lint smoke install install-files dist clean
+.PHONY: build demo test test-faults-short test-faults test-players test-dashboard test-install update-hls lint smoke install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -44,6 +44,16 @@ update-hls: test/players/node_modules
 lint:
 	go vet ./...
 	golangci-lint run
+
+# These two need the machine to themselves, because they check time limits.
+test-faults-short:
+	go test ./test/faults -count 1 -v -parallel 2 -faults short
+
+test-faults: SEED = 1
+test-faults:
+	go test ./internal/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
+	go test ./internal/metadata -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
+	go test ./test/faults -count 1 -v -timeout 1h -parallel 2 -faults long -fault-seed $(SEED)
 
 smoke: build
 	bin/sparecast bench scenarios/smoke.yaml --report bin/smoke.json

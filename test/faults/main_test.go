@@ -1,0 +1,51 @@
+// Package faults injects faults into real server processes under load, and lets the checker judge
+// what the clients saw. The promises have time limits, so these tests need the machine to
+// themselves and run only with -faults: see 'make test-faults-short' and 'make test-faults'.
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cli"
+)
+
+// childVariable makes the test binary act as the sparecast binary, for the servers and the load.
+const childVariable = "FAULTS_TEST_CHILD"
+
+var (
+	faultSet       = flag.String("faults", "", "set of tests to run: short, or long, which includes short")
+	faultSeed      = flag.Uint64("fault-seed", 1, "seed of the load and of TestRandomFaults")
+	channelCount   = flag.Int("channels", 16, "number of live channels")
+	randomDuration = flag.Duration("random-duration", 10*time.Minute, "duration of TestRandomFaults")
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(childVariable) == "" {
+		os.Setenv(childVariable, "1")
+		m.Run()
+	} else if err := cli.NewRootCommand().ExecuteContext(newSignalContext()); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func newSignalContext() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
+}
+
+func requireFaultSet(t *testing.T, set string) {
+	t.Helper()
+	if *faultSet != set && *faultSet != "long" {
+		t.Skipf("pass -faults=%s to run this test", set)
+	}
+	t.Parallel()
+}
