@@ -27,13 +27,11 @@ type serverSpec struct {
 	ListenAddress, EtcdPeerListenAddress, EtcdClientListenAddress string
 }
 
-// reserveAddress returns an address that stays free across restarts. Outgoing connections use
-// 127.0.0.1, so they cannot take a port on another loopback address.
-func reserveAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 2+rand.IntN(250)))
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+// drawAddress returns an address that stays free across restarts: one of 15 million loopback hosts,
+// with a port below the ephemeral range. A trial listener would not do, because a child process that
+// a parallel test is forking keeps it open for a moment.
+func drawAddress() string {
+	return fmt.Sprintf("127.%d.%d.%d:%d", 1+rand.IntN(250), rand.IntN(250), 2+rand.IntN(250), 20_000+rand.IntN(10_000))
 }
 
 func createSpecs(t testing.TB, count int) []serverSpec {
@@ -41,7 +39,7 @@ func createSpecs(t testing.TB, count int) []serverSpec {
 	for index := range specs {
 		spec := serverSpec{
 			Name: fmt.Sprintf("server-%d", index), Members: members, Directory: filepath.Join(t.TempDir(), "metadata"),
-			ListenAddress: reserveAddress(t), EtcdPeerListenAddress: reserveAddress(t), EtcdClientListenAddress: reserveAddress(t),
+			ListenAddress: drawAddress(), EtcdPeerListenAddress: drawAddress(), EtcdClientListenAddress: drawAddress(),
 		}
 		members[index] = Member{
 			Name: spec.Name, PeerURL: "http://" + spec.ListenAddress,

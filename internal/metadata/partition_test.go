@@ -30,7 +30,7 @@ func (g *gate) insertProxy(t *testing.T, address *string) {
 	listener, err := net.Listen("tcp", *address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	target := reserveAddress(t)
+	target := drawAddress()
 	*address = target
 	relay := func(from, to net.Conn) {
 		_, _ = io.Copy(gatedWriter{to, g}, from)
