@@ -238,7 +238,7 @@ paths:
   /hls/{channel}/segments/{segment}:
     parameters:
       - {$ref: "#/components/parameters/channel"}
-      - {name: segment, in: path, required: true, description: From a playlist. It is never reused., schema: {type: string}}
+      - {name: segment, in: path, required: true, description: From a playlist. It is never reused. A fallback may name several objects that the server joins., schema: {type: string}}
     get:
       operationId: getSegment
       tags: [playback]

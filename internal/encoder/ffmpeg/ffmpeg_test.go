@@ -38,11 +38,10 @@ func runFFmpeg(t testing.TB, input []byte, arguments string) []byte {
 	return output
 }
 
-func newEncoder(t testing.TB, options Options) *Encoder {
+func newEncoder(t testing.TB) *Encoder {
 	t.Helper()
 	testenv.RequireProgram(t, "ffmpeg")
-	options.KeepsPriority = true // Other tests may leave no idle cycles.
-	e, err := New(options)
+	e, err := New(Options{KeepsPriority: true}) // Other tests may leave no idle cycles.
 	require.NoError(t, err)
 	return e
 }
@@ -114,7 +113,7 @@ func TestRenditionsAreInterchangeableWithSource(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e := newEncoder(t, Options{})
+			e := newEncoder(t)
 			filter := test.filter + numberedFrames
 			segments := cutStream(t, runFFmpeg(t, nil, "-f lavfi -i color=s="+test.size+":r="+test.rate+" "+test.arguments+
 				" -vf "+filter+" -c:v libx264 -threads 1 -frames:v 135 -shortest -f mpegts -"), 45)
@@ -176,7 +175,7 @@ func buildNoiseRequest(t *testing.T) encoder.Request {
 func TestNoiseStaysBelowAdvertisedBandwidth(t *testing.T) {
 	t.Parallel()
 	request := buildNoiseRequest(t)
-	result, err := newEncoder(t, Options{}).Encode(t.Context(), request)
+	result, err := newEncoder(t).Encode(t.Context(), request)
 	require.NoError(t, err)
 	bitrate := float64(8*len(result)) / request.Info.Duration.Seconds()
 	require.Greater(t, bitrate, 200_000.0)
@@ -186,7 +185,7 @@ func TestNoiseStaysBelowAdvertisedBandwidth(t *testing.T) {
 func TestValidateRefusesOtherResults(t *testing.T) {
 	t.Parallel()
 	request := buildNoiseRequest(t)
-	result, err := newEncoder(t, Options{}).Encode(t.Context(), request)
+	result, err := newEncoder(t).Encode(t.Context(), request)
 	require.NoError(t, err)
 	require.NoError(t, Validate(request.Description, result))
 	for _, damaged := range [][]byte{nil, result[:100], result[:len(result)-mpegts.PacketSize], result[mpegts.PacketSize:], request.Source} {
@@ -207,7 +206,7 @@ func TestValidateRefusesOtherResults(t *testing.T) {
 
 func TestDamagedSource(t *testing.T) {
 	t.Parallel()
-	e, request := newEncoder(t, Options{}), buildNoiseRequest(t)
+	e, request := newEncoder(t), buildNoiseRequest(t)
 	damageFrames := func(start, end int) encoder.Request {
 		stream, err := mpegts.Demux(request.Source)
 		require.NoError(t, err)
@@ -325,7 +324,7 @@ func TestCancellationKillsProcess(t *testing.T) {
 // BenchmarkEncode encodes one 1080p60 segment of 6 Mbit/s to each default rendition.
 func BenchmarkEncode(b *testing.B) {
 	source := runFFmpeg(b, nil, "-f lavfi -i testsrc2=s=1920x1080:r=60 -t 4 -c:v libx264 -preset veryfast -b:v 6M -f mpegts -")
-	e, ladder := newEncoder(b, Options{}), media.NewDefaultLadder()
+	e, ladder := newEncoder(b), media.NewDefaultLadder()
 	for index, output := range ladder.Fit(media.Format{Width: 1920, Height: 1080, FrameRate: 60}) {
 		request := buildRequest(b, [][]byte{source}, 0, output)
 		var result []byte
