@@ -21,16 +21,19 @@ const maxReconnectStallSeconds = 12;
 
 const [lowest, middle, highest] = ladder;
 
-/** Suspends each encode of the renditions until one of their entries has missed its deadline. */
+/** Suspends each encode of the renditions until a new segment has none of them, the first by a missed deadline. */
 async function missDeadline(cluster, renditions) {
-  const countMisses = () => renditions.map(({name}) => cluster.listOutcomes(name).filter((outcome) => outcome === 'deadline').length);
-  const initialCounts = countMisses();
+  const countMisses = () => [...cluster.sourceSequences].filter((sequence) => {
+    const outcomes = renditions.map(({name}) => cluster.outcomes.get(name).get(sequence));
+    return outcomes[0] === 'deadline' && outcomes.every((outcome) => outcome === 'deadline' || outcome === 'shed');
+  }).length;
+  const initialCount = countMisses();
   const suspendedPids = new Set();
   await waitUntil(`${renditions.map(({name}) => name)} miss a deadline`, 90, () => {
     for (const {pid} of cluster.listEncodes(renditions.map(({height}) => height))) {
       if (sendSignal(pid, 'SIGSTOP')) suspendedPids.add(pid);
     }
-    return countMisses().every((count, index) => count > initialCounts[index]);
+    return countMisses() > initialCount;
   }, 0.3);
   suspendedPids.forEach((pid) => sendSignal(pid, 'SIGCONT'));
 }

@@ -46,7 +46,7 @@ export class Audience {
   /** Waits until each viewer meets the condition or has failed. The final assertions judge a timeout. */
   async waitForAll(timeoutSeconds, condition) {
     const isSettled = async () => (await this.measure()).every((result) => result.errors.length > 0 || condition(result));
-    await waitUntil('all viewers meet the condition', timeoutSeconds, isSettled, 1).catch((error) => console.error(`${this.directory}: ${error.message}`));
+    await waitUntil('all viewers meet the condition', timeoutSeconds, isSettled, 2).catch((error) => console.error(`${this.directory}: ${error.message}`));
   }
 
   /** Stops the players and saves their frames. */

@@ -81,8 +81,15 @@ export async function startBrowserPlayer(browser, kind, {url, maxHeight, logPath
   await page.goto(`http://127.0.0.1:${pageServer.address().port}/`);
   if (scripts[kind]) await page.addScriptTag({content: readFileSync(new URL(`../node_modules/${scripts[kind]}`, import.meta.url), 'utf8')});
   await page.evaluate(playInPage, {kind, url, maxHeight});
+  const frames = [];
+  // Only new frames are transferred, because the page's thread also feeds the player.
+  const takeNewFrames = () => JSON.stringify({newFrames: window.recording.frames.splice(0), errors: window.recording.errors, endTime: performance.now() / 1000});
   return {
-    readRecording: async () => JSON.parse(await page.evaluate(() => JSON.stringify({...window.recording, endTime: performance.now() / 1000}))),
+    async readRecording() {
+      const {newFrames, errors, endTime} = JSON.parse(await page.evaluate(takeNewFrames));
+      frames.push(...newFrames);
+      return {frames, errors, endTime};
+    },
     stop: () => page.close(),
   };
 }
