@@ -31,9 +31,13 @@ type options struct {
 // A system's function makes one run in o.dataDirectory, and returns CPU milliseconds per segment. It
 // fails if an answer was wrong or the rate was not sustained.
 var systems = map[string]func(ctx context.Context, o options) (float64, error){
-	referenceSystem: measureSeaweedFS,
-	"sparecast":     func(ctx context.Context, o options) (float64, error) { return measureSparecast(ctx, o) },
-	"sparecast-tls": func(ctx context.Context, o options) (float64, error) { return measureSparecast(ctx, o, "--tls") },
+	referenceSystem:  measureSeaweedFS,
+	"sparecast":      func(ctx context.Context, o options) (float64, error) { return measureSparecast(ctx, o) },
+	"sparecast-tls":  func(ctx context.Context, o options) (float64, error) { return measureSparecast(ctx, o, "--tls") },
+	"sparecast-rtmp": func(ctx context.Context, o options) (float64, error) { return measureStreams(ctx, o, getRTMPArguments) },
+	"sparecast-mpegts": func(ctx context.Context, o options) (float64, error) {
+		return measureStreams(ctx, o, getMPEGTSArguments)
+	},
 }
 
 func main() {

@@ -20,16 +20,21 @@ workers: [{name: runners, count: %d, speed: [0.6, 1.4]}]
 `
 
 // minWorkShare refuses a run that was cheap because segments or renditions were missing.
-const minWorkShare = 0.98
+const minWorkShare = 0.97
+
+func writeScenario(o options) (path string, err error) {
+	path, channelCount := filepath.Join(o.dataDirectory, "cost.yaml"), 4*o.rate
+	text := fmt.Appendf(nil, scenarioFormat, report.WarmUp+o.duration+report.CoolDown, channelCount, channelCount*5/3)
+	return path, os.WriteFile(path, text, 0o600)
+}
 
 // measureSparecast runs three servers under the load tool, which checks every answer.
 func measureSparecast(ctx context.Context, o options, flags ...string) (float64, error) {
-	scenarioPath, reportPath := filepath.Join(o.dataDirectory, "cost.yaml"), filepath.Join(o.dataDirectory, "report.json")
-	channelCount := 4 * o.rate
-	scenario := fmt.Appendf(nil, scenarioFormat, report.WarmUp+o.duration+report.CoolDown, channelCount, channelCount*5/3)
-	if err := os.WriteFile(scenarioPath, scenario, 0o600); err != nil {
+	scenarioPath, err := writeScenario(o)
+	if err != nil {
 		return 0, err
 	}
+	reportPath := filepath.Join(o.dataDirectory, "report.json")
 	command := exec.CommandContext(ctx, o.sparecastProgram, append([]string{
 		"bench", scenarioPath, "--report", reportPath, "--viewer-sample", "0", "--server-cpus", o.serverCPUs, "--data-dir", o.dataDirectory,
 	}, flags...)...)

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -112,22 +110,11 @@ func (f *benchLocalFlags) runWithCluster(ctx context.Context, binary string, opt
 
 // parseCPULists parses lists in the syntax of taskset. Without any, it returns one nil set, which means all CPUs.
 func parseCPULists(lists []string) ([][]int, error) {
-	const maxCPU = 1023
 	sets := make([][]int, max(1, len(lists)))
 	for index, list := range lists {
-		for item := range strings.SplitSeq(list, ",") {
-			firstText, lastText, isRange := strings.Cut(item, "-")
-			if !isRange {
-				lastText = firstText
-			}
-			first, firstErr := strconv.Atoi(firstText)
-			last, lastErr := strconv.Atoi(lastText)
-			if firstErr != nil || lastErr != nil || first > last || last > maxCPU {
-				return nil, fmt.Errorf("--server-cpus is %q, expected CPU numbers and ranges up to %d, such as 0-3,8", list, maxCPU)
-			}
-			for cpu := first; cpu <= last; cpu++ {
-				sets[index] = append(sets[index], cpu)
-			}
+		var err error
+		if sets[index], err = localcluster.ParseCPUList(list); err != nil {
+			return nil, fmt.Errorf("--server-cpus: %w", err)
 		}
 	}
 	return sets, nil

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -67,6 +69,26 @@ func (p *Process) Start() error {
 	}
 	p.lastRun.Store(current)
 	return nil
+}
+
+// ParseCPUList parses a list in the syntax of taskset.
+func ParseCPUList(list string) (cpus []int, err error) {
+	const maxCPU = 1023
+	for item := range strings.SplitSeq(list, ",") {
+		firstText, lastText, isRange := strings.Cut(item, "-")
+		if !isRange {
+			lastText = firstText
+		}
+		first, firstErr := strconv.Atoi(firstText)
+		last, lastErr := strconv.Atoi(lastText)
+		if firstErr != nil || lastErr != nil || first > last || last > maxCPU {
+			return nil, fmt.Errorf("CPU list is %q, expected numbers and ranges up to %d, such as 0-3,8", list, maxCPU)
+		}
+		for cpu := first; cpu <= last; cpu++ {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
 }
 
 func setThreadAffinity(cpus []int) error {
