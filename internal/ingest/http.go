@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/socket"
 )
 
 const (
@@ -96,7 +97,8 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, target chan
 	}
 	err = session.run(
 		func(writer mpegts.FrameWriter) error {
-			return readTransportStream(&batchingReader{reader: r.Body}, writer)
+			socket.BatchBodyReads(r)
+			return readTransportStream(r.Body, writer)
 		},
 		func() { _ = controller.SetReadDeadline(time.Now()) },
 	)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/rtmp"
+	"github.com/pocket-arena/sparecast/internal/socket"
 	"github.com/pocket-arena/sparecast/internal/srt"
 )
 
@@ -92,10 +93,7 @@ func (s *Service) serveRTMPConn(ctx context.Context, transport net.Conn, endHand
 	}
 	// A deadline can fail to be set only on a closed connection, which the next read reports.
 	_ = transport.SetDeadline(time.Now().Add(handshakeTimeout))
-	conn, err := rtmp.Accept(struct {
-		io.Reader
-		io.Writer
-	}{&batchingReader{reader: transport}, transport})
+	conn, err := rtmp.Accept(transport)
 	if err != nil {
 		s.options.Logger.Debug("RTMP handshake failed", "address", transport.RemoteAddr(), "error", err)
 		return
@@ -109,6 +107,7 @@ func (s *Service) serveRTMPConn(ctx context.Context, transport net.Conn, endHand
 				if err := conn.Start(); err != nil {
 					return err
 				}
+				socket.BatchReads(transport)
 				return conn.ReadFrames(writer)
 			},
 			func() { _ = transport.SetDeadline(time.Now()) },

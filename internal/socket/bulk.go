@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"syscall"
 )
 
 const (
@@ -60,9 +59,5 @@ func (r *BulkReader) setLowWatermark(size int) {
 		return
 	}
 	r.lowWatermark = size
-	r.conn.readsAhead.Store(size > 0)
-	// Either call fails only on a closed connection, which the next read reports.
-	_ = r.conn.socket.Control(func(descriptor uintptr) {
-		_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, max(1, size))
-	})
+	r.conn.setLowWatermark(size)
 }

@@ -30,8 +30,9 @@ type Conn struct {
 	socket  syscall.RawConn
 	onClose func()
 
-	readsAhead atomic.Bool // Set by a BulkReader while much is still to come.
-	unread     []byte      // The rest of input.
+	readsAhead atomic.Bool  // Set while the low watermark is raised.
+	stream     *streamState // Set by BatchReads.
+	unread     []byte       // The rest of input.
 	input      *[stagingSize]byte
 
 	writeMutex sync.Mutex
@@ -73,10 +74,10 @@ func (c *Conn) Close() error {
 func (c *Conn) Read(buffer []byte) (count int, err error) {
 	if c.input == nil {
 		if !c.readsAhead.Load() || len(buffer) >= directSize {
-			return c.Conn.Read(buffer)
+			return c.readSocket(buffer)
 		}
 		c.input = stagingBuffers.Get().(*[stagingSize]byte)
-		count, err = c.Conn.Read(c.input[:]) // A socket returns either bytes or an error.
+		count, err = c.readSocket(c.input[:]) // A socket returns either bytes or an error.
 		c.unread = c.input[:count]
 	}
 	count = copy(buffer, c.unread)
@@ -85,6 +86,22 @@ func (c *Conn) Read(buffer []byte) (count int, err error) {
 		c.input, c.unread = nil, nil
 	}
 	return count, err
+}
+
+func (c *Conn) readSocket(buffer []byte) (int, error) {
+	if c.stream != nil {
+		return c.stream.read(c.socket, buffer)
+	}
+	return c.Conn.Read(buffer)
+}
+
+// setLowWatermark announces that at least size more bytes will arrive; 0 restores the default.
+func (c *Conn) setLowWatermark(size int) {
+	c.readsAhead.Store(size > 0)
+	// Either call fails only on a closed connection, which the next read reports.
+	_ = c.socket.Control(func(descriptor uintptr) {
+		_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, max(1, size))
+	})
 }
 
 func (c *Conn) Write(data []byte) (int, error) {

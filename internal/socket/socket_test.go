@@ -121,3 +121,28 @@ func TestListenerWaitsForAFreeSlot(t *testing.T) {
 	_, err = listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
 }
+
+func TestBatchedReadsDeliverSlowAndFastDataAndHonorDeadlines(t *testing.T) {
+	sizes, failures := make(chan int64), make(chan error)
+	read := func(w http.ResponseWriter, r *http.Request) {
+		BatchBodyReads(r)
+		for _, size := range []int64{1, 16 << 20} {
+			count, _ := io.CopyN(io.Discard, r.Body, size)
+			sizes <- count
+		}
+		time.AfterFunc(time.Millisecond, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
+		_, err := io.Copy(io.Discard, r.Body)
+		failures <- err
+	}
+	runWithServers(t, read, func(t *testing.T, _ *httptest.Server, dial func() net.Conn) {
+		conn := dial()
+		_, err := io.WriteString(conn, "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 1000000000\r\n\r\n")
+		require.NoError(t, err)
+		for _, size := range []int64{1, 16 << 20} {
+			_, err := conn.Write(make([]byte, size))
+			require.NoError(t, err)
+			require.Equal(t, size, <-sizes)
+		}
+		require.ErrorIs(t, <-failures, os.ErrDeadlineExceeded)
+	})
+}
