@@ -1,0 +1,107 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const segmentCount = 4
+
+func newExchange(status int, seconds float64) exchange {
+	start := time.Duration(seconds * float64(time.Second))
+	return exchange{interval: interval{start, start + 100*time.Millisecond}, Status: status}
+}
+
+// newValidChannel saves a segment every 4 s and reads all playlists 1 s later. The renditions from
+// renditionCount upward are shed.
+func newValidChannel(viewers, renditionCount int) *channelHistory {
+	c := &channelHistory{Name: fmt.Sprint("c", viewers), Viewers: viewers}
+	var entries [sourceLevel + 1][]entry
+	for sequence := range segmentCount {
+		seconds, hash := 4*float64(sequence), uint64(sequence+1)
+		c.Uploads = append(c.Uploads, upload{exchange: newExchange(201, seconds), Index: sequence, Hash: hash, Sequence: sequence})
+		for level := range renditions {
+			e, data := entry{Segment: fmt.Sprint(level, "-", sequence), Duration: "4.000,"}, content{Hash: hash}
+			if level < sourceLevel {
+				data = content{Hash: hash + 100, SourceHash: hash, Width: ladderWidths[level]}
+				if level >= renditionCount {
+					e.Segment, e.GapReason = fmt.Sprint(renditionCount-1, "-", sequence), "shed"
+				}
+			}
+			if e.GapReason == "" {
+				c.SegmentReads = append(c.SegmentReads, segmentRead{newExchange(200, seconds+2), e.Segment, data})
+			}
+			entries[level] = append(entries[level], e)
+			p := &playlist{TargetDuration: 4, Entries: slices.Clone(entries[level])}
+			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(200, seconds+1), Level: level, Playlist: p})
+		}
+	}
+	return c
+}
+
+func getLastRead(c *channelHistory, level int) *playlistRead {
+	return &c.PlaylistReads[(segmentCount-1)*len(renditions)+level]
+}
+
+func getLastEntry(c *channelHistory, level int) *entry {
+	return &getLastRead(c, level).Playlist.Entries[segmentCount-1]
+}
+
+func TestCheckerFindsEachViolation(t *testing.T) {
+	addUpload := func(status, index, sequence int, hash uint64) func(*channelHistory) {
+		return func(c *channelHistory) {
+			c.Uploads = append(c.Uploads, upload{newExchange(status, 12.5), 0, index, hash, sequence, segmentCount})
+		}
+	}
+	addRead := func(status int, p *playlist) func(*channelHistory) {
+		return func(c *channelHistory) {
+			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(status, 14), Playlist: p})
+		}
+	}
+	for _, test := range []struct {
+		name, expectedRule string
+		corrupt            func(c *channelHistory)
+	}{
+		{"valid", "", func(*channelHistory) {}},
+		{"retry", "", addUpload(200, 3, 3, 4)},
+		{"retry with another sequence", "idempotency", addUpload(200, 3, 4, 4)},
+		{"other bytes accepted", "idempotency", addUpload(200, 3, 3, 99)},
+		{"skipped index accepted", "order", addUpload(201, 5, 4, 99)},
+		{"identical retry refused", "refusal", addUpload(409, 3, 0, 4)},
+		{"live broadcast gone", "refusal", addUpload(410, 4, 0, 99)},
+		{"acknowledged but not listed", "saved", addUpload(201, 4, 4, 99)},
+		{"older playlist", "monotonic", addRead(200, &playlist{TargetDuration: 4})},
+		{"live playlist not found", "monotonic", addRead(404, nil)},
+		{"internal error", "format", addRead(500, nil)},
+		{"replaced entry", "append-only", func(c *channelHistory) { getLastRead(c, 0).Playlist.Entries[0].Segment = "0-1" }},
+		{"changed bytes", "immutable", func(c *channelHistory) {
+			c.SegmentReads = append(c.SegmentReads, segmentRead{newExchange(200, 20), "4-0", content{Hash: 99}})
+		}},
+		{"lost bytes", "durable", func(c *channelHistory) { c.SegmentReads[0].Status = 404 }},
+		{"unreadable bytes", "durable", func(c *channelHistory) { c.SegmentReads[0].Status = 503 }},
+		{"wrong source", "content", func(c *channelHistory) { c.Uploads[0].Hash = 99 }},
+		{"result of another job", "content", func(c *channelHistory) { getLastEntry(c, 1).Segment = "1-0" }},
+		{"discontinuity in one playlist", "alignment", func(c *channelHistory) { getLastEntry(c, 1).DiscontinuitySequence++ }},
+		{"distant fallback", "fallback", func(c *channelHistory) { getLastEntry(c, 3).Segment = "0-3" }},
+		{"lower rendition shed", "shed-order", func(c *channelHistory) { *getLastEntry(c, 1) = entry{"0-3", "4.000,", 0, "shed"} }},
+		{"less popular channel preferred", "shed-order", func(c *channelHistory) { *c = *newValidChannel(1, 4) }},
+		{"late source", "source-late", func(c *channelHistory) { getLastRead(c, sourceLevel).exchange = newExchange(200, 20) }},
+		{"late rendition", "rendition-late", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 20.1) }},
+		{"ignored ban", "ban", func(c *channelHistory) { c.Bans = []ban{{Certain: interval{0, 5 * time.Second}}} }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			channel := newValidChannel(100, 3)
+			test.corrupt(channel)
+			violations, _ := checkHistory(&history{Channels: []*channelHistory{channel, newValidChannel(10, 3)}})
+			if test.expectedRule == "" {
+				require.Empty(t, violations)
+				return
+			}
+			require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == test.expectedRule }), "%v", violations)
+		})
+	}
+}

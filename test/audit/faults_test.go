@@ -1,0 +1,196 @@
+package audit
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"maps"
+	mathrand "math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	channelCount = 100
+	workerCount  = 12
+	// settleTime lets a returned server take shards again, so that the next fault can hit it as an owner.
+	settleTime = 9 * time.Second
+)
+
+func TestFaults(t *testing.T) {
+	cluster := startCluster(t, ladderVariable)
+	for range workerCount {
+		_, err := cluster.AddWorker("--slots", "1")
+		require.NoError(t, err)
+	}
+	ctx, stopRequests := context.WithCancel(t.Context())
+	defer stopRequests()
+	shared := &traffic{cluster: cluster, http2Client: newClient(cluster.TLSConfig, true), startTime: time.Now(), ctx: ctx}
+	channels := createChannels(t, shared)
+
+	publisherContext, stopPublishers := context.WithCancel(ctx)
+	defer stopPublishers()
+	var publishers sync.WaitGroup
+	for _, c := range channels {
+		c.startViewers(ctx)
+		publishers.Go(func() { c.publish(publisherContext) })
+		if c.pattern == patternBanned {
+			publishers.Go(func() { c.moderate(publisherContext) })
+		}
+	}
+	var maxStall time.Duration
+	shared.requests.Go(func() { maxStall = measureMaxStall(ctx) })
+
+	h := &history{}
+	faults := &injector{traffic: shared, t: t, random: mathrand.New(mathrand.NewPCG(*seed, 0))}
+	for _, kind := range selectFaults(t, faults.random) {
+		time.Sleep(settleTime)
+		h.Faults = append(h.Faults, faults.injectFault(kind))
+		if kind.scope == scopeCluster {
+			requireReturn(t, "reading all segments", func() { readAllSegments(channels) })
+		}
+	}
+	time.Sleep(settleTime)
+	stopPublishers()
+	requireReturn(t, "the last uploads", publishers.Wait)
+	time.Sleep(listingLimit + time.Second)
+	requireReturn(t, "reading all segments", func() { readAllSegments(channels) })
+	stopRequests()
+	shared.requests.Wait()
+
+	for _, c := range channels {
+		h.Channels = append(h.Channels, &c.history)
+	}
+	violations, checkers := checkHistory(h)
+	t.Logf("seed %d, time 0 is %s; the clients themselves were stalled for at most %v", *seed, shared.startTime.UTC().Format(time.StampMilli), maxStall)
+	logSummary(t, h, checkers)
+	reportViolations(t, violations)
+	for _, worker := range cluster.GetWorkers() {
+		assert.True(t, worker.IsRunning(), worker.DescribeLog())
+	}
+	if t.Failed() {
+		writeHistory(t, cluster.directory, h)
+	}
+}
+
+// createChannels gives four channels to each special pattern and twelve to conflicts and takeovers.
+func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) {
+	for index := range channelCount {
+		c := &channelClients{
+			traffic: shared, streamKey: rand.Text(), random: mathrand.New(mathrand.NewPCG(*seed, uint64(index)+1)),
+			playlists: map[string]*playlist{}, segments: map[string]time.Duration{},
+			history: channelHistory{Name: fmt.Sprintf("channel-%d", index), Viewers: 1_000_000 / (index + 1), Ends: map[int]time.Duration{}},
+		}
+		if index < 4*int(patternCount) {
+			c.pattern = pattern(index) % patternCount
+		} else if index < 4*int(patternCount)+16 {
+			c.pattern = []pattern{patternConflict, patternTakeover}[index%2]
+		}
+		body := fmt.Sprintf(`{"viewers": %d, "stream_key": %q}`, c.history.Viewers, c.streamKey)
+		require.Equal(t, http.StatusCreated, shared.cluster.sendAdmin(index%3, http.MethodPut, "/v1/channels/"+c.history.Name, body).status)
+		channels = append(channels, c)
+	}
+	return channels
+}
+
+func selectFaults(t *testing.T, random *mathrand.Rand) (kinds []faultKind) {
+	if *faultNames == "" {
+		kinds = slices.Clone(faultKinds)
+		random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+		return kinds
+	}
+	for name := range strings.SplitSeq(*faultNames, ",") {
+		index := slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == name })
+		require.GreaterOrEqual(t, index, 0, "-audit.faults has the unknown fault %q", name)
+		kinds = append(kinds, faultKinds[index])
+	}
+	return kinds
+}
+
+// requireReturn fails the test, but lets it check the history, if run takes more than a minute.
+func requireReturn(t *testing.T, description string, run func()) {
+	done := make(chan struct{})
+	go func() { run(); close(done) }()
+	select {
+	case <-done:
+	case <-time.After(time.Minute):
+		t.Errorf("%s did not finish within a minute", description)
+	}
+}
+
+// measureMaxStall tells a starved machine from a slow cluster. It excuses no violation.
+func measureMaxStall(ctx context.Context) (maxStall time.Duration) {
+	const period = 10 * time.Millisecond
+	for start := time.Now(); sleep(ctx, period); start = time.Now() {
+		maxStall = max(maxStall, time.Since(start)-period)
+	}
+	return maxStall.Round(time.Millisecond)
+}
+
+// logSummary shows what the run covered, and the source's worst delay for each fault.
+func logSummary(t *testing.T, h *history, checkers []*channelChecker) {
+	counts := map[string]int{}
+	maxDelays := make([]time.Duration, len(h.Faults))
+	for _, c := range checkers {
+		counts["bans"] += len(c.Bans)
+		for _, u := range c.Uploads {
+			counts[fmt.Sprint("uploads/", u.Status)]++
+		}
+		for _, r := range c.PlaylistReads {
+			counts[fmt.Sprint("playlists/", r.Status)]++
+		}
+		for _, r := range c.SegmentReads {
+			counts[fmt.Sprint("segments/", r.Status)]++
+		}
+		for level, listings := range c.listings {
+			for _, l := range listings {
+				counts[strings.TrimSuffix(renditions[level]+"/"+l.GapReason, "/")]++
+			}
+		}
+		for sequence, s := range c.saved {
+			span := interval{s.firstAttemptAt, c.listings[sourceLevel][sequence].seenAt}
+			for index, f := range h.Faults {
+				if f.overlaps(span) && !c.mayBeBanned(span) {
+					maxDelays[index] = max(maxDelays[index], span.End-span.Start)
+				}
+			}
+		}
+	}
+	t.Log(counts)
+	for index, f := range h.Faults {
+		t.Logf("%s: source listed within %v", f.Name, maxDelays[index].Round(time.Millisecond))
+	}
+	for _, name := range append([]string{"uploads/200", "uploads/201", "uploads/409", "uploads/410", "bans"}, renditions...) {
+		assert.Positive(t, counts[name], "the run did not cover %s", name)
+	}
+}
+
+func reportViolations(t *testing.T, violations []violation) {
+	byRule := map[string][]string{}
+	for _, v := range violations {
+		byRule[v.rule] = append(byRule[v.rule], v.evidence)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(byRule)) {
+		evidence := byRule[rule]
+		mathrand.Shuffle(len(evidence), func(i, j int) { evidence[i], evidence[j] = evidence[j], evidence[i] })
+		t.Errorf("%d violations of %q, such as:\n%s", len(evidence), rule, strings.Join(evidence[:min(len(evidence), 12)], "\n"))
+	}
+}
+
+func writeHistory(t *testing.T, directory string, h *history) {
+	for _, c := range h.Channels {
+		data, err := json.Marshal(c)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, c.Name+".json"), data, 0o600))
+	}
+}

@@ -1,0 +1,173 @@
+package audit
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/localcluster"
+)
+
+type faultKind struct {
+	name   string
+	scope  scope
+	inject func(i *injector, target *localcluster.Server)
+}
+
+var faultKinds = []faultKind{
+	{"crash", scopeServer, func(i *injector, s *localcluster.Server) { s.Kill(); i.startAfter(s, 6*time.Second) }},
+	{"quick-restart", scopeServer, func(i *injector, s *localcluster.Server) { s.Kill(); i.startAfter(s, 0) }},
+	{"short-pause", scopeServer, func(i *injector, s *localcluster.Server) { i.pause(1300*time.Millisecond, s.Process) }},
+	{"long-pause", scopeServer, func(i *injector, s *localcluster.Server) { i.pause(35*time.Second, s.Process) }},
+	{"partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, true, true) }},
+	{"inbound-partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, true, false) }},
+	{"outbound-partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, false, true) }},
+	{"empty-disk", scopeServer, (*injector).replaceDisksInTurn},
+	{"old-disk", scopeServer, (*injector).restoreOldDisk},
+	{"graceful-restart", scopeServer, (*injector).restartGracefully},
+	{"cluster-crash", scopeCluster, (*injector).crashCluster},
+	{"worker-loss", scopeWorkers, (*injector).loseWorkers},
+}
+
+type clusterStatus struct {
+	Controller string
+	Servers    []struct {
+		Name            string
+		Live            bool
+		EtcdRole        string `json:"etcd_role"`
+		ShardCount      int    `json:"shard_count"`
+		UnderReplicated int    `json:"under_replicated"`
+	}
+}
+
+// injector injects one fault at a time, each as soon as the cluster reports the previous one repaired.
+type injector struct {
+	*traffic
+	t      *testing.T
+	random *rand.Rand
+}
+
+func (i *injector) injectFault(kind faultKind) fault {
+	target := i.selectTarget(i.waitUntilRepaired())
+	start := i.getTime()
+	kind.inject(i, target)
+	i.waitUntilRepaired()
+	result := fault{interval{start, i.getTime()}, kind.name + " of " + target.Name, kind.scope}
+	i.t.Logf("%v: %s", result.interval, result.Name)
+	return result
+}
+
+// selectTarget returns the etcd leader, the controller or the owner of the most shards.
+func (i *injector) selectTarget(status clusterStatus) *localcluster.Server {
+	name, role, maxShardCount := status.Controller, i.random.IntN(3), 0
+	for _, s := range status.Servers {
+		if role == 1 && s.EtcdRole == "leader" || role == 2 && s.ShardCount > maxShardCount {
+			name, maxShardCount = s.Name, s.ShardCount
+		}
+	}
+	return i.cluster.servers[slices.IndexFunc(i.cluster.servers, func(s *localcluster.Server) bool { return s.Name == name })]
+}
+
+// waitUntilRepaired uses the signals that the documents give an operator: /readyz and /v1/status.
+func (i *injector) waitUntilRepaired() (status clusterStatus) {
+	waitUntil(i.t, time.Minute, "all servers are ready and have two copies of everything", func() bool {
+		for index, server := range i.cluster.servers {
+			_, result := i.sendTo(i.cluster.client, index, request{url: "/v1/status", token: i.cluster.AdminToken, timeout: 3 * time.Second})
+			status = decodeJSON[clusterStatus](result)
+			if result.status != http.StatusOK || status.Controller == "" || !server.IsReady(i.ctx) {
+				return false
+			}
+			for _, s := range status.Servers {
+				if !s.Live || s.UnderReplicated > 0 {
+					return false
+				}
+			}
+		}
+		return true
+	})
+	return status
+}
+
+func (i *injector) startAfter(server *localcluster.Server, delay time.Duration) {
+	time.Sleep(delay)
+	require.NoError(i.t, server.Start())
+}
+
+func (i *injector) pause(duration time.Duration, processes ...*localcluster.Process) {
+	for _, process := range processes {
+		require.NoError(i.t, process.Pause())
+	}
+	time.Sleep(duration)
+	for _, process := range processes {
+		require.NoError(i.t, process.Resume())
+	}
+}
+
+// partition leaves the server reachable for clients.
+func (i *injector) partition(server *localcluster.Server, isInboundBlocked, isOutboundBlocked bool) {
+	require.NoError(i.t, i.cluster.SetServerLinks(server, localcluster.Link{IsBlocked: isInboundBlocked}, localcluster.Link{IsBlocked: isOutboundBlocked}))
+	time.Sleep(10 * time.Second)
+	require.NoError(i.t, i.cluster.Heal(server))
+}
+
+// replaceDisksInTurn empties two disks, the second as soon as the first is reported repaired.
+func (i *injector) replaceDisksInTurn(first *localcluster.Server) {
+	for _, server := range []*localcluster.Server{first, i.cluster.servers[(first.Index+1)%len(i.cluster.servers)]} {
+		require.NoError(i.t, server.Wipe())
+		i.startAfter(server, 0)
+		i.waitUntilRepaired()
+	}
+}
+
+func (i *injector) restoreOldDisk(server *localcluster.Server) {
+	dataDirectory := server.Config.DataDirectory
+	require.NoError(i.t, server.Pause())
+	output, err := exec.Command("cp", "-a", dataDirectory, dataDirectory+".old").CombinedOutput()
+	require.NoError(i.t, err, "%s", output)
+	require.NoError(i.t, server.Resume())
+	time.Sleep(10 * time.Second)
+	require.NoError(i.t, server.Wipe())
+	require.NoError(i.t, os.Rename(dataDirectory+".old", dataDirectory))
+	i.startAfter(server, 0)
+}
+
+func (i *injector) restartGracefully(server *localcluster.Server) {
+	ctx, cancel := context.WithTimeout(i.ctx, 30*time.Second)
+	defer cancel()
+	require.NoError(i.t, server.Stop(ctx))
+	i.startAfter(server, 0)
+}
+
+// crashCluster stops all servers at one instant and empties one disk. That leaves no cache and no
+// time for a repair, so a segment survives only if two servers had stored it.
+func (i *injector) crashCluster(target *localcluster.Server) {
+	for _, server := range i.cluster.servers {
+		require.NoError(i.t, server.Pause())
+	}
+	for _, server := range i.cluster.servers {
+		server.Kill()
+	}
+	require.NoError(i.t, target.Wipe())
+	for _, server := range i.cluster.servers {
+		i.startAfter(server, 0)
+	}
+}
+
+// loseWorkers leaves three workers. Of the others, three crash and the rest wake up with expired jobs.
+func (i *injector) loseWorkers(*localcluster.Server) {
+	workers := i.cluster.GetWorkers()
+	for _, worker := range workers[3:6] {
+		worker.Kill()
+	}
+	i.pause(30*time.Second, workers[6:]...)
+	for _, worker := range workers[3:6] {
+		require.NoError(i.t, worker.Start())
+	}
+}

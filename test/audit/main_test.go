@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/localcluster"
+)
+
+var (
+	isEnabled  = flag.Bool("audit", false, "run the tests that start clusters")
+	seed       = flag.Uint64("audit.seed", 1, "seed of the order of the faults, their targets and the traffic")
+	faultNames = flag.String("audit.faults", "", "comma-separated faults to inject (default: each one once)")
+
+	binaryPath string
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if err := runTests(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runTests(m *testing.M) error {
+	if *isEnabled {
+		directory, err := os.MkdirTemp("", "sparecast-audit-binary-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+		binaryPath = filepath.Join(directory, "sparecast")
+		if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/sparecast").CombinedOutput(); err != nil {
+			return fmt.Errorf("build sparecast: %w\n%s", err, output)
+		}
+	}
+	m.Run()
+	return nil
+}
+
+// testCluster is three servers with TLS, and a client for them.
+type testCluster struct {
+	*localcluster.Cluster
+	directory string
+	servers   []*localcluster.Server
+	client    *client
+}
+
+// startCluster starts a cluster with the additional SPARECAST_* variables. If the test fails, the
+// logs are kept.
+func startCluster(t *testing.T, environment ...string) *testCluster {
+	if !*isEnabled {
+		t.Skip("needs the flag -audit")
+	}
+	t.Parallel()
+	directory, err := os.MkdirTemp("", "sparecast-audit-")
+	require.NoError(t, err)
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
+		Binary: binaryPath, Directory: directory, TLS: true, Partitionable: true,
+		Environment: append(environment, "GOMAXPROCS=4"),
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		cluster.Close()
+		if !t.Failed() {
+			require.NoError(t, os.RemoveAll(directory))
+			return
+		}
+		for _, server := range cluster.GetServers() {
+			require.NoError(t, server.Wipe())
+		}
+		t.Logf("logs are in %s", directory)
+	})
+	return &testCluster{Cluster: cluster, directory: directory, servers: cluster.GetServers(), client: newClient(cluster.TLSConfig, false)}
+}
+
+func waitUntil(t *testing.T, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no success within %v: %s", timeout, description)
+	}
+}
