@@ -33,7 +33,7 @@ type Server struct {
 	RecoveryRevision int64 `json:"recovery_revision,omitempty"`
 	// Live is false once the server has been silent while the metadata store made progress.
 	Live bool `json:"live"`
-	// Draining is set while the server hands over its work. It still serves reads.
+	// Draining is set while the server hands over its work, on request or because it is slow. It still serves reads.
 	Draining bool `json:"draining"`
 }
 

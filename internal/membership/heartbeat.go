@@ -48,6 +48,7 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 			confirmedAt = sentAt
 			t.update(func() {
 				t.hasQuorum = true
+				t.recordLatencyLocked(monotonic.Now() - sentAt)
 				if len(revisions) == silentIntervalCount {
 					t.self.horizon, revisions = revisions[0], revisions[1:]
 				}
@@ -74,6 +75,7 @@ func (t *Tracker) writeRecord(ctx context.Context, stored *record) error {
 	for {
 		t.mutex.Lock()
 		self := t.self
+		self.server.Draining = self.server.Draining || t.isSlow
 		t.mutex.Unlock()
 		isRegistered := stored.processID == self.processID
 		if isRegistered {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/kv"
@@ -24,7 +25,8 @@ type record struct {
 	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount
 	// intervals ago. A server whose record is older than any horizon is silent.
 	horizon  int64
-	revision int64 // Revision of the entry; not stored.
+	latency  time.Duration // Of the writer's recent heartbeats.
+	revision int64         // Revision of the entry; not stored.
 }
 
 func (r *record) CodeFields(c *wire.Codec) {
@@ -38,6 +40,7 @@ func (r *record) CodeFields(c *wire.Codec) {
 	wire.Fixed(c, &r.processID)
 	wire.Bool(c, &r.hasLeft)
 	wire.Int(c, &r.horizon)
+	wire.Int(c, &r.latency)
 }
 
 // decodeRecord returns the zero record for an absent entry.

@@ -50,6 +50,8 @@ type Tracker struct {
 	records   map[string]record // As seen by the watch.
 	horizon   int64             // Maximum over all records seen.
 	hasQuorum bool
+	isSlow    bool
+	slowness  slowness
 	view      *cluster.View
 	replaced  chan struct{}
 }

@@ -220,3 +220,32 @@ func TestNewServerCopiesTheClockHistory(t *testing.T) {
 		require.Greater(t, added.GetRevisionAt(4*time.Second), revision)
 	})
 }
+
+func TestSlowServerDrainsItselfOnlyWhileOthersCanTakeOver(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		setDelay := func(delay time.Duration, delayed ...*testServer) {
+			for _, server := range delayed {
+				server.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: delay} })
+			}
+		}
+		requireDraining := func(after time.Duration, expected ...bool) {
+			time.Sleep(after)
+			for index, server := range servers[1].getSettledView().Servers {
+				require.Equal(t, expected[index], server.Draining, server.Name)
+			}
+		}
+		setDelay(500*time.Millisecond, servers[0])
+		requireDraining(3*time.Second, true, false, false)
+		setDelay(0, servers[0])
+		requireDraining(5*time.Second, true, false, false)
+		requireDraining(7*time.Second, false, false, false)
+
+		setDelay(500*time.Millisecond, servers...)
+		requireDraining(15*time.Second, false, false, false)
+
+		setDelay(0, servers[1:]...)
+		requireDraining(3*time.Second, true, false, false)
+		servers[2].crash()
+		requireDraining(3*time.Second, false, false, false)
+	})
+}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,7 @@ const (
 	compactionInterval = 5 * time.Second
 	syncProbeInterval  = 500 * time.Millisecond
 	syncProbeCount     = 3 // A disk is slow only if this many consecutive probes are.
-	slowSyncLatency    = 100 * time.Millisecond
+	slowCommitLatency  = 100 * time.Millisecond
 	successorTimeout   = 250 * time.Millisecond // A slower member is not offered the leadership.
 	transferTimeout    = time.Second
 )
@@ -71,11 +72,25 @@ func (s *supervisor) startMaintenance(i *instance) {
 	go s.catchUp(i)
 	go s.compactHistory(i)
 	go s.probeDisk(i)
-	go repeat(i.ctx, syncProbeInterval, func() {
-		if latency := time.Duration(s.syncLatency.Load()); latency > slowSyncLatency {
-			s.transferLeadership(i, latency/4)
-		}
-	})
+	go repeat(i.ctx, syncProbeInterval, func() { s.resignIfSlow(i) })
+}
+
+func (s *supervisor) estimateCommitLatency() time.Duration {
+	return time.Duration(s.syncLatency.Load()) + s.poller.getQuorumRoundTrip()
+}
+
+// resignIfSlow gives up the leadership if this member's disk or network slows down the whole cluster.
+func (s *supervisor) resignIfSlow(i *instance) {
+	latency := s.estimateCommitLatency()
+	if latency <= slowCommitLatency {
+		return
+	}
+	// Raft abandons a transfer after an election timeout, which a slow link can exceed every time.
+	// Stopping forces an election instead, if all the others are there to hold it.
+	err := s.transferLeadership(i, latency/4, reportTimeout)
+	if err != nil && i.isLeader() && s.poller.getReports().countCaughtUp() == len(s.options.Members) {
+		i.cancel(fmt.Errorf("%w: it leads with a commit latency of %v: %w", errMustRestart, latency, err))
+	}
 }
 
 // catchUp waits until the member holds every committed entry, and then promotes it if it is a learner.
@@ -143,23 +158,24 @@ func (s *supervisor) probeDisk(i *instance) {
 	})
 }
 
-// transferLeadership, if this member leads, hands over to the caught-up voter with the fastest disk,
-// provided that its latency is below maxLatency.
-func (s *supervisor) transferLeadership(i *instance, maxLatency time.Duration) {
+// transferLeadership, if this member leads, hands over to the fastest caught-up voter that
+// answers within pollTimeout, provided that its commit latency is below maxLatency.
+func (s *supervisor) transferLeadership(i *instance, maxLatency, pollTimeout time.Duration) error {
 	if !i.isLeader() {
-		return
+		return nil
 	}
 	var successor *report
-	for name, r := range s.poller.fetchReports(i.ctx, successorTimeout) {
-		if name != s.options.Name && r.IsCaughtUp && r.LeaderID == i.id && r.SyncLatency < maxLatency {
-			successor, maxLatency = r, r.SyncLatency
+	for name, r := range s.poller.fetchReports(i.ctx, pollTimeout) {
+		if name != s.options.Name && r.IsCaughtUp && r.LeaderID == i.id && r.CommitLatency < maxLatency {
+			successor, maxLatency = r, r.CommitLatency
 		}
 	}
 	if successor == nil {
-		return
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(i.ctx, transferTimeout)
 	defer cancel()
 	err := i.run(func() error { return i.server.MoveLeader(ctx, uint64(i.id), uint64(successor.ID)) })
 	s.options.Logger.Info("transferring metadata leadership", "successor", successor.Name, "error", err)
+	return err
 }

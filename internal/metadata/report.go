@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,8 +51,8 @@ type report struct {
 	Configuration configuration         `json:"configuration,omitempty"`
 	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"`
 	DatabaseSize  int64                 `json:"database_size,omitempty"`
-	SyncLatency   time.Duration         `json:"sync_latency,omitempty"`
-	Invitations   map[string]invitation `json:"invitations,omitempty"` // By name, from the member that led a recovery.
+	CommitLatency time.Duration         `json:"commit_latency,omitempty"` // Expected, if this member were the leader.
+	Invitations   map[string]invitation `json:"invitations,omitempty"`    // By name, from the member that led a recovery.
 }
 
 // invitation assigns a new voter identity to a member. It is valid for one stop only, so the
@@ -74,6 +75,15 @@ func (rs reports) findLeader() *report {
 	return nil
 }
 
+func (rs reports) countCaughtUp() (count int) {
+	for _, r := range rs {
+		if r.IsCaughtUp {
+			count++
+		}
+	}
+	return count
+}
+
 // poller keeps the latest report of every member.
 type poller struct {
 	options        *Options
@@ -82,17 +92,24 @@ type poller struct {
 	mutex  sync.Mutex
 	latest reports
 	errors map[string]error
+	// roundTrips holds, for each reachable member, the duration of the faster of its last two polls.
+	roundTrips map[string]time.Duration
 }
 
 // pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
 func (p *poller) pollMember(ctx context.Context, member Member, isReady func() bool) {
+	var previousRoundTrip time.Duration
 	for ctx.Err() == nil {
+		start := time.Now()
 		r, err := p.fetchReport(ctx, member)
+		roundTrip := time.Since(start)
 		p.mutex.Lock()
 		if p.errors[member.Name] = err; err == nil {
 			p.latest[member.Name] = r
+			p.roundTrips[member.Name], previousRoundTrip = min(roundTrip, previousRoundTrip), roundTrip
 		} else {
 			delete(p.latest, member.Name)
+			delete(p.roundTrips, member.Name)
 		}
 		p.mutex.Unlock()
 		interval := fastPollInterval
@@ -165,6 +182,17 @@ func (p *poller) getLeaderID() memberID {
 		return leader.ID
 	}
 	return 0
+}
+
+// getQuorumRoundTrip returns the time in which a majority of the members, with this one, answers.
+func (p *poller) getQuorumRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	roundTrips, index := slices.Sorted(maps.Values(p.roundTrips)), len(p.options.Members)/2
+	if index >= len(roundTrips) {
+		return reportTimeout
+	}
+	return roundTrips[index]
 }
 
 // getError returns the reason why a member is unreachable.

@@ -47,7 +47,7 @@ func New(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.poller = &poller{options: &s.options, latest: reports{}, errors: map[string]error{}}
+	s.poller = &poller{options: &s.options, latest: reports{}, errors: map[string]error{}, roundTrips: map[string]time.Duration{}}
 	if _, isMember := options.findMember(options.Name); isMember {
 		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}
 		s.supervisor = &supervisor{options: &s.options, disk: directory, poller: s.poller}

@@ -57,7 +57,7 @@ func (s *supervisor) getReport() *report {
 		observed := i.observation.Load()
 		r.ID, r.LeaderID, r.IsCaughtUp = i.id, memberID(i.server.Lead()), i.isCaughtUp.Load()
 		r.Configuration, r.DatabaseSize = observed.configuration, observed.databaseSize
-		r.SyncLatency = time.Duration(s.syncLatency.Load())
+		r.CommitLatency = s.estimateCommitLatency()
 	}
 	return &r
 }
@@ -240,7 +240,7 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 	for {
 		select {
 		case <-ctx.Done():
-			s.transferLeadership(i, math.MaxInt64)
+			_ = s.transferLeadership(i, math.MaxInt64, successorTimeout) // After a failure the others hold an election.
 			return ctx.Err()
 		case <-i.ctx.Done():
 			return context.Cause(i.ctx)

@@ -93,10 +93,10 @@ func (s *server) registerProbes(router httpapi.Router) {
 // checkReadiness says why the server should get no new clients, and why no other should be stopped now.
 func (s *server) checkReadiness() error {
 	view, _ := s.membership.GetView()
-	switch {
+	switch self, _ := view.FindServer(view.Self); {
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
-	case s.drain.isActive():
+	case s.drain.isActive() || self.Draining:
 		return errDraining
 	case !view.HasQuorum:
 		return cluster.ErrNoQuorum

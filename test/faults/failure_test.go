@@ -90,6 +90,16 @@ func TestPauseOfMinutes(t *testing.T) {
 	r.requirePromises()
 }
 
+// A server that is slow, but never silent, must not slow down the others.
+func TestSlowLinks(t *testing.T) {
+	requireFaultSet(t, "long")
+	r := startRun(t, localcluster.Options{}, 2*time.Minute)
+	for range 2 {
+		r.runFault(slowLinks, r.combineRoles(), 25*time.Second)
+	}
+	r.requirePromises()
+}
+
 func TestRandomFaults(t *testing.T) {
 	requireFaultSet(t, "long")
 	for name, options := range map[string]localcluster.Options{

@@ -1,0 +1,49 @@
+package membership
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A server is slow if the median of its last latencySampleCount heartbeats takes longer than
+	// slowLatency, and more than slownessFactor times as long as on most others.
+	latencySampleCount = 5
+	slowLatency        = 250 * time.Millisecond
+	slownessFactor     = 4
+	// slownessHold keeps a server whose link is only intermittently bad from returning at once.
+	slownessHold = 10 * time.Second
+)
+
+// slowness detects a server that is not silent, but delays every request that involves it.
+type slowness struct {
+	latencies []time.Duration
+	endsAt    time.Time
+}
+
+// recordLatencyLocked notes the duration of a heartbeat, and drains this server while it is slow.
+// A majority, and at least two holders for each object, must stay eligible, so an overloaded cluster
+// does not drain one server after another.
+func (t *Tracker) recordLatencyLocked(latency time.Duration) {
+	s := &t.slowness
+	s.latencies = append(s.latencies[max(0, len(s.latencies)+1-latencySampleCount):], latency)
+	t.self.latency = slices.Sorted(slices.Values(s.latencies))[(len(s.latencies)-1)/2]
+
+	var others []time.Duration
+	for key, stored := range t.records {
+		if key != t.key && t.describeLocked(stored).IsEligible() {
+			others = append(others, stored.latency)
+		}
+	}
+	slices.Sort(others)
+	now, wasSlow := time.Now(), t.isSlow
+	switch {
+	case len(others) < max(2, len(t.records)/2+1):
+		s.endsAt = now
+	case len(s.latencies) == latencySampleCount && t.self.latency > max(slowLatency, slownessFactor*others[len(others)/2]):
+		s.endsAt = now.Add(slownessHold)
+	}
+	if t.isSlow = now.Before(s.endsAt); t.isSlow != wasSlow {
+		t.logger.Warn("slowness changed; a slow server drains itself", "slow", t.isSlow, "heartbeat_latency", t.self.latency)
+	}
+}
