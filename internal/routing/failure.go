@@ -25,9 +25,6 @@ type failure struct {
 }
 
 func newFailure(err error) *failure {
-	if err == nil {
-		return nil
-	}
 	f := &failure{Message: err.Error()}
 	errors.As(err, &f.Conflict)
 	for index, sentinel := range sentinels {
@@ -49,11 +46,4 @@ func (f *failure) Unwrap() error {
 		return nil
 	}
 	return sentinels[f.Sentinel]
-}
-
-func (f *failure) toError() error {
-	if f == nil {
-		return nil
-	}
-	return f
 }

@@ -29,9 +29,18 @@ type waitRequest struct {
 	MinSequence int64
 }
 
-var waitForPlaylist = procedure[waitRequest, []byte]{"/peer/v1/shard/wait-for-playlist", blockingTimeout, readLocalPlaylist}
+func (r *waitRequest) CodeFields(c *wire.Codec) {
+	r.Query.CodeFields(c)
+	wire.Int(c, &r.MinSequence)
+}
 
-func readLocalPlaylist(ctx context.Context, m *shard.Manager, request waitRequest) ([]byte, error) {
+type playlistText []byte
+
+func (t *playlistText) CodeFields(c *wire.Codec) { wire.Bytes(c, t) }
+
+var waitForPlaylist = procedure[waitRequest, playlistText]{"wait-for-playlist", blockingTimeout, readLocalPlaylist}
+
+func readLocalPlaylist(ctx context.Context, m *shard.Manager, request waitRequest) (playlistText, error) {
 	return m.ReadPlaylist(ctx, request.Query, request.MinSequence)
 }
 

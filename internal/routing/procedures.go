@@ -7,6 +7,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/peer"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/shard"
 )
@@ -20,34 +21,34 @@ type endRequest struct {
 
 var (
 	appendSource = procedure[playlist.Source, playlist.Receipt]{
-		"/peer/v1/shard/append-source", failoverTimeout,
+		"append-source", failoverTimeout,
 		func(ctx context.Context, m *shard.Manager, source playlist.Source) (playlist.Receipt, error) {
 			return m.AppendSource(ctx, source)
 		},
 	}
 	endBroadcast = procedure[endRequest, empty]{
-		"/peer/v1/shard/end-broadcast", failoverTimeout,
+		"end-broadcast", failoverTimeout,
 		func(ctx context.Context, m *shard.Manager, request endRequest) (empty, error) {
 			return empty{}, m.EndBroadcast(ctx, request.Channel, request.Broadcast)
 		},
 	}
 	checkJob = procedure[job.ID, empty]{
-		"/peer/v1/shard/check-job", failoverTimeout,
+		"check-job", failoverTimeout,
 		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.CheckJob(id) },
 	}
 	rejectInput = procedure[job.ID, empty]{
-		"/peer/v1/shard/reject-input", failoverTimeout,
+		"reject-input", failoverTimeout,
 		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.RejectInput(id) },
 	}
 	// A result may wait for the entry before it, for at most a segment duration.
 	acceptResult = procedure[job.Result, empty]{
-		"/peer/v1/shard/accept-result", failoverTimeout + media.MaxSegmentDuration,
+		"accept-result", failoverTimeout + media.MaxSegmentDuration,
 		func(ctx context.Context, m *shard.Manager, result job.Result) (empty, error) {
 			return empty{}, m.AcceptResult(ctx, result)
 		},
 	}
 	describeChannel = procedure[channel.ID, playlist.Description]{
-		"/peer/v1/shard/describe-channel", failoverTimeout,
+		"describe-channel", failoverTimeout,
 		func(ctx context.Context, m *shard.Manager, id channel.ID) (playlist.Description, error) {
 			confirmation, err := m.Confirm(ctx)
 			if err != nil {
@@ -60,21 +61,16 @@ var (
 
 // RegisterPeerRoutes serves the requests that other servers route to this one.
 func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
-	appendSource.register(router, r.manager)
-	endBroadcast.register(router, r.manager)
-	checkJob.register(router, r.manager)
-	rejectInput.register(router, r.manager)
-	acceptResult.register(router, r.manager)
-	describeChannel.register(router, r.manager)
-	waitForPlaylist.register(router, r.manager)
+	procedures := peer.Procedures{}
+	appendSource.register(procedures, r.manager)
+	endBroadcast.register(procedures, r.manager)
+	checkJob.register(procedures, r.manager)
+	rejectInput.register(procedures, r.manager)
+	acceptResult.register(procedures, r.manager)
+	describeChannel.register(procedures, r.manager)
+	waitForPlaylist.register(procedures, r.manager)
+	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
 	router.HandleFunc("POST "+readPlaylistsPath, r.serveReadBatch)
-}
-
-func (p *procedure[Request, Response]) register(router httpapi.Router, manager *shard.Manager) {
-	p.method.Handle(router, func(ctx context.Context, request Request) (reply[Response], error) {
-		response, err := p.perform(ctx, manager, request)
-		return reply[Response]{response, newFailure(err)}, nil
-	})
 }
 
 // AppendSource saves a stored segment. Errors other than those of package playlist and

@@ -33,12 +33,13 @@ type Router struct {
 	manager    *shard.Manager
 	membership cluster.Membership
 	client     *http.Client
+	calls      *peer.StreamClient
 	readers    sync.Map // Peer URL to *playlistReader.
 }
 
-// NewRouter returns a router that reaches other servers through client.
-func NewRouter(manager *shard.Manager, membership cluster.Membership, client *http.Client) *Router {
-	return &Router{manager: manager, membership: membership, client: client}
+// NewRouter returns a router that reaches other servers through client and calls.
+func NewRouter(manager *shard.Manager, membership cluster.Membership, client *http.Client, calls *peer.StreamClient) *Router {
+	return &Router{manager: manager, membership: membership, client: client, calls: calls}
 }
 
 // GetOwner returns the server that probably owns the channel's shard, or 0.
@@ -85,33 +86,4 @@ func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 	}
-}
-
-// reply is the response of a procedure.
-type reply[Response any] struct {
-	Response Response
-	Failure  *failure `json:",omitempty"`
-}
-
-// procedure is an operation that the owner of a channel's shard performs.
-type procedure[Request, Response any] struct {
-	method  peer.Method[Request, reply[Response]]
-	timeout time.Duration
-	perform func(ctx context.Context, manager *shard.Manager, request Request) (Response, error)
-}
-
-func (p *procedure[Request, Response]) call(ctx context.Context, r *Router, id channel.ID, request Request) (response Response, err error) {
-	err = r.route(ctx, id, p.timeout, func(ctx context.Context, peerURL string) error {
-		if peerURL == "" {
-			response, err = p.perform(ctx, r.manager, request)
-			return err
-		}
-		answer, err := p.method.Call(ctx, r.client, peerURL, request)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errUnreachable, err)
-		}
-		response = answer.Response
-		return answer.Failure.toError()
-	})
-	return response, err
 }

@@ -124,7 +124,7 @@ func (s *server) buildShards() (err error) {
 	if err != nil {
 		return err
 	}
-	s.router = routing.NewRouter(s.shards, s.membership, s.peerClient)
+	s.router = routing.NewRouter(s.shards, s.membership, s.peerClient, peer.NewStreamClient(s.credentials.NewDataClient()))
 	s.dispatcher.SetJobOwner(s.router)
 	return nil
 }

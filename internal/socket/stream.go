@@ -56,7 +56,7 @@ func (s *streamState) read(socket syscall.RawConn, buffer []byte) (count int, er
 		}
 		s.byteCount += max(0, count)
 		switch s.isDrained = count < len(buffer); {
-		case err == syscall.EAGAIN: //nolint:errorlint // A system call's error is not wrapped.
+		case err == syscall.EAGAIN:
 		case err != nil:
 			return 0, err
 		case count == 0:
