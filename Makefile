@@ -1,4 +1,4 @@
-.PHONY: build demo test test-faults-short test-faults test-players test-dashboard test-install update-hls lint smoke install install-files dist clean
+.PHONY: build demo test test-faults-short test-faults test-players test-dashboard test-install update-hls lint smoke bench-peers install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -57,6 +57,12 @@ test-faults:
 
 smoke: build
 	bin/sparecast bench scenarios/smoke.yaml --report bin/smoke.json
+
+# Needs SeaweedFS, 8 idle cores and 20 GB on ext4; see docs/performance.md.
+LOAD_CPUS ?= 4-7
+bench-peers: build
+	go build -o bin/peers ./benchmarks/peers
+	taskset -c $(LOAD_CPUS) bin/peers $(PEERS_FLAGS)
 
 install: build
 	$(MAKE) install-files BINARY=bin/sparecast
