@@ -66,7 +66,7 @@ func getHTTPStatus(err error) int {
 		return http.StatusRequestEntityTooLarge
 	case errors.Is(err, replica.ErrTruncated) && errors.Is(err, os.ErrDeadlineExceeded):
 		return http.StatusRequestTimeout
-	case errors.Is(err, replica.ErrTruncated), errors.Is(err, replica.ErrInvalid):
+	case errors.Is(err, replica.ErrTruncated), errors.Is(err, replica.ErrInvalid), errors.Is(err, playlist.ErrKeyframeOverdue):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable

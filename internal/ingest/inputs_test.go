@@ -85,11 +85,12 @@ var inputCases = map[string]inputCase{
 		clips:    []clip{{seconds: 5}, {seconds: 5, size: "320x180", options: "-output_ts_offset 5.0667"}},
 		segments: "4.0 1.0 |4.0 1.0", format: "320x180@30 mp4a.40.2", isSpliced: true,
 	},
-	"portrait":  {clips: []clip{{seconds: 1, size: "90x160"}}, segments: "1.0", format: "90x160@30 mp4a.40.2"},
-	"square":    {clips: []clip{{seconds: 1, size: "100x100"}}, segments: "1.0", format: "100x100@30 mp4a.40.2"},
-	"ultrawide": {clips: []clip{{seconds: 0.1, size: "3440x1440"}}, segments: "0.1", format: "3440x1440@30 mp4a.40.2", isSpliced: true},
-	"2160p":     {clips: []clip{{seconds: 0.1, size: "3840x2160"}}, segments: "0.1", format: "3840x2160@30 mp4a.40.2", isSpliced: true},
-	"4:4:4":     {clips: []clip{{seconds: 1, options: "-pix_fmt yuv444p"}}, segments: "1.0", warning: "yuv420p"},
+	"portrait":   {clips: []clip{{seconds: 1, size: "90x160"}}, segments: "1.0", format: "90x160@30 mp4a.40.2"},
+	"square":     {clips: []clip{{seconds: 1, size: "100x100"}}, segments: "1.0", format: "100x100@30 mp4a.40.2"},
+	"ultrawide":  {clips: []clip{{seconds: 0.1, size: "3440x1440"}}, segments: "0.1", format: "3440x1440@30 mp4a.40.2", isSpliced: true},
+	"2160p":      {clips: []clip{{seconds: 0.1, size: "3840x2160"}}, segments: "0.1", format: "3840x2160@30 mp4a.40.2", isSpliced: true},
+	"interlaced": {clips: []clip{{seconds: 1, size: "160x96", options: "-flags +ildct+ilme"}}, segments: "1.0", format: "160x96@30 mp4a.40.2"},
+	"4:4:4":      {clips: []clip{{seconds: 1, options: "-pix_fmt yuv444p"}}, segments: "1.0", warning: "yuv420p"},
 }
 
 func TestInputsThroughEveryProtocol(t *testing.T) {
@@ -111,6 +112,7 @@ func TestInputsThroughEveryProtocol(t *testing.T) {
 			for protocol, server := range servers {
 				t.Run(protocol, func(t *testing.T) { expected.checkOutput(t, server, protocol, input) })
 			}
+			t.Run("renditions", func(t *testing.T) { checkRenditions(t, servers["rtmp"]) })
 		})
 	}
 }
@@ -231,6 +233,7 @@ func TestUnsupportedInputIsRefusedWithItsName(t *testing.T) {
 		{"mpegts", "-t 1 -c:v libx264 -c:a libopus", "audio codec Opus"},
 		{"mpegts rtmp srt", "-t 1 -vn -c:a aac", "audio only (AAC)"},
 		{"mpegts rtmp srt", "-an -c:v libx264 -g 160", "keyframe interval is at least 15.10 s; the limit is 15 s"},
+		{"rtmp", "-an -c:v libx264 -g 20 -bf 2 -x264-params open-gop=1", "turn off open GOP"},
 	} {
 		for protocol := range strings.FieldsSeq(refusal.protocols) {
 			t.Run(protocol+" "+refusal.options, func(t *testing.T) {

@@ -50,7 +50,8 @@ type sectionReader struct {
 	partial, previous []byte
 }
 
-// readPayload returns a section once it is complete, unless it repeats the previous one.
+// readPayload returns a section once it is complete, unless it repeats the previous one or is not
+// applicable yet. A damaged section is an error only if no valid one came before: tables are repeated.
 func (r *sectionReader) readPayload(payload []byte, isStart bool) ([]byte, error) {
 	switch {
 	case isStart && int(payload[0]) < len(payload):
@@ -71,7 +72,13 @@ func (r *sectionReader) readPayload(payload []byte, isStart bool) ([]byte, error
 		return nil, nil
 	}
 	if size < sectionHeaderSize+crcSize || computeCRC(section) != 0 {
+		if len(r.previous) > 0 {
+			return nil, nil
+		}
 		return nil, fmt.Errorf("table section with table_id %d has a wrong length or CRC", section[0])
+	}
+	if isCurrent := section[5]&1 != 0; !isCurrent {
+		return nil, nil
 	}
 	r.previous = append(r.previous[:0], section...)
 	return section, nil

@@ -94,6 +94,7 @@ func TestResponses(t *testing.T) {
 		{"live/720p60/filled.m3u8", "200", "max-age=1", "waited for 0"},
 		{"live/360p30/index.m3u8?_HLS_msn=99", "410", "no-store", "disabled"},
 		{"live/360p30/index.m3u8?_HLS_msn=-1", "400", "no-store", "_HLS_msn"},
+		{"live/360p30/index.m3u8?_HLS_part=0", "400", "no-store", "requires _HLS_msn"},
 		{"live/4k/index.m3u8", "404", "no-store", "not in the ladder"},
 		{"live/source/other.m3u8", "404", "no-store", "expected index.m3u8"},
 		{"offline/master.m3u8", "404", "max-age=1", "offline"},

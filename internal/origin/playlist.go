@@ -81,8 +81,11 @@ func parseMinSequence(r *http.Request) (int64, error) {
 	if r.URL.RawQuery == "" {
 		return -1, nil
 	}
-	values, isPresent := r.URL.Query()["_HLS_msn"]
-	if !isPresent {
+	query := r.URL.Query()
+	values, isPresent := query["_HLS_msn"]
+	if !isPresent && query.Has("_HLS_part") {
+		return 0, fmt.Errorf("%w: _HLS_part requires _HLS_msn", errInvalidRequest)
+	} else if !isPresent {
 		return -1, nil
 	}
 	sequence, err := strconv.ParseUint(values[0], 10, 62)

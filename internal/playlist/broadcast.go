@@ -14,6 +14,9 @@ const (
 	tickModulus    = 1 << 33
 	// maxTimestampError is the largest difference from the expected start that is not a discontinuity.
 	maxTimestampError = ticksPerSecond / 2
+	// maxPrerollDuration bounds what a job decodes before a Dependent segment. It exceeds the keyframe
+	// interval that the segmenter accepts, and is below minWindowDuration, so the window holds it.
+	maxPrerollDuration = 4 * media.TargetDuration
 )
 
 // AdmitFunc returns how many of a new segment's outputs, from the lowest, get a job.
@@ -47,6 +50,9 @@ func (c *Channel) ProposeSource(source Source, admit AdmitFunc) (Receipt, []Reco
 	sequence := c.GetNextSequence()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
 	record := &sourceRecord{Source: source}
+	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
+		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
+	}
 	if outputs := c.settings.Ladder.Fit(source.Info.Format); len(outputs) > 0 {
 		record.outputCount, record.admittedCount = len(outputs), min(admit(outputs), len(outputs))
 	}
@@ -105,8 +111,12 @@ func (c *Channel) isClosed(name string) bool {
 func (c *Channel) closeBroadcast() {
 	if name := c.broadcast.name; name != "" && !c.isClosed(name) {
 		c.closedBroadcasts = append(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))
-		c.closedBroadcasts = c.closedBroadcasts[max(0, len(c.closedBroadcasts)-maxClosedBroadcasts):]
+		c.limitClosedBroadcasts(maxClosedBroadcasts)
 	}
+}
+
+func (c *Channel) limitClosedBroadcasts(count int) {
+	c.closedBroadcasts = c.closedBroadcasts[max(0, len(c.closedBroadcasts)-count):]
 }
 
 func hasNewFormat(previous, next *media.SegmentInfo) bool {

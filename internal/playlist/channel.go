@@ -21,8 +21,12 @@ import (
 // SourceIndex stands for the source where a ladder index is expected.
 const SourceIndex = -1
 
-// maxClosedBroadcasts bounds the names remembered per channel for refusing delayed uploads.
-const maxClosedBroadcasts = 32
+// Bounds on the names that a channel remembers for refusing delayed uploads. At the highest segment
+// rate, maxClosedBroadcasts broadcasts take minutes, which is longer than any request lasts.
+const (
+	maxClosedBroadcasts        = 1024
+	maxClosedBroadcastsOffline = 32
+)
 
 // Settings are shared by all channels.
 type Settings struct {

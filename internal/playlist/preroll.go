@@ -1,6 +1,9 @@
 package playlist
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// PrerollSeparator follows each preroll token in the URI of a dependent source segment that
@@ -33,4 +36,16 @@ func (c *Channel) findListedPreroll(s *segment) []*segment {
 // hasDependentSegment reports whether a listed segment of the newest broadcast starts inside a GOP.
 func (c *Channel) hasDependentSegment() bool {
 	return slices.ContainsFunc(c.segments, func(s *segment) bool { return s.Info.Dependent && s.Broadcast == c.broadcast.name })
+}
+
+// measurePreroll returns the duration of what must be decoded before source, as the next segment.
+func (c *Channel) measurePreroll(source *Source) (duration time.Duration) {
+	previous := c.findSegment(c.GetNextSequence() - 1)
+	if previous == nil || !source.Info.Dependent || source.Discontinuity {
+		return 0
+	}
+	for _, s := range c.findPreroll(previous) {
+		duration += s.Info.Duration
+	}
+	return duration + previous.Info.Duration
 }

@@ -11,9 +11,11 @@ import (
 func TestDependentFallbackNamesItsPrerollForAsLongAsItIsListed(t *testing.T) {
 	for _, gopLength := range []int64{3, MaxListedPreroll + 3} {
 		o, uris := newOwner(t), map[int64]string{}
-		for index := range int64(30) {
+		for index := range int64(40) {
 			source := o.newSource("a", index)
 			source.Info.Dependent = index%gopLength > 0
+			source.Info.Duration = min(4*time.Second, maxPrerollDuration/time.Duration(gopLength))
+			source.Info.StartTicks = getEndTicks(&o.broadcast.lastInfo)
 			o.save(source, 4)
 			o.advance(4 * time.Second)
 			sequence := o.firstSequence

@@ -7,7 +7,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/wire"
 )
 
@@ -108,7 +107,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		s := c.findSegment(record.Sequence)
 		s.entries[record.Rendition] = entry{decision: *record.decision, state: listed, listedAt: commit.ConfirmedAt}
 		if record.decision.gap == NoGap {
-			c.recordBitrate(record.Rendition, &record.decision.object, s.Info.Duration)
+			c.recordBitrate(record.Rendition, s)
 		}
 	case KindTrim:
 		for len(c.segments) > 0 && c.firstSequence < record.Sequence {
@@ -117,6 +116,9 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 			}
 			c.segments[0] = nil
 			c.segments, c.firstSequence = c.segments[1:], c.firstSequence+1
+		}
+		if c.IsOffline() {
+			c.limitClosedBroadcasts(maxClosedBroadcastsOffline)
 		}
 	case KindAnnounce:
 		c.isAnnounced = true
@@ -139,7 +141,6 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 		clear(c.broadcast.peakBitrates)
 	}
 	c.broadcast.nextIndex, c.broadcast.lastInfo = source.Index+1, source.Info
-	c.recordBitrate(SourceIndex, &source.Object, source.Info.Duration)
 	c.isEnded, c.activeAt = false, commit.ConfirmedAt
 
 	s := &segment{
@@ -148,14 +149,24 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 	}
 	s.setDeadlines(c.findSegment(s.sequence - 1))
 	c.segments = append(c.segments, s)
+	c.recordBitrate(SourceIndex, s)
 }
 
-// recordBitrate tracks the peak segment bit rate. As in RFC 8216, 4.1, a segment shorter than half
-// of the target duration does not count by itself.
-func (c *Channel) recordBitrate(rendition int, ref *object.Ref, duration time.Duration) {
-	peak := &c.broadcast.peakBitrates[rendition+1]
-	if *peak > 0 {
-		duration = max(duration, media.TargetDuration/2)
+// recordBitrate tracks the peak segment bit rate, which RFC 8216, 4.1 measures over runs of segments
+// that last at least half of the target duration. last ends such a run.
+func (c *Channel) recordBitrate(rendition int, last *segment) {
+	const minRunDuration = media.TargetDuration / 2
+	var size int
+	var duration time.Duration
+	for s := last; s != nil && duration < minRunDuration; s = c.findSegment(s.sequence - 1) {
+		if rendition != SourceIndex && s.entries[rendition].gap != NoGap {
+			break
+		}
+		size, duration = size+s.getObject(rendition).Size, duration+s.Info.Duration
+		if s.Discontinuity {
+			break
+		}
 	}
-	*peak = max(*peak, int(float64(ref.Size)*8/duration.Seconds()))
+	peak := &c.broadcast.peakBitrates[rendition+1]
+	*peak = max(*peak, int(float64(size)*8/max(duration, minRunDuration).Seconds()))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -79,7 +80,11 @@ func (c *Channel) appendEntry(text []byte, s *segment, rendition int, view View)
 		text = append(append(text, "#EXT-X-SPARECAST-GAP:REASON="...), s.entries[rendition].gap.String()...)
 		text = append(text, '\n')
 	}
-	text = strconv.AppendFloat(append(text, "#EXTINF:"...), s.Info.Duration.Seconds(), 'f', 3, 64)
+	decimalCount := 3
+	if s.Info.Duration%time.Millisecond != 0 {
+		decimalCount = 6 // Players add up the durations, and with them the rounding errors.
+	}
+	text = strconv.AppendFloat(append(text, "#EXTINF:"...), s.Info.Duration.Seconds(), 'f', decimalCount, 64)
 	text = append(text, ",\n../"+SegmentDirectory+"/"...)
 	ref := s.getObject(rendition)
 	if rendition != SourceIndex && ref == &s.Object {

@@ -13,6 +13,7 @@ var (
 	ErrBroadcastClosed = errors.New("broadcast has ended or was replaced")
 	ErrIndexExpired    = errors.New("index has left the playlist window")
 	ErrRateExceeded    = errors.New("segments arrive faster than the playlist window allows")
+	ErrKeyframeOverdue = errors.New("no segment has started with an IDR keyframe")
 	// ErrStaleObject means that the upload began too long ago. Storing the bytes again resolves it.
 	ErrStaleObject = errors.New("upload is too old to be committed")
 )

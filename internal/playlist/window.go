@@ -20,8 +20,9 @@ const (
 	endedListingDuration = 15 * time.Second
 
 	// RemovalGrace is how long a segment must stay readable after it has left the window: its own
-	// duration plus that of the playlist (RFC 8216, 6.2.2).
-	RemovalGrace = media.MaxSegmentDuration + minListingDuration + 2*media.TargetDuration
+	// duration plus that of the longest playlist that listed it (RFC 8216, 6.2.2). In real time, that
+	// holds the segment, minWindowLength successors and two that wait for their results.
+	RemovalGrace = (1 + 1 + minWindowLength + 2) * media.MaxSegmentDuration
 )
 
 // proposeTrim slides the window, or empties it some time after the broadcast has ended. The start

@@ -15,6 +15,7 @@ var sentinels = []error{
 	nil,
 	shard.ErrNotOwner, context.DeadlineExceeded, job.ErrClosed, channel.ErrGone, shard.ErrOffline, shard.ErrSequenceTooLarge,
 	playlist.ErrBroadcastClosed, playlist.ErrIndexExpired, playlist.ErrRateExceeded, playlist.ErrStaleObject,
+	playlist.ErrKeyframeOverdue,
 }
 
 // failure is an error on the wire.

@@ -119,7 +119,11 @@ func (c *Conn) Start() error {
 	c.chunks.maxBufferedSize = 2 * mpegts.MaxFrameSize
 	// Reads of this size bypass the small buffer underneath once that has drained.
 	c.chunks.reader = bufio.NewReaderSize(c.chunks.reader, readBufferSize)
-	return c.writeStatus("status", "NetStream.Publish.Start", "publishing")
+	const streamBegin = 0
+	return errors.Join(
+		c.writeControl(typeUserControl, binary.BigEndian.AppendUint32([]byte{0, streamBegin}, publishStreamID)),
+		c.writeStatus("status", "NetStream.Publish.Start", "publishing"),
+	)
 }
 
 // Refuse tells the client why it is about to be disconnected. FFmpeg prints the reason.
@@ -137,14 +141,10 @@ func (c *Conn) ReadFrames(writer mpegts.FrameWriter) error {
 			return err
 		}
 		switch m.messageType {
-		case typeVideo:
-			err = tags.readVideo(m)
-		case typeAudio:
-			err = tags.readAudio(m)
-		case typeDataAMF0:
-			err = checkMetadata(m.body)
+		case typeVideo, typeAudio, typeDataAMF0:
+			err = tags.readTag(m)
 		case typeAggregate:
-			err = errors.New("RTMP aggregate messages are not supported")
+			err = tags.readAggregate(m)
 		default:
 			var request command
 			request, err = parseCommand(m)

@@ -61,6 +61,7 @@ func TestLegacyAndEnhancedTagsGiveTheSameFrames(t *testing.T) {
 	for _, headers := range [][4]string{
 		{"\x17\x00\x00\x00\x00", "\x17\x01\xff\xff\xfe", "\xaf\x00", "\xaf\x01"},
 		{"\x90avc1", "\x91avc1\xff\xff\xfe", "\x90mp4a", "\x91mp4a"},
+		{"\x90avc1", "\x97\x02\x00\x01\xf4\x01avc1\xff\xff\xfe", "\x90mp4a", "\x97\xff\x00\x02\x00\x01\xf4\x01mp4a"}, // With ModEx.
 	} {
 		conn, frames, err := readSession(encodeSession(t,
 			encodeMessage(typeVideo, headers[0]+avcRecord), encodeMessage(typeVideo, headers[1]+idrUnit),
@@ -147,4 +148,27 @@ func FuzzSession(f *testing.F) {
 			require.Greater(t, len(frame.Data), mpegts.ADTSHeaderSize)
 		}
 	})
+}
+
+func TestAggregateMessageIsSplitAndShifted(t *testing.T) {
+	encodeTag := func(milliseconds byte, body string) string {
+		return string([]byte{typeVideo, 0, 0, byte(len(body)), 0, 0, milliseconds, 1, 0, 0, 1}) + body + "\x00\x00\x00\x00"
+	}
+	const frame = "\x17\x01\x00\x00\x00" + idrUnit
+	body := encodeTag(100, "\x17\x00\x00\x00\x00"+avcRecord) + encodeTag(100, frame) + encodeTag(140, frame)
+	_, frames, err := readSession(encodeSession(t, encodeMessage(typeAggregate, body)))
+	require.NoError(t, err)
+	require.Len(t, frames.Video, 3)
+	require.Equal(t, []int64{0, 40 * ticksPerMillisecond}, []int64{frames.Video[1].DTS, frames.Video[2].DTS})
+	_, _, err = readSession(encodeSession(t, encodeMessage(typeAggregate, body[:len(body)-5])))
+	require.ErrorContains(t, err, "ends inside a tag")
+}
+
+func TestStartSendsStreamBegin(t *testing.T) {
+	conn, output := newTestConn(nil)
+	require.NoError(t, conn.Start())
+	client, _ := newTestConn(output.Bytes())
+	first, err := client.readMessage()
+	require.NoError(t, err)
+	require.Equal(t, message{messageType: typeUserControl, body: []byte{0, 0, 0, 0, 0, publishStreamID}}, first)
 }

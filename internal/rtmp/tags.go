@@ -26,6 +26,7 @@ const (
 	packetCodedFramesX       = 3 // Enhanced video without a composition time.
 	packetVideoMultitrack    = 6
 	packetAudioMultitrack    = 5
+	packetModifier           = 7 // ModEx.
 	enhancedHeaderSize       = 5
 	ticksPerMillisecond      = mpegts.TicksPerSecond / 1000
 	compositionTimeFieldSize = 3
@@ -60,6 +61,39 @@ type tagReader struct {
 func (r *tagReader) unwrapTime(timestamp uint32) int64 {
 	r.time += (int64(timestamp) - r.time) << 40 >> 40
 	return r.time * ticksPerMillisecond
+}
+
+func (r *tagReader) readTag(m message) error {
+	switch m.messageType {
+	case typeVideo:
+		return r.readVideo(m)
+	case typeAudio:
+		return r.readAudio(m)
+	case typeDataAMF0:
+		return checkMetadata(m.body)
+	}
+	return nil
+}
+
+// readAggregate reads a sequence of FLV tags, whose timestamps are shifted so that the first equals
+// the aggregate's (RTMP specification 1.0, section 7.1.6).
+func (r *tagReader) readAggregate(m message) error {
+	const headerSize, backPointerSize = 11, 4
+	var offset uint32
+	for rest := m.body; len(rest) > 0; {
+		if len(rest) < headerSize || len(rest) < headerSize+int(parseUint24(rest[1:])) {
+			return fmt.Errorf("RTMP aggregate message of %d bytes ends inside a tag", len(m.body))
+		}
+		end, timestamp := headerSize+int(parseUint24(rest[1:])), parseUint24(rest[4:])|uint32(rest[7])<<24
+		if len(rest) == len(m.body) {
+			offset = m.timestamp - timestamp
+		}
+		if err := r.readTag(message{messageType: rest[0], timestamp: timestamp + offset, body: rest[headerSize:end]}); err != nil {
+			return err
+		}
+		rest = rest[min(len(rest), end+backPointerSize):]
+	}
+	return nil
 }
 
 func (r *tagReader) readVideo(m message) error {
@@ -108,6 +142,11 @@ func (r *tagReader) readVideo(m message) error {
 }
 
 func parseEnhancedHeader(body []byte, expectedFourCC string, multitrackType byte) (packetType byte, payload []byte, err error) {
+	for body[0]&0x0f == packetModifier {
+		if body = skipModifier(body[1:]); len(body) == 0 {
+			return 0, nil, errors.New("enhanced RTMP message ends inside a ModEx field")
+		}
+	}
 	if packetType = body[0] & 0x0f; packetType == multitrackType {
 		return 0, nil, errMultitrack
 	}
@@ -119,6 +158,19 @@ func parseEnhancedHeader(body []byte, expectedFourCC string, multitrackType byte
 		return 0, nil, &mpegts.UnsupportedCodecError{Codec: name, IsAudio: expectedFourCC == "mp4a"}
 	}
 	return packetType, body[enhancedHeaderSize:], nil
+}
+
+// skipModifier returns what follows the size and data of a ModEx field, which starts with the next
+// packet type. The only defined modifier refines a timestamp by less than a millisecond.
+func skipModifier(field []byte) []byte {
+	const extendedSize = 0xff
+	switch {
+	case len(field) < 3:
+		return nil
+	case field[0] == extendedSize:
+		return field[min(len(field), 3+int(binary.BigEndian.Uint16(field[1:]))+1):]
+	}
+	return field[min(len(field), 1+int(field[0])+1):]
 }
 
 // readVideoConfiguration passes on the parameter sets of an AVCDecoderConfigurationRecord

@@ -108,7 +108,8 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	s.audio.ticksSinceVideo = 0
 	pts, dts := s.advanceClock(frame)
 	if interval := mpegts.ConvertToDuration(s.clock - s.keyframeClock); interval > MaxKeyframeInterval {
-		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
+		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended; "+
+			"only IDR frames count, so turn off open GOP and intra refresh", interval.Seconds(), MaxKeyframeInterval.Seconds())
 	}
 	if unit.isKeyframe {
 		s.previousGOPTicks, s.keyframeClock, s.keyframeDelay = s.clock-s.keyframeClock, s.clock, max(0, pts-dts)

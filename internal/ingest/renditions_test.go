@@ -1,0 +1,76 @@
+package ingest_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
+	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+)
+
+// renditionLadder gives the small inputs one rendition, at half rate from 50 fps on, and the large ones two.
+var renditionLadder = media.Ladder{
+	{Name: "72p30", Width: 128, Height: 72, FrameRate: 30, Bitrate: 100_000},
+	{Name: "720p60", Width: 1280, Height: 720, FrameRate: 60, Bitrate: 3_400_000},
+}
+
+var getEncoder = sync.OnceValues(func() (*ffmpeg.Encoder, error) { return ffmpeg.New(ffmpeg.Options{KeepsPriority: true}) })
+
+// checkRenditions takes the saved segments through the playlist's jobs and the FFmpeg encoder. Each
+// rendition must decode without an error, also when it alternates with the source.
+func checkRenditions(t *testing.T, server *testServer) {
+	log, segments := playlist.NewChannel(&playlist.Settings{Ladder: renditionLadder}, 1), server.getSegments()
+	results := make([][][]byte, len(renditionLadder))
+	for index, source := range server.getState().saved {
+		receipt, records, err := log.ProposeSource(source, func(outputs []media.Output) int { return len(outputs) })
+		require.NoError(t, err)
+		require.NoError(t, log.Apply(&records[0], playlist.Commit{}))
+		jobs := log.GetJobs(receipt.Sequence)
+		require.NotEmpty(t, jobs)
+		for _, j := range jobs {
+			results[j.ID.Rendition] = append(results[j.ID.Rendition], encodeJob(t, j, segments[index-len(j.Preroll):index], segments[index]))
+		}
+	}
+	for _, rendition := range slices.DeleteFunc(results, func(rendition [][]byte) bool { return rendition == nil }) {
+		mixed := slices.Clone(rendition)
+		for index, source := range server.getState().saved {
+			if index%2 == 0 && !source.Info.Dependent {
+				mixed[index] = segments[index]
+			}
+		}
+		for _, played := range [][][]byte{rendition, mixed} {
+			data := slices.Concat(played...)
+			require.Equal(t, len(mpegtstest.ReadFrames(t, data).Video), mpegtstest.CountDecodedFrames(t, data))
+		}
+	}
+}
+
+func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte {
+	transcoder, err := getEncoder()
+	require.NoError(t, err)
+	description := encoder.Description{SourceChecksum: j.Source.Checksum, Info: j.Info, Output: j.Output}
+	result, err := transcoder.Encode(t.Context(), encoder.Request{Description: description, Preroll: preroll, Source: source, ReportProgress: func(float64) {}})
+	require.NoError(t, err)
+
+	inspection, err := mpegts.Inspect(result, j.Info.Duration)
+	require.NoError(t, err)
+	info := inspection.Info
+	require.False(t, info.Dependent)
+	require.Equal(t, j.Info.StartTicks, info.StartTicks)
+	require.Equal(t, j.Output.FormatVideoCodec(j.Info.FrameRate), info.VideoCodec)
+	require.Equal(t, j.Info.AudioCodec, info.AudioCodec)
+	require.InDelta(t, float64(j.Info.FrameCount)/float64(j.Output.FrameDivisor), info.FrameCount, 0.5)
+	require.InEpsilon(t, float64(j.Info.Width)/float64(j.Info.Height), float64(info.Width)/float64(info.Height), 0.02)
+	require.True(t, info.Width <= j.Info.Width && info.Width%2 == 0 && info.Height%2 == 0, "size is %dx%d", info.Width, info.Height)
+	sourceAudio, audio := mpegtstest.ReadFrames(t, source).Audio, mpegtstest.ReadFrames(t, result).Audio
+	require.True(t, slices.EqualFunc(sourceAudio, audio, func(a, b mpegts.Frame) bool { return slices.Equal(a.Data, b.Data) }), "audio is copied")
+	return result
+}
