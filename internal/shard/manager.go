@@ -85,6 +85,8 @@ type Manager struct {
 	metrics   *metrics
 	shards    []atomic.Pointer[shard] // By index; nil unless owned and loaded.
 	directory *directory
+	// loadedEpochs holds the newest epoch of each shard that this process has used. Only runPlacement uses it.
+	loadedEpochs []int64
 
 	confirmations *batch.Group[struct{}, []int64]
 	// confirmedEpochs were read at or after confirmedVersion of ownerVersionKey. Only the running
@@ -105,6 +107,7 @@ func NewManager(options Options) (*Manager, error) {
 		return nil, err
 	}
 	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], options.ShardCount), directory: newDirectory(options.ShardCount)}
+	m.loadedEpochs = make([]int64, options.ShardCount)
 	m.metrics = newMetrics(options.Registerer, options.Settings.Ladder, m)
 	m.confirmations = batch.NewGroup(minConfirmationInterval, m.readEpochs)
 	return m, nil

@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 )
 
@@ -85,6 +86,19 @@ func TestBacklogAfterAnOutageLeavesTimeToReload(t *testing.T) {
 		require.True(t, isListed())
 		time.Sleep(8 * time.Second)
 		require.False(t, isListed())
+	})
+}
+
+func TestTakeoverCompletesWhenDuplicatesAnswerFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		for _, server := range c.servers {
+			server.client.SetFaultHook(func(kvtest.Call) kvtest.Fault {
+				return kvtest.Fault{ApplyTwice: true, ResponseDelay: 10 * time.Millisecond}
+			})
+		}
+		c.getServer(c.findOwner()).stop()
+		c.save(c.newSource(1, 0))
 	})
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -97,31 +98,38 @@ func getSelf(view *cluster.View) ownerRecord {
 // log. The claim comes first, so the log can no longer grow while it is read.
 func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes []int, epochs []int64) error {
 	self := getSelf(view)
+	value := wire.Append(nil, formatVersion, &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
 	for _, index := range indexes {
 		key := formatKey(ownerPrefix, index)
 		transactions = append(transactions, kv.Transaction{
 			Conditions: []kv.Condition{{Key: key, Revision: epochs[index]}},
-			Puts:       []kv.Entry{{Key: key, Value: wire.Append(nil, formatVersion, &self)}},
+			Puts:       []kv.Entry{{Key: key, Value: value}},
 		})
 	}
-	results, epoch, err := m.options.Store.Commit(ctx, transactions...)
+	results, revision, err := m.options.Store.Commit(ctx, transactions...)
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	var claimed []int
 	for position, index := range indexes {
-		if results[1+position].Succeeded {
-			claimed = append(claimed, index)
-			group.Go(func() error { return m.loadShard(ctx, index, epoch) })
+		owner := kv.Entry{Value: value, Revision: revision}
+		if result := results[1+position]; !result.Succeeded {
+			owner = result.Actual[0]
+		}
+		// The answer may be that of a hedged duplicate, which finds the claim already applied. An epoch
+		// is loaded only once, because a commit of its first use may still be in flight.
+		if bytes.Equal(owner.Value, value) && owner.Revision > m.loadedEpochs[index] {
+			claimed, m.loadedEpochs[index] = append(claimed, index), owner.Revision
+			group.Go(func() error { return m.loadShard(ctx, index, owner.Revision) })
 		}
 	}
 	if err := group.Wait(); err != nil || len(claimed) == 0 {
 		return err
 	}
 	m.metrics.claims.Add(float64(len(claimed)))
-	m.options.Logger.Info("claimed shards", "shards", claimed, "epoch", epoch)
+	m.options.Logger.Info("claimed shards", "shards", claimed, "revision", revision)
 	return nil
 }
 
