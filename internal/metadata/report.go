@@ -92,7 +92,7 @@ type poller struct {
 	mutex  sync.Mutex
 	latest reports
 	errors map[string]error
-	// roundTrips holds, for each reachable member, the duration of the faster of its last two polls.
+	// roundTrips holds, for each other reachable member, the duration of the faster of its last two polls.
 	roundTrips map[string]time.Duration
 }
 
@@ -189,6 +189,7 @@ func (p *poller) getQuorumRoundTrip() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	roundTrips, index := slices.Sorted(maps.Values(p.roundTrips)), len(p.options.Members)/2
+	roundTrips = slices.Insert(roundTrips, 0, 0) // This member's own answer.
 	if index >= len(roundTrips) {
 		return reportTimeout
 	}
