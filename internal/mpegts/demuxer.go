@@ -61,7 +61,7 @@ func (d *Demuxer) Write(data []byte) (int, error) {
 		}
 	}
 	d.partialSize = copy(d.partial[:], data)
-	if d.partialSize > 0 && data[0] != syncByte {
+	if d.partialSize > 0 && data[0] != SyncByte {
 		return 0, d.newSyncError(data[0])
 	}
 	return size, nil
@@ -80,12 +80,12 @@ func (d *Demuxer) Flush() error {
 }
 
 func (d *Demuxer) newSyncError(value byte) error {
-	return fmt.Errorf("%w: byte %d is 0x%02x, expected the sync byte 0x%02x", ErrNotMPEGTS, d.offset, value, syncByte)
+	return fmt.Errorf("%w: byte %d is 0x%02x, expected the sync byte 0x%02x", ErrNotMPEGTS, d.offset, value, SyncByte)
 }
 
 func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 	const errorFlag, startFlag, adaptationFlag, payloadFlag = 0x80, 0x40, 0x20, 0x10
-	if packet[0] != syncByte {
+	if packet[0] != SyncByte {
 		return d.newSyncError(packet[0])
 	}
 	d.offset += PacketSize

@@ -51,7 +51,7 @@ func Mux(buffer []byte, stream Stream) []byte {
 }
 
 func appendTable(buffer []byte, pid PID, counter uint8, section []byte) []byte {
-	buffer = append(buffer, syncByte, 0x40|byte(pid.Number>>8), byte(pid.Number), 0x10|counter&counterMask, 0)
+	buffer = append(buffer, SyncByte, 0x40|byte(pid.Number>>8), byte(pid.Number), 0x10|counter&counterMask, 0)
 	return append(append(buffer, section...), stuffing[:maxPayloadSize-1-len(section)]...)
 }
 
@@ -127,7 +127,7 @@ func (m *trackMuxer) appendPES(buffer []byte) []byte {
 	for startFlag := byte(0x40); packetCount > 0; packetCount-- {
 		size := min(capacity, remainingSize-(packetCount-1))
 		remainingSize -= size
-		buffer = append(buffer, syncByte, startFlag|byte(m.pid.Number>>8), byte(m.pid.Number), 0x10|m.pid.FirstCounter&counterMask)
+		buffer = append(buffer, SyncByte, startFlag|byte(m.pid.Number>>8), byte(m.pid.Number), 0x10|m.pid.FirstCounter&counterMask)
 		m.pid.FirstCounter++
 		if size < maxPayloadSize {
 			buffer = append(appendAdaptationField(buffer, fields, maxPayloadSize-len(header)-size), header...)

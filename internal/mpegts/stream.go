@@ -12,6 +12,8 @@ import (
 const (
 	// PacketSize is the size of a transport packet in bytes.
 	PacketSize = 188
+	// SyncByte starts every transport packet.
+	SyncByte = 0x47
 	// TicksPerSecond is the rate of the clock of all timestamps.
 	TicksPerSecond = 90_000
 	// TimestampMask reduces a timestamp to the 33 bits that a stream carries.
@@ -19,7 +21,6 @@ const (
 	// MaxFrameSize is the largest video access unit in bytes.
 	MaxFrameSize = 8 << 20
 
-	syncByte       = 0x47
 	maxPayloadSize = PacketSize - 4
 	counterMask    = 0x0f
 	patPID         = 0

@@ -2,14 +2,11 @@
 package srt
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"net/http"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +17,9 @@ const (
 	// receiveBufferSize is requested for the UDP socket that all callers share. The kernel caps it at
 	// net.core.rmem_max.
 	receiveBufferSize = 16 << 20
+	// minLatency is how long a lost packet can be retransmitted, unless the caller asks for longer.
+	// With SRT's default of 120 ms, a brief pause of the server or the network damages frames.
+	minLatency = time.Second
 )
 
 // Listener accepts SRT callers on one UDP socket.
@@ -32,7 +32,7 @@ type Listener struct {
 func Listen(address string) (*Listener, error) {
 	hook := &shutdownHook{Logger: gosrt.NewLogger(nil)}
 	config := gosrt.DefaultConfig()
-	config.Logger = hook
+	config.Logger, config.ReceiverLatency = hook, minLatency
 	config.ListenerControl = func(_, _ string, raw syscall.RawConn) error {
 		var err error
 		controlErr := raw.Control(func(descriptor uintptr) {
@@ -102,8 +102,13 @@ type Request struct {
 	hook    *shutdownHook
 }
 
-// Reject refuses the caller. SRT's access control codes are 1000 plus an HTTP status.
-func (r *Request) Reject(httpStatus int) { r.request.Reject(gosrt.RejectionReason(1000 + httpStatus)) }
+// Reject refuses the caller. SRT's access control codes are 1000 plus an HTTP status, but 410 has none.
+func (r *Request) Reject(httpStatus int) {
+	if httpStatus == http.StatusGone {
+		httpStatus = http.StatusNotFound
+	}
+	r.request.Reject(gosrt.RejectionReason(1000 + httpStatus))
+}
 
 // Accept completes the handshake.
 func (r *Request) Accept() (*Conn, error) {
@@ -111,69 +116,5 @@ func (r *Request) Accept() (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("complete SRT handshake: %w", err)
 	}
-	conn := &Conn{conn: inner, hook: r.hook}
-	r.hook.conns.Store(inner.SocketId(), conn)
-	return conn, nil
-}
-
-// Conn is the byte stream of one caller.
-type Conn struct {
-	conn        gosrt.Conn
-	hook        *shutdownHook
-	hasShutDown atomic.Bool
-	packetCount atomic.Uint64 // Taken from gosrt so far.
-	unread      bytes.Buffer
-}
-
-// Read returns io.EOF only after the caller's shutdown message.
-func (c *Conn) Read(buffer []byte) (int, error) {
-	for c.unread.Len() == 0 {
-		packet, err := c.conn.ReadPacket()
-		if errors.Is(err, io.EOF) && !c.hasShutDown.Load() {
-			return 0, errors.New("SRT connection timed out or was closed")
-		} else if err != nil {
-			return 0, err
-		}
-		c.unread.Write(packet.Data())
-		packet.Decommission()
-		c.packetCount.Add(1)
-	}
-	return c.unread.Read(buffer)
-}
-
-// waitUntilDrained returns once Read has taken every packet that arrived, or shortly before gosrt's
-// peer idle timeout of 5 s would close the connection anyway.
-func (c *Conn) waitUntilDrained() {
-	const pollInterval, timeout = 20 * time.Millisecond, 4500 * time.Millisecond
-	var statistics gosrt.Statistics
-	c.conn.Stats(&statistics)
-	for deadline := time.Now().Add(timeout); c.packetCount.Load() < statistics.Accumulated.PktRecvUnique && time.Now().Before(deadline); {
-		time.Sleep(pollInterval)
-	}
-}
-
-// Close tells the caller to stop and unblocks Read. It may be called more than once.
-func (c *Conn) Close() error {
-	c.hook.conns.CompareAndDelete(c.conn.SocketId(), c)
-	return c.conn.Close()
-}
-
-// shutdownHook delays gosrt's reaction to a shutdown message.
-//
-// gosrt holds each packet for the negotiated latency and discards what it holds on shutdown, which
-// loses the last frames of every broadcast. It offers no linger option, but it logs the message
-// synchronously, on that connection's own goroutine, before it acts on it.
-type shutdownHook struct {
-	gosrt.Logger
-	conns sync.Map // From socket ID to *Conn.
-}
-
-func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() string) {
-	if topic != "control:recv:shutdown:dump" {
-		return
-	}
-	value, _ := h.conns.Load(socketID)
-	if conn, isOpen := value.(*Conn); isOpen && !conn.hasShutDown.Swap(true) {
-		conn.waitUntilDrained()
-	}
+	return newConn(inner, r.hook), nil
 }
