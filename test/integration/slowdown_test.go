@@ -27,12 +27,12 @@ func TestHostSlowdown(t *testing.T) {
 		t.Skip("pass -slowdown-cpus to measure")
 	}
 	c := startCluster(t, localcluster.Options{Encoder: config.EncoderFFmpeg}, func(configuration *config.Config) {
-		configuration.Ladder = config.NewDefault().Ladder
-		configuration.ShardCount = 1 // One server has all jobs for the only worker.
+		configuration.Ladder = config.NewDefault().Ladder[1:2] // The lowest rendition is never shed.
+		configuration.ShardCount = 1                           // One server has all jobs for the only worker.
 	})
 	generator := c.startFFmpeg("generator", "-f lavfi -i testsrc2=size=1920x1080:rate=60 -t 8 -pix_fmt yuv420p -c:v libx264 -preset veryfast -b:v 6M -g 120", c.getPath("source.ts"))
 	c.waitUntil("the source is generated", func() bool { return !generator.IsRunning() })
-	for index := range 5 {
+	for index := range 12 {
 		name := fmt.Sprintf("channel-%d", index)
 		c.startProcess("push", "env", "SPARECAST_STREAM_KEY="+c.createChannel(name), binaryPath, "push", name, c.getPath("source.ts"), "--loop", "--server", c.GetURLs()[0])
 	}
