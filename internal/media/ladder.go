@@ -95,10 +95,25 @@ func (o Output) CountPixels(frameCount int) int64 {
 // before the first rendition whose pixel rate would not be below the source's, or that would
 // repeat the previous output. The aspect ratio is kept, and nothing is upscaled.
 func (l Ladder) Fit(source Format) []Output {
+	outputs, reachesSource := l.fit(source)
+	if reachesSource {
+		return outputs[:len(outputs)-1]
+	}
+	return outputs
+}
+
+// FitUpToSource is Fit, followed by an output of the source's own size and frame rate if the ladder
+// reaches that. It is for a source that viewers cannot play as it is.
+func (l Ladder) FitUpToSource(source Format) []Output {
+	outputs, _ := l.fit(source)
+	return outputs
+}
+
+func (l Ladder) fit(source Format) (outputs []Output, reachesSource bool) {
 	// frameRateTolerance keeps a measured 30.3 fps from being halved for a 30 fps rendition.
 	const frameRateTolerance = 1.1
 	longSide, shortSide := float64(max(source.Width, source.Height)), float64(min(source.Width, source.Height))
-	outputs := make([]Output, 0, len(l))
+	outputs = make([]Output, 0, len(l))
 	for _, r := range l {
 		scale := min(1, float64(r.Width)/longSide, float64(r.Height)/shortSide)
 		output := Output{
@@ -107,12 +122,14 @@ func (l Ladder) Fit(source Format) []Output {
 			FrameDivisor: max(1, int(math.Ceil(source.FrameRate/(r.FrameRate*frameRateTolerance)))),
 			Bitrate:      r.Bitrate,
 		}
-		if scale == 1 && (output.FrameDivisor == 1 || endsWithSameVideo(outputs, output)) {
+		if scale == 1 && endsWithSameVideo(outputs, output) {
 			break
 		}
-		outputs = append(outputs, output)
+		if outputs = append(outputs, output); scale == 1 && output.FrameDivisor == 1 {
+			return outputs, true
+		}
 	}
-	return outputs
+	return outputs, false
 }
 
 func scaleDimension(length int, scale float64) int {

@@ -53,11 +53,20 @@ func (c *Channel) ProposeSource(source Source, admit AdmitFunc) (Receipt, []Reco
 	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
-	if outputs := c.settings.Ladder.Fit(source.Info.Format); len(outputs) > 0 {
+	if outputs := c.fitLadder(&source.Info); len(outputs) > 0 {
 		record.outputCount, record.admittedCount = len(outputs), min(admit(outputs), len(outputs))
 	}
 	c.hasRequestRecord, c.wakeAt = true, 0
 	return Receipt{Sequence: sequence}, []Record{{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}}, nil
+}
+
+// fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent
+// segments, so a rendition of the source's own size stands in for it.
+func (c *Channel) fitLadder(info *media.SegmentInfo) []media.Output {
+	if info.Dependent || c.hasDependentSegment() {
+		return c.settings.Ladder.FitUpToSource(info.Format)
+	}
+	return c.settings.Ladder.Fit(info.Format)
 }
 
 func (c *Channel) findReceipt(source *Source) (Receipt, error) {

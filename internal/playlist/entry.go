@@ -95,7 +95,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 	for _, earlier := range c.findPreroll(s) {
 		preroll = append(preroll, earlier.Object)
 	}
-	outputs := c.settings.Ladder.Fit(s.Info.Format)
+	outputs := c.settings.Ladder.FitUpToSource(s.Info.Format)
 	jobs := make([]job.Job, 0, s.admittedCount)
 	for rendition, output := range outputs[:min(s.admittedCount, len(outputs))] {
 		if e := &s.entries[rendition]; e.state == open {

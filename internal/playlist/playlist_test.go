@@ -265,3 +265,16 @@ func TestBurstIsLimitedAndStaysListed(t *testing.T) {
 	_, _ = o.upload(o.newSource("a", maxWindowLength), 1) // This refusal trims the window.
 	o.save(o.newSource("a", maxWindowLength), 1)
 }
+
+func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
+	o := newOwner(t)
+	for index, expectedJobCount := range []int{3, 4, 4} {
+		source := o.newSource("a", int64(index))
+		source.Info.Width, source.Info.Height, source.Info.FrameRate, source.Info.Dependent = 1280, 720, 30, index == 1
+		o.save(source, 4)
+		require.Len(t, o.GetJobs(int64(index)), expectedJobCount)
+	}
+	master := string(o.RenderMultivariant(ViewFilled))
+	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\"\n720p60/filled.m3u8")
+	require.NotContains(t, master, "source/")
+}

@@ -111,7 +111,7 @@ func (c *Channel) RenderMultivariant(view View) []byte {
 	}
 	// Players freeze when they switch to a segment that starts inside a GOP, and video.js on each
 	// such segment. So viewers are not offered a source that has them.
-	outputs := c.settings.Ladder.Fit(info.Format)
+	outputs := c.fitLadder(info)
 	if view == ViewGaps || len(outputs) == 0 || !c.hasDependentSegment() {
 		appendVariant(media.SourceName, info.Format, c.broadcast.peakBitrates[0])
 	}
