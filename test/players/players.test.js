@@ -186,7 +186,7 @@ const matrix = [
   ['worker-killed', 60, slowWorkers],
 ];
 
-const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 6));
+const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 12));
 test('players', {concurrency}, (t) => Promise.all(matrix.map(([caseName, keyframeInterval, workers, usesEdge]) => {
   const name = `${caseName}-gop${keyframeInterval}`;
   return name.match(process.env.CASES ?? '') && t.test(name, (t) => runCase(t, {play: cases[caseName], keyframeInterval, workers, usesEdge}));
