@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"os/exec"
 	"slices"
 	"strings"
@@ -62,11 +63,11 @@ var inputCases = map[string]inputCase{
 	"50 fps":                 {clips: []clip{{seconds: 8, rate: "50", options: "-g 100"}}, segments: "4.0 4.0", format: "160x90@50 mp4a.40.2"},
 	"59.94 fps":              {clips: []clip{{seconds: 8, rate: "60000/1001", options: "-g 120"}}, segments: "4.0 4.0", format: "160x90@59.94 mp4a.40.2"},
 	"variable frame rate": {
-		clips:    []clip{{seconds: 8, options: "-vf select='mod(n,7)-3' -vsync vfr -bf 0 -g 999 -force_key_frames 0,4"}},
+		clips:    []clip{{seconds: 8, options: "-vf select='mod(n,7)-3' -fps_mode vfr -bf 0 -g 999 -force_key_frames 0,4"}},
 		segments: "4.0 4.0",
 	},
 	"2 s of dropped frames": {
-		clips:    []clip{{seconds: 8, options: "-vf select='not(between(t,1,3))' -vsync vfr -g 999 -force_key_frames 0,4"}},
+		clips:    []clip{{seconds: 8, options: "-vf select='not(between(t,1,3))' -fps_mode vfr -g 999 -force_key_frames 0,4"}},
 		segments: "4.0 4.0",
 	},
 	"passing 2^24 ms":      {clips: []clip{{seconds: 9, options: "-output_ts_offset 16771"}}, segments: "4.0 4.0 1.0"},
@@ -76,7 +77,7 @@ var inputCases = map[string]inputCase{
 	"jump backward":        {clips: []clip{{seconds: 5, options: "-output_ts_offset 3600"}, {seconds: 5}}, segments: "4.0 1.0 |4.0 1.0", isSpliced: true},
 	"jump backward by 2 s": {clips: []clip{{seconds: 5}, {seconds: 5, options: "-output_ts_offset 3"}}, segments: "4.0 1.0 |4.0 1.0", isSpliced: true},
 	"jump before the encoder": {
-		clips:    []clip{{seconds: 11, options: "-an -vf setpts='PTS+100/TB*gte(T,6)' -vsync passthrough"}},
+		clips:    []clip{{seconds: 11, options: "-an -vf setpts='PTS+100/TB*gte(T,6)' -fps_mode passthrough"}},
 		segments: "4.0 2.0 |4.0 1.0", format: "160x90@30 ",
 	},
 	"no audio":        {clips: []clip{{seconds: 5, options: "-an"}}, segments: "4.0 1.0", format: "160x90@30 "},
@@ -177,6 +178,23 @@ func (c inputCase) compareFrames(t *testing.T, input, output *mpegtstest.Recorde
 	}
 }
 
+// SRT and relayed UDP deliver streams with missing transport packets.
+func TestLostPacketsDoNotEndAStream(t *testing.T) {
+	t.Parallel()
+	input := encodeClips(t, clip{seconds: 20, options: "-g 30 -crf 20"})
+	for seed := range uint64(30) {
+		random, server := rand.New(rand.NewPCG(seed, 0)), startServer(t)
+		client := dialPOST(t, server)
+		for payload := range slices.Chunk(input, 7*mpegts.PacketSize) {
+			if random.IntN(20) > 0 {
+				client.send(payload)
+			}
+		}
+		client.end()
+		require.GreaterOrEqual(t, len(server.waitForDisconnect(t, cleanEnd).saved), 4)
+	}
+}
+
 func TestRTMPTimestampsWrap(t *testing.T) {
 	t.Parallel()
 	expected := inputCases["keyframes every 2 s"]
@@ -196,7 +214,7 @@ func publishWithFFmpeg(t *testing.T, server *testServer, protocol, arguments str
 	output := map[string][]string{
 		"mpegts": {"-f", "mpegts", "-headers", "Authorization: Bearer " + streamKey + "\r\n", server.httpURL + "/v1/ingest/" + channelName},
 		"rtmp":   {"-f", "flv", "rtmp://" + server.rtmpAddress + "/live/" + streamKey},
-		"rtmps":  {"-f", "flv", "rtmps://" + server.rtmpsAddress + "/live/" + streamKey},
+		"rtmps":  {"-f", "flv", "-tls_verify", "0", "rtmps://" + server.rtmpsAddress + "/live/" + streamKey},
 		// Without linger, libsrt discards the packets that it has not sent when FFmpeg exits.
 		"srt": {"-f", "mpegts", "srt://" + server.srtAddress + "?linger=2&streamid=" + streamKey},
 	}[protocol]

@@ -70,7 +70,7 @@ func RunFFmpeg(t testing.TB, input []byte, arguments string) []byte {
 // CountDecodedFrames decodes both tracks with FFmpeg and returns the number of video frames.
 func CountDecodedFrames(t testing.TB, data []byte) int {
 	t.Helper()
-	checksums := RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -vsync passthrough -enc_time_base:v 1:90000 -f framecrc -")
+	checksums := RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -fps_mode passthrough -enc_time_base:v 1:90000 -f framecrc -")
 	return bytes.Count(checksums, []byte("\n0,"))
 }
 
