@@ -56,14 +56,14 @@ func hashSecret(secret string) string {
 // FindChannel returns an enabled channel. Otherwise the error is channel.ErrNotFound, or
 // channel.ErrGone if the channel is disabled or was deleted within tombstoneLifetime.
 func (r *Registry) FindChannel(ctx context.Context, name string) (channel.Channel, error) {
-	return readOptimistically(ctx, r, func() (channel.Channel, error) { return r.mirror.channels.get(name).toEnabledChannel() })
+	return readRecent(ctx, r, func() (channel.Channel, error) { return r.mirror.channels.get(name).toEnabledChannel() })
 }
 
 // AuthenticatePublisher is FindChannel for the holder of the channel's stream key. With
 // channel.ErrInvalidKey it also returns the channel, so that the refusal can be recorded.
 func (r *Registry) AuthenticatePublisher(ctx context.Context, channelName, streamKey string) (channel.Channel, error) {
 	keyHash := hashSecret(streamKey)
-	return readOptimistically(ctx, r, func() (channel.Channel, error) {
+	return readRecent(ctx, r, func() (channel.Channel, error) {
 		record := r.mirror.channels.get(channelName)
 		found, err := record.toEnabledChannel()
 		if err == nil && record.KeyHash != keyHash {
@@ -76,7 +76,7 @@ func (r *Registry) AuthenticatePublisher(ctx context.Context, channelName, strea
 // FindChannelByKey returns the enabled channel with this stream key, channel.ErrGone or channel.ErrInvalidKey.
 func (r *Registry) FindChannelByKey(ctx context.Context, streamKey string) (channel.Channel, error) {
 	keyHash := hashSecret(streamKey)
-	return readOptimistically(ctx, r, func() (channel.Channel, error) {
+	return readRecent(ctx, r, func() (channel.Channel, error) {
 		if name := r.mirror.keyOwners.get(keyHash); name != nil {
 			if record := r.mirror.channels.get(*name); record.exists() && record.KeyHash == keyHash {
 				return record.toEnabledChannel()

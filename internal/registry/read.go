@@ -9,6 +9,10 @@ const (
 	readTimeout = 3 * time.Second
 	// minBarrierInterval bounds the load that wrong names and keys can put on the store.
 	minBarrierInterval = 5 * time.Millisecond
+	// maxStaleness is how long after a ban a lookup may still return the channel. It exceeds
+	// refreshInterval by more than an election.
+	maxStaleness    = 2 * time.Second
+	refreshInterval = 400 * time.Millisecond
 )
 
 // barrier is one linearizable read of the head, shared by the callers that arrived before it started.
@@ -49,7 +53,7 @@ func readCurrent[T any](ctx context.Context, r *Registry, read func() (T, error)
 	if err := r.WaitUntilLoaded(ctx); err != nil {
 		return result, err
 	}
-	shared := r.joinBarrier()
+	start, shared := time.Now(), r.joinBarrier()
 	if err := waitForSignal(ctx, shared.done); err != nil {
 		return result, err
 	}
@@ -59,6 +63,7 @@ func readCurrent[T any](ctx context.Context, r *Registry, read func() (T, error)
 	if err := r.mirror.waitForHead(ctx, shared.headRevision); err != nil {
 		return result, err
 	}
+	r.confirmedAt.Store(&start) // Any such instant is true, so the order of concurrent stores does not matter.
 	r.mirror.mutex.RLock()
 	defer r.mirror.mutex.RUnlock()
 	return read()
@@ -70,4 +75,18 @@ func readOptimistically[T any](ctx context.Context, r *Registry, read func() (T,
 		return result, nil
 	}
 	return readCurrent(ctx, r, read)
+}
+
+// readRecent is readOptimistically, except that the result includes every write that completed more
+// than maxStaleness ago, also on a server that is cut off or has just been paused.
+func readRecent[T any](ctx context.Context, r *Registry, read func() (T, error)) (T, error) {
+	if confirmedAt := r.confirmedAt.Load(); confirmedAt == nil || time.Since(*confirmedAt) >= maxStaleness {
+		return readCurrent(ctx, r, read)
+	}
+	return readOptimistically(ctx, r, read)
+}
+
+// refresh keeps readRecent from having to wait. A failure shows there.
+func (r *Registry) refresh(ctx context.Context) {
+	_, _ = readCurrent(ctx, r, func() (struct{}, error) { return struct{}{}, nil })
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -58,6 +59,8 @@ type Registry struct {
 	barrierMutex sync.Mutex
 	nextBarrier  *barrier      // Its read has not started.
 	hasBarrier   chan struct{} // Holds one element while nextBarrier is set.
+	// The mirror includes every write that completed before confirmedAt.
+	confirmedAt atomic.Pointer[time.Time]
 
 	liveIDs sync.Map // channel.ID.String() of each live channel.
 }
@@ -93,6 +96,7 @@ func (r *Registry) Run(ctx context.Context) {
 		})
 	})
 	group.Go(func() { r.runBarriers(ctx) })
+	group.Go(func() { runPeriodically(ctx, refreshInterval, r.refresh) })
 	group.Go(func() { r.runWrites(ctx) })
 	group.Go(func() { runPeriodically(ctx, statusFlushInterval, r.flushStatuses) })
 	group.Go(func() { runPeriodically(ctx, tombstoneLifetime/4, r.deleteExpiredTombstones) })

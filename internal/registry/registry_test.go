@@ -103,6 +103,7 @@ func TestLaggingServerAcceptsNewChannelsKeysAndTokens(t *testing.T) {
 
 func TestPartitionedServerAnswersHitsAndNeverRefusesMisses(t *testing.T) {
 	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, b testServer) {
+		time.Sleep(refreshInterval)
 		known := a.putChannel(t, "known", ChannelUpdate{})
 		b.client.SetPartitioned(true)
 		a.putChannel(t, "new", ChannelUpdate{})
@@ -113,6 +114,21 @@ func TestPartitionedServerAnswersHitsAndNeverRefusesMisses(t *testing.T) {
 		require.ErrorIs(t, b.DeleteChannel(t.Context(), "new"), kv.ErrUnavailable)
 		b.client.SetPartitioned(false)
 		require.NoError(t, b.DeleteChannel(t.Context(), "new"))
+	})
+}
+
+func TestLaggingServerStopsReturningABannedChannel(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, b testServer) {
+		created := a.putChannel(t, "news", ChannelUpdate{})
+		time.Sleep(time.Minute)
+		b.client.SetWatchPaused(true)
+		a.putChannel(t, "news", ChannelUpdate{Disabled: new(true)})
+		require.NoError(t, getError(b.FindChannel(t.Context(), "news")))
+		time.Sleep(maxStaleness)
+		require.ErrorIs(t, getError(b.FindChannel(t.Context(), "news")), kv.ErrUnavailable)
+		require.ErrorIs(t, getError(b.AuthenticatePublisher(t.Context(), "news", created.StreamKey)), kv.ErrUnavailable)
+		b.client.SetWatchPaused(false)
+		require.ErrorIs(t, getError(b.FindChannel(t.Context(), "news")), channel.ErrGone)
 	})
 }
 
