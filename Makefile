@@ -1,4 +1,4 @@
-.PHONY: build demo test test-faults-short test-faults test-players test-dashboard test-install update-hls lint smoke bench-peers install install-files dist clean
+.PHONY: build demo test test-faults-short test-faults test-players test-dashboard test-install audit update-hls lint smoke bench-peers install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -16,6 +16,11 @@ demo: build
 
 test:
 	go test ./...
+
+# Checks the documented promises with independent clients. It takes about 5 minutes and 8 cores.
+AUDIT_SEED ?= 1
+audit:
+	go test ./test/audit -count=1 -timeout 20m -parallel 4 -v -audit -audit.seed $(AUDIT_SEED)
 
 # Needs Node.js, Chromium, FFmpeg, mpv, GStreamer and nginx; see docs/players.md.
 PLAYER_TESTS ?= measure edge players watch fullsize

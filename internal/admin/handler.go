@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -24,8 +25,11 @@ const (
 	maxBulkBodySize = 128 << 20
 )
 
-// requestTimeout bounds a request from its headers to the end of its response.
-const requestTimeout = 5 * time.Minute
+// responseTimeout bounds a request from its headers to the end of its response. A restore needs
+// longer than the listener allows by default.
+const responseTimeout = 5 * time.Minute
+
+var errBodyTimeout = errors.New("request body arrived too slowly")
 
 // Describer asks a channel's owner for its recent segments.
 type Describer interface {
@@ -75,9 +79,7 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"POST /v1/restore":                       h.restoreBackup,
 	} {
 		router.HandleFunc(pattern, h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
-			// These fail only on a writer without a connection.
-			controller, deadline := http.NewResponseController(w), time.Now().Add(requestTimeout)
-			_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
 			switch status, body, err := serve(r); {
 			case err != nil:
 				writeError(w, err)
@@ -115,6 +117,8 @@ func writeError(w http.ResponseWriter, err error) {
 		status, err = http.StatusRequestEntityTooLarge, fmt.Errorf("request body exceeds %d bytes", tooLarge.Limit)
 	}
 	switch {
+	case errors.Is(err, errBodyTimeout):
+		status = http.StatusRequestTimeout
 	case errors.Is(err, registry.ErrInvalidArgument):
 		status = http.StatusBadRequest
 	case errors.Is(err, registry.ErrNotFound), errors.Is(err, channel.ErrNotFound):
@@ -127,8 +131,13 @@ func writeError(w http.ResponseWriter, err error) {
 
 // decodeBody reads one JSON value and rejects unknown fields. An empty body equals {}.
 func decodeBody[T any](r *http.Request, maxSize int64) (body T, err error) {
+	if r.ContentLength > maxSize {
+		return body, &http.MaxBytesError{Limit: maxSize}
+	}
 	data, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxSize))
-	if err != nil {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return body, errBodyTimeout
+	} else if err != nil {
 		return body, err
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))

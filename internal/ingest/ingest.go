@@ -72,7 +72,7 @@ type Options struct {
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.
 	MaxConnections int
-	// MaxBitrate is the limit for one MPEG-TS segment, in bits per second.
+	// MaxBitrate is the limit for one segment, in bits per second.
 	MaxBitrate int
 	// IdleTimeout disconnects a stream that delivers no frame for this long.
 	IdleTimeout time.Duration

@@ -87,7 +87,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target chan
 // inspectUpload validates an MPEG-TS body and completes u from it.
 func (s *Service) inspectUpload(u *upload, data []byte) error {
 	if u.source.Info.Opaque {
-		return nil
+		return s.checkBitrate(len(data), u.source.Info.Duration)
 	}
 	inspection, err := mpegts.Inspect(data, u.exactDuration)
 	if err != nil {

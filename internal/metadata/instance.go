@@ -24,6 +24,7 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.uber.org/zap"
 	"golang.org/x/crypto/bcrypt"
+	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 )
@@ -37,6 +38,12 @@ const (
 )
 
 var errStopped = errors.New("etcd has stopped")
+
+// Limits of each etcd listener. A server opens only a few connections to each member.
+const (
+	handshakeTimeout = 10 * time.Second
+	maxConnections   = 4096
+)
 
 // instance is one run of the embedded etcd member. It owns its listeners instead of using package
 // embed, so that it can be cut off from its peers even when etcd is deadlocked after a failure.
@@ -112,7 +119,8 @@ func startInstance(g *guard, options *Options, id memberID, directory string) (*
 	i.observe()
 	i.server.Start()
 	i.kv = v3rpc.NewQuotaKVServer(i.server)
-	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
+	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}))
 	peerHandler := etcdhttp.NewPeerHandler(g.logger, i.server)
 	i.peers = &http.Server{
@@ -143,7 +151,7 @@ func openListeners(options *Options) (peers, clients net.Listener, err error) {
 	if clients, err = net.Listen("tcp", options.ClientListenAddress); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the etcd client listener: %w", err), peers.Close())
 	}
-	return peers, clients, nil
+	return netutil.LimitListener(peers, maxConnections), netutil.LimitListener(clients, maxConnections), nil
 }
 
 // close disconnects the member and reports whether etcd has released its files.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/playlist"
@@ -58,7 +59,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	header["Etag"] = []string{`"` + strconv.FormatUint(refs[len(refs)-1].Checksum, 16) + `"`}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(segmentWriteTimeout)) // Both HTTP versions support it.
 	if isPartialOrConditional(r) {
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(segment.Bytes()))
+		http.ServeContent(&errorRewriter{ResponseWriter: w}, r, "", time.Time{}, bytes.NewReader(segment.Bytes()))
 	} else {
 		// ServeContent would copy the bytes and send them 32 KiB at a time.
 		_ = socket.WriteBody(w, r, segment.Bytes()) // A failure means that the client has disconnected.
@@ -110,4 +111,26 @@ func (o *Origin) readSegment(ctx context.Context, refs []object.Ref) (*buffer.Bu
 
 func isPartialOrConditional(r *http.Request) bool {
 	return r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil
+}
+
+// errorRewriter turns the errors of http.ServeContent into the API's, which no cache stores.
+type errorRewriter struct {
+	http.ResponseWriter
+	hasFailed bool
+}
+
+func (w *errorRewriter) WriteHeader(status int) {
+	if w.hasFailed = status >= http.StatusBadRequest; !w.hasFailed {
+		w.ResponseWriter.WriteHeader(status)
+		return
+	}
+	w.Header().Del("Cache-Control")
+	httpapi.WriteError(w.ResponseWriter, status, errors.New("segment does not satisfy the header Range or If-Match"))
+}
+
+func (w *errorRewriter) Write(data []byte) (int, error) {
+	if w.hasFailed {
+		return len(data), nil
+	}
+	return w.ResponseWriter.Write(data)
 }

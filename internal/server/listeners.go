@@ -15,9 +15,13 @@ import (
 )
 
 const (
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 16 << 10
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// bodyTimeout and responseTimeout count from the end of a client's request header. A handler
+	// whose request lasts longer, such as a stream, replaces the deadlines.
+	bodyTimeout     = 30 * time.Second
+	responseTimeout = time.Minute
+	maxHeaderBytes  = 16 << 10
 	// maxClientStreams lets a cache hold many blocking reloads on one HTTP/2 connection.
 	maxClientStreams = 2000
 	// shutdownTimeout is how long requests in progress may take once the server stops.
@@ -33,12 +37,27 @@ func (s *server) listen() error {
 	addresses := s.config.Listen
 	return errors.Join(
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
-		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.newPublicHandler()),
-		s.serveHTTP("viewer", addresses.Viewer, nil, maxClientStreams, s.newViewerHandler()),
+		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, setDeadlines(s.newPublicHandler())),
+		s.serveHTTP("viewer", addresses.Viewer, nil, maxClientStreams, setDeadlines(s.newViewerHandler())),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
 		s.serveSRT(addresses.SRT),
 	)
+}
+
+// setDeadlines keeps a client that stops sending or reading from holding its connection. It also
+// bounds the rest of a refused body, which net/http reads before it sends the response.
+func setDeadlines(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Either call fails only on a closed connection.
+		if r.ContentLength != 0 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+		}
+		if r.ProtoMajor == 1 { // HTTP/2 has WriteByteTimeout.
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout))
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // openListener returns nil for an empty address.
@@ -62,7 +81,6 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	// Bodies have no common time limit, because streams and worker sessions last for hours. Each handler sets its own.
 	httpServer := &http.Server{
 		Handler: handler, TLSConfig: tlsConfig.Clone(), Protocols: &protocols, ConnContext: socket.AddConnToContext,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: idleTimeout},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -73,7 +74,14 @@ func (s *server) newViewerHandler() http.Handler {
 func newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		httpapi.WriteError(w, http.StatusNotFound, fmt.Errorf("no route for %.16s %.120q", r.Method, r.URL.Path))
+		status := http.StatusNotFound
+		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+			if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); strings.HasPrefix(pattern, method) {
+				w.Header().Add("Allow", method)
+				status = http.StatusMethodNotAllowed
+			}
+		}
+		httpapi.WriteError(w, status, fmt.Errorf("no route for %.16s %.120q", r.Method, r.URL.Path))
 	})
 	return mux
 }

@@ -8,39 +8,32 @@ import (
 
 type listener struct {
 	*net.TCPListener
-	slots  chan struct{}
-	closed context.Context
-	cancel context.CancelFunc
+	slots chan struct{}
 }
 
-// Listen returns a listener that yields *Conn, and stops accepting while maxConnections are open.
+// Listen returns a listener that yields *Conn. While maxConnections are open it closes each new
+// connection, so that its client tries another server instead of waiting in the backlog.
 func Listen(address string, maxConnections int) (net.Listener, error) {
 	inner, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{TCPListener: inner.(*net.TCPListener), slots: make(chan struct{}, maxConnections)}
-	l.closed, l.cancel = context.WithCancel(context.Background())
-	return l, nil
+	return &listener{TCPListener: inner.(*net.TCPListener), slots: make(chan struct{}, maxConnections)}, nil
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	select {
-	case l.slots <- struct{}{}:
-	case <-l.closed.Done():
-		return nil, net.ErrClosed
+	for {
+		conn, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case l.slots <- struct{}{}:
+			return newConn(conn, func() { <-l.slots }), nil
+		default:
+			conn.Close()
+		}
 	}
-	conn, err := l.AcceptTCP()
-	if err != nil {
-		<-l.slots
-		return nil, err
-	}
-	return newConn(conn, func() { <-l.slots }), nil
-}
-
-func (l *listener) Close() error {
-	l.cancel()
-	return l.TCPListener.Close()
 }
 
 type connKey struct{}

@@ -2,7 +2,6 @@ package socket
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -99,27 +98,31 @@ func TestIncompleteBodyEndsWithItsConnectionOrDeadline(t *testing.T) {
 	})
 }
 
-func TestListenerWaitsForAFreeSlot(t *testing.T) {
+func TestListenerClosesConnectionsAboveItsLimit(t *testing.T) {
 	listener, err := Listen("127.0.0.1:0", 1)
 	require.NoError(t, err)
-	for range 3 {
+	dial := func() net.Conn {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
-		defer conn.Close()
+		t.Cleanup(func() { conn.Close() })
+		return conn
 	}
+	dial()
 	first, err := listener.Accept()
 	require.NoError(t, err)
 	first.Close()
 	first.Close() // Frees no second slot.
+	dial()
 	second, err := listener.Accept()
 	require.NoError(t, err)
 	defer second.Close()
 
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	context.AfterFunc(ctx, func() { listener.Close() })
-	_, err = listener.Accept()
-	require.ErrorIs(t, err, net.ErrClosed)
+	failures := make(chan error)
+	go func() { _, err := listener.Accept(); failures <- err }()
+	_, err = dial().Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	listener.Close()
+	require.ErrorIs(t, <-failures, net.ErrClosed)
 }
 
 func TestBatchedReadsDeliverSlowAndFastDataAndHonorDeadlines(t *testing.T) {

@@ -26,8 +26,9 @@ func (c *testCluster) putSegment(server int, streamKey, path, payload string) re
 	return c.sendTo(server, request{method: http.MethodPut, url: "/v1/ingest/" + path + opaqueQuery, token: streamKey, body: []byte(payload), headers: opaqueHeaders})
 }
 
-func (c *testCluster) getSourcePlaylist(t *testing.T, server int, channel string) *playlist {
-	result := c.sendTo(server, request{url: "/hls/" + channel + "/source/index.m3u8"})
+// getSourcePlaylist reads the playlist of the channel "a".
+func (c *testCluster) getSourcePlaylist(t *testing.T, server int) *playlist {
+	result := c.sendTo(server, request{url: "/hls/a/source/index.m3u8"})
 	require.Equal(t, http.StatusOK, result.status, "%s", result.body)
 	p, err := parsePlaylist(string(result.body), false)
 	require.NoError(t, err)
@@ -112,7 +113,7 @@ func TestAPIRefusesBadRequests(t *testing.T) {
 		{"GET", "/hls/a/source/index.m3u8?_HLS_msn=x", "", "", 400},
 		{"GET", "/hls/a/source/index.m3u8?_HLS_msn=1000", "", "", 400},
 		{"GET", "/hls/a/segments/nothing.ts", "", "", 404},
-		{"GET", "/hls/other/segments/" + c.getSourcePlaylist(t, 0, "a").Entries[0].Segment, "", "", 404},
+		{"GET", "/hls/other/segments/" + c.getSourcePlaylist(t, 0).Entries[0].Segment, "", "", 404},
 	} {
 		r := request{method: test.method, url: test.path, token: test.token, body: []byte(test.body)}
 		if strings.HasPrefix(test.path, "/v1/ingest/") {
@@ -125,7 +126,7 @@ func TestAPIRefusesBadRequests(t *testing.T) {
 	assertError(t, 415, c.sendTo(0, request{method: "PUT", url: next, token: key, body: []byte("x"), headers: map[string]string{"Content-Type": "video/mp4"}}), "content type")
 
 	// None of these requests changed anything.
-	assert.Len(t, c.getSourcePlaylist(t, 2, "a").Entries, 1)
+	assert.Len(t, c.getSourcePlaylist(t, 2).Entries, 1)
 	assert.Equal(t, 120, decodeJSON[struct{ Viewers int }](c.sendAdmin(2, "GET", "/v1/channels/a", "")).Viewers)
 	assert.JSONEq(t, `{"sequence": 1}`, string(c.putSegment(2, key, "a/b/1.ts", "second").body))
 }
@@ -142,7 +143,7 @@ func TestAPIPlayback(t *testing.T) {
 		assert.Contains(t, string(result.body), expected)
 		assert.Equal(t, []string{"max-age=1", "*"}, []string{result.header.Get("Cache-Control"), result.header.Get("Access-Control-Allow-Origin")}, path)
 	}
-	segment := "/hls/a/segments/" + c.getSourcePlaylist(t, 0, "a").Entries[0].Segment
+	segment := "/hls/a/segments/" + c.getSourcePlaylist(t, 0).Entries[0].Segment
 	header := c.sendTo(0, request{method: http.MethodHead, url: segment}).header
 	assert.Equal(t, []string{"public, max-age=300, immutable", "*", "10"}, []string{header.Get("Cache-Control"), header.Get("Access-Control-Allow-Origin"), header.Get("Content-Length")})
 	for server := range c.servers {
@@ -162,7 +163,7 @@ func TestAPIPlayback(t *testing.T) {
 
 	require.Equal(t, http.StatusNoContent, c.sendTo(0, request{method: http.MethodDelete, url: "/v1/ingest/a/b", token: key}).status)
 	assert.Equal(t, http.StatusNoContent, c.sendTo(1, request{method: http.MethodDelete, url: "/v1/ingest/a/b", token: key}).status, "repeated end")
-	assert.True(t, c.getSourcePlaylist(t, 1, "a").IsEnded)
+	assert.True(t, c.getSourcePlaylist(t, 1).IsEnded)
 	assertError(t, 410, c.putSegment(2, key, "a/b/1", "late"), "ended broadcast")
 
 	require.Equal(t, http.StatusNoContent, c.sendAdmin(0, http.MethodDelete, "/v1/channels/a", "").status)
@@ -173,7 +174,7 @@ func TestAPIPlayback(t *testing.T) {
 		assertError(t, 410, c.putSegment(server, key, "a/c/0", "x"), "upload to a deleted channel")
 	}
 	require.Equal(t, http.StatusCreated, c.putSegment(1, c.createChannel(t, "a"), "a/b/0", "0123456789").status)
-	assert.NotContains(t, segment, c.getSourcePlaylist(t, 2, "a").Entries[0].Segment, "a recreated channel reuses no URI")
+	assert.NotContains(t, segment, c.getSourcePlaylist(t, 2).Entries[0].Segment, "a recreated channel reuses no URI")
 	assert.Contains(t, []int{404, 410}, c.sendTo(1, request{url: segment}).status, "segment of the deleted predecessor")
 }
 
@@ -225,5 +226,5 @@ func TestAPIWithoutQuorum(t *testing.T) {
 	require.NoError(t, c.servers[1].Start())
 	require.NoError(t, c.servers[2].Start())
 	waitUntil(t, 30*time.Second, "an upload succeeds", func() bool { return isSuccess(c.putSegment(0, key, "a/b/1", "y").status) })
-	assert.Equal(t, 2, c.getSourcePlaylist(t, 0, "a").getNextSequence())
+	assert.Equal(t, 2, c.getSourcePlaylist(t, 0).getNextSequence())
 }

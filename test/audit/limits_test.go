@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,6 +83,17 @@ func TestLimitsTime(t *testing.T) {
 	reads.Wait()
 }
 
+func TestLimitsClientThatStopsReading(t *testing.T) {
+	c := startCluster(t)
+	connection := c.dial(t, c.servers[0].Config.Listen.Viewer, false, "")
+	require.NoError(t, connection.SetDeadline(time.Now().Add(90*time.Second)))
+	var err error
+	for err == nil {
+		_, err = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
+	}
+	assert.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 func TestLimitsSize(t *testing.T) {
 	c := startCluster(t)
 	key, listen := c.createChannel(t, "a"), c.servers[0].Config.Listen
@@ -120,12 +132,20 @@ func TestLimitsConnections(t *testing.T) {
 	key, listen := c.createChannel(t, "a"), c.servers[0].Config.Listen
 	for _, address := range []string{listen.Viewer, listen.RTMP, listen.RTMPS} {
 		var connections []net.Conn
-		for range limit + 1 {
-			connections = append(connections, c.dial(t, address, false, ""))
+		var reads sync.WaitGroup
+		var openCount atomic.Int64
+		for range limit + 20 {
+			connection := c.dial(t, address, false, "")
+			connections = append(connections, connection)
+			require.NoError(t, connection.SetDeadline(time.Now().Add(3*time.Second)))
+			reads.Go(func() {
+				if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+					openCount.Add(1)
+				}
+			})
 		}
-		require.NoError(t, connections[limit].SetDeadline(time.Now().Add(3*time.Second)))
-		_, err := io.Copy(io.Discard, connections[limit])
-		assert.False(t, errors.Is(err, os.ErrDeadlineExceeded), "connection %d to %s is neither served nor refused", limit+1, address)
+		reads.Wait()
+		assert.LessOrEqual(t, openCount.Load(), int64(limit), "connections to %s that were not refused", address)
 		assert.True(t, isSuccess(c.putSegment(0, key, "a/b/0", "x").status))
 		for _, connection := range connections {
 			connection.Close()

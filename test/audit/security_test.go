@@ -57,7 +57,7 @@ func TestSecurityIsolatedServerHonoursBans(t *testing.T) {
 	key := c.createChannel(t, "a")
 	token, id := c.createToken(t, `{"role": "admin"}`)
 	require.Equal(t, http.StatusCreated, c.putSegment(2, key, "a/b/0", "x").status)
-	segment := "/hls/a/segments/" + c.getSourcePlaylist(t, 2, "a").Entries[0].Segment
+	segment := "/hls/a/segments/" + c.getSourcePlaylist(t, 2).Entries[0].Segment
 	require.Equal(t, http.StatusOK, c.sendTo(2, request{url: segment}).status)
 	require.NoError(t, c.Partition(c.servers[2]))
 	waitUntil(t, 15*time.Second, "the ban and the revocation", func() bool {
@@ -118,7 +118,7 @@ func TestSecurityConfigurationIsValidated(t *testing.T) {
 
 func TestSecuritySecretsAreNotDisclosed(t *testing.T) {
 	c := startCluster(t, "SPARECAST_LOG_LEVEL=debug", ladderVariable)
-	worker, err := c.AddWorker("--slots", "1")
+	_, err := c.AddWorker("--slots", "1")
 	require.NoError(t, err)
 	key, wrongKey := c.createChannel(t, "a"), "live_"+rand.Text()
 	token, _ := c.createToken(t, `{"role": "join", "pool": "ci"}`)
@@ -143,7 +143,7 @@ func TestSecuritySecretsAreNotDisclosed(t *testing.T) {
 			}
 		}
 	}
-	processes := append(c.GetWorkers()[:0:0], worker)
+	processes := c.GetWorkers()
 	for index, server := range c.servers {
 		processes = append(processes, server.Process)
 		for _, path := range []string{"/metrics", "/v1/status", "/v1/channels", "/v1/channels/a", "/v1/tokens", "/v1/backup"} {
