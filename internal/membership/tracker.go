@@ -97,7 +97,7 @@ func (t *Tracker) GetView() (*cluster.View, <-chan struct{}) {
 
 // WaitUntilRegistered returns once the view has a quorum and includes this process.
 func (t *Tracker) WaitUntilRegistered(ctx context.Context) error {
-	return t.waitUntil(ctx, func(stored record) bool { return t.hasQuorum && stored.processID == t.self.processID })
+	return t.waitUntil(ctx, func(record) bool { return t.hasQuorumLocked() })
 }
 
 // SetDraining announces at once whether this server is handing over its work.
@@ -183,6 +183,12 @@ func (t *Tracker) applyChange(change kv.Change) {
 	})
 }
 
+// hasQuorumLocked also requires that the watch has delivered this process's record. The first
+// heartbeat can commit before that, and a view with a quorum is trusted to list every server.
+func (t *Tracker) hasQuorumLocked() bool {
+	return t.hasQuorum && t.records[t.key].processID == t.self.processID
+}
+
 func (t *Tracker) isLiveLocked(stored record) bool {
 	return !stored.hasLeft && stored.revision >= t.horizon
 }
@@ -195,7 +201,7 @@ func (t *Tracker) update(modify func()) {
 	if t.isViewCurrentLocked() {
 		return
 	}
-	view := &cluster.View{Self: t.view.Self, HasQuorum: t.hasQuorum}
+	view := &cluster.View{Self: t.view.Self, HasQuorum: t.hasQuorumLocked()}
 	for _, stored := range t.records {
 		view.Servers = append(view.Servers, t.describeLocked(stored))
 	}
@@ -211,7 +217,7 @@ func (t *Tracker) describeLocked(stored record) cluster.Server {
 
 // isViewCurrentLocked runs for every heartbeat of every server, so it does not allocate.
 func (t *Tracker) isViewCurrentLocked() bool {
-	if t.view.HasQuorum != t.hasQuorum || len(t.view.Servers) != len(t.records) {
+	if t.view.HasQuorum != t.hasQuorumLocked() || len(t.view.Servers) != len(t.records) {
 		return false
 	}
 	for _, stored := range t.records {

@@ -26,7 +26,11 @@ type testServer struct {
 }
 
 func startServer(t *testing.T, store *kvtest.Store, name string) *testServer {
-	s := &testServer{client: store.NewClient(), result: make(chan error, 1)}
+	return startServerWithClient(t, store.NewClient(), name)
+}
+
+func startServerWithClient(t *testing.T, client *kvtest.Client, name string) *testServer {
+	s := &testServer{client: client, result: make(chan error, 1)}
 	var err error
 	s.Tracker, err = New(Options{Store: s.client, Name: name, Zone: "zone", PeerURL: "peer", PublicURL: "public", History: time.Minute, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
@@ -106,6 +110,19 @@ func TestPartitionedServerLosesQuorumAndAccusesNobody(t *testing.T) {
 		servers[0].client.SetPartitioned(false)
 		time.Sleep(time.Second)
 		require.Equal(t, before, servers[0].getSettledView())
+	})
+}
+
+func TestViewHasNoQuorumUntilItListsTheServers(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, store *kvtest.Store, _ []*testServer) {
+		client := store.NewClient()
+		client.SetWatchPaused(true)
+		server := startServerWithClient(t, client, "server-new")
+		time.Sleep(time.Second)
+		require.False(t, server.getSettledView().HasQuorum)
+		client.SetWatchPaused(false)
+		require.True(t, server.getSettledView().HasQuorum)
+		require.Len(t, server.getSettledView().Servers, 3)
 	})
 }
 
