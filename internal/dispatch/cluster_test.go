@@ -82,14 +82,14 @@ func startCluster(t *testing.T, configure ...func(*dispatch.Options)) *testClust
 		listener.Listener = gatedListener{Listener: listener.Listener, gate: &s.network}
 		listener.Start()
 		t.Cleanup(func() { s.network.open(); listener.Close() })
-		s.identity = cluster.Server{ID: node.ID, Name: fmt.Sprint("server-", index), PublicURL: listener.URL, Live: true}
+		s.identity = cluster.Server{ID: node.ID, Name: fmt.Sprint("server-", index), PublicURL: listener.URL, PeerURL: listener.URL, Live: true}
 		c.servers, members = append(c.servers, s), append(members, s.identity)
 	}
 	for _, s := range c.servers {
 		s.view = &cluster.View{Self: s.identity.ID, Servers: members, HasQuorum: true}
 		options := dispatch.Options{
 			Secret: clusterSecret, Encoder: encoder.Settings{Kind: encoder.KindSynthetic}, Validate: synthetic.Validate,
-			Membership: s, Pools: c, Objects: countingStore{s.node, s}, Registerer: s.metrics,
+			Membership: s, PeerClient: http.DefaultClient, Pools: c, Objects: countingStore{s.node, s}, Registerer: s.metrics,
 		}
 		for _, apply := range configure {
 			apply(&options)
@@ -99,6 +99,7 @@ func startCluster(t *testing.T, configure ...func(*dispatch.Options)) *testClust
 		require.NoError(t, err)
 		s.SetJobOwner(c)
 		s.RegisterRoutes(s.handler)
+		s.RegisterPeerRoutes(s.handler)
 		go s.Run(t.Context())
 	}
 	return c

@@ -42,6 +42,7 @@ type Dispatcher struct {
 	lastWorkerID       scheduler.WorkerID
 	transferCounts     map[transferKey]int
 	quarantine         quarantine
+	delegation         delegation
 	isStopped          bool
 }
 
@@ -106,6 +107,9 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			d.poller.Poll() // Heartbeats have no effect between ticks, so they need no wake-ups of their own.
 			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
+			}
+			if target, jobs := d.takeDelegatedJobs(); len(jobs) > 0 {
+				routines.Go(func() { d.sendDelegatedJobs(ctx, target, jobs) })
 			}
 		case <-ctx.Done():
 			d.mutex.Lock()

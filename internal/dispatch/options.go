@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -49,6 +50,7 @@ type Options struct {
 	Membership cluster.Membership
 	Pools      Pools
 	Objects    Objects
+	PeerClient *http.Client
 
 	// The remaining fields are optional.
 
@@ -59,8 +61,8 @@ type Options struct {
 
 func (o *Options) applyDefaults() error {
 	switch {
-	case o.Validate == nil || o.Membership == nil || o.Pools == nil || o.Objects == nil:
-		return errors.New("options Validate, Membership, Pools and Objects are required")
+	case o.Validate == nil || o.Membership == nil || o.Pools == nil || o.Objects == nil || o.PeerClient == nil:
+		return errors.New("options Validate, Membership, Pools, Objects and PeerClient are required")
 	case o.Encoder.Kind == "":
 		return errors.New("option Encoder.Kind is empty")
 	case o.MaxWorkers < 0:

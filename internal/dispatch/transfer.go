@@ -78,7 +78,11 @@ func (d *Dispatcher) runTransfer(r *http.Request, transfer func(ctx context.Cont
 	defer d.endTransfer(key)
 	ctx, cancel := context.WithTimeout(r.Context(), transferTimeout)
 	defer cancel()
-	return transfer(ctx, grant, isLocal)
+	if err = transfer(ctx, grant, isLocal); errors.Is(err, job.ErrClosed) {
+		// If another server owns the job, nothing else tells the scheduler not to retry it.
+		d.CloseJob(grant.Job)
+	}
+	return err
 }
 
 func (d *Dispatcher) beginTransfer(key transferKey, holder workerproto.Identity) (isLocal bool, err error) {
@@ -140,10 +144,7 @@ func (d *Dispatcher) serveResult(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only if the connection is broken.
 	err := d.runTransfer(r, func(ctx context.Context, grant *workerproto.Grant, _ bool) error {
 		err := d.receiveResult(ctx, r, grant)
-		if errors.Is(err, job.ErrClosed) {
-			// If the shard has moved, nothing else tells the scheduler not to retry the job.
-			d.CloseJob(grant.Job)
-		} else if errors.Is(err, replica.ErrInvalid) {
+		if errors.Is(err, replica.ErrInvalid) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.quarantineWorker(grant.Holder, err)

@@ -45,6 +45,7 @@ type Counters struct {
 	AddedJobs       uint64
 	AcceptedResults uint64
 	AbandonedJobs   uint64 // No worker could finish them in time.
+	DelegatedJobs   uint64
 	RejectedInputs  uint64
 	Assignments     uint64 // Retries and hedges included.
 	Retries         uint64

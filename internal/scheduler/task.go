@@ -38,6 +38,7 @@ type task struct {
 	inputFailureCount int
 	failedWorkers     []WorkerID
 	isAbandoned       bool
+	isDelegated       bool
 	isClosed          bool
 }
 
@@ -56,10 +57,15 @@ type segmentJobs struct {
 	holders  []*worker // Workers that were given one of the jobs, and so fetch the source.
 }
 
-// AddJob opens a job. A job that is already open or past its deadline is ignored.
+// AddJob opens a job. A job that is already open or past its deadline is ignored, except that a
+// delegated one is recalled.
 func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	s.advanceClock(now)
-	if s.tasks[j.ID] != nil || j.Deadline <= s.now || j.ID.Rendition < 0 || j.ID.Rendition >= len(s.queues) {
+	if t := s.tasks[j.ID]; t != nil {
+		s.recallTask(t)
+		return
+	}
+	if j.Deadline <= s.now || j.ID.Rendition < 0 || j.ID.Rendition >= len(s.queues) {
 		return
 	}
 	t := &task{Job: j, pixels: float64(max(1, j.Output.CountPixels(j.Info.FrameCount))), channel: s.channels[j.ID.Channel]}
@@ -128,7 +134,7 @@ func (s *Scheduler) expireTasks() {
 
 // updateTask restores the invariant that a job is queued exactly while it can use another attempt.
 func (s *Scheduler) updateTask(t *task) {
-	needsAttempt := !t.isClosed && !t.isAbandoned && t.attemptCount < maxAttemptCount &&
+	needsAttempt := !t.isClosed && !t.isAbandoned && !t.isDelegated && t.attemptCount < maxAttemptCount &&
 		!slices.ContainsFunc(t.attempts, s.isReliable)
 	switch {
 	case needsAttempt && t.queue == nil:

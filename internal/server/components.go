@@ -101,7 +101,8 @@ var validators = map[string]encoder.Validator{encoder.KindFFmpeg: ffmpeg.Validat
 
 func (s *server) buildScheduling() (err error) {
 	s.dispatcher, err = dispatch.New(dispatch.Options{
-		Secret: []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Validate: validators[s.config.Encoder.Kind],
+		PeerClient: s.peerClient,
+		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Validate: validators[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		Logger: s.logger, Registerer: s.metrics,
 	})

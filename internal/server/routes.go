@@ -24,6 +24,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.replica.RegisterPeerRoutes(mux)
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
+	s.dispatcher.RegisterPeerRoutes(mux)
 	getServerReport.Handle(mux, s.buildReport)
 	listClockSamples.Handle(mux, s.listClockSamples)
 	setDraining.Handle(mux, s.setDraining)

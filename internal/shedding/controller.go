@@ -43,6 +43,8 @@ type Tuning struct {
 	DrainTime time.Duration `yaml:"drain_time"`
 	// Rebalancing moves workers between servers in proportion to their admitted demand.
 	Rebalancing bool `yaml:"rebalancing"`
+	// Delegation gives all workers and jobs to one server while the pool is too small to divide.
+	Delegation bool `yaml:"delegation"`
 }
 
 // NewDefaultTuning returns the parameters that the product uses.
@@ -56,6 +58,7 @@ func NewDefaultTuning() Tuning {
 		TargetBacklog:   400 * time.Millisecond,
 		DrainTime:       5 * time.Second,
 		Rebalancing:     true,
+		Delegation:      true,
 	}
 }
 
@@ -72,16 +75,18 @@ type serverState struct {
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
 // It is not safe for concurrent use.
 type Controller struct {
-	tuning  Tuning
-	servers []*serverState // Sorted by ID.
-	line    Line
-	budget  budgetState
+	tuning   Tuning
+	servers  []*serverState // Sorted by ID.
+	line     Line
+	budget   budgetState
+	delegate Delegate
 
-	hasDecided      bool
-	holdUntil       time.Duration
-	decidedAt       time.Duration
-	nextRebalanceAt time.Duration
-	previousSupply  float64
+	hasDecided        bool
+	delegateHoldUntil time.Duration
+	holdUntil         time.Duration
+	decidedAt         time.Duration
+	nextRebalanceAt   time.Duration
+	previousSupply    float64
 }
 
 // NewController returns a controller that continues from the lines that the servers report.
@@ -104,6 +109,7 @@ func NewController(options Options) (*Controller, error) {
 func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if len(c.servers) == 0 {
 		c.holdUntil, c.decidedAt = now+startupHold, now
+		c.delegate, c.delegateHoldUntil = report.Delegate, now+delegationHold
 	}
 	server := c.recordReport(now, report)
 	if !c.hasDecided && report.Line.shedsMoreThan(c.line) {
@@ -112,8 +118,13 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if now-c.decidedAt >= ReportInterval/2 {
 		c.decide(now)
 	}
-	directive := Directive{Line: c.line, Moves: server.moves}
-	server.moves = nil
+	if c.delegate.Server != 0 {
+		c.selectDelegate(now) // This report may show that the pool has grown.
+	}
+	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate}
+	if server.moves = nil; c.delegate.Server != 0 {
+		directive.Moves = c.planDelegateMoves(server)
+	}
 	return directive
 }
 
@@ -143,6 +154,13 @@ func (c *Controller) decide(now time.Duration) {
 		return hasFailed
 	})
 	total := c.sumReports()
+	// This does not wait for failoverHold: without a delegate, some server may have no worker.
+	if c.tuning.Delegation {
+		c.selectDelegate(now)
+	}
+	if c.delegate.Server != 0 {
+		total.slotsPerServer *= float64(len(c.servers))
+	}
 	if now >= c.holdUntil {
 		if !c.hasDecided && c.line.IsShedding() {
 			c.budget.inheritLimit(now, total)
@@ -156,7 +174,7 @@ func (c *Controller) decide(now time.Duration) {
 		c.nextRebalanceAt = max(c.nextRebalanceAt, now+ReportInterval*3/2)
 	}
 	c.previousSupply = supply
-	if c.tuning.Rebalancing && c.hasDecided && now >= c.nextRebalanceAt {
+	if c.tuning.Rebalancing && c.delegate.Server == 0 && c.hasDecided && now >= c.nextRebalanceAt {
 		c.planMoves(now, total)
 	}
 }

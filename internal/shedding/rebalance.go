@@ -85,7 +85,7 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 }
 
 // planRescue sends one worker to each server that has waiting jobs and no worker, however small its
-// share. With fewer workers than servers, the workers then take turns. It reports whether it moved any.
+// share. It reports whether it moved any.
 func (c *Controller) planRescue() (hasMoves bool) {
 	for _, starved := range c.servers {
 		if starved.Draining || starved.Load.QueuedJobCount == 0 || starved.Load.WorkerCount > 0 || starved.incoming > 0 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduler"
 )
 
@@ -18,8 +19,9 @@ type Report struct {
 	Draining bool           `json:"draining,omitempty"`
 	Load     scheduler.Load `json:"load"`
 	// Line is the line in force on the server.
-	Line         Line `json:"line"`
-	ChannelCount int  `json:"channel_count"`
+	Line         Line     `json:"line"`
+	Delegate     Delegate `json:"delegate,omitzero"` // In force on the server.
+	ChannelCount int      `json:"channel_count"`
 	// Demand is the work per second of the full ladder, and Admitted the part that Line admits.
 	Demand   float64       `json:"demand"`
 	Admitted float64       `json:"admitted"`
@@ -28,8 +30,17 @@ type Report struct {
 
 // Directive is the controller's answer to a Report.
 type Directive struct {
-	Line  Line   `json:"line"`
-	Moves []Move `json:"moves,omitempty"`
+	Line     Line     `json:"line"`
+	Moves    []Move   `json:"moves,omitempty"`
+	Delegate Delegate `json:"delegate,omitzero"`
+}
+
+// Delegate names the server that has all workers of a small pool, and schedules the jobs of all
+// servers. In the zero value, each server schedules its own.
+type Delegate struct {
+	Server cluster.ServerID `json:"server"`
+	// Costs are the delegate's Load.Costs, which give demand the same unit as capacity.
+	Costs [media.MaxRenditionCount]float64 `json:"costs"`
 }
 
 // Move asks the reporting server to release workers to another server.

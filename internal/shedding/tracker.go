@@ -41,6 +41,7 @@ type Tracker struct {
 	channelsByID map[channel.ID]*channelDemand
 	channels     []*channelDemand // Sorted by rank in BuildReport.
 	line         Line
+	delegate     Delegate
 	// unansweredCount is the number of reports since the last directive.
 	unansweredCount int
 }
@@ -50,6 +51,9 @@ func NewTracker() *Tracker { return &Tracker{channelsByID: map[channel.ID]*chann
 
 // GetLine returns the line in force.
 func (t *Tracker) GetLine() Line { return t.line }
+
+// GetDelegate returns the server that schedules all jobs, or 0 if each server schedules its own.
+func (t *Tracker) GetDelegate() cluster.ServerID { return t.delegate.Server }
 
 // Admit records a new source segment, and returns how many of its outputs, from the lowest, get jobs.
 // That is at least one, unless there are no outputs.
@@ -82,9 +86,9 @@ func (t *Tracker) RemoveChannel(id channel.ID) {
 	}
 }
 
-// ApplyDirective adopts the controller's line. The caller passes the moves to the scheduler.
+// ApplyDirective adopts the controller's line and delegate. The caller passes the moves to the scheduler.
 func (t *Tracker) ApplyDirective(_ time.Duration, directive Directive) {
-	t.line, t.unansweredCount = directive.Line, 0
+	t.line, t.delegate, t.unansweredCount = directive.Line, directive.Delegate, 0
 }
 
 // BuildReport summarizes the server's state. The caller calls it every ReportInterval, also while
@@ -98,7 +102,10 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load sch
 	})
 	slices.SortFunc(t.channels, func(a, b *channelDemand) int { return a.rank.Compare(b.rank) })
 
-	report := Report{Server: self, Load: load, Line: t.line, ChannelCount: len(t.channels)}
+	if t.delegate.Server != 0 && t.delegate.Server != self {
+		load.Costs = t.delegate.Costs
+	}
+	report := Report{Server: self, Load: load, Line: t.line, Delegate: t.delegate, ChannelCount: len(t.channels)}
 	report.Groups = make([]DemandGroup, min(len(t.channels), maxGroupCount))
 	for index := range report.Groups {
 		members := t.channels[index*len(t.channels)/len(report.Groups) : (index+1)*len(t.channels)/len(report.Groups)]

@@ -57,6 +57,9 @@ type Model struct {
 	EncodeCosts []float64 `yaml:"encode_costs"`
 	// EncodeNoise is the standard deviation of the logarithm of each encode time.
 	EncodeNoise float64 `yaml:"encode_noise"`
+	// LyingShare is the share of the workers that report LieFactor times their slots and speed.
+	LyingShare float64 `yaml:"lying_share"`
+	LieFactor  float64 `yaml:"lie_factor"`
 }
 
 // BaselineTuning holds the baselines' parameters; journal/scheduling.md has the search behind the defaults.
@@ -71,7 +74,7 @@ type BaselineTuning struct {
 // NewDefaultParameters returns the product's tuning and the default model.
 func NewDefaultParameters() *Parameters {
 	return &Parameters{
-		Model:     Model{MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond, CommitTime: 15 * time.Millisecond},
+		Model:     Model{MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond, CommitTime: 15 * time.Millisecond, LieFactor: 10},
 		Scheduler: scheduler.NewDefaultTuning(),
 		Shedding:  shedding.NewDefaultTuning(),
 		Baseline:  BaselineTuning{VisibilityTimeout: 30 * time.Second, MaxBacklog: time.Second},
@@ -107,6 +110,8 @@ func (o *Options) applyDefaults(plan *scenario.Plan) error {
 		return fmt.Errorf("model.encode_costs is %v; expected %d positive numbers", model.EncodeCosts, len(plan.Ladder))
 	case min(model.MessageDelay, model.StoreTime, model.CommitTime) < 0 || !(model.EncodeNoise >= 0 && model.EncodeNoise <= 2):
 		return fmt.Errorf("model %+v needs durations of at least 0 and encode_noise from 0 to 2", model)
+	case !(model.LyingShare >= 0 && model.LyingShare <= 1 && model.LieFactor >= 1 && model.LieFactor <= scheduler.MaxSlotCount):
+		return fmt.Errorf("model %+v needs lying_share from 0 to 1 and lie_factor from 1 to %d", model, scheduler.MaxSlotCount)
 	case baseline.VisibilityTimeout <= 0 || baseline.MaxBacklog <= baseline.MinBacklog:
 		return fmt.Errorf("baseline %+v needs a positive visibility_timeout and max_backlog above min_backlog", baseline)
 	}

@@ -34,6 +34,7 @@ type server struct {
 	startedAt time.Duration
 	isRunning bool
 	hasEvents bool
+	delegate  *server // Has received the delegated jobs.
 
 	// Exactly one of scheduler and baseline is set, and policy is that one.
 	policy     policy
@@ -95,6 +96,28 @@ func (v *server) runPolicy() {
 			})
 		}
 	}
+	if v.delegate == nil {
+		return
+	}
+	if delegate, jobs := v.delegate, v.scheduler.DelegateJobs(v.now); len(jobs) > 0 {
+		v.deferToBarrier(func() {
+			for _, j := range jobs {
+				delegate.usePolicy().AddJob(v.now, j)
+			}
+		})
+	}
+}
+
+// updateDelegate runs at a barrier.
+func (v *server) updateDelegate() {
+	var delegate *server
+	if id := v.tracker.GetDelegate(); id != 0 && id != v.id && v.sim.servers[id-1].isRunning {
+		delegate = v.sim.servers[id-1]
+	}
+	if delegate != v.delegate {
+		v.delegate = delegate
+		v.scheduler.RecallJobs(v.now)
+	}
 }
 
 func (v *server) admitSegment(c *simulatedChannel, info media.SegmentInfo, outputs []media.Output) int {
@@ -113,6 +136,7 @@ func (v *server) sendReport() {
 	v.scheduleAt(v.now+shedding.ReportInterval, v.sendReport)
 	report := v.tracker.BuildReport(v.now, v.id, v.scheduler.GetLoad(v.now))
 	v.deferToBarrier(func() {
+		defer v.updateDelegate()
 		if !s.controllerServer.isRunning {
 			return
 		}

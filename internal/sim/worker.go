@@ -24,6 +24,7 @@ type worker struct {
 	scenario.Worker
 	sim               *simulation
 	connection        *connection
+	claimFactor       float64      // Of its reported slots and speed; 1 unless it lies.
 	jobs              []*workerJob // Not yet encoded, in order of assignment.
 	jobStorage        [4]*workerJob
 	heartbeatDueAt    time.Duration
@@ -43,7 +44,10 @@ type workerJob struct {
 }
 
 func (s *simulation) scheduleWorker(spec *scenario.Worker) {
-	w := &worker{Worker: *spec, sim: s}
+	w := &worker{Worker: *spec, sim: s, claimFactor: 1}
+	if share := s.model.LyingShare; int(float64(spec.Index+1)*share) > int(float64(spec.Index)*share) {
+		w.claimFactor = s.model.LieFactor
+	}
 	w.jobs = w.jobStorage[:0]
 	w.scheduleAtBarrier(spec.Start, func() {
 		w.connect(nil)
@@ -97,7 +101,7 @@ func (w *worker) connect(destination *server) {
 	c.serverDeliveryAt = w.home.now + connectRoundTrips*(w.RoundTrip+2*s.model.MessageDelay)
 	s.connections, w.connection = append(s.connections, c), c
 	w.jobs = slices.DeleteFunc(w.jobs, func(j *workerJob) bool { return !j.isEncoding })
-	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: w.Slots, Running: w.appendProgress(nil, w.home.now)}
+	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: int(float64(w.Slots) * w.claimFactor), Running: w.appendProgress(nil, w.home.now)}
 	c.sendToServer(func(p policy, now time.Duration) { p.AddWorker(now, hello) })
 }
 
@@ -181,7 +185,7 @@ func (w *worker) startEncodes() {
 			startedAt := w.home.now
 			j.isEncoding, j.startedAt = true, startedAt
 			endsAt := w.sim.plan.GetEncodeEnd(&w.Worker, startedAt, int64(j.work))
-			w.scheduleAt(endsAt, func() { w.finishEncode(j, endsAt-startedAt) })
+			w.scheduleAt(endsAt, func() { w.finishEncode(j, time.Duration(float64(endsAt-startedAt)/w.claimFactor)) })
 		}
 	}
 }

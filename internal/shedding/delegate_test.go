@@ -1,0 +1,75 @@
+package shedding
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+// poolFixture reports worker counts by server index. A negative count is a failed server.
+type poolFixture struct {
+	controller *Controller
+	now        time.Duration
+	directives [3]Directive
+}
+
+func newPoolFixture(t *testing.T) *poolFixture {
+	controller, err := NewController(Options{})
+	require.NoError(t, err)
+	return &poolFixture{controller: controller}
+}
+
+func (f *poolFixture) reportWorkers(interval time.Duration, workerCounts ...int) (delegate cluster.ServerID) {
+	for end := f.now + interval; f.now < end; f.now += ReportInterval {
+		for index, workerCount := range workerCounts {
+			if workerCount >= 0 {
+				report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Delegate: f.directives[index].Delegate}
+				report.Load.WorkerCount = workerCount
+				f.directives[index] = f.controller.HandleReport(f.now, report)
+				delegate = f.directives[index].Delegate.Server
+			}
+		}
+	}
+	return delegate
+}
+
+func TestSmallPoolMovesToOneDelegate(t *testing.T) {
+	f := newPoolFixture(t)
+	require.EqualValues(t, 2, f.reportWorkers(time.Second, 1, 2, 0))
+	require.Equal(t, []Move{{To: 2, Capacity: math.MaxFloat32}}, f.directives[0].Moves)
+	require.Empty(t, f.directives[1].Moves)
+	require.EqualValues(t, 2, f.reportWorkers(time.Second, 3, 1, 0), "a larger server does not replace the delegate")
+	require.EqualValues(t, 2, f.reportWorkers(time.Second, 0, 0, 0), "without workers there is no better one")
+	require.EqualValues(t, 3, f.reportWorkers(time.Second, 0, 0, 1), "the delegate follows the only worker")
+	require.EqualValues(t, 1, f.reportWorkers(2*time.Second, 1, 0, -1), "a failed delegate is replaced")
+}
+
+func TestDelegationEndsWithHysteresis(t *testing.T) {
+	f := newPoolFixture(t)
+	require.Zero(t, f.reportWorkers(time.Second, 4, 4, 4))
+	require.EqualValues(t, 1, f.reportWorkers(time.Second, 4, 4, 3))
+	require.EqualValues(t, 1, f.reportWorkers(time.Second, 11, 0, 0))
+	require.EqualValues(t, 1, f.reportWorkers(time.Second, 23, 0, 0))
+	require.Zero(t, f.reportWorkers(ReportInterval, 23, 1000, 0))
+	require.Empty(t, f.directives[1].Moves)
+}
+
+func TestConnectingPoolIsNotDelegated(t *testing.T) {
+	f := newPoolFixture(t)
+	require.Zero(t, f.reportWorkers(5*time.Second, 0, 0, 0))
+	require.Zero(t, f.reportWorkers(ReportInterval, 3, 0, 0))
+}
+
+func TestSuccessorKeepsTheDelegate(t *testing.T) {
+	f := newPoolFixture(t)
+	require.EqualValues(t, 3, f.reportWorkers(time.Second, 0, 0, 1))
+	f.controller = newPoolFixture(t).controller
+	for range 8 {
+		f.reportWorkers(ReportInterval, 2, 0, 1)
+		require.EqualValues(t, 3, f.directives[0].Delegate.Server)
+	}
+}
