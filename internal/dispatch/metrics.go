@@ -63,6 +63,7 @@ func (c schedulerCollector) Collect(samples chan<- prometheus.Metric) {
 	addCounter("sparecast_attempts_failed_total", "Attempts that a worker reported as failed.", counters.FailedAttempts)
 	addCounter("sparecast_attempts_aborted_total", "Attempts cancelled because they would miss their deadline.", counters.AbortedAttempts)
 	addCounter("sparecast_attempts_preempted_total", "Attempts cancelled in favour of a lower rendition.", counters.Preemptions)
+	addCounter("sparecast_attempts_contradicting_total", "Attempts that took far longer than their worker had claimed.", counters.Contradictions)
 	addCounter("sparecast_attempts_adopted_total", "Attempts that continued from an earlier session.", counters.AdoptedAttempts)
 	addGauge("sparecast_workers", "Usable workers attached to this server.", load.WorkerCount)
 	addGauge("sparecast_workers_quarantined", "Workers that this server has quarantined.", quarantinedCount)

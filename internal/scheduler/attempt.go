@@ -43,12 +43,17 @@ type attempt struct {
 	worker     *worker
 	phase      phase
 	assignedAt time.Duration
+	// claimedEnd is the end of the encode that the worker's claims predicted; 0 if it had made none.
+	claimedEnd time.Duration
+	encodeTime time.Duration // As reported.
 	// isInherited attempts began under another server, so their timing measures nothing.
 	isInherited bool
 	// isExploration is set if the job was assigned although it looked infeasible.
 	isExploration bool
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
 	hadFreeSlot bool
+	// isContended is set if the job had to wait for a worker.
+	isContended bool
 	meterStart  meterReading
 	prediction
 }
@@ -61,7 +66,10 @@ func (s *Scheduler) assignTask(t *task, w *worker) {
 	}
 	s.counters.Assignments++
 	a := s.addAttempt(w, t.ID)
-	a.hadFreeSlot = w.freeAt <= s.now
+	a.hadFreeSlot, a.isContended = w.freeAt <= s.now, s.now-t.queuedAt > minContendedWait
+	if w.isMeasured() {
+		a.claimedEnd = s.estimateClaimedEnd(t, w)
+	}
 	a.bindTask(t)
 	t.segment.holders = append(t.segment.holders, w)
 	w.lastAssignedAt = s.now
@@ -108,6 +116,11 @@ func (s *Scheduler) adoptAttempt(t *task) {
 // endAttempt forgets an attempt, and queues its job again if necessary. The caller updates the worker.
 func (s *Scheduler) endAttempt(a *attempt) {
 	isEnded := func(other *attempt) bool { return other == a }
+	if a.phase == uploading {
+		s.checkUpload(a)
+	} else {
+		s.checkEncode(a, 0)
+	}
 	a.worker.readMeter(s.now)
 	a.worker.attempts = slices.DeleteFunc(a.worker.attempts, isEnded)
 	if a.task == nil {
@@ -141,8 +154,10 @@ func (s *Scheduler) FinishEncode(now time.Duration, workerID WorkerID, id job.ID
 	if a == nil || a.phase == uploading {
 		return
 	}
-	if !a.isInherited {
-		s.recordEncode(a, min(max(encodeTime, time.Microsecond), max(s.now-a.assignedAt, time.Microsecond)))
+	a.encodeTime = min(max(encodeTime, time.Microsecond), max(s.now-a.assignedAt, time.Microsecond))
+	s.checkEncode(a, a.encodeTime)
+	if !a.isInherited && !a.worker.isDistrusted {
+		s.recordEncode(a, a.encodeTime)
 	}
 	a.phase, a.endsAt = uploading, s.now
 	if a.task == nil {

@@ -16,6 +16,11 @@ const (
 	reportTolerance = 1.25
 	// maxUnprovenFactor is the factor by which capacity may exceed the highest throughput delivered.
 	maxUnprovenFactor = 2
+	// minContendedWait is the queueing time which shows that no worker had room for a job.
+	minContendedWait = 100 * time.Millisecond
+	// contendedWindow is the busy time, in seconds, over which contended throughput is averaged.
+	// With transferAllowance, it leaves a tolerance of about 5%.
+	contendedWindow = 5.0
 )
 
 // capacityMeter measures a worker from the server's clock and accepted results alone, so no message
@@ -29,12 +34,16 @@ type capacityMeter struct {
 	// recentWork and recentSeconds are decaying sums over the worker's busy time, up to accountedSeconds.
 	recentWork, recentSeconds, accountedSeconds float64
 	peakThroughput                              float64
+	// contendedWork and contendedSeconds are decaying sums over the attempts whose jobs had to wait.
+	// The worker was then offered all that it claimed to have room for, so they prove its limit.
+	contendedWork, contendedSeconds float64
 }
 
 // meterReading holds integrals over the time during which the worker had attempts, in seconds.
 type meterReading struct {
 	at           time.Duration
 	attemptShare float64 // Of the fraction of a slot that one attempt holds.
+	workerShare  float64 // Of the fraction of the whole worker that one attempt holds.
 	busySeconds  float64
 }
 
@@ -44,13 +53,15 @@ func (w *worker) readMeter(now time.Duration) meterReading {
 	if attemptCount := len(w.attempts); attemptCount > 0 {
 		seconds := (now - reading.at).Seconds()
 		reading.busySeconds += seconds
+		reading.workerShare += seconds / float64(attemptCount)
 		reading.attemptShare += seconds * min(1, float64(max(1, w.getUsableSlots()))/float64(attemptCount))
 	}
 	reading.at = now
 	return *reading
 }
 
-func (m *capacityMeter) recordAttempt(acceptedWork float64, start, end meterReading) {
+func (m *capacityMeter) recordAttempt(a *attempt, acceptedWork float64, end meterReading) {
+	start := a.meterStart
 	slotSeconds := end.attemptShare - start.attemptShare
 	if slotSeconds <= 0 {
 		return
@@ -59,6 +70,13 @@ func (m *capacityMeter) recordAttempt(acceptedWork float64, start, end meterRead
 	m.work = m.work*decay + acceptedWork
 	m.slotSeconds = m.slotSeconds*decay + slotSeconds
 	m.deliveredSpeed = computeRate(m.work, m.slotSeconds)
+
+	workerSeconds := end.workerShare - start.workerShare
+	decay = math.Exp(-workerSeconds / contendedWindow)
+	m.contendedWork, m.contendedSeconds = m.contendedWork*decay, m.contendedSeconds*decay
+	if a.isContended {
+		m.contendedWork, m.contendedSeconds = m.contendedWork+acceptedWork, m.contendedSeconds+workerSeconds
+	}
 
 	seconds := end.busySeconds - m.accountedSeconds
 	decay = math.Exp(-seconds / meterWindow)
@@ -79,5 +97,9 @@ func (w *worker) getCapacity() float64 {
 		return 0
 	}
 	throughput := max(w.meter.peakThroughput, computeRate(w.meter.recentWork, w.meter.recentSeconds))
-	return min(slotSpeed*float64(w.getUsableSlots()), maxUnprovenFactor*throughput)
+	capacity := min(slotSpeed*float64(w.getUsableSlots()), maxUnprovenFactor*throughput)
+	if w.meter.contendedSeconds > contendedWindow/2 {
+		return min(capacity, computeRate(w.meter.contendedWork, w.meter.contendedSeconds))
+	}
+	return capacity
 }

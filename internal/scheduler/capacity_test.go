@@ -51,6 +51,9 @@ func TestFalseSpeedAndSlotsHaveBoundedEffect(t *testing.T) {
 		if f.time > 2*time.Second {
 			require.Less(t, f.GetLoad(f.time).Capacity, 1.2*maxUnprovenFactor*unitSpeed, "at %v", f.time)
 		}
+		if f.time > 10*time.Second {
+			require.Less(t, f.GetLoad(f.time).Capacity, 1.1*unitSpeed, "at %v", f.time)
+		}
 	}
 	require.Positive(t, f.GetCounters().AcceptedResults)
 }

@@ -130,10 +130,13 @@ func (s *Scheduler) recordAcceptance(a *attempt) {
 		seconds := max(s.now-a.assignedAt, time.Microsecond).Seconds()
 		w.recordSpeed(s.getWork(a.task)/seconds, seconds)
 	}
-	if len(w.attempts) >= w.slotLimit {
+	if len(w.attempts) >= w.slotLimit && !w.isDistrusted {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
 	}
-	w.meter.recordAttempt(s.getWork(a.task), a.meterStart, w.readMeter(s.now))
+	w.meter.recordAttempt(a, s.getWork(a.task), w.readMeter(s.now))
+	if w.isDistrusted {
+		s.reviewDistrust(a)
+	}
 	if w.isMeasured() {
 		s.model.learnTypicalSpeed(w.speed)
 	}
@@ -156,5 +159,5 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 }
 
 func (s *Scheduler) recordUnproductiveTime(a *attempt) {
-	a.worker.meter.recordAttempt(0, a.meterStart, a.worker.readMeter(s.now))
+	a.worker.meter.recordAttempt(a, 0, a.worker.readMeter(s.now))
 }

@@ -24,11 +24,12 @@ type Load struct {
 	// Costs are the work per output pixel of each rendition.
 	Costs [media.MaxRenditionCount]float64 `json:"costs"`
 
-	WorkerCount    int `json:"worker_count"`
-	SlotCount      int `json:"slot_count"`
-	BusySlotCount  int `json:"busy_slot_count"`
-	QueuedJobCount int `json:"queued_job_count"`
-	OpenJobCount   int `json:"open_job_count"`
+	WorkerCount     int `json:"worker_count"`
+	BusyWorkerCount int `json:"busy_worker_count"`
+	SlotCount       int `json:"slot_count"`
+	BusySlotCount   int `json:"busy_slot_count"`
+	QueuedJobCount  int `json:"queued_job_count"`
+	OpenJobCount    int `json:"open_job_count"`
 }
 
 // PoolStatus sums the usable workers of one pool.
@@ -56,6 +57,7 @@ type Counters struct {
 	Preemptions     uint64
 	AdoptedAttempts uint64
 	ReleasedWorkers uint64
+	Contradictions  uint64 // Attempts that took far longer than their worker had claimed.
 }
 
 // GetCounters returns the totals.
@@ -75,6 +77,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			load.Outgoing[w.destination] += w.getCapacity()
 		case w.isUsable(s.now):
 			total.addWorker(w)
+			load.BusyWorkerCount += min(len(w.attempts), 1)
 			if w.meter.slotSeconds == 0 {
 				load.UnprovenCapacity += s.model.typicalSpeed
 			}

@@ -52,6 +52,7 @@ type worker struct {
 	attemptStorage [4]*attempt
 
 	lease
+	trust
 	speedEstimate
 	meter capacityMeter
 	// fetchTime is the delay from an assignment to the start of its encode, as seen by the server.

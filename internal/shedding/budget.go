@@ -53,7 +53,7 @@ type budgetState struct {
 	capacities        history
 	backlogs, demands history
 	efficiency        float64
-	idleSlots         idleSlotMeter
+	idleWorkers       idleWorkerMeter
 	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
 	cautiousUntil, unstableUntil time.Duration
 	// swingPeak is the top of the latest swing. Capacity far above it is not part of the swings.
@@ -64,7 +64,7 @@ type budgetState struct {
 func newBudgetState(tuning Tuning) budgetState {
 	retention := max(tuning.RestoreHold, tuning.FastRestoreHold, media.TargetDuration)
 	return budgetState{
-		tuning: tuning, efficiency: 1, idleSlots: newIdleSlotMeter(),
+		tuning: tuning, efficiency: 1, idleWorkers: newIdleWorkerMeter(),
 		capacities: history{retention: retention}, backlogs: history{retention: retention}, demands: history{retention: settlingTime},
 	}
 }
@@ -105,7 +105,7 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 	b.updateEfficiency(now, elapsed, total, excessBacklog)
 	// The relative fluctuation of a server's queue shrinks with the square root of its slot count.
 	utilization := b.tuning.Utilization * (1 - b.tuning.SafetyFactor/math.Sqrt(max(1, total.slotsPerServer)))
-	target := utilization * max(capacity*b.efficiency, b.idleSlots.estimateCapacity(now, total))
+	target := utilization * max(capacity*b.efficiency, b.idleWorkers.estimateCapacity(now, total))
 	if b.tuning.DrainTime > 0 && excessBacklog > 0 {
 		target -= min(excessBacklog/b.tuning.DrainTime.Seconds(), target/4)
 	}

@@ -185,7 +185,7 @@ type totals struct {
 	demand, admitted            float64
 	backlog, abandonedWork      float64
 	workerCount, slotsPerServer float64
-	slotCount, busySlotCount    float64
+	busyWorkerCount             float64
 	isLineApplied               bool // Whether admitted was measured under the current line.
 }
 
@@ -210,8 +210,7 @@ func (c *Controller) sumReports() totals {
 		total.abandonedWork += server.abandonedWork
 		total.slotsPerServer += float64(server.Load.SlotCount) / float64(len(c.servers))
 		total.workerCount += float64(server.Load.WorkerCount)
-		total.slotCount += float64(min(server.Load.SlotCount, maxTrustedSlots*server.Load.WorkerCount))
-		total.busySlotCount += float64(server.Load.BusySlotCount)
+		total.busyWorkerCount += float64(server.Load.BusyWorkerCount)
 		total.isLineApplied = total.isLineApplied && server.Line == c.line
 		server.abandonedWork = 0
 	}

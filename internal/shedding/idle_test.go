@@ -7,18 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestIdleSlotsCountAsCapacity(t *testing.T) {
-	meter, now := newIdleSlotMeter(), time.Duration(0)
+func TestIdleWorkersCountAsCapacity(t *testing.T) {
+	meter, now := newIdleWorkerMeter(), time.Duration(0)
 	observe := func(interval time.Duration, total totals) (capacity float64) {
 		for end := now + interval; now < end; now += ReportInterval {
 			capacity = meter.estimateCapacity(now, total)
 		}
 		return capacity
 	}
-	idle := totals{admitted: 100, slotCount: 5, busySlotCount: 1}
+	idle := totals{admitted: 100, workerCount: 5, busyWorkerCount: 1}
 	require.Zero(t, observe(idleWindow/2, idle))
 	require.InDelta(t, 500, observe(idleWindow, idle), 1)
-	require.InDelta(t, 200, observe(ReportInterval, totals{admitted: 100, slotCount: 2, busySlotCount: 1}), 1, "a loss counts at once")
-	require.Zero(t, observe(ReportInterval, totals{admitted: 100, slotCount: 5, busySlotCount: 1, abandonedWork: 1}))
-	require.Zero(t, observe(2*idleWindow, totals{admitted: 100, slotCount: 5, busySlotCount: 4}))
+	require.InDelta(t, 200, observe(ReportInterval, totals{admitted: 100, workerCount: 2, busyWorkerCount: 1}), 1, "a loss counts at once")
+	require.Zero(t, observe(ReportInterval, totals{admitted: 100, workerCount: 5, busyWorkerCount: 1, abandonedWork: 1}))
+	require.Zero(t, observe(2*idleWindow, totals{admitted: 100, workerCount: 5, busyWorkerCount: 4}))
 }

@@ -64,6 +64,23 @@ func TestUnequalEncodeCostsNeedCostLearning(t *testing.T) {
 	require.Greater(t, learned.CapacityShare, max(0.9, assumed.CapacityShare))
 }
 
+func TestFalseClaimsDoNotDistortShedding(t *testing.T) {
+	plan, parameters := loadPlan(t, "preempt-half", 0.04, 0), NewDefaultParameters()
+	honest := runPlan(t, plan, Options{Parameters: parameters})
+	require.NoError(t, parameters.SetValue("model.lying_share=0.1"))
+	result := runPlan(t, plan, Options{Parameters: parameters})
+	require.InEpsilon(t, honest.Renditions["720p60"].Shed, result.Renditions["720p60"].Shed, 0.05)
+	require.InDelta(t, honest.CapacityShare, result.CapacityShare, 0.02)
+	require.Less(t, result.MissedShare, 0.005)
+}
+
+func TestPoolWithFewerWorkersThanServersKeepsTheLowestRendition(t *testing.T) {
+	result := runPlan(t, loadPlan(t, "small-pool", 1, 0), Options{})
+	require.Empty(t, result.Violations)
+	require.Zero(t, result.Renditions["160p30"].Missed)
+	require.Less(t, result.MissedShare, 0.01)
+}
+
 func TestBaselinesMissMoreAfterALoss(t *testing.T) {
 	plan := loadPlan(t, "preempt-half", 0.04, 0)
 	product := runPlan(t, plan, Options{})

@@ -1,0 +1,88 @@
+package scheduler
+
+import "time"
+
+const (
+	// maxUnexplainedDelay is how much later than predicted a worker may be, beyond the extra encode
+	// time that it reports, without contradicting its claims.
+	maxUnexplainedDelay = time.Second
+	// maxClaimedTransferTime bounds the learned time of a transfer in that prediction. Otherwise an
+	// encode time that is reported too short would pass as a slow link.
+	maxClaimedTransferTime = 500 * time.Millisecond
+	// The shortest distrust grows fourfold with each repetition within trustMemory.
+	minDistrustDuration = 2 * time.Second
+	trustMemory         = 10 * time.Minute
+	// lateUploadMemory is the time within which a second late upload is a contradiction. A single
+	// one is more likely a stall of the servers.
+	lateUploadMemory = 30 * time.Second
+)
+
+// trust says whether a worker's reported speed and slots agree with its deliveries. False claims
+// would attract jobs that then miss their deadlines. A distrusted worker keeps working, with fewer
+// slots, and only capacityMeter describes it.
+type trust struct {
+	isDistrusted     bool
+	contradictedAt   time.Duration
+	distrustDuration time.Duration
+	lateUploadAt     time.Duration
+}
+
+// estimateClaimedEnd returns when a job's encode ends if the worker's claims are true.
+func (s *Scheduler) estimateClaimedEnd(t *task, w *worker) time.Duration {
+	return max(w.freeAt, s.now+min(w.fetchTime, maxClaimedTransferTime)) + toDuration(s.getWork(t)/w.speed)
+}
+
+// checkEncode is called when an attempt leaves its slot. encodeTime is 0 if it has not finished.
+func (s *Scheduler) checkEncode(a *attempt, encodeTime time.Duration) {
+	if a.claimedEnd == 0 {
+		return
+	}
+	reportedDelay := max(0, encodeTime-toDuration(s.estimateEncodeSeconds(a)))
+	if s.now-a.claimedEnd-reportedDelay > maxUnexplainedDelay {
+		s.recordContradiction(a)
+	}
+}
+
+// checkUpload is called when an uploading attempt ends.
+func (s *Scheduler) checkUpload(a *attempt) {
+	w := a.worker
+	if s.now-a.endsAt > maxClaimedTransferTime+maxUnexplainedDelay && a.assignedAt >= w.lateUploadAt {
+		if w.lateUploadAt > 0 && s.now-w.lateUploadAt < lateUploadMemory {
+			s.recordContradiction(a)
+		}
+		w.lateUploadAt = s.now
+	}
+}
+
+// recordContradiction counts concurrent attempts once, as a congestion window does.
+func (s *Scheduler) recordContradiction(a *attempt) {
+	w := a.worker
+	if w.liveness != responsive || w.isRemoved || a.assignedAt < w.contradictedAt {
+		return
+	}
+	if s.now-w.contradictedAt > trustMemory {
+		w.distrustDuration = 0
+	}
+	s.counters.Contradictions++
+	w.isDistrusted, w.contradictedAt = true, s.now
+	w.distrustDuration = min(max(4*w.distrustDuration, minDistrustDuration), trustMemory/2)
+	w.slotLimit = max(1, w.getUsableSlots()/2)
+	w.replaceEstimates(min(w.speed, w.meter.deliveredSpeed))
+}
+
+// reviewDistrust is called for a distrusted worker's accepted result. Trust returns once a reported
+// encode time accounts for most of the time that the server has measured.
+func (s *Scheduler) reviewDistrust(a *attempt) {
+	w := a.worker
+	w.replaceEstimates(w.meter.deliveredSpeed)
+	w.isDistrusted = s.now < w.contradictedAt+w.distrustDuration || a.encodeTime < (s.now-a.assignedAt)*2/3
+}
+
+// replaceEstimates takes a speed that includes the transfers.
+func (w *worker) replaceEstimates(speed float64) {
+	if speed > 0 {
+		w.fetchTime, w.evidence = 0, 0
+		clear(w.uploadTimes[:])
+		w.recordSpeed(speed, speedWindow/4)
+	}
+}

@@ -1,0 +1,49 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runJob has worker 1 deliver a job of 2 s at speed 1 after elapsed, and report encodeTime for it.
+func (f *fixture) runJob(elapsed, encodeTime time.Duration) {
+	id := f.addJob(0, 2*time.Second, time.Minute)
+	f.requireAssignment(f.takeActions(), 1, id)
+	f.advance(elapsed)
+	f.deliverResult(1, id, encodeTime)
+}
+
+func TestReportedSlowdownKeepsTrust(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.runJob(5*time.Second, 5*time.Second)
+	require.Zero(t, f.GetCounters().Contradictions)
+}
+
+func TestFalseSpeedIsReplacedUntilReportsAreTrue(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, 1)
+	for range 6 {
+		f.runJob(2*time.Second, 10*time.Millisecond)
+	}
+	require.EqualValues(t, 1, f.GetCounters().Contradictions)
+	require.InEpsilon(t, unitSpeed, f.workers[0].speed, 0.1)
+	require.True(t, f.workers[0].isDistrusted)
+	f.runJob(2*time.Second, 2*time.Second)
+	require.False(t, f.workers[0].isDistrusted)
+}
+
+func TestOnlyRepeatedLateUploadsAreAContradiction(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	for expectedCount := range 2 {
+		id := f.addJob(0, time.Second, time.Minute)
+		f.advance(time.Second)
+		f.FinishEncode(f.time, 1, id, time.Second)
+		f.advance(2 * time.Second)
+		f.AcceptResult(f.time, 1, id)
+		require.EqualValues(t, expectedCount, f.GetCounters().Contradictions)
+	}
+}
