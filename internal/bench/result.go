@@ -30,9 +30,11 @@ type Result struct {
 	// InvalidReasons is empty if the figures can be trusted.
 	InvalidReasons []string `json:"invalid_reasons"`
 	// CapacitySource is scenario, given, or unknown; the timeline's capacity then repeats the demand.
-	CapacitySource string         `json:"capacity_source"`
-	LoadTool       LoadToolUsage  `json:"load_tool"`
-	ServerSamples  []ServerSample `json:"server_samples"`
+	CapacitySource string `json:"capacity_source"`
+	// OverloadRefusals counts the attempts to start a broadcast that the cluster had no capacity for.
+	OverloadRefusals int            `json:"overload_refusals"`
+	LoadTool         LoadToolUsage  `json:"load_tool"`
+	ServerSamples    []ServerSample `json:"server_samples"`
 }
 
 // LoadToolUsage sums the parts.
@@ -66,8 +68,8 @@ func (r *Result) WriteSummary(output io.Writer) error {
 	if err := r.Report.WriteSummary(output); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(output, "Load tool: parts %d, %.2f cores, %.0f MB, timers at most %d ms late. Capacity source: %s.\n",
-		r.LoadTool.PartCount, r.LoadTool.Cores, r.LoadTool.RSSMB, r.LoadTool.LagMsMax, r.CapacitySource)
+	_, err := fmt.Fprintf(output, "Load tool: parts %d, %.2f cores, %.0f MB, timers at most %d ms late. Capacity source: %s. Overload refusals: %d.\n",
+		r.LoadTool.PartCount, r.LoadTool.Cores, r.LoadTool.RSSMB, r.LoadTool.LagMsMax, r.CapacitySource, r.OverloadRefusals)
 	return err
 }
 
@@ -136,6 +138,7 @@ func (r *Result) addInvalidReason(format string, arguments ...any) {
 }
 
 func (r *Result) addHealth(partIndex int, health part.Health, runTime time.Duration) {
+	r.OverloadRefusals += health.OverloadCount
 	r.LoadTool.PartCount++
 	r.LoadTool.Cores += health.CPUTime.Seconds() / runTime.Seconds()
 	r.LoadTool.RSSMB += float64(health.MaxRSSBytes) / 1e6

@@ -60,3 +60,6 @@ type Disconnect struct {
 	Time   time.Time `json:"time"`
 	Reason string    `json:"reason"`
 }
+
+// ErrOverloaded refuses a new broadcast. It may be tried again later.
+var ErrOverloaded = errors.New("no capacity for a new broadcast")

@@ -96,11 +96,17 @@ type Storage struct {
 	DiskLimit   Size `yaml:"disk_limit"`
 }
 
+// MinHeapSize is the least that Limits.Memory must leave beside Storage.MemoryLimit.
+const MinHeapSize = 256 << 20
+
 // Limits bounds what one server admits.
 type Limits struct {
-	Connections int `yaml:"connections"`
-	Workers     int `yaml:"workers"`
-	Channels    int `yaml:"channels"`
+	Connections int     `yaml:"connections"`
+	Workers     int     `yaml:"workers"`
+	Channels    int     `yaml:"channels"`
+	Memory      Size    `yaml:"memory"`
+	WriteRate   Size    `yaml:"write_rate"` // Per second.
+	Utilization float64 `yaml:"utilization"`
 }
 
 // TLS names PEM files.
@@ -162,7 +168,7 @@ func NewDefault() Config {
 			Peer: "127.0.0.1:8103", EtcdClient: "127.0.0.1:8104", EtcdPeer: "127.0.0.1:8105",
 		},
 		Storage:      Storage{MemoryLimit: 1 << 30},
-		Limits:       Limits{Connections: 50_000, Workers: 20_000, Channels: 10_000},
+		Limits:       Limits{Connections: 50_000, Workers: 20_000, Channels: 10_000, Utilization: 0.8},
 		Webhook:      Webhook{MaxAge: 24 * time.Hour},
 		DrainTimeout: 5 * time.Minute,
 		Log:          Log{Level: slog.LevelInfo, Format: "text"},

@@ -89,6 +89,13 @@ limits:
   workers: 20000
   # Live channels in the shards that this server owns.
   channels: 10000
+  # The Go heap and storage.memory_limit together. 0 means 80% of the machine or cgroup.
+  memory: 0
+  # Bytes per second that the disk and the network can take as stored copies. 0 means unknown.
+  write_rate: 0
+  # New broadcasts are refused if they would take more than this share of the CPU, the memory, the
+  # disk space or write_rate after the loss of one server. 0 turns this off.
+  utilization: 0.8
 
 # PEM files. With these three, peer and etcd traffic uses mutual TLS and listen.http uses TLS.
 tls:

@@ -42,6 +42,9 @@ func (c Config) Validate() error {
 	requireRange(v, "limits.connections", c.Limits.Connections, 1, 10_000_000)
 	requireRange(v, "limits.workers", c.Limits.Workers, 1, 10_000_000)
 	requireRange(v, "limits.channels", c.Limits.Channels, 1, 10_000_000)
+	v.require(c.Limits.Utilization >= 0 && c.Limits.Utilization <= 1, "limits.utilization is %v, expected 0 to 1", c.Limits.Utilization)
+	v.require(c.Limits.Memory == 0 || c.Limits.Memory >= c.Storage.MemoryLimit+MinHeapSize,
+		"limits.memory is %d bytes, expected 0 or at least 256MiB more than storage.memory_limit", c.Limits.Memory)
 	v.require(c.Storage.MemoryLimit >= 64<<20, "storage.memory_limit is %d bytes, expected at least 64MiB", c.Storage.MemoryLimit)
 	v.require(c.Storage.DiskLimit == 0 || c.Storage.DiskLimit >= 64<<20, "storage.disk_limit is %d bytes, expected 0 or at least 64MiB", c.Storage.DiskLimit)
 	v.require(c.Log.Format == "text" || c.Log.Format == "json", "log.format is %q, expected text or json", c.Log.Format)

@@ -1,4 +1,4 @@
-// Package host measures what a worker may use of a Linux machine that has work of its own.
+// Package host measures what a process may use of a Linux machine that has other work too.
 package host
 
 import (
@@ -65,9 +65,7 @@ func (h *Host) readUsage() usage {
 // have been taken from the others, whose true demand shows only while some CPU time is unused. So
 // a headroom is left free once they are active.
 func (h *Host) computeSpareCores(before, after usage, elapsed time.Duration) float64 {
-	toCores := func(cpuTime time.Duration) float64 { return cpuTime.Seconds() / elapsed.Seconds() }
-	unused := min(toCores(after.idle-before.idle), h.quota.cores-toCores(after.cgroup-before.cgroup))
-	spare := unused + toCores(after.own-before.own)
+	spare := h.computeUnusedCores(before, after, elapsed) + (after.own-before.own).Seconds()/elapsed.Seconds()
 	return spare - min(max(h.GetCores()-spare-backgroundCores, 0), maxHeadroomCores)
 }
 
@@ -106,4 +104,24 @@ func (h *Host) readProcessTime(pid string) (total time.Duration) {
 		total += time.Duration(parseField(fields, index)) * clockTick
 	}
 	return total
+}
+
+// Meter measures CPU usage between its calls.
+type Meter struct {
+	host     *Host
+	previous usage
+}
+
+// NewMeter returns a meter whose first measurement starts now.
+func (h *Host) NewMeter() *Meter { return &Meter{host: h, previous: h.readUsage()} }
+
+// Measure returns the cores that this process used, and the share of GetCores that was not idle.
+func (m *Meter) Measure(elapsed time.Duration) (ownCores, busyShare float64) {
+	before, after := m.previous, m.host.readUsage()
+	m.previous = after
+	return (after.own - before.own).Seconds() / elapsed.Seconds(), max(0, 1-m.host.computeUnusedCores(before, after, elapsed)/m.host.GetCores())
+}
+
+func (h *Host) computeUnusedCores(before, after usage, elapsed time.Duration) float64 {
+	return min((after.idle-before.idle).Seconds()/elapsed.Seconds(), h.quota.cores-(after.cgroup-before.cgroup).Seconds()/elapsed.Seconds())
 }

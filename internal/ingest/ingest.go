@@ -66,8 +66,8 @@ type Options struct {
 	Objects    ObjectWriter
 	Router     Router
 	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.
-	// isStream is set if the broadcast depends on one connection to this server.
-	AdmitBroadcast func(target channel.Channel, isStream bool) error
+	// isStream is set if the broadcast depends on one connection to this server. segmentSize is -1 if unknown.
+	AdmitBroadcast func(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.
@@ -145,11 +145,11 @@ func (s *Service) ClosePublishers(ctx context.Context) error {
 	return err
 }
 
-func (s *Service) admitBroadcast(target channel.Channel, isStream bool) error {
+func (s *Service) admitBroadcast(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
 	if s.options.AdmitBroadcast == nil {
 		return nil
 	}
-	if err := s.options.AdmitBroadcast(target, isStream); err != nil {
+	if err := s.options.AdmitBroadcast(ctx, target, isStream, segmentSize); err != nil {
 		return &statusError{http.StatusServiceUnavailable, err}
 	}
 	return nil

@@ -45,7 +45,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target chan
 		return newInputError(err)
 	}
 	if u.source.Index == 0 {
-		if err := s.admitBroadcast(target, false); err != nil {
+		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), target, false, int(r.ContentLength)); err != nil {
 			return err
 		}
 	}

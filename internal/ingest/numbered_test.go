@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -125,7 +126,7 @@ func TestBadUploadsAreRefusedAndNothingIsStored(t *testing.T) {
 func TestAdmissionAppliesOnlyToTheFirstSegment(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, func(options *ingest.Options) {
-		options.AdmitBroadcast = func(channel.Channel, bool) error { return errors.New("server is overloaded") }
+		options.AdmitBroadcast = func(context.Context, channel.Channel, bool, int) error { return errors.New("server is overloaded") }
 	})
 	segment := mpegtstest.NewSegment(t, 0, 10)
 	require.Regexp(t, "^503 .*overloaded", server.request(t, "PUT", "arena/a/0", streamKey, "", segment))

@@ -52,7 +52,7 @@ type session struct {
 // another server is refused by the channel's owner once this one has saved a segment. The caller
 // must call run.
 func (s *Service) openSession(ctx context.Context, target channel.Channel, protocol, streamKey string) (*session, error) {
-	if err := s.admitBroadcast(target, true); err != nil {
+	if err := s.admitBroadcast(ctx, target, true, -1); err != nil {
 		return nil, err
 	}
 	opened := &session{

@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -159,7 +160,7 @@ func TestExcessiveBitrateDisconnects(t *testing.T) {
 func TestHandshakeRefusals(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, func(options *ingest.Options) {
-		options.AdmitBroadcast = func(channel.Channel, bool) error { return errors.New("server is overloaded") }
+		options.AdmitBroadcast = func(context.Context, channel.Channel, bool, int) error { return errors.New("server is overloaded") }
 	})
 	for _, key := range []string{"wrong", streamKey} {
 		_, err := connectRTMP(t, server.rtmpAddress, key)

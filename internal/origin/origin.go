@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -18,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/socket"
 )
 
 // Header values are shared by all responses, so that setting them does not allocate.
@@ -42,17 +44,24 @@ type Objects interface {
 	Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error)
 }
 
+// Pacer delays requests while the server lacks CPU time.
+type Pacer interface {
+	Wait(ctx context.Context, responseSize int) error
+}
+
 // Options configure an Origin.
 type Options struct {
 	Ladder media.Ladder
 	// MasterListsGaps makes master.m3u8 the same as master-gaps.m3u8.
 	MasterListsGaps bool
-	// MaxSegmentReads bounds the segment responses in progress, which hold memory.
-	MaxSegmentReads int
+	// These limits keep what viewers hold away from publishers and workers. MaxSegmentBytes bounds
+	// the distinct segments that are being sent.
+	MaxConnections, MaxRequests, MaxSegmentBytes int
 
 	Registry   Registry
 	Playlists  Playlists
 	Objects    Objects
+	Pacer      Pacer
 	Membership cluster.Membership
 	Registerer prometheus.Registerer
 }
@@ -60,7 +69,9 @@ type Options struct {
 // Origin handles the routes under /hls/.
 type Origin struct {
 	options      Options
-	segmentReads chan struct{} // Semaphore.
+	connections  socket.Quota
+	requestCount atomic.Int64
+	transfers    transferSet
 	joins        chan struct{} // Semaphore.
 
 	playlistCount, segmentCount, segmentBytes prometheus.Counter
@@ -72,14 +83,15 @@ func New(options Options) (*Origin, error) {
 	if options.Ladder.FindIndex(playlist.SegmentDirectory) >= 0 {
 		return nil, fmt.Errorf("ladder name %q is reserved for segment URIs", playlist.SegmentDirectory)
 	}
-	if options.MaxSegmentReads < 1 {
-		return nil, fmt.Errorf("MaxSegmentReads is %d, expected at least 1", options.MaxSegmentReads)
+	if min(options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes) < 1 {
+		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d and MaxSegmentBytes %d must be positive", options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes)
 	}
 	factory := promauto.With(options.Registerer)
 	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists and segments served."}, []string{"kind"})
 	return &Origin{
 		options:       options,
-		segmentReads:  make(chan struct{}, options.MaxSegmentReads),
+		connections:   socket.Quota{Limit: int64(options.MaxConnections)},
+		transfers:     transferSet{maxBytes: options.MaxSegmentBytes, readerCount: map[object.Ref]int{}},
 		joins:         make(chan struct{}, maxConcurrentJoins),
 		playlistCount: responses.WithLabelValues("playlist"),
 		segmentCount:  responses.WithLabelValues("segment"),
@@ -103,14 +115,29 @@ type channelHandler func(w http.ResponseWriter, r *http.Request, target channel.
 func (o *Origin) forChannel(handle channelHandler) func(http.ResponseWriter, *http.Request) {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header()["Access-Control-Allow-Origin"] = anyOrigin
-		target, err := o.findChannel(r)
-		if err == nil {
-			err = handle(w, r, target)
-		}
-		if err != nil {
+		if err := o.serveWithinLimits(w, r, handle); err != nil {
 			o.writeError(w, err)
 		}
 	}
+}
+
+func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, handle channelHandler) error {
+	if !o.connections.Charge(r) {
+		w.Header().Set("Connection", "close")
+		return fmt.Errorf("server has its limit of %d viewer connections", o.options.MaxConnections)
+	}
+	defer o.requestCount.Add(-1)
+	if o.requestCount.Add(1) > int64(o.options.MaxRequests) {
+		return fmt.Errorf("server has its limit of %d viewer requests in progress", o.options.MaxRequests)
+	}
+	if err := o.options.Pacer.Wait(r.Context(), 0); err != nil {
+		return err
+	}
+	target, err := o.findChannel(r)
+	if err != nil {
+		return err
+	}
+	return handle(w, r, target)
 }
 
 func (o *Origin) findChannel(r *http.Request) (channel.Channel, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/buffer"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -63,7 +64,10 @@ func (b *backend) Read(_ context.Context, ref object.Ref) (*buffer.Buffer, error
 
 func startOrigin(t *testing.T) (*backend, func(path string, header ...string) *httptest.ResponseRecorder) {
 	b := &backend{view: cluster.View{HasQuorum: true}}
-	o, err := New(Options{Ladder: media.NewDefaultLadder(), MaxSegmentReads: 1, Registry: b, Playlists: b, Objects: b, Membership: b})
+	o, err := New(Options{
+		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
+		Registry: b, Playlists: b, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
+	})
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	o.RegisterRoutes(mux)

@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/buffer"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/playlist"
@@ -39,12 +40,16 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	if !isValid {
 		return fmt.Errorf("%w: channel %q has no segment %.80q", errNotFound, target.Name, r.PathValue("segment"))
 	}
-	select {
-	case o.segmentReads <- struct{}{}:
-		defer func() { <-o.segmentReads }()
-	default:
-		return fmt.Errorf("server is sending its limit of %d segments", cap(o.segmentReads))
+	if err := o.options.Pacer.Wait(r.Context(), sumSizes(refs)); err != nil {
+		return err
 	}
+	controller := http.NewResponseController(w) // Both HTTP versions support its deadlines.
+	_ = controller.SetWriteDeadline(time.Now().Add(segmentWriteTimeout))
+	endTransfer, err := o.transfers.add(refs, func() { _ = controller.SetWriteDeadline(time.Now()) })
+	if err != nil {
+		return err
+	}
+	defer endTransfer()
 	segment, err := o.readSegment(r.Context(), refs)
 	if errors.Is(err, replica.ErrNotFound) {
 		return fmt.Errorf("%w: segment has expired or never existed", errNotFound)
@@ -57,7 +62,6 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	header["Content-Type"], header["Cache-Control"], header["Accept-Ranges"] = segmentType, immutableRule, byteRanges
 	header["Access-Control-Expose-Headers"] = exposedHeaders
 	header["Etag"] = []string{`"` + strconv.FormatUint(refs[len(refs)-1].Checksum, 16) + `"`}
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(segmentWriteTimeout)) // Both HTTP versions support it.
 	if isPartialOrConditional(r) {
 		http.ServeContent(&errorRewriter{ResponseWriter: w}, r, "", time.Time{}, bytes.NewReader(segment.Bytes()))
 	} else {
@@ -74,7 +78,7 @@ func parseSegmentName(name string, id channel.ID) (refs []object.Ref, isValid bo
 	tokens, hasSuffix := strings.CutSuffix(name, ".ts")
 	for token := range strings.SplitSeq(tokens, playlist.PrerollSeparator) {
 		ref, err := object.ParseToken(token)
-		if err != nil || ref.Channel != id || len(refs) > playlist.MaxListedPreroll {
+		if err != nil || ref.Channel != id || ref.Size < 0 || ref.Size > media.MaxSegmentSize || len(refs) > playlist.MaxListedPreroll {
 			return nil, false
 		}
 		refs = append(refs, ref)

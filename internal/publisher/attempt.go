@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
 )
 
 const maxResponseSize = 16 << 10
@@ -92,6 +94,8 @@ func (p *Publisher) exchange(ctx context.Context, server string, r request, body
 		fields.Error = fmt.Sprintf("%.200q", text)
 	}
 	switch {
+	case strings.HasPrefix(fields.Error, channel.ErrOverloaded.Error()):
+		return status, 0, fmt.Errorf("%s has %w%s", server, channel.ErrOverloaded, strings.TrimPrefix(fields.Error, channel.ErrOverloaded.Error()))
 	case status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
 		return status, 0, fmt.Errorf("%s answered with status %d: %s", server, status, fields.Error)
 	case status >= 300:

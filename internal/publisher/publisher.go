@@ -22,6 +22,8 @@ const (
 	attemptTimeout = 10 * time.Second
 	minRetryDelay  = 25 * time.Millisecond
 	maxRetryDelay  = 400 * time.Millisecond
+	// overloadRetryDelay keeps a refused broadcast from sending more than an admitted one.
+	overloadRetryDelay = 4 * time.Second
 )
 
 // Options configures a Publisher.
@@ -219,9 +221,12 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			}
 			if isNewest {
 				newest = nil
-				if attemptCount < serverCount {
+				switch {
+				case errors.Is(attempt.Err, channel.ErrOverloaded):
+					timer.Reset(overloadRetryDelay)
+				case attemptCount < serverCount:
 					timer.Reset(0)
-				} else {
+				default:
 					timer.Reset(retryDelay)
 					retryDelay = min(2*retryDelay, maxRetryDelay)
 				}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
@@ -60,6 +61,9 @@ type Status struct {
 	MemoryBytes int64
 	Hedges      int64 // Additional requests sent because of a slow server.
 	Repairs     int64 // Copies restored by this server.
+	// Replications counts the writes that received their whole body. ReplicationTime sums what they took from then.
+	Replications    int64
+	ReplicationTime time.Duration
 }
 
 // Replica is one server's part of the replicated store.
@@ -82,6 +86,8 @@ type Replica struct {
 	// suspectHedges limits hedges to servers that are slow themselves, which under overload are all.
 	suspectHedges *rate.Limiter
 	hedgeCount    atomic.Int64
+
+	replicationCount, replicationTime atomic.Int64
 }
 
 func (o *Options) validate() error {
@@ -155,5 +161,9 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Status: r.store.GetStatus(), UnderReplicated: int(r.repair.deficitCount.Load()),
 		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
+		Replications: r.replicationCount.Load(), ReplicationTime: time.Duration(r.replicationTime.Load()),
 	}
 }
+
+// MeasureAvailableBytes returns how much the local store can grow.
+func (r *Replica) MeasureAvailableBytes() (int64, error) { return r.store.MeasureAvailableBytes() }

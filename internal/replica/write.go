@@ -81,6 +81,10 @@ type replication struct {
 }
 
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
+	defer func(start time.Duration) {
+		r.replicationCount.Add(1)
+		r.replicationTime.Add(int64(monotonic.Now() - start))
+	}(monotonic.Now())
 	w.outcomes = make(chan putOutcome, len(w.set.targets))
 	w.startPuts(nil)
 	w.sendProbes()

@@ -16,6 +16,7 @@ var sentinels = []error{
 	shard.ErrNotOwner, context.DeadlineExceeded, job.ErrClosed, channel.ErrGone, shard.ErrOffline, shard.ErrSequenceTooLarge,
 	playlist.ErrBroadcastClosed, playlist.ErrIndexExpired, playlist.ErrRateExceeded, playlist.ErrStaleObject,
 	playlist.ErrKeyframeOverdue,
+	channel.ErrOverloaded,
 }
 
 // failure is an error on the wire.

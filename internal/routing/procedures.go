@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 
+	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/job"
@@ -24,6 +25,12 @@ var (
 		"append-source", failoverTimeout,
 		func(ctx context.Context, m *shard.Manager, source playlist.Source) (playlist.Receipt, error) {
 			return m.AppendSource(ctx, source)
+		},
+	}
+	admitBroadcast = procedure[admission.Request, empty]{
+		"admit-broadcast", failoverTimeout,
+		func(_ context.Context, m *shard.Manager, request admission.Request) (empty, error) {
+			return empty{}, m.AdmitBroadcast(request)
 		},
 	}
 	endBroadcast = procedure[endRequest, empty]{
@@ -63,6 +70,7 @@ var (
 func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	procedures := peer.Procedures{}
 	appendSource.register(procedures, r.manager)
+	admitBroadcast.register(procedures, r.manager)
 	endBroadcast.register(procedures, r.manager)
 	checkJob.register(procedures, r.manager)
 	rejectInput.register(procedures, r.manager)
@@ -77,6 +85,12 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 // channel.ErrGone leave the outcome unknown; a retry is safe.
 func (r *Router) AppendSource(ctx context.Context, source playlist.Source) (playlist.Receipt, error) {
 	return appendSource.call(ctx, r, source.Object.Channel, source)
+}
+
+// AdmitBroadcast returns an error that wraps channel.ErrOverloaded if a broadcast may not start.
+func (r *Router) AdmitBroadcast(ctx context.Context, request admission.Request) error {
+	_, err := admitBroadcast.call(ctx, r, request.Channel, request)
+	return err
 }
 
 // EndBroadcast ends a channel's current broadcast.

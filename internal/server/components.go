@@ -27,12 +27,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/webhook"
 )
 
-// maxSegmentReads is the number of segments that one server sends to viewers and caches at a time.
-const maxSegmentReads = 4096
-
 // build constructs the components, each after those that it uses. It starts none.
 func (s *server) build() error {
-	for _, step := range []func() error{s.loadCredentials, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
+	for _, step := range []func() error{s.loadCredentials, s.buildAdmission, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -119,7 +116,7 @@ func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{
 		ShardCount: s.config.ShardCount, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
 		Settings: playlist.Settings{Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow},
-		Store:    s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher,
+		Store:    s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,
 		Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
@@ -132,8 +129,10 @@ func (s *server) buildShards() (err error) {
 
 func (s *server) buildHandlers() (err error) {
 	s.origin, err = origin.New(origin.Options{
-		Ladder: s.config.Ladder, MasterListsGaps: s.config.MasterListsGaps, MaxSegmentReads: maxSegmentReads,
-		Registry: s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
+		Ladder: s.config.Ladder, MasterListsGaps: s.config.MasterListsGaps, Pacer: s.pacer,
+		MaxConnections: s.capacity.viewerConnections, MaxRequests: int(s.capacity.heapBytes / heapPerViewerRequest),
+		MaxSegmentBytes: int(s.config.Storage.MemoryLimit / 4),
+		Registry:        s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

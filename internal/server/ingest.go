@@ -5,9 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/ingest"
@@ -17,15 +17,9 @@ import (
 const (
 	// tailSaveTimeout is how long disconnected publishers' last segments may take to be saved.
 	tailSaveTimeout = 3 * time.Second
-	// liveChannelCacheAge bounds how often admission walks the shards to count their channels.
-	liveChannelCacheAge = 250 * time.Millisecond
+	// defaultSegmentSize stands for an unknown one: 4 s at 6 Mbit/s.
+	defaultSegmentSize = 3_000_000
 )
-
-type liveChannelCache struct {
-	mutex     sync.Mutex
-	count     int
-	countTime time.Time
-}
 
 func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
@@ -37,26 +31,21 @@ func (s *server) buildIngest() (err error) {
 }
 
 // admitBroadcast never refuses a live channel for overload, so that a publisher can always reconnect.
-func (s *server) admitBroadcast(target channel.Channel, isStream bool) error {
-	switch limit := s.config.Limits.Channels; {
+func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
+	switch {
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
 	case isStream && s.drain.isActive():
 		return errDraining
-	case !s.registry.IsLive(target.ID) && s.countLiveChannels() >= limit:
-		return fmt.Errorf("server has reached limits.channels, %d live channels", limit)
+	case s.registry.IsLive(target.ID):
+		return nil
+	case segmentSize < 0:
+		segmentSize = defaultSegmentSize
 	}
-	return nil
-}
-
-func (s *server) countLiveChannels() int {
-	cache := &s.liveChannels
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if time.Since(cache.countTime) > liveChannelCacheAge {
-		cache.count, cache.countTime = s.shards.GetStatistics().LiveChannelCount, time.Now()
-	}
-	return cache.count
+	// Only the owner knows of a broadcast that has just been admitted, so it decides for both servers.
+	return s.router.AdmitBroadcast(ctx, admission.Request{
+		Channel: target.ID, Priority: target.Priority, SegmentSize: segmentSize, IngestRefusal: s.admission.GetIngestRefusal(target.Priority),
+	})
 }
 
 func (s *server) serveRTMP(name, address string, tlsConfig *tls.Config) error {

@@ -65,7 +65,11 @@ func (s *server) openListener(name, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, nil
 	}
-	listener, err := socket.Listen(address, s.config.Limits.Connections)
+	limit := s.config.Limits.Connections
+	if name == "viewer" {
+		limit = s.capacity.viewerConnections
+	}
+	listener, err := socket.Listen(address, limit)
 	if err != nil {
 		return nil, fmt.Errorf("listen.%s: %w", name, err)
 	}

@@ -3,6 +3,8 @@ package server
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pocket-arena/sparecast/internal/admission"
 )
 
 // registerMetrics exports the state that belongs to no single component.
@@ -25,6 +27,17 @@ func (s *server) registerMetrics() error {
 		}
 		return count
 	})
+	addGauge("sparecast_viewers_paced", "1 while viewers' requests are delayed because the machine is saturated.", func() float64 {
+		if s.pacer.IsActive() {
+			return 1
+		}
+		return 0
+	})
+	for resource := range admission.ResourceCount {
+		promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "sparecast_resource_usage", Help: "Used share of a resource that admission watches.", ConstLabels: prometheus.Labels{"resource": resource.String()},
+		}, func() float64 { return s.admission.GetUsage()[resource] })
+	}
 	ladder := promauto.With(s.metrics).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "sparecast_ladder_index", Help: "Position of a rendition in the ladder; 0 is the lowest.",
 	}, []string{"rendition"})

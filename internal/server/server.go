@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/controller"
 	"github.com/pocket-arena/sparecast/internal/dashboard"
@@ -47,16 +48,18 @@ type server struct {
 	controller *controller.Controller
 	shards     *shard.Manager
 	router     *routing.Router
+	admission  *admission.Controller
+	pacer      *admission.Pacer
 	origin     *origin.Origin
 	ingest     *ingest.Service
 	admin      *admin.Handler
 	history    dashboard.History
 	webhooks   *webhook.Sender // Nil without a webhook URL.
 
-	isStarted    atomic.Bool
-	wasReady     atomic.Bool
-	drain        drainState
-	liveChannels liveChannelCache
+	isStarted atomic.Bool
+	wasReady  atomic.Bool
+	drain     drainState
+	capacity  capacity
 
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
 	lifetime context.Context
@@ -111,6 +114,7 @@ func (s *server) start(ctx context.Context) error {
 		return fmt.Errorf("register the server: %w", err)
 	}
 	s.copyClockHistory(ctx)
+	s.runTask(s.measureLoad)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)
 	s.runTask(s.shards.Run)

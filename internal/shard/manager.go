@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/batch"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -73,6 +74,7 @@ type Options struct {
 	Membership Membership
 	Registry   Registry
 	Dispatcher Dispatcher
+	Admission  *admission.Controller // If nil, every broadcast is admitted.
 	// Now reads the monotonic clock that Membership and Dispatcher use.
 	Now        func() time.Duration
 	Logger     *slog.Logger

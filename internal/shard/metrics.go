@@ -77,14 +77,6 @@ func (m *Manager) GetStatistics() Statistics {
 			statistics.Renditions[rendition][reason] = m.metrics.entryCounts[rendition][reason].Load()
 		}
 	}
-	for _, s := range m.listShards() {
-		s.mutex.Lock()
-		for _, state := range s.channels {
-			if state.log.IsLive() {
-				statistics.LiveChannelCount++
-			}
-		}
-		s.mutex.Unlock()
-	}
+	statistics.LiveChannelCount = len(m.ListLiveChannels())
 	return statistics
 }

@@ -29,6 +29,7 @@ type Conn struct {
 	net.Conn
 	socket  syscall.RawConn
 	onClose func()
+	quota   atomic.Pointer[Quota]
 
 	readsAhead atomic.Bool  // Set while the low watermark is raised.
 	stream     *streamState // Set by BatchReads.
@@ -68,6 +69,7 @@ func findConn(conn net.Conn) *Conn {
 // Close closes the connection.
 func (c *Conn) Close() error {
 	defer c.onClose()
+	c.releaseQuota()
 	return c.Conn.Close()
 }
 

@@ -23,6 +23,8 @@ type Options struct {
 	TLSConfig    *tls.Config
 	Clock        *runclock.Clock
 	Recorder     history.Recorder
+	// OnOverload is called for each attempt to start a broadcast that the cluster had no capacity for.
+	OnOverload func()
 }
 
 // Channel is a planned channel that exists in the cluster.
@@ -51,7 +53,7 @@ func New(options Options) (*Broadcaster, error) {
 // the exits and the link are the same for all protocols.
 type sender interface {
 	// sendSegment returns when the protocol is ready for the next segment.
-	sendSegment(ctx context.Context, index int64) error
+	sendSegment(ctx context.Context) error
 	// endBroadcast ends the broadcast cleanly.
 	endBroadcast(ctx context.Context) error
 }
@@ -84,7 +86,7 @@ func (b *Broadcaster) publishBroadcast(parent context.Context, channel Channel, 
 			if !clock.SleepUntil(ctx, upload.At) {
 				return
 			}
-			if sendErr := s.sendSegment(ctx, upload.Index); sendErr != nil {
+			if sendErr := s.sendSegment(ctx); sendErr != nil {
 				if ctx.Err() == nil {
 					err = sendErr
 				}

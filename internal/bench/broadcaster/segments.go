@@ -2,6 +2,7 @@ package broadcaster
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/pocket-arena/sparecast/internal/bench/link"
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/history"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/publisher"
@@ -22,11 +24,12 @@ var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // segmentSender uploads opaque, numbered segments over HTTP.
 type segmentSender struct {
-	options   *Options
-	channel   Channel
-	publisher *publisher.Publisher
-	source    publisher.SyntheticSource
-	upload    history.Upload // The fields that all attempts of the current segment share.
+	options        *Options
+	channel        Channel
+	publisher      *publisher.Publisher
+	source         publisher.SyntheticSource
+	abandonSegment context.CancelCauseFunc
+	upload         history.Upload // The fields that all attempts of the current segment share.
 }
 
 func newSegmentSender(options *Options, channel Channel, broadcast string, network *link.Link) (sender, error) {
@@ -57,13 +60,20 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 	return s, err
 }
 
-func (s *segmentSender) sendSegment(ctx context.Context, index int64) error {
+// sendSegment drops a segment that is refused for overload; the broadcast then starts with a later one.
+func (s *segmentSender) sendSegment(ctx context.Context) error {
+	index := s.publisher.GetNextIndex()
+	ctx, s.abandonSegment = context.WithCancelCause(ctx)
+	defer s.abandonSegment(nil)
 	buffer := segmentBuffers.Get().(*[]byte)
 	defer segmentBuffers.Put(buffer)
 	segment := s.source.GenerateSegment(*buffer, index)
 	*buffer = segment.Data
 	s.upload.Index, s.upload.Hash, s.upload.Size = index, xxh3.Hash(segment.Data), len(segment.Data)
 	_, err := s.publisher.Publish(ctx, segment)
+	if errors.Is(context.Cause(ctx), channel.ErrOverloaded) {
+		return nil
+	}
 	return err
 }
 
@@ -71,6 +81,11 @@ func (s *segmentSender) endBroadcast(ctx context.Context) error { return s.publi
 
 func (s *segmentSender) recordAttempt(attempt publisher.Attempt) {
 	if attempt.Method != http.MethodPut {
+		return
+	}
+	if errors.Is(attempt.Err, channel.ErrOverloaded) {
+		s.options.OnOverload()
+		s.abandonSegment(attempt.Err)
 		return
 	}
 	clock, upload := s.options.Clock, s.upload

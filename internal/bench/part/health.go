@@ -22,6 +22,8 @@ type Health struct {
 	LaggingTime time.Duration // The sum of the latenesses above LagThreshold.
 	CPUTime     time.Duration // User plus system, of the process.
 	MaxRSSBytes int64
+	// OverloadCount counts the starts of broadcasts that were refused, and tried again a segment later.
+	OverloadCount int
 	// ErrorCount counts the workers and channels that stopped early; Errors holds the first few causes.
 	ErrorCount int
 	Errors     []string
@@ -39,6 +41,12 @@ func (m *healthMonitor) addError(err error) {
 	if len(m.health.Errors) < maxErrors {
 		m.health.Errors = append(m.health.Errors, err.Error())
 	}
+}
+
+func (m *healthMonitor) countOverload() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.health.OverloadCount++
 }
 
 // measureLag runs until ctx ends. Uploads, encodes and heartbeats are all driven by timers, so they

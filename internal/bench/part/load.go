@@ -16,7 +16,7 @@ func (p *Part) prepareLoad() (err error) {
 	options, assignment := &p.options, &p.assignment
 	p.broadcaster, err = broadcaster.New(broadcaster.Options{
 		Plan: p.plan, PayloadScale: assignment.PayloadScale,
-		Servers: options.Servers, TLSConfig: options.TLSConfig, Clock: p.clock, Recorder: p.recorder,
+		Servers: options.Servers, TLSConfig: options.TLSConfig, Clock: p.clock, Recorder: p.recorder, OnOverload: p.health.countOverload,
 	})
 	if err != nil {
 		return err

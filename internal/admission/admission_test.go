@@ -1,0 +1,126 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+// model is one of four servers, so that priority 0 may use 0.8 * 3/4 = 60% of a resource.
+type model struct {
+	*Controller
+	now    time.Duration
+	lastID channel.ID
+	live   []channel.ID
+}
+
+func newModel(t *testing.T, maxChannels int, maxUtilization float64) *model {
+	c, err := NewController(Options{MaxChannels: maxChannels, MaxUtilization: maxUtilization, EstimateUsage: func(size int) Usage {
+		return Usage{CPU: 0.001, DiskSpace: float64(size) / 1e9}
+	}})
+	require.NoError(t, err)
+	m := &model{Controller: c}
+	m.advance(SampleInterval, Usage{})
+	return m
+}
+
+func (m *model) advance(duration time.Duration, usage Usage) {
+	for range duration / SampleInterval {
+		m.now += SampleInterval
+		m.AddSample(m.now, Sample{Usage: usage, Channels: m.live, ServerCount: 4})
+	}
+}
+
+// admitUntilRefused returns the number of admitted channels, and the refusal.
+func (m *model) admitUntilRefused(request Request, becomeLive bool) (int, error) {
+	for count := 0; ; count++ {
+		m.lastID++
+		request.Channel = m.lastID
+		if err := m.Admit(m.now, request); err != nil {
+			return count, err
+		}
+		if becomeLive {
+			m.live = append(m.live, m.lastID)
+		}
+	}
+}
+
+func TestFloodIsBoundedBeforeAnyMeasurement(t *testing.T) {
+	count, err := newModel(t, 10_000, 0.8).admitUntilRefused(Request{}, true)
+	require.InDelta(t, 600, count, 1)
+	require.ErrorIs(t, err, channel.ErrOverloaded)
+	require.ErrorContains(t, err, "60% of its cpu; the limit for priority 0 is 60%")
+
+	count, err = newModel(t, 10_000, 0.8).admitUntilRefused(Request{SegmentSize: 3e6}, true)
+	require.InDelta(t, 200, count, 1)
+	require.ErrorContains(t, err, "disk_space")
+}
+
+func TestMeasurementsReplaceTheEstimate(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	for range 200 {
+		_, _ = m.admitUntilRefused(Request{}, true)
+		m.advance(SampleInterval, Usage{CPU: 0.0004 * float64(len(m.live))})
+		require.LessOrEqual(t, len(m.live), 1500)
+	}
+	require.Greater(t, len(m.live), 1480)
+}
+
+func TestLowestPriorityIsRefusedFirst(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	for _, priority := range []int{-5, -1, 0, 1, 2, 100} {
+		count, _ := m.admitUntilRefused(Request{Priority: priority}, false)
+		require.Positive(t, count, "priority %d after the lower ones were refused", priority)
+	}
+	require.Less(t, len(m.reservations), 750)
+}
+
+func TestReservationLastsUntilItsTimeout(t *testing.T) {
+	m := newModel(t, 5, 0)
+	count, err := m.admitUntilRefused(Request{Priority: 9}, false)
+	require.Equal(t, 5, count)
+	require.ErrorContains(t, err, "limits.channels")
+	require.NoError(t, m.Admit(m.now, Request{Channel: 1, IngestRefusal: "busy"}), "a retry on another server")
+	m.advance(reservationTimeout+time.Second, Usage{CPU: 1})
+	require.ErrorIs(t, m.Admit(m.now, Request{Channel: 1, IngestRefusal: "busy"}), channel.ErrOverloaded)
+	count, _ = m.admitUntilRefused(Request{}, false)
+	require.Equal(t, 5, count)
+}
+
+func TestOnlyAStandingQueueIsOverload(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	m.advance(3*time.Second, Usage{WriteLatency: 5})
+	require.Empty(t, m.GetIngestRefusal(0))
+	m.advance(time.Second, Usage{WriteLatency: 5})
+	require.Contains(t, m.GetIngestRefusal(0), "write_latency")
+	require.ErrorIs(t, m.Admit(m.now, Request{Channel: 1}), channel.ErrOverloaded)
+	m.advance(SampleInterval, Usage{})
+	require.NoError(t, m.Admit(m.now, Request{Channel: 1}))
+}
+
+func TestPacerLeavesIdleTimeAndTheGuaranteedShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPacer(1)
+		// serveViewers returns the share of the core that insatiable viewers end up with.
+		serveViewers := func(otherShare float64) (share float64) {
+			for range 40 {
+				share = 0
+				for end := time.Now().Add(SampleInterval); time.Now().Before(end) && (p.IsActive() || share+otherShare < 1); {
+					require.NoError(t, p.Wait(t.Context(), 9*bytesPerToken))
+					share += 10 * tokenTime.Seconds() / SampleInterval.Seconds()
+				}
+				p.AddSample(SampleInterval, min(1, share+otherShare))
+			}
+			return share
+		}
+		require.InDelta(t, targetShare-0.3, serveViewers(0.3), 0.02)
+		require.InDelta(t, guaranteedShare, serveViewers(0.9), 0.02)
+		time.Sleep(time.Second)
+		require.Zero(t, p.AddSample(time.Second, 0.9))
+		require.False(t, p.IsActive())
+	})
+}

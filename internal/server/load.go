@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/admission"
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/host"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
+	"github.com/pocket-arena/sparecast/internal/replica"
+)
+
+// Estimates for a server that has not measured its channels yet. They are on the low side, because a
+// refusal cannot be undone and the admission limit leaves room for an error (journal/admission.md).
+const (
+	cpuTimePerSegment  = 5 * time.Millisecond
+	cpuTimePerMegabyte = 3 * time.Millisecond
+	heapPerChannel     = 256 << 10
+	// writeAmplification is two copies of the source and of a ladder of about the same size.
+	writeAmplification = 4
+)
+
+const (
+	// defaultMemoryShare of the machine is the default of limits.memory.
+	defaultMemoryShare = 0.8
+	// heapPerViewerRequest lets waiting requests of about 32 KiB each fill a quarter of the heap.
+	heapPerViewerRequest = 4 * 32 << 10
+	// minStorageTime is how long an object stays because it is listed or was listed recently.
+	minStorageTime  = 90 * time.Second
+	maxWriteLatency = time.Second
+)
+
+// capacity is what the machine and the configuration allow this server.
+type capacity struct {
+	machine           *host.Host
+	heapBytes         int64
+	diskBytes         atomic.Int64 // Follows the filesystem's other users.
+	viewerConnections int
+}
+
+func (s *server) buildAdmission() (err error) {
+	c, limits := &s.capacity, s.config.Limits
+	if c.machine, err = host.Open(); err != nil {
+		return err
+	}
+	memory := int64(limits.Memory)
+	if memory == 0 {
+		memory = int64(defaultMemoryShare * float64(c.machine.ReadMemoryLimit()))
+	}
+	c.heapBytes = max(config.MinHeapSize, memory-int64(s.config.Storage.MemoryLimit))
+	debug.SetMemoryLimit(min(c.heapBytes, debug.SetMemoryLimit(-1))) // GOMEMLIMIT may be lower.
+
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return fmt.Errorf("read the descriptor limit: %w", err)
+	}
+	c.viewerConnections = max(1, int(min(descriptors.Cur/3, uint64(limits.Connections/2), uint64(c.heapBytes/heapPerViewerRequest))))
+	s.pacer = admission.NewPacer(c.machine.GetCores())
+	s.admission, err = admission.NewController(admission.Options{
+		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,
+		EstimateUsage: func(segmentSize int) admission.Usage {
+			size, period := float64(segmentSize), media.TargetDuration.Seconds()
+			cpuSeconds := cpuTimePerSegment.Seconds() + cpuTimePerMegabyte.Seconds()*size/1e6
+			return s.computeUsage(cpuSeconds/period, heapPerChannel, writeAmplification*size/period)
+		},
+	})
+	return err
+}
+
+// computeUsage counts the disk space that writeRate, in bytes per second, will fill, not what it has filled.
+func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usage {
+	usage := admission.Usage{
+		admission.CPU:        cores / s.capacity.machine.GetCores(),
+		admission.HeapMemory: heapBytes / float64(s.capacity.heapBytes),
+	}
+	if diskBytes := s.capacity.diskBytes.Load(); diskBytes > 0 {
+		usage[admission.DiskSpace] = writeRate * max(s.config.Retention, minStorageTime).Seconds() / float64(diskBytes)
+	}
+	if limit := s.config.Limits.WriteRate; limit > 0 {
+		usage[admission.WriteRate] = writeRate / float64(limit)
+	}
+	return usage
+}
+
+// measureLoad feeds admission and pacing until ctx ends.
+func (s *server) measureLoad(ctx context.Context) {
+	meter, previous, previousTime := s.capacity.machine.NewMeter(), s.replica.GetStatus(), monotonic.Now()
+	for {
+		if available, err := s.replica.MeasureAvailableBytes(); err == nil {
+			s.capacity.diskBytes.Store(previous.DiskBytes + available)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(admission.SampleInterval):
+		}
+		storage, now := s.replica.GetStatus(), monotonic.Now()
+		elapsed := now - previousTime
+		ownCores, busyShare := meter.Measure(elapsed)
+		ownCores = max(0, ownCores-s.pacer.AddSample(elapsed, busyShare))
+		usage := s.computeUsage(ownCores, readLiveHeap(), float64(storage.WrittenBytes-previous.WrittenBytes)/elapsed.Seconds())
+		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.config.Storage.MemoryLimit)
+		usage[admission.WriteLatency] = computeWriteLatency(previous, storage).Seconds() / maxWriteLatency.Seconds()
+		s.admission.AddSample(now, admission.Sample{Usage: usage, Channels: s.shards.ListLiveChannels(), ServerCount: s.countEligibleServers()})
+		previous, previousTime = storage, now
+	}
+}
+
+func computeWriteLatency(before, after replica.Status) time.Duration {
+	return (after.ReplicationTime - before.ReplicationTime) / time.Duration(max(1, after.Replications-before.Replications))
+}
+
+func (s *server) countEligibleServers() (count int) {
+	view, _ := s.membership.GetView()
+	for _, server := range view.Servers {
+		if server.IsEligible() {
+			count++
+		}
+	}
+	return count
+}
+
+// readLiveHeap returns the bytes that garbage collection cannot free.
+func readLiveHeap() float64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	return float64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+}

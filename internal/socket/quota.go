@@ -1,0 +1,35 @@
+package socket
+
+import (
+	"net"
+	"net/http"
+	"sync/atomic"
+)
+
+// Quota bounds the connections that one kind of client holds, on listeners that it shares with others.
+type Quota struct {
+	Limit int64
+	count atomic.Int64
+}
+
+// Charge counts the request's connection until it is closed, and reports whether it fits. A
+// connection counts once, and for one Quota only.
+func (q *Quota) Charge(r *http.Request) bool {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	c := findConn(conn)
+	if c == nil || c.quota.Load() != nil {
+		return true
+	}
+	count := q.count.Add(1)
+	if count > q.Limit || !c.quota.CompareAndSwap(nil, q) {
+		q.count.Add(-1)
+	}
+	return count <= q.Limit
+}
+
+// releaseQuota leaves a placeholder, so that a late request cannot charge a closed connection.
+func (c *Conn) releaseQuota() {
+	if q := c.quota.Swap(new(Quota)); q != nil {
+		q.count.Add(-1)
+	}
+}
