@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,9 +15,6 @@ const (
 	compactionInterval = 5 * time.Second
 	syncProbeInterval  = 500 * time.Millisecond
 	syncProbeCount     = 3 // A disk is slow only if this many consecutive probes are.
-	slowCommitLatency  = 100 * time.Millisecond
-	successorTimeout   = 250 * time.Millisecond // A slower member is not offered the leadership.
-	transferTimeout    = time.Second
 )
 
 // observation is the state that etcd keeps behind locks. It is sampled in the background, so
@@ -73,24 +69,6 @@ func (s *supervisor) startMaintenance(i *instance) {
 	go s.compactHistory(i)
 	go s.probeDisk(i)
 	go repeat(i.ctx, syncProbeInterval, func() { s.resignIfSlow(i) })
-}
-
-func (s *supervisor) estimateCommitLatency() time.Duration {
-	return time.Duration(s.syncLatency.Load()) + s.poller.getQuorumRoundTrip()
-}
-
-// resignIfSlow gives up the leadership if this member's disk or network slows down the whole cluster.
-func (s *supervisor) resignIfSlow(i *instance) {
-	latency := s.estimateCommitLatency()
-	if latency <= slowCommitLatency {
-		return
-	}
-	// Raft abandons a transfer after an election timeout, which a slow link can exceed every time.
-	// Stopping forces an election instead, if all the others are there to hold it.
-	err := s.transferLeadership(i, latency/4, reportTimeout)
-	if err != nil && i.isLeader() && s.poller.getReports().countCaughtUp() == len(s.options.Members) {
-		i.cancel(fmt.Errorf("%w: it leads with a commit latency of %v: %w", errMustRestart, latency, err))
-	}
 }
 
 // catchUp waits until the member holds every committed entry, and then promotes it if it is a learner.
@@ -156,26 +134,4 @@ func (s *supervisor) probeDisk(i *instance) {
 		latencies = append(latencies[1:], latency)
 		s.syncLatency.Store(int64(slices.Min(latencies)))
 	})
-}
-
-// transferLeadership, if this member leads, hands over to the fastest caught-up voter that
-// answers within pollTimeout, provided that its commit latency is below maxLatency.
-func (s *supervisor) transferLeadership(i *instance, maxLatency, pollTimeout time.Duration) error {
-	if !i.isLeader() {
-		return nil
-	}
-	var successor *report
-	for name, r := range s.poller.fetchReports(i.ctx, pollTimeout) {
-		if name != s.options.Name && r.IsCaughtUp && r.LeaderID == i.id && r.CommitLatency < maxLatency {
-			successor, maxLatency = r, r.CommitLatency
-		}
-	}
-	if successor == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(i.ctx, transferTimeout)
-	defer cancel()
-	err := i.run(func() error { return i.server.MoveLeader(ctx, uint64(i.id), uint64(successor.ID)) })
-	s.options.Logger.Info("transferring metadata leadership", "successor", successor.Name, "error", err)
-	return err
 }

@@ -101,7 +101,7 @@ func (p *poller) pollMember(ctx context.Context, member Member, isReady func() b
 	var previousRoundTrip time.Duration
 	for ctx.Err() == nil {
 		start := time.Now()
-		r, err := p.fetchReport(ctx, member)
+		r, err := p.fetchReport(ctx, member, reportTimeout)
 		roundTrip := time.Since(start)
 		p.mutex.Lock()
 		if p.errors[member.Name] = err; err == nil {
@@ -123,11 +123,11 @@ func (p *poller) pollMember(ctx context.Context, member Member, isReady func() b
 	}
 }
 
-func (p *poller) fetchReport(ctx context.Context, member Member) (*report, error) {
+func (p *poller) fetchReport(ctx context.Context, member Member, timeout time.Duration) (*report, error) {
 	if member.Name == p.options.Name {
 		return p.getLocalReport(), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	r, err := getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, struct{}{})
 	switch {
@@ -143,12 +143,10 @@ func (p *poller) fetchReport(ctx context.Context, member Member) (*report, error
 
 // fetchReports bypasses the cache. It omits the members that do not answer within timeout.
 func (p *poller) fetchReports(ctx context.Context, timeout time.Duration) reports {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	results := make(chan *report)
 	for _, member := range p.options.Members {
 		go func() {
-			r, _ := p.fetchReport(ctx, member) // pollMember records the errors.
+			r, _ := p.fetchReport(ctx, member, timeout) // pollMember records the errors.
 			results <- r
 		}()
 	}

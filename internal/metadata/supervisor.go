@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -240,7 +239,7 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 	for {
 		select {
 		case <-ctx.Done():
-			_ = s.transferLeadership(i, math.MaxInt64, successorTimeout) // After a failure the others hold an election.
+			s.resignBeforeStop(i)
 			return ctx.Err()
 		case <-i.ctx.Done():
 			return context.Cause(i.ctx)

@@ -94,8 +94,8 @@ func TestPauseOfMinutes(t *testing.T) {
 func TestSlowLinks(t *testing.T) {
 	requireFaultSet(t, "long")
 	r := startRun(t, localcluster.Options{}, 2*time.Minute)
-	for range 2 {
-		r.runFault(slowLinks, r.combineRoles(), 25*time.Second)
+	for _, f := range []fault{slowLinks, slowerLinks} {
+		r.runFault(f, r.combineRoles(), 25*time.Second)
 	}
 	r.requirePromises()
 }

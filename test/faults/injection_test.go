@@ -25,6 +25,7 @@ type fault struct {
 
 var (
 	blockedLink = localcluster.Link{IsBlocked: true}
+	slowerLink  = localcluster.Link{Delay: 700 * time.Millisecond}
 	slowLink    = localcluster.Link{Delay: 250 * time.Millisecond}
 
 	crash = fault{name: "crash", inject: func(_ *loadRun, server *localcluster.Server) func() error {
@@ -53,8 +54,9 @@ var (
 	inboundPartition  = newLinkFault("inbound partition", blockedLink, localcluster.Link{})
 	outboundPartition = newLinkFault("outbound partition", localcluster.Link{}, blockedLink)
 	slowLinks         = newLinkFault("slow links", slowLink, slowLink)
+	slowerLinks       = newLinkFault("slower links", slowerLink, slowerLink)
 
-	allFaults = []fault{crash, restart, pause, emptyDisk, oldDisk, failingDisk, corruption, partition, inboundPartition, outboundPartition, slowLinks}
+	allFaults = []fault{crash, restart, pause, emptyDisk, oldDisk, failingDisk, corruption, partition, inboundPartition, outboundPartition, slowLinks, slowerLinks}
 )
 
 // newLinkFault returns a fault of the traffic between servers. Clients still reach all of them.

@@ -1,0 +1,67 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	slowCommitLatency = 100 * time.Millisecond
+	// slowPollTimeout lets a leader whose links are slow still learn that the others are fast.
+	slowPollTimeout = 3 * time.Second
+	// maxTransferRoundTrip is below the election timeout, after which Raft abandons a transfer.
+	maxTransferRoundTrip = tickInterval * electionTickCount * 3 / 4
+	successorTimeout     = 250 * time.Millisecond // A slower member does not succeed a leader that stops.
+	transferTimeout      = time.Second
+)
+
+func (s *supervisor) estimateCommitLatency() time.Duration {
+	return time.Duration(s.syncLatency.Load()) + s.poller.getQuorumRoundTrip()
+}
+
+// resignIfSlow gives up the leadership if this member's disk or network slows down the whole cluster.
+func (s *supervisor) resignIfSlow(i *instance) {
+	latency, roundTrip := s.estimateCommitLatency(), s.poller.getQuorumRoundTrip()
+	if !i.isLeader() || latency <= slowCommitLatency {
+		return
+	}
+	start := time.Now()
+	fresh := s.poller.fetchReports(i.ctx, slowPollTimeout)
+	switch successor := fresh.selectSuccessor(i.id, latency/4); {
+	case successor == nil:
+	case min(roundTrip, time.Since(start)) <= maxTransferRoundTrip:
+		s.transferLeadership(i, successor)
+	case fresh.countCaughtUp() == len(s.options.Members) && i.isLeader():
+		// Stopping forces an election, and all the others are there to hold it.
+		i.cancel(fmt.Errorf("%w: it leads with a commit latency of %v", errMustRestart, latency))
+	}
+}
+
+// resignBeforeStop spares the others an election, if it can.
+func (s *supervisor) resignBeforeStop(i *instance) {
+	if !i.isLeader() {
+		return
+	}
+	if successor := s.poller.fetchReports(i.ctx, successorTimeout).selectSuccessor(i.id, math.MaxInt64); successor != nil {
+		s.transferLeadership(i, successor)
+	}
+}
+
+// selectSuccessor returns the fastest caught-up follower whose commit latency is below maxLatency, or nil.
+func (rs reports) selectSuccessor(leader memberID, maxLatency time.Duration) (successor *report) {
+	for _, r := range rs {
+		if r.ID != leader && r.IsCaughtUp && r.LeaderID == leader && r.CommitLatency < maxLatency {
+			successor, maxLatency = r, r.CommitLatency
+		}
+	}
+	return successor
+}
+
+func (s *supervisor) transferLeadership(i *instance, successor *report) {
+	ctx, cancel := context.WithTimeout(i.ctx, transferTimeout)
+	defer cancel()
+	err := i.run(func() error { return i.server.MoveLeader(ctx, uint64(i.id), uint64(successor.ID)) })
+	s.options.Logger.Info("transferring metadata leadership", "successor", successor.Name, "error", err)
+}
