@@ -29,6 +29,9 @@ func (c *channelChecker) checkAppendOnly(level int) {
 			if latest.targetDuration != 0 && p.TargetDuration != latest.targetDuration {
 				c.addViolation("format", "%s: target duration changed to %d: %v", name, p.TargetDuration, r.exchange)
 			}
+			if p.FirstSequence > 0 && len(p.Entries) < minWindowSize && len(c.Ends)+len(c.Bans) == 0 {
+				c.addViolation("window", "%s has %d entries: %v", name, len(p.Entries), r.exchange)
+			}
 			if s, ok := c.saved[p.getNextSequence()]; ok && level == sourceLevel && s.End < r.Start {
 				c.addViolation("saved", "sequence %d, acknowledged with %v, is missing with %v", s.Sequence, s.exchange, r.exchange)
 			}
@@ -183,6 +186,24 @@ func (c *channelChecker) checkTimeliness() {
 				c.addViolation("saved", "%s never listed sequence %d, acknowledged with %v", renditions[level], sequence, s.exchange)
 			case l.seenAt > span.End && !c.history.hasFault(span, scopeCluster):
 				c.addViolation(rule, "%s sequence %d (gap %q) was due in %v, and first seen at %v", renditions[level], sequence, l.GapReason, span, l.seenAt)
+			}
+		}
+	}
+}
+
+// checkAppendIntervals requires that no playlist stands still for longer than players tolerate,
+// while the source is on time and no server fails.
+func (c *channelChecker) checkAppendIntervals() {
+	const maxSourceInterval = 4300 * time.Millisecond
+	for level, listings := range c.listings {
+		for sequence, previous := range listings {
+			next, isListed := listings[sequence+1]
+			source, hasSource := c.saved[sequence+1]
+			previousSource := c.saved[sequence]
+			span := interval{previousSource.Start, next.seenAt}
+			if isListed && hasSource && source.Index > 0 && source.End-previousSource.End < maxSourceInterval &&
+				next.seenAt-previous.seenAt > listingLimit && !c.history.hasFault(span, scopeServer) && !c.mayBeBanned(span) {
+				c.addViolation("freeze", "%s had no append between sequence %d at %v and the next at %v", renditions[level], sequence, previous.seenAt, next.seenAt)
 			}
 		}
 	}

@@ -91,6 +91,8 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		{"less popular channel preferred", "shed-order", func(c *channelHistory) { *c = *newValidChannel(1, 4) }},
 		{"late source", "source-late", func(c *channelHistory) { getLastRead(c, sourceLevel).exchange = newExchange(200, 20) }},
 		{"late rendition", "rendition-late", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 20.1) }},
+		{"frozen playlist", "freeze", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 18) }},
+		{"short window", "window", addRead(200, &playlist{FirstSequence: segmentCount, TargetDuration: 4})},
 		{"ignored ban", "ban", func(c *channelHistory) { c.Bans = []ban{{Certain: interval{0, 5 * time.Second}}} }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -58,6 +58,7 @@ func checkHistory(h *history) (violations []violation, checkers []*channelChecke
 		c.checkListedBytes()
 		c.checkGaps()
 		c.checkTimeliness()
+		c.checkAppendIntervals()
 		c.checkBans()
 		violations, checkers = append(violations, c.violations...), append(checkers, c)
 	}

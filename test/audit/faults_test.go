@@ -73,7 +73,10 @@ func TestFaults(t *testing.T) {
 	}
 	violations, checkers := checkHistory(h)
 	t.Logf("seed %d, time 0 is %s; the clients themselves were stalled for at most %v", *seed, shared.startTime.UTC().Format(time.StampMilli), maxStall)
-	logSummary(t, h, checkers)
+	logCoverage(t, checkers)
+	for _, f := range h.Faults {
+		logFaultEffects(t, f, checkers)
+	}
 	reportViolations(t, violations)
 	for _, worker := range cluster.GetWorkers() {
 		assert.True(t, worker.IsRunning(), worker.DescribeLog())
@@ -83,7 +86,7 @@ func TestFaults(t *testing.T) {
 	}
 }
 
-// createChannels gives four channels to each special pattern and twelve to conflicts and takeovers.
+// createChannels gives twelve channels each to conflicts and takeovers, and four to each other special pattern.
 func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) {
 	for index := range channelCount {
 		c := &channelClients{
@@ -137,10 +140,9 @@ func measureMaxStall(ctx context.Context) (maxStall time.Duration) {
 	return maxStall.Round(time.Millisecond)
 }
 
-// logSummary shows what the run covered, and the source's worst delay for each fault.
-func logSummary(t *testing.T, h *history, checkers []*channelChecker) {
+// logCoverage fails a run whose history lacks a kind of event, because the checker would pass it.
+func logCoverage(t *testing.T, checkers []*channelChecker) {
 	counts := map[string]int{}
-	maxDelays := make([]time.Duration, len(h.Faults))
 	for _, c := range checkers {
 		counts["bans"] += len(c.Bans)
 		for _, u := range c.Uploads {
@@ -157,22 +159,33 @@ func logSummary(t *testing.T, h *history, checkers []*channelChecker) {
 				counts[strings.TrimSuffix(renditions[level]+"/"+l.GapReason, "/")]++
 			}
 		}
+	}
+	t.Log(counts)
+	for _, name := range append([]string{"uploads/200", "uploads/201", "uploads/409", "uploads/410", "bans"}, renditions...) {
+		assert.Positive(t, counts[name], "the run did not cover %s", name)
+	}
+}
+
+// logFaultEffects describes the segments from shortly before a fault until shortly before the next.
+func logFaultEffects(t *testing.T, f fault, checkers []*channelChecker) {
+	const margin = 4 * time.Second
+	var maxDelay time.Duration
+	segmentCount, gapCounts := 0, map[string]int{}
+	for _, c := range checkers {
 		for sequence, s := range c.saved {
 			span := interval{s.firstAttemptAt, c.listings[sourceLevel][sequence].seenAt}
-			for index, f := range h.Faults {
-				if f.overlaps(span) && !c.mayBeBanned(span) {
-					maxDelays[index] = max(maxDelays[index], span.End-span.Start)
+			if span.Start < f.Start-margin || span.Start > f.End+settleTime-margin || c.mayBeBanned(span) {
+				continue
+			}
+			segmentCount, maxDelay = segmentCount+1, max(maxDelay, span.End-span.Start)
+			for level, listings := range c.listings {
+				if reason := listings[sequence].GapReason; reason != "" {
+					gapCounts[renditions[level]+"/"+reason]++
 				}
 			}
 		}
 	}
-	t.Log(counts)
-	for index, f := range h.Faults {
-		t.Logf("%s: source listed within %v", f.Name, maxDelays[index].Round(time.Millisecond))
-	}
-	for _, name := range append([]string{"uploads/200", "uploads/201", "uploads/409", "uploads/410", "bans"}, renditions...) {
-		assert.Positive(t, counts[name], "the run did not cover %s", name)
-	}
+	t.Logf("%s: %d sources listed within %v; gaps: %v", f.Name, segmentCount, maxDelay.Round(time.Millisecond), gapCounts)
 }
 
 func reportViolations(t *testing.T, violations []violation) {

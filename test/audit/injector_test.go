@@ -29,6 +29,7 @@ var faultKinds = []faultKind{
 	{"partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, true, true) }},
 	{"inbound-partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, true, false) }},
 	{"outbound-partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, false, true) }},
+	{"slow-link", scopeServer, (*injector).delayLinks},
 	{"empty-disk", scopeServer, (*injector).replaceDisksInTurn},
 	{"old-disk", scopeServer, (*injector).restoreOldDisk},
 	{"graceful-restart", scopeServer, (*injector).restartGracefully},
@@ -59,7 +60,10 @@ func (i *injector) injectFault(kind faultKind) fault {
 	start := i.getTime()
 	kind.inject(i, target)
 	i.waitUntilRepaired()
-	result := fault{interval{start, i.getTime()}, kind.name + " of " + target.Name, kind.scope}
+	result := fault{interval{start, i.getTime()}, kind.name, kind.scope}
+	if kind.scope != scopeWorkers {
+		result.Name += " (" + target.Name + ")"
+	}
 	i.t.Logf("%v: %s", result.interval, result.Name)
 	return result
 }
@@ -113,6 +117,14 @@ func (i *injector) pause(duration time.Duration, processes ...*localcluster.Proc
 // partition leaves the server reachable for clients.
 func (i *injector) partition(server *localcluster.Server, isInboundBlocked, isOutboundBlocked bool) {
 	require.NoError(i.t, i.cluster.SetServerLinks(server, localcluster.Link{IsBlocked: isInboundBlocked}, localcluster.Link{IsBlocked: isOutboundBlocked}))
+	time.Sleep(10 * time.Second)
+	require.NoError(i.t, i.cluster.Heal(server))
+}
+
+// delayLinks makes the server too slow to be useful, but hardly slow enough to count as failed.
+func (i *injector) delayLinks(server *localcluster.Server) {
+	slow := localcluster.Link{Delay: 400 * time.Millisecond}
+	require.NoError(i.t, i.cluster.SetServerLinks(server, slow, slow))
 	time.Sleep(10 * time.Second)
 	require.NoError(i.t, i.cluster.Heal(server))
 }

@@ -131,16 +131,16 @@ func TestSecuritySecretsAreNotDisclosed(t *testing.T) {
 		outputs[fmt.Sprint("duplicate key ", server)] = string(c.sendAdmin(server, http.MethodPut, "/v1/channels/b", `{"stream_key": "`+key+`"}`).body)
 	}
 	require.Equal(t, http.StatusOK, c.sendTo(0, request{url: "/hls/a/160p30/index.m3u8?_HLS_msn=0"}).status)
-	if _, err := exec.LookPath("ffmpeg"); err == nil {
-		for _, streamKey := range []string{key, wrongKey} {
-			for _, output := range [][]string{
-				{"-f", "flv", c.servers[0].RTMPURL + "/live/" + streamKey},
-				{"-f", "flv", c.servers[0].RTMPURL + "/" + streamKey + "/live"},
-				{"-f", "mpegts", c.servers[1].SRTURL + "?streamid=" + streamKey},
-			} {
-				// Most of these are refused; only what the servers record matters.
-				_ = exec.CommandContext(t.Context(), "ffmpeg", append([]string{"-f", "lavfi", "-i", "testsrc=s=64x64:d=1", "-c:v", "libx264", "-pix_fmt", "yuv420p"}, output...)...).Run()
-			}
+	_, err = exec.LookPath("ffmpeg")
+	require.NoError(t, err)
+	for _, streamKey := range []string{key, wrongKey} {
+		for _, output := range [][]string{
+			{"-f", "flv", c.servers[0].RTMPURL + "/live/" + streamKey},
+			{"-f", "flv", c.servers[0].RTMPURL + "/" + streamKey + "/live"},
+			{"-f", "mpegts", c.servers[1].SRTURL + "?streamid=" + streamKey},
+		} {
+			// Most of these are refused; only what the servers record matters.
+			_ = exec.CommandContext(t.Context(), "ffmpeg", append([]string{"-f", "lavfi", "-i", "testsrc=s=64x64:d=1", "-c:v", "libx264", "-pix_fmt", "yuv420p"}, output...)...).Run()
 		}
 	}
 	processes := c.GetWorkers()

@@ -123,12 +123,12 @@ func (c *channelClients) listSegments(after time.Duration) (segments []string) {
 	return segments
 }
 
-// readAllSegments returns once each segment of the last minute has had a final answer.
+// readAllSegments returns once each segment that must still be stored has had a final answer.
 func readAllSegments(channels []*channelClients) {
 	var reads sync.WaitGroup
 	for _, c := range channels {
 		reads.Go(func() {
-			for _, segment := range c.listSegments(c.getTime() - time.Minute) {
+			for _, segment := range c.listSegments(c.getTime() - retention + listingLimit) {
 				c.readSegmentAnywhere(segment)
 			}
 		})
