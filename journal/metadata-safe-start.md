@@ -85,5 +85,6 @@ request certainly at risk. The timeout also grows with the size. Commits under 1
 
 With the race detector and a load average of 420, watches skipped one event, four times. In etcd's
 send loop, events are held back until the watch's creation is confirmed, but progress responses are not,
-and the client used progress revisions to filter duplicates. That race was found by reading, not traced.
+and the client used progress revisions to filter duplicates. That race was found by reading, and later
+reproduced ([specification-review.md](specification-review.md)).
 Progress is now requested only after the confirmation, and never filters events.

@@ -16,7 +16,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/playlist"
 )
 
-// renditionLadder gives the small inputs one rendition, at half rate from 50 fps on, and the large ones two.
+// renditionLadder gives the small inputs one rendition, at half rate from 50 fps on, and those that
+// are large or have dependent segments two.
 var renditionLadder = media.Ladder{
 	{Name: "72p30", Width: 128, Height: 72, FrameRate: 30, Bitrate: 100_000},
 	{Name: "720p60", Width: 1280, Height: 720, FrameRate: 60, Bitrate: 3_400_000},
@@ -36,7 +37,10 @@ func checkRenditions(t *testing.T, server *testServer) {
 		jobs := log.GetJobs(receipt.Sequence)
 		require.NotEmpty(t, jobs)
 		for _, j := range jobs {
-			results[j.ID.Rendition] = append(results[j.ID.Rendition], encodeJob(t, j, segments[index-len(j.Preroll):index], segments[index]))
+			if results[j.ID.Rendition] == nil {
+				results[j.ID.Rendition] = slices.Clone(segments) // The source stands in where there is no job.
+			}
+			results[j.ID.Rendition][index] = encodeJob(t, j, segments[index-len(j.Preroll):index], segments[index])
 		}
 	}
 	for _, rendition := range slices.DeleteFunc(results, func(rendition [][]byte) bool { return rendition == nil }) {
