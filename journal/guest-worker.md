@@ -1,0 +1,56 @@
+# A worker that yields to its host
+
+## Problem
+
+Owners lend machines only if their own work does not slow down; the target is under 5%. A worker at normal
+priority (now `--dedicated`) slowed four `xz` processes on its four CPUs by 40, 63 and 52%. A worker that yields
+must still send a heartbeat every 250 ms, or its leases expire after 1 s.
+
+All figures are from a 32 vCPU AMD EPYC VM with much other load. `TestHostSlowdown` is the method.
+
+## Idle priority for the synthetic encoder
+
+A small program slept 250 ms and allocated 3 MiB in a loop, on two CPUs shared with four busy processes, for 15 s:
+
+| Option | Longest interval, three runs |
+| --- | --- |
+| Two `SCHED_IDLE` threads compute in the same process | 6.1, 6.0, 4.0 s |
+| No idle thread in the process | 0.27, 0.26, 0.27 s |
+
+The garbage collector must stop every running thread, and an idle thread on a busy CPU rarely gets to run and
+stop. So the computation moved to a child process, where FFmpeg already was. The child is persistent, because the
+smallest job takes only about 10 ms.
+
+FFmpeg's installation check also ran at idle priority. An idle task gets about 0.3% of a busy CPU, so the check could
+reach its 30 s timeout and end the worker. It now runs at normal priority.
+
+## Giving slots back
+
+Idle priority is relative to a cgroup or an autogroup, and an idle task consumes a shared quota like any other.
+Slots that cannot run would also still count as capacity. So the worker computes the cores that others leave
+unused, from the idle time of its CPUs, its quota's usage and its own CPU time.
+
+| Option | Worker's cores during the job, of 4 |
+| --- | --- |
+| Normal priority | 1.46, 0.98, 0.83 |
+| Idle priority alone, same session | 0.14, 0.13, 0.25 (an earlier workload) |
+| Idle priority alone, job in another session | 0.12, 0.20, 0.02; with the earlier workload 0.11, 0.15, 0.37 |
+| Idle priority and giving slots back | 0.01 to 0.03 in twelve runs; up to 0.10 with the earlier workload |
+
+Rejected by reasoning, without a run:
+
+- The load average reacts in a minute, and ignores affinity and quotas.
+- The `nice` column of `/proc/stat` as the worker's own time: batch hosts run their jobs under `nice`.
+- Idle time plus own time, without headroom. Where idle priority has no effect, four host threads and one slot share
+  four cores at 0.8 each, so the slot looks justified for ever. The headroom costs up to one unused core.
+
+Slots go down on a 1 s average, and up on the minimum of 10 s. In the unit test, noise around a threshold and bursts every 8 s
+each cause at most two changes in ten minutes. The cost is that a host with a burst every few seconds lends
+only what is free during the bursts.
+
+## What failed
+
+The job's wall time was useless on this machine: beside a default worker it differed by -24 to +15% from the run
+before, in pairs where the worker used about 0.01 cores. The other load also made the worker yield before the job
+began, so the transition from four busy slots is not measured. The earlier workload (five channels with the full ladder)
+did not saturate the worker, because the cluster shed most of it; the test now uses one rendition, which is never shed.
