@@ -52,21 +52,37 @@ func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequ
 // ReadPlaylist returns a playlist that is no older than any that was served, by any server, before
 // the call. The caller must not modify it. Concurrent reads from one owner share a request.
 func (r *Router) ReadPlaylist(ctx context.Context, query shard.Query) (text []byte, err error) {
+	// Batches have their own timeouts, so the first attempt needs no context and no timer of its own.
+	view, _ := r.membership.GetView()
+	ownership := r.manager.GetOwnership(query.Channel)
+	if peerURL, isKnown := findPeerURL(view, ownership.GetServer()); isKnown && view.HasQuorum {
+		if text, err = r.readFromOwner(ownership.Context, peerURL, query); !isRetryable(err) {
+			return text, err
+		}
+	}
+	return r.readThroughFailover(ctx, query)
+}
+
+func (r *Router) readThroughFailover(ctx context.Context, query shard.Query) (text []byte, err error) {
 	err = r.route(ctx, query.Channel, failoverTimeout, func(ctx context.Context, peerURL string) error {
-		if peerURL == "" {
-			text, err = readLocalPlaylist(ctx, r.manager, waitRequest{query, -1})
-			return err
-		}
-		result, err := r.getReader(peerURL).Do(ctx, query)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errUnreachable, err)
-		}
-		if text = result.text; result.failure.Message != "" {
-			return &result.failure
-		}
-		return nil
+		text, err = r.readFromOwner(ctx, peerURL, query)
+		return err
 	})
 	return text, err
+}
+
+func (r *Router) readFromOwner(ctx context.Context, peerURL string, query shard.Query) ([]byte, error) {
+	if peerURL == "" {
+		return r.manager.ReadPlaylist(ctx, query, -1)
+	}
+	result, err := r.getReader(peerURL).Do(ctx, query)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	if result.failure.Message != "" {
+		return nil, new(result.failure)
+	}
+	return result.text, nil
 }
 
 type playlistReader = batch.Group[shard.Query, readResult]

@@ -58,17 +58,14 @@ func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration
 		}
 		ownership := r.manager.GetOwnership(id)
 		err := shard.ErrNotOwner
-		if owner, isKnown := view.FindServer(ownership.GetServer()); isKnown {
-			if owner.ID == view.Self {
-				owner.PeerURL = ""
-			}
+		if peerURL, isKnown := findPeerURL(view, ownership.GetServer()); isKnown {
 			attemptCtx, cancel := context.WithDeadline(ctx, deadline)
 			stop := context.AfterFunc(ownership.Context, cancel)
-			err = attempt(attemptCtx, owner.PeerURL)
+			err = attempt(attemptCtx, peerURL)
 			stop()
 			cancel()
 		}
-		if !errors.Is(err, shard.ErrNotOwner) && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+		if !isRetryable(err) {
 			return err
 		}
 		if !time.Now().Before(deadline) {
@@ -86,4 +83,17 @@ func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 	}
+}
+
+// findPeerURL returns an empty URL for this server.
+func findPeerURL(view *cluster.View, id cluster.ServerID) (peerURL string, isKnown bool) {
+	server, isKnown := view.FindServer(id)
+	if id == view.Self {
+		return "", isKnown
+	}
+	return server.PeerURL, isKnown
+}
+
+func isRetryable(err error) bool {
+	return errors.Is(err, shard.ErrNotOwner) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 }
