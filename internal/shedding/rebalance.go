@@ -18,6 +18,9 @@ const (
 	backlogHorizon = 20 * time.Second
 	// standbyShare is the demand assumed for a server with less, relative to the mean.
 	standbyShare = 0.4
+	// A server with ampleSupplyRatio times the capacity that it needs gets no more, whatever its share.
+	// Otherwise the first few broadcasts of an idle cluster would each attract thousands of workers.
+	ampleSupplyRatio = 1.5
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to
@@ -57,10 +60,12 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	hasDrainingDonor := slices.ContainsFunc(c.servers, func(s *serverState) bool { return s.Draining && s.Load.WorkerCount > 0 })
 	for _, server := range c.servers {
 		share := totalSupply * getNeed(server) / totalNeed
-		switch surplus := server.getSupply() - share; {
+		surplus := server.getSupply() - share
+		isShort := -surplus > tolerance*share && server.getSupply() < ampleSupplyRatio*getNeed(server)
+		switch {
 		case surplus > 0:
 			donors = append(donors, balance{server, surplus})
-		case -surplus > tolerance*share || hasDrainingDonor && surplus < 0:
+		case isShort || hasDrainingDonor && surplus < 0:
 			recipients = append(recipients, balance{server, surplus})
 		}
 	}
