@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/admin/admintest"
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/kv"
 	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/playlist"
@@ -180,7 +181,7 @@ func TestClientRemembersTheServerThatAnswered(t *testing.T) {
 	_, err := client.ListPools(t.Context())
 	require.NoError(t, err)
 	_, err = client.GetChannel(t.Context(), "missing")
-	require.Equal(t, &admin.ResponseError{Status: 404, Message: channel.ErrNotFound.Error()}, err)
+	require.Equal(t, &httpapi.ResponseError{Status: 404, Message: channel.ErrNotFound.Error()}, err)
 	require.Equal(t, int64(1), requestCount.Load())
 
 	_, err = newClient(t, failing.URL).ListPools(t.Context())

@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const (
@@ -39,23 +39,13 @@ type Client struct {
 	preferredIndex atomic.Int64 // The server that last answered.
 }
 
-// ResponseError is an error response.
-type ResponseError struct {
-	Status  int
-	Message string
-}
-
-func (e *ResponseError) Error() string { return fmt.Sprintf("%s (status %d)", e.Message, e.Status) }
-
 // NewClient validates options. It sends nothing.
 func NewClient(options ClientOptions) (*Client, error) {
-	if len(options.Servers) == 0 || options.Token == "" {
-		return nil, errors.New("admin client options Servers and Token are required")
+	if err := httpapi.ValidateServers(options.Servers); err != nil {
+		return nil, err
 	}
-	for _, server := range options.Servers {
-		if parsed, err := url.Parse(server); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return nil, fmt.Errorf("server is %q, expected http(s)://HOST:PORT", server)
-		}
+	if options.Token == "" {
+		return nil, errors.New("admin client option Token is required")
 	}
 	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
 	return &Client{options: options}, nil
@@ -67,7 +57,8 @@ type request struct {
 	timeout      time.Duration // Of the first attempt.
 }
 
-func call[Response any](ctx context.Context, c *Client, r request) (response Response, err error) {
+// callAPI returns a refusal as an *httpapi.ResponseError.
+func callAPI[Response any](ctx context.Context, c *Client, r request) (response Response, err error) {
 	body, isEncoded := r.body.([]byte)
 	if !isEncoded && r.body != nil {
 		if body, err = json.Marshal(r.body); err != nil {
@@ -80,7 +71,7 @@ func call[Response any](ctx context.Context, c *Client, r request) (response Res
 		for offset := range servers {
 			index := (firstIndex + offset) % len(servers)
 			data, err := c.sendAttempt(ctx, r.method, strings.TrimSuffix(servers[index], "/")+r.path, body, cmp.Or(r.timeout, defaultTimeout)<<round)
-			if refusal, found := errors.AsType[*ResponseError](err); err == nil || (found && refusal.Status < 500) {
+			if status := httpapi.GetErrorStatus(err); err == nil || (status != 0 && status < http.StatusInternalServerError) {
 				c.preferredIndex.Store(int64(index))
 				if len(data) > 0 {
 					err = json.Unmarshal(data, &response)
@@ -89,9 +80,7 @@ func call[Response any](ctx context.Context, c *Client, r request) (response Res
 			}
 			errs[index] = fmt.Errorf("%s: %w", servers[index], err)
 		}
-		select {
-		case <-time.After(roundDelay):
-		case <-ctx.Done():
+		if !monotonic.Sleep(ctx, roundDelay) {
 			return response, ctx.Err()
 		}
 	}
@@ -112,14 +101,8 @@ func (c *Client) sendAttempt(ctx context.Context, method, requestURL string, bod
 		return nil, errors.Unwrap(err) // The *url.Error only repeats the URL.
 	}
 	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, err
-	}
 	if response.StatusCode >= http.StatusMultipleChoices {
-		var errorBody httpapi.ErrorBody
-		_ = json.Unmarshal(data, &errorBody) // A proxy's error is not JSON.
-		return nil, &ResponseError{response.StatusCode, cmp.Or(errorBody.Error, fmt.Sprintf("%.200q", data))}
+		return nil, httpapi.ReadError(response)
 	}
-	return data, nil
+	return io.ReadAll(response.Body)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/bench"
 	"github.com/pocket-arena/sparecast/internal/bench/part"
 	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 // benchAccessFlags say how a part reaches a running cluster.
@@ -115,7 +116,7 @@ func newBenchPartCommand() *cobra.Command {
 // dialCoordinator retries for a while, so that the processes of a run can start in any order.
 func dialCoordinator(ctx context.Context, address string) (net.Conn, error) {
 	const timeout, retryDelay = 30 * time.Second, 250 * time.Millisecond
-	for deadline := time.Now().Add(timeout); ; time.Sleep(retryDelay) {
+	for deadline := time.Now().Add(timeout); ; monotonic.Sleep(ctx, retryDelay) {
 		connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
 		if err == nil {
 			return connection, nil

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/registry"
 )
 
@@ -71,7 +71,7 @@ func createChannel(ctx context.Context, client *admin.Client, name string, updat
 	errExists := fmt.Errorf("channel %q exists; 'sparecast channel rotate-key' gives it a new stream key", name)
 	if _, err := client.GetChannel(ctx, name); err == nil {
 		return admin.Channel{}, errExists
-	} else if refusal, found := errors.AsType[*admin.ResponseError](err); !found || refusal.Status != http.StatusNotFound {
+	} else if httpapi.GetErrorStatus(err) != http.StatusNotFound {
 		return admin.Channel{}, err
 	}
 	created, err := client.PutChannel(ctx, name, update)

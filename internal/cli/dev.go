@@ -16,6 +16,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const (
@@ -165,20 +166,10 @@ func startDevWorkers(ctx context.Context, cluster *localcluster.Cluster, workerC
 	// An earlier run may have disabled the pool or revoked the join token, so a timeout is no error.
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	for isWaiting := workerCount > 0; isWaiting; isWaiting = waitForDuration(ctx, 100*time.Millisecond) {
+	for isWaiting := workerCount > 0; isWaiting; isWaiting = monotonic.Sleep(ctx, 100*time.Millisecond) {
 		if status, err := cluster.Admin.GetStatus(ctx); err == nil && status.CountWorkers() >= workerCount {
 			break
 		}
 	}
 	return nil
-}
-
-// waitForDuration returns false if ctx ends first.
-func waitForDuration(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

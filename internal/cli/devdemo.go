@@ -8,7 +8,6 @@ import (
 	"math"
 	"os/exec"
 	"runtime"
-	"slices"
 	"syscall"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/publisher"
 	"github.com/pocket-arena/sparecast/internal/registry"
 )
@@ -53,10 +53,8 @@ func publishDemoChannel(ctx context.Context, cluster *localcluster.Cluster, sett
 	// Staggered starts spread the jobs over the segment period.
 	delay := media.TargetDuration * time.Duration(index) / time.Duration(settings.channelCount)
 	failureLog := rate.Sometimes{Interval: time.Minute}
-	for attempt := 0; waitForDuration(ctx, delay); attempt, delay = attempt+1, demoRetryDelay {
-		urls := cluster.GetURLs()
-		first := (index + attempt) % len(urls)
-		options := publisher.Options{Servers: slices.Concat(urls[first:], urls[:first]), Channel: channel.Name, StreamKey: channel.StreamKey, HTTPClient: cluster.HTTPClient}
+	for attempt := 0; monotonic.Sleep(ctx, delay); attempt, delay = attempt+1, demoRetryDelay {
+		options := publisher.Options{Servers: cluster.GetURLs(), FirstServerIndex: index + attempt, Channel: channel.Name, StreamKey: channel.StreamKey, HTTPClient: cluster.HTTPClient}
 		publish := publishSyntheticSource
 		if settings.encoder == config.EncoderFFmpeg {
 			publish = publishTestVideo
@@ -139,7 +137,7 @@ func calibrateDemoLoad(ctx context.Context, settings *devFlags) (int, error) {
 func cycleWorkers(ctx context.Context, cluster *localcluster.Cluster, console *statusConsole) {
 	const coveredShare = 0.7 // Of the demand, by the remaining workers.
 	workers := cluster.GetWorkers()
-	for delay := demoShortfallTime; waitForDuration(ctx, delay); delay = demoRecoveryTime {
+	for delay := demoShortfallTime; monotonic.Sleep(ctx, delay); delay = demoRecoveryTime {
 		status, err := cluster.Admin.GetStatus(ctx)
 		if err != nil || status.Capacity <= 0 {
 			continue
@@ -150,7 +148,7 @@ func cycleWorkers(ctx context.Context, cluster *localcluster.Cluster, console *s
 		for _, worker := range paused {
 			_ = worker.Pause() // The user may have killed it.
 		}
-		if waitForDuration(ctx, demoShortfallTime) {
+		if monotonic.Sleep(ctx, demoShortfallTime) {
 			console.printLine("Resuming the workers; renditions return once capacity has been stable")
 		}
 		for _, worker := range paused {

@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 func printDevURLs(w io.Writer, cluster *localcluster.Cluster, settings *devFlags, channels []admin.Channel) {
@@ -73,7 +74,7 @@ func reportDevStatus(ctx context.Context, cluster *localcluster.Cluster, console
 	for _, server := range cluster.GetServers() {
 		running = append(running, server.Process)
 	}
-	for waitForDuration(ctx, console.statusInterval) {
+	for monotonic.Sleep(ctx, console.statusInterval) {
 		running = slices.DeleteFunc(running, func(process *localcluster.Process) bool {
 			state := process.GetExitState()
 			if state != nil {

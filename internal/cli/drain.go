@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const drainPollInterval = 500 * time.Millisecond
@@ -35,10 +36,8 @@ func newDrainCommand() *cobra.Command {
 func waitUntilDrained(ctx context.Context, client *admin.Client, name string, progress io.Writer) (admin.ServerStatus, error) {
 	var previousLine string
 	for {
-		select {
-		case <-ctx.Done():
+		if !monotonic.Sleep(ctx, drainPollInterval) {
 			return admin.ServerStatus{}, fmt.Errorf("server %s is still draining: %w", name, ctx.Err())
-		case <-time.After(drainPollInterval):
 		}
 		status, err := client.GetStatus(ctx)
 		if err != nil {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/pocket-arena/sparecast/internal/strictyaml"
 )
 
 const minimalFile = `name: a
@@ -28,7 +30,7 @@ func loadText(t *testing.T, text string, environment map[string]string, override
 
 func TestCommentedFileEqualsDefaults(t *testing.T) {
 	var decoded Config
-	require.NoError(t, decodeYAML(defaultFile, &decoded))
+	require.NoError(t, strictyaml.Decode(defaultFile, &decoded))
 	require.Equal(t, NewDefault(), decoded)
 
 	var listKeys func(*yaml.Node) []string

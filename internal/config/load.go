@@ -1,20 +1,19 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/pocket-arena/sparecast/internal/strictyaml"
 )
 
 // Load returns the validated configuration. In increasing precedence its sources are the defaults,
@@ -75,21 +74,8 @@ func decodeFile(path string, target any) error {
 	if err := yaml.Unmarshal(data, &header); err == nil && header.Version != Version {
 		return fmt.Errorf("version is %d, expected %d", header.Version, Version)
 	}
-	return decodeYAML(data, target)
-}
-
-var unknownFieldPattern = regexp.MustCompile(`field (.+) not found in type \S+`)
-
-// decodeYAML decodes one YAML document over target and rejects unknown keys.
-func decodeYAML(data []byte, target any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
-		return errors.New(unknownFieldPattern.ReplaceAllString(err.Error(), `unknown key "$1"`))
-	}
-	var extra any
-	if err := decoder.Decode(&extra); extra != nil || (err != nil && !errors.Is(err, io.EOF)) {
-		return errors.New("found a second YAML document, expected one")
+	if err := strictyaml.Decode(data, target); !errors.Is(err, strictyaml.ErrEmpty) {
+		return err
 	}
 	return nil
 }
@@ -124,7 +110,7 @@ func (c *Config) Set(assignment string) error {
 	case value == "":
 		return fmt.Errorf("override of %s has an empty value", key)
 	default:
-		if err := decodeYAML([]byte(value), field.Addr().Interface()); err != nil {
+		if err := strictyaml.Decode([]byte(value), field.Addr().Interface()); err != nil {
 			return fmt.Errorf("override %s=%s: %w", key, value, err)
 		}
 	}

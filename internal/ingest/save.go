@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/replica"
@@ -126,10 +127,7 @@ func (s *session) retry(attempt func() error) error {
 		case time.Now().After(deadline):
 			return fmt.Errorf("saving failed for %v: %w", saveTimeout, err)
 		}
-		select {
-		case <-s.saveContext.Done():
-		case <-time.After(delay):
-		}
+		monotonic.Sleep(s.saveContext, delay)
 	}
 	return context.Cause(s.saveContext)
 }

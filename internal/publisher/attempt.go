@@ -51,19 +51,19 @@ type request struct {
 	body                      []byte
 }
 
-// send performs one attempt and fills in its outcome.
-func (p *Publisher) send(ctx context.Context, r request, body *bodyReader, attempt Attempt) Attempt {
+// sendAttempt performs one attempt and fills in its outcome.
+func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader, attempt Attempt) Attempt {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body.startWatchdog(func() { cancel(fmt.Errorf("no progress for %v", attemptTimeout)) })
 	attempt.StartTime = time.Now()
-	attempt.Status, attempt.Sequence, attempt.Err = p.exchange(ctx, attempt.Server, r, body)
+	attempt.Status, attempt.Sequence, attempt.Err = p.sendRequest(ctx, attempt.Server, r, body)
 	attempt.UploadEndTime = body.detach()
 	attempt.EndTime = time.Now()
 	return attempt
 }
 
-func (p *Publisher) exchange(ctx context.Context, server string, r request, body *bodyReader) (status int, sequence int64, err error) {
+func (p *Publisher) sendRequest(ctx context.Context, server string, r request, body *bodyReader) (status int, sequence int64, err error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, strings.TrimSuffix(server, "/")+r.path, nil)
 	if err != nil {
 		return 0, 0, err

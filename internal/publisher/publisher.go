@@ -14,10 +14,13 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 )
 
 const (
-	defaultProgressTimeout = time.Second
+	// progressTimeout is how long an attempt may send and receive nothing before another server is
+	// tried in parallel.
+	progressTimeout = time.Second
 	// attemptTimeout ends an attempt that has made no progress, so that its server can be tried again.
 	attemptTimeout = 10 * time.Second
 	minRetryDelay  = 25 * time.Millisecond
@@ -28,17 +31,16 @@ const (
 
 // Options configures a Publisher.
 type Options struct {
-	// Servers holds base URLs. The first is used until it fails, then the one that last acknowledged.
-	Servers   []string
-	Channel   string
-	StreamKey string
+	Servers []string // Base URLs.
+	// FirstServerIndex, modulo the server count, selects the server that is used until it fails.
+	// After that it is the one that last acknowledged.
+	FirstServerIndex int
+	Channel          string
+	StreamKey        string
 	// Broadcast defaults to a random name.
 	Broadcast string
 	// HTTPClient defaults to http.DefaultClient.
 	HTTPClient *http.Client
-	// ProgressTimeout is how long an attempt may send and receive nothing before another server is
-	// tried in parallel. The default is 1 s.
-	ProgressTimeout time.Duration
 	// OnAttempt, if set, receives every finished or canceled request, on the goroutine that called
 	// Publish or End and before that call returns.
 	OnAttempt func(Attempt)
@@ -93,28 +95,20 @@ func New(options Options) (*Publisher, error) {
 	if options.HTTPClient == nil {
 		options.HTTPClient = http.DefaultClient
 	}
-	if options.ProgressTimeout <= 0 {
-		options.ProgressTimeout = defaultProgressTimeout
-	}
 	if err := errors.Join(channel.ValidateName("channel", options.Channel), channel.ValidateName("broadcast", options.Broadcast)); err != nil {
 		return nil, err
 	}
 	if options.StreamKey == "" {
 		return nil, errors.New("stream key is empty")
 	}
-	if len(options.Servers) == 0 {
-		return nil, errors.New("server list is empty")
+	if err := httpapi.ValidateServers(options.Servers); err != nil {
+		return nil, err
 	}
-	for _, server := range options.Servers {
-		if parsed, err := url.Parse(server); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return nil, fmt.Errorf("server %q is not an http:// or https:// URL", server)
-		}
+	if options.FirstServerIndex < 0 {
+		return nil, fmt.Errorf("first server index is %d, expected at least 0", options.FirstServerIndex)
 	}
-	return &Publisher{options: options}, nil
+	return &Publisher{options: options, serverIndex: options.FirstServerIndex % len(options.Servers)}, nil
 }
-
-// GetBroadcast returns the broadcast's name.
-func (p *Publisher) GetBroadcast() string { return p.options.Broadcast }
 
 // GetNextIndex returns the index under which Publish sends the next segment.
 func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
@@ -155,7 +149,7 @@ func (p *Publisher) getBroadcastPath() string {
 // sendUntilAnswered returns the first attempt that a server accepted or refused for good.
 //
 // A stalled attempt is hedged, not canceled: if every acknowledgement took longer than
-// ProgressTimeout, canceling would never let one arrive. A server has at most one attempt at a time.
+// progressTimeout, canceling would never let one arrive. A server has at most one attempt at a time.
 func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attempt, error) {
 	ctx, cancel := context.WithCancel(parent)
 	serverCount := len(p.options.Servers)
@@ -188,12 +182,12 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			return Attempt{}, context.Cause(parent)
 		case <-timer.C:
 			if newest != nil {
-				if remaining := p.options.ProgressTimeout - newest.getIdleTime(); remaining > 0 {
+				if remaining := progressTimeout - newest.getIdleTime(); remaining > 0 {
 					timer.Reset(remaining)
 					continue
 				}
 			}
-			timer.Reset(p.options.ProgressTimeout)
+			timer.Reset(progressTimeout)
 			if len(running) == serverCount {
 				continue
 			}
@@ -206,7 +200,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, Number: attemptCount,
 				Server: p.options.Servers[nextServer], serverIndex: nextServer,
 			}
-			go func(body *bodyReader) { results <- p.send(ctx, r, body, attempt) }(newest)
+			go func(body *bodyReader) { results <- p.sendAttempt(ctx, r, body, attempt) }(newest)
 			attemptCount++
 			nextServer = (nextServer + 1) % serverCount
 		case attempt := <-results:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 // endTimeout bounds the request that ends the broadcast after the context of Run has ended.
@@ -49,10 +50,8 @@ func (p *Publisher) publishPaced(ctx context.Context, source Source) error {
 		if !isFirst {
 			dueTime = dueTime.Add(segment.Duration)
 		}
-		select {
-		case <-ctx.Done():
+		if !monotonic.Sleep(ctx, time.Until(dueTime)) {
 			return context.Cause(ctx)
-		case <-time.After(time.Until(dueTime)):
 		}
 		if _, err := p.Publish(ctx, segment); err != nil {
 			return err

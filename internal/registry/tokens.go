@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 // Token roles.
@@ -19,6 +21,7 @@ const (
 const (
 	tokenIDLength        = 16
 	maxDescriptionLength = 200
+	seedRetryDelay       = 200 * time.Millisecond
 )
 
 // Token describes an admin token or a worker's join token, without its secret.
@@ -189,11 +192,9 @@ func (r *Registry) seedTokens(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(200 * time.Millisecond):
-			r.options.Logger.Warn("cannot load the registry; retrying", "error", err)
-		case <-ctx.Done():
+		if !monotonic.Sleep(ctx, seedRetryDelay) {
 			return err
 		}
+		r.options.Logger.Warn("cannot load the registry; retrying", "error", err)
 	}
 }

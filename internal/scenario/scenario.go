@@ -3,16 +3,12 @@
 package scenario
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"regexp"
-	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/pocket-arena/sparecast/internal/strictyaml"
 )
 
 // Exit is the way in which a member ends.
@@ -150,25 +146,13 @@ func Load(path string) (*Scenario, error) {
 	return s, nil
 }
 
-var unknownKeyPattern = regexp.MustCompile(`field (.*) not found in type \S+`)
-
 // Parse decodes and validates the text of a scenario file.
 func Parse(data []byte) (*Scenario, error) {
 	s := &Scenario{Seed: 1, Viewers: Viewers{Zipf: 1, LinkMbps: Range{50, 50}}}
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	var typeError *yaml.TypeError
-	switch err := decoder.Decode(s); {
-	case errors.Is(err, io.EOF):
+	if err := strictyaml.Decode(data, s); errors.Is(err, strictyaml.ErrEmpty) {
 		return nil, errors.New("file is empty; expected the keys duration, load, channels and workers")
-	case errors.As(err, &typeError):
-		return nil, errors.New(unknownKeyPattern.ReplaceAllString(strings.Join(typeError.Errors, "\n"), `unknown key "$1"`))
-	case err != nil:
+	} else if err != nil {
 		return nil, err
-	}
-	var nextDocument any
-	if err := decoder.Decode(&nextDocument); nextDocument != nil || (err != nil && !errors.Is(err, io.EOF)) {
-		return nil, errors.New("file has more than one YAML document; expected one scenario")
 	}
 	if err := s.Validate(); err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{"at: 1s", "at: 3m", "events[0].at is 3m0s"},
 		{"at: 1s", "at: 1s, repeat_count: 2", "period is required"},
 		{"target: w", "target: job_server, fraction: 0.5", "fraction and ramp do not apply"},
-		{"events:", "---\nevents:", "more than one YAML document"},
+		{"events:", "---\nevents:", "second YAML document"},
 	} {
 		_, err := Parse([]byte(strings.Replace(validText, test.old, test.replacement, 1)))
 		require.ErrorContains(t, err, test.expected)

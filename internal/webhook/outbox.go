@@ -15,6 +15,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/kv"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const (
@@ -185,8 +186,5 @@ func (o *outbox) deleteFinishedEvents(ctx context.Context) {
 
 // waitForRetry waits for a random time between half of delay and delay, or until ctx ends.
 func waitForRetry(ctx context.Context, delay time.Duration) {
-	select {
-	case <-time.After(delay/2 + rand.N(delay/2)):
-	case <-ctx.Done():
-	}
+	monotonic.Sleep(ctx, delay/2+rand.N(delay/2))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
@@ -109,7 +110,7 @@ func (w *Worker) encodeJob(ctx context.Context, a *attempt, jobEncoder encoder.E
 
 func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {
 	state := workerproto.StateFinished
-	if err != nil && ctx.Err() == nil && getStatus(err) != http.StatusGone {
+	if err != nil && ctx.Err() == nil && httpapi.GetErrorStatus(err) != http.StatusGone {
 		w.logger.Warn("job failed", "job", a.grant.Job, "error", err)
 		state = workerproto.StateFailed
 		if errors.Is(err, encoder.ErrInput) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -49,11 +50,11 @@ func TestAliasOfOneServerFallsBackToPublicURLs(t *testing.T) {
 }
 
 func TestRefusalIsPermanentOnlyIfNoServerMayRecover(t *testing.T) {
-	unauthorized, unreachable := &statusError{status: http.StatusUnauthorized}, errors.New("connection refused")
+	unauthorized, unreachable := &httpapi.ResponseError{Status: http.StatusUnauthorized}, errors.New("connection refused")
 	require.Error(t, findPermanentRefusal([]error{unauthorized, unreachable}))
-	require.Error(t, findPermanentRefusal([]error{&statusError{status: http.StatusUpgradeRequired}}))
+	require.Error(t, findPermanentRefusal([]error{&httpapi.ResponseError{Status: http.StatusUpgradeRequired}}))
 	require.NoError(t, findPermanentRefusal([]error{unreachable}))
-	require.NoError(t, findPermanentRefusal([]error{unauthorized, &statusError{status: http.StatusServiceUnavailable}}))
+	require.NoError(t, findPermanentRefusal([]error{unauthorized, &httpapi.ResponseError{Status: http.StatusServiceUnavailable}}))
 }
 
 func TestNewValidatesOptions(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -58,7 +59,7 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 // answered gave one. A single server may lag behind a new token or an upgrade.
 func findPermanentRefusal(failures []error) (permanent error) {
 	for _, failure := range failures {
-		switch getStatus(failure) {
+		switch httpapi.GetErrorStatus(failure) {
 		case 0:
 		case http.StatusUnauthorized, http.StatusUpgradeRequired:
 			permanent = failure
@@ -81,7 +82,7 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 		&websocket.DialOptions{HTTPClient: w.controlClient, HTTPHeader: header})
 	if err != nil {
 		if response != nil {
-			err = readStatusError(response)
+			err = httpapi.ReadError(response)
 		}
 		return nil, nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
@@ -60,13 +61,8 @@ type Upload struct {
 }
 
 func (o *Options) validate() error {
-	if len(o.Servers) == 0 {
-		return errors.New("no server address is given")
-	}
-	for _, server := range o.Servers {
-		if parsed, err := url.Parse(server); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return fmt.Errorf("server address %q must have the form https://host:port or http://host:port", server)
-		}
+	if err := httpapi.ValidateServers(o.Servers); err != nil {
+		return err
 	}
 	switch {
 	case o.JoinToken == "":

@@ -3,8 +3,6 @@ package worker
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,7 +20,6 @@ const (
 	maxTransferTries   = 8
 	minTransferBackoff = 100 * time.Millisecond
 	maxTransferBackoff = time.Second
-	maxErrorBodySize   = 1024
 )
 
 // route is where transfers go: the server of the current session. The control stream thereby
@@ -72,7 +69,7 @@ func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Contex
 		err = transfer(requestCtx, current.endpoint)
 		stop()
 		cancel()
-		if err == nil || getStatus(err)/100 == 4 || tryCount == maxTransferTries {
+		if err == nil || httpapi.GetErrorStatus(err)/100 == 4 || tryCount == maxTransferTries {
 			return err
 		}
 		sleepUpTo(ctx, backoff)
@@ -111,7 +108,7 @@ func (w *Worker) uploadResult(ctx context.Context, a *attempt, result []byte) er
 		if w.options.OnUpload != nil {
 			status := http.StatusCreated
 			if err != nil {
-				status = getStatus(err)
+				status = httpapi.GetErrorStatus(err)
 			}
 			w.options.OnUpload(Upload{
 				Description: a.grant.Describe(), Job: a.grant.Job, Server: server.name,
@@ -130,7 +127,7 @@ func (w *Worker) doRequest(request *http.Request, expectedStatus int, responseBo
 	}
 	defer response.Body.Close()
 	if response.StatusCode != expectedStatus {
-		return readStatusError(response)
+		return httpapi.ReadError(response)
 	}
 	_, err = io.ReadFull(response.Body, responseBody)
 	return err
@@ -142,28 +139,4 @@ func newRequestHeader(server endpoint, bearerToken string) http.Header {
 		header.Set(workerproto.ServerHeader, server.name)
 	}
 	return header
-}
-
-// statusError is a response with an unexpected status.
-type statusError struct {
-	status  int
-	message string
-}
-
-func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.message) }
-
-func readStatusError(response *http.Response) error {
-	// A proxy's response is not JSON; the status text then stands.
-	body := httpapi.ErrorBody{Error: http.StatusText(response.StatusCode)}
-	data, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
-	_ = json.Unmarshal(data, &body)
-	return &statusError{status: response.StatusCode, message: body.Error}
-}
-
-// getStatus returns the HTTP status that err wraps, or 0.
-func getStatus(err error) int {
-	if response, found := errors.AsType[*statusError](err); found {
-		return response.status
-	}
-	return 0
 }

@@ -49,15 +49,6 @@ func New(options Options) (*Broadcaster, error) {
 	return &Broadcaster{options: options}, nil
 }
 
-// sender carries one broadcast over one ingest protocol, and records what it sends. The schedule,
-// the exits and the link are the same for all protocols.
-type sender interface {
-	// sendSegment returns when the protocol is ready for the next segment.
-	sendSegment(ctx context.Context) error
-	// endBroadcast ends the broadcast cleanly.
-	endBroadcast(ctx context.Context) error
-}
-
 // Publish runs all broadcasts of a channel. It returns an error if a server refuses one for good.
 func (b *Broadcaster) Publish(ctx context.Context, channel Channel) error {
 	channel.OnFirstAttempt = sync.OnceFunc(channel.OnFirstAttempt)

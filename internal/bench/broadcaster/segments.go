@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -32,7 +31,7 @@ type segmentSender struct {
 	upload         history.Upload // The fields that all attempts of the current segment share.
 }
 
-func newSegmentSender(options *Options, channel Channel, broadcast string, network *link.Link) (sender, error) {
+func newSegmentSender(options *Options, channel Channel, broadcast string, network *link.Link) (*segmentSender, error) {
 	planned := channel.Planned
 	s := &segmentSender{
 		options: options,
@@ -47,10 +46,9 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 	for _, output := range planned.Outputs {
 		s.upload.Pixels = append(s.upload.Pixels, output.CountPixels(planned.GetFrameCount()))
 	}
-	first := planned.Index % len(options.Servers)
 	var err error
 	s.publisher, err = publisher.New(publisher.Options{
-		Servers: slices.Concat(options.Servers[first:], options.Servers[:first]),
+		Servers: options.Servers, FirstServerIndex: planned.Index,
 		Channel: channel.Name, StreamKey: channel.StreamKey, Broadcast: broadcast, OnAttempt: s.recordAttempt,
 		// A transport with its own dialer uses HTTP/1.1.
 		HTTPClient: &http.Client{Transport: &http.Transport{

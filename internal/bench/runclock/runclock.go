@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 // Clock measures run time. It reads 0 until Start. It is safe for concurrent use.
@@ -42,10 +44,7 @@ func (c *Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
 		return false
 	}
 	if delay := at - c.Now(); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		return monotonic.Sleep(ctx, delay)
 	}
 	return ctx.Err() == nil
 }
