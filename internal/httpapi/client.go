@@ -15,7 +15,7 @@ const maxErrorBodySize = 16 << 10
 // ValidateServers checks that servers holds at least one base URL, and only HTTP or HTTPS ones.
 func ValidateServers(servers []string) error {
 	if len(servers) == 0 {
-		return errors.New("server list is empty, expected at least one base URL")
+		return errors.New("no server is given, expected at least one base URL")
 	}
 	for _, server := range servers {
 		if parsed, err := url.Parse(server); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {

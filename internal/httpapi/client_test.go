@@ -12,7 +12,7 @@ import (
 
 func TestValidateServers(t *testing.T) {
 	require.NoError(t, ValidateServers([]string{"http://127.0.0.1:8100", "https://server.invalid"}))
-	require.ErrorContains(t, ValidateServers(nil), "empty")
+	require.ErrorContains(t, ValidateServers(nil), "no server")
 	for _, server := range []string{"", "server.invalid:8100", "rtmp://server.invalid", "http://"} {
 		require.ErrorContains(t, ValidateServers([]string{server}), fmt.Sprintf("%q", server))
 	}
