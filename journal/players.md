@@ -18,8 +18,8 @@ Half of the source segments then start inside a GOP.
 | Chromium's native player switches to the source | 4.2 s stall. |
 | Such a segment is the fallback, as all renditions missed | A fatal decode error in video.js; 3 to 7 s of stall or skip in hls.js, Shaka, native, FFmpeg and mpv. |
 
-For the first two, the options were segments as long as the GOP (the target duration must not change), a full-size transcode (the most expensive
-job of all, for exactly the channels that already cost more), and not offering the source. The last is built. It costs those channels their top quality.
+For the first two, the options were segments as long as the GOP (the target duration must not change), and not offering the source.
+The latter is built. By itself it left OBS's default 720p30 at 480p, so such a source is also transcoded at its own size, where the ladder reaches that.
 
 For the third there is no stored object to list. `EXT-X-GAP` is known to fail, and repeating the preroll with its own timestamps would step back by seconds in
 players that read segments as one stream. So the origin puts the preroll's reference frames into the first half of the first frame's duration. No player
@@ -30,6 +30,10 @@ stalled on that for 0.3 s. The URI names the preroll, so the window no longer st
 `DEMUXER_ERROR_COULD_NOT_PARSE` hit about one join in 15. The first guess, a playlist mixed from two cached versions, was wrong: the media log says
 "Segment queue never had any data". With only the `autoplay` attribute, the player can use up the live playlist before it starts. It failed in 22 of 120 joins on
 overloaded cores, and in 0 of 40 with an immediate `play()` at half the join rate. The pages call `play()`.
+
+That did not end it: two more joins failed in a later run of the whole matrix. Chromium's source shows the cause. It queues exactly three segments, counts its start as
+a pause, and on resuming with an empty queue demands a new segment at once. No tag changes that. Adding 100 ms of latency to that player proved nothing (0 of 108
+failures with it and without), and made its start-up skip longer, so it was not kept. The test stays strict, and so fails now and then.
 
 ## The edge and a paused origin
 
