@@ -26,18 +26,17 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	quorumTimer := time.AfterFunc(quorumTimeout, dropQuorum)
 	defer quorumTimer.Stop()
 	var (
-		stored      record        // The last known state of this server's key.
-		revisions   []int64       // Of the latest periodic heartbeats.
-		confirmedAt time.Duration // No later than the last commit.
+		stored    record  // The last known state of this server's key.
+		revisions []int64 // Of the latest periodic heartbeats.
 	)
 	for isPeriodic := true; ; {
 		// The interval restarts with each write, so heartbeats never burst after a stall.
 		next := time.After(heartbeatInterval)
-		if stored.revision != 0 && monotonic.Now()-confirmedAt > quorumTimeout {
+		if t.IsInOrAfterOutage(0) {
 			// A controller that returns must not take the role back: its state is outdated.
 			t.update(func() { t.self.server.RecoveryRevision = t.GetRevision() })
 		}
-		sentAt := monotonic.Now()
+		sentAt := time.Now()
 		err := t.writeRecord(ctx, &stored)
 		switch {
 		case err == nil:
@@ -45,10 +44,12 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 				revisions = append(revisions, stored.revision)
 			}
 			quorumTimer.Reset(quorumTimeout)
-			confirmedAt = sentAt
 			t.update(func() {
-				t.hasQuorum = true
-				t.recordLatencyLocked(monotonic.Now() - sentAt)
+				if t.isInOutageLocked() {
+					t.recoveredAt = time.Now()
+				}
+				t.hasQuorum, t.confirmedAt = true, sentAt
+				t.recordLatencyLocked(time.Since(sentAt))
 				if len(revisions) == silentIntervalCount {
 					t.self.horizon, revisions = revisions[0], revisions[1:]
 				}
@@ -67,6 +68,18 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// IsInOrAfterOutage reports whether this server is paused or cut off, or was so within duration.
+// Unlike the view, it depends on no timer, so it is right from the instant at which a pause ends.
+func (t *Tracker) IsInOrAfterOutage(duration time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isInOutageLocked() || time.Since(t.recoveredAt) < duration
+}
+
+func (t *Tracker) isInOutageLocked() bool {
+	return !t.confirmedAt.IsZero() && time.Since(t.confirmedAt) > quorumTimeout
 }
 
 // writeRecord commits this server's record and updates stored. The write is conditional on the

@@ -54,6 +54,9 @@ type Tracker struct {
 	slowness  slowness
 	view      *cluster.View
 	replaced  chan struct{}
+
+	confirmedAt time.Time // No later than the last heartbeat's commit.
+	recoveredAt time.Time // The end of the last outage.
 }
 
 var _ cluster.Membership = (*Tracker)(nil)

@@ -17,6 +17,9 @@ import (
 const (
 	// tailSaveTimeout is how long disconnected publishers' last segments may take to be saved.
 	tailSaveTimeout = 3 * time.Second
+	// staleRequestDuration is how long after an outage the requests that waited in sockets may take
+	// to be handled. Their age is unknown, and an abandoned start would replace its own successor.
+	staleRequestDuration = 2 * time.Second
 	// defaultSegmentSize stands for an unknown one: 4 s at 6 Mbit/s.
 	defaultSegmentSize = 3_000_000
 )
@@ -35,6 +38,8 @@ func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isS
 	switch {
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
+	case s.membership.IsInOrAfterOutage(staleRequestDuration):
+		return errors.New("server has been cut off or paused, and starts no broadcast yet")
 	case isStream && s.drain.isActive():
 		return errDraining
 	case s.registry.IsLive(target.ID):

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -206,6 +207,22 @@ func TestAPIReplacedBroadcastStaysReplaced(t *testing.T) {
 		return !isRetryable(result.status)
 	})
 	assertError(t, http.StatusGone, result, "first of 40 broadcasts")
+}
+
+// The start of a broadcast that waited in a paused server must not replace a later broadcast.
+func TestAPIAbandonedBroadcastReplacesNothing(t *testing.T) {
+	c := startCluster(t)
+	key := c.createChannel(t, "a")
+	connection := c.dial(t, c.servers[2].Config.Listen.HTTP, true, "GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
+	require.Equal(t, http.StatusOK, readResponse(connection).status)
+	require.NoError(t, c.servers[2].Pause())
+	_, err := io.WriteString(connection, formatHeader("PUT /v1/ingest/a/old/0"+opaqueQuery, key, 1)+"x")
+	require.NoError(t, err)
+	time.Sleep(4 * time.Second)
+	waitUntil(t, 10*time.Second, "the later broadcast starts", func() bool { return isSuccess(c.putSegment(0, key, "a/new/0", "y").status) })
+	require.NoError(t, c.servers[2].Resume())
+	assert.Contains(t, []int{410, 503}, readResponse(connection).status)
+	assert.Equal(t, http.StatusCreated, c.putSegment(0, key, "a/new/1", "z").status)
 }
 
 // Without a quorum every answer is a clear error or right, and the cluster recovers by itself.
