@@ -96,20 +96,23 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 		require.Contains(t, status.body, fmt.Sprintf(`"server":%q`, server.Name))
 	}
 
-	// The drained server starts without workers, so only rebalancing can give it one.
-	drained := c.GetServers()[0]
-	c.runCommand("server", "drain", drained.Name)
 	c.startWorkers(b.url, workerCount)
 	for index := range channelCount {
 		name := fmt.Sprintf("channel-%d", index)
 		c.startProcess("push", "env", "SPARECAST_STREAM_KEY="+c.createChannel(name), binaryPath, "push", name, "--server", b.url)
 	}
 	c.waitUntil("renditions are published", func() bool { return c.getStatus().Renditions[0].Published >= channelCount })
-	require.Zero(t, c.getServerStatus(drained).WorkerCount)
-	c.runCommand("server", "resume", drained.Name)
-	c.waitUntil("the resumed server has a worker", func() bool { return c.getServerStatus(drained).WorkerCount > 0 })
 
-	crashed := c.findServer("has a worker", func(server *localcluster.Server) bool { return c.getServerStatus(server).WorkerCount > 0 })
+	// The balancer spreads the workers. The controller gathers a small pool on one server, and so
+	// moves workers to a server of its choice, before and after a drain.
+	hasAllWorkers := func(server *localcluster.Server) bool { return c.getServerStatus(server).WorkerCount == workerCount }
+	drained := c.findServer("has all workers", hasAllWorkers)
+	c.runCommand("server", "drain", drained.Name)
+	require.NotEqual(t, drained.Name, c.findServer("has all workers after the drain", hasAllWorkers).Name)
+	c.runCommand("server", "resume", drained.Name)
+	c.waitUntilReady()
+
+	crashed := c.findServer("has all workers after the resumption", hasAllWorkers)
 	crashed.Kill()
 	c.waitUntil("the other servers have all workers", func() bool {
 		status := c.getStatus()
