@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,8 +45,9 @@ type attempt struct {
 	phase      phase
 	assignedAt time.Duration
 	// claimedEnd is the end of the encode that the worker's claims predicted; 0 if it had made none.
-	claimedEnd time.Duration
-	encodeTime time.Duration // As reported.
+	claimedEnd  time.Duration
+	encodeTime  time.Duration // As reported.
+	deliveredAt time.Duration // When its result was stored; 0 before.
 	// isInherited attempts began under another server, so their timing measures nothing.
 	isInherited bool
 	// isExploration is set if the job was assigned although it looked infeasible.
@@ -164,6 +166,24 @@ func (s *Scheduler) FinishEncode(now time.Duration, workerID WorkerID, id job.ID
 		s.endAttempt(a)
 	}
 	s.reviewAttempts(a.worker)
+}
+
+// SetDelivered reports whether an attempt's result is stored and waits for the owner's commit. The
+// deadline does not apply to that wait, so it is no part of the worker's upload time.
+func (s *Scheduler) SetDelivered(now time.Duration, workerID WorkerID, id job.ID, isDelivered bool) {
+	s.advanceClock(now)
+	if w := s.workersByID[workerID]; w != nil {
+		if a := w.findAttempt(id); a != nil {
+			if a.deliveredAt = 0; isDelivered {
+				a.deliveredAt = s.now
+			}
+		}
+	}
+}
+
+// getUploadTime returns the time from the end of the encode to the delivery, or until now.
+func (a *attempt) getUploadTime(now time.Duration) time.Duration {
+	return max(0, cmp.Or(a.deliveredAt, now)-a.endsAt)
 }
 
 // AcceptResult reports that the owner has accepted a job's result, and closes the job. workerID

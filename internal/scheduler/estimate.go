@@ -125,7 +125,7 @@ func (s *Scheduler) recordAcceptance(a *attempt) {
 		return
 	}
 	if a.phase == uploading {
-		w.uploadTimes[a.id.Rendition] = smoothDelay(w.uploadTimes[a.id.Rendition], s.now-a.endsAt)
+		w.uploadTimes[a.id.Rendition] = smoothDelay(w.uploadTimes[a.id.Rendition], a.getUploadTime(s.now))
 	} else if !w.isMeasured() { // The upload has overtaken the report of its encode time.
 		seconds := max(s.now-a.assignedAt, time.Microsecond).Seconds()
 		w.recordSpeed(s.getWork(a.task)/seconds, seconds)

@@ -21,6 +21,8 @@ type Load struct {
 	Backlog float64 `json:"backlog"`
 	// AbandonedWork is the total work of the jobs that never got an attempt. It only grows.
 	AbandonedWork float64 `json:"abandoned_work"`
+	// MissedWork is the total work of the jobs that reached their deadline, likewise without bursts.
+	MissedWork float64 `json:"missed_work"`
 	// Costs are the work per output pixel of each rendition.
 	Costs [media.MaxRenditionCount]float64 `json:"costs"`
 
@@ -67,7 +69,7 @@ func (s *Scheduler) GetCounters() Counters { return s.counters }
 func (s *Scheduler) GetLoad(now time.Duration) Load {
 	s.advanceClock(now)
 	load := Load{
-		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, Costs: s.model.costs,
+		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs,
 		QueuedJobCount: len(s.burstQueue.tasks), OpenJobCount: len(s.tasks),
 	}
 	var total PoolStatus

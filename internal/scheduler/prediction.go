@@ -111,7 +111,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 		lateness := a.predictAcceptance() - a.deadline
 		isLate := lateness > 0
 		if a.phase == uploading {
-			isLate = s.now-a.endsAt > max(minUploadTimeout, 3*w.estimateUpload(a.id.Rendition))
+			isLate = a.getUploadTime(s.now) > max(minUploadTimeout, 3*w.estimateUpload(a.id.Rendition))
 		}
 		switch {
 		case a.phase == waiting && isLate:

@@ -83,6 +83,7 @@ type Scheduler struct {
 	needsMatch bool
 
 	abandonedWork float64
+	missedWork    float64
 	counters      Counters
 	actions       []Action
 	takenActions  []Action

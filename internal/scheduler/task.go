@@ -104,6 +104,9 @@ func (s *Scheduler) CloseJob(now time.Duration, id job.ID) {
 }
 
 func (s *Scheduler) closeTask(t *task) {
+	if !t.isClosed && s.now >= t.Deadline && !t.isDelegated && !t.segment.isBurst {
+		s.missedWork += s.getWork(t)
+	}
 	t.isClosed = true
 	delete(s.tasks, t.ID)
 	if t.queue != nil {

@@ -46,7 +46,7 @@ func (s *Scheduler) checkEncode(a *attempt, encodeTime time.Duration) {
 // checkUpload is called when an uploading attempt ends.
 func (s *Scheduler) checkUpload(a *attempt) {
 	w := a.worker
-	if s.now-a.endsAt > maxClaimedTransferTime+maxUnexplainedDelay && a.assignedAt >= w.lateUploadAt {
+	if a.getUploadTime(s.now) > maxClaimedTransferTime+maxUnexplainedDelay && a.assignedAt >= w.lateUploadAt {
 		if w.lateUploadAt > 0 && s.now-w.lateUploadAt < lateUploadMemory {
 			s.recordContradiction(a)
 		}

@@ -47,3 +47,19 @@ func TestOnlyRepeatedLateUploadsAreAContradiction(t *testing.T) {
 		require.EqualValues(t, expectedCount, f.GetCounters().Contradictions)
 	}
 }
+
+func TestSlowCommitIsNotBlamedOnTheWorker(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	for range 3 {
+		id := f.addJob(0, time.Second, time.Minute)
+		f.advance(time.Second)
+		f.FinishEncode(f.time, 1, id, time.Second)
+		f.SetDelivered(f.time, 1, id, true)
+		f.advance(2 * time.Second)
+		require.Zero(t, f.GetLoad(f.time).QueuedJobCount, "the job is not hedged")
+		f.AcceptResult(f.time, 1, id)
+	}
+	require.Zero(t, f.GetCounters().Contradictions)
+	require.Zero(t, f.workers[0].estimateUpload(0))
+}

@@ -57,7 +57,7 @@ type worker struct {
 	meter capacityMeter
 	// fetchTime is the delay from an assignment to the start of its encode, as seen by the server.
 	fetchTime time.Duration
-	// uploadTimes are the delays from the end of an encode to the acceptance of its result.
+	// uploadTimes are the delays from the end of an encode to the delivery of its result.
 	uploadTimes [media.MaxRenditionCount]time.Duration
 
 	failureCount   int // Consecutive.

@@ -67,9 +67,11 @@ type serverState struct {
 	reportedAt time.Duration
 	// incoming is the capacity that other servers have released to this one.
 	incoming float64
-	// abandonedWork has accumulated since the last decision.
-	abandonedWork float64
-	moves         []Move // To be sent with the next directive.
+	// abandonedWork and missedWork have accumulated since the last decision.
+	abandonedWork, missedWork float64
+	// surcharge is the extra share of capacity that the server needs for its work; see updateSurcharges.
+	surcharge float64
+	moves     []Move // To be sent with the next directive.
 }
 
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
@@ -135,6 +137,7 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	}
 	server := c.servers[index]
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
+	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)
 	server.Report, server.reportedAt = report, now
 	return server
 }
@@ -153,6 +156,7 @@ func (c *Controller) decide(now time.Duration) {
 		}
 		return hasFailed
 	})
+	c.updateSurcharges(elapsed)
 	total := c.sumReports()
 	// This does not wait for failoverHold: without a delegate, some server may have no worker.
 	if c.tuning.Delegation {
@@ -212,7 +216,7 @@ func (c *Controller) sumReports() totals {
 		total.workerCount += float64(server.Load.WorkerCount)
 		total.busyWorkerCount += float64(server.Load.BusyWorkerCount)
 		total.isLineApplied = total.isLineApplied && server.Line == c.line
-		server.abandonedWork = 0
+		server.abandonedWork, server.missedWork = 0, 0
 	}
 	return total
 }

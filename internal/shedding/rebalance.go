@@ -21,6 +21,12 @@ const (
 	// A server with ampleSupplyRatio times the capacity that it needs gets no more, whatever its share.
 	// Otherwise the first few broadcasts of an idle cluster would each attract thousands of workers.
 	ampleSupplyRatio = 1.5
+	// surchargeGain is the surcharge per second of its admitted work that a server has missed.
+	surchargeGain = 1.0
+	maxSurcharge  = 0.3
+	// maxSurchargeRate is the fastest increase per second.
+	maxSurchargeRate = 0.02
+	surchargeMemory  = time.Minute
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to
@@ -40,7 +46,7 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		if server.Draining {
 			return 0
 		}
-		return max(minNeed, server.Admitted+server.Load.Backlog/backlogHorizon.Seconds())
+		return max(minNeed, server.Admitted*(1+server.surcharge)+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	var totalNeed, totalSupply float64
 	for _, server := range c.servers {
@@ -86,6 +92,22 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 			donor.server.moves = append(donor.server.moves, move)
 			c.nextRebalanceAt = now + rebalanceInterval
 		}
+	}
+}
+
+// updateSurcharges shifts workers to a server that misses deadlines while others do not. Its slow disk
+// or processor makes transfers slow, so it gets less from the same workers. Otherwise the budget's
+// feedback would shed on all servers until that one has relief.
+func (c *Controller) updateSurcharges(elapsed time.Duration) {
+	lowest := maxSurcharge
+	for _, server := range c.servers {
+		if server.Admitted > 0 {
+			server.surcharge += min(surchargeGain*server.missedWork/server.Admitted, maxSurchargeRate*elapsed.Seconds())
+		}
+		lowest = min(lowest, server.surcharge)
+	}
+	for _, server := range c.servers {
+		server.surcharge = min(server.surcharge-lowest, maxSurcharge) * math.Exp(-elapsed.Seconds()/surchargeMemory.Seconds())
 	}
 }
 

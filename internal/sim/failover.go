@@ -26,6 +26,7 @@ func (s *simulation) startServers() {
 		s.partitions = append(s.partitions, newPartition(s.plan.Seed, index+1))
 		s.servers = append(s.servers, s.startServer(cluster.ServerID(index+1)))
 	}
+	s.partitions[0].slowdown = s.model.ServerSlowdown
 	for shard := range s.owners {
 		s.owners[shard] = s.servers[shard%len(s.servers)]
 	}

@@ -18,12 +18,13 @@ const window = 25 * time.Millisecond
 type partition struct {
 	clock
 	random   *rand.Rand
+	slowdown float64              // Multiplies the drawn delays.
 	deferred []func()             // To run at the next barrier.
 	progress []scheduler.Progress // Scratch space of deliverHeartbeat.
 }
 
 func newPartition(seed int64, index int) *partition {
-	return &partition{clock: clock{distant: map[time.Duration][]event{}}, random: rand.New(rand.NewPCG(uint64(seed), 0x73696d+uint64(index)<<32))}
+	return &partition{slowdown: 1, clock: clock{distant: map[time.Duration][]event{}}, random: rand.New(rand.NewPCG(uint64(seed), 0x73696d+uint64(index)<<32))}
 }
 
 func (p *partition) deferToBarrier(callback func()) { p.deferred = append(p.deferred, callback) }
@@ -49,12 +50,12 @@ func (p *partition) runStep() {
 
 // drawDelay returns an exponential delay.
 func (p *partition) drawDelay(mean time.Duration) time.Duration {
-	return time.Duration(p.random.ExpFloat64() * float64(mean))
+	return time.Duration(p.random.ExpFloat64() * float64(mean) * p.slowdown)
 }
 
 // drawServiceTime returns a delay that is half constant and half exponential.
 func (p *partition) drawServiceTime(mean time.Duration) time.Duration {
-	return mean/2 + p.drawDelay(mean/2)
+	return time.Duration(float64(mean/2)*p.slowdown) + p.drawDelay(mean/2)
 }
 
 // drawOffset returns a uniform delay below limit.
