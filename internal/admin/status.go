@@ -1,6 +1,11 @@
 package admin
 
-import "github.com/pocket-arena/sparecast/internal/registry"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/registry"
+)
 
 // Values of ServerStatus.EtcdRole.
 const (
@@ -93,4 +98,26 @@ func (s Status) CountWorkers() (workerCount int) {
 		workerCount += server.WorkerCount
 	}
 	return workerCount
+}
+
+// DescribeLoad relates the demand to the capacity, for an operator.
+func (s Status) DescribeLoad() string {
+	if s.Capacity <= 0 {
+		return "no measured capacity"
+	}
+	return fmt.Sprintf("demand %.0f%% of capacity", 100*s.Demand/s.Capacity)
+}
+
+// DescribeCutLine says what is shed, for an operator.
+func (s Status) DescribeCutLine() string {
+	line := s.CutLine
+	index := slices.IndexFunc(s.Renditions, func(rendition RenditionStatus) bool { return rendition.Name == line.Rendition })
+	if index < 0 {
+		return "nothing"
+	}
+	description := fmt.Sprintf("%s on %.0f%% of channels", line.Rendition, 100*line.ShedShare)
+	for _, higher := range s.Renditions[index+1:] {
+		description += ", " + higher.Name + " on all"
+	}
+	return description
 }

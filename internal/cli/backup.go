@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/provision"
 	"github.com/pocket-arena/sparecast/internal/registry"
 )
 
@@ -40,22 +40,9 @@ func newBackupCommand() *cobra.Command {
 			_, err = indented.WriteTo(command.OutOrStdout())
 			return err
 		}
-		return createPrivateFile(arguments[0], indented.Bytes())
+		return provision.CreatePrivateFile(arguments[0], indented.Bytes())
 	}
 	return command
-}
-
-// createPrivateFile never replaces a file, and leaves no partial one after an error.
-func createPrivateFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -16,18 +16,16 @@ import (
 )
 
 type benchFlags struct {
-	options              bench.Options
-	plan                 scenario.Options
-	reportPath, htmlPath string
-	capacityMegapixels   float64
-	faultCommand         string
-	access               benchAccessFlags
-	local                benchLocalFlags
+	options            bench.Options
+	scenario           scenarioFlags
+	capacityMegapixels float64
+	faultCommand       string
+	access             benchAccessFlags
+	local              benchLocalFlags
 }
 
 func newBenchCommand() *cobra.Command {
 	var f benchFlags
-	var seed int64
 	var viewerSample float64
 	command := &cobra.Command{
 		Use:   "bench SCENARIO",
@@ -38,9 +36,6 @@ func newBenchCommand() *cobra.Command {
 			"  sparecast bench scenarios/steady.yaml --payload-scale 0.01 --report steady.json --html steady.html",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if command.Flags().Changed("seed") {
-				f.plan.Seed = &seed
-			}
 			if command.Flags().Changed("viewer-sample") {
 				f.options.ViewerSample = &viewerSample
 			}
@@ -52,19 +47,15 @@ func newBenchCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&f.reportPath, "report", "", "write the JSON report to this `file`")
-	flags.StringVar(&f.htmlPath, "html", "", "write a self-contained HTML report to this `file`")
-	flags.Float64Var(&f.plan.Scale, "scale", 1, "multiply every count of the scenario")
 	flags.Float64Var(&f.options.PayloadScale, "payload-scale", 1, "multiply segment sizes and link rates")
 	flags.Float64Var(&viewerSample, "viewer-sample", 0, "fraction of the viewers to play (default: as many as this machine carries)")
-	flags.Int64Var(&seed, "seed", 0, "replace the scenario's seed")
-	flags.DurationVar(&f.plan.Duration, "duration", 0, "replace the scenario's duration")
 	flags.IntVar(&f.options.PartCount, "parts", 0, "number of load processes (default: the fewest that the descriptor limit allows)")
 	flags.StringVar(&f.options.ListenAddress, "listen", "", "wait on this `address` for --parts processes of 'sparecast bench part'")
 	flags.StringVar(&f.faultCommand, "fault-command", "", "shell `command` that injects and reverts the faults of --server")
 	flags.BoolVar(&f.options.ExternalFaults, "external-faults", false, "treat a server that fails /readyz as having a fault that was injected elsewhere")
 	flags.BoolVar(&f.options.ExternalWorkers, "external-workers", false, "run none of the scenario's workers; the cluster has its own")
 	flags.Float64Var(&f.capacityMegapixels, "capacity", 0, "output megapixels per second of the external workers (default: unknown)")
+	f.scenario.addFlags(command)
 	f.access.addFlags(command)
 	f.local.addFlags(command)
 	command.AddCommand(newBenchPartCommand())
@@ -86,18 +77,10 @@ func (f *benchFlags) loadScenario(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	f.plan.Ladder = configuration.Ladder
-	if options.Plan, err = scenario.Expand(parsed, f.plan); err != nil {
+	if options.Plan, err = f.scenario.expandScenario(parsed, configuration.Ladder); err != nil {
 		return err
 	}
-	for _, path := range []string{f.reportPath, f.htmlPath} {
-		if _, err := os.Stat(filepath.Dir(path)); err != nil {
-			return fmt.Errorf("report file %s: %w", path, err)
-		}
-	}
 	switch isRemote := len(f.access.servers) > 0; {
-	case f.plan.Scale == 0:
-		return errors.New("--scale is 0, expected a positive number")
 	case !isRemote && (options.ListenAddress != "" || f.faultCommand != ""):
 		return errors.New("--listen and --fault-command need --server, because a local cluster is on loopback")
 	case isRemote && f.faultCommand == "" && len(options.Plan.ServerEvents) > 0:
@@ -133,17 +116,5 @@ func (f *benchFlags) runAndReport(ctx context.Context, binary string, output io.
 	if err != nil {
 		return err
 	}
-	return errors.Join(result.WriteSummary(output), writeReportFile(f.reportPath, result.WriteJSON), writeReportFile(f.htmlPath, result.WriteHTML), result.Err())
-}
-
-// writeReportFile does nothing if path is empty.
-func writeReportFile(path string, write func(io.Writer) error) error {
-	if path == "" {
-		return nil
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(file), file.Close())
+	return errors.Join(f.scenario.writeReports(output, result), result.Err())
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/pki"
 )
 
 // addClientFlags declares the connection flags of an operator command, and returns the function that
@@ -63,17 +61,6 @@ func newAdminClient(settings config.Client, token string) (*admin.Client, error)
 	return admin.NewClient(admin.ClientOptions{Servers: settings.Servers, Token: token, HTTPClient: &http.Client{Transport: transport}})
 }
 
-// newTransport refuses servers to which a token would travel unencrypted.
-func newTransport(servers []string, caFile string, allowPlaintext bool) (*http.Transport, error) {
-	for _, server := range servers {
-		if parsed, err := url.Parse(server); err == nil && parsed.Scheme == "http" && !config.IsLoopback(parsed.Hostname()) && !allowPlaintext {
-			return nil, fmt.Errorf("server %q would receive the token unencrypted; use https:// or pass --allow-plaintext", server)
-		}
-	}
-	tlsConfig, err := pki.LoadClientConfig(caFile)
-	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig}, err
-}
-
 // newOperatorCommand makes command call the admin API, and print the result as JSON or with
 // printText, whose tab-separated columns are aligned.
 func newOperatorCommand[Result any](
@@ -102,14 +89,4 @@ func newOperatorCommand[Result any](
 		return table.Flush()
 	}
 	return command
-}
-
-// newCommandGroup returns a command that fails for an unknown subcommand.
-func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use: name, Short: summary, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	group.AddCommand(subcommands...)
-	return group
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/config"
 )
 
-// AddConfigFlags declares --config and the override flags, and returns the function that loads the
+// addConfigFlags declares --config and the override flags, and returns the function that loads the
 // configuration after the flags have been parsed.
-func AddConfigFlags(command *cobra.Command) func() (config.Config, error) {
+func addConfigFlags(command *cobra.Command) func() (config.Config, error) {
 	flags := command.Flags()
 	path := flags.String("config", os.Getenv("SPARECAST_CONFIG"), "configuration `file` (SPARECAST_CONFIG)")
 	assignments := flags.StringArray("set", nil, "override one configuration key, as `key=value`; repeatable")

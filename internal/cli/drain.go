@@ -59,14 +59,3 @@ func waitUntilDrained(ctx context.Context, client *admin.Client, name string, pr
 		previousLine = line
 	}
 }
-
-// newServerActionCommand returns a command that calls the admin API with a server's name.
-func newServerActionCommand(verb, summary, outcome string, call func(*admin.Client, context.Context, string) error) *cobra.Command {
-	type result struct {
-		Server string `json:"server"`
-	}
-	return newOperatorCommand(&cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, client *admin.Client, arguments []string) (result, error) {
-			return result{arguments[0]}, call(client, ctx, arguments[0])
-		}, func(w io.Writer, r result) { fmt.Fprintf(w, "Server %s %s.\n", r.Server, outcome) })
-}

@@ -33,8 +33,8 @@ func TestInitWritesSelfContainedServerDirectories(t *testing.T) {
 	distinctSecrets := map[config.Secrets]bool{}
 	for name, host := range map[string]string{"a": "lb.invalid", "b": "192.0.2.2", "c": "2001:db8::3", "d": "d.invalid"} {
 		require.NoError(t, os.Rename(filepath.Join("sparecast-cluster", name), name))
-		require.NoFileExists(t, filepath.Join(name, caKeyName))
-		c, err := config.Load(filepath.Join(name, serverConfigName), os.Getenv, nil)
+		require.NoFileExists(t, filepath.Join(name, "ca.key"))
+		c, err := config.Load(filepath.Join(name, "sparecast.yaml"), os.Getenv, nil)
 		require.NoError(t, err)
 		_, isMember := c.FindMember()
 		require.Equal(t, name != "d", isMember)

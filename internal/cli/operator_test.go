@@ -86,16 +86,6 @@ func TestBackupRestoresIntoANewCluster(t *testing.T) {
 	require.NotEqual(t, created.ID, found.ID.String())
 }
 
-func TestStatusLineNamesWhatIsShed(t *testing.T) {
-	status := admin.Status{
-		HasQuorum: true, Capacity: 2, Demand: 9, CutLine: admin.CutLine{Rendition: "480p30", ShedShare: 0.25},
-		Servers:    []admin.ServerStatus{{Live: true, WorkerCount: 2}, {}},
-		Renditions: []admin.RenditionStatus{{Name: "360p30", Published: 5}, {Name: "480p30", Published: 3, Missed: 1}, {Name: "720p60", Shed: 4}},
-	}
-	require.Equal(t, "1/2 servers, 2 workers, 0 live | demand 450% of capacity | 8 published, 4 shed, 1 missed | shedding 480p30 on 25% of channels, 720p60 on all",
-		formatStatusLine(status))
-}
-
 func TestConnectionSettings(t *testing.T) {
 	directory := t.TempDir()
 	clientFile := filepath.Join(directory, "client.yaml")

@@ -14,7 +14,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/publisher"
@@ -93,13 +92,9 @@ func (f *pushFlags) buildOptions(channelName string) (options publisher.Options,
 	if servers == "" {
 		return options, errors.New("no server: pass --server or set SPARECAST_SERVER")
 	}
-	options = publisher.Options{Servers: strings.Split(servers, ","), Channel: channelName, StreamKey: os.Getenv(streamKeyVariable)}
-	if f.streamKeyFile != "" {
-		if options.StreamKey, err = config.ReadSecret(f.streamKeyFile); err != nil {
-			return options, fmt.Errorf("--stream-key-file: %w", err)
-		}
-	} else if options.StreamKey == "" {
-		return options, fmt.Errorf("no stream key: pass --stream-key-file or set %s", streamKeyVariable)
+	options = publisher.Options{Servers: strings.Split(servers, ","), Channel: channelName}
+	if options.StreamKey, err = readCredential("stream key", "--stream-key-file", f.streamKeyFile, streamKeyVariable); err != nil {
+		return options, err
 	}
 	transport, err := newTransport(options.Servers, cmp.Or(f.caFile, os.Getenv("SPARECAST_CA_FILE")), f.allowPlaintext)
 	options.HTTPClient = &http.Client{Transport: transport}

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"context"
+	"fmt"
+	"io"
+
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/admin"
@@ -15,7 +19,7 @@ func newServerCommand() *cobra.Command {
 		Long:  "Runs a server until SIGINT or SIGTERM, and then hands its shards and workers over to the others.",
 		Args:  cobra.NoArgs,
 	}
-	loadConfig := AddConfigFlags(command)
+	loadConfig := addConfigFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		configuration, err := loadConfig()
 		if err != nil {
@@ -30,4 +34,15 @@ func newServerCommand() *cobra.Command {
 		newServerActionCommand("remove", "Forget a stopped server and its etcd member for good", "is removed", (*admin.Client).RemoveServer),
 	)
 	return command
+}
+
+// newServerActionCommand returns a command that calls the admin API with a server's name.
+func newServerActionCommand(verb, summary, outcome string, call func(*admin.Client, context.Context, string) error) *cobra.Command {
+	type result struct {
+		Server string `json:"server"`
+	}
+	return newOperatorCommand(&cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, client *admin.Client, arguments []string) (result, error) {
+			return result{arguments[0]}, call(client, ctx, arguments[0])
+		}, func(w io.Writer, r result) { fmt.Fprintf(w, "Server %s %s.\n", r.Server, outcome) })
 }

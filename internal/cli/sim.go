@@ -15,11 +15,10 @@ import (
 
 func newSimCommand() *cobra.Command {
 	var (
-		options                       sim.Options
-		planOptions                   scenario.Options
-		seed                          int64
-		assignments                   []string
-		reportPath, htmlPath, svgPath string
+		options     sim.Options
+		shared      scenarioFlags
+		assignments []string
+		svgPath     string
 	)
 	command := &cobra.Command{
 		Use:   "sim SCENARIO",
@@ -37,14 +36,11 @@ func newSimCommand() *cobra.Command {
 					return err
 				}
 			}
-			if command.Flags().Changed("seed") {
-				planOptions.Seed = &seed
-			}
 			loaded, err := scenario.Load(arguments[0])
 			if err != nil {
 				return err
 			}
-			plan, err := scenario.Expand(loaded, planOptions)
+			plan, err := shared.expandScenario(loaded, nil)
 			if err != nil {
 				return err
 			}
@@ -53,23 +49,18 @@ func newSimCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = errors.Join(result.WriteSummary(command.OutOrStdout()),
-				writeReportFile(reportPath, result.WriteJSON), writeReportFile(htmlPath, result.WriteHTML), writeReportFile(svgPath, result.WriteSVG))
+			err = errors.Join(shared.writeReports(command.OutOrStdout(), result), writeReportFile(svgPath, result.WriteSVG))
 			if err == nil && len(result.Violations) > 0 {
 				err = fmt.Errorf("the run has %d violations", len(result.Violations))
 			}
 			return err
 		},
 	}
+	shared.addFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
-	flags.StringVar(&htmlPath, "html", "", "write a self-contained HTML report to this `file`")
 	flags.StringVar(&svgPath, "svg", "", "write the plots to this SVG `file`")
 	flags.StringVar(&options.Policy, "policy", sim.PolicySparecast, "scheduling policy: "+strings.Join(sim.ListPolicies(), ", "))
 	flags.IntVar(&options.ServerCount, "servers", 3, "number of servers; a baseline policy always has one queue")
-	flags.Float64Var(&planOptions.Scale, "scale", 1, "multiply every count by this factor")
-	flags.Int64Var(&seed, "seed", 0, "replace the scenario's seed")
-	flags.DurationVar(&planOptions.Duration, "duration", 0, "replace the scenario's duration")
 	flags.StringArrayVar(&assignments, "set", nil, "set a parameter as `section.key=value`; docs/scheduling.md lists them")
 	return command
 }

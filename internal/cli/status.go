@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -28,8 +27,8 @@ func printStatus(w io.Writer, status admin.Status) {
 		fmt.Fprintf(w, "Quorum\tLOST: %s cannot reach etcd, so the rest may be outdated\n", status.Server)
 	}
 	fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
-	fmt.Fprintf(w, "Workers\t%d, %s\n", status.CountWorkers(), describeLoad(status))
-	fmt.Fprintf(w, "Shed\t%s\n", describeCutLine(status))
+	fmt.Fprintf(w, "Workers\t%d, %s\n", status.CountWorkers(), status.DescribeLoad())
+	fmt.Fprintf(w, "Shed\t%s\n", status.DescribeCutLine())
 	fmt.Fprintln(w, "\nSERVER\tSTATE\tZONE\tETCD\tSHARDS\tWORKERS\tURL")
 	for _, server := range status.Servers {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\n", server.Name, describeServerState(server, status.Controller),
@@ -57,24 +56,4 @@ func describeServerState(server admin.ServerStatus, controller string) string {
 		return "live, controller"
 	}
 	return "live"
-}
-
-func describeLoad(status admin.Status) string {
-	if status.Capacity <= 0 {
-		return "no measured capacity"
-	}
-	return fmt.Sprintf("demand %.0f%% of capacity", 100*status.Demand/status.Capacity)
-}
-
-func describeCutLine(status admin.Status) string {
-	line := status.CutLine
-	index := slices.IndexFunc(status.Renditions, func(rendition admin.RenditionStatus) bool { return rendition.Name == line.Rendition })
-	if index < 0 {
-		return "nothing"
-	}
-	description := fmt.Sprintf("%s on %.0f%% of channels", line.Rendition, 100*line.ShedShare)
-	for _, higher := range status.Renditions[index+1:] {
-		description += ", " + higher.Name + " on all"
-	}
-	return description
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
@@ -109,18 +108,13 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	}
 	options = worker.Options{
 		Servers:    f.servers,
-		JoinToken:  os.Getenv(joinTokenVariable),
 		Name:       f.name,
 		NewEncoder: f.newEncoder,
 		Proxy:      transport.Proxy,
 		TLSConfig:  transport.TLSClientConfig,
 	}
-	if f.joinTokenFile != "" {
-		if options.JoinToken, err = config.ReadSecret(f.joinTokenFile); err != nil {
-			return options, fmt.Errorf("--join-token-file: %w", err)
-		}
-	} else if options.JoinToken == "" {
-		return options, fmt.Errorf("no join token: pass --join-token-file or set %s", joinTokenVariable)
+	if options.JoinToken, err = readCredential("join token", "--join-token-file", f.joinTokenFile, joinTokenVariable); err != nil {
+		return options, err
 	}
 	if options.Name == "" {
 		options.Name = generateWorkerName()

@@ -17,12 +17,6 @@ import (
 // Version is the format version of the configuration file.
 const Version = 1
 
-// Values of Encoder.Kind.
-const (
-	EncoderSynthetic = encoder.KindSynthetic
-	EncoderFFmpeg    = encoder.KindFFmpeg
-)
-
 // Config is the configuration of one server.
 type Config struct {
 	Version         int           `yaml:"version"`
@@ -59,7 +53,7 @@ type Encoder struct {
 
 // GetSettings returns what a server sends to its workers.
 func (e Encoder) GetSettings() encoder.Settings {
-	optionsByKind := map[string]any{EncoderSynthetic: e.Synthetic, EncoderFFmpeg: e.FFmpeg}
+	optionsByKind := map[string]any{encoder.KindSynthetic: e.Synthetic, encoder.KindFFmpeg: e.FFmpeg}
 	options, _ := json.Marshal(optionsByKind[e.Kind]) // The options have no field that can fail.
 	return encoder.Settings{Kind: e.Kind, Options: string(options)}
 }
@@ -163,15 +157,12 @@ func NewDefault() Config {
 		ReconnectWindow: 30 * time.Second,
 		CommitInterval:  100 * time.Millisecond,
 		Members:         []Member{},
-		Listen: Listen{
-			HTTP: "127.0.0.1:8100", RTMP: "127.0.0.1:8101", SRT: "127.0.0.1:8102",
-			Peer: "127.0.0.1:8103", EtcdClient: "127.0.0.1:8104", EtcdPeer: "127.0.0.1:8105",
-		},
-		Storage:      Storage{MemoryLimit: 1 << 30},
-		Limits:       Limits{Connections: 50_000, Workers: 20_000, Channels: 10_000, Utilization: 0.8},
-		Webhook:      Webhook{MaxAge: 24 * time.Hour},
-		DrainTimeout: 5 * time.Minute,
-		Log:          Log{Level: slog.LevelInfo, Format: "text"},
+		Listen:          PortRange{Host: "127.0.0.1", BasePort: DefaultBasePort}.BuildListen(false),
+		Storage:         Storage{MemoryLimit: 1 << 30},
+		Limits:          Limits{Connections: 50_000, Workers: 20_000, Channels: 10_000, Utilization: 0.8},
+		Webhook:         Webhook{MaxAge: 24 * time.Hour},
+		DrainTimeout:    5 * time.Minute,
+		Log:             Log{Level: slog.LevelInfo, Format: "text"},
 	}
 }
 

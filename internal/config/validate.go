@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 )
 
 type validator struct{ errs []error }
@@ -28,8 +29,8 @@ func (c Config) Validate() error {
 	v := &validator{errs: []error{channel.ValidateName("server", c.Name), c.Ladder.Validate()}}
 	v.require(c.ClusterID != "", "cluster_id is required; 'sparecast init' writes a complete configuration")
 	v.require(c.DataDirectory != "", "data_directory is required")
-	v.require(c.Encoder.Kind == EncoderFFmpeg || c.Encoder.Kind == EncoderSynthetic,
-		"encoder.kind is %q, expected %s or %s", c.Encoder.Kind, EncoderFFmpeg, EncoderSynthetic)
+	v.require(c.Encoder.Kind == encoder.KindFFmpeg || c.Encoder.Kind == encoder.KindSynthetic,
+		"encoder.kind is %q, expected %s or %s", c.Encoder.Kind, encoder.KindFFmpeg, encoder.KindSynthetic)
 	requireRange(v, "encoder.synthetic.rounds_per_pixel", c.Encoder.Synthetic.RoundsPerPixel, 1, 1000)
 	presetErr := c.Encoder.FFmpeg.Validate()
 	v.require(presetErr == nil, "encoder.ffmpeg.%w", presetErr)

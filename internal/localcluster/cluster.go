@@ -18,6 +18,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 )
 
 // Options configures a Cluster.
@@ -28,7 +29,7 @@ type Options struct {
 	Directory   string
 	ServerCount int    // 1 to MaxServerCount; default 3.
 	MemberCount int    // The first servers run etcd; default 3, or 1 with fewer servers.
-	Encoder     string // Default config.EncoderSynthetic.
+	Encoder     string // Default encoder.KindSynthetic.
 	BasePort    int    // First of 100 ports; 0 selects free ones.
 	TLS         bool
 	// Partitionable passes peer and etcd traffic through proxies, which SetLink controls.
@@ -78,7 +79,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 func newCluster(options Options) (c *Cluster, err error) {
 	options.ServerCount = cmp.Or(options.ServerCount, 3)
 	options.MemberCount = cmp.Or(options.MemberCount, config.GetDefaultMemberCount(options.ServerCount))
-	options.Encoder = cmp.Or(options.Encoder, config.EncoderSynthetic)
+	options.Encoder = cmp.Or(options.Encoder, encoder.KindSynthetic)
 	switch {
 	case options.Binary == "" || options.Directory == "":
 		return nil, errors.New("local cluster options Binary and Directory are required")

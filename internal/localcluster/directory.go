@@ -54,9 +54,9 @@ func (c *Cluster) prepareMembers() error {
 	for index := range c.options.MemberCount {
 		member := config.Member{Name: getServerName(index)}
 		var errs [3]error
-		member.PeerURL, errs[0] = c.exposePort(index, peerPort)
-		member.EtcdClientURL, errs[1] = c.exposePort(index, etcdClientPort)
-		member.EtcdPeerURL, errs[2] = c.exposePort(index, etcdPeerPort)
+		member.PeerURL, errs[0] = c.exposePort(index, config.PeerPortOffset)
+		member.EtcdClientURL, errs[1] = c.exposePort(index, config.EtcdClientPortOffset)
+		member.EtcdPeerURL, errs[2] = c.exposePort(index, config.EtcdPeerPortOffset)
 		if err := errors.Join(errs[:]...); err != nil {
 			return err
 		}

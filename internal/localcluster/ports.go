@@ -4,25 +4,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-)
 
-// Offsets of a server's ports.
-const (
-	httpPort = iota
-	rtmpPort
-	srtPort
-	peerPort
-	etcdClientPort
-	etcdPeerPort
-	viewerPort
-	rtmpsPort
-	portsPerServer
+	"github.com/pocket-arena/sparecast/internal/config"
 )
 
 const (
 	blockSize = 100
 	// MaxServerCount is the number of servers whose ports fit in one block.
-	MaxServerCount = (blockSize - 1) / portsPerServer
+	MaxServerCount = (blockSize - 1) / config.PortsPerServer
 	// Free blocks are drawn below the ephemeral range, which begins at 16,384 on some systems, so that
 	// no outgoing connection takes the port of a stopped server.
 	firstFreePort, freeBlockCount = 10_000, 63
@@ -52,11 +41,11 @@ func reserveBlock(basePort, serverCount int) (*portBlock, error) {
 	}
 	block := &portBlock{basePort: basePort}
 	var err error
-	if block.lock, err = net.Listen("tcp", block.getAddress(0, blockSize-1)); err != nil {
+	if block.lock, err = net.Listen("tcp", block.getRange(0).GetAddress(blockSize-1)); err != nil {
 		return nil, fmt.Errorf("base port %d is in use; choose another: %w", basePort, err)
 	}
-	for offset := range serverCount * portsPerServer {
-		listener, err := net.Listen("tcp", block.getAddress(0, offset))
+	for offset := range serverCount * config.PortsPerServer {
+		listener, err := net.Listen("tcp", block.getRange(0).GetAddress(offset))
 		if err != nil {
 			block.release()
 			return nil, fmt.Errorf("base port %d is in use; choose another: %w", basePort, err)
@@ -66,8 +55,8 @@ func reserveBlock(basePort, serverCount int) (*portBlock, error) {
 	return block, nil
 }
 
-func (b *portBlock) getAddress(serverIndex, offset int) string {
-	return fmt.Sprintf("127.0.0.1:%d", b.basePort+serverIndex*portsPerServer+offset)
+func (b *portBlock) getRange(serverIndex int) config.PortRange {
+	return config.PortRange{Host: "127.0.0.1", BasePort: b.basePort + serverIndex*config.PortsPerServer}
 }
 
 func (b *portBlock) release() { b.lock.Close() }

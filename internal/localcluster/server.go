@@ -69,20 +69,15 @@ func (c *Cluster) buildConfig(index int) (configuration config.Config, err error
 	if index >= MaxServerCount {
 		return configuration, fmt.Errorf("a local cluster has at most %d servers", MaxServerCount)
 	}
-	getAddress := func(offset int) string { return c.ports.getAddress(index, offset) }
 	configuration = c.template
 	configuration.Name = getServerName(index)
 	configuration.DataDirectory = c.getPath(configuration.Name)
-	configuration.Listen = config.Listen{
-		HTTP: getAddress(httpPort), Viewer: getAddress(viewerPort), RTMP: getAddress(rtmpPort), SRT: getAddress(srtPort),
-		Peer: getAddress(peerPort), EtcdClient: getAddress(etcdClientPort), EtcdPeer: getAddress(etcdPeerPort),
-	}
-	if c.options.TLS {
-		configuration.Listen.RTMPS = getAddress(rtmpsPort)
-	}
+	ports := c.ports.getRange(index)
+	configuration.Listen = ports.BuildListen(c.options.TLS)
+	configuration.Listen.Viewer = ports.GetAddress(config.ViewerPortOffset)
 	if member, found := configuration.FindMember(); found {
 		configuration.Advertise.PeerURL = member.PeerURL
-	} else if configuration.Advertise.PeerURL, err = c.exposePort(index, peerPort); err != nil {
+	} else if configuration.Advertise.PeerURL, err = c.exposePort(index, config.PeerPortOffset); err != nil {
 		return configuration, err
 	}
 	if c.options.ConfigureServer != nil {
@@ -93,7 +88,7 @@ func (c *Cluster) buildConfig(index int) (configuration config.Config, err error
 
 // exposePort returns the URL under which other servers reach a port.
 func (c *Cluster) exposePort(index, offset int) (url string, err error) {
-	address := c.ports.getAddress(index, offset)
+	address := c.ports.getRange(index).GetAddress(offset)
 	if c.network != nil {
 		address, err = c.network.startProxy(index, address)
 	}

@@ -37,7 +37,11 @@ func TestShippedScenariosExpandDeterministically(t *testing.T) {
 	for _, path := range paths {
 		plan := expandFile(t, path, Options{Scale: 0.1})
 		require.Equal(t, plan, expandFile(t, path, Options{Scale: 0.1}), path)
-		require.NotEqual(t, plan.SampleViewers(1, 1), expandFile(t, path, Options{Scale: 0.1, Seed: &otherSeed}).SampleViewers(1, 1), path)
+		other := expandFile(t, path, Options{Scale: 0.1, Seed: &otherSeed})
+		require.NotEqual(t, []any{plan.Channels, plan.Workers}, []any{other.Channels, other.Workers}, path)
+		if rates := plan.viewers.LinkMbps; plan.CountAudience(0) > 0 && rates.Min < rates.Max { // Otherwise viewers have no random property.
+			require.NotEqual(t, plan.SampleViewers(1, 1), other.SampleViewers(1, 1), path)
+		}
 	}
 }
 

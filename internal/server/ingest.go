@@ -9,7 +9,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/srt"
 )
@@ -27,7 +27,7 @@ const (
 func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: s.replica, Router: s.router, AdmitBroadcast: s.admitBroadcast,
-		AllowOpaque: s.config.Encoder.Kind == config.EncoderSynthetic, MaxConnections: s.config.Limits.Connections,
+		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.config.Limits.Connections,
 		Logger: s.logger, Registerer: s.metrics,
 	})
 	return err

@@ -13,6 +13,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 )
 
 // routeRecorder collects patterns in OpenAPI's notation.
@@ -25,7 +26,7 @@ func (r *routeRecorder) HandleFunc(pattern string, _ func(http.ResponseWriter, *
 func listRegisteredRoutes(t *testing.T) (routes routeRecorder) {
 	configuration := config.NewDefault()
 	configuration.Name, configuration.ClusterID, configuration.DataDirectory = "a", "openapi", t.TempDir()
-	configuration.Encoder.Kind = config.EncoderSynthetic
+	configuration.Encoder.Kind = encoder.KindSynthetic
 	configuration.Advertise = config.Advertise{PublicURL: "http://" + configuration.Listen.HTTP, PeerURL: "http://" + configuration.Listen.Peer}
 	configuration.Members = []config.Member{{
 		Name: "a", PeerURL: configuration.Advertise.PeerURL,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
 	"github.com/pocket-arena/sparecast/internal/testenv"
 )
@@ -43,7 +44,7 @@ func (c *testCluster) startEdge() (url string) {
 // TestSiteLifecycle follows one channel through a TLS cluster behind HAProxy and nginx.
 func TestSiteLifecycle(t *testing.T) {
 	const workerCount = 3
-	options := localcluster.Options{TLS: true, Encoder: config.EncoderFFmpeg}
+	options := localcluster.Options{TLS: true, Encoder: encoder.KindFFmpeg}
 	site := startReceiver(t)
 	c := startCluster(t, options, site.configureServer, forbidDirectAccess(t), func(configuration *config.Config) {
 		configuration.DrainTimeout = time.Hour

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
 )
 
@@ -26,7 +27,7 @@ func TestHostSlowdown(t *testing.T) {
 	if *slowdownCPUs == "" {
 		t.Skip("pass -slowdown-cpus to measure")
 	}
-	c := startCluster(t, localcluster.Options{Encoder: config.EncoderFFmpeg}, func(configuration *config.Config) {
+	c := startCluster(t, localcluster.Options{Encoder: encoder.KindFFmpeg}, func(configuration *config.Config) {
 		configuration.Ladder = config.NewDefault().Ladder[1:2] // The lowest rendition is never shed.
 		configuration.ShardCount = 1                           // One server has all jobs for the only worker.
 	})

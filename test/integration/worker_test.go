@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
 	"github.com/pocket-arena/sparecast/internal/testenv"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
@@ -88,7 +88,7 @@ func isExecuting(pid int) bool {
 
 func TestKilledWorkerLeavesNothing(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{config.EncoderSynthetic, config.EncoderFFmpeg} {
+	for _, kind := range []string{encoder.KindSynthetic, encoder.KindFFmpeg} {
 		t.Run(kind, func(t *testing.T) {
 			testenv.RequireProgram(t, "ffmpeg")
 			c := startCluster(t, localcluster.Options{ServerCount: 2, Encoder: kind})
@@ -135,7 +135,7 @@ func TestWorkerGivesSlotsBackToBusyHost(t *testing.T) {
 	for !allowed.IsSet(cpu) {
 		cpu++
 	}
-	c := startCluster(t, localcluster.Options{ServerCount: 1, Encoder: config.EncoderFFmpeg})
+	c := startCluster(t, localcluster.Options{ServerCount: 1, Encoder: encoder.KindFFmpeg})
 	c.startProcess("load", "taskset", "-c", strconv.Itoa(cpu), "sh", "-c", "while :; do :; done")
 	worker := c.startProcess("worker", "taskset", "-c", strconv.Itoa(cpu), binaryPath, "worker", "--server", c.GetURLs()[0], "--join-token-file", c.JoinTokenFile)
 	c.waitUntil("the cluster sees a worker without slots", func() bool {

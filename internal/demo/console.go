@@ -1,4 +1,4 @@
-package cli
+package demo
 
 import (
 	"context"
@@ -13,12 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
 	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
-func printDevURLs(w io.Writer, cluster *localcluster.Cluster, settings *devFlags, channels []admin.Channel) {
+func printURLs(w io.Writer, cluster *localcluster.Cluster, options Options, channels []admin.Channel) {
 	first := cluster.GetServers()[0]
 	fmt.Fprintf(w, "\nDashboard  %s/#token=%s\n", first.URL, cluster.AdminToken)
 	fmt.Fprintf(w, "Servers    %s\n", strings.Join(cluster.GetURLs(), "  "))
@@ -30,7 +30,7 @@ func printDevURLs(w io.Writer, cluster *localcluster.Cluster, settings *devFlags
 	}
 	fmt.Fprintf(w, "\nTo publish your own channel:\n  export SPARECAST_CLIENT=%s\n  %s channel create NAME\n", cluster.ClientFile, os.Args[0])
 	fmt.Fprintf(w, "  stream to %s/live/STREAM_KEY, and play %s/hls/NAME/master.m3u8\n\n", first.RTMPURL, first.URL)
-	if settings.encoder == config.EncoderSynthetic {
+	if options.Encoder == encoder.KindSynthetic {
 		fmt.Fprintf(w, "The synthetic encoder's segments hold no playable video. For video, install FFmpeg and run\n  %s dev --encoder ffmpeg\n\n", os.Args[0])
 	}
 	fmt.Fprintln(w, "Press Ctrl-C to stop.")
@@ -68,8 +68,8 @@ func (c *statusConsole) printLine(format string, arguments ...any) {
 	fmt.Fprintf(c.output, "%s%s %s\n", c.linePrefix, time.Now().Format(time.TimeOnly), fmt.Sprintf(format, arguments...))
 }
 
-// reportDevStatus prints the status and the exit of each child until ctx ends.
-func reportDevStatus(ctx context.Context, cluster *localcluster.Cluster, console *statusConsole) {
+// reportStatus prints the status and the exit of each child until ctx ends.
+func reportStatus(ctx context.Context, cluster *localcluster.Cluster, console *statusConsole) {
 	running := cluster.GetWorkers()
 	for _, server := range cluster.GetServers() {
 		running = append(running, server.Process)
@@ -102,9 +102,9 @@ func formatStatusLine(status admin.Status) string {
 	}
 	var total admin.RenditionStatus
 	for _, rendition := range status.Renditions {
-		total.Published, total.Shed, total.Missed = total.Published+rendition.Published, total.Shed+rendition.Shed, total.Missed+rendition.Missed
+		total.Add(rendition)
 	}
 	return fmt.Sprintf("%d/%d servers, %d workers, %d live | %s | %d published, %d shed, %d missed | shedding %s",
-		liveServerCount, len(status.Servers), status.CountWorkers(), status.Channels.Live, describeLoad(status),
-		total.Published, total.Shed, total.Missed, describeCutLine(status))
+		liveServerCount, len(status.Servers), status.CountWorkers(), status.Channels.Live, status.DescribeLoad(),
+		total.Published, total.Shed, total.Missed, status.DescribeCutLine())
 }
