@@ -2,8 +2,11 @@
 package encoder
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -21,6 +24,17 @@ var ErrInput = errors.New("source segment cannot be encoded")
 type Settings struct {
 	Kind    string
 	Options string // The kind's options as a JSON object; "" selects its defaults.
+}
+
+// DecodeOptions decodes Options over target. It fails unless Kind is expectedKind.
+func (s Settings) DecodeOptions(expectedKind string, target any) error {
+	if s.Kind != expectedKind {
+		return fmt.Errorf("encoder kind is %q, expected %q", s.Kind, expectedKind)
+	}
+	if err := json.Unmarshal([]byte(cmp.Or(s.Options, "{}")), target); err != nil {
+		return fmt.Errorf("%s encoder options %q: %w", s.Kind, s.Options, err)
+	}
+	return nil
 }
 
 // Description identifies the output of one job.

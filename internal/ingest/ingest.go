@@ -24,9 +24,9 @@ import (
 
 // Defaults of Options.
 const (
-	DefaultMaxConnections = 10_000
-	DefaultMaxBitrate     = 50_000_000
-	DefaultIdleTimeout    = 10 * time.Second
+	defaultMaxConnections = 10_000
+	defaultMaxBitrate     = 50_000_000
+	defaultIdleTimeout    = 10 * time.Second
 )
 
 // Protocol names in a channel's status and in metrics.
@@ -101,9 +101,9 @@ func New(options Options) (*Service, error) {
 		return nil, fmt.Errorf("ingest options MaxConnections %d, MaxBitrate %d and IdleTimeout %v must not be negative",
 			options.MaxConnections, options.MaxBitrate, options.IdleTimeout)
 	}
-	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
-	options.MaxBitrate = cmp.Or(options.MaxBitrate, DefaultMaxBitrate)
-	options.IdleTimeout = cmp.Or(options.IdleTimeout, DefaultIdleTimeout)
+	options.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
+	options.MaxBitrate = cmp.Or(options.MaxBitrate, defaultMaxBitrate)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	return &Service{
 		options:        options,
@@ -165,7 +165,7 @@ func (s *Service) recordRefusal(target channel.Channel, protocol string, err err
 		level = slog.LevelDebug
 	}
 	s.options.Logger.Log(context.Background(), level, "publisher refused", "channel", target.Name, "protocol", protocol, "error", err)
-	if _, isFinal := errors.AsType[*statusError](err); target.ID != 0 && (isFinal || !isRetryable(err)) {
+	if target.ID != 0 && (hasType[*statusError](err) || !isRetryable(err)) {
 		s.options.Registry.RecordDisconnect(target.ID, err.Error())
 	}
 }

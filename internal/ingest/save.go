@@ -91,7 +91,7 @@ func (s *session) saveSegments() {
 func (s *session) saveSegment(segment segmenter.Segment) error {
 	options := &s.service.options
 	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
-	return s.retry(func() (err error) {
+	return s.retryUntilFinal(func() (err error) {
 		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) {
 			return errReplaced // Index 0 would take the channel back.
 		}
@@ -113,9 +113,9 @@ func (s *session) saveSegment(segment segmenter.Segment) error {
 	})
 }
 
-// retry repeats attempt while its error is retryable. The owner's rate limit is not a failure: it
+// retryUntilFinal repeats attempt while its error is retryable. The owner's rate limit is not a failure: it
 // slows a publisher that sends faster than real time.
-func (s *session) retry(attempt func() error) error {
+func (s *session) retryUntilFinal(attempt func() error) error {
 	deadline := time.Now().Add(saveTimeout)
 	for delay := minRetryDelay; s.saveContext.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()

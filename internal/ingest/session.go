@@ -104,7 +104,7 @@ func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) err
 	var group sync.WaitGroup
 	group.Go(s.saveSegments)
 	group.Go(func() {
-		s.watch()
+		s.watchPublisher()
 		interrupt()
 	})
 	err := s.readStream(read)
@@ -115,7 +115,7 @@ func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) err
 	if cause := context.Cause(s.saveContext); cause != nil {
 		err = cause
 	} else if err == nil {
-		err = s.retry(func() error { return s.service.options.Router.EndBroadcast(s.saveContext, s.channel.ID, s.broadcast) })
+		err = s.retryUntilFinal(func() error { return s.service.options.Router.EndBroadcast(s.saveContext, s.channel.ID, s.broadcast) })
 	}
 	if err != nil {
 		s.service.metrics.countRefusal(s.protocol, getHTTPStatus(err))
@@ -157,8 +157,8 @@ func (s *session) WriteAudio(frame mpegts.Frame) error {
 	return s.segmenter.WriteAudio(frame)
 }
 
-// watch returns when reading must stop.
-func (s *session) watch() {
+// watchPublisher returns when reading must stop.
+func (s *session) watchPublisher() {
 	idleTimeout := s.service.options.IdleTimeout
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()

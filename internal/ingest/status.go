@@ -1,15 +1,13 @@
 package ingest
 
 import (
-	"fmt"
 	"math"
 	"net/http"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/mpegts"
 )
 
 // Warnings hold no measured value, so that the stored status changes rarely.
@@ -22,9 +20,6 @@ const (
 // maxUnreportedAudioDrops frames per segment cause no warning; an encoder's restart overlaps that many.
 const maxUnreportedAudioDrops = 5
 
-// playableCodecPrefixes are the H.264 profiles Baseline, Main and High.
-var playableCodecPrefixes = []string{"avc1.42", "avc1.4d", "avc1.64"}
-
 func computeBitrate(size int, duration time.Duration) int {
 	return int(8 * float64(size) / duration.Seconds())
 }
@@ -35,8 +30,8 @@ func (s *Service) checkBitrate(size int, duration time.Duration) error {
 		duration = media.TargetDuration
 	}
 	if bitrate := computeBitrate(size, duration); bitrate > s.options.MaxBitrate {
-		return &statusError{http.StatusRequestEntityTooLarge,
-			fmt.Errorf("bitrate is %.1f Mbit/s; the limit is %.1f Mbit/s", float64(bitrate)/1e6, float64(s.options.MaxBitrate)/1e6)}
+		return newStatusError(http.StatusRequestEntityTooLarge,
+			"bitrate is %.1f Mbit/s; the limit is %.1f Mbit/s", float64(bitrate)/1e6, float64(s.options.MaxBitrate)/1e6)
 	}
 	return nil
 }
@@ -51,7 +46,7 @@ func (s *Service) describeInput(protocol string, info media.SegmentInfo, size in
 	if info.Dependent || keyframeInterval > media.MaxSegmentDuration {
 		status.Warnings = append(status.Warnings, warningLongGOP)
 	}
-	if !slices.ContainsFunc(playableCodecPrefixes, func(prefix string) bool { return strings.HasPrefix(info.VideoCodec, prefix) }) {
+	if !mpegts.HasPlayableProfile(info.VideoCodec) {
 		status.Warnings = append(status.Warnings, warningProfile)
 	}
 	return status

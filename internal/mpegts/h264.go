@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"slices"
+	"strings"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
@@ -71,4 +73,10 @@ func ParseSPS(unit []byte) (media.Format, error) {
 		format.FrameRate = rate
 	}
 	return format, nil
+}
+
+// HasPlayableProfile reports whether a media.Format's VideoCodec has the profile Baseline, Main or
+// High, which browsers decode.
+func HasPlayableProfile(videoCodec string) bool {
+	return slices.ContainsFunc([]string{"avc1.42", "avc1.4d", "avc1.64"}, func(prefix string) bool { return strings.HasPrefix(videoCodec, prefix) })
 }

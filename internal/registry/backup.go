@@ -120,7 +120,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPo
 		return result, err
 	}
 	for chunk := range slices.Chunk(steps, maxBatchKeyCount/keysPerChannelWrite) {
-		total, err := write(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (RestoreResult, error) {
+		total, err := commitWrite(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (RestoreResult, error) {
 			return runRestoreSteps(d, chunk, policy, result)
 		})
 		if err != nil {

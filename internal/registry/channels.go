@@ -71,7 +71,7 @@ func writeChannel[T any](ctx context.Context, r *Registry, name string, mutate f
 	if err := validateName("channel", name); err != nil {
 		return result, err
 	}
-	return write(ctx, r, keysPerChannelWrite, mutate)
+	return commitWrite(ctx, r, keysPerChannelWrite, mutate)
 }
 
 // PutChannel creates or updates a channel.
@@ -115,7 +115,7 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 		}
 	}
 	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
-		unknownInChunk, err := write(ctx, r, len(chunk), func(d *draft) (unknown []string, _ error) {
+		unknownInChunk, err := commitWrite(ctx, r, len(chunk), func(d *draft) (unknown []string, _ error) {
 			for _, name := range chunk {
 				if record := d.channels.getDrafted(d, name); record.exists() {
 					settings := record.ChannelSettings
@@ -206,7 +206,7 @@ func (r *Registry) deleteExpiredTombstones(ctx context.Context) {
 		}
 	}
 	for chunk := range slices.Chunk(expired, maxBatchKeyCount/keysPerChannelWrite) {
-		_, err := write(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (any, error) {
+		_, err := commitWrite(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (any, error) {
 			for _, tombstone := range chunk {
 				if d.channels.getDrafted(d, tombstone.Name) == tombstone {
 					d.deleteTombstone(tombstone)

@@ -35,7 +35,7 @@ func (r *Registry) SetPoolDisabled(ctx context.Context, name string, isDisabled 
 	if err := validateName("pool", name); err != nil {
 		return Pool{}, err
 	}
-	return write(ctx, r, 1, func(d *draft) (Pool, error) {
+	return commitWrite(ctx, r, 1, func(d *draft) (Pool, error) {
 		if d.pools.getDrafted(d, name) == nil {
 			return Pool{}, fmt.Errorf("pool %.80q %w; a pool is created with its first join token", name, ErrNotFound)
 		}

@@ -86,7 +86,7 @@ func readRecent[T any](ctx context.Context, r *Registry, read func() (T, error))
 	return readOptimistically(ctx, r, read)
 }
 
-// refresh keeps readRecent from having to wait. A failure shows there.
-func (r *Registry) refresh(ctx context.Context) {
+// confirmMirror keeps readRecent from having to wait. A failure shows there.
+func (r *Registry) confirmMirror(ctx context.Context) {
 	_, _ = readCurrent(ctx, r, func() (struct{}, error) { return struct{}{}, nil })
 }

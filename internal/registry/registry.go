@@ -96,7 +96,7 @@ func (r *Registry) Run(ctx context.Context) {
 		})
 	})
 	group.Go(func() { r.runBarriers(ctx) })
-	group.Go(func() { runPeriodically(ctx, refreshInterval, r.refresh) })
+	group.Go(func() { runPeriodically(ctx, refreshInterval, r.confirmMirror) })
 	group.Go(func() { r.runWrites(ctx) })
 	group.Go(func() { runPeriodically(ctx, statusFlushInterval, r.flushStatuses) })
 	group.Go(func() { runPeriodically(ctx, tombstoneLifetime/4, r.deleteExpiredTombstones) })

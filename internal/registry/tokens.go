@@ -79,7 +79,7 @@ func (r *Registry) CreateToken(ctx context.Context, properties Token) (created T
 	}
 	secret = NewTokenSecret(properties.Role)
 	record := newToken(properties, secret)
-	created, err = write(ctx, r, 2, func(d *draft) (Token, error) {
+	created, err = commitWrite(ctx, r, 2, func(d *draft) (Token, error) {
 		d.putToken(record)
 		return record.Token, nil
 	})
@@ -99,7 +99,7 @@ func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 	if _, err := r.ListTokens(ctx); err != nil {
 		return err
 	}
-	_, err := write(ctx, r, 1, func(d *draft) (any, error) {
+	_, err := commitWrite(ctx, r, 1, func(d *draft) (any, error) {
 		var target *token
 		hasOtherAdmin := false
 		for mirrored := range d.tokens.iterate() {
@@ -181,7 +181,7 @@ func (r *Registry) seedTokens(ctx context.Context) error {
 	}
 	delete(initialTokens, "")
 	for {
-		_, err := write(ctx, r, 3, func(d *draft) (any, error) {
+		_, err := commitWrite(ctx, r, 3, func(d *draft) (any, error) {
 			for secret, properties := range initialTokens {
 				if record := newToken(properties, secret); d.tokens.getDrafted(d, record.Hash) == nil {
 					d.putToken(record)

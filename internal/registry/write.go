@@ -25,10 +25,10 @@ type writeRequest struct {
 	done     chan error
 }
 
-// write commits the effect of mutate, which writes at most keyCount keys. mutate runs again after
+// commitWrite commits the effect of mutate, which writes at most keyCount keys. mutate runs again after
 // each conflict, and what it drafts is committed even if it returns an error. After an error that
 // wraps kv.ErrUnavailable, the write may or may not take effect.
-func write[T any](ctx context.Context, r *Registry, keyCount int, mutate func(*draft) (T, error)) (T, error) {
+func commitWrite[T any](ctx context.Context, r *Registry, keyCount int, mutate func(*draft) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	var result, zero T

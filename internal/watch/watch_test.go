@@ -2,6 +2,7 @@ package watch
 
 import (
 	"encoding/json"
+	"mime"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -48,5 +49,10 @@ func TestEmbeddedPlayerIsTheTestedVersion(t *testing.T) {
 	require.NoError(t, json.Unmarshal(data, &manifest))
 	version := regexp.QuoteMeta(manifest.Dependencies["hls.js"])
 	require.NotEmpty(t, version)
-	require.True(t, regexp.MustCompile(`"`+version+`"`).Match(loadFiles()["hls.light.min.js"].content), "run 'make update-hls'")
+	require.True(t, regexp.MustCompile(`"`+version+`"`).Match(requestPath("/watch/assets/hls.light.min.js", "").Body.Bytes()), "run 'make update-hls'")
+}
+
+func TestScriptTypeIgnoresTheHostsMIMETable(t *testing.T) {
+	require.NoError(t, mime.AddExtensionType(".js", "text/plain"))
+	require.Contains(t, requestPath("/watch/assets/page.js", "").Header().Get("Content-Type"), "text/javascript")
 }

@@ -21,7 +21,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer[:c.link.receiver.limitChunk(len(buffer))])
 	c.link.receiver.wait(count)
 	// A read usually began before the pause, so the check follows it.
-	if err := c.link.WaitUntilRunning(c.closed); err != nil {
+	if err := c.link.waitUntilRunning(c.closed); err != nil {
 		return 0, err
 	}
 	return count, err
@@ -32,7 +32,7 @@ func (c *conn) Write(data []byte) (int, error) {
 	for total < len(data) {
 		size := c.link.sender.limitChunk(len(data) - total)
 		c.link.sender.wait(size)
-		if err := c.link.WaitUntilRunning(c.closed); err != nil {
+		if err := c.link.waitUntilRunning(c.closed); err != nil {
 			return total, err
 		}
 		count, err := c.Conn.Write(data[total : total+size])

@@ -44,7 +44,7 @@ func New(options Options) *Link {
 
 // DialContext opens a TCP connection through the link. It fits http.Transport.
 func (l *Link) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	if err := l.WaitUntilRunning(ctx.Done()); err != nil {
+	if err := l.waitUntilRunning(ctx.Done()); err != nil {
 		return nil, err
 	}
 	time.Sleep(l.roundTrip) // The TCP handshake.
@@ -66,8 +66,8 @@ func (l *Link) DialContext(ctx context.Context, network, address string) (net.Co
 	return c, nil
 }
 
-// WaitUntilRunning blocks while the link is paused. It returns net.ErrClosed if done is closed first.
-func (l *Link) WaitUntilRunning(done <-chan struct{}) error {
+// waitUntilRunning blocks while the link is paused. It returns net.ErrClosed if done is closed first.
+func (l *Link) waitUntilRunning(done <-chan struct{}) error {
 	l.mutex.Lock()
 	isDown, resumed := l.isDown, l.resumed
 	l.mutex.Unlock()

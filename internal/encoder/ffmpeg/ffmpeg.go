@@ -29,7 +29,7 @@ type Encoder struct {
 
 // New validates the options and proves with a short encode that they work on this machine.
 func New(options Options) (*Encoder, error) {
-	if err := options.complete(); err != nil {
+	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
 	// At idle priority the check would time out on a busy machine, and the worker would exit.

@@ -268,7 +268,7 @@ func replaceProgram(t *testing.T, options Options, script string) (*Encoder, enc
 	t.Helper()
 	options.Program = filepath.Join(t.TempDir(), "ffmpeg")
 	require.NoError(t, os.WriteFile(options.Program, []byte("#!/bin/sh\n"+script), 0o700))
-	require.NoError(t, options.complete())
+	require.NoError(t, options.applyDefaults())
 	return &Encoder{options: options}, buildRequest(t, [][]byte{sample}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000})
 }
 

@@ -2,7 +2,6 @@ package ffmpeg
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -56,7 +55,7 @@ type Options struct {
 	Timeout time.Duration
 }
 
-func (o *Options) complete() error {
+func (o *Options) applyDefaults() error {
 	o.Program, o.Codec, o.Preset = cmp.Or(o.Program, DefaultProgram), cmp.Or(o.Codec, DefaultCodec), cmp.Or(o.Preset, DefaultPreset)
 	o.Threads, o.Timeout = cmp.Or(o.Threads, 1), cmp.Or(o.Timeout, defaultTimeout)
 	if o.Threads < 1 || o.Threads > maxThreads {
@@ -70,11 +69,8 @@ func (o *Options) complete() error {
 
 // NewFromSettings is New with the ClusterOptions that a server sent.
 func NewFromSettings(settings encoder.Settings, options Options) (encoder.Encoder, error) {
-	if settings.Kind != encoder.KindFFmpeg {
-		return nil, fmt.Errorf("encoder kind is %q, expected %q", settings.Kind, encoder.KindFFmpeg)
-	}
-	if err := json.Unmarshal([]byte(cmp.Or(settings.Options, "{}")), &options.ClusterOptions); err != nil {
-		return nil, fmt.Errorf("ffmpeg encoder options %q: %w", settings.Options, err)
+	if err := settings.DecodeOptions(encoder.KindFFmpeg, &options.ClusterOptions); err != nil {
+		return nil, err
 	}
 	e, err := New(options)
 	if err != nil {

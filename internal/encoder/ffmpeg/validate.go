@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -14,9 +13,6 @@ import (
 
 // trailerPrefix is the header of a null packet, which players skip, then a magic string and a version.
 const trailerPrefix = "\x47\x1f\xff\x10" + "sparecast" + "\x01"
-
-// compatibleProfiles are the profile_idc, in hexadecimal, of Baseline, Main and High.
-var compatibleProfiles = []string{"42", "4d", "64"}
 
 // appendTrailer ends a segment with its size and its job. MPEG-TS has no end marker, and two
 // channels can have equal formats and timestamps.
@@ -66,5 +62,5 @@ func Validate(description encoder.Description, result []byte) error {
 // isDecodableAs compares two names of the form avc1.PPCCLL (profile, constraints and level in
 // hexadecimal). advertised has High profile.
 func isDecodableAs(actual, advertised string) bool {
-	return slices.Contains(compatibleProfiles, actual[5:7]) && actual[9:] <= advertised[9:]
+	return mpegts.HasPlayableProfile(actual) && actual[9:] <= advertised[9:]
 }

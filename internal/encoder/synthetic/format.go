@@ -37,8 +37,8 @@ const (
 	paddingPeriod = 1024
 )
 
-// ComputeSize returns the size of a result. It is proportional to the size of the source.
-func ComputeSize(description encoder.Description) int {
+// computeSize returns the size of a result. It is proportional to the size of the source.
+func computeSize(description encoder.Description) int {
 	size := int64(description.SourceSize) * int64(description.Output.Bitrate) / referenceBitrate
 	return int(min(max(size, headerSize+trailerSize), media.MaxSegmentSize))
 }
@@ -46,7 +46,7 @@ func ComputeSize(description encoder.Description) int {
 // Generate returns the result for a job without spending the encoder's computation. The encoder
 // uses salt 0; each other salt gives different bytes that are equally valid.
 func Generate(description encoder.Description, salt uint64) []byte {
-	size := ComputeSize(description)
+	size := computeSize(description)
 	result := binary.LittleEndian.AppendUint64(appendJobHeader(make([]byte, 0, size), description), salt)
 
 	padding := result[headerSize : size-trailerSize]
@@ -65,7 +65,7 @@ func Generate(description encoder.Description, salt uint64) []byte {
 
 // Validate implements encoder.Validator.
 func Validate(description encoder.Description, result []byte) error {
-	size := ComputeSize(description)
+	size := computeSize(description)
 	if len(result) != size {
 		return fmt.Errorf("result has %d bytes, expected %d", len(result), size)
 	}
@@ -85,7 +85,7 @@ func appendJobHeader(buffer []byte, description encoder.Description) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, magic...), formatVersion)
 	buffer = binary.LittleEndian.AppendUint64(buffer, description.SourceChecksum)
 	output := description.Output
-	for _, field := range []int{output.Width, output.Height, output.FrameDivisor, ComputeSize(description)} {
+	for _, field := range []int{output.Width, output.Height, output.FrameDivisor, computeSize(description)} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(field))
 	}
 	return buffer

@@ -4,10 +4,8 @@ package synthetic
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"runtime"
-	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
 )
@@ -53,14 +51,9 @@ func NewFromSettings(settings encoder.Settings) (encoder.Encoder, error) {
 }
 
 func parseSettings(settings encoder.Settings) (*Encoder, error) {
-	if settings.Kind != encoder.KindSynthetic {
-		return nil, fmt.Errorf("encoder kind is %q, expected %q", settings.Kind, encoder.KindSynthetic)
-	}
 	var options Options
-	if settings.Options != "" {
-		if err := json.NewDecoder(strings.NewReader(settings.Options)).Decode(&options); err != nil {
-			return nil, fmt.Errorf("synthetic encoder options %q: %w", settings.Options, err)
-		}
+	if err := settings.DecodeOptions(encoder.KindSynthetic, &options); err != nil {
+		return nil, err
 	}
 	return New(options)
 }

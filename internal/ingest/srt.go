@@ -1,0 +1,31 @@
+package ingest
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/srt"
+)
+
+// ServeSRT is ServeRTMP for SRT.
+func (s *Service) ServeSRT(ctx context.Context, listener *srt.Listener) error {
+	return serveListener(ctx, s, listener, listener.Accept, s.serveSRTRequest, func(request *srt.Request) { request.Reject(http.StatusServiceUnavailable) })
+}
+
+func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, endHandshake func()) {
+	session, err := s.openSessionByKey(ctx, protocolSRT, request.StreamKey)
+	if err != nil {
+		request.Reject(getHTTPStatus(err))
+		return
+	}
+	endHandshake()
+	conn, err := request.Accept()
+	if err != nil {
+		s.closeSession(session)
+		s.recordRefusal(session.channel, protocolSRT, err)
+		return
+	}
+	// SRT cannot carry a reason after the handshake; the session has recorded it.
+	_ = session.run(func(writer mpegts.FrameWriter) error { return readTransportStream(conn, writer) }, func() { conn.Close() })
+}
