@@ -56,40 +56,40 @@ type segment struct {
 
 // entry is one segment in one playlist.
 type entry struct {
-	Listing
+	listing
 	uriHash, pathHash     uint64
 	duration              time.Duration
 	discontinuitySequence int64
-	workerEvents          []WorkerEvent
+	workerEvents          []workerEvent
 }
 
-// Listing bounds the time at which an entry was appended.
-type Listing struct {
-	State history.State
-	// ListedAt is the earliest end of a response with the entry.
-	ListedAt time.Duration
-	Absence
+// listing bounds the time at which an entry was appended.
+type listing struct {
+	state history.State
+	// listedAt is the earliest end of a response with the entry.
+	listedAt time.Duration
+	absence
 }
 
-// Absence is evidence that an entry was not listed yet.
-type Absence struct {
-	// AbsentAt is the latest start of a request whose response ended before the entry.
-	AbsentAt time.Duration
-	// From PolledFrom on, requests followed one another without a break. At UnavailableAt a healthy
+// absence is evidence that an entry was not listed yet.
+type absence struct {
+	// absentAt is the latest start of a request whose response ended before the entry.
+	absentAt time.Duration
+	// From polledFrom on, requests followed one another without a break. At unavailableAt a healthy
 	// server was still refusing or holding one of them.
-	PolledFrom, UnavailableAt time.Duration
+	polledFrom, unavailableAt time.Duration
 }
 
-// judge returns a time after limit at which the entry was not listed, or 0 if there is none.
+// findLateness returns a time after limit at which the entry was not listed, or 0 if there is none.
 // isConclusive is false if the entry was not seen by limit either.
-func (l Listing) judge(limit time.Duration) (absentAt time.Duration, isConclusive bool) {
+func (l listing) findLateness(limit time.Duration) (absentAt time.Duration, isConclusive bool) {
 	switch {
-	case l.State != history.Unobserved && l.ListedAt <= limit:
+	case l.state != history.Unobserved && l.listedAt <= limit:
 		return 0, true
-	case l.AbsentAt > limit:
-		return l.AbsentAt, true
-	case l.PolledFrom <= limit && l.UnavailableAt > limit:
-		return l.UnavailableAt, true
+	case l.absentAt > limit:
+		return l.absentAt, true
+	case l.polledFrom <= limit && l.unavailableAt > limit:
+		return l.unavailableAt, true
 	}
 	return 0, false
 }
@@ -136,8 +136,8 @@ func (ch *channel) settleSegments(now time.Duration) {
 
 func (ch *channel) settleSegment(s *segment, isEndOfRun bool) {
 	for index := range s.entries {
-		if e, p := &s.entries[index], &ch.playlists[index]; e.State == history.Unobserved && s.sequence >= p.nextSequence {
-			e.Absence = p.nextAbsence
+		if e, p := &s.entries[index], &ch.playlists[index]; e.state == history.Unobserved && s.sequence >= p.nextSequence {
+			e.absence = p.nextAbsence
 		}
 	}
 	if s.upload == nil {
@@ -168,14 +168,14 @@ func (ch *channel) buildOutcome(s *segment) history.SegmentOutcome {
 		Duration:   s.upload.duration,
 		UploadedAt: s.upload.uploadedAt,
 		SavedAt:    s.getSavedBy(),
-		ListedAt:   s.entries[sourceIndex].ListedAt,
+		ListedAt:   s.entries[sourceIndex].listedAt,
 		Entries:    make([]history.EntryOutcome, s.countApplicable()),
 	}
 	for index := range outcome.Entries {
 		e := &s.entries[index+1]
-		outcome.Entries[index] = history.EntryOutcome{State: e.State, Pixels: s.upload.pixels[index], ListedAt: e.ListedAt}
-		if accepted := slices.IndexFunc(e.workerEvents, WorkerEvent.isAccepted); accepted >= 0 {
-			outcome.Entries[index].ResultAt = e.workerEvents[accepted].Start
+		outcome.Entries[index] = history.EntryOutcome{State: e.state, Pixels: s.upload.pixels[index], ListedAt: e.listedAt}
+		if accepted := slices.IndexFunc(e.workerEvents, workerEvent.isAccepted); accepted >= 0 {
+			outcome.Entries[index].ResultAt = e.workerEvents[accepted].start
 		}
 	}
 	return outcome
@@ -187,8 +187,8 @@ func (s *segment) countApplicable() int { return min(len(s.upload.pixels), len(s
 // getSavedBy returns the latest time at which the segment can have been saved.
 func (s *segment) getSavedBy() time.Duration {
 	savedBy := s.upload.acknowledgedAt
-	if source := &s.entries[sourceIndex]; source.State != history.Unobserved && (savedBy == 0 || source.ListedAt < savedBy) {
-		savedBy = source.ListedAt
+	if source := &s.entries[sourceIndex]; source.state != history.Unobserved && (savedBy == 0 || source.listedAt < savedBy) {
+		savedBy = source.listedAt
 	}
 	return savedBy
 }

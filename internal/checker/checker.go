@@ -22,6 +22,12 @@ const (
 	// promiseLimit bounds both the listing of a source segment and the acceptance of a result.
 	promiseLimit = 8 * time.Second
 
+	// listingAllowance is how long listing a decided entry may take while no server fails.
+	listingAllowance = time.Second
+	// deliveryAllowance is how long a response may take from the server to the recorder. It matters
+	// only if a pending request is the sole evidence that an entry was late.
+	deliveryAllowance = 500 * time.Millisecond
+
 	stripeCount   = 256
 	sweepInterval = 5 * time.Second
 )
@@ -32,20 +38,9 @@ type Options struct {
 	// OnOutcome, if set, receives every saved segment, in sequence order for each channel. It is
 	// called concurrently for different channels and must not call the Checker.
 	OnOutcome func(history.SegmentOutcome)
-	// ListingAllowance is how long listing a decided entry may take while no server fails. Default 1 s.
-	ListingAllowance time.Duration
-	// DeliveryAllowance is how long a response may take from the server to the recorder. It matters
-	// only if a pending request is the sole evidence that an entry was late. Default 500 ms.
-	DeliveryAllowance time.Duration
-	// IsSplit is set if other parts of the run record worker events for this part's channels. Those
-	// events and the entries that they refer to are then kept for Merge, about 150 bytes per job.
-	IsSplit bool
-	// SplitSampleDivisor limits that to one channel in SplitSampleDivisor. For the other channels,
-	// only this part's worker events are checked. All parts use the same value. Default 1.
-	SplitSampleDivisor int
 }
 
-// Checker is a history.Recorder that checks one part of a run.
+// Checker is a history.Recorder that checks one part of a run. It needs every event of its channels.
 type Checker struct {
 	options Options
 	// playlistNames holds the source and then the ladder. Per-playlist slices use the same indexes.
@@ -64,7 +59,6 @@ type stripe struct {
 	nextSweepAt time.Duration
 	parsed      parsedPlaylist // Reused for every response.
 	coverage    history.Coverage
-	deferredJobs
 }
 
 // New returns a Checker that has seen no event.
@@ -72,13 +66,6 @@ func New(options Options) (*Checker, error) {
 	if len(options.Ladder) == 0 {
 		return nil, fmt.Errorf("checker Ladder has %d renditions, expected at least 1", len(options.Ladder))
 	}
-	if options.ListingAllowance <= 0 {
-		options.ListingAllowance = time.Second
-	}
-	if options.DeliveryAllowance <= 0 {
-		options.DeliveryAllowance = 500 * time.Millisecond
-	}
-	options.SplitSampleDivisor = max(options.SplitSampleDivisor, 1)
 	c := &Checker{options: options, playlistNames: []string{history.SourceName}, seed: maphash.MakeSeed()}
 	for _, rendition := range options.Ladder {
 		if slices.Contains(c.playlistNames, rendition.Name) {
@@ -107,10 +94,10 @@ func (c *Checker) Record(event history.Event) {
 	case history.ObjectFetch:
 		c.updateChannel(event.Channel, event.End, func(ch *channel) { ch.addFetch(&event) })
 	case history.JobStart:
-		c.addWorkerEvent(JobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)}, WorkerEvent{Start: event.Time, End: event.Time})
+		c.addWorkerEvent(jobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)}, workerEvent{start: event.Time, end: event.Time})
 	case history.ResultUpload:
-		c.addWorkerEvent(JobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)},
-			WorkerEvent{IsResult: true, Hash: event.Hash, Start: event.Start, End: event.End, Status: event.Status})
+		c.addWorkerEvent(jobKey{event.Channel, event.Sequence, c.findPlaylist(event.Rendition)},
+			workerEvent{isResult: true, hash: event.Hash, start: event.Start, end: event.End, status: event.Status})
 	case history.ServerFault:
 		c.faults.add(event)
 	}
@@ -130,19 +117,16 @@ func (c *Checker) GetProgress() history.Coverage {
 
 // Finish settles all remaining segments and returns the input of Merge. No Record may follow it.
 func (c *Checker) Finish() *Part {
-	part := &Part{Version: partVersion, PlaylistNames: c.playlistNames, ListingAllowance: c.options.ListingAllowance}
+	part := &Part{Version: partVersion, PlaylistNames: c.playlistNames}
 	for index := range c.stripes {
 		s := &c.stripes[index]
 		s.mutex.Lock()
 		for _, ch := range s.channels {
 			ch.settleSegments(endOfRun)
 		}
-		part.Entries = append(part.Entries, s.Entries...)
-		part.WorkerEvents = append(part.WorkerEvents, s.WorkerEvents...)
 		s.mutex.Unlock()
 	}
 	part.Verdict = history.Verdict{Violations: c.violations.violations, KindCounts: c.violations.kindCounts, Coverage: c.GetProgress()}
-	part.Faults = c.faults.getFaults()
 	part.Boundaries = c.shedding.boundaries
 	return part
 }
@@ -176,7 +160,8 @@ func (c *Checker) updateChannel(name string, now time.Duration, update func(*cha
 	}
 }
 
-// hashName is 32-bit FNV-1a, which unlike maphash is the same in every part.
+// hashName is 32-bit FNV-1a. Unlike maphash it has no random seed, so a replay sweeps each stripe
+// at the same events as the live run.
 func hashName(name string) uint32 {
 	hash := uint32(2166136261)
 	for index := range len(name) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -18,9 +19,8 @@ import (
 
 type eventEdit = func([]history.Event) []history.Event
 
-func checkEvents(t testing.TB, options Options, events []history.Event) *Part {
-	options.Ladder = testLadder
-	c, err := New(options)
+func checkEvents(t testing.TB, events []history.Event) *Part {
+	c, err := New(Options{Ladder: testLadder})
 	require.NoError(t, err)
 	for _, event := range events {
 		c.Record(event)
@@ -182,7 +182,7 @@ func TestHistories(t *testing.T) {
 			if test.editEvents != nil {
 				events = test.editEvents(events)
 			}
-			requireKinds(t, test.expectedKinds, checkEvents(t, Options{}, events))
+			requireKinds(t, test.expectedKinds, checkEvents(t, events))
 		})
 	}
 }
@@ -198,7 +198,7 @@ func TestDelayedAndReorderedObservationsAreValid(t *testing.T) {
 				}
 			}
 		}
-		verdict := requireKinds(t, "", checkEvents(t, Options{}, m.recordEvents()))
+		verdict := requireKinds(t, "", checkEvents(t, m.recordEvents()))
 		require.EqualValues(t, 120, verdict.Coverage.SegmentCount)
 		require.Zero(t, verdict.Coverage.InconclusiveCount)
 	}
@@ -207,28 +207,20 @@ func TestDelayedAndReorderedObservationsAreValid(t *testing.T) {
 func TestRarePollingIsInconclusive(t *testing.T) {
 	m := newModel(1, 20)
 	m.pollInterval = 12 * second
-	require.Positive(t, requireKinds(t, "", checkEvents(t, Options{}, m.recordEvents())).Coverage.InconclusiveCount)
+	require.Positive(t, requireKinds(t, "", checkEvents(t, m.recordEvents())).Coverage.InconclusiveCount)
 }
 
-// splitEvents gives even and odd channels to two parts and all workers to a third, and passes
-// the results through JSON.
+// splitEvents gives even and odd channels to two parts, and passes the results through JSON.
 func splitEvents(t *testing.T, events []history.Event) []*Part {
-	var eventsByPart [3][]history.Event
+	var eventsByPart [2][]history.Event
 	for _, event := range events {
-		index := 2
-		switch event := event.(type) {
-		case history.Upload:
-			index = int(event.Channel[len(event.Channel)-1] % 2)
-		case history.PlaylistResponse:
-			index = int(event.Channel[len(event.Channel)-1] % 2)
-		case history.ObjectFetch:
-			index = int(event.Channel[len(event.Channel)-1] % 2)
-		}
+		name := reflect.ValueOf(event).FieldByName("Channel").String()
+		index := name[len(name)-1] % 2
 		eventsByPart[index] = append(eventsByPart[index], event)
 	}
 	parts := make([]*Part, len(eventsByPart))
 	for index, events := range eventsByPart {
-		data, err := json.Marshal(checkEvents(t, Options{IsSplit: true}, events))
+		data, err := json.Marshal(checkEvents(t, events))
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal(data, &parts[index]))
 	}
@@ -261,13 +253,13 @@ func TestShedOrderAcrossChannels(t *testing.T) {
 				}
 			}
 			events := m.recordEvents()
-			requireKinds(t, test.expectedKinds, checkEvents(t, Options{}, events))
+			requireKinds(t, test.expectedKinds, checkEvents(t, events))
 			requireKinds(t, test.expectedKinds, splitEvents(t, events)...)
 		})
 	}
 }
 
-func TestResultsOfAnotherPartAreChecked(t *testing.T) {
+func TestMergeKeepsTheViolationsOfAllParts(t *testing.T) {
 	events := editResult(func(r *history.ResultUpload) { r.Start += 6 * second; r.End += 6 * second })(newModel(2, 10).recordEvents())
 	verdict := requireKinds(t, "result_late", splitEvents(t, events)...)
 	require.EqualValues(t, 2, verdict.Coverage.ViolationCount)
@@ -308,7 +300,7 @@ func TestReplayReachesTheSameVerdict(t *testing.T) {
 	c, err := New(Options{Ladder: testLadder})
 	require.NoError(t, err)
 	require.NoError(t, history.Replay(&file, c))
-	require.Equal(t, requireKinds(t, "object_missing", checkEvents(t, Options{}, events)), requireKinds(t, "object_missing", c.Finish()))
+	require.Equal(t, requireKinds(t, "object_missing", checkEvents(t, events)), requireKinds(t, "object_missing", c.Finish()))
 }
 
 func TestConcurrentRecording(t *testing.T) {
@@ -330,7 +322,7 @@ func BenchmarkRecord(b *testing.B) {
 	m.pollInterval = 4 * second
 	events := m.recordEvents()
 	for b.Loop() {
-		require.Zero(b, checkEvents(b, Options{}, events).Verdict.Coverage.ViolationCount)
+		require.Zero(b, checkEvents(b, events).Verdict.Coverage.ViolationCount)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(events)), "ns/event")
 }

@@ -36,13 +36,13 @@ func (l *faultLog) getFaults() faultList {
 }
 
 // computeListingLimit returns the time by which an entry that was decided at decidedAt is listed.
-func (f faultList) computeListingLimit(decidedAt, allowance time.Duration) time.Duration {
+func (f faultList) computeListingLimit(decidedAt time.Duration) time.Duration {
 	for _, fault := range f {
-		if fault.Time <= decidedAt+allowance {
+		if fault.Time <= decidedAt+listingAllowance {
 			decidedAt = max(decidedAt, fault.Time+recoveryLimit)
 		}
 	}
-	return decidedAt + allowance
+	return decidedAt + listingAllowance
 }
 
 // isHealthy reports whether the server was neither failed nor recovering from start to end.

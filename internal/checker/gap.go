@@ -9,32 +9,32 @@ import (
 // checkRenditionEntries tests that every rendition is decided in time, for a true reason, and in
 // agreement with what the workers saw.
 func (ch *channel) checkRenditionEntries(s *segment) {
-	limit := ch.checker.faults.getFaults().computeListingLimit(s.getSavedBy()+promiseLimit, ch.checker.options.ListingAllowance)
+	limit := ch.checker.faults.getFaults().computeListingLimit(s.getSavedBy() + promiseLimit)
 	for index := 1; index < len(s.entries); index++ {
 		e := &s.entries[index]
-		if absentAt, isConclusive := e.judge(limit); absentAt > 0 {
+		if absentAt, isConclusive := e.findLateness(limit); absentAt > 0 {
 			ch.reportViolation(entryLate, index, s.sequence, absentAt,
-				"the source was saved by %v; the entry (%v) was due by %v and not listed at %v", s.getSavedBy(), e.State, limit, absentAt)
+				"the source was saved by %v; the entry (%v) was due by %v and not listed at %v", s.getSavedBy(), e.state, limit, absentAt)
 		} else if !isConclusive && ch.playlists[index].polledUntil != 0 {
 			ch.stripe.coverage.InconclusiveCount++
 		}
 		// Recorded sources are valid, so the reason input is true only above the applicable renditions.
-		if isApplicable := index <= s.countApplicable(); e.State != history.Unobserved && isApplicable == (e.State == history.Input) {
-			ch.reportViolation(gapReason, index, s.sequence, e.ListedAt,
-				"the entry is %v, and the lowest %d renditions apply to the source", e.State, s.countApplicable())
+		if isApplicable := index <= s.countApplicable(); e.state != history.Unobserved && isApplicable == (e.state == history.Input) {
+			ch.reportViolation(gapReason, index, s.sequence, e.listedAt,
+				"the entry is %v, and the lowest %d renditions apply to the source", e.state, s.countApplicable())
 		}
-		ch.settleJob(s, index)
+		ch.checkJob(ch.buildJobEntry(s, index), e.workerEvents)
 	}
 }
 
 func (ch *channel) checkFallbacks(s *segment) {
 	// A fallback can be judged only against all the entries that it may name.
-	if slices.ContainsFunc(s.entries, func(e entry) bool { return e.State == history.Unobserved }) {
+	if slices.ContainsFunc(s.entries, func(e entry) bool { return e.state == history.Unobserved }) {
 		return
 	}
 	for index := 1; index < len(s.entries); index++ {
 		gap := &s.entries[index]
-		if gap.State == history.Published {
+		if gap.state == history.Published {
 			continue
 		}
 		allowed := s.findFallbacks(index)
@@ -42,10 +42,10 @@ func (ch *channel) checkFallbacks(s *segment) {
 			continue
 		}
 		actual := "no published entry with this sequence number"
-		if other := slices.IndexFunc(s.entries, func(e entry) bool { return e.State == history.Published && e.pathHash == gap.pathHash }); other >= 0 {
+		if other := slices.IndexFunc(s.entries, func(e entry) bool { return e.state == history.Published && e.pathHash == gap.pathHash }); other >= 0 {
 			actual = ch.checker.playlistNames[other]
 		}
-		ch.reportViolation(gapFallback, index, s.sequence, gap.ListedAt, "the gap's URI names %s, expected %s", actual, ch.checker.playlistNames[allowed[0]])
+		ch.reportViolation(gapFallback, index, s.sequence, gap.listedAt, "the gap's URI names %s, expected %s", actual, ch.checker.playlistNames[allowed[0]])
 	}
 }
 
@@ -54,10 +54,10 @@ func (ch *channel) checkFallbacks(s *segment) {
 func (s *segment) findFallbacks(index int) []int {
 	gap := &s.entries[index]
 	for lower := index - 1; lower > sourceIndex; lower-- {
-		if s.entries[lower].State != history.Published {
+		if s.entries[lower].state != history.Published {
 			continue
 		}
-		if gap.State == history.Input {
+		if gap.state == history.Input {
 			// A rendition that does not apply is at least as large as the source.
 			return []int{lower, sourceIndex}
 		}
@@ -65,11 +65,11 @@ func (s *segment) findFallbacks(index int) []int {
 	}
 	var allowed []int
 	for higher := index + 1; higher < len(s.entries); higher++ {
-		if e := &s.entries[higher]; e.State == history.Published {
+		if e := &s.entries[higher]; e.state == history.Published {
 			allowed = append(allowed, higher)
 			// A gap may be committed while earlier ones still hold it back from its playlist, so
 			// only a rendition that was published before the gap was due is known to have existed.
-			if s.upload != nil && e.ListedAt < min(gap.AbsentAt, s.upload.firstStart+s.upload.duration) {
+			if s.upload != nil && e.listedAt < min(gap.absentAt, s.upload.firstStart+s.upload.duration) {
 				return allowed
 			}
 		}

@@ -7,159 +7,112 @@ import (
 	"github.com/pocket-arena/sparecast/internal/history"
 )
 
-// JobKey names one rendition of one segment.
-type JobKey struct {
-	Channel       string
-	Sequence      int64
-	PlaylistIndex int
+// jobKey names one rendition of one segment.
+type jobKey struct {
+	channel       string
+	sequence      int64
+	playlistIndex int
 }
 
-// WorkerEvent is a history.JobStart, or with IsResult a history.ResultUpload.
-type WorkerEvent struct {
-	IsResult   bool   `json:",omitempty"`
-	Hash       uint64 `json:",omitempty"`
-	Start, End time.Duration
-	Status     int `json:",omitempty"`
+// workerEvent is a history.JobStart, or with isResult a history.ResultUpload.
+type workerEvent struct {
+	isResult   bool
+	hash       uint64
+	start, end time.Duration
+	status     int
 }
 
-func (e WorkerEvent) isAccepted() bool { return e.Status/100 == 2 }
-func (e WorkerEvent) isRefused() bool  { return e.Status/100 == 4 }
+func (e workerEvent) isAccepted() bool { return e.status/100 == 2 }
+func (e workerEvent) isRefused() bool  { return e.status/100 == 4 }
 
-// KeyedWorkerEvent is a WorkerEvent whose entry may be in another part.
-type KeyedWorkerEvent struct {
-	JobKey
-	WorkerEvent
+// jobEntry is what viewers saw of a job.
+type jobEntry struct {
+	jobKey
+	listing
+	savedBy time.Duration
+	// unblockedBy is when the previous entry was listed, or had to become a gap to make way.
+	unblockedBy time.Duration
+	isRead      bool
+	hash        uint64
 }
 
-// JobEntry is what viewers saw of a job.
-type JobEntry struct {
-	JobKey
-	Listing
-	SavedBy time.Duration
-	// UnblockedBy is when the previous entry was listed, or had to become a gap to make way.
-	UnblockedBy time.Duration
-	IsRead      bool
-	Hash        uint64
-}
-
-// deferredJobs holds what Merge joins across parts.
-type deferredJobs struct {
-	Entries      []JobEntry
-	WorkerEvents []KeyedWorkerEvent
-}
-
-func (c *Checker) isDeferred(channelName string) bool {
-	return c.options.IsSplit && int(hashName(channelName)/stripeCount)%c.options.SplitSampleDivisor == 0
-}
-
-func (c *Checker) newJobRules() jobRules {
-	return jobRules{&c.violations, c.playlistNames, c.faults.getFaults(), c.options.ListingAllowance}
-}
-
-func (c *Checker) addWorkerEvent(key JobKey, event WorkerEvent) {
-	c.updateChannel(key.Channel, event.End, func(ch *channel) {
-		if event.IsResult {
+func (c *Checker) addWorkerEvent(key jobKey, event workerEvent) {
+	c.updateChannel(key.channel, event.end, func(ch *channel) {
+		if event.isResult {
 			ch.stripe.coverage.ResultCount++
 		}
-		isDeferred := c.isDeferred(ch.name)
-		if isDeferred {
-			ch.stripe.WorkerEvents = append(ch.stripe.WorkerEvents, KeyedWorkerEvent{key, event})
-		}
-		if key.Sequence >= ch.settledBelow {
-			e := &ch.ensureSegment(key.Sequence, event.End).entries[key.PlaylistIndex]
+		if key.sequence >= ch.settledBelow {
+			e := &ch.ensureSegment(key.sequence, event.end).entries[key.playlistIndex]
 			e.workerEvents = append(e.workerEvents, event)
-		} else if !isDeferred {
+		} else {
 			ch.checkLateWorkerEvent(key, event)
 		}
 	})
 }
 
 // checkLateWorkerEvent tests an event for a segment that is already settled.
-func (ch *channel) checkLateWorkerEvent(key JobKey, event WorkerEvent) {
-	rules := ch.checker.newJobRules()
-	if s := ch.segments[key.Sequence]; s != nil && s.upload != nil {
-		rules.checkEvent(ch.buildJobEntry(s, key.PlaylistIndex), event)
-	} else if later := ch.previous; later != nil && later.sequence >= key.Sequence {
-		rules.checkEvent(JobEntry{JobKey: key, SavedBy: later.getSavedBy()}, event)
+func (ch *channel) checkLateWorkerEvent(key jobKey, event workerEvent) {
+	if s := ch.segments[key.sequence]; s != nil && s.upload != nil {
+		ch.checkWorkerEvent(ch.buildJobEntry(s, key.playlistIndex), event)
+	} else if later := ch.previous; later != nil && later.sequence >= key.sequence {
+		ch.checkWorkerEvent(jobEntry{jobKey: key, savedBy: later.getSavedBy()}, event)
 	}
 }
 
-func (ch *channel) buildJobEntry(s *segment, index int) JobEntry {
+func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
 	e := &s.entries[index]
-	job := JobEntry{JobKey: JobKey{ch.name, s.sequence, index}, Listing: e.Listing, SavedBy: s.getSavedBy()}
-	job.UnblockedBy = job.SavedBy + s.upload.duration
+	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy()}
+	job.unblockedBy = job.savedBy + s.upload.duration
 	if previous := ch.segments[s.sequence-1]; previous != nil && previous.upload != nil {
-		job.UnblockedBy = previous.getSavedBy() + previous.upload.duration
-		if before := &previous.entries[index]; before.State != history.Unobserved {
-			job.UnblockedBy = min(job.UnblockedBy, before.ListedAt)
+		job.unblockedBy = previous.getSavedBy() + previous.upload.duration
+		if before := &previous.entries[index]; before.state != history.Unobserved {
+			job.unblockedBy = min(job.unblockedBy, before.listedAt)
 		}
 	} else if s.sequence == 0 {
-		job.UnblockedBy = 0
+		job.unblockedBy = 0
 	}
-	if o := ch.objects[e.pathHash]; o != nil && e.State == history.Published {
-		job.IsRead, job.Hash = o.isRead, o.hash
+	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published {
+		job.isRead, job.hash = o.isRead, o.hash
 	}
 	return job
 }
 
-func (ch *channel) settleJob(s *segment, index int) {
-	job := ch.buildJobEntry(s, index)
-	if ch.checker.isDeferred(ch.name) {
-		ch.stripe.Entries = append(ch.stripe.Entries, job)
-		return
-	}
-	ch.checker.newJobRules().checkJob(job, s.entries[index].workerEvents, !ch.checker.options.IsSplit)
-}
-
-// jobRules compares what workers saw with what viewers saw.
-type jobRules struct {
-	violations       *violationLog
-	playlistNames    []string
-	faults           faultList
-	listingAllowance time.Duration
-}
-
-func (r jobRules) locate(job JobEntry) location {
-	return location{job.Channel, r.playlistNames[job.PlaylistIndex], job.Sequence}
-}
-
-// checkJob tests a job's events. isComplete is set if they come from all parts of the run.
-func (r jobRules) checkJob(job JobEntry, events []WorkerEvent, isComplete bool) {
+// checkJob compares what workers saw of a job with what viewers saw.
+func (ch *channel) checkJob(job jobEntry, events []workerEvent) {
 	startCount := 0
 	for _, event := range events {
-		r.checkEvent(job, event)
-		if !event.IsResult {
+		ch.checkWorkerEvent(job, event)
+		if !event.isResult {
 			startCount++
 		}
 	}
 	// Attempts may produce equal bytes, so a refusal proves nothing while another attempt has not reported.
-	if !isComplete || !job.IsRead || startCount == 0 || len(events) < 2*startCount {
+	if !job.isRead || startCount == 0 || len(events) < 2*startCount {
 		return
 	}
-	hasListedBytes := func(e WorkerEvent) bool { return e.IsResult && e.Hash == job.Hash }
-	mayBeListed := func(e WorkerEvent) bool { return e.isAccepted() || (hasListedBytes(e) && !e.isRefused()) }
+	hasListedBytes := func(e workerEvent) bool { return e.isResult && e.hash == job.hash }
+	mayBeListed := func(e workerEvent) bool { return e.isAccepted() || (hasListedBytes(e) && !e.isRefused()) }
 	if refused := slices.IndexFunc(events, hasListedBytes); refused >= 0 && !slices.ContainsFunc(events, mayBeListed) {
-		r.violations.add(objectWrong, r.locate(job), job.ListedAt,
-			"the object has hash %x, whose upload from %v was refused with %d", job.Hash, events[refused].Start, events[refused].Status)
+		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, job.listedAt,
+			"the object has hash %x, whose upload from %v was refused with %d", job.hash, events[refused].start, events[refused].status)
 	}
 }
 
-func (r jobRules) checkEvent(job JobEntry, event WorkerEvent) {
-	where := r.locate(job)
+func (ch *channel) checkWorkerEvent(job jobEntry, event workerEvent) {
 	switch {
-	case job.State == history.Shed:
-		r.violations.add(gapReason, where, event.Start, "the entry is shed, but a worker had its job at %v", event.Start)
+	case job.state == history.Shed:
+		ch.reportViolation(gapReason, job.playlistIndex, job.sequence, event.start, "the entry is shed, but a worker had its job at %v", event.start)
 	case !event.isAccepted():
-	case event.Start > job.SavedBy+promiseLimit:
-		r.violations.add(resultLate, where, event.End, "a result sent at %v was accepted; the source was saved by %v", event.Start, job.SavedBy)
-	case job.State == history.Missed || job.State == history.Input:
-		r.violations.add(resultLost, where, job.ListedAt, "a result was accepted by %v, but the entry is a gap (%v)", event.End, job.State)
-	case job.IsRead && job.Hash != event.Hash:
-		r.violations.add(objectWrong, where, event.End, "a result with hash %x was accepted by %v, but the object has hash %x", event.Hash, event.End, job.Hash)
+	case event.start > job.savedBy+promiseLimit:
+		ch.reportViolation(resultLate, job.playlistIndex, job.sequence, event.end, "a result sent at %v was accepted; the source was saved by %v", event.start, job.savedBy)
+	case job.state == history.Missed || job.state == history.Input:
+		ch.reportViolation(resultLost, job.playlistIndex, job.sequence, job.listedAt, "a result was accepted by %v, but the entry is a gap (%v)", event.end, job.state)
+	case job.isRead && job.hash != event.hash:
+		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, event.end, "a result with hash %x was accepted by %v, but the object has hash %x", event.hash, event.end, job.hash)
 	default:
-		limit := r.faults.computeListingLimit(max(event.End, job.UnblockedBy), r.listingAllowance)
-		if absentAt, _ := job.judge(limit); absentAt > 0 {
-			r.violations.add(resultDelayed, where, absentAt, "a result was accepted by %v and due by %v, but not listed at %v", event.End, limit, absentAt)
+		limit := ch.checker.faults.getFaults().computeListingLimit(max(event.end, job.unblockedBy))
+		if absentAt, _ := job.findLateness(limit); absentAt > 0 {
+			ch.reportViolation(resultDelayed, job.playlistIndex, job.sequence, absentAt, "a result was accepted by %v and due by %v, but not listed at %v", event.end, limit, absentAt)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/history"
 )
@@ -14,17 +13,14 @@ const partVersion = 1
 
 // Part is the result of one Checker. It can be sent as JSON.
 type Part struct {
-	Version          int
-	PlaylistNames    []string
-	ListingAllowance time.Duration
-	Verdict          history.Verdict // Of the rules that need no other part.
-	Faults           []history.ServerFault
-	Boundaries       []Boundary
-	deferredJobs
+	Version       int
+	PlaylistNames []string
+	Verdict       history.Verdict // Of the rules that need no other part.
+	Boundaries    []Boundary
 }
 
 // Merge applies the rules that span parts and returns the verdict of the run. The parts share a
-// clock, and each channel's uploads, playlists and fetches are all in one part.
+// clock, and each channel's events are all in one part.
 func Merge(parts ...*Part) (history.Verdict, error) {
 	if len(parts) == 0 {
 		return history.Verdict{}, errors.New("merge needs at least 1 checker part, got 0")
@@ -36,7 +32,6 @@ func Merge(parts ...*Part) (history.Verdict, error) {
 		}
 	}
 	var violations violationLog
-	checkDeferredJobs(parts, &violations)
 	for index, boundary := range newBoundaries(len(names) - 1) {
 		for _, part := range parts {
 			boundary.merge(part.Boundaries[index])
@@ -50,21 +45,6 @@ func Merge(parts ...*Part) (history.Verdict, error) {
 		verdicts = append(verdicts, part.Verdict)
 	}
 	return combineVerdicts(verdicts), nil
-}
-
-func checkDeferredJobs(parts []*Part, violations *violationLog) {
-	eventsByJob := map[JobKey][]WorkerEvent{}
-	for _, part := range parts {
-		for _, event := range part.WorkerEvents {
-			eventsByJob[event.JobKey] = append(eventsByJob[event.JobKey], event.WorkerEvent)
-		}
-	}
-	for _, part := range parts {
-		rules := jobRules{violations, part.PlaylistNames, part.Faults, part.ListingAllowance}
-		for _, job := range part.Entries {
-			rules.checkJob(job, eventsByJob[job.JobKey], true)
-		}
-	}
 }
 
 func combineVerdicts(verdicts []history.Verdict) history.Verdict {

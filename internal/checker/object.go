@@ -63,7 +63,7 @@ func (ch *channel) addFetchFailure(o *object, fetch history.ObjectFetch) {
 func (ch *channel) checkObjects(s *segment) {
 	for index := range s.entries {
 		o := ch.objects[s.entries[index].pathHash]
-		if o == nil || s.entries[index].State != history.Published {
+		if o == nil || s.entries[index].state != history.Published {
 			continue
 		}
 		if o.failure != nil {
@@ -79,7 +79,7 @@ func (ch *channel) checkObjects(s *segment) {
 func (ch *channel) checkAvailability(s *segment, index int, o *object) {
 	if denial := o.failure.denial; denial != nil && denial.End < s.upload.firstStart+minAvailability {
 		ch.reportViolation(objectMissing, index, s.sequence, denial.End,
-			"%s answered %d for %s, which was listed by %v", denial.Server, denial.Status, denial.Path, s.entries[index].ListedAt)
+			"%s answered %d for %s, which was listed by %v", denial.Server, denial.Status, denial.Path, s.entries[index].listedAt)
 	} else if !o.isRead && o.failure.latestStart-o.failure.firstEnd > promiseLimit {
 		ch.reportViolation(objectMissing, index, s.sequence, o.failure.latestStart,
 			"healthy servers failed every fetch from %v to %v", o.failure.firstEnd, o.failure.latestStart)

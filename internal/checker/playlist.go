@@ -28,7 +28,7 @@ type playlistState struct {
 	firstSeenAt, nextSeenAt     time.Duration
 	// endSeenAt is the earliest end of a response with nextSequence and EXT-X-ENDLIST, or 0.
 	endSeenAt   time.Duration
-	nextAbsence Absence // Applies to every entry from nextSequence on.
+	nextAbsence absence // Applies to every entry from nextSequence on.
 	polledUntil time.Duration
 }
 
@@ -72,18 +72,18 @@ func (ch *channel) addUnavailability(index int, response *history.PlaylistRespon
 		return
 	}
 	if p.polledUntil == 0 || response.Start > p.polledUntil+maxPollingBreak {
-		p.nextAbsence.PolledFrom = response.Start
+		p.nextAbsence.polledFrom = response.Start
 	}
 	p.polledUntil = max(p.polledUntil, response.End)
 	if response.Status == 200 && !response.IsBlocking {
 		return // The body is exact evidence, however slowly it was delivered.
 	}
-	at := response.End - ch.checker.options.DeliveryAllowance
+	at := response.End - deliveryAllowance
 	if response.Status != 200 {
 		at = max(at, response.Start)
 	}
 	if at >= response.Start && ch.checker.faults.getFaults().isHealthy(response.Server, response.Start, response.End) {
-		p.nextAbsence.UnavailableAt = max(p.nextAbsence.UnavailableAt, at)
+		p.nextAbsence.unavailableAt = max(p.nextAbsence.unavailableAt, at)
 	}
 }
 
@@ -94,7 +94,7 @@ func (ch *channel) isLive(start, end time.Duration) bool {
 			return false
 		}
 		source := &ch.segments[u.sequence].entries[sourceIndex]
-		return source.State != history.Unobserved && source.ListedAt <= start
+		return source.state != history.Unobserved && source.listedAt <= start
 	}) != nil
 }
 
@@ -112,46 +112,46 @@ func (ch *channel) addEntry(index int, sequence int64, parsed *parsedEntry, resp
 	}
 	e, uriHash := &s.entries[index], maphash.Bytes(ch.checker.seed, parsed.uri)
 	switch {
-	case e.State == history.Unobserved:
-		e.State, e.ListedAt, e.uriHash = parsed.state, response.End, uriHash
+	case e.state == history.Unobserved:
+		e.state, e.listedAt, e.uriHash = parsed.state, response.End, uriHash
 		e.duration, e.discontinuitySequence = parsed.duration, parsed.discontinuitySequence
 		if p := &ch.playlists[index]; sequence >= p.nextSequence {
-			e.Absence = p.nextAbsence
+			e.absence = p.nextAbsence
 		}
 		ch.checkNewEntry(index, s, string(parsed.uri))
-	case e.State != parsed.state || e.uriHash != uriHash || e.duration != parsed.duration || e.discontinuitySequence != parsed.discontinuitySequence:
+	case e.state != parsed.state || e.uriHash != uriHash || e.duration != parsed.duration || e.discontinuitySequence != parsed.discontinuitySequence:
 		ch.reportViolation(entryChanged, index, sequence, response.End,
 			"%s lists it as %v, duration %v, discontinuity sequence %d, URI %s (changed: %t); at %v it was %v, %v, %d",
 			response.Server, parsed.state, parsed.duration, parsed.discontinuitySequence, parsed.uri, e.uriHash != uriHash,
-			e.ListedAt, e.State, e.duration, e.discontinuitySequence)
+			e.listedAt, e.state, e.duration, e.discontinuitySequence)
 		return
-	case response.End < e.ListedAt:
-		e.ListedAt = response.End
+	case response.End < e.listedAt:
+		e.listedAt = response.End
 	default:
 		return
 	}
-	if e.AbsentAt > e.ListedAt {
-		ch.reportViolation(playlistStale, index, sequence, e.AbsentAt,
-			"%s listed the entry by %v, but a request from %v did not get it", response.Server, e.ListedAt, e.AbsentAt)
+	if e.absentAt > e.listedAt {
+		ch.reportViolation(playlistStale, index, sequence, e.absentAt,
+			"%s listed the entry by %v, but a request from %v did not get it", response.Server, e.listedAt, e.absentAt)
 	}
 }
 
 func (ch *channel) checkNewEntry(index int, s *segment, uri string) {
 	e := &s.entries[index]
 	if target := ch.playlists[index].targetSeconds; int64(e.duration.Round(time.Second)/time.Second) > target {
-		ch.reportViolation(targetDuration, index, s.sequence, e.ListedAt, "duration %v exceeds the target duration %d", e.duration, target)
+		ch.reportViolation(targetDuration, index, s.sequence, e.listedAt, "duration %v exceeds the target duration %d", e.duration, target)
 	}
 	prefix := "/hls/" + ch.name + "/"
 	resolved := path.Join(prefix, ch.checker.playlistNames[index], uri)
 	if !strings.HasPrefix(resolved, prefix) || uri[0] == '/' || strings.Contains(uri, "://") {
-		ch.reportViolation(playlistSyntax, index, s.sequence, e.ListedAt, "URI %s is not a relative reference below %s", uri, prefix)
+		ch.reportViolation(playlistSyntax, index, s.sequence, e.listedAt, "URI %s is not a relative reference below %s", uri, prefix)
 	}
 	e.pathHash = maphash.String(ch.checker.seed, resolved)
-	if e.State != history.Published {
+	if e.state != history.Published {
 		return
 	}
 	if slices.Contains(ch.pathHashes, e.pathHash) {
-		ch.reportViolation(uriReused, index, s.sequence, e.ListedAt, "another entry was published as %s", resolved)
+		ch.reportViolation(uriReused, index, s.sequence, e.listedAt, "another entry was published as %s", resolved)
 	}
 	if len(ch.pathHashes) < keptPathCount {
 		ch.pathHashes = append(ch.pathHashes, 0)
@@ -166,9 +166,9 @@ func (ch *channel) checkRecency(index int, parsed *parsedPlaylist, response *his
 	if next < p.nextSequence {
 		listedAt := p.nextSeenAt
 		for sequence, s := range ch.segments {
-			if e := &s.entries[index]; sequence >= next && e.State != history.Unobserved {
-				e.AbsentAt = max(e.AbsentAt, response.Start)
-				listedAt = min(listedAt, e.ListedAt)
+			if e := &s.entries[index]; sequence >= next && e.state != history.Unobserved {
+				e.absentAt = max(e.absentAt, response.Start)
+				listedAt = min(listedAt, e.listedAt)
 			}
 		}
 		if listedAt < response.Start {
@@ -193,7 +193,7 @@ func (ch *channel) advancePlaylist(index int, parsed *parsedPlaylist, response *
 	if parsed.firstSequence > p.nextSequence {
 		for sequence, s := range ch.segments {
 			if sequence >= p.nextSequence && sequence < parsed.firstSequence {
-				s.entries[index].Absence = p.nextAbsence
+				s.entries[index].absence = p.nextAbsence
 			}
 		}
 	}
@@ -207,7 +207,7 @@ func (ch *channel) advancePlaylist(index int, parsed *parsedPlaylist, response *
 		p.endSeenAt = response.End
 	}
 	if !response.IsCached {
-		p.nextAbsence.AbsentAt = max(p.nextAbsence.AbsentAt, response.Start)
+		p.nextAbsence.absentAt = max(p.nextAbsence.absentAt, response.Start)
 	}
 }
 
@@ -235,9 +235,9 @@ func (ch *channel) checkWindow(s *segment) {
 func (ch *channel) checkEntriesMatch(s *segment) {
 	source := &s.entries[sourceIndex]
 	for index := range s.entries {
-		if e := &s.entries[index]; e.State != history.Unobserved && source.State != history.Unobserved &&
+		if e := &s.entries[index]; e.state != history.Unobserved && source.state != history.Unobserved &&
 			(e.duration != source.duration || e.discontinuitySequence != source.discontinuitySequence) {
-			ch.reportViolation(entryMismatch, index, s.sequence, e.ListedAt, "duration %v and discontinuity sequence %d differ from the source's, %v and %d",
+			ch.reportViolation(entryMismatch, index, s.sequence, e.listedAt, "duration %v and discontinuity sequence %d differ from the source's, %v and %d",
 				e.duration, e.discontinuitySequence, source.duration, source.discontinuitySequence)
 		}
 	}

@@ -76,7 +76,7 @@ type shedRun struct {
 func (s *segment) findShedExtent() (lowestShed, highestKept int) {
 	lowestShed = len(s.entries)
 	for index := 1; index < len(s.entries); index++ {
-		switch s.entries[index].State {
+		switch s.entries[index].state {
 		case history.Shed:
 			lowestShed = min(lowestShed, index)
 		case history.Published, history.Missed:
@@ -88,8 +88,8 @@ func (s *segment) findShedExtent() (lowestShed, highestKept int) {
 
 func (ch *channel) checkShedOrder(s *segment) {
 	if lowestShed, highestKept := s.findShedExtent(); lowestShed < highestKept {
-		ch.reportViolation(shedSegment, lowestShed, s.sequence, s.entries[lowestShed].ListedAt,
-			"the entry is shed, but %s is %v", ch.checker.playlistNames[highestKept], s.entries[highestKept].State)
+		ch.reportViolation(shedSegment, lowestShed, s.sequence, s.entries[lowestShed].listedAt,
+			"the entry is shed, but %s is %v", ch.checker.playlistNames[highestKept], s.entries[highestKept].state)
 	}
 }
 

@@ -96,13 +96,13 @@ func (ch *channel) checkConflict(u *upload, attempt *history.Upload) {
 			"%s answered 409 to an identical retry of %s/%d, acknowledged at %v", attempt.Server, u.broadcast, u.index, u.acknowledgedAt)
 		return
 	}
-	rival := ch.findUpload(func(other *upload) bool {
+	conflicting := ch.findUpload(func(other *upload) bool {
 		return other != u && other.index == u.index && other.broadcast == u.broadcast
 	})
 	previous := ch.findUpload(func(other *upload) bool {
 		return other.index == u.index-1 && other.broadcast == u.broadcast && isSaved(other)
 	})
-	if rival == nil && previous != nil {
+	if conflicting == nil && previous != nil {
 		ch.reportViolation(sourceLost, sourceIndex, previous.sequence, attempt.End,
 			"%s answered 409 to %s/%d although the previous index was acknowledged at %v", attempt.Server, u.broadcast, u.index, previous.acknowledgedAt)
 	}
@@ -111,12 +111,12 @@ func (ch *channel) checkConflict(u *upload, attempt *history.Upload) {
 // matchUnacknowledgedUpload finds the upload of a listed segment whose acknowledgement was lost.
 func (ch *channel) matchUnacknowledgedUpload(s *segment, isEndOfRun bool) {
 	source := &s.entries[sourceIndex]
-	if source.State == history.Unobserved {
+	if source.state == history.Unobserved {
 		return
 	}
 	fetched := ch.objects[source.pathHash]
 	s.upload = ch.findUpload(func(u *upload) bool {
-		return !u.hasSequence && u.firstStart < source.ListedAt && ch.isInOrder(u, s.sequence) &&
+		return !u.hasSequence && u.firstStart < source.listedAt && ch.isInOrder(u, s.sequence) &&
 			(fetched == nil || !fetched.isRead || fetched.hash == u.hash)
 	})
 	if s.upload != nil {
@@ -127,7 +127,7 @@ func (ch *channel) matchUnacknowledgedUpload(s *segment, isEndOfRun bool) {
 	// attempt that saved the last entry may have outlasted the run.
 	isFollowed := ch.findUpload(func(u *upload) bool { return u.hasSequence && u.sequence > s.sequence }) != nil
 	if ch.previous != nil && (isFollowed || !isEndOfRun) {
-		ch.reportViolation(sourceUnknown, sourceIndex, s.sequence, source.ListedAt, "the entry is listed, but no upload can have saved it")
+		ch.reportViolation(sourceUnknown, sourceIndex, s.sequence, source.listedAt, "the entry is listed, but no upload can have saved it")
 	}
 }
 
@@ -154,23 +154,23 @@ func (ch *channel) checkSource(s *segment) {
 	}
 	if previous := ch.previous; previous != nil && previous.upload.broadcast != u.broadcast {
 		ch.earlierBroadcasts = appendBroadcast(ch.earlierBroadcasts, previous.upload.broadcast)
-		if before := &previous.entries[sourceIndex]; before.State != history.Unobserved && source.State != history.Unobserved &&
+		if before := &previous.entries[sourceIndex]; before.state != history.Unobserved && source.state != history.Unobserved &&
 			before.discontinuitySequence >= source.discontinuitySequence {
-			ch.reportViolation(entryMismatch, sourceIndex, s.sequence, source.ListedAt, "broadcast %s starts without a discontinuity", u.broadcast)
+			ch.reportViolation(entryMismatch, sourceIndex, s.sequence, source.listedAt, "broadcast %s starts without a discontinuity", u.broadcast)
 		}
 	}
-	if source.State != history.Unobserved && source.State != history.Published {
-		ch.reportViolation(sourceLost, sourceIndex, s.sequence, source.ListedAt, "%s is listed as a gap (%v)", s.describeUpload(), source.State)
+	if source.state != history.Unobserved && source.state != history.Published {
+		ch.reportViolation(sourceLost, sourceIndex, s.sequence, source.listedAt, "%s is listed as a gap (%v)", s.describeUpload(), source.state)
 	}
-	switch absentAt, isConclusive := source.judge(u.uploadedAt + promiseLimit); {
+	switch absentAt, isConclusive := source.findLateness(u.uploadedAt + promiseLimit); {
 	case !isConclusive:
 		ch.stripe.coverage.InconclusiveCount++
-	case absentAt > 0 && source.State == history.Unobserved:
+	case absentAt > 0 && source.state == history.Unobserved:
 		ch.reportViolation(sourceLost, sourceIndex, s.sequence, absentAt,
 			"%s was acknowledged at %v, not listed at %v, and never seen", s.describeUpload(), u.acknowledgedAt, absentAt)
 	case absentAt > 0:
 		ch.reportViolation(sourceLate, sourceIndex, s.sequence, absentAt,
-			"the first upload attempt ended at %v; the entry was not listed at %v, and first seen at %v", u.uploadedAt, absentAt, source.ListedAt)
+			"the first upload attempt ended at %v; the entry was not listed at %v, and first seen at %v", u.uploadedAt, absentAt, source.listedAt)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/encoder"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
 	"github.com/pocket-arena/sparecast/internal/registry"
 )
@@ -18,7 +19,7 @@ func TestOverloadRefusesLowPriorityButNoReconnect(t *testing.T) {
 	// three servers, priority 0 may use 53% and priority 10 may use 65%.
 	const segmentSize = 600_000
 	c := startCluster(t, localcluster.Options{}, func(configuration *config.Config) {
-		configuration.Encoder.Kind, configuration.Limits.WriteRate = config.EncoderSynthetic, 1_000_000
+		configuration.Encoder.Kind, configuration.Limits.WriteRate = encoder.KindSynthetic, 1_000_000
 	})
 	streamKey := c.createChannel("finals")
 	startBroadcast := func(server *localcluster.Server, broadcast string, priority int) response {
