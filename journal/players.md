@@ -31,7 +31,7 @@ stalled on that for 0.3 s. The URI names the preroll, so the window no longer st
 "Segment queue never had any data". With only the `autoplay` attribute, the player can use up the live playlist before it starts. It failed in 22 of 120 joins on
 overloaded cores, and in 0 of 40 with an immediate `play()` at half the join rate. The pages call `play()`.
 
-That did not end it: two more joins failed in a later run of the whole matrix. Chromium's source shows the cause. It queues exactly three segments, counts its start as
+That did not end it: 3 of 60 joins failed in three later runs of the whole matrix. Chromium's source shows the cause. It queues exactly three segments, counts its start as
 a pause, and on resuming with an empty queue demands a new segment at once. No tag changes that. Adding 100 ms of latency to that player proved nothing (0 of 108
 failures with it and without), and made its start-up skip longer, so it was not kept. The test stays strict, and so fails now and then.
 
