@@ -87,8 +87,9 @@ func (o *Options) newTransport() *http.Transport {
 		TLSHandshakeTimeout: transferTimeout,
 		DisableCompression:  true,
 		IdleConnTimeout:     30 * time.Second,
-		// One fetch and one upload per slot.
-		MaxConnsPerHost:     2 * o.Slots,
+		// A slot usually has one fetch and one upload. But an upload lasts until its commit, so jobs
+		// that are shorter than the commit interval need more, or the connections limit the throughput.
+		MaxConnsPerHost:     8 * o.Slots,
 		MaxIdleConnsPerHost: 2 * o.Slots,
 	}
 }
