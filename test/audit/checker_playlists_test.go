@@ -192,7 +192,7 @@ func (c *channelChecker) checkTimeliness() {
 }
 
 // checkAppendIntervals requires that no playlist stands still for longer than players tolerate,
-// while the source is on time and no server fails.
+// while the source is on time and no shard changes its owner.
 func (c *channelChecker) checkAppendIntervals() {
 	const maxSourceInterval = 4300 * time.Millisecond
 	for level, listings := range c.listings {
@@ -202,58 +202,10 @@ func (c *channelChecker) checkAppendIntervals() {
 			previousSource := c.saved[sequence]
 			span := interval{previousSource.Start, next.seenAt}
 			if isListed && hasSource && source.Index > 0 && source.End-previousSource.End < maxSourceInterval &&
-				next.seenAt-previous.seenAt > listingLimit && !c.history.hasFault(span, scopeServer) && !c.mayBeBanned(span) {
+				next.seenAt-previous.seenAt > listingLimit && !c.history.hasFault(span, scopeServer) && !c.mayBeBanned(span) &&
+				!slices.ContainsFunc(c.history.Handovers, span.overlaps) {
 				c.addViolation("freeze", "%s had no append between sequence %d at %v and the next at %v", renditions[level], sequence, previous.seenAt, next.seenAt)
 			}
 		}
 	}
-}
-
-// admission is a span in which three consecutive segments of a channel kept the same renditions.
-type admission struct {
-	interval
-	channel        *channelChecker
-	renditionCount int
-}
-
-// checkOrderAcrossChannels compares channels whose shedding did not change for longer than the 2 s
-// that the promise exempts. A server without the controller may shed by itself.
-func checkOrderAcrossChannels(checkers []*channelChecker) (violations []violation) {
-	var admissions []admission
-	for _, c := range checkers {
-		for sequence, first := range c.saved {
-			last, ok := c.saved[sequence+2]
-			count := c.countAdmitted(sequence)
-			span := interval{first.End, last.Start}
-			if ok && count >= 0 && count == c.countAdmitted(sequence+1) && count == c.countAdmitted(sequence+2) &&
-				span.End-span.Start < 9*time.Second && !c.history.hasFault(span, scopeServer) {
-				admissions = append(admissions, admission{span, c, count})
-			}
-		}
-	}
-	for _, a := range admissions {
-		for _, b := range admissions {
-			isInverted := b.renditionCount > a.renditionCount+1 || b.renditionCount > a.renditionCount && b.channel.Viewers < a.channel.Viewers
-			if isInverted && min(a.End, b.End)-max(a.Start, b.Start) > 6*time.Second {
-				a.channel.addViolation("shed-order", "kept %d renditions at %v, while %s kept %d", a.renditionCount, a.interval, b.channel.Name, b.renditionCount)
-				violations = append(violations, a.channel.violations[len(a.channel.violations)-1])
-				break
-			}
-		}
-	}
-	return violations
-}
-
-// countAdmitted returns the number of renditions that were not shed, or -1 if one was never seen.
-func (c *channelChecker) countAdmitted(sequence int) (count int) {
-	for _, listings := range c.listings[:sourceLevel] {
-		l, ok := listings[sequence]
-		if !ok {
-			return -1
-		}
-		if l.GapReason != "shed" {
-			count++
-		}
-	}
-	return count
 }

@@ -77,6 +77,8 @@ type fault struct {
 type history struct {
 	Channels []*channelHistory
 	Faults   []fault
+	// Handovers are the spans in which a shard may have changed its owner, also without a fault.
+	Handovers []interval
 }
 
 func (h *history) hasFault(span interval, minScope scope) bool {

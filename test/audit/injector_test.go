@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -43,8 +44,8 @@ type clusterStatus struct {
 		Name            string
 		Live            bool
 		EtcdRole        string `json:"etcd_role"`
-		ShardCount      int    `json:"shard_count"`
-		UnderReplicated int    `json:"under_replicated"`
+		Shards          []int
+		UnderReplicated int `json:"under_replicated"`
 	}
 }
 
@@ -72,8 +73,8 @@ func (i *injector) injectFault(kind faultKind) fault {
 func (i *injector) selectTarget(status clusterStatus) *localcluster.Server {
 	name, role, maxShardCount := status.Controller, i.random.IntN(3), 0
 	for _, s := range status.Servers {
-		if role == 1 && s.EtcdRole == "leader" || role == 2 && s.ShardCount > maxShardCount {
-			name, maxShardCount = s.Name, s.ShardCount
+		if role == 1 && s.EtcdRole == "leader" || role == 2 && len(s.Shards) > maxShardCount {
+			name, maxShardCount = s.Name, len(s.Shards)
 		}
 	}
 	return i.cluster.servers[slices.IndexFunc(i.cluster.servers, func(s *localcluster.Server) bool { return s.Name == name })]
@@ -97,6 +98,27 @@ func (i *injector) waitUntilRepaired() (status clusterStatus) {
 		return true
 	})
 	return status
+}
+
+// recordHandovers polls the owners of the shards until the traffic ends.
+func (t *traffic) recordHandovers() (handovers []interval) {
+	var previous exchange
+	previousOwners := ""
+	for server := 0; sleep(t.ctx, 300*time.Millisecond); server = (server + 1) % len(t.cluster.servers) {
+		e, result := t.sendTo(t.cluster.client, server, request{url: "/v1/status", token: t.cluster.AdminToken, timeout: time.Second})
+		if e.Status != http.StatusOK {
+			continue
+		}
+		owners := ""
+		for _, s := range decodeJSON[clusterStatus](result).Servers {
+			owners += fmt.Sprint(s.Shards)
+		}
+		if owners != previousOwners {
+			handovers = append(handovers, interval{previous.Start, e.End})
+		}
+		previous, previousOwners = e, owners
+	}
+	return handovers
 }
 
 func (i *injector) startAfter(server *localcluster.Server, delay time.Duration) {
