@@ -19,30 +19,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
-const (
-	// runsMainVariable makes the test binary act as sparecast.
-	runsMainVariable = "TEST_RUNS_MAIN"
-	timeout          = time.Minute
-)
+const timeout = time.Minute
 
-func TestMain(m *testing.M) {
-	if os.Getenv(runsMainVariable) != "" {
-		main()
-		return
-	}
-	os.Exit(m.Run())
-}
-
-func newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(os.Args[0], arguments...)
-	command.Env = append(os.Environ(), runsMainVariable+"=1")
-	return command
-}
+func TestMain(m *testing.M) { testenv.RunTestsOrMain(m, main) }
 
 func startDev(t *testing.T, directory string, basePort int) (*exec.Cmd, localcluster.Manifest) {
 	manifestPath := filepath.Join(directory, "cluster.json")
 	require.NoError(t, os.RemoveAll(manifestPath))
-	command := newCommand("dev", "--data-dir", directory, "--base-port", strconv.Itoa(basePort), "--workers", "1", "--channels", "1")
+	command := exec.Command(os.Args[0], "dev", "--data-dir", directory, "--base-port", strconv.Itoa(basePort), "--workers", "1", "--channels", "1")
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
@@ -80,11 +64,11 @@ func TestDevPublishesRestartsAndLeavesNoChildren(t *testing.T) {
 	testenv.WaitUntil(t, timeout, "the demo channel has a rendition entry", func() bool {
 		return strings.Contains(fetchText(manifest.Servers[1].URL+"/hls/demo-1/160p30/index.m3u8"), "#EXTINF")
 	})
-	require.NoError(t, newCommand("channel", "create", "kept", clientFlag).Run())
+	require.NoError(t, exec.Command(os.Args[0], "channel", "create", "kept", clientFlag).Run())
 
 	require.NoError(t, syscall.Kill(manifest.Servers[0].PID, syscall.SIGKILL))
 	testenv.WaitUntil(t, timeout, "status shows the killed server", func() bool {
-		output, _ := newCommand("status", clientFlag).Output()
+		output, _ := exec.Command(os.Args[0], "status", clientFlag).Output()
 		return strings.Contains(string(output), "server-1  down")
 	})
 	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
@@ -95,7 +79,7 @@ func TestDevPublishesRestartsAndLeavesNoChildren(t *testing.T) {
 	basePort, err := strconv.Atoi(strings.TrimPrefix(manifest.Servers[0].URL, "http://127.0.0.1:"))
 	require.NoError(t, err)
 	dev, manifest = startDev(t, directory, basePort)
-	require.NoError(t, newCommand("channel", "get", "kept", clientFlag).Run())
+	require.NoError(t, exec.Command(os.Args[0], "channel", "get", "kept", clientFlag).Run())
 	require.NoError(t, dev.Process.Kill())
 	testenv.WaitUntil(t, timeout, "the children die with dev", func() bool {
 		return hasExited(manifest.Servers[0].PID) && hasExited(manifest.Servers[1].PID) && hasExited(manifest.Servers[2].PID) && hasExited(manifest.Workers[0].PID)

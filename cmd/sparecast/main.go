@@ -2,11 +2,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/pocket-arena/sparecast/internal/cli"
 	"github.com/pocket-arena/sparecast/internal/wakeup"
@@ -20,12 +17,4 @@ func init() {
 	}
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal starts a graceful stop; a second one has its default effect.
-	context.AfterFunc(ctx, stop)
-	if err := cli.NewRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "sparecast:", err)
-		os.Exit(1)
-	}
-}
+func main() { cli.Main() }

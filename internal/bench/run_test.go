@@ -1,7 +1,6 @@
 package bench_test
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -15,20 +14,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/bench"
 	"github.com/pocket-arena/sparecast/internal/cli"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
-// childVariable makes the test binary act as the sparecast binary, for the servers and the parts.
-const childVariable = "BENCH_TEST_CHILD"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(childVariable) == "" {
-		os.Setenv(childVariable, "1")
-		m.Run()
-	} else if err := cli.NewRootCommand().ExecuteContext(context.Background()); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
+func TestMain(m *testing.M) { testenv.RunTestsOrMain(m, cli.Main) }
 
 const scenarioText = `
 duration: 10s

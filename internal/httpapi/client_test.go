@@ -21,12 +21,12 @@ func TestValidateServers(t *testing.T) {
 func TestReadErrorDecodesOwnErrorsAndQuotesOthers(t *testing.T) {
 	own := httptest.NewRecorder()
 	WriteError(own, http.StatusGone, errors.New("job is closed"))
-	err := ReadError(own.Result()) //nolint:bodyclose // A recorder's body holds no resource.
+	err := ReadError(own.Result())
 	require.EqualError(t, err, "job is closed (status 410)")
 	require.Equal(t, http.StatusGone, GetErrorStatus(fmt.Errorf("upload: %w", err)))
 	require.Zero(t, GetErrorStatus(errors.New("connection refused")))
 
 	proxy := httptest.NewRecorder()
 	http.Error(proxy, "<h1>\x1b", http.StatusBadGateway)
-	require.EqualError(t, ReadError(proxy.Result()), `"<h1>\x1b\n" (status 502)`) //nolint:bodyclose // As above.
+	require.EqualError(t, ReadError(proxy.Result()), `"<h1>\x1b\n" (status 502)`)
 }

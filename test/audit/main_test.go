@@ -2,16 +2,14 @@ package audit
 
 import (
 	"flag"
-	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
 var (
@@ -23,27 +21,11 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	flag.Parse()
-	if err := runTests(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+	if flag.Parse(); *isEnabled {
+		testenv.RunTestsWithBinary(m, &binaryPath)
+	} else {
+		m.Run()
 	}
-}
-
-func runTests(m *testing.M) error {
-	if *isEnabled {
-		directory, err := os.MkdirTemp("", "sparecast-audit-binary-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(directory)
-		binaryPath = filepath.Join(directory, "sparecast")
-		if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/sparecast").CombinedOutput(); err != nil {
-			return fmt.Errorf("build sparecast: %w\n%s", err, output)
-		}
-	}
-	m.Run()
-	return nil
 }
 
 // testCluster is three servers with TLS, and a client for them.

@@ -4,20 +4,13 @@
 package faults
 
 import (
-	"context"
 	"flag"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cli"
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
-
-// childVariable makes the test binary act as the sparecast binary, for the servers and the load.
-const childVariable = "FAULTS_TEST_CHILD"
 
 var (
 	faultSet       = flag.String("faults", "", "set of tests to run: short, or long, which includes short")
@@ -26,21 +19,7 @@ var (
 	randomDuration = flag.Duration("random-duration", 10*time.Minute, "duration of TestRandomFaults")
 )
 
-func TestMain(m *testing.M) {
-	if os.Getenv(childVariable) == "" {
-		os.Setenv(childVariable, "1")
-		m.Run()
-	} else if err := cli.NewRootCommand().ExecuteContext(newSignalContext()); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
-
-func newSignalContext() context.Context {
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	return ctx
-}
+func TestMain(m *testing.M) { testenv.RunTestsOrMain(m, cli.Main) }
 
 func requireFaultSet(t *testing.T, set string) {
 	t.Helper()

@@ -3,12 +3,10 @@
 package integration
 
 import (
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
 const (
@@ -20,26 +18,4 @@ const (
 
 var binaryPath string
 
-func TestMain(m *testing.M) {
-	if err := runTests(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
-
-func runTests(m *testing.M) error {
-	directory, err := os.MkdirTemp("", "sparecast-binary")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	if err := os.Chmod(directory, 0o755); err != nil { // One test runs a worker as another user.
-		return err
-	}
-	binaryPath = filepath.Join(directory, "sparecast")
-	if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/sparecast").CombinedOutput(); err != nil {
-		return fmt.Errorf("build the binary: %w\n%s", err, output)
-	}
-	m.Run()
-	return nil
-}
+func TestMain(m *testing.M) { testenv.RunTestsWithBinary(m, &binaryPath) }
