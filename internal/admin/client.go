@@ -47,7 +47,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 	if options.Token == "" {
 		return nil, errors.New("admin client option Token is required")
 	}
-	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
+	options.HTTPClient = httpapi.DisableRedirects(options.HTTPClient)
 	return &Client{options: options}, nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -99,4 +101,13 @@ func TestConnectionSettings(t *testing.T) {
 
 	_, err := newTransport([]string{"http://server.invalid"}, "", false)
 	require.ErrorContains(t, err, "--allow-plaintext")
+}
+
+// An HTTP client that follows status 301 sends GET instead, whose 200 would pass for a deletion.
+func TestRedirectIsNotTakenForSuccess(t *testing.T) {
+	server := selectNewCluster(t)
+	requireSuccess(t, "channel create news")
+	redirector := httptest.NewServer(http.RedirectHandler(server.URL+"/v1/channels/news", http.StatusMovedPermanently))
+	defer redirector.Close()
+	requireFailure(t, "channel delete news --server "+redirector.URL, "redirects to \""+server.URL)
 }

@@ -25,6 +25,14 @@ func ValidateServers(servers []string) error {
 	return nil
 }
 
+// DisableRedirects returns a copy of client, or of http.DefaultClient if it is nil, that returns a
+// redirect as the response. Following one would turn a write into a GET, and could send the token unencrypted.
+func DisableRedirects(client *http.Client) *http.Client {
+	copied := *cmp.Or(client, http.DefaultClient)
+	copied.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &copied
+}
+
 // ResponseError is an error response, as a client sees it.
 type ResponseError struct {
 	Status  int
@@ -36,6 +44,9 @@ func (e *ResponseError) Error() string { return fmt.Sprintf("%s (status %d)", e.
 // ReadError returns the *ResponseError in a response of WriteError. Any other body, such as a
 // proxy's error page, is quoted.
 func ReadError(response *http.Response) error {
+	if location := response.Header.Get("Location"); location != "" {
+		return &ResponseError{response.StatusCode, fmt.Sprintf("server redirects to %.200q; use that server's URL", location)}
+	}
 	data, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize)) // The status is the answer, also without the body.
 	var body ErrorBody
 	_ = json.Unmarshal(data, &body)

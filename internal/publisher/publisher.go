@@ -92,9 +92,7 @@ func New(options Options) (*Publisher, error) {
 	if options.Broadcast == "" {
 		options.Broadcast = strings.ToLower(rand.Text())
 	}
-	if options.HTTPClient == nil {
-		options.HTTPClient = http.DefaultClient
-	}
+	options.HTTPClient = httpapi.DisableRedirects(options.HTTPClient)
 	if err := errors.Join(channel.ValidateName("channel", options.Channel), channel.ValidateName("broadcast", options.Broadcast)); err != nil {
 		return nil, err
 	}

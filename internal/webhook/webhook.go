@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/kv"
 )
 
@@ -59,11 +60,8 @@ func New(options Options) (*Sender, error) {
 	}
 	metrics := promauto.With(options.Registerer)
 	return &Sender{
-		options: options,
-		client: &http.Client{
-			Transport: options.Transport, Timeout: requestTimeout,
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		options:  options,
+		client:   httpapi.DisableRedirects(&http.Client{Transport: options.Transport, Timeout: requestTimeout}),
 		attempts: metrics.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_webhook_attempts_total", Help: "Webhook requests, by result."}, []string{"result"}),
 		expired:  metrics.NewCounter(prometheus.CounterOpts{Name: "sparecast_webhook_discarded_total", Help: "Events discarded without delivery."}),
 		backlog:  metrics.NewGauge(prometheus.GaugeOpts{Name: "sparecast_webhook_backlog", Help: "Undelivered events; 0 except on the controller."}),
