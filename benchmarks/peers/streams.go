@@ -23,8 +23,8 @@ import (
 const videoArguments = "-v error -f lavfi -i testsrc2=size=1920x1080:rate=60 -f lavfi -i sine=sample_rate=48000 " +
 	"-c:v libx264 -preset ultrafast -g 120 -b:v 5600k -maxrate 5600k -bufsize 2M -x264-params nal-hrd=cbr -c:a aac -b:a 128k -t"
 
-// getOutputArguments returns the FFmpeg arguments that send a stream to a server.
-type getOutputArguments func(server *localcluster.Server, channel, streamKey string) []string
+// outputArgumentsFunc returns the FFmpeg arguments that send a stream to a server.
+type outputArgumentsFunc func(server *localcluster.Server, channel, streamKey string) []string
 
 func getRTMPArguments(server *localcluster.Server, _, streamKey string) []string {
 	return []string{"-f", "flv", server.RTMPURL + "/live/" + streamKey}
@@ -36,7 +36,7 @@ func getMPEGTSArguments(server *localcluster.Server, channel, streamKey string) 
 
 // measureStreams is measureSparecast with one FFmpeg process per channel in place of the load tool's
 // publishers. Workers and observers are the load tool's.
-func measureStreams(parent context.Context, o options, getOutput getOutputArguments) (float64, error) {
+func measureStreams(parent context.Context, o options, getOutput outputArgumentsFunc) (float64, error) {
 	plan, err := loadPlan(o)
 	if err != nil {
 		return 0, err

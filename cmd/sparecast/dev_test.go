@@ -32,7 +32,7 @@ func startDev(t *testing.T, directory string, basePort int) (*exec.Cmd, localclu
 	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
 	var manifest localcluster.Manifest
 	testenv.WaitUntil(t, timeout, "dev writes cluster.json", func() bool {
-		require.False(t, hasExited(command.Process.Pid), "dev exited")
+		require.False(t, testenv.HasExited(command.Process.Pid), "dev exited")
 		data, err := os.ReadFile(manifestPath)
 		return err == nil && json.Unmarshal(data, &manifest) == nil
 	})
@@ -51,12 +51,6 @@ func fetchText(url string) string {
 	return string(data)
 }
 
-// hasExited also holds for a zombie, which no process may reap in a container.
-func hasExited(pid int) bool {
-	status, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
-	return err != nil || strings.Contains(string(status), "State:\tZ")
-}
-
 func TestDevPublishesRestartsAndLeavesNoChildren(t *testing.T) {
 	directory := t.TempDir()
 	clientFlag := "--client=" + filepath.Join(directory, "client.yaml")
@@ -73,8 +67,8 @@ func TestDevPublishesRestartsAndLeavesNoChildren(t *testing.T) {
 	})
 	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, dev.Wait())
-	require.True(t, hasExited(manifest.Servers[2].PID))
-	require.True(t, hasExited(manifest.Workers[0].PID))
+	require.True(t, testenv.HasExited(manifest.Servers[2].PID))
+	require.True(t, testenv.HasExited(manifest.Workers[0].PID))
 
 	basePort, err := strconv.Atoi(strings.TrimPrefix(manifest.Servers[0].URL, "http://127.0.0.1:"))
 	require.NoError(t, err)
@@ -82,6 +76,6 @@ func TestDevPublishesRestartsAndLeavesNoChildren(t *testing.T) {
 	require.NoError(t, exec.Command(os.Args[0], "channel", "get", "kept", clientFlag).Run())
 	require.NoError(t, dev.Process.Kill())
 	testenv.WaitUntil(t, timeout, "the children die with dev", func() bool {
-		return hasExited(manifest.Servers[0].PID) && hasExited(manifest.Servers[1].PID) && hasExited(manifest.Servers[2].PID) && hasExited(manifest.Workers[0].PID)
+		return testenv.HasExited(manifest.Servers[0].PID) && testenv.HasExited(manifest.Servers[1].PID) && testenv.HasExited(manifest.Servers[2].PID) && testenv.HasExited(manifest.Workers[0].PID)
 	})
 }

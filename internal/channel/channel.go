@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -35,6 +36,15 @@ type ID uint64
 func (id ID) GetShard(shardCount int) int { return int(uint64(id) % uint64(shardCount)) }
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// ParseID is the inverse of ID.String.
+func ParseID(text string) (ID, error) {
+	value, err := strconv.ParseUint(text, 16, 64)
+	if err != nil {
+		return 0, fmt.Errorf("channel ID is %.80q, expected 16 hex digits", text)
+	}
+	return ID(value), nil
+}
 
 // Channel holds the settings that the site controls.
 type Channel struct {

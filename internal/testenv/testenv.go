@@ -2,8 +2,10 @@
 package testenv
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 )
@@ -28,4 +30,10 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, conditio
 			t.Fatalf("timeout after %v: expected that %s", timeout, description)
 		}
 	}
+}
+
+// HasExited also holds for a zombie process, which nothing may reap in a container. It needs Linux.
+func HasExited(pid int) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return err != nil || strings.Contains(string(status), "State:\tZ")
 }

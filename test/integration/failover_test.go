@@ -4,7 +4,6 @@ import (
 	"os/exec"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -46,14 +45,14 @@ func TestStreamLosesNoFrameWhenAnotherServerFails(t *testing.T) {
 			paths := c.waitForSegments(receiver.URL, "finals", 1)
 			ref, err := object.ParseToken(strings.TrimSuffix(path.Base(paths[0]), ".ts"))
 			require.NoError(t, err)
-			victim := c.findServer("has the second copy", func(server *localcluster.Server) bool {
+			secondHolder := c.findServer("has the second copy", func(server *localcluster.Server) bool {
 				return server != receiver && slices.Contains(ref.Holders[:], cluster.ComputeServerID(server.Name))
 			})
-			require.Equal(t, !fault.isOnOwner, victim == owner)
+			require.Equal(t, !fault.isOnOwner, secondHolder == owner)
 			if fault.isPause {
-				require.NoError(t, victim.Pause())
+				require.NoError(t, secondHolder.Pause())
 			} else {
-				victim.Kill()
+				secondHolder.Kill()
 			}
 			_, err = pipe.Write(input[len(input)/3:])
 			require.NoError(t, err)
@@ -79,7 +78,7 @@ func TestStreamLosesNoFrameWhenAnotherServerFails(t *testing.T) {
 func (c *testCluster) findOwner(name string) *localcluster.Server {
 	detail, err := c.Admin.GetChannel(c.t.Context(), name)
 	require.NoError(c.t, err)
-	id, err := strconv.ParseUint(detail.ID, 16, 64)
+	id, err := channel.ParseID(detail.ID)
 	require.NoError(c.t, err)
 	return c.findServer("owns the channel", func(server *localcluster.Server) bool {
 		status, isOwner := c.getStatus(), false
@@ -87,7 +86,7 @@ func (c *testCluster) findOwner(name string) *localcluster.Server {
 			if other.ShardCount < status.ShardCount/len(c.GetServers()) {
 				return false
 			}
-			isOwner = isOwner || (other.Name == server.Name && slices.Contains(other.Shards, channel.ID(id).GetShard(status.ShardCount)))
+			isOwner = isOwner || (other.Name == server.Name && slices.Contains(other.Shards, id.GetShard(status.ShardCount)))
 		}
 		return isOwner
 	})

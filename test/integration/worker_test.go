@@ -80,12 +80,6 @@ func hasIdleThread(pid int) bool {
 	})
 }
 
-// isExecuting is false for a zombie, whose reaping is up to the machine's init process.
-func isExecuting(pid int) bool {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	return err == nil && !strings.Contains(string(status), "State:\tZ")
-}
-
 func TestKilledWorkerLeavesNothing(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{encoder.KindSynthetic, encoder.KindFFmpeg} {
@@ -118,7 +112,7 @@ func TestKilledWorkerLeavesNothing(t *testing.T) {
 			})
 			require.False(t, hasIdleThread(worker.GetPID()), "heartbeats have normal priority")
 			worker.Kill()
-			c.waitUntil("the children have exited", func() bool { return !slices.ContainsFunc(children, isExecuting) })
+			c.waitUntil("the children have exited", func() bool { return len(slices.DeleteFunc(slices.Clone(children), testenv.HasExited)) == 0 })
 			files, err := os.ReadDir(home)
 			require.NoError(t, err)
 			require.Empty(t, files)

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func connect(t *testing.T, l *Link) (client, server net.Conn) {
+func openConnection(t *testing.T, l *Link) (client, server net.Conn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -34,7 +34,7 @@ func requireNothingArrives(t *testing.T, server net.Conn) {
 
 func TestPauseHoldsWritesUntilResume(t *testing.T) {
 	l := New(Options{})
-	client, server := connect(t, l)
+	client, server := openConnection(t, l)
 	l.Pause()
 	go func() { _, _ = client.Write([]byte("late")); client.Close() }()
 	requireNothingArrives(t, server)
@@ -46,7 +46,7 @@ func TestPauseHoldsWritesUntilResume(t *testing.T) {
 
 func TestPauseHidesClose(t *testing.T) {
 	l := New(Options{})
-	client, server := connect(t, l)
+	client, server := openConnection(t, l)
 	l.Pause()
 	require.NoError(t, client.Close())
 	requireNothingArrives(t, server)
@@ -58,7 +58,7 @@ func TestPauseHidesClose(t *testing.T) {
 func TestSilenceLeavesSocketsOpenAndResetDoesNot(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 10 * time.Millisecond} {
 		l := New(Options{RoundTrip: roundTrip})
-		client, server := connect(t, l)
+		client, server := openConnection(t, l)
 		l.Silence()
 		_, err := client.Read(make([]byte, 1))
 		require.ErrorIs(t, err, ErrDown)
@@ -71,7 +71,7 @@ func TestSilenceLeavesSocketsOpenAndResetDoesNot(t *testing.T) {
 }
 
 func TestTransferTakesAtLeastItsModelledTime(t *testing.T) {
-	client, server := connect(t, New(Options{Rate: 8e6, RoundTrip: 100 * time.Millisecond}))
+	client, server := openConnection(t, New(Options{Rate: 8e6, RoundTrip: 100 * time.Millisecond}))
 	const size = 100_000
 	go func() {
 		data := make([]byte, size)

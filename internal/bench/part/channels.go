@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,8 +69,7 @@ func (p *Part) createChannels() (ChannelDirectory, error) {
 		if err != nil {
 			return fmt.Errorf("create channel %q: %w", c.name, err)
 		}
-		id, err := strconv.ParseUint(created.ID, 16, 64)
-		c.id = channel.ID(id)
+		c.id, err = channel.ParseID(created.ID)
 		return err
 	})
 	directory := ChannelDirectory{}
