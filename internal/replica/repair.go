@@ -63,7 +63,7 @@ func (p *repairer) takeLosses() (losses []object.Ref) {
 	return losses
 }
 
-// run starts again whenever the set of eligible processes or the state of the local disk changes.
+// run starts again whenever the quorum, the set of eligible processes or the state of the local disk changes.
 func (p *repairer) run() {
 	r := p.replica
 	ticker := time.NewTicker(repairRetryInterval)
@@ -88,7 +88,7 @@ func (p *repairer) run() {
 }
 
 func haveSameProcesses(a, b *cluster.View) bool {
-	return slices.EqualFunc(a.Servers, b.Servers, func(a, b cluster.Server) bool {
+	return a.HasQuorum == b.HasQuorum && slices.EqualFunc(a.Servers, b.Servers, func(a, b cluster.Server) bool {
 		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.IsEligible() == b.IsEligible()
 	})
 }
@@ -121,7 +121,8 @@ func (p *repairer) runPasses(ctx context.Context) {
 // runPass repairs refs, newest first, and returns those that still lack a copy.
 func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []object.Ref) {
 	set := p.replica.getTargets()
-	if set.findTarget(set.view.Self) == nil { // The view is not complete yet.
+	// A server that is cut off would find every object lacking, and copy them all on its return.
+	if !set.view.HasQuorum || set.findTarget(set.view.Self) == nil {
 		return refs
 	}
 	refs = slices.DeleteFunc(refs, func(ref object.Ref) bool { return p.replica.store.IsExpired(ref.Key) })
