@@ -88,3 +88,16 @@ func TestAsymmetricPartitionOfLeader(t *testing.T) {
 	waitUntilHealthy(t, observer.Store)
 	waitForAll("heal")
 }
+
+// The member's peers answer its polls, but its Raft streams deliver nothing.
+func TestMemberWithStalledRaftStreamsRestarts(t *testing.T) {
+	t.Parallel()
+	servers := startServers(t, createSpecs(t, 3))
+	leader := waitUntilHealthy(t, servers[0].Store)
+	w := startWorkload(t, servers[leader], "writer")
+	stalled := servers[(leader+1)%3].supervisor.instance.Load()
+	stalled.server.PauseSending()
+	testenv.WaitUntil(t, testTimeout, "the member has restarted", func() bool { return stalled.ctx.Err() != nil })
+	waitUntilHealthy(t, servers[leader].Store)
+	w.waitForProgress()
+}

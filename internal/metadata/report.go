@@ -50,6 +50,7 @@ type report struct {
 	LeaderID      memberID              `json:"leader_id,omitempty"`
 	Configuration configuration         `json:"configuration,omitempty"`
 	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"`
+	AppliedIndex  uint64                `json:"applied_index,omitempty"`
 	DatabaseSize  int64                 `json:"database_size,omitempty"`
 	CommitLatency time.Duration         `json:"commit_latency,omitempty"` // Expected, if this member were the leader.
 	Invitations   map[string]invitation `json:"invitations,omitempty"`    // By name, from the member that led a recovery.
@@ -82,6 +83,17 @@ func (rs reports) countCaughtUp() (count int) {
 		}
 	}
 	return count
+}
+
+// hasMajorityBeyond reports whether a leader and a majority of memberCount have applied more than index.
+func (rs reports) hasMajorityBeyond(index uint64, memberCount int) bool {
+	count := 0
+	for _, r := range rs {
+		if r.IsCaughtUp && r.AppliedIndex > index {
+			count++
+		}
+	}
+	return count > memberCount/2 && rs.findLeader() != nil
 }
 
 // poller keeps the latest report of every member.

@@ -18,6 +18,7 @@ const (
 	// A running member stops once a condition has held for this long, which exceeds the age of a report.
 	noQuorumTimeout   = 3 * fastPollInterval
 	excludedTimeout   = 2 * reportTimeout
+	stuckTimeout      = 3 * time.Second
 	leaderlessTimeout = 10 * time.Second
 	// The delay before a restart doubles with every consecutive local failure.
 	minRestartDelay = 500 * time.Millisecond
@@ -56,6 +57,7 @@ func (s *supervisor) getReport() *report {
 		observed := i.observation.Load()
 		r.ID, r.LeaderID, r.IsCaughtUp = i.id, memberID(i.server.Lead()), i.isCaughtUp.Load()
 		r.Configuration, r.DatabaseSize = observed.configuration, observed.databaseSize
+		r.AppliedIndex = i.server.AppliedIndex()
 		r.CommitLatency = s.estimateCommitLatency()
 	}
 	return &r
@@ -234,7 +236,8 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 		}
 	}()
 	names := s.options.listMemberNames()
-	var noQuorum, leaderless, excluded conditionTimer
+	var noQuorum, leaderless, excluded, stuck conditionTimer
+	var previousIndex uint64
 	removeOldDirectories := sync.OnceFunc(func() { s.disk.removeOthers(i.directory) })
 	for {
 		select {
@@ -250,7 +253,14 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 		}
 		latest := s.poller.getReports()
 		isLeaderless := latest.isLeaderless(names)
+		// After a partition, a Raft stream can stay in TCP's retransmission backoff for a minute or more.
+		// The member then looks healthy, but would not help to commit once another one has failed.
+		index := i.server.AppliedIndex()
+		isStuck := i.isCaughtUp.Load() && index == previousIndex && latest.hasMajorityBeyond(index, len(names))
+		previousIndex = index
 		switch {
+		case stuck.measure(isStuck) > stuckTimeout:
+			return fmt.Errorf("%w: it has stayed at index %d for %v, behind a majority", errMustRestart, index, stuckTimeout)
 		case noQuorum.measure(isLeaderless && !latest.canElectLeader()) > noQuorumTimeout:
 			return fmt.Errorf("%w: too few voters are running", errMustRestart)
 		case leaderless.measure(isLeaderless) > leaderlessTimeout:
