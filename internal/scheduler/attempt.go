@@ -92,8 +92,9 @@ func (a *attempt) bindTask(t *task) {
 	t.attemptCount++
 }
 
+// inheritAttempt is the only path by which a job ID that a worker chose enters the state.
 func (s *Scheduler) inheritAttempt(w *worker, progress Progress) {
-	if s.inherited[progress.Job] != nil || w.findAttempt(progress.Job) != nil {
+	if !isValidRendition(progress.Job) || s.inherited[progress.Job] != nil || w.findAttempt(progress.Job) != nil {
 		return
 	}
 	a := s.addAttempt(w, progress.Job)

@@ -65,7 +65,7 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 		s.recallTask(t)
 		return
 	}
-	if j.Deadline <= s.now || j.ID.Rendition < 0 || j.ID.Rendition >= len(s.queues) {
+	if j.Deadline <= s.now || !isValidRendition(j.ID) {
 		return
 	}
 	t := &task{Job: j, pixels: float64(max(1, j.Output.CountPixels(j.Info.FrameCount))), channel: s.channels[j.ID.Channel]}
@@ -80,6 +80,10 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	s.counters.AddedJobs++
 	s.adoptAttempt(t)
 	s.updateTask(t)
+}
+
+func isValidRendition(id job.ID) bool {
+	return id.Rendition >= 0 && id.Rendition < media.MaxRenditionCount
 }
 
 func (c *channelJobs) addSegmentJob(now time.Duration, j *job.Job) *segmentJobs {
