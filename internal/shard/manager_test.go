@@ -223,3 +223,23 @@ func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
 	require.Equal(t, []int{1}, plan(3, true, 1, 1, 2))
 	require.Empty(t, plan(3, true, 1, 2))
 }
+
+func TestBlockingReadOfAnEmptyPlaylistWaitsInALaterBroadcast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		c.save(c.newSource(1, 0))
+		owner := c.getServer(c.findOwner())
+		require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
+		time.Sleep(time.Minute)
+		_, err := owner.readPlaylist(t.Context(), sourceQuery, -1)
+		require.ErrorIs(t, err, ErrOffline)
+
+		source := c.newSource(1, 0)
+		source.Broadcast = "later"
+		c.save(source)
+		text, err := owner.readPlaylist(t.Context(), Query{Channel: 1, Rendition: 0, View: playlist.ViewFilled}, 0)
+		require.NoError(t, err)
+		require.Contains(t, text, "#EXT-X-MEDIA-SEQUENCE:1\n")
+		require.Contains(t, text, "#EXTINF")
+	})
+}

@@ -91,7 +91,7 @@ func (c Confirmation) lockShard(id channel.ID) (*shard, error) {
 }
 
 // ReadPlaylist returns a playlist, which the caller must not modify. If minSequence is not negative,
-// it waits until a media playlist has that entry or has ended.
+// it waits until a media playlist lists that entry or a later one, or has ended.
 func (c Confirmation) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
 	text, _, err := c.manager.waitForPlaylist(ctx, query, minSequence, c.lockShard)
 	return text, err
@@ -148,7 +148,7 @@ func (c *channelState) readPlaylist(query Query, minSequence int64) ([]byte, <-c
 	}
 	position := c.log.GetPosition(query.Rendition)
 	switch {
-	case position.IsEnded || minSequence < position.NextSequence:
+	case position.IsEnded || minSequence < 0 || max(minSequence, position.FirstSequence) < position.NextSequence:
 		return c.log.RenderMedia(query.Rendition, query.View), nil, nil
 	case minSequence >= position.NextSequence+maxSequenceLead:
 		return nil, nil, ErrSequenceTooLarge
