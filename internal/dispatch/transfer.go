@@ -203,7 +203,7 @@ func (d *Dispatcher) beginDelivery(grant *workerproto.Grant) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if s := d.sessionsByIdentity[grant.Holder]; s != nil {
-		d.scheduler.SetDelivered(monotonic.Now(), s.id, grant.Job, true)
+		d.scheduler.RecordDelivery(monotonic.Now(), s.id, grant.Job)
 		if deliveringWorker, isOpen := d.openJobs[grant.Job]; isOpen && deliveringWorker == 0 {
 			d.openJobs[grant.Job] = s.id
 		}
@@ -223,7 +223,5 @@ func (d *Dispatcher) endDelivery(grant *workerproto.Grant, isAccepted bool) {
 	}
 	if isAccepted {
 		d.scheduler.AcceptResult(monotonic.Now(), s.id, grant.Job)
-	} else {
-		d.scheduler.SetDelivered(monotonic.Now(), s.id, grant.Job, false)
 	}
 }

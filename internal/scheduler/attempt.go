@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +46,8 @@ type attempt struct {
 	// claimedEnd is the end of the encode that the worker's claims predicted; 0 if it had made none.
 	claimedEnd  time.Duration
 	encodeTime  time.Duration // As reported.
-	deliveredAt time.Duration // When its result was stored; 0 before.
+	deliveredAt time.Duration
+	isDelivered bool
 	// isInherited attempts began under another server, so their timing measures nothing.
 	isInherited bool
 	// isExploration is set if the job was assigned although it looked infeasible.
@@ -125,6 +125,9 @@ func (s *Scheduler) endAttempt(a *attempt) {
 		s.checkEncode(a, 0)
 	}
 	a.worker.readMeter(s.now)
+	if a.isDelivered {
+		a.worker.deliveredCount--
+	}
 	a.worker.attempts = slices.DeleteFunc(a.worker.attempts, isEnded)
 	if a.task == nil {
 		delete(s.inherited, a.id)
@@ -151,7 +154,7 @@ func (s *Scheduler) findReportedAttempt(now time.Duration, workerID WorkerID, id
 }
 
 // FinishEncode reports that a job has left its slot after encodeTime, and is being uploaded.
-// The worker's statement guides matching; only AcceptResult adds to its capacity.
+// The worker's statement guides matching; only a delivery adds to its capacity.
 func (s *Scheduler) FinishEncode(now time.Duration, workerID WorkerID, id job.ID, encodeTime time.Duration) {
 	a := s.findReportedAttempt(now, workerID, id)
 	if a == nil || a.phase == uploading {
@@ -169,22 +172,35 @@ func (s *Scheduler) FinishEncode(now time.Duration, workerID WorkerID, id job.ID
 	s.reviewAttempts(a.worker)
 }
 
-// SetDelivered reports whether an attempt's result is stored and waits for the owner's commit. The
-// deadline does not apply to that wait, so it is no part of the worker's upload time.
-func (s *Scheduler) SetDelivered(now time.Duration, workerID WorkerID, id job.ID, isDelivered bool) {
+// RecordDelivery reports that an attempt's result is valid, stored, and waits for the owner's commit.
+// The deadline does not apply to that wait, so it is no part of the worker's measurements.
+func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, id job.ID) {
 	s.advanceClock(now)
 	if w := s.workersByID[workerID]; w != nil {
 		if a := w.findAttempt(id); a != nil {
-			if a.deliveredAt = 0; isDelivered {
-				a.deliveredAt = s.now
-			}
+			s.markDelivered(a)
 		}
 	}
 }
 
+func (s *Scheduler) markDelivered(a *attempt) {
+	if a.isDelivered || a.task == nil {
+		return
+	}
+	w := a.worker
+	if end := w.readMeter(s.now); !a.isInherited {
+		w.meter.recordAttempt(a, s.getWork(a.task), end)
+	}
+	a.isDelivered, a.deliveredAt = true, s.now
+	w.deliveredCount++
+}
+
 // getUploadTime returns the time from the end of the encode to the delivery, or until now.
 func (a *attempt) getUploadTime(now time.Duration) time.Duration {
-	return max(0, cmp.Or(a.deliveredAt, now)-a.endsAt)
+	if a.isDelivered {
+		now = a.deliveredAt
+	}
+	return max(0, now-a.endsAt)
 }
 
 // AcceptResult reports that the owner has accepted a job's result, and closes the job. workerID

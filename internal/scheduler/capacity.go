@@ -23,8 +23,8 @@ const (
 	contendedWindow = 5.0
 )
 
-// capacityMeter measures a worker from the server's clock and accepted results alone, so no message
-// of the worker can raise it. An attempt is charged for its slot from assignment to acceptance;
+// capacityMeter measures a worker from the server's clock and valid results alone, so no message
+// of the worker can raise it. An attempt is charged for its slot from assignment to delivery;
 // attempts that outnumber the slots share them. For a saturated worker, which is the case that
 // decides shedding, the result is exactly its throughput.
 type capacityMeter struct {
@@ -50,7 +50,7 @@ type meterReading struct {
 // readMeter advances the integrals. It must be called before the number of attempts changes.
 func (w *worker) readMeter(now time.Duration) meterReading {
 	reading := &w.meter.reading
-	if attemptCount := len(w.attempts); attemptCount > 0 {
+	if attemptCount := len(w.attempts) - w.deliveredCount; attemptCount > 0 {
 		seconds := (now - reading.at).Seconds()
 		reading.busySeconds += seconds
 		reading.workerShare += seconds / float64(attemptCount)
@@ -90,7 +90,7 @@ func computeRate(work, seconds float64) float64 {
 }
 
 // getCapacity returns the work per second that the worker is credited with. It is 0 before its
-// first accepted result.
+// first valid result.
 func (w *worker) getCapacity() float64 {
 	slotSpeed := min(w.speed, reportTolerance*w.meter.deliveredSpeed)
 	if slotSpeed == 0 {

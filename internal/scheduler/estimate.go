@@ -121,6 +121,7 @@ func (s *Scheduler) recordEncode(a *attempt, encodeTime time.Duration) {
 func (s *Scheduler) recordAcceptance(a *attempt) {
 	w := a.worker
 	w.failureCount = 0
+	s.markDelivered(a)
 	if a.isInherited {
 		return
 	}
@@ -133,7 +134,6 @@ func (s *Scheduler) recordAcceptance(a *attempt) {
 	if len(w.attempts) >= w.slotLimit && !w.isDistrusted {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
 	}
-	w.meter.recordAttempt(a, s.getWork(a.task), w.readMeter(s.now))
 	if w.isDistrusted {
 		s.reviewDistrust(a)
 	}
@@ -159,5 +159,7 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 }
 
 func (s *Scheduler) recordUnproductiveTime(a *attempt) {
-	a.worker.meter.recordAttempt(a, 0, a.worker.readMeter(s.now))
+	if !a.isDelivered {
+		a.worker.meter.recordAttempt(a, 0, a.worker.readMeter(s.now))
+	}
 }

@@ -60,7 +60,7 @@ func (s *Scheduler) matchQueue(queue *taskQueue, firstBucket int, minWait time.D
 			return
 		}
 		t := queue.tasks[index]
-		if s.now-t.queuedAt >= minWait || t.attemptCount > 0 {
+		if s.now-t.queuedAt >= minWait || t.attemptCount > 0 || s.now < queue.urgentUntil {
 			if w := s.selectWorker(t, firstBucket); w != nil {
 				s.assignTask(t, w)
 				continue

@@ -24,7 +24,7 @@ func TestWaitingJobsRunByRenditionThenDeadline(t *testing.T) {
 	late := f.addJob(1, time.Millisecond, 7*time.Second)
 	early := f.addJob(1, time.Millisecond, 6*time.Second)
 	lowest := f.addJob(0, time.Millisecond, timeout)
-	f.advance(time.Second)
+	f.advance(f.tuning.PriorityWait)
 	f.addWorker(1, 4)
 	require.Equal(t, []step{{ActionAssign, 1, lowest}, {ActionAssign, 1, early}, {ActionAssign, 1, late}, {ActionAssign, 1, high}},
 		summarizeActions(f.takeActions()))

@@ -57,7 +57,7 @@ func NewDefaultTuning() Tuning {
 	return Tuning{
 		RetryReserve:   3 * time.Second,
 		DeadlineMargin: 100 * time.Millisecond,
-		PriorityWait:   300 * time.Millisecond,
+		PriorityWait:   1500 * time.Millisecond,
 		AffinityWait:   time.Second,
 		SpeedTiers:     true,
 		Feasibility:    true,

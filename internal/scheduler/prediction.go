@@ -17,6 +17,8 @@ const (
 	abortLateness = 500 * time.Millisecond
 	// minUploadTimeout is the shortest time after which an unfinished upload is hedged.
 	minUploadTimeout = time.Second
+	// maxCommitWait is the time after which a delivered result that is not accepted is hedged.
+	maxCommitWait = 3 * time.Second
 	// inheritedLifetime bounds how long another server's job occupies a slot: no deadline is later.
 	inheritedLifetime = 2 * media.TargetDuration
 )
@@ -111,7 +113,8 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 		lateness := a.predictAcceptance() - a.deadline
 		isLate := lateness > 0
 		if a.phase == uploading {
-			isLate = a.getUploadTime(s.now) > max(minUploadTimeout, 3*w.estimateUpload(a.id.Rendition))
+			isLate = a.isDelivered && s.now-a.deliveredAt > maxCommitWait ||
+				a.getUploadTime(s.now) > max(minUploadTimeout, 3*w.estimateUpload(a.id.Rendition))
 		}
 		switch {
 		case a.phase == waiting && isLate:

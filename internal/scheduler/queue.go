@@ -13,6 +13,8 @@ type taskQueue struct {
 	tasks []*task
 	// minPixels is a lower bound of the size of every task.
 	minPixels float64
+	// Until urgentUntil, the tasks go before higher renditions without PriorityWait.
+	urgentUntil time.Duration
 }
 
 // findIndex returns the index of the first task whose deadline is not before the given one.

@@ -80,6 +80,10 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	s.counters.AddedJobs++
 	s.adoptAttempt(t)
 	s.updateTask(t)
+	// This job's result will close its predecessor, possibly below a rendition that is published.
+	if previous := s.tasks[job.ID{Channel: j.ID.Channel, Sequence: j.ID.Sequence - 1, Rendition: j.ID.Rendition}]; previous != nil && previous.queue != nil {
+		previous.queue.urgentUntil = s.now + s.tuning.PriorityWait
+	}
 }
 
 func isValidRendition(id job.ID) bool {

@@ -55,11 +55,12 @@ func TestSlowCommitIsNotBlamedOnTheWorker(t *testing.T) {
 		id := f.addJob(0, time.Second, time.Minute)
 		f.advance(time.Second)
 		f.FinishEncode(f.time, 1, id, time.Second)
-		f.SetDelivered(f.time, 1, id, true)
+		f.RecordDelivery(f.time, 1, id)
 		f.advance(2 * time.Second)
 		require.Zero(t, f.GetLoad(f.time).QueuedJobCount, "the job is not hedged")
 		f.AcceptResult(f.time, 1, id)
 	}
 	require.Zero(t, f.GetCounters().Contradictions)
 	require.Zero(t, f.workers[0].estimateUpload(0))
+	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
 }

@@ -46,8 +46,9 @@ type worker struct {
 	slots int // As claimed.
 	// slotLimit grows with accepted results and shrinks with late ones, like a congestion window,
 	// so a false slot count captures few jobs.
-	slotLimit int
-	attempts  []*attempt // In order of assignment.
+	slotLimit      int
+	attempts       []*attempt // In order of assignment.
+	deliveredCount int        // Of attempts.
 	// attemptStorage backs attempts for most workers, which saves a cache miss per heartbeat.
 	attemptStorage [4]*attempt
 

@@ -29,6 +29,9 @@ const (
 	// settlingTime is how long the jobs admitted during an overload can remain open.
 	settlingTime = 2 * media.TargetDuration
 
+	// minReserveSlotCount limits the reserve of a smaller pool, whose line already moves in steps of a whole channel.
+	minReserveSlotCount = 9
+
 	minEfficiency = 0.3
 	// efficiencyGain is the loss of efficiency per second of capacity that was abandoned.
 	efficiencyGain = 0.15
@@ -104,7 +107,7 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 	excessBacklog := b.backlogs.findMinimum(now-backlogWindow) - total.capacity*b.tuning.TargetBacklog.Seconds()
 	b.updateEfficiency(now, elapsed, total, excessBacklog)
 	// The relative fluctuation of a server's queue shrinks with the square root of its slot count.
-	utilization := b.tuning.Utilization * (1 - b.tuning.SafetyFactor/math.Sqrt(max(1, total.slotsPerServer)))
+	utilization := b.tuning.Utilization * (1 - b.tuning.SafetyFactor/math.Sqrt(max(minReserveSlotCount, total.slotsPerServer)))
 	target := utilization * max(capacity*b.efficiency, b.idleWorkers.estimateCapacity(now, total))
 	if b.tuning.DrainTime > 0 && excessBacklog > 0 {
 		target -= min(excessBacklog/b.tuning.DrainTime.Seconds(), target/4)

@@ -11,7 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scenario"
 )
 
-func loadPlan(t *testing.T, name string, scale float64, duration time.Duration) *scenario.Plan {
+func loadPlan(t testing.TB, name string, scale float64, duration time.Duration) *scenario.Plan {
 	loaded, err := scenario.Load("../../scenarios/" + name + ".yaml")
 	require.NoError(t, err)
 	plan, err := scenario.Expand(loaded, scenario.Options{Scale: scale, Duration: duration})
