@@ -18,11 +18,9 @@ const (
 	// windowLength samples cover one segment of every channel.
 	windowLength = 16
 	// lagLength is the number of samples by which the cost of a channel's jobs follows its start.
-	lagLength = 4
+	lagLength = 2
 	// reservationTimeout is how long an admitted broadcast counts as load without having a segment.
 	reservationTimeout = 20 * time.Second
-	// estimateWeight is the number of measured channels that count as much as Options.EstimateUsage.
-	estimateWeight = 100
 	// priorityRange is the largest share by which a priority raises or lowers the limit.
 	priorityRange = 0.25
 )
@@ -107,10 +105,12 @@ func (c *Controller) Admit(now time.Duration, request Request) error {
 		return fmt.Errorf("%w: the channel's server has reached limits.channels, %d", channel.ErrOverloaded, c.options.MaxChannels)
 	}
 	usage, estimate := c.usage, c.options.EstimateUsage(request.SegmentSize)
+	// The cost per channel is a mean over the measured channels and the estimates of the others. The
+	// measurement alone would charge all of them with the fixed costs of the first few.
+	unmeasuredCount := max(1, float64(count)-c.channelCount)
 	for resource := range firstQueueResource {
 		measured := max(0, c.usage[resource]-c.idleUsage[resource])
-		perChannel := (measured + estimateWeight*estimate[resource]) / (c.channelCount + estimateWeight)
-		usage[resource] += (float64(count) - c.channelCount) * perChannel
+		usage[resource] += unmeasuredCount * (measured + unmeasuredCount*estimate[resource]) / (c.channelCount + unmeasuredCount)
 	}
 	if excess := c.describeExcess(usage, request.Priority); excess != "" {
 		return fmt.Errorf("%w: the channel's server would use %s", channel.ErrOverloaded, excess)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/http1"
 	"github.com/pocket-arena/sparecast/internal/peer"
 	"github.com/pocket-arena/sparecast/internal/socket"
 )
@@ -80,6 +81,11 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 	listener, err := s.openListener(name, address)
 	if listener == nil {
 		return err
+	}
+	if name == "viewer" && tlsConfig == nil {
+		listener = http1.NewListener(listener, http1.Options{
+			PathPrefix: "/hls/", Handler: s.newOriginHandler(), FirstRequestTimeout: headerTimeout, Timeout: idleTimeout, Logger: s.logger,
+		})
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)

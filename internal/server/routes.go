@@ -55,20 +55,24 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 
 // newViewerHandler serves only what a CDN may see. The probes need no secret.
 func (s *server) newViewerHandler() http.Handler {
+	mux := http.NewServeMux()
+	s.registerProbes(mux)
+	mux.Handle("/", s.newOriginHandler())
+	return mux
+}
+
+func (s *server) newOriginHandler() http.Handler {
 	viewers := newMux()
 	s.origin.RegisterRoutes(viewers)
 	watch.RegisterRoutes(viewers)
-	mux := http.NewServeMux()
-	s.registerProbes(mux)
 	secret := []byte(s.secrets.OriginSecret)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if len(secret) > 0 && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), secret) != 1 {
 			httpapi.WriteError(w, http.StatusForbidden, fmt.Errorf("header %s is missing or wrong", originSecretHeader))
 			return
 		}
 		viewers.ServeHTTP(w, r)
 	})
-	return mux
 }
 
 // newMux returns a router whose own errors are JSON too.

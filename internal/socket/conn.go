@@ -90,6 +90,13 @@ func (c *Conn) Read(buffer []byte) (count int, err error) {
 	return count, err
 }
 
+// Unread makes the following reads return data first. data must be the end of what the last read
+// returned, on a connection that has never read ahead.
+func (c *Conn) Unread(data []byte) {
+	c.input = stagingBuffers.Get().(*[stagingSize]byte)
+	c.unread = append(c.input[:0], data...)
+}
+
 func (c *Conn) readSocket(buffer []byte) (int, error) {
 	if c.stream != nil {
 		return c.stream.read(c.socket, buffer)
