@@ -55,10 +55,12 @@ func (c *channelChecker) checkAppendOnly(level int) {
 }
 
 // isLive reports whether a segment was saved so shortly before span that its playlists must exist.
+// A DELETE or a ban ends the broadcast.
 func (c *channelChecker) isLive(span interval) bool {
 	for _, s := range c.saved {
 		endedAt, isEnded := c.Ends[s.Broadcast]
-		if s.End < span.Start && span.End < s.firstAttemptAt+reconnectWindow && (!isEnded || endedAt > span.End) {
+		if s.End < span.Start && span.End < s.firstAttemptAt+reconnectWindow && (!isEnded || endedAt > span.End) &&
+			!c.mayBeBanned(interval{s.firstAttemptAt, span.End}) {
 			return true
 		}
 	}

@@ -1,0 +1,77 @@
+# The independent check
+
+## Problem
+
+`bench` and its checker were written together with the servers, and so can share their assumptions. The audit
+(`test/audit`, `make audit`) was written by a model that had written none of the product, from the requirements,
+the interface and the manual. It read the servers' code only afterward, to diagnose failures.
+
+## Setup
+
+A 32 vCPU AMD EPYC VM, shared with other load (load average 30 to 110), data on tmpfs, everything on loopback. Three servers
+with TLS, mutual TLS and separate tokens, each with `GOMAXPROCS=4`; 12 one-slot worker processes with the synthetic encoder.
+Scaled down: 100 channels, segments of 2 to 10 kB, and a ladder of half the width and height.
+
+Four channels send four times the segments at fifty times the size, and are polled 60 times a second. Others send bursts,
+take over their own broadcast while the old one keeps sending, end and restart, race two payloads for one index, or are
+banned every 15 s or so. An attempt is left running when the next starts, so a paused server wakes up to old requests.
+All 500 playlists are followed on all three servers.
+
+Faults hit the etcd leader, the controller or the owner of the most shards: crash, immediate restart, pauses of 1.3 s
+and 35 s, a full and both one-way partitions, links with 400 ms of delay, an old disk, two empty disks in turn, a
+graceful restart, a crash of all servers with one disk emptied, and the loss of 9 workers, of which 6 wake up 30 s later.
+
+## Promises and their rules
+
+| Promise | Rule or test |
+| --- | --- |
+| A saved segment is on two machines | `durable`: all servers are stopped at one instant and one disk is emptied, which leaves no cache and no time for repair. Then every segment of the last 112 s is read. |
+| It is listed, in order, once, within 8 s | `saved`, `order`, `content`, `source-late` (counted from the start of the first attempt) |
+| Retries are idempotent; 409 and 410 have their documented causes | `idempotency`, `refusal` |
+| Playlists are append-only on every server, in both views | `append-only`, `monotonic` (against every response that ended before the request began), `window`, `alignment`, `format` |
+| Published bytes never change, and belong to their entry | `immutable`, `content` (the result's header names its source's hash and its width) |
+| A rendition is listed or a gap within 8 s; a gap has the right fallback | `rendition-late` (16 s through a server failure), `fallback` |
+| No playlist stands still for over 8 s | `freeze` |
+| Shed order, in a segment and across channels | `shed-order` |
+| A ban works everywhere within 2 s | `ban`, `TestSecurityIsolatedServerHonoursBans` |
+| A stream loses no frame when another server fails | `TestAPIStreamsSurviveFailuresOfOtherServers` (FFmpeg over RTMPS, SRT and HTTPS) |
+| A delayed request revives no broadcast; a lost quorum gives clear errors | `TestAPIReplaced…`, `TestAPIAbandoned…`, `TestAPIWithoutQuorum` |
+| Status codes, error bodies, cache and CORS headers; new credentials work at once | the other `TestAPI…` |
+| Size, time, rate and connection limits | `TestLimits…` |
+| Each credential has one role; no secret is in a log, metric, response or argument; peer and etcd ports need a certificate; plaintext needs a flag | `TestSecurity…` |
+
+The checker can fail: `TestCheckerFindsEachViolation` has a faulty history for each rule. A server that was changed to
+confirm the second copy without sending it gave 1,687 violations of `durable` in a run of 38 s.
+
+## Findings
+
+No run showed a lost segment, a changed entry, an older playlist or a source later than 8 s.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| A listed segment got 404 for an instant after a restart (3 reads). | The first heartbeat committed before the watch delivered the servers. The view had a quorum and no server, so "everyone denies it" held. | A view has a quorum only once it has this process's record. |
+| A banned channel was served up to 4.6 s after the ban (26 reads). | A server that is cut off, or has just woken up, trusted its mirror of the registry. | The mirror is confirmed every 400 ms, and a lookup waits if that is over 2 s ago. |
+| A live broadcast was replaced by one that its publisher had given up (2 runs of 2). | Its first segment had waited in a paused server's socket, and got a fresh revision after the pause. The previous fix made that more likely. | No broadcast starts for 2 s after an outage. A pause of under 2.5 s is not covered. |
+| The first of 40 replaced broadcasts could start again. | A channel remembered 32 names. | Another review raised that to 1,024 at the same time; the manual states the bound. |
+| A client without a token could hold a connection for ever. | No deadline for a request body, nor for writing a response. The etcd client port waited for a handshake for over 45 s. | Deadlines of 30 s, 1 minute and 10 s. |
+| Connections above the limit hung instead of being refused. The etcd ports had no limit. | The listener stopped accepting. | It closes them. |
+| A failed `If-Match` was cacheable for 5 minutes; it and 416 were not JSON. A wrong method got 404. | `http.ServeContent`; the catch-all route. | Rewritten errors; 405. |
+| An oversized admin body was read before it was refused. Opaque segments ignored the bitrate limit. | | Both get 413. |
+| With 3 workers left, 203 entries of 1,060 segments missed their deadlines. | An upload holds its connection until the commit, so two connections allowed a slot about 20 jobs/s, which the scheduler did not know. | Eight connections per slot: 16 misses in a simultaneous run, and 6 and 1 in later ones. Only jobs shorter than the commit interval are affected. |
+| **Open:** 11.2 s between two appends (37 times in one run). | Workers were lost while shards were being rebalanced. A new owner does not know when the previous entry was listed, and applies only the first deadline limit. | The manual now says so. Storing each entry's revision would fix it. |
+| **Open:** with 3 workers and jobs of 3 to 100 ms, the cut line moved across most channels about every second. | Not diagnosed. | None. |
+
+## Rules that were wrong
+
+Three rules were stricter than the promise, and were changed after they had failed.
+
+- `freeze` now exempts spans in which any shard changed its owner, as the design does. `rendition-late` still bounds them.
+- `shed-order` compared two channels that each kept the same renditions three times. The oscillating line produced that
+  by chance, within the exempt 2 s of a change. A change in a higher-ranked channel now exempts the pair.
+- `monotonic` took a playlist for live for 30 s after a segment, but a ban ends the broadcast. The manual had not said so.
+
+## Not checked
+
+Loss of unsynced writes, failing disks and wrong clocks (tmpfs, one machine); more than three servers; real-size payloads;
+zombies with other bytes and workers that lie; webhooks, backups and drains; an HTTP/2 client that withholds flow-control
+credit from a playlist response, which has no deadline.
