@@ -60,6 +60,22 @@ func (v *View) FindServer(id ServerID) (Server, bool) {
 	return Server{}, false
 }
 
+// GetSelf returns this server, or the zero Server, which is not live, before it has registered.
+func (v *View) GetSelf() Server {
+	self, _ := v.FindServer(v.Self)
+	return self
+}
+
+// ListEligible returns the eligible servers other than excluded, which may be 0.
+func (v *View) ListEligible(excluded ServerID) (servers []Server) {
+	for _, server := range v.Servers {
+		if server.IsEligible() && server.ID != excluded {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
 // FindController returns the eligible server that has been stable longest. It does the cluster-wide
 // work that needs only soft state, so two servers may briefly both consider themselves the controller.
 func (v *View) FindController() (controller Server, found bool) {

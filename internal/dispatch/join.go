@@ -19,10 +19,7 @@ import (
 
 const authenticationTimeout = time.Second
 
-var (
-	errNoQuorum = errors.New("server has no metadata quorum; use another server")
-	errDraining = errors.New("server is starting, draining or stopping; use another server")
-)
+var errDraining = errors.New("server is starting, draining or stopping; use another server")
 
 // serveSession admits a worker and upgrades its request to the control stream.
 func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
@@ -111,7 +108,7 @@ func (d *Dispatcher) checkRoom() error {
 // checkAvailability returns an error if this server must not hold workers.
 func checkAvailability(view *cluster.View) error {
 	if !view.HasQuorum {
-		return errNoQuorum
+		return cluster.ErrNoQuorum
 	}
 	if self, found := view.FindServer(view.Self); !found || self.Draining {
 		return errDraining
@@ -120,21 +117,11 @@ func checkAvailability(view *cluster.View) error {
 }
 
 func (d *Dispatcher) buildWelcome(view *cluster.View) *workerproto.Welcome {
-	self, _ := view.FindServer(view.Self)
-	welcome := &workerproto.Welcome{Self: describeServer(self), Encoder: d.options.Encoder}
-	for _, server := range listOtherServers(view) {
+	welcome := &workerproto.Welcome{Self: describeServer(view.GetSelf()), Encoder: d.options.Encoder}
+	for _, server := range view.ListEligible(view.Self) {
 		welcome.Others = append(welcome.Others, describeServer(server))
 	}
 	return welcome
-}
-
-func listOtherServers(view *cluster.View) (others []cluster.Server) {
-	for _, server := range view.Servers {
-		if server.ID != view.Self && server.IsEligible() {
-			others = append(others, server)
-		}
-	}
-	return others
 }
 
 func describeServer(server cluster.Server) workerproto.Server {

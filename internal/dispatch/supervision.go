@@ -95,7 +95,7 @@ func (d *Dispatcher) closeUnauthorizedSessions(ctx context.Context, tokens map[s
 // outdated, so each worker chooses for itself.
 func (d *Dispatcher) releaseAllWorkers() {
 	view, _ := d.options.Membership.GetView()
-	others := listOtherServers(view)
+	others := view.ListEligible(view.Self)
 	for _, s := range d.sessions {
 		var target cluster.Server
 		if view.HasQuorum && len(others) > 0 {

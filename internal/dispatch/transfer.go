@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -65,7 +66,7 @@ func (d *Dispatcher) runTransfer(r *http.Request, transfer func(ctx context.Cont
 		return err
 	}
 	if view, _ := d.options.Membership.GetView(); !view.HasQuorum {
-		return errNoQuorum
+		return cluster.ErrNoQuorum
 	}
 	if !d.options.Pools.IsPoolEnabled(grant.Holder.Pool) {
 		return fmt.Errorf("%w: pool %q is disabled", errForbidden, grant.Holder.Pool)

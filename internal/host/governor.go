@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const (
@@ -49,12 +51,7 @@ func appendToWindow(window []float64, value float64, size int) []float64 {
 func (h *Host) GovernSlots(ctx context.Context, budget Budget, setSlots func(int)) {
 	g := governor{budget: budget, slots: budget.Slots}
 	previous, previousTime := h.readUsage(), time.Now()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(sampleInterval):
-		}
+	for monotonic.Sleep(ctx, sampleInterval) {
 		current, now, previousSlots := h.readUsage(), time.Now(), g.slots
 		if slots := g.addSample(h.computeSpareCores(previous, current, now.Sub(previousTime))); slots != previousSlots {
 			setSlots(slots)

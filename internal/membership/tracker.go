@@ -20,6 +20,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/kv"
+	"github.com/pocket-arena/sparecast/internal/notify"
 )
 
 // Errors of RemoveServer.
@@ -142,10 +143,7 @@ func (t *Tracker) RemoveServer(ctx context.Context, name string) error {
 
 func (t *Tracker) announce(modifySelf func()) {
 	t.update(modifySelf)
-	select {
-	case t.wake <- struct{}{}:
-	default:
-	}
+	notify.Send(t.wake)
 }
 
 // waitUntil waits for a condition on this server's stored record. isMet runs under the mutex.

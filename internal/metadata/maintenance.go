@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const (
@@ -22,20 +24,6 @@ const (
 type observation struct {
 	configuration configuration
 	databaseSize  int64
-}
-
-// repeat calls step after every interval until ctx ends.
-func repeat(ctx context.Context, interval time.Duration, step func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			step()
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (i *instance) getConfiguration() configuration {
@@ -64,18 +52,18 @@ func (i *instance) confirmQuorum(ctx context.Context) (revision int64, err error
 
 // startMaintenance starts the tasks that last as long as the instance.
 func (s *supervisor) startMaintenance(i *instance) {
-	go repeat(i.ctx, observeInterval, i.observe)
+	go monotonic.Repeat(i.ctx, observeInterval, i.observe)
 	go s.catchUp(i)
 	go s.compactHistory(i)
 	go s.probeDisk(i)
-	go repeat(i.ctx, syncProbeInterval, func() { s.resignIfSlow(i) })
+	go monotonic.Repeat(i.ctx, syncProbeInterval, func() { s.resignIfSlow(i) })
 }
 
 // catchUp waits until the member holds every committed entry, and then promotes it if it is a learner.
 func (s *supervisor) catchUp(i *instance) {
 	ctx, finish := context.WithCancel(i.ctx)
 	defer finish()
-	repeat(ctx, tickInterval, func() {
+	monotonic.Repeat(ctx, tickInterval, func() {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if i.server.Lead() == 0 {
@@ -98,7 +86,7 @@ func (s *supervisor) catchUp(i *instance) {
 // compactHistory retains one to two intervals of history. A watch that lags further takes a new snapshot.
 func (s *supervisor) compactHistory(i *instance) {
 	var previous, compacted int64
-	repeat(i.ctx, compactionInterval, func() {
+	monotonic.Repeat(i.ctx, compactionInterval, func() {
 		if !i.isLeader() {
 			return
 		}
@@ -122,7 +110,7 @@ func (s *supervisor) probeDisk(i *instance) {
 	}
 	defer file.Close()
 	latencies := make([]time.Duration, syncProbeCount)
-	repeat(i.ctx, syncProbeInterval, func() {
+	monotonic.Repeat(i.ctx, syncProbeInterval, func() {
 		start := time.Now()
 		if _, err := file.WriteAt([]byte{0}, 0); err != nil {
 			i.cancel(err)

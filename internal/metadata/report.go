@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/peer"
 )
 
@@ -128,10 +129,7 @@ func (p *poller) pollMember(ctx context.Context, member Member, isReady func() b
 		if isReady() && (err != nil || r.IsCaughtUp) {
 			interval = steadyPollInterval
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-		}
+		monotonic.Sleep(ctx, interval)
 	}
 }
 

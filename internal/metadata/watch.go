@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/pocket-arena/sparecast/internal/kv"
+	"github.com/pocket-arena/sparecast/internal/notify"
 )
 
 const (
@@ -106,10 +107,7 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 				// responses. One that overtook them would make this watch skip those events.
 				continue
 			}
-			select {
-			case progressRequests <- struct{}{}:
-			default:
-			}
+			notify.Send(progressRequests)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

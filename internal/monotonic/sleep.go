@@ -13,3 +13,17 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// Repeat calls step after every interval until ctx ends. It drops the calls that a slow step overlaps.
+func Repeat(ctx context.Context, interval time.Duration, step func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			step()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

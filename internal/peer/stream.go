@@ -10,6 +10,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/pocket-arena/sparecast/internal/notify"
 	"github.com/pocket-arena/sparecast/internal/wire"
 )
 
@@ -65,10 +66,7 @@ func (s *stream) sendFrame(f frame) {
 	s.mutex.Lock()
 	s.queue = append(s.queue, f)
 	s.mutex.Unlock()
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
+	notify.Send(s.ready)
 }
 
 // run passes the received frames to handle until ctx ends or conn fails, and then closes conn.

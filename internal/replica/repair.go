@@ -15,6 +15,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/monotonic"
+	"github.com/pocket-arena/sparecast/internal/notify"
 	"github.com/pocket-arena/sparecast/internal/object"
 )
 
@@ -50,10 +51,7 @@ func (p *repairer) reportLoss(ref object.Ref) {
 	p.mutex.Lock()
 	p.losses = append(p.losses, ref)
 	p.mutex.Unlock()
-	select {
-	case p.lossReported <- struct{}{}:
-	default:
-	}
+	notify.Send(p.lossReported)
 }
 
 func (p *repairer) takeLosses() (losses []object.Ref) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/notify"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/socket"
 	"github.com/pocket-arena/sparecast/internal/wire"
@@ -94,10 +95,7 @@ func (s *sender) sendFrame(f frame) {
 	}
 	s.queue = append(s.queue, f)
 	s.queuedBytes += f.payloadSize
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
+	notify.Send(s.ready)
 }
 
 func (s *sender) getQueuedBytes() int {

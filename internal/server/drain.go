@@ -65,7 +65,7 @@ func (s *server) leave() {
 	for startTime := time.Now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		view, _ := s.membership.GetView()
 		isHandedOver := s.shards.CountShardsByServer()[view.Self] == 0 && time.Since(startTime) > unreadyDuration
-		if isHandedOver || !view.HasQuorum || countOtherEligible(view, view.Self) == 0 {
+		if isHandedOver || !view.HasQuorum || len(view.ListEligible(view.Self)) == 0 {
 			break
 		}
 	}
@@ -75,15 +75,6 @@ func (s *server) leave() {
 	if err := s.membership.Leave(ctx); err != nil {
 		s.logger.Warn("announcing the stop failed", "error", err)
 	}
-}
-
-func countOtherEligible(view *cluster.View, id cluster.ServerID) (count int) {
-	for _, server := range view.Servers {
-		if server.IsEligible() && server.ID != id {
-			count++
-		}
-	}
-	return count
 }
 
 func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
@@ -97,7 +88,7 @@ func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusNotFound, fmt.Errorf("server %.80q is not registered", name))
 	case !target.Live:
 		httpapi.WriteError(w, http.StatusConflict, fmt.Errorf("server %q is not running", name))
-	case isDraining && countOtherEligible(view, target.ID) < 2:
+	case isDraining && len(view.ListEligible(target.ID)) < 2:
 		httpapi.WriteError(w, http.StatusConflict, fmt.Errorf("draining server %q would leave fewer than two servers to store segments", name))
 	default:
 		ctx, cancel := context.WithTimeout(r.Context(), peerCallTimeout)

@@ -96,10 +96,8 @@ func (s *server) measureLoad(ctx context.Context) {
 		if available, err := s.replica.MeasureAvailableBytes(); err == nil {
 			s.capacity.diskBytes.Store(previous.DiskBytes + available)
 		}
-		select {
-		case <-ctx.Done():
+		if !monotonic.Sleep(ctx, admission.SampleInterval) {
 			return
-		case <-time.After(admission.SampleInterval):
 		}
 		storage, now := s.replica.GetStatus(), monotonic.Now()
 		elapsed := now - previousTime
@@ -108,23 +106,14 @@ func (s *server) measureLoad(ctx context.Context) {
 		usage := s.computeUsage(ownCores, readLiveHeap(), float64(storage.WrittenBytes-previous.WrittenBytes)/elapsed.Seconds())
 		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.config.Storage.MemoryLimit)
 		usage[admission.WriteLatency] = computeWriteLatency(previous, storage).Seconds() / maxWriteLatency.Seconds()
-		s.admission.AddSample(now, admission.Sample{Usage: usage, Channels: s.shards.ListLiveChannels(), ServerCount: s.countEligibleServers()})
+		view, _ := s.membership.GetView()
+		s.admission.AddSample(now, admission.Sample{Usage: usage, Channels: s.shards.ListLiveChannels(), ServerCount: len(view.ListEligible(0))})
 		previous, previousTime = storage, now
 	}
 }
 
 func computeWriteLatency(before, after replica.Status) time.Duration {
 	return (after.ReplicationTime - before.ReplicationTime) / time.Duration(max(1, after.Replications-before.Replications))
-}
-
-func (s *server) countEligibleServers() (count int) {
-	view, _ := s.membership.GetView()
-	for _, server := range view.Servers {
-		if server.IsEligible() {
-			count++
-		}
-	}
-	return count
 }
 
 // readLiveHeap returns the bytes that garbage collection cannot free.

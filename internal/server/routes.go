@@ -106,10 +106,10 @@ func (s *server) registerProbes(router httpapi.Router) {
 // checkReadiness says why the server should get no new clients, and why no other should be stopped now.
 func (s *server) checkReadiness() error {
 	view, _ := s.membership.GetView()
-	switch self, _ := view.FindServer(view.Self); {
+	switch {
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
-	case s.drain.isActive() || self.Draining:
+	case s.drain.isActive() || view.GetSelf().Draining:
 		return errDraining
 	case !view.HasQuorum:
 		return cluster.ErrNoQuorum

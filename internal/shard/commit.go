@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/kv"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 )
 
@@ -15,7 +16,7 @@ const (
 )
 
 func (m *Manager) runCommits(ctx context.Context) {
-	runEvery(ctx, m.options.CommitInterval, func() {
+	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
 		sentAt := m.options.Now()
 		var proposals []*proposal
 		allowsSnapshot := true // One per transaction keeps its size, and so everyone's latency, bounded.

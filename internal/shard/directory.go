@@ -9,6 +9,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/kv"
+	"github.com/pocket-arena/sparecast/internal/notify"
 )
 
 // Ownership is one epoch of one shard, as this server last heard of it.
@@ -63,10 +64,7 @@ func (d *directory) watch(ctx context.Context, store kv.Store, logger *slog.Logg
 				ownership.cancel(ErrNotOwner)
 			}
 		}
-		select {
-		case d.changed <- struct{}{}:
-		default:
-		}
+		notify.Send(d.changed)
 	})
 }
 

@@ -176,17 +176,3 @@ func (m *Manager) release(s *shard, reason string) {
 	})
 	m.options.Logger.Debug("released shard", "shard", s.index, "epoch", s.epoch, "reason", reason)
 }
-
-// runEvery calls run once per interval until ctx ends.
-func runEvery(ctx context.Context, interval time.Duration, run func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			run()
-		}
-	}
-}

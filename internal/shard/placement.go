@@ -36,7 +36,7 @@ func (m *Manager) runPlacement(ctx context.Context) {
 	for {
 		view, viewChanged := m.options.Membership.GetView()
 		now := m.options.Now()
-		if self, _ := view.FindServer(view.Self); !self.Live || !view.HasQuorum || now-previousRun > pauseThreshold {
+		if !view.GetSelf().Live || !view.HasQuorum || now-previousRun > pauseThreshold {
 			nextRebalanceAt = now + rebalanceDelay
 		}
 		previousRun = now
@@ -60,7 +60,7 @@ func (m *Manager) runPlacement(ctx context.Context) {
 // reconcile releases the shards that have a later epoch, and returns those to claim, with the known
 // epochs of all shards.
 func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int, epochs []int64) {
-	self := getSelf(view)
+	self := buildOwnerRecord(view)
 	owners := make([]ownerRecord, len(m.shards))
 	epochs = make([]int64, len(m.shards))
 	for index, ownership := range *m.directory.owners.Load() {
@@ -83,21 +83,20 @@ func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int
 			claims, owners[index] = append(claims, index), self
 		}
 	}
-	if server, _ := view.FindServer(view.Self); !server.IsEligible() {
+	if !view.GetSelf().IsEligible() {
 		return nil, epochs
 	}
 	return append(claims, planClaims(view, owners, mayRebalance)...), epochs
 }
 
-func getSelf(view *cluster.View) ownerRecord {
-	server, _ := view.FindServer(view.Self)
-	return ownerRecord{view.Self, server.StartRevision}
+func buildOwnerRecord(view *cluster.View) ownerRecord {
+	return ownerRecord{view.Self, view.GetSelf().StartRevision}
 }
 
 // claimShards begins a new epoch of each shard, unless another server was first, and then loads its
 // log. The claim comes first, so the log can no longer grow while it is read.
 func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes []int, epochs []int64) error {
-	self := getSelf(view)
+	self := buildOwnerRecord(view)
 	value := wire.Append(nil, formatVersion, &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
 	for _, index := range indexes {

@@ -19,12 +19,10 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 	}
 	var candidates []*candidate
 	var self *candidate
-	for _, server := range view.Servers {
-		if server.IsEligible() {
-			candidates = append(candidates, &candidate{ownerRecord: ownerRecord{server.ID, server.StartRevision}})
-			if server.ID == view.Self {
-				self = candidates[len(candidates)-1]
-			}
+	for _, server := range view.ListEligible(0) {
+		candidates = append(candidates, &candidate{ownerRecord: ownerRecord{server.ID, server.StartRevision}})
+		if server.ID == view.Self {
+			self = candidates[len(candidates)-1]
 		}
 	}
 	if self == nil {

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const sweepInterval = time.Second
 
 // runSweeps ends the broadcasts of disabled channels and removes deleted channels from the logs.
 func (m *Manager) runSweeps(ctx context.Context) {
-	runEvery(ctx, sweepInterval, func() {
+	monotonic.Repeat(ctx, sweepInterval, func() {
 		for _, s := range m.listShards() {
 			for _, id := range m.sweepShard(s) {
 				// The mirror also lacks a channel that was created a moment ago.

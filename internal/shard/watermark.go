@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 )
 
@@ -19,7 +20,7 @@ func (m *Manager) PublishWatermarks(ctx context.Context, retention time.Duration
 		floors []int64
 	}
 	var observations []observation
-	runEvery(ctx, watermarkInterval, func() {
+	monotonic.Repeat(ctx, watermarkInterval, func() {
 		if floors, err := m.readFloors(ctx); err == nil {
 			observations = append(observations, observation{m.options.Now(), floors})
 		} else if ctx.Err() == nil {

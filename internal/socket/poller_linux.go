@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pocket-arena/sparecast/internal/notify"
 )
 
 // writeRetryDelay is how long a write waits for room in the socket, which a working peer never fills.
@@ -49,10 +51,7 @@ func (p *Poller) Poll() {
 	}
 	count, _ := unix.EpollWait(p.epoll, p.events, 0) // Events are level-triggered, so the next call makes up for a failure.
 	for _, event := range p.events[:max(0, count)] {
-		select {
-		case p.conns[event.Fd].readable <- struct{}{}:
-		default:
-		}
+		notify.Send(p.conns[event.Fd].readable)
 	}
 }
 

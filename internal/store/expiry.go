@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/notify"
 	"github.com/pocket-arena/sparecast/internal/object"
 )
 
@@ -19,7 +20,7 @@ const unreadableRetryInterval = 10 * time.Second
 func (s *Store) SetWatermarks(watermarks []int64) {
 	watermarks = slices.Clone(watermarks)
 	s.watermarks.Store(&watermarks)
-	sendSignal(s.expiryDue)
+	notify.Send(s.expiryDue)
 }
 
 // IsExpired reports whether key is below its watermark.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
+	"github.com/pocket-arena/sparecast/internal/notify"
 )
 
 // computeReservedSpace returns the bytes of a filesystem that are left for the metadata database.
@@ -117,7 +118,7 @@ func (w *writer) sealFile() {
 			s.writeSummary(file, offset)
 		}
 		s.releaseFile(file)
-		sendSignal(s.expiryDue)
+		notify.Send(s.expiryDue)
 	})
 }
 

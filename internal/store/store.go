@@ -254,10 +254,3 @@ func (s *Store) releaseFile(file *logFile) {
 	defer s.mutex.Unlock()
 	file.userCount--
 }
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

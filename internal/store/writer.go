@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/buffer"
+	"github.com/pocket-arena/sparecast/internal/notify"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/vfs"
 )
@@ -33,7 +34,7 @@ type putRequest struct {
 // done exactly once, with nil only if the object is durable. done must not block.
 func (s *Store) Put(ref object.Ref, content *buffer.Buffer, done func(error)) {
 	if queued, err := s.enqueue(&putRequest{ref, content, done}); queued {
-		sendSignal(s.writeReady)
+		notify.Send(s.writeReady)
 	} else {
 		done(err)
 	}

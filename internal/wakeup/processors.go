@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const (
@@ -33,18 +35,12 @@ func ScaleProcessors(ctx context.Context) {
 	}
 	s := scaler{limit: runtime.GOMAXPROCS(0)}
 	defer runtime.GOMAXPROCS(s.limit)
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
-	for previousTime, previousUsage := time.Now(), readCPUTime(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	previousTime, previousUsage := time.Now(), readCPUTime()
+	monotonic.Repeat(ctx, sampleInterval, func() {
 		now, usage := time.Now(), readCPUTime()
 		runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage) / float64(now.Sub(previousTime))))
 		previousTime, previousUsage = now, usage
-	}
+	})
 }
 
 type scaler struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -116,8 +117,5 @@ func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) err
 
 // sleepUpTo waits for a random time below limit, or until ctx is cancelled.
 func sleepUpTo(ctx context.Context, limit time.Duration) {
-	select {
-	case <-time.After(rand.N(limit)):
-	case <-ctx.Done():
-	}
+	monotonic.Sleep(ctx, rand.N(limit))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/notify"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -21,7 +22,7 @@ func (w *Worker) setState(a *attempt, state workerproto.State) {
 	}
 	// The server already knows how an upload ended, so the next periodic heartbeat suffices for that.
 	if a.state != workerproto.StateUploading || state != workerproto.StateFinished || !w.stopDeadline.IsZero() {
-		notify(w.heartbeatDue)
+		notify.Send(w.heartbeatDue)
 	}
 	a.state = state
 	if state.IsFinal() {

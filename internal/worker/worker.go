@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/notify"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -109,8 +110,8 @@ func (w *Worker) Preempt(gracePeriod time.Duration) {
 		return
 	}
 	w.stopDeadline = time.Now().Add(gracePeriod)
-	time.AfterFunc(gracePeriod, func() { notify(w.stopDue) })
-	notify(w.heartbeatDue)
+	time.AfterFunc(gracePeriod, func() { notify.Send(w.stopDue) })
+	notify.Send(w.heartbeatDue)
 	w.stopIfIdle()
 }
 
@@ -121,7 +122,7 @@ func (w *Worker) SetSlots(slots int) {
 	defer w.mutex.Unlock()
 	w.slots = min(max(slots, 0), workerproto.MaxSlots)
 	w.startEncodes()
-	notify(w.heartbeatDue)
+	notify.Send(w.heartbeatDue)
 }
 
 // GetServer returns the name of the server to which the worker is attached, or "".
@@ -137,14 +138,6 @@ func (w *Worker) GetServer() string {
 // stopIfIdle ends Run once a worker under notice has nothing to do or report. The caller holds the mutex.
 func (w *Worker) stopIfIdle() {
 	if !w.stopDeadline.IsZero() && len(w.attempts) == 0 {
-		notify(w.stopDue)
-	}
-}
-
-// notify signals a channel of capacity 1 without blocking.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
+		notify.Send(w.stopDue)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/history"
+	"github.com/pocket-arena/sparecast/internal/notify"
 )
 
 const (
@@ -49,10 +50,7 @@ func (a *Audience) NewObserver(channel string, renditions []string) *Observer {
 // NotifyFault makes the observer fetch its newest source segment again: the last objects written
 // before a fault are the most likely to be lost by it.
 func (o *Observer) NotifyFault() {
-	select {
-	case o.faults <- struct{}{}:
-	default:
-	}
+	notify.Send(o.faults)
 }
 
 // Run observes until ctx ends.
