@@ -40,7 +40,7 @@ type Server struct {
 // IsEligible reports whether the server may receive shards, workers and new object copies.
 func (s Server) IsEligible() bool { return s.Live && !s.Draining }
 
-func (s Server) getSeniority() int64 { return max(s.StartRevision, s.RecoveryRevision) }
+func (s Server) getStableSinceRevision() int64 { return max(s.StartRevision, s.RecoveryRevision) }
 
 // View is an immutable snapshot of the membership. It is a hint: no promise depends on its accuracy.
 type View struct {
@@ -80,7 +80,7 @@ func (v *View) ListEligible(excluded ServerID) (servers []Server) {
 // work that needs only soft state, so two servers may briefly both consider themselves the controller.
 func (v *View) FindController() (controller Server, found bool) {
 	for _, server := range v.Servers {
-		if server.IsEligible() && (!found || server.getSeniority() < controller.getSeniority()) {
+		if server.IsEligible() && (!found || server.getStableSinceRevision() < controller.getStableSinceRevision()) {
 			controller, found = server, true
 		}
 	}

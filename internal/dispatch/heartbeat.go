@@ -52,14 +52,14 @@ func (d *Dispatcher) runSession(s *session, welcome *workerproto.Welcome) {
 	d.removeSession(s, endReasonDisconnected)
 }
 
-// addSession registers the worker that its first heartbeat describes, unless there is no room.
+// addSession registers the worker that its first heartbeat describes, unless no session may start.
 func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if previous := d.sessionsByIdentity[s.identity]; previous != nil {
 		d.closeSession(previous, endReasonDisconnected)
 	}
-	if d.checkRoom() != nil {
+	if d.checkSessionLimit() != nil {
 		return false
 	}
 	d.lastWorkerID++

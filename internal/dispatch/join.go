@@ -76,7 +76,7 @@ func (d *Dispatcher) admitWorker(r *http.Request, view *cluster.View) (identity 
 	if err := d.quarantine.checkWorker(identity); err != nil {
 		return identity, http.StatusForbidden, err
 	}
-	return identity, http.StatusServiceUnavailable, d.checkRoom()
+	return identity, http.StatusServiceUnavailable, d.checkSessionLimit()
 }
 
 func (d *Dispatcher) authenticateWorker(ctx context.Context, token string) (pool string, status int, err error) {
@@ -94,8 +94,8 @@ func (d *Dispatcher) authenticateWorker(ctx context.Context, token string) (pool
 	return "", http.StatusServiceUnavailable, fmt.Errorf("check the join token: %w", err)
 }
 
-// checkRoom returns an error unless another session may start. The caller holds the mutex.
-func (d *Dispatcher) checkRoom() error {
+// checkSessionLimit returns an error unless another session may start. The caller holds the mutex.
+func (d *Dispatcher) checkSessionLimit() error {
 	if d.isStopped {
 		return errDraining
 	}

@@ -162,7 +162,7 @@ func (d *Dispatcher) serveResult(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusCreated)
 }
 
-// receiveResult keeps the order that makes zombies harmless: the owner confirms that the job is
+// receiveResult keeps the order that makes late results harmless: the owner confirms that the job is
 // open, the bytes are validated and stored under a new key, and only the owner's commit lists them.
 func (d *Dispatcher) receiveResult(ctx context.Context, r *http.Request, grant *workerproto.Grant) error {
 	declared, err := strconv.ParseUint(r.Header.Get(workerproto.ChecksumHeader), 16, 64)

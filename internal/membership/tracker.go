@@ -101,7 +101,7 @@ func (t *Tracker) GetView() (*cluster.View, <-chan struct{}) {
 
 // WaitUntilRegistered returns once the view has a quorum and includes this process.
 func (t *Tracker) WaitUntilRegistered(ctx context.Context) error {
-	return t.waitUntil(ctx, func(record) bool { return t.hasQuorumLocked() })
+	return t.waitForRecord(ctx, func(record) bool { return t.hasQuorumLocked() })
 }
 
 // SetDraining announces at once whether this server is handing over its work.
@@ -113,7 +113,7 @@ func (t *Tracker) SetDraining(isDraining bool) {
 // Run must still be running.
 func (t *Tracker) Leave(ctx context.Context) error {
 	t.announce(func() { t.self.hasLeft = true })
-	return t.waitUntil(ctx, func(stored record) bool { return !t.isLiveLocked(stored) })
+	return t.waitForRecord(ctx, func(stored record) bool { return !t.isLiveLocked(stored) })
 }
 
 // RemoveServer forgets a server that is not live. If that server runs again, it registers as a new one.
@@ -138,7 +138,7 @@ func (t *Tracker) RemoveServer(ctx context.Context, name string) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("remove server %q: %w; stop it first", name, ErrServerLive)
+	return fmt.Errorf("remove server %q: %w", name, ErrServerLive)
 }
 
 func (t *Tracker) announce(modifySelf func()) {
@@ -146,8 +146,8 @@ func (t *Tracker) announce(modifySelf func()) {
 	notify.Send(t.wake)
 }
 
-// waitUntil waits for a condition on this server's stored record. isMet runs under the mutex.
-func (t *Tracker) waitUntil(ctx context.Context, isMet func(stored record) bool) error {
+// waitForRecord waits for a condition on this server's stored record. isMet runs under the mutex.
+func (t *Tracker) waitForRecord(ctx context.Context, isMet func(stored record) bool) error {
 	for {
 		t.mutex.Lock()
 		isDone, replaced := isMet(t.records[t.key]), t.replaced

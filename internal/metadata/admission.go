@@ -62,7 +62,7 @@ func (s *supervisor) replaceMember(ctx context.Context, request replacement) (st
 		learner := describeMember(request.NewID, member)
 		learner.IsLearner = true
 		_, err := i.server.AddMember(ctx, learner)
-		i.observe()
+		i.updateObservation()
 		return err
 	})
 }
@@ -78,7 +78,7 @@ func (i *instance) removeIdentity(ctx context.Context, request replacement) erro
 		return fmt.Errorf("removing member %q would leave one voter, and so one copy of each commit", request.Name)
 	default:
 		_, err := i.server.RemoveMember(ctx, uint64(id))
-		i.observe()
+		i.updateObservation()
 		return err
 	}
 }

@@ -116,7 +116,7 @@ func startInstance(g *guard, options *Options, id memberID, directory string) (*
 	}); err != nil {
 		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), peerListener.Close(), clientListener.Close())
 	}
-	i.observe()
+	i.updateObservation()
 	i.server.Start()
 	i.kv = v3rpc.NewQuotaKVServer(i.server)
 	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),

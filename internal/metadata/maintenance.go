@@ -34,7 +34,7 @@ func (i *instance) getConfiguration() configuration {
 	return members
 }
 
-func (i *instance) observe() {
+func (i *instance) updateObservation() {
 	i.observation.Store(&observation{configuration: i.getConfiguration(), databaseSize: i.server.Backend().Size()})
 }
 
@@ -52,7 +52,7 @@ func (i *instance) confirmQuorum(ctx context.Context) (revision int64, err error
 
 // startMaintenance starts the tasks that last as long as the instance.
 func (s *supervisor) startMaintenance(i *instance) {
-	go monotonic.Repeat(i.ctx, observeInterval, i.observe)
+	go monotonic.Repeat(i.ctx, observeInterval, i.updateObservation)
 	go s.catchUp(i)
 	go s.compactHistory(i)
 	go s.probeDisk(i)
@@ -76,7 +76,7 @@ func (s *supervisor) catchUp(i *instance) {
 			_, _ = i.server.PromoteMember(attempt, uint64(i.id)) // The next attempt observes the outcome.
 			return
 		}
-		i.observe()
+		i.updateObservation()
 		i.isCaughtUp.Store(true)
 		s.options.Logger.Info("metadata member has caught up and votes")
 		finish()

@@ -51,7 +51,7 @@ func New(options Options) (*Store, error) {
 	if _, isMember := options.findMember(options.Name); isMember {
 		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}
 		s.supervisor = &supervisor{options: &s.options, disk: directory, poller: s.poller}
-		s.supervisor.publish(report{State: StateStarting})
+		s.supervisor.publishReport(report{State: StateStarting})
 		s.poller.getLocalReport = s.supervisor.getReport
 	}
 	for _, member := range options.Members {
@@ -89,11 +89,11 @@ func (s *Store) Start(ctx context.Context) error {
 			s.tasks.Go(func() { s.poller.pollMember(s.ctx, member, s.IsReady) })
 		}
 	}
-	reminder := time.NewTicker(waitLogInterval)
-	defer reminder.Stop()
+	logTicker := time.NewTicker(waitLogInterval)
+	defer logTicker.Stop()
 	for s.poller.getReports().findLeader() == nil {
 		select {
-		case <-reminder.C:
+		case <-logTicker.C:
 			s.options.Logger.Warn("waiting for a metadata leader", "members", s.GetStatus().describeMembers())
 		case <-time.After(decisionInterval):
 		case <-ctx.Done():

@@ -46,7 +46,7 @@ type supervisor struct {
 	lockedDirectory string // Still held by a failed instance.
 }
 
-func (s *supervisor) publish(r report) {
+func (s *supervisor) publishReport(r report) {
 	r.Name, r.ClusterID, r.MemberNames = s.options.Name, s.disk.clusterID, s.options.listMemberNames()
 	s.published.Store(&r)
 }
@@ -83,7 +83,7 @@ func (s *supervisor) run(ctx context.Context) {
 			s.options.Logger.Error("metadata member failed; this server continues as a client", "error", err, "restart_delay", restartDelay)
 		}
 	}
-	s.publish(report{State: StateUnreachable}) // The peer listener may outlive this member.
+	s.publishReport(report{State: StateUnreachable}) // The peer listener may outlive this member.
 }
 
 // waitAndStart reports this member as stopped until one of the safe ways to start applies.
@@ -93,7 +93,7 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 	if unreadable != nil {
 		s.options.Logger.Error("metadata log is unreadable; it will be replaced from the other members", "error", unreadable)
 	}
-	s.publish(report{
+	s.publishReport(report{
 		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last,
 		IsUnreadable: unreadable != nil, HasFailed: restartDelay > 0,
 	})
@@ -105,7 +105,7 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 		}
 		latest := s.poller.getReports()
 		if id := latest.findInvitation(self); id != 0 {
-			return s.join(id)
+			return s.joinGroup(id)
 		}
 		if time.Since(stopTime) < restartDelay {
 			continue
@@ -114,7 +114,7 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 		if leader := latest.findLeader(); leader != nil {
 			id := newMemberID(s.options.Name)
 			if reason = s.requestAdmission(ctx, leader, id); reason == nil {
-				return s.join(id)
+				return s.joinGroup(id)
 			}
 		} else if reason = s.checkRecoverySource(ctx, latest); reason == nil {
 			return s.recoverGroup(log, latest)
@@ -146,9 +146,9 @@ func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) er
 	return nil
 }
 
-// join starts with an empty log under an identity that the group has just been given.
-func (s *supervisor) join(id memberID) (*instance, error) {
-	s.publish(report{State: StateStarting})
+// joinGroup starts with an empty log under an identity that the group has just been given.
+func (s *supervisor) joinGroup(id memberID) (*instance, error) {
+	s.publishReport(report{State: StateStarting})
 	g := newGuard(s.options.Logger)
 	directory, err := s.createEmptyLog(g, id)
 	if err != nil {
@@ -167,7 +167,7 @@ func (s *supervisor) createEmptyLog(g *guard, id memberID) (string, error) {
 
 // recoverGroup restarts the group from log, which is empty on the first start of a cluster.
 func (s *supervisor) recoverGroup(log raftLog, stopped reports) (i *instance, err error) {
-	s.publish(report{State: StateStarting})
+	s.publishReport(report{State: StateStarting})
 	s.logRecovery(log, stopped)
 	g := newGuard(s.options.Logger)
 	if log.last.Index == 0 {
@@ -221,7 +221,7 @@ func (s *supervisor) start(g *guard, id memberID, directory string, invitations 
 		return nil, err
 	}
 	s.instance.Store(i)
-	s.publish(report{State: StateRunning, Invitations: invitations})
+	s.publishReport(report{State: StateRunning, Invitations: invitations})
 	s.startMaintenance(i)
 	return i, nil
 }
@@ -229,7 +229,7 @@ func (s *supervisor) start(g *guard, id memberID, directory string, invitations 
 // supervise waits for a reason to stop the instance, stops it and returns the reason.
 func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 	defer func() {
-		s.publish(report{State: StateStarting})
+		s.publishReport(report{State: StateStarting})
 		s.instance.Store(nil)
 		if !i.close() {
 			s.lockedDirectory = i.directory

@@ -10,7 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/object"
 )
 
-// slowTransferAge is the age at which a response gives way to a new one. Its viewer is stalling anyway.
+// slowTransferAge is the age from which a response may be interrupted for a new one. Its viewer is stalling anyway.
 const slowTransferAge = media.MaxSegmentDuration
 
 // transferSet bounds the memory that segment responses hold. They share the buffer pool with uploads

@@ -159,7 +159,7 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 		})
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		p.replica.options.Logger.Warn("Repair is incomplete", "under_replicated", p.deficitCount.Load(), "error", err)
+		p.replica.options.Logger.Warn("repair is incomplete", "under_replicated", p.deficitCount.Load(), "error", err)
 	}
 	for index, deficit := range deficits {
 		if !repaired[index] {
@@ -200,23 +200,6 @@ func (p *repairer) copyObject(ctx context.Context, ref object.Ref, t *target) er
 			return fmt.Errorf("server %s: timeout after %v", t.Name, writeTimeout)
 		case <-ctx.Done():
 			return ctx.Err()
-		}
-	}
-}
-
-// WaitUntilReplicated returns once every local object has been seen on two eligible servers. On a
-// server that the view shows as draining, this means that its disk is no longer needed.
-func (r *Replica) WaitUntilReplicated(ctx context.Context) error {
-	for {
-		// Listing again includes the writes that were in progress when the drain began.
-		deficitCount := len(findDeficits(ctx, r.getTargets(), r.store.ListObjects()))
-		if deficitCount == 0 && ctx.Err() == nil {
-			return nil
-		}
-		select {
-		case <-time.After(repairRetryInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("%d objects are under-replicated: %w", max(deficitCount, int(r.repair.deficitCount.Load())), ctx.Err())
 		}
 	}
 }

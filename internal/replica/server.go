@@ -51,7 +51,7 @@ func (r *Replica) handleUpgrade(w http.ResponseWriter, request *http.Request) {
 	if err == nil {
 		err = r.serveStream(conn)
 	}
-	r.options.Logger.Debug("Object stream ended", "remote_address", request.RemoteAddr, "error", err)
+	r.options.Logger.Debug("object stream ended", "remote_address", request.RemoteAddr, "error", err)
 }
 
 func (r *Replica) serveStream(conn net.Conn) error {
@@ -140,7 +140,7 @@ func (r *Replica) getLocally(ref object.Ref, done func(*buffer.Buffer, error)) {
 		case errors.Is(err, store.ErrNotFound):
 			err = ErrNotFound
 		case errors.Is(err, store.ErrCorrupt):
-			r.options.Logger.Error("Dropped a corrupt copy", "channel", ref.Channel.String(), "error", err)
+			r.options.Logger.Error("dropped a corrupt copy", "channel", ref.Channel.String(), "error", err)
 			r.repair.reportLoss(ref)
 		}
 		done(content, err)

@@ -75,13 +75,6 @@ func TestPreemptionNoticeMovesOnlyJobsThatDoNotFit(t *testing.T) {
 	require.Equal(t, []step{{ActionCancel, 1, id}, {ActionAssign, 2, id}}, summarizeActions(f.takeActions()))
 }
 
-func TestQuarantinedWorkerLosesItsJobsAndCapacity(t *testing.T) {
-	f, id := startLargeJob(t)
-	f.QuarantineWorker(f.time, 1, time.Minute)
-	require.Equal(t, []step{{ActionCancel, 1, id}, {ActionAssign, 2, id}}, summarizeActions(f.takeActions()))
-	require.Equal(t, []PoolStatus{{Name: "test", WorkerCount: 1, SlotCount: 1, BusySlotCount: 1, Capacity: 1.4 * unitSpeed}}, f.GetPools())
-}
-
 func TestWorkerWithoutSlotsGetsNoJobs(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)

@@ -99,7 +99,7 @@ func (s *Scheduler) predictAttempts(w *worker) {
 	s.slotEnds = ends
 }
 
-// reviewAttempts hedges the worker's attempts that are predicted late, and aborts the hopeless ones.
+// reviewAttempts hedges the worker's attempts that are predicted late, and aborts those that cannot finish in time.
 func (s *Scheduler) reviewAttempts(w *worker) {
 	s.predictAttempts(w)
 	attemptCount := len(w.attempts)
@@ -119,7 +119,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 		switch {
 		case a.phase == waiting && isLate:
 			s.cancelAttempt(a)
-		case a.phase == encoding && s.tuning.Feasibility && s.isHopeless(a, lateness):
+		case a.phase == encoding && s.tuning.Feasibility && s.shouldAbort(a, lateness):
 			s.counters.AbortedAttempts++
 			s.recordLateAttempt(a)
 			s.cancelAttempt(a)
@@ -134,8 +134,8 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 	s.indexWorker(w)
 }
 
-// isHopeless requires reported progress, because an encoder may report none until it ends.
+// shouldAbort requires reported progress, because an encoder may report none until it ends.
 // An exploration runs to its deadline, because the prediction is what it tests.
-func (s *Scheduler) isHopeless(a *attempt, lateness time.Duration) bool {
+func (s *Scheduler) shouldAbort(a *attempt, lateness time.Duration) bool {
 	return a.fraction > 0 && !a.isExploration && lateness > abortLateness+(a.endsAt-s.now)/4
 }

@@ -42,7 +42,6 @@ func TestArbitraryEventsKeepInvariantsAndLeakNothing(t *testing.T) {
 				func() { f.FailAttempt(f.time, worker, id, Failure(random.IntN(2))) },
 				func() { f.SetSlots(f.time, worker, random.IntN(1000)%5) },
 				func() { f.NotifyPreemption(f.time, worker+WorkerID(random.IntN(20)), duration) },
-				func() { f.QuarantineWorker(f.time, worker+WorkerID(random.IntN(20)), duration) },
 				func() { f.ReleaseWorkers(f.time, 7, unitSpeed*random.Float64()) },
 				func() { f.CloseJob(f.time, id) },
 				func() { f.advance(duration / 10) },

@@ -152,17 +152,6 @@ func (s *Scheduler) NotifyPreemption(now time.Duration, id WorkerID, grace time.
 	}
 }
 
-// QuarantineWorker cancels a worker's attempts, discards its measured capacity, and gives it no job
-// for the given duration.
-func (s *Scheduler) QuarantineWorker(now time.Duration, id WorkerID, duration time.Duration) {
-	s.advanceClock(now)
-	if w := s.workersByID[id]; w != nil {
-		w.suspendedUntil = s.now + duration
-		s.cancelAttempts(w, func(*attempt) bool { return true })
-		w.meter, w.slotLimit = capacityMeter{}, 1
-	}
-}
-
 // updateWorker predicts the worker's attempts again, and files it as available, busy or neither.
 // Every change to a worker or its attempts ends with a call to it.
 func (s *Scheduler) updateWorker(w *worker) {

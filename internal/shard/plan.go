@@ -11,7 +11,7 @@ import (
 // from the same inputs; while their inputs differ, the conditional claim picks one of them.
 //
 // Shards without an eligible owner go to the other servers with the fewest. If there are none such and
-// mayRebalance is set, a server that is two or more shards below the fullest takes one from it.
+// mayRebalance is set, a server that is two or more shards below the most loaded takes one from it.
 func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (claims []int) {
 	type candidate struct {
 		ownerRecord
@@ -47,14 +47,14 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 		if len(successors) == 0 {
 			successors = candidates
 		}
-		emptiest := slices.MinFunc(successors, compareLoad)
-		if emptiest.shards = append(emptiest.shards, index); emptiest == self {
+		leastLoaded := slices.MinFunc(successors, compareLoad)
+		if leastLoaded.shards = append(leastLoaded.shards, index); leastLoaded == self {
 			claims = append(claims, index)
 		}
 	}
-	fullest, emptiest := slices.MaxFunc(candidates, compareLoad), slices.MinFunc(candidates, compareLoad)
-	if mayRebalance && len(orphans) == 0 && len(self.shards) == len(emptiest.shards) && len(fullest.shards) >= len(self.shards)+2 {
-		return []int{fullest.shards[int(view.Self)%len(fullest.shards)]}
+	mostLoaded, leastLoaded := slices.MaxFunc(candidates, compareLoad), slices.MinFunc(candidates, compareLoad)
+	if mayRebalance && len(orphans) == 0 && len(self.shards) == len(leastLoaded.shards) && len(mostLoaded.shards) >= len(self.shards)+2 {
+		return []int{mostLoaded.shards[int(view.Self)%len(mostLoaded.shards)]}
 	}
 	return claims
 }

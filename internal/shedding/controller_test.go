@@ -67,7 +67,7 @@ func (c *testCluster) advance(interval time.Duration) {
 			server.backlog = min(max(0, server.backlog+(report.Admitted-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
 			if !server.isSilent {
 				directive := c.controller.HandleReport(now, report)
-				server.ApplyDirective(now, directive)
+				server.ApplyDirective(directive)
 				server.moves = append(server.moves, directive.Moves...)
 			}
 		}

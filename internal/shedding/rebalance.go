@@ -56,7 +56,7 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	if totalNeed == 0 || totalSupply == 0 || !total.isLineApplied {
 		return
 	}
-	if c.planRescue() {
+	if c.planStarvationMoves() {
 		c.nextRebalanceAt = now + rebalanceInterval
 		return
 	}
@@ -111,9 +111,9 @@ func (c *Controller) updateSurcharges(elapsed time.Duration) {
 	}
 }
 
-// planRescue sends one worker to each server that has waiting jobs and no worker, however small its
+// planStarvationMoves sends one worker to each server that has waiting jobs and no worker, however small its
 // share. It reports whether it moved any.
-func (c *Controller) planRescue() (hasMoves bool) {
+func (c *Controller) planStarvationMoves() (hasMoves bool) {
 	for _, starved := range c.servers {
 		if starved.Draining || starved.Load.QueuedJobCount == 0 || starved.Load.WorkerCount > 0 || starved.incoming > 0 {
 			continue

@@ -87,7 +87,7 @@ func (t *Tracker) RemoveChannel(id channel.ID) {
 }
 
 // ApplyDirective adopts the controller's line and delegate. The caller passes the moves to the scheduler.
-func (t *Tracker) ApplyDirective(_ time.Duration, directive Directive) {
+func (t *Tracker) ApplyDirective(directive Directive) {
 	t.line, t.delegate, t.unansweredCount = directive.Line, directive.Delegate, 0
 }
 

@@ -33,7 +33,7 @@ func admitChannel(tracker *Tracker, now time.Duration, id, viewers int) int {
 
 func TestPriorityOutranksViewers(t *testing.T) {
 	tracker := NewTracker()
-	tracker.ApplyDirective(0, Directive{Line: Line{Rendition: 2, Rank: Rank{Viewers: 100}}})
+	tracker.ApplyDirective(Directive{Line: Line{Rendition: 2, Rank: Rank{Viewers: 100}}})
 	require.Equal(t, 2, admitChannel(tracker, 0, 1, 99))
 	require.Equal(t, 3, admitChannel(tracker, 0, 2, 101))
 	require.Equal(t, 3, tracker.Admit(0, channel.Channel{ID: 3, Priority: 1}, testInfo, testOutputs))
@@ -43,7 +43,7 @@ func TestPriorityOutranksViewers(t *testing.T) {
 
 func TestViewerChangesDoNotFlapAChannel(t *testing.T) {
 	tracker := NewTracker()
-	tracker.ApplyDirective(0, Directive{Line: Line{Rendition: 3, Rank: Rank{Viewers: 100}}})
+	tracker.ApplyDirective(Directive{Line: Line{Rendition: 3, Rank: Rank{Viewers: 100}}})
 	for index := range 20 {
 		require.Equal(t, 3, admitChannel(tracker, time.Duration(index)*4*time.Second, 1, 92+index%2*16))
 	}

@@ -141,7 +141,7 @@ func (v *server) sendReport() {
 			return
 		}
 		directive := s.controllerServer.controller.HandleReport(v.now, report)
-		v.tracker.ApplyDirective(v.now, directive)
+		v.tracker.ApplyDirective(directive)
 		for _, move := range directive.Moves {
 			v.scheduler.ReleaseWorkers(v.now, move.To, move.Capacity)
 		}

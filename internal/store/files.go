@@ -135,6 +135,6 @@ func (s *Store) writeSummary(file *logFile, offset int) {
 		err = errors.Join(file.WriteVectorAt([][]byte{summary}, int64(offset)), file.WriteVectorAt([][]byte{locator}, 0), file.Sync())
 	}
 	if err != nil {
-		s.options.Logger.Warn("Writing a log file's summary failed", "file", file.id.String(), "error", err)
+		s.options.Logger.Warn("writing a log file's summary failed", "file", file.id.String(), "error", err)
 	}
 }

@@ -42,7 +42,7 @@ func (s *Store) recoverFiles() (sequence uint64, err error) {
 			if files[index], err = s.recoverFile(id); errors.Is(err, wire.ErrMalformed) {
 				return fmt.Errorf("log file %s: %w", id, err)
 			} else if err != nil {
-				s.options.Logger.Error("Skipping an unreadable log file", "file", id.String(), "error", err)
+				s.options.Logger.Error("skipping an unreadable log file", "file", id.String(), "error", err)
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				s.unreadable = append(s.unreadable, id)

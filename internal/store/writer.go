@@ -134,9 +134,9 @@ func (w *writer) recordOutcome(err error) {
 	case err == nil && w.failure == nil:
 		return
 	case err == nil:
-		s.options.Logger.Info("Disk writes succeed again")
+		s.options.Logger.Info("disk writes succeed again")
 	case w.failure == nil:
-		s.options.Logger.Error("Disk writes fail", "error", err)
+		s.options.Logger.Error("disk writes fail", "error", err)
 		w.firstFailedAt = time.Now()
 	}
 	w.failure, w.failedAt = err, time.Now()

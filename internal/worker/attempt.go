@@ -122,7 +122,7 @@ func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {
 	w.setState(a, state)
 }
 
-// cancelAttempt stops a job unless it is uploading: the server refuses an unwanted result cheaply,
+// cancelAttempt stops a job unless it is uploading: the server refuses the result of a closed job cheaply,
 // whereas an interrupted upload costs a connection.
 func (w *Worker) cancelAttempt(id job.ID) {
 	w.mutex.Lock()

@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// WaitUntilReplicated returns once every local object has been seen on two eligible servers. On a
+// server that the view shows as draining, this means that its disk is no longer needed.
+func (r *Replica) WaitUntilReplicated(ctx context.Context) error {
+	for {
+		// Listing again includes the writes that were in progress when the drain began.
+		deficitCount := len(findDeficits(ctx, r.getTargets(), r.store.ListObjects()))
+		if deficitCount == 0 && ctx.Err() == nil {
+			return nil
+		}
+		select {
+		case <-time.After(repairRetryInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%d objects are under-replicated: %w", max(deficitCount, int(r.repair.deficitCount.Load())), ctx.Err())
+		}
+	}
+}
