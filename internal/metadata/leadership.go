@@ -9,6 +9,7 @@ import (
 
 const (
 	slowCommitLatency = 100 * time.Millisecond
+	slowRoundTrip     = 200 * time.Millisecond
 	// slowPollTimeout lets a leader whose links are slow still learn that the others are fast.
 	slowPollTimeout = 3 * time.Second
 	// maxTransferRoundTrip is below the election timeout, after which Raft abandons a transfer.
@@ -29,11 +30,16 @@ func (s *supervisor) resignIfSlow(i *instance) {
 	}
 	start := time.Now()
 	fresh := s.poller.fetchReports(i.ctx, slowPollTimeout)
+	roundTrip = min(roundTrip, time.Since(start))
+	// A busy CPU also delays polls, above all while a member is down. A transfer would then only add
+	// a stall, so the network is blamed only if this poll confirms it and the group is complete.
+	isNetworkSlow := roundTrip > slowRoundTrip && fresh.countCaughtUp() == len(s.options.Members)
+	isDiskSlow := time.Duration(s.syncLatency.Load()) > slowCommitLatency
 	switch successor := fresh.selectSuccessor(i.id, latency/4); {
-	case successor == nil:
-	case min(roundTrip, time.Since(start)) <= maxTransferRoundTrip:
+	case successor == nil || (!isNetworkSlow && !isDiskSlow):
+	case roundTrip <= maxTransferRoundTrip:
 		s.transferLeadership(i, successor)
-	case fresh.countCaughtUp() == len(s.options.Members) && i.isLeader():
+	case isNetworkSlow && i.isLeader():
 		// Stopping forces an election, and all the others are there to hold it.
 		i.cancel(fmt.Errorf("%w: it leads with a commit latency of %v", errMustRestart, latency))
 	}
