@@ -97,7 +97,7 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 			d.scheduler.FailAttempt(now, s.id, attempt.Job, scheduler.FailureWorker)
 		case workerproto.StateInvalidInput:
 			d.scheduler.FailAttempt(now, s.id, attempt.Job, scheduler.FailureInput)
-		case workerproto.StateReturned, workerproto.StateFinished:
+		case workerproto.StateFinished:
 			// The scheduler still holds a finished attempt only if another server had assigned it.
 			d.scheduler.ReturnJob(now, s.id, attempt.Job)
 		}

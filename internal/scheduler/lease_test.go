@@ -84,3 +84,12 @@ func TestWorkerWithoutSlotsGetsNoJobs(t *testing.T) {
 	f.SetSlots(f.time, 1, 1)
 	f.requireAssignment(f.takeActions(), 1, id)
 }
+
+func TestWorkerUnderNoticeTakesWaitingJobsThatFit(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.NotifyPreemption(f.time, 1, 2*time.Second)
+	f.addJob(2, 3*time.Second, timeout)
+	fitting := f.addJob(1, time.Second, timeout)
+	f.requireAssignment(f.advance(2*sweepInterval), 1, fitting)
+}

@@ -86,6 +86,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 		}
 	}
 	load.Capacity, load.WorkerCount, load.SlotCount, load.BusySlotCount = total.Capacity, total.WorkerCount, total.SlotCount, total.BusySlotCount
+	load.Capacity += min(s.sumLeavingCapacity(), maxLeavingShare*total.Capacity)
 	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return t.endsAt <= s.now })
 	for _, t := range s.transfers {
 		load.Outgoing[t.destination] += t.capacity

@@ -64,6 +64,7 @@ type Scheduler struct {
 
 	workersByID map[WorkerID]*worker
 	workers     []*worker // Gives scans a deterministic order.
+	leaving     []*worker
 	available   speedIndex
 	busy        availabilityHeap
 	slotEnds    []time.Duration // Scratch space of predictAttempts.
@@ -120,6 +121,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	}
 	s.tiers.updateThresholds(s.now, s.workers)
 	s.matchJobs()
+	s.fillGracePeriods()
 	s.preemptForUrgentJobs()
 	s.exploreIdleWorker()
 	s.abandonInfeasibleJobs()

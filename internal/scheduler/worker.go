@@ -64,6 +64,7 @@ type worker struct {
 	failureCount   int // Consecutive.
 	suspendedUntil time.Duration
 	isLeaving      bool
+	stopAt         time.Duration // Of a worker that is leaving.
 	isRemoved      bool
 	destination    cluster.ServerID // Set while the worker drains in order to move.
 
@@ -130,6 +131,9 @@ func (s *Scheduler) removeWorker(w *worker) {
 	}
 	s.updateWorker(w)
 	delete(s.workersByID, w.id)
+	if w.isLeaving {
+		s.leaving = slices.DeleteFunc(s.leaving, func(other *worker) bool { return other == w })
+	}
 	last := len(s.workers) - 1
 	s.workers[w.listIndex], s.workers[last].listIndex = s.workers[last], w.listIndex
 	s.workers = slices.Delete(s.workers, last, last+1)
@@ -140,15 +144,6 @@ func (s *Scheduler) SetSlots(now time.Duration, id WorkerID, slots int) {
 	if w := s.renewLease(now, id); w != nil {
 		w.slots = min(max(slots, 0), MaxSlotCount)
 		s.cancelAttempts(w, func(a *attempt) bool { return a.phase == waiting })
-	}
-}
-
-// NotifyPreemption reports that a worker will be stopped after grace. It stops counting as capacity,
-// and the jobs that it cannot deliver by then are given to others at once.
-func (s *Scheduler) NotifyPreemption(now time.Duration, id WorkerID, grace time.Duration) {
-	if w := s.renewLease(now, id); w != nil {
-		w.isLeaving, w.destination = true, 0
-		s.cancelAttempts(w, func(a *attempt) bool { return a.phase != uploading && a.predictAcceptance()-s.now > grace })
 	}
 }
 

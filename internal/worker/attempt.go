@@ -52,10 +52,6 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 	a := &attempt{capability: capability, grant: grant, slotGranted: make(chan struct{})}
 	ctx, a.cancel = context.WithCancel(ctx)
 	w.attempts = append(w.attempts, a)
-	if !w.stopDeadline.IsZero() {
-		w.setState(a, workerproto.StateReturned)
-		return nil
-	}
 	jobEncoder := w.encoder
 	w.attemptRoutines.Go(func() { w.finishAttempt(ctx, a, w.runAttempt(ctx, a, jobEncoder)) })
 	return nil

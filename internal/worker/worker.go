@@ -101,8 +101,8 @@ func (w *Worker) Run(ctx context.Context) error {
 }
 
 // Preempt gives notice that the machine is reclaimed after gracePeriod. The worker tells its
-// server, which at once takes back the jobs that do not fit into that time. Run returns when the
-// others are delivered. Preempt does not block.
+// server, which at once takes back the jobs that do not fit into that time, and may assign
+// waiting ones that do. Run returns as soon as the worker has no job. Preempt does not block.
 func (w *Worker) Preempt(gracePeriod time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

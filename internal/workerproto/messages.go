@@ -60,7 +60,6 @@ const (
 	StateFinished                  // The result was accepted, or the job is closed or cancelled.
 	StateFailed                    // Another worker may succeed.
 	StateInvalidInput              // The encoder returned encoder.ErrInput.
-	StateReturned                  // It arrived after a preemption notice.
 )
 
 // IsFinal reports whether the attempt has ended.
@@ -84,8 +83,8 @@ func (a *Attempt) CodeFields(c *wire.Codec) {
 	wire.Int(c, &a.State)
 	wire.Int(c, &a.Progress)
 	wire.Int(c, &a.EncodeTime)
-	if c.IsDecoding() && (a.State > StateReturned || a.Progress > ProgressScale) {
-		c.Fail("attempt has state %d and progress %d, expected at most %d and %d", a.State, a.Progress, StateReturned, ProgressScale)
+	if c.IsDecoding() && (a.State > StateInvalidInput || a.Progress > ProgressScale) {
+		c.Fail("attempt has state %d and progress %d, expected at most %d and %d", a.State, a.Progress, StateInvalidInput, ProgressScale)
 	}
 }
 
