@@ -54,3 +54,6 @@ The job's wall time was useless on this machine: beside a default worker it diff
 before, in pairs where the worker used about 0.01 cores. The other load also made the worker yield before the job
 began, so the transition from four busy slots is not measured. The earlier workload (five channels with the full ladder)
 did not saturate the worker, because the cluster shed most of it; the test now uses one rendition, which is never shed.
+
+Repeated on an idle 8-core VM, the worker was full before the job in seven of nine runs, and the job took 129.8 s alone and 130.0 s beside it in total.
+Wall time still moved by -11 to +18% per pair, with the worker at under 0.1 cores, so that noise comes from the VM's host. `docs/workers.md` has the runs.
