@@ -9,7 +9,7 @@ import (
 
 // window is how far the partitions run between two barriers, and so the largest extra delay of a
 // message between servers.
-const window = 25 * time.Millisecond
+const window = 50 * time.Millisecond
 
 // partition holds the events of one server, its workers and its channels. Partitions run in
 // parallel for a window, during which each touches only its own members. Everything else, such as

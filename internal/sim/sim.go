@@ -5,6 +5,7 @@ package sim
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -50,21 +51,29 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Rep
 	if err != nil {
 		return nil, err
 	}
-	runners := s.startRunners()
-	defer runners.stop()
-	for s.barrier.now < plan.Duration+drainTime && s.err == nil {
-		s.runWindow(runners)
+	windowEnd := newRendezvous(len(s.servers))
+	finishWindow := func() {
+		s.runBarrier()
 		s.recordError(context.Cause(ctx))
 	}
+	var runners sync.WaitGroup
+	for index := range s.servers {
+		runners.Go(func() {
+			for s.barrier.now < plan.Duration+drainTime && s.err == nil {
+				s.servers[index].runUntil(s.barrier.now + window)
+				windowEnd.wait(finishWindow)
+			}
+		})
+	}
+	runners.Wait()
 	if s.err != nil {
 		return nil, s.err
 	}
 	return s.buildReport(), nil
 }
 
-func (s *simulation) runWindow(runners *runners) {
+func (s *simulation) runBarrier() {
 	end := s.barrier.now + window
-	runners.runUntil(end)
 	for _, p := range s.partitions {
 		for _, callback := range p.deferred {
 			s.barrier.scheduleAt(0, callback)
