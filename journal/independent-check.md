@@ -51,7 +51,7 @@ No run showed a lost segment, a changed entry, an older playlist or a source lat
 | --- | --- | --- |
 | A listed segment got 404 for an instant after a restart (3 reads). | The first heartbeat committed before the watch delivered the servers. The view had a quorum and no server, so "everyone denies it" held. | A view has a quorum only once it has this process's record. |
 | A banned channel was served up to 4.6 s after the ban (26 reads). | A server that is cut off, or has just woken up, trusted its mirror of the registry. | The mirror is confirmed every 400 ms, and a lookup waits if that is over 2 s ago. |
-| A live broadcast was replaced by one that its publisher had given up (2 runs of 2). | Its first segment had waited in a paused server's socket, and got a fresh revision after the pause. The previous fix made that more likely. | No broadcast starts for 2 s after an outage. A pause of under 2.5 s is not covered. |
+| A live broadcast was replaced by one that its publisher had given up (2 runs of 2). | Its first segment had waited in a paused server's socket, and got a fresh revision after the pause. The previous fix made that more likely. | No broadcast starts for 2 s after an outage. That failed once more, probably because the pause began during the admission call to the owner (8 attempts did not reproduce it), so the check now follows that call. A pause of under 2.5 s is not covered. |
 | The first of 40 replaced broadcasts could start again. | A channel remembered 32 names. | Another review raised that to 1,024 at the same time; the manual states the bound. |
 | A client without a token could hold a connection for ever. | No deadline for a request body, nor for writing a response. The etcd client port waited for a handshake for over 45 s. | Deadlines of 30 s, 1 minute and 10 s. |
 | Connections above the limit hung instead of being refused. The etcd ports had no limit. | The listener stopped accepting. | It closes them. |

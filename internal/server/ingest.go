@@ -33,13 +33,21 @@ func (s *server) buildIngest() (err error) {
 	return err
 }
 
-// admitBroadcast never refuses a live channel for overload, so that a publisher can always reconnect.
+// admitBroadcast checks for an outage last, because the call to the owner can span one. From then on
+// the revision in the first segment's key keeps it from replacing a later broadcast.
 func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
+	err := s.checkCapacity(ctx, target, isStream, segmentSize)
+	if err == nil && s.membership.IsInOrAfterOutage(staleRequestDuration) {
+		return errors.New("server has been cut off or paused, and starts no broadcast yet")
+	}
+	return err
+}
+
+// checkCapacity never refuses a live channel for overload, so that a publisher can always reconnect.
+func (s *server) checkCapacity(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
 	switch {
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
-	case s.membership.IsInOrAfterOutage(staleRequestDuration):
-		return errors.New("server has been cut off or paused, and starts no broadcast yet")
 	case isStream && s.drain.isActive():
 		return errDraining
 	case s.registry.IsLive(target.ID):

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -211,18 +212,37 @@ func TestAPIReplacedBroadcastStaysReplaced(t *testing.T) {
 
 // The start of a broadcast that waited in a paused server must not replace a later broadcast.
 func TestAPIAbandonedBroadcastReplacesNothing(t *testing.T) {
+	// Requests in quick succession meet the pause at different steps, from waiting in the socket to the commit.
+	const countBeforePause, countAfterPause = 16, 4
 	c := startCluster(t)
-	key := c.createChannel(t, "a")
-	connection := c.dial(t, c.servers[2].Config.Listen.HTTP, true, "GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
-	require.Equal(t, http.StatusOK, readResponse(connection).status)
-	require.NoError(t, c.servers[2].Pause())
-	_, err := io.WriteString(connection, formatHeader("PUT /v1/ingest/a/old/0"+opaqueQuery, key, 1)+"x")
-	require.NoError(t, err)
+	var keys []string
+	var connections []net.Conn
+	for index := range countBeforePause + countAfterPause {
+		keys = append(keys, c.createChannel(t, fmt.Sprint("c", index)))
+		connections = append(connections, c.dial(t, c.servers[2].Config.Listen.HTTP, true, "GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n"))
+		require.Equal(t, http.StatusOK, readResponse(connections[index]).status)
+	}
+	for index, connection := range connections {
+		if index == countBeforePause {
+			require.NoError(t, c.servers[2].Pause())
+		}
+		_, err := io.WriteString(connection, formatHeader(fmt.Sprintf("PUT /v1/ingest/c%d/old/0%s", index, opaqueQuery), keys[index], 1)+"x")
+		require.NoError(t, err)
+	}
 	time.Sleep(4 * time.Second)
-	waitUntil(t, 10*time.Second, "the later broadcast starts", func() bool { return isSuccess(c.putSegment(0, key, "a/new/0", "y").status) })
+	for index, key := range keys {
+		waitUntil(t, 10*time.Second, "the later broadcast starts", func() bool {
+			return isSuccess(c.putSegment(0, key, fmt.Sprintf("c%d/new/0", index), "y").status)
+		})
+	}
 	require.NoError(t, c.servers[2].Resume())
-	assert.Contains(t, []int{410, 503}, readResponse(connection).status)
-	assert.Equal(t, http.StatusCreated, c.putSegment(0, key, "a/new/1", "z").status)
+	for index, connection := range connections {
+		status := readResponse(connection).status
+		if index >= countBeforePause {
+			assert.Contains(t, []int{410, 503}, status)
+		}
+		assert.Equal(t, http.StatusCreated, c.putSegment(0, keys[index], fmt.Sprintf("c%d/new/1", index), "z").status, "channel %d", index)
+	}
 }
 
 // Without a quorum every answer is a clear error or right, and the cluster recovers by itself.
