@@ -36,7 +36,10 @@ func (r *rendezvous) wait(exclusive func()) {
 	}
 	// Spinning would delay a party that has no processor.
 	if r.partyCount <= int64(runtime.GOMAXPROCS(0)) {
-		for start := time.Now(); r.round.Load() == round && time.Since(start) < maxSpinTime; {
+		for start := time.Now(); time.Since(start) < maxSpinTime; {
+			if r.round.Load() != round {
+				return
+			}
 		}
 	}
 	r.released.L.Lock()

@@ -16,8 +16,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoder"
 )
 
-// idleRoundsPerCall is about 15 ms of computation, which makes the cost of a call negligible.
-const idleRoundsPerCall = 8 * roundsPerCheck
+// idleRoundsPerCall is about 120 ms of computation. Each call wakes several threads, which is slow in
+// a virtual machine.
+const idleRoundsPerCall = 64 * roundsPerCheck
 
 // IdleProcess computes at idle CPU priority in a child process. Idle threads within the worker would
 // not do: the garbage collector waits for every running thread, so a busy host would delay heartbeats.
