@@ -111,7 +111,8 @@ func (w *responseWriter) sendHeader(body []byte) {
 			}
 		}
 	}
-	if *buffer = append(output, "\r\n\r\n"...); len(body) <= maxJoinedSize {
+	output = append(output, "\r\n\r\n"...)
+	if *buffer = output; len(body) <= maxJoinedSize {
 		*buffer = append(*buffer, body...)
 		w.send(*buffer, len(body))
 	} else {

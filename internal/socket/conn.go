@@ -94,7 +94,7 @@ func (c *Conn) Read(buffer []byte) (count int, err error) {
 // returned, on a connection that has never read ahead.
 func (c *Conn) Unread(data []byte) {
 	c.input = stagingBuffers.Get().(*[stagingSize]byte)
-	c.unread = append(c.input[:0], data...)
+	c.unread = c.input[:copy(c.input[:], data)]
 }
 
 func (c *Conn) readSocket(buffer []byte) (int, error) {
