@@ -15,6 +15,9 @@ import (
 
 const (
 	readTimeout = 3 * time.Second
+	// searchDelay is how long slow holders have before all other servers are asked. A search sends a
+	// request per server, and finds a copy only after a repair.
+	searchDelay = time.Second
 	// maxSearches bounds the reads that ask servers other than the holders, as invented refs do.
 	maxSearches = 64
 )
@@ -125,14 +128,14 @@ func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
 	if !set.view.HasQuorum {
 		failures = append(failures, errors.New("the list of servers may be outdated"))
 	}
-	hedgeDelay, deadline := getHedgeDelay(ref.Size), monotonic.Now()+readTimeout
+	hedgeDelay, start := r.hedging.getDelay(ref.Size), monotonic.Now()
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for isHedge := false; ; {
 		var next []*target
 		if len(holders) > 0 {
 			next, holders = holders[:1], holders[1:]
-		} else if len(others) > 0 {
+		} else if len(others) > 0 && (pendingCount == 0 || monotonic.Now()-start >= searchDelay) {
 			select {
 			case r.searchSlots <- struct{}{}:
 				defer func() { <-r.searchSlots }()
@@ -148,7 +151,7 @@ func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
 		if pendingCount += len(next); isHedge {
 			r.hedgeCount.Add(int64(len(next)))
 		}
-		if pendingCount > 0 && monotonic.Now() > deadline {
+		if pendingCount > 0 && monotonic.Now()-start > readTimeout {
 			failures = append(failures, fmt.Errorf("timeout after %v", readTimeout))
 			break
 		} else if pendingCount == 0 {

@@ -194,7 +194,7 @@ func (p *repairer) copyObject(ctx context.Context, ref object.Ref, t *target) er
 				p.copyCount.Add(1)
 			}
 			return err
-		case <-time.After(getHedgeDelay(ref.Size)):
+		case <-time.After(t.replica.hedging.getDelay(ref.Size)):
 			t.markSuspect()
 		case <-timeout:
 			return fmt.Errorf("server %s: timeout after %v", t.Name, writeTimeout)

@@ -86,6 +86,7 @@ type Replica struct {
 	// suspectHedges limits hedges to servers that are slow themselves, which under overload are all.
 	suspectHedges *rate.Limiter
 	hedgeCount    atomic.Int64
+	hedging       hedgePolicy
 
 	replicationCount, replicationTime atomic.Int64
 }

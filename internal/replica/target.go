@@ -19,11 +19,6 @@ import (
 // probeInterval is the least time between two probes of a suspect server.
 const probeInterval = 250 * time.Millisecond
 
-// getHedgeDelay returns how long a healthy server may take for an object: 100 ms plus 10 ms per MB.
-func getHedgeDelay(size int) time.Duration {
-	return 100*time.Millisecond + time.Duration(size)*10*time.Nanosecond
-}
-
 // health remembers whether a server has been slow or failing. A server stays suspect until it
 // completes a put in time, and is avoided meanwhile, so only the first few writes wait for it.
 type health struct {
@@ -67,7 +62,7 @@ func (h *health) beginPut() (start time.Duration) {
 	return monotonic.Now()
 }
 
-func (h *health) endPut(start time.Duration, size int, err error) {
+func (h *health) endPut(start, hedgeDelay time.Duration, err error) {
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		h.markSuspect()
 	}
@@ -75,7 +70,7 @@ func (h *health) endPut(start time.Duration, size int, err error) {
 	defer h.mutex.Unlock()
 	if h.putsInFlight--; err == nil {
 		h.succeededAt = monotonic.Now()
-		h.suspect = h.suspect && (start < h.suspectedAt || h.succeededAt > start+getHedgeDelay(size))
+		h.suspect = h.suspect && (start < h.suspectedAt || h.succeededAt > start+hedgeDelay)
 	}
 }
 
@@ -94,7 +89,10 @@ func (t *target) startPut(ref object.Ref, content *buffer.Buffer, done func(erro
 		if errors.Is(err, store.ErrExpired) {
 			err = ErrNotFound
 		}
-		t.endPut(start, ref.Size, err)
+		t.endPut(start, t.replica.hedging.getDelay(ref.Size), err)
+		if err == nil {
+			t.replica.hedging.observePut(ref.Size, monotonic.Now()-start)
+		}
 		done(err)
 	}
 	if t.client == nil {

@@ -88,7 +88,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	w.outcomes = make(chan putOutcome, len(w.set.targets))
 	w.startPuts(nil)
 	w.sendProbes()
-	hedgeDelay, deadline := getHedgeDelay(w.ref.Size), monotonic.Now()+writeTimeout
+	hedgeDelay, deadline := r.hedging.getDelay(w.ref.Size), monotonic.Now()+writeTimeout
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for len(w.durable) < copyCount {

@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minHedgeDelay = 100 * time.Millisecond
+	maxHedgeDelay = 500 * time.Millisecond
+	timePerByte   = 10 * time.Nanosecond
+	// latencyFactor times the mean latency is slow. Each put moves the mean by 1/latencyWindow.
+	latencyFactor, latencyWindow = 4, 256
+)
+
+// hedgePolicy decides how long a healthy server may take. The delay follows the latency of all
+// servers together: when all are slow, a hedge finds no faster one and adds to the cause.
+type hedgePolicy struct{ meanLatency atomic.Int64 }
+
+func (p *hedgePolicy) getDelay(size int) time.Duration {
+	return min(max(latencyFactor*time.Duration(p.meanLatency.Load()), minHedgeDelay), maxHedgeDelay) + time.Duration(size)*timePerByte
+}
+
+// observePut counts a slow put as only half a delay, so that one slow server has little effect. It
+// may lose a concurrent sample, which is harmless in a mean.
+func (p *hedgePolicy) observePut(size int, duration time.Duration) {
+	latency, mean := min(max(0, duration-time.Duration(size)*timePerByte), p.getDelay(0)/2), p.meanLatency.Load()
+	p.meanLatency.Store(mean + (int64(latency)-mean)/latencyWindow)
+}

@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHedgeDelayFollowsAllServersButNotOne(t *testing.T) {
+	var p hedgePolicy
+	observe := func(latencies ...time.Duration) time.Duration {
+		for index := range 20 * latencyWindow {
+			p.observePut(0, latencies[index%len(latencies)])
+		}
+		return p.getDelay(0)
+	}
+	require.InEpsilon(t, 320*time.Millisecond, observe(80*time.Millisecond), 0.01)
+	require.Equal(t, maxHedgeDelay, observe(time.Second))
+	require.Equal(t, minHedgeDelay, observe(5*time.Millisecond, 5*time.Millisecond, 3*time.Second))
+}
