@@ -4,13 +4,14 @@ package batch
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Group runs one operation at a time for all the keys that are waiting. A request joins only an
 // operation that has not begun, so its answer reflects a state no older than the request.
 type Group[Key comparable, Value any] struct {
-	minInterval time.Duration
+	minInterval atomic.Int64 // A time.Duration.
 	run         func(keys []Key) ([]Value, error)
 
 	mutex     sync.Mutex
@@ -29,7 +30,14 @@ type operation[Key comparable, Value any] struct {
 // NewGroup returns a group whose operations begin at least minInterval apart. run returns one value
 // per key, and must have its own timeout.
 func NewGroup[Key comparable, Value any](minInterval time.Duration, run func(keys []Key) ([]Value, error)) *Group[Key, Value] {
-	return &Group[Key, Value]{minInterval: minInterval, run: run}
+	g := &Group[Key, Value]{run: run}
+	g.SetMinInterval(minInterval)
+	return g
+}
+
+// SetMinInterval changes the least time between the beginnings of two operations.
+func (g *Group[Key, Value]) SetMinInterval(minInterval time.Duration) {
+	g.minInterval.Store(int64(minInterval))
 }
 
 // Do returns the key's value from the next operation.
@@ -73,6 +81,6 @@ func (g *Group[Key, Value]) runOperations() {
 		startTime := time.Now()
 		current.values, current.err = g.run(current.keys)
 		close(current.done)
-		time.Sleep(g.minInterval - time.Since(startTime))
+		time.Sleep(time.Duration(g.minInterval.Load()) - time.Since(startTime))
 	}
 }

@@ -22,6 +22,7 @@ type Config struct {
 	Version         int           `yaml:"version"`
 	Name            string        `yaml:"name"`
 	Zone            string        `yaml:"zone"`
+	MetadataOnly    bool          `yaml:"metadata_only"`
 	DataDirectory   string        `yaml:"data_directory"`
 	ClusterID       string        `yaml:"cluster_id"`
 	ShardCount      int           `yaml:"shard_count"`

@@ -9,6 +9,8 @@ version: 1
 name: ""
 # Failure domain, such as a rack. The two copies of a segment go to different zones.
 zone: ""
+# If true, this server runs only its etcd member, and clients must not be sent to it.
+metadata_only: false
 # Holds the segments and the etcd member. One directory per server.
 data_directory: data
 

@@ -46,6 +46,8 @@ type Options struct {
 	// InitialAdminToken and InitialJoinToken (for DefaultPool) are optional. Each is added unless the
 	// registry has seen it before, so a revoked one stays revoked.
 	InitialAdminToken, InitialJoinToken string
+	// CountServers, if set, returns the number of servers that share the rate of status writes.
+	CountServers func() int
 }
 
 // Registry is one server's access to the registry. It is safe for concurrent use while Run runs.

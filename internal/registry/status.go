@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// One server writes at most maxFlushKeyCount status keys per statusFlushInterval.
-	statusFlushInterval = 500 * time.Millisecond
-	maxFlushKeyCount    = 100
+	// All servers together write at most clusterFlushKeyCount status keys per statusFlushInterval, and
+	// one at most maxFlushKeyCount. Statuses change most in a failover, when the store has the least room.
+	statusFlushInterval  = 500 * time.Millisecond
+	maxFlushKeyCount     = 100
+	clusterFlushKeyCount = 300
 	// inputRefreshInterval is the shortest interval between writes that only change measurements.
 	inputRefreshInterval = time.Minute
 	// inputIdleTimeout makes a server write a status again if the publisher may have been elsewhere.
@@ -86,13 +88,13 @@ func (r *Registry) RecordDisconnect(id channel.ID, reason string) {
 	r.statuses.enqueueLocked(getDisconnectKey(id), channel.Disconnect{Time: time.Now().UTC(), Reason: fmt.Sprintf("%.300s", reason)})
 }
 
-func (s *statusRecorder) takeBatch() map[string]any {
+func (s *statusRecorder) takeBatch(maxCount int) map[string]any {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	idleLimit := time.Now().Add(-inputIdleTimeout)
 	maps.DeleteFunc(s.inputs, func(_ channel.ID, input *recordedInput) bool { return input.seenAt.Before(idleLimit) })
 	batch := map[string]any{}
-	for _, key := range s.queue[:min(len(s.queue), maxFlushKeyCount)] {
+	for _, key := range s.queue[:min(len(s.queue), maxCount)] {
 		batch[key] = s.pending[key]
 		delete(s.pending, key)
 	}
@@ -101,7 +103,11 @@ func (s *statusRecorder) takeBatch() map[string]any {
 }
 
 func (r *Registry) flushStatuses(ctx context.Context) {
-	batch := r.statuses.takeBatch()
+	maxCount := maxFlushKeyCount
+	if countServers := r.options.CountServers; countServers != nil {
+		maxCount = min(maxCount, 1+clusterFlushKeyCount/max(1, countServers()))
+	}
+	batch := r.statuses.takeBatch(maxCount)
 	var transaction kv.Transaction
 	for key, status := range batch {
 		if value, err := json.Marshal(status); err == nil {

@@ -77,6 +77,10 @@ func (s *server) buildMetadata() (err error) {
 	}
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, InitialAdminToken: s.secrets.AdminToken, InitialJoinToken: s.secrets.JoinToken,
+		CountServers: func() int {
+			view, _ := s.membership.GetView()
+			return len(view.Servers)
+		},
 	})
 	return err
 }

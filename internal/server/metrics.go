@@ -13,7 +13,7 @@ func (s *server) registerMetrics() error {
 		promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
 	addGauge("sparecast_has_quorum", "1 while this server reaches a majority of the etcd members.", func() float64 {
-		if view, _ := s.membership.GetView(); view.HasQuorum {
+		if view, _ := s.membership.GetView(); view.HasQuorum || s.config.MetadataOnly && s.metadata.IsReady() {
 			return 1
 		}
 		return 0

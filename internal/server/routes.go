@@ -107,6 +107,8 @@ func (s *server) registerProbes(router httpapi.Router) {
 func (s *server) checkReadiness() error {
 	view, _ := s.membership.GetView()
 	switch {
+	case s.config.MetadataOnly && s.metadata.IsReady():
+		return nil
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
 	case s.drain.isActive() || view.GetSelf().Draining:

@@ -104,6 +104,10 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.checkClusterSettings(ctx); err != nil {
 		return err
 	}
+	if s.config.MetadataOnly { // Without a registration it gets no work, and its routes answer 503.
+		s.logger.Info("server started with only its etcd member")
+		return nil
+	}
 	s.runTask(s.registry.Run)
 	if err := s.registry.WaitUntilLoaded(ctx); err != nil {
 		return fmt.Errorf("load the registry: %w", err)

@@ -14,7 +14,9 @@ import (
 const (
 	// minConfirmationInterval bounds the load that viewers put on the store, whatever their number.
 	minConfirmationInterval = 4 * time.Millisecond
-	confirmationTimeout     = 2 * time.Second
+	// clusterConfirmationInterval does the same for all servers together.
+	clusterConfirmationInterval = time.Millisecond
+	confirmationTimeout         = 2 * time.Second
 	// maxSequenceLead is how far past its last entry a client may ask a playlist to advance.
 	maxSequenceLead = 2
 )
@@ -56,6 +58,8 @@ func (m *Manager) Confirm(ctx context.Context) (Confirmation, error) {
 }
 
 func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
+	view, _ := m.options.Membership.GetView()
+	m.confirmations.SetMinInterval(max(minConfirmationInterval, time.Duration(len(view.Servers))*clusterConfirmationInterval))
 	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
 	defer cancel()
 	version, _, err := m.options.Store.Get(ctx, ownerVersionKey)

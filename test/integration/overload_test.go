@@ -39,3 +39,18 @@ func TestOverloadRefusesLowPriorityButNoReconnect(t *testing.T) {
 		require.Equal(t, http.StatusCreated, reconnect.status, reconnect.body)
 	}
 }
+
+func TestMetadataOnlyServerVotesButGetsNoWork(t *testing.T) {
+	t.Parallel()
+	const name = "server-3"
+	c := startCluster(t, localcluster.Options{}, func(configuration *config.Config) { configuration.MetadataOnly = configuration.Name == name })
+	servers := c.getStatus().Servers
+	require.Len(t, servers, 2)
+	require.NotContains(t, []string{servers[0].Name, servers[1].Name}, name)
+
+	c.GetServers()[1].Kill()
+	c.waitUntil("the remaining server owns every shard", func() bool {
+		status, err := c.Admin.GetStatus(t.Context())
+		return err == nil && status.HasQuorum && status.Servers[0].ShardCount == status.ShardCount
+	})
+}
