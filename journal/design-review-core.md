@@ -33,6 +33,13 @@ No defect was found in these.
 | `SO_RCVLOWAT` | It stays below the bytes that the peer has yet to send, less what the layers above can buffer. |
 | `http1` | It takes only complete requests without a body; anything ambiguous goes to net/http. |
 
+## The race detector crashed in the shard tests
+
+2 of 5 runs with `-race` died inside ThreadSanitizer (one fault in its stack depot, one failed `CHECK`), with no race
+reported. In Go 1.26.8, `runtime/time.go` runs every timer of a synctest bubble under the bubble's one race context, and
+`maybeRunChan` does so on whichever thread selects on an expired ticker. That is the likely cause; golang/go#78156 is a
+similar report. With one processor 6 of 6 runs passed, in about 60 s instead of 40, so race builds of that package use one.
+
 ## Structure
 
 - Eleven copies of a non-blocking send became `notify.Send`; two ticker loops and one more written inline became
