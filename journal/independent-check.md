@@ -61,6 +61,9 @@ No run showed a lost segment, a changed entry, an older playlist or a source lat
 | **Open:** 11.2 s between two appends (37 times in one run). | Workers were lost while shards were being rebalanced. A new owner does not know when the previous entry was listed, and applies only the first deadline limit. | The manual now says so. Storing each entry's revision would fix it. |
 | **Open:** with 3 workers and jobs of 3 to 100 ms, the cut line moved across most channels about every second. | Not diagnosed. | None. |
 
+The last run (commit 3183759, seed 2, 329 s) passed every test: 8,290 source segments, 264,921 playlists and 104,171 segment
+reads, and 81 bans. The slowest source was listed after 2.6 s through a single failure, and after 3.0 s through the crash of all servers.
+
 ## Rules that were wrong
 
 Three rules were stricter than the promise, and were changed after they had failed.
