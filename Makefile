@@ -1,4 +1,4 @@
-.PHONY: build demo test test-faults-short test-faults test-players test-dashboard test-install audit update-hls lint smoke bench-peers install install-files dist clean
+.PHONY: build demo test test-race test-faults-short test-faults test-players test-dashboard test-install audit update-hls lint smoke bench-peers install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -98,3 +98,7 @@ dist: build
 
 clean:
 	rm -rf bin dist
+
+# Needs a C compiler. The simulator is left out, because it takes too long.
+test-race:
+	go test -race $$(go list ./internal/... | grep -v /sim$$)

@@ -41,3 +41,9 @@ The old owner keeps its running jobs, whose results are routed to the new one.
 
 `TestFaultAtEveryStep` fails each store call of a run with a takeover in twelve ways, and `TestRandomFaults` mixes partitions, lagging watches, drains, restarts
 and elections. Both run in virtual time. Their first run found no protocol fault, but an assertion showed that no run ever reached a snapshot, so the threshold went from 16 KiB to 4 KiB.
+
+## Snapshots in parts
+
+A snapshot was first one value. Review showed that a shard whose state passed the 16 MiB limit of a commit would retry it for ever, and stall every shard of its server.
+Skipping such a snapshot would only have let the log grow without bound. Now each batch carries at most 128 channels, and a replay skips a channel's records until its part arrives.
+The trigger became a count of batches at the same time, since the size of the last snapshot is no longer in one place.

@@ -19,7 +19,6 @@ data_directory: data
 # Identifies the cluster. Required.
 cluster_id: ""
 # Channels are spread over this many shards. It cannot change after the first start.
-# Plan for at most 2,000 live channels per shard: a shard's state must fit into one 16 MiB commit.
 shard_count: 64
 
 encoder:

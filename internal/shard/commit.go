@@ -19,7 +19,7 @@ func (m *Manager) runCommits(ctx context.Context) {
 	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
 		sentAt := m.options.Now()
 		var proposals []*proposal
-		allowsSnapshot := true // One per transaction keeps its size, and so everyone's latency, bounded.
+		allowsSnapshot := true // One part per transaction keeps its size, and so everyone's latency, bounded.
 		for _, s := range m.listShards() {
 			if p, isSnapshot := m.propose(s, sentAt, allowsSnapshot); p != nil {
 				proposals, allowsSnapshot = append(proposals, p), allowsSnapshot && !isSnapshot

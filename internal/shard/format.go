@@ -70,8 +70,8 @@ func (h *headRecord) CodeFields(c *wire.Codec) {
 
 // logBatch is one position of a shard's log.
 type logBatch struct {
-	// channels are added before the records are applied: all of them in a snapshot, which replaces
-	// the earlier positions, and otherwise the new ones.
+	// channels are added before the records are applied: the new ones, and a part of
+	// a snapshot.
 	channels []*channelState
 	records  []playlist.Record
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -16,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/wire"
 )
 
 var sourceQuery = Query{Channel: 1, Rendition: playlist.SourceIndex}
@@ -241,5 +244,54 @@ func TestBlockingReadOfAnEmptyPlaylistWaitsInALaterBroadcast(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, text, "#EXT-X-MEDIA-SEQUENCE:1\n")
 		require.Contains(t, text, "#EXTINF")
+	})
+}
+
+func TestSuccessorReadsASnapshotInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const channelCount = 3 * maxSnapshotPart * testShardCount
+		c := startTestCluster(t, channelCount, nil)
+		owner := c.getServer(c.findOwner())
+		var ids []channel.ID
+		for id := channel.ID(1); id <= channelCount; id += testShardCount {
+			ids = append(ids, id)
+		}
+		// The uploads are spread out, so that every batch of the snapshot also has records.
+		var group sync.WaitGroup
+		for position, id := range ids {
+			group.Go(func() {
+				time.Sleep(time.Duration(position) * 10 * time.Millisecond)
+				for index := range int64(7) {
+					_, err := owner.AppendSource(t.Context(), c.newSource(id, index))
+					assert.NoError(t, err)
+					time.Sleep(4 * time.Second)
+				}
+			})
+		}
+		group.Wait()
+		time.Sleep(8 * time.Second)
+		entries, _, err := c.store.NewClient().List(t.Context(), formatLogPrefix(1))
+		require.NoError(t, err)
+		first := logBatch{settings: &owner.options.Settings}
+		require.NoError(t, wire.Decode(entries[0].Value, formatVersion, &first))
+		require.Len(t, first.channels, maxSnapshotPart)
+
+		readAll := func() (texts []string) {
+			confirmation, err := c.getServer(c.findOwner()).Confirm(t.Context())
+			require.NoError(t, err)
+			for _, id := range ids {
+				text, err := confirmation.ReadPlaylist(t.Context(), Query{Channel: id}, -1)
+				require.NoError(t, err)
+				texts = append(texts, string(text))
+			}
+			return texts
+		}
+		expected := readAll()
+		owner.stop()
+		time.Sleep(2 * time.Second)
+		// The successor may slide the window, so only the newest entries are compared.
+		for index, text := range readAll() {
+			require.Equal(t, expected[index][len(expected[index])-600:], text[len(text)-600:])
+		}
 	})
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -61,13 +60,12 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 		logged := logBatch{channels: created, records: p.records}
 		position := s.head.nextPosition
 		if isSnapshot = allowsSnapshot && s.needsSnapshot(); isSnapshot {
-			logged.channels = slices.Collect(maps.Values(s.channels))
-			p.transaction.Deletes = append(p.transaction.Deletes, kv.Range{Start: formatLogKey(s.index, 0), End: formatLogKey(s.index, position)})
+			part, obsolete := s.proposeSnapshotPart()
+			logged.channels, p.transaction.Deletes = append(logged.channels, part...), obsolete
 		}
 		value := wire.Append(make([]byte, 0, 128*len(p.records)), formatVersion, &logged)
 		p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: formatLogKey(s.index, position), Value: value})
 		m.proposeEvents(p)
-		s.countBatch(len(value), isSnapshot)
 		s.head.nextPosition++
 	}
 	p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: formatKey(headPrefix, s.index), Value: wire.Append(nil, formatVersion, &s.head)})

@@ -7,10 +7,8 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/job"
-	"github.com/pocket-arena/sparecast/internal/kv"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/playlist"
-	"github.com/pocket-arena/sparecast/internal/wire"
 )
 
 // shard is the state of one shard during one epoch.
@@ -28,10 +26,10 @@ type shard struct {
 	head         headRecord // Includes the batch in flight.
 	headRevision int64
 	// commitSentAt precedes the newest applied transaction, so the epoch was current after that instant.
-	commitSentAt time.Duration
-	nextFloorAt  time.Duration
-	// snapshotSize is the size of the newest snapshot; logSize and logLength count the batches since.
-	snapshotSize, logSize, logLength int
+	commitSentAt  time.Duration
+	nextFloorAt   time.Duration
+	firstPosition int64             // Of the log.
+	snapshot      *snapshotProgress // Nil between snapshots.
 }
 
 type channelState struct {
@@ -88,44 +86,6 @@ func (s *shard) applyRecord(record *playlist.Record, commit playlist.Commit) err
 	}
 	state.notifyWaiters(record)
 	return nil
-}
-
-// replayLog rebuilds the channels from a shard's log, whose first batch is a snapshot.
-func (s *shard) replayLog(entries []kv.Entry, settings *playlist.Settings) error {
-	firstPosition := s.head.nextPosition - int64(len(entries))
-	for index, entry := range entries {
-		if expectedKey := formatLogKey(s.index, firstPosition+int64(index)); entry.Key != expectedKey {
-			return fmt.Errorf("log has key %q, expected %q", entry.Key, expectedKey)
-		}
-		logged := logBatch{settings: settings}
-		if err := wire.Decode(entry.Value, formatVersion, &logged); err != nil {
-			return fmt.Errorf("key %q: %w", entry.Key, err)
-		}
-		for _, state := range logged.channels {
-			s.channels[state.id] = state
-		}
-		for index := range logged.records {
-			if err := s.applyRecord(&logged.records[index], playlist.Commit{Revision: entry.Revision}); err != nil {
-				return fmt.Errorf("key %q: %w", entry.Key, err)
-			}
-		}
-		s.countBatch(len(entry.Value), index == 0)
-	}
-	return nil
-}
-
-func (s *shard) countBatch(size int, isSnapshot bool) {
-	if isSnapshot {
-		s.snapshotSize, s.logSize, s.logLength = size, 0, 0
-	} else {
-		s.logSize, s.logLength = s.logSize+size, s.logLength+1
-	}
-}
-
-// needsSnapshot bounds both the time of a takeover and the share of the writes that are snapshots.
-func (s *shard) needsSnapshot() bool {
-	const minLogSize, maxLogLength = 4 << 10, 400
-	return s.logSize > minLogSize+2*s.snapshotSize || s.logLength >= maxLogLength
 }
 
 func (s *shard) addJobs(dispatcher Dispatcher, jobs []job.Job) {
