@@ -74,7 +74,7 @@ Affinity costs a few misses and saves a third of the source bytes, which owned s
   Giving up after 2 s gave 0.00003 (scale 0.3).
 - **The first real run** had a 160p30 p99 of 3,151 ms against 332 ms in the simulator, and three gaps. The
   worker gave its slot to whichever job saw the shared source first. It now encodes in order of assignment.
-- **Grace periods go unused.** `ci-runners` reaches 0.93, with about 8% of its capacity in workers that have given notice.
+- **Grace periods went unused,** which kept `ci-runners` at 0.93; `shedding.md` has the fix.
 
 ## Simulator speed
 
@@ -84,4 +84,9 @@ updates gave 25 s. Running each server with its workers and channels in parallel
 25 ms of virtual time, gave 17 s and kept the result deterministic. These were single runs under varying load;
 three later ones took 18.8 to 20.3 s at a load average of 50. A locked thread per server then took a 110 s run from
 6.1, 6.8 and 6.2 s to 6.7, 5.2 and 5.6 s (alternating), and the full run takes 13.6 to 14.2 s at a load average of 20.
-The goal is 12 s; an idle machine was not measured.
+The goal is 12 s.
+
+An idle 4 vCPU VM was no faster: 15.2, 16.8 and 21.5 s, with 29 to 37 s of user time on three threads. They slept at each of
+10,000 barriers, and waking a virtual processor is slow. Spinning for up to 2 ms gave 12.5 s, and a window of 50 ms 11.7 s
+(9.3 s on 8 vCPUs). On the shared VM, an 80 s run went from 6.7 and 7.9 s to 3.2 and 3.4 s (alternating). Loading each step's members
+ahead (12.9 s against 12.5) and a longer event ring (3.5 and 3.4 s) gained nothing.

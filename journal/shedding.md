@@ -54,3 +54,36 @@ The last three changes:
   wait while capacity changes quickly, and a swing counts only below the demand.
 
 Most of the remaining loss in `preempt-most` is the work that was running on the lost workers.
+
+## What real servers showed
+
+`bench` at full counts and payload scale 0.005, on three server VMs and two load VMs (AMD EPYC), one run each.
+With 6 vCPUs per server, `steady`, `preempt-most`, `lease-storm`, `decline` and `zombies` passed at once. Two runs failed.
+
+**`preempt-800` had 0.878 / 0.0051** on servers of 5 vCPUs. One of them was saturated, and had 23,874 of the 25,973
+jobs abandoned in three runs. The cluster-wide feedback shed on all servers, down to 0.75 of the demand with 0.93 available, and that server
+still missed. `--set model.server_slowdown=40` gave similar misses in the simulator: 0.952 / 0.0057 / 0.19. A server that misses more
+than the others now gets more workers: 0.968 / 0.0016 / 0.09. Driving this by jobs that were never started changed
+nothing, because most late jobs had been started. The run was not repeated on servers that small.
+
+**`noisy-capacity` had 0.175 transitions per minute.** Most transitions are misses, two for each. With modelled delays raised to
+60 ms, the simulator was swept; the wait after which a lower rendition takes any worker mattered most:
+
+| `priority_wait` | `noisy-capacity` | `lease-storm` | `preempt-most` |
+| --- | --- | --- | --- |
+| 300 ms | 0.947 / 0.0024 / 0.13 | 0.970 / 0.0042 / 0.16 | 0.950 / 0.0116 / 0.31 |
+| 1 s | 0.958 / 0.0023 / 0.12 | 0.972 / 0.0039 / 0.16 | 0.950 / 0.0115 / 0.31 |
+| 1.5 s (chosen) | 0.964 / 0.0021 / 0.11 | 0.970 / 0.0035 / 0.16 | 0.950 / 0.0111 / 0.31 |
+| 2.5 s | 0.967 / 0.0021 / 0.11 | 0.968 / 0.0038 / 0.16 | 0.950 / 0.0106 / 0.32 |
+
+In a dip every job waits 300 ms, so the speed tiers had stopped applying just when they mattered. `bench` went from 0.944
+and 0.946 to 0.969 and 0.968. The longer wait raised the inversions of `upload-bursts` from 0 to 0.0044, until a queue
+that holds two segments of one channel stopped waiting.
+
+Also:
+
+- A real result is credited after its commit, which took up to 500 ms, while the deadline ends before it. That wait was learned as
+  upload time. The simulator never had this error.
+- Filling grace periods took `ci-runners` from 0.931 to 0.966 in the simulator, and from 0.935 to 0.967 in `bench`, with no miss.
+- `capacity_share` can exceed 1 because pixels are attributed to the second in which their source was saved. Segments
+  saved just before a loss of demand, or the end of the interval, use capacity after it.

@@ -12,6 +12,9 @@ const (
 	maxSkipCount = 16
 	// probeSlowdown is how much slower than typical an unmeasured worker is allowed to turn out.
 	probeSlowdown = 2
+	// With fewer than fullWaitWorkerCount workers, PriorityWait shrinks in proportion: the next free
+	// slot after it may be seconds away.
+	fullWaitWorkerCount = 32
 )
 
 // matchJobs assigns waiting jobs to available workers. Within a rendition the earliest deadline goes
@@ -22,11 +25,12 @@ const (
 //  2. Each rendition takes workers of its own speed tier or above, highest first.
 //  3. The remaining jobs take any worker, lowest first.
 func (s *Scheduler) matchJobs() {
+	priorityWait := s.tuning.PriorityWait * time.Duration(min(len(s.workers), fullWaitWorkerCount)) / fullWaitWorkerCount
 	s.matchQueue(&s.queues[0], probeBucket, 0)
 	for rendition := 1; rendition < len(s.queues); rendition++ {
 		s.matchAffinity(&s.queues[rendition])
 		if s.hasHigherJobs(rendition) {
-			s.matchQueue(&s.queues[rendition], probeBucket, s.tuning.PriorityWait)
+			s.matchQueue(&s.queues[rendition], probeBucket, priorityWait)
 		}
 	}
 	for rendition := len(s.queues) - 1; rendition > 0 && s.tuning.SpeedTiers; rendition-- {

@@ -17,6 +17,10 @@ const (
 	startupHold = 2 * ReportInterval
 	// failoverHold is how long the line stays while a failed server's workers and shards move.
 	failoverHold = 4 * time.Second
+	// A shed that removes much work within reversalWindow of a restore postpones the next restore by reversalHold.
+	// Whatever makes the measurements noisy, a channel then keeps its renditions for several segments.
+	reversalWindow = 2 * time.Second
+	reversalHold   = 8 * time.Second
 )
 
 // Options configures a Controller. A zero field selects its default.
@@ -83,12 +87,13 @@ type Controller struct {
 	budget   budgetState
 	delegate Delegate
 
-	hasDecided        bool
-	delegateHoldUntil time.Duration
-	holdUntil         time.Duration
-	decidedAt         time.Duration
-	nextRebalanceAt   time.Duration
-	previousSupply    float64
+	hasDecided                bool
+	delegateHoldUntil         time.Duration
+	holdUntil                 time.Duration
+	decidedAt                 time.Duration
+	nextRebalanceAt           time.Duration
+	restoredAt, nextRestoreAt time.Duration
+	previousSupply            float64
 }
 
 // NewController returns a controller that continues from the lines that the servers report.
@@ -170,7 +175,7 @@ func (c *Controller) decide(now time.Duration) {
 			c.budget.inheritLimit(now, total)
 		}
 		c.hasDecided = true
-		c.moveLine(total, c.budget.computeBudget(now, elapsed, total, c.line.IsShedding()))
+		c.moveLine(now, total, c.budget.computeBudget(now, elapsed, total, c.line.IsShedding()))
 	}
 	// While workers join or leave in bulk, reports of different ages show an imbalance that is not there.
 	supply := total.capacity + total.unprovenCapacity
@@ -222,9 +227,10 @@ func (c *Controller) sumReports() totals {
 }
 
 // moveLine moves the line if the admitted work has left the budget's range.
-func (c *Controller) moveLine(total totals, budget budgetRange) {
+func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRange) {
 	mustShed := total.admitted > budget.shedAbove
-	mayRestore := c.line.IsShedding() && total.isLineApplied && (total.admitted < budget.restoreBelow || total.demand <= budget.target)
+	mayRestore := c.line.IsShedding() && total.isLineApplied && now >= c.nextRestoreAt &&
+		(total.admitted < budget.restoreBelow || total.demand <= budget.target)
 	if !mustShed && !mayRestore {
 		return
 	}
@@ -233,7 +239,13 @@ func (c *Controller) moveLine(total totals, budget budgetRange) {
 		groups = append(groups, server.Groups...)
 	}
 	slices.SortStableFunc(groups, func(a, b DemandGroup) int { return a.Rank.Compare(b.Rank) })
-	if line := findLine(groups, budget.target); line.shedsMoreThan(c.line) == mustShed {
-		c.line = line
+	line := findLine(groups, budget.target)
+	if line == c.line || line.shedsMoreThan(c.line) != mustShed {
+		return
+	}
+	if c.line = line; !mustShed {
+		c.restoredAt = now
+	} else if c.restoredAt > 0 && now-c.restoredAt < reversalWindow && total.admitted > budget.target*swingFactor {
+		c.nextRestoreAt = now + reversalHold
 	}
 }

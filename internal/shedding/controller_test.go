@@ -197,3 +197,21 @@ func TestWorkersMoveToTheOnlyServerThatMissesDeadlines(t *testing.T) {
 		require.Equal(t, isEveryServerMissing, len(moves) == 0)
 	}
 }
+
+func TestReversedRestoreIsNotRepeatedAtOnce(t *testing.T) {
+	c := newTestCluster(t, 3, 30)
+	c.setCapacity(0.3)
+	c.advance(25 * time.Second)
+	c.setCapacity(0.9)
+	c.advance(time.Second)
+	require.Greater(t, c.getAdmittedShare(), 0.5)
+	c.servers[0].backlog = c.servers[0].capacity
+	c.setCapacity(0.3)
+	c.advance(time.Second)
+	require.Less(t, c.getAdmittedShare(), 0.35)
+	c.setCapacity(2)
+	c.advance(reversalHold / 2)
+	require.Less(t, c.getAdmittedShare(), 0.35)
+	c.advance(reversalHold)
+	require.False(t, c.controller.line.IsShedding())
+}
