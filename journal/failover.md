@@ -1,0 +1,75 @@
+# Failover under load
+
+Each package had its own fault tests, and they passed. This entry records what failed when everything ran together.
+
+All machines are AMD EPYC VMs, and payloads are at 1%. Three setups were used:
+
+- **Loopback:** `server-faults.yaml` at scale 0.25, with three servers and the load on one 8-core VM.
+- **Full:** 3,000 channels and 5,000 workers on three 8-core servers and three 8-core load machines. Their traffic goes through a
+  user-space tunnel (about 3 ms round trip, about one core per machine).
+- **Random:** 300 channels on five 2-core servers and a load machine, with a random fault about every 11 s.
+
+Figures are single runs unless a range is given. Old and new builds did not alternate, so small differences mean little.
+
+## Bugs, in the order found
+
+| Symptom | Cause | Fix, and its effect |
+| --- | --- | --- |
+| Loopback: `source_publish_ms_max` of 2,392-4,418 for a crash (4 crashes), although detection takes 1-2 s | Every waiting request dialled the failed owner every 25 ms, and the takeover competed with that for the CPU. | Wait 500 ms, or until the owner changes. 1,491-2,586 (4 crashes; two of them also had the server's later CPU savings). |
+| Random: a server that returned within a second lost 78-120 entries each time, 3-5 of them 160p30. A longer outage lost at most 4. | The new process was the emptiest candidate, so it took its own shards back. It had no workers, and no record of when past revisions were committed, so every open job counted as overdue. | Its shards go to the others, and a starting server copies the revision clock's history. No 160p30 gap since. The two changes were not measured apart. |
+| 197 entries shed right after a partition healed | Probably the returning server: it was still the oldest, and became the controller again with outdated state. | Seniority restarts after an outage. At most 8 since. |
+| Acknowledged segments were never seen, after a disk stall of over 20 s on all servers | Read from the code, not from that run: the window's minimum listing time ran during the outage, so the publishers' backlog pushed entries out before any client had reloaded. | The window's start stays for 12 s after an outage or a takeover. A quorum loss of 60 s now gives only `source_late`. |
+| Found by reading: a partitioned owner held blocking reloads for 12 s | It cannot hear of its successor. The load tool's probes hid that. | It releases its shards when it loses the quorum, after 2.5 s. |
+| Found by reading: `drain` could finish before the copies were made | The under-replicated count was 0 until the survey ended. | It starts at the number of objects. |
+| 250 ms on one server's links: 4 violations and 89 s of stalls in a random run | The server was never silent, so it kept its shards, its workers and the etcd leadership. | See below. |
+| The same fault, held for 25 s: no source was listed for 24 s on some channels | With a slow etcd, a claim's hedged duplicate answered first and reported failure. The successor claimed again, and again, and never loaded the shard. | A failed claim that finds the server's own record counts. By itself: 24,721 to 2,158 ms. |
+| Full: a graceful stop caused an outage of 50 s, half a minute after another server's partition had healed | See below. | A member that applies nothing for 3 s behind a majority restarts. |
+| A partitioned server counted 395,000 objects as under-replicated | Nobody answered its survey. It could then start to copy them on its return. | No repair without a quorum. Not measured by itself. |
+
+## Slow servers
+
+A slow server drains itself when its heartbeats take four times as long as the others', and a slow leader resigns. The rules are relative, so
+that a cluster that is overloaded as a whole does nothing. `TestSlowLinks`, 40 channels, 250 ms each way on the server with all roles:
+
+| Build | `source_publish_ms_max` | `missed_share` | Violations |
+| --- | --- | --- | --- |
+| Drains itself, claim bug present | 24,721 | not recorded | 213 |
+| Drains itself, stays the leader | 2,158 | 0.001 | 0 |
+| Also resigns (4 runs) | 2,887-3,475 | 0.002-0.020 | 0 |
+
+At that delay resigning makes the peak worse, because it adds an election. It stays because a slow leader makes every commit of every server take
+four link delays for as long as the fault lasts. At 700 ms each way that exceeds the 2.5 s after which a server gives up its quorum
+(computed; not run without resigning). With resigning, the peak there was 2,046-4,034 ms, with no violation in 3 runs.
+
+On a machine whose CPUs were saturated by other work, the first version passed the leadership back and forth between the two survivors of a crash, six times in
+two minutes. The network now counts only above 200 ms, after a confirming poll, and with all members present.
+
+## The member that looked healthy
+
+The first guess for the 50 s outage was a retry storm that had saturated the tunnels. A repeat with etcd's own log did not reproduce the outage, but showed
+that the Raft stream readers never time out. After both 20 s partitions, the member heard its leader only 6-7 s after the heal, at TCP's next retransmission.
+In the outage the leader kept its role for 36 s without committing, so the follower answered heartbeats but received no entries. That fits one
+stream still in backoff while the other had recovered; it is an inference. Calls are hedged to the other members, so nothing showed until the third member stopped.
+
+`TCP_USER_TIMEOUT` on the streams would address that one cause. Watching the applied index covers any cause, and rejoining is already the tested path, so only that was built.
+In the next full run the restart fired after the partition, and the graceful stop that followed cost under 400 ms.
+
+It leaves a window. In one random run a member restarted 5.5 s after its partition had healed, another was paused half a second later, and the cluster had no quorum for
+7 s (`source_publish_ms_max` 8,357). Reconnecting the streams at once would shorten that window. Five members do not have it.
+
+## Without spare CPU
+
+Two runs of `server-faults.yaml` at full counts on one 32-vCPU machine that other work saturated (load average 40-100) had thousands of late entries during the first
+crash. One of them recovered only half a minute after the server had returned. The time limits assume that the survivors have room.
+
+## Corrections to the load tool
+
+With `--external-faults` the tool learns of a fault from `/readyz`, and it learned too late. Both cases gave `result_delayed` during a fault, where the promise allows it:
+
+- A partitioned server passes its probes for 2.5 s (199 violations in one full run, 1 in a random one). Such an outage is now dated 2.5 s earlier.
+- A server on a lossy link timed out its probes but answered other requests, and never counted as failed (4 violations). Every failed probe now counts.
+
+Faults that the tool injects are recorded at their true time, and no limit changed.
+
+A 30-channel run once reported a `source_publish_ms_max` of 106 through a crash. The figure does include retried uploads; probably no upload of that run met the
+failure. The timeline now has the maximum of each second, which shows every fault at larger scales.
