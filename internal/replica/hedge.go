@@ -11,11 +11,42 @@ const (
 	timePerByte   = 10 * time.Nanosecond
 	// latencyFactor times the mean latency is slow. Each put moves the mean by 1/latencyWindow.
 	latencyFactor, latencyWindow = 4, 256
+	// congestedLatency is the mean latency from which additional requests are rationed: each write
+	// then earns 1/writesPerHedge of one, and at most maxSavedHedges are saved for a server's failure.
+	congestedLatency               = 50 * time.Millisecond
+	writesPerHedge, maxSavedHedges = 10, 256
+	// congestedRepairCost multiplies what a repair is charged meanwhile.
+	congestedRepairCost = 8
 )
 
 // hedgePolicy decides how long a healthy server may take. The delay follows the latency of all
 // servers together: when all are slow, a hedge finds no faster one and adds to the cause.
-type hedgePolicy struct{ meanLatency atomic.Int64 }
+type hedgePolicy struct {
+	meanLatency atomic.Int64
+	debt        atomic.Int64 // Writes that the additional requests so far have yet to be earned by.
+}
+
+func (p *hedgePolicy) isCongested() bool {
+	return time.Duration(p.meanLatency.Load()) > congestedLatency
+}
+
+func (p *hedgePolicy) countWrite() {
+	if p.debt.Load() > 0 {
+		p.debt.Add(-1)
+	}
+}
+
+// allowHedge reports whether an additional copy may be sent, and charges it.
+func (p *hedgePolicy) allowHedge() bool {
+	if !p.isCongested() {
+		return true
+	}
+	if p.debt.Load() >= maxSavedHedges*writesPerHedge {
+		return false
+	}
+	p.debt.Add(writesPerHedge)
+	return true
+}
 
 func (p *hedgePolicy) getDelay(size int) time.Duration {
 	return min(max(latencyFactor*time.Duration(p.meanLatency.Load()), minHedgeDelay), maxHedgeDelay) + time.Duration(size)*timePerByte

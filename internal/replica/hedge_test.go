@@ -19,3 +19,19 @@ func TestHedgeDelayFollowsAllServersButNotOne(t *testing.T) {
 	require.Equal(t, maxHedgeDelay, observe(time.Second))
 	require.Equal(t, minHedgeDelay, observe(5*time.Millisecond, 5*time.Millisecond, 3*time.Second))
 }
+
+func TestCongestionRationsHedges(t *testing.T) {
+	var p hedgePolicy
+	countHedges := func(writeCount int) (count int) {
+		for range writeCount {
+			if p.countWrite(); p.allowHedge() {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 10_000, countHedges(10_000))
+	p.meanLatency.Store(int64(2 * congestedLatency))
+	require.InDelta(t, maxSavedHedges+1000, countHedges(10_000), 2)
+	require.InDelta(t, 1000, countHedges(10_000), 2)
+}

@@ -135,7 +135,7 @@ func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
 		var next []*target
 		if len(holders) > 0 {
 			next, holders = holders[:1], holders[1:]
-		} else if len(others) > 0 && (pendingCount == 0 || monotonic.Now()-start >= searchDelay) {
+		} else if len(others) > 0 && (pendingCount == 0 || monotonic.Now()-start >= searchDelay && !r.hedging.isCongested()) {
 			select {
 			case r.searchSlots <- struct{}{}:
 				defer func() { <-r.searchSlots }()

@@ -170,6 +170,9 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 }
 
 func (p *repairer) waitForBudget(ctx context.Context, cost int) error {
+	if p.replica.hedging.isCongested() {
+		cost *= congestedRepairCost
+	}
 	for ; cost > 0; cost -= repairBurst {
 		if err := p.limiter.WaitN(ctx, min(cost, repairBurst)); err != nil {
 			return err

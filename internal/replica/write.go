@@ -87,7 +87,8 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	}(monotonic.Now())
 	w.outcomes = make(chan putOutcome, len(w.set.targets))
 	w.startPuts(nil)
-	w.sendProbes()
+	r.hedging.countWrite()
+	w.sendProbes(r.hedging.allowHedge)
 	hedgeDelay, deadline := r.hedging.getDelay(w.ref.Size), monotonic.Now()+writeTimeout
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
@@ -108,7 +109,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 			}
 			if len(w.outcomes) == 0 { // Otherwise it is this goroutine that was slow.
 				w.markPendingSuspect()
-				r.hedgeCount.Add(int64(w.startPuts(r.suspectHedges.Allow)))
+				r.hedgeCount.Add(int64(w.startPuts(r.allowHedge)))
 			}
 			timer.Reset(hedgeDelay)
 		}
@@ -116,13 +117,17 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	return nil
 }
 
-// startPuts adds servers until two copies are expected, and returns their number. allowSuspect, if
-// set, is asked before each use of a suspect server.
-func (w *replication) startPuts(allowSuspect func() bool) int {
+func (r *Replica) allowHedge(isSuspect bool) bool {
+	return !isSuspect && r.hedging.allowHedge() || r.suspectHedges.Allow()
+}
+
+// startPuts adds servers until two copies are expected, and returns their number. allow, if set, is
+// asked before each.
+func (w *replication) startPuts(allow func(isSuspect bool) bool) int {
 	firstIndex := len(w.tried)
 	for len(w.expected) < copyCount {
 		t, suspect := w.set.selectTarget(w.ref, w.preferred, w.tried, w.expected)
-		if t == nil || suspect && allowSuspect != nil && !allowSuspect() {
+		if t == nil || allow != nil && !allow(suspect) {
 			break
 		}
 		w.tried, w.expected = append(w.tried, t), append(w.expected, t)
@@ -142,9 +147,9 @@ func (w *replication) startPuts(allowSuspect func() bool) int {
 }
 
 // sendProbes tests suspect servers with a copy that the write does not wait for.
-func (w *replication) sendProbes() {
+func (w *replication) sendProbes(allow func() bool) {
 	for _, t := range w.set.targets {
-		if t.IsEligible() && !slices.Contains(w.tried, t) && t.claimProbe() {
+		if t.IsEligible() && !slices.Contains(w.tried, t) && t.claimProbe() && allow() {
 			t.startPut(w.ref, w.content, func(error) {})
 		}
 	}

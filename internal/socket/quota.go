@@ -4,7 +4,13 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
+
+// The kernel accepts megabytes for a client that does not read, from memory that all TCP connections
+// share. After the first unboundedCount connections, which keep the fewer wake-ups, it gets maxUnsentBytes.
+const unboundedCount, maxUnsentBytes = 256, 128 << 10
 
 // Quota bounds the connections that one kind of client holds, on listeners that it shares with others.
 type Quota struct {
@@ -23,6 +29,11 @@ func (q *Quota) Charge(r *http.Request) bool {
 	count := q.count.Add(1)
 	if count > q.Limit || !c.quota.CompareAndSwap(nil, q) {
 		q.count.Add(-1)
+	} else if count > unboundedCount {
+		// Either call fails only on a closed connection.
+		_ = c.socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
 	}
 	return count <= q.Limit
 }
