@@ -44,3 +44,5 @@ SRT cost 24.5 and 32.7 ms per MB with 20 streams. A profile (with a latency of 1
 call per packet and gosrt's scans of its packet list every 10 ms. In a third run only 2 of the 20
 streams were still connected at the end, for a reason that was not found. Nothing was done about
 either; the cost needs a receiver with `recvmmsg` and a ring buffer.
+
+`batchingReader` was later replaced by `socket.BatchReads` (`server-cpu.md`).

@@ -1,0 +1,64 @@
+# Server CPU per segment
+
+## Problem
+
+The whole system may use at most half of the CPU time that SeaweedFS needs for the storage alone; the goal is a third.
+The first version used 0.87 of it. I expected the bytes to dominate. They did not: at 40 segments/s the three servers made 28,000
+context switches per second, socket copies were 3.5 of 41 ms, and the runtime's monitor thread and scheduler alone were 11.6 ms.
+On a virtual machine each sleep and wake-up exits to the host, and the code then runs with cold caches. (That first profile was per
+process, which itself makes switches dearer. Later ones were per CPU.)
+
+## Method
+
+Three servers on 4 cores of an 8 vCPU AMD EPYC VM (family 26), real sizes, 40 segments/s, a 12 s window after 13 s, without the
+checker's verdict. The hosts were busy: one binary gave 21 to 50 ms, depending on the machine and the minute. Only the first change
+below is clearly outside that noise, so the context switches, which are steady, are given too. The totals in `docs/performance.md`
+come from an idle machine with every answer checked.
+
+## Changes kept
+
+Each row switches one change off in the finished code. Medians of 7 or 8 interleaved runs on four machines.
+
+| Without | ms per segment | Switches/s |
+| --- | --- | --- |
+| Nothing (16 runs) | 30.2 | 7,200 |
+| Timer slack of 2 ms | 36.6 | 17,200 |
+| Commits to etcd every 100 ms instead of 50 ms | 32.5 | 7,900 |
+| `GOMAXPROCS` following the load (fixed at 4) | 32.1 | 8,400 |
+| Disk commits every 20 ms instead of 5 ms | 31.6 | 8,000 |
+| `SO_RCVLOWAT` while a large body arrives (5 pairs; 30.2 with it) | 31.6 | 8,600 |
+| Blocking reloads confirmed by the commit that ends them | 31.2 | 7,300 |
+| etcd's database synced every 1 s instead of 0.1 s | 30.6 | 7,400 |
+| Heartbeats read at the scheduler's tick | 29.3 | 7,900 |
+
+- **Timer slack.** The runtime's monitor sleeps for 20 µs at a time while any goroutine runs. It starts before `main`, and only a privileged
+  thread can set another's slack, so the server executes itself again. `AllThreadsSyscall` would avoid that, but fails in a binary with cgo.
+  My first version called `exec` from an arbitrary thread and lost the parent-death signal; the test of `dev` caught it.
+  In single runs, 1 ms gave 40.0 and 4 ms gave 36.9, against 47.5 and 52.4. I chose 2 ms, because the monitor also takes processors back from threads that wait for the disk.
+- **The two intervals** trade latency for CPU: a listing comes up to 65 ms later.
+- **Heartbeats** gained nothing with 267 workers, and I nearly reverted the change. With 2,000 workers and 1% payloads it is 7.7 against 8.3 ms, and 11,000 against 13,900 switches/s (12 runs each).
+- **Call streams.** Go's HTTP/2 server scans its open streams for each frame, and each waiting reload is a stream. That was the hottest Go function with 1,200 channels.
+  One batched WebSocket per peer took 9.2 to 7.3 ms (1% payloads, one profiled run each).
+- **Joined TLS records**, 128 KiB per system call in both directions: 49.5 against 51.8 ms (6 pairs; two earlier pairs were equal). I had expected far more; the cipher dominates.
+- **Live streams** are read on a shared 100 ms tick with a raised `SO_RCVLOWAT`. The earlier pause between reads (`ingest-cpu.md`) still let each packet wake the runtime's poller.
+  I did not measure this change by itself. RTMP now costs about 4 ms per segment more than numbered uploads.
+
+## Tried and dropped
+
+| Option | Result |
+| --- | --- |
+| Zero-copy sends with `vmsplice` and `splice`, without any protection of the pages | Sends fell from 8.3 to 6.4 ms (profiles, normalized by the control path): at most 7% of the total. |
+| `SO_SNDBUF` of 4 MiB | 22.4, 19.6, 21.7 against 25.0, 21.2, 23.2 (idle machine, 80 segments/s). The unchanged variant always ran first and the two unrelated variants below gained as much, so this shows nothing. It would also let each slow viewer hold 4 MiB of kernel memory. |
+| CUBIC instead of the machine's BBR | 22.4, 21.3, 19.0 in the same series. That choice is the operator's. |
+| `GOGC=300` | 21.5, 23.4, 20.2 in the same series; 7.4 against 7.7 ms with 1% payloads. Not worth twice the heap. |
+| One processor | 27.2 and 30.6 against 29.5 and 28.5, with half the switches. A disk call would stall every request. |
+| A scheduler tick of 25 ms | 32.9 against 32.4 (6 runs each). |
+
+Zero copy is the only one with a real gain. But the kernel keeps referring to the pages after the call returns, and on loopback even after the acknowledgement.
+A slow reader behind a local proxy would get another segment's bytes once the ring wraps. Replacing the pages before reuse is safe, but
+must clear 13.5 MB per segment, which I estimate at half of the gain, and depends on huge pages. None of it applies with TLS, which real clusters use.
+
+## Result
+
+41.7 ms became 22.6 ms, 0.47 of SeaweedFS. The goal of a third was missed: copies and checksums alone are about 0.23, and the rest of the profile is flat.
+The next gains would be kernel TLS with `sendfile`, fewer source fetches, and reads that go straight to a holder.
