@@ -60,7 +60,7 @@ It leaves a window. In one random run a member restarted 5.5 s after its partiti
 ## Without spare CPU
 
 Two runs of `server-faults.yaml` at full counts on one 32-vCPU machine that other work saturated (load average 40-100) had thousands of late entries during the first
-crash. One of them recovered only half a minute after the server had returned. The time limits assume that the survivors have room.
+crash. One of them recovered only half a minute after the server had returned. A third, at a load average of about 22 before its start, passed. The time limits assume that the survivors have room.
 
 ## Corrections to the load tool
 
