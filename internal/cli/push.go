@@ -70,17 +70,17 @@ func runPush(command *cobra.Command, settings *pushFlags, channelName, path stri
 	if err != nil {
 		return err
 	}
-	source, closeSource, err := settings.openSource(path, command.InOrStdin())
-	if err != nil {
-		return err
-	}
-	defer closeSource()
 	ctx := command.Context()
 	if settings.duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, settings.duration)
 		defer cancel()
 	}
+	source, closeSource, err := settings.openSource(ctx, path, command.InOrStdin())
+	if err != nil {
+		return err
+	}
+	defer closeSource()
 	if err = broadcast.Run(ctx, source); errors.Is(err, mpegts.ErrNotMPEGTS) {
 		return fmt.Errorf("file %q: %w; convert it on the fly: ffmpeg -i FILE -c copy -f mpegts - | sparecast push %s -", path, err, channelName)
 	}
@@ -101,7 +101,7 @@ func (f *pushFlags) buildOptions(channelName string) (options publisher.Options,
 	return options, err
 }
 
-func (f *pushFlags) openSource(path string, standardInput io.Reader) (_ publisher.Source, closeSource func(), err error) {
+func (f *pushFlags) openSource(ctx context.Context, path string, standardInput io.Reader) (_ publisher.Source, closeSource func(), err error) {
 	closeSource = func() {}
 	if f.loop && path == "-" {
 		return nil, nil, errors.New("--loop cannot repeat standard input")
@@ -128,8 +128,31 @@ func (f *pushFlags) openSource(path string, standardInput io.Reader) (_ publishe
 			}
 		}
 	}
-	source, err := publisher.NewStreamSource(reader, rewind)
+	source, err := publisher.NewStreamSource(cancellableReader{ctx, reader}, rewind)
 	return source, closeSource, err
+}
+
+// cancellableReader returns when ctx ends, even from a read of a blocking pipe or terminal, which Close
+// does not interrupt. The abandoned read may still write to its buffer, which must not be used again.
+type cancellableReader struct {
+	ctx    context.Context
+	reader io.Reader
+}
+
+func (r cancellableReader) Read(buffer []byte) (int, error) {
+	var count int
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		count, err = r.reader.Read(buffer)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return count, err
+	case <-r.ctx.Done():
+		return 0, context.Cause(r.ctx)
+	}
 }
 
 // newAttemptPrinter prints each saved segment, and each server's failure unless it repeats.

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +42,35 @@ func TestPushPublishesStandardInput(t *testing.T) {
 	_, err = push([]byte("\x00\x00\x00\x20ftypisom"))
 	require.ErrorContains(t, err, "ffmpeg -i FILE -c copy -f mpegts -")
 	require.Empty(t, requests)
+}
+
+func TestPushEndsItsBroadcastWhileStandardInputIsStalled(t *testing.T) {
+	t.Setenv(streamKeyVariable, "key")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, `{"sequence":5}`)
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The first keyframe of the second segment completes the first segment.
+	input := slices.Concat(mpegtstest.NewSegment(t, 0, 10), mpegtstest.NewSegment(t, 1, 10))
+	var output bytes.Buffer
+	command := NewRootCommand()
+	command.SetArgs([]string{"push", "arena", "-", "--server", server.URL})
+	command.SetIn(io.MultiReader(bytes.NewReader(input), stalledReader{onStall: cancel, release: t.Context().Done()}))
+	command.SetOut(&output)
+	require.NoError(t, command.ExecuteContext(ctx))
+	require.Regexp(t, "^segment 0 saved .*\nbroadcast ended\n$", output.String())
+}
+
+type stalledReader struct {
+	onStall func()
+	release <-chan struct{}
+}
+
+func (r stalledReader) Read([]byte) (int, error) {
+	r.onStall()
+	<-r.release
+	return 0, io.EOF
 }
