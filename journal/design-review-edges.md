@@ -56,7 +56,7 @@ declarations of the same shape. The copies below were written independently, dif
 | The publisher decodes its own responses. | It needs `sequence` and `expected_index` too. |
 | `localcluster` and `bench/link` each delay bytes. | One is a proxy between servers whose conditions change; the other is a client's own socket, with a rate. |
 | `config` and `scenario` each have a small validator. | They differ in prefix and wording, and a shared one would be no shorter. |
-| Only tests call `history.Replay` or set `PlaylistResponse.IsCached`. | The first is the reader of what `--history-dir` writes; no command uses it yet. The second is a field of that format. |
+| Only tests call `history.Replay` or set `PlaylistResponse.IsCached`. | The first is the reader of what `--history-dir` writes; `bench replay` was added for it later. The second is a field of that format. |
 | Only tests set `ingest.Options.MaxBitrate` and `IdleTimeout`. | They need small limits. |
 | The admin client repeats `POST /v1/tokens` after a lost response, which can leave a token whose secret nobody has. | It grants nothing, and `token list` shows it. |
 | `push` notices a signal only between reads, so with a stalled standard input it needs a second one. | In a pipeline the terminal's signal also ends the writer. |

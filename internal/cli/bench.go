@@ -58,7 +58,7 @@ func newBenchCommand() *cobra.Command {
 	f.scenario.addFlags(command)
 	f.access.addFlags(command)
 	f.local.addFlags(command)
-	command.AddCommand(newBenchPartCommand())
+	command.AddCommand(newBenchPartCommand(), newBenchReplayCommand())
 	return command
 }
 
