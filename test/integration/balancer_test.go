@@ -62,6 +62,15 @@ func (c *testCluster) startWorkers(serverURL string, count int) (workers []*loca
 	return workers
 }
 
+// startChannels publishes synthetic sources through serverURL, and waits for count entries of the lowest rendition.
+func (c *testCluster) startChannels(serverURL string, count int64) {
+	for index := range count {
+		name := fmt.Sprintf("channel-%d", index)
+		c.startProcess("push", "env", "SPARECAST_STREAM_KEY="+c.createChannel(name), binaryPath, "push", name, "--server", serverURL)
+	}
+	c.waitUntil("renditions are published", func() bool { return c.getStatus().Renditions[0].Published >= count })
+}
+
 // forbidDirectAccess makes the servers advertise an address that fails the test if a worker dials it.
 func forbidDirectAccess(t *testing.T) func(*config.Config) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -97,11 +106,7 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 	}
 
 	c.startWorkers(b.url, workerCount)
-	for index := range channelCount {
-		name := fmt.Sprintf("channel-%d", index)
-		c.startProcess("push", "env", "SPARECAST_STREAM_KEY="+c.createChannel(name), binaryPath, "push", name, "--server", b.url)
-	}
-	c.waitUntil("renditions are published", func() bool { return c.getStatus().Renditions[0].Published >= channelCount })
+	c.startChannels(b.url, channelCount)
 
 	// The balancer spreads the workers. The controller gathers a small pool on one server, and so
 	// moves workers to a server of its choice, before and after a drain.
@@ -117,6 +122,29 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 	c.waitUntil("the other servers have all workers", func() bool {
 		status := c.getStatus()
 		return status.CountWorkers() == workerCount && slices.ContainsFunc(status.Servers, func(s admin.ServerStatus) bool { return !s.Live })
+	})
+	publishedCount := c.getStatus().Renditions[0].Published
+	c.waitUntil("renditions are published again", func() bool { return c.getStatus().Renditions[0].Published >= publishedCount+channelCount })
+}
+
+func TestBalancerRebalancesADividedPool(t *testing.T) {
+	t.Parallel()
+	// With 8 workers per server the pool stays divided, whatever the order in which they join.
+	const workerCount, channelCount = 24, 12
+	c := startCluster(t, localcluster.Options{}, forbidDirectAccess(t))
+	b := c.startBalancer()
+
+	// The drained server starts without workers, so only rebalancing can give it one.
+	drained := c.GetServers()[0]
+	c.runCommand("server", "drain", drained.Name)
+	c.startWorkers(b.url, workerCount)
+	c.startChannels(b.url, channelCount)
+	require.Zero(t, c.getServerStatus(drained).WorkerCount)
+
+	c.runCommand("server", "resume", drained.Name)
+	c.waitUntil("every server has a share of the workers", func() bool {
+		status := c.getStatus()
+		return status.CountWorkers() == workerCount && !slices.ContainsFunc(status.Servers, func(s admin.ServerStatus) bool { return s.WorkerCount == 0 })
 	})
 	publishedCount := c.getStatus().Renditions[0].Published
 	c.waitUntil("renditions are published again", func() bool { return c.getStatus().Renditions[0].Published >= publishedCount+channelCount })
