@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
 
@@ -16,7 +17,7 @@ func TestWorkerNeedsOnlyAddressAndToken(t *testing.T) {
 	options, err := settings.buildOptions()
 	require.NoError(t, err)
 	require.Equal(t, "token-from-the-environment", options.JoinToken)
-	options.Slots = 1
+	options.Slots, options.NewEncoder = 1, synthetic.NewFromSettings
 	_, err = worker.New(options)
 	require.NoError(t, err, "the default name is valid")
 

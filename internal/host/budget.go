@@ -21,8 +21,9 @@ type Budget struct {
 }
 
 // PlanBudget chooses slots and threads, where they are 0, for the given cores and memory in bytes.
-func PlanBudget(cores float64, memory int64, slots, threads int) Budget {
-	slots = cmp.Or(slots, max(min(int(cores), int((memory-baseBytes)/bytesPerSlot), workerproto.MaxSlots), 1))
+// A chosen slot has at least minCoresPerSlot cores, if the machine has that many.
+func PlanBudget(cores float64, memory int64, minCoresPerSlot, slots, threads int) Budget {
+	slots = cmp.Or(slots, max(min(int(cores)/minCoresPerSlot, int((memory-baseBytes)/bytesPerSlot), workerproto.MaxSlots), 1))
 	threads = cmp.Or(threads, min(max(int(cores)/slots, 1), maxDefaultThreads))
 	return Budget{Slots: slots, Threads: threads, CoresPerSlot: min(cores/float64(slots), float64(threads))}
 }
