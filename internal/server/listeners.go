@@ -54,9 +54,7 @@ func setDeadlines(next http.Handler) http.Handler {
 		if r.ContentLength != 0 {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 		}
-		if r.ProtoMajor == 1 { // HTTP/2 has WriteByteTimeout.
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout))
-		}
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout))
 		next.ServeHTTP(w, r)
 	})
 }
