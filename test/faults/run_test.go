@@ -147,6 +147,9 @@ func (r *loadRun) finish() *bench.Result {
 func (r *loadRun) requirePromises() *bench.Result {
 	result := r.finish()
 	require.NoError(r.t, result.Err())
+	if *faultSet == "long" { // The short set also runs on small machines, which may have to refuse a start.
+		require.Zero(r.t, result.OverloadRefusals, "the run had less load than its scenario")
+	}
 	require.Zero(r.t, result.StallSeconds)
 	require.Less(r.t, result.SourcePublishMsMax, int64(8000))
 	return result
