@@ -24,12 +24,16 @@ could lie, it was the smallest of three:
 - An encode time that is reported too short is learned as a slow link, after which every prediction is right
   on average and wrong for each job. Hence the bound on the transfer time.
 - A long penalty for one late attempt worked nearly as well, but one stall of a server would then take the slots of honest
-  large workers for minutes. With backoff, the honest scenarios changed by at most 0.003.
+  large workers for minutes. With backoff, the honest scenarios changed by at most 0.003 at this scale.
 - Cutting slots to the proven throughput divided by the claimed speed was worse (0.940 in `lease-storm`): it took real slots too.
 
 The factor of two exists because an idle slot cannot prove itself. But a job that had to wait shows that its worker
 was offered all that it claimed. Throughput over such jobs now caps the credit, at 1.05 times. In a unit test, a worker
 that claims 200 slots stays under 1.1. This costs honest `few-accelerators` 0.7 points.
+
+At scale 0.5, `busy-hosts` fell from 0.960 to 0.938 with these and the changes in `shedding.md`, partly because a slowed
+worker's aborted attempt counts as a contradiction. Exempting attempts that report progress gave 0.948, but lying workers
+then caused 5 gaps in 160p30 in `preempt-half`. We kept the rule.
 
 ## What remains
 

@@ -87,3 +87,10 @@ Also:
 - Filling grace periods took `ci-runners` from 0.931 to 0.966 in the simulator, and from 0.935 to 0.967 in `bench`, with no miss.
 - `capacity_share` can exceed 1 because pixels are attributed to the second in which their source was saved. Segments
   saved just before a loss of demand, or the end of the interval, use capacity after it.
+
+Not explained:
+
+- After a loss, `bench` needs 12 to 20 s at three quarters of the budget to drain the backlog, and the simulator about 8 s.
+  That is most of their difference.
+- One 80 s run of `preempt-half` stalled for 8 s before any loss, and reported 899 late listings. Its VMs had lost 3 to 29% of
+  their busy time to other guests. Two repetitions, one on the same VMs, had no violation.
