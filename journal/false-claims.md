@@ -35,6 +35,23 @@ At scale 0.5, `busy-hosts` fell from 0.960 to 0.938 with these and the changes i
 worker's aborted attempt counts as a contradiction. Exempting attempts that report progress gave 0.948, but lying workers
 then caused 5 gaps in 160p30 in `preempt-half`. We kept the rule.
 
+## The bound on the transfer time
+
+After unrelated changes, `TestFalseClaimsDoNotDistortShedding` failed with a `missed_share` of 0.0055 against its limit of 0.005.
+The table has that test's run (`preempt-half` at scale 0.04) with seeds 1 to 20. Honest workers miss about 0.0018.
+
+| Option | Mean | Worst | Seeds at 0.005 or more |
+| --- | --- | --- | --- |
+| Transfer time bounded at 500 ms | 0.0048 | 0.0074 | 11 |
+| **At 250 ms** | 0.0043 | 0.0065 | 5 |
+| Unexplained delay of 750 ms instead of 1 s | 0.0043 | 0.0098 | 4 |
+| Both | 0.0042 | 0.0062 | 4 |
+| A delay of three times the reported encode time is a contradiction | 0.0044 | 0.0061 | 7 |
+
+The gains are no larger than the noise between seeds. The bound of 250 ms was chosen because it left the capacity share,
+missed share and 160p30 gaps of all 28 scenarios with honest workers unchanged (scale 0.1; 1 for the small ones). It was not measured on real servers.
+The test's limit and seed are unchanged, but it has little margin, and can fail again after any change to the scheduler.
+
 ## What remains
 
 Each lying connection makes a few jobs late before it is distrusted. With half of the workers lying, `preempt-half`

@@ -8,7 +8,7 @@ const (
 	maxUnexplainedDelay = time.Second
 	// maxClaimedTransferTime bounds the learned time of a transfer in that prediction. Otherwise an
 	// encode time that is reported too short would pass as a slow link.
-	maxClaimedTransferTime = 500 * time.Millisecond
+	maxClaimedTransferTime = 250 * time.Millisecond
 	// The shortest distrust grows fourfold with each repetition within trustMemory.
 	minDistrustDuration = 2 * time.Second
 	trustMemory         = 10 * time.Minute
