@@ -16,7 +16,7 @@ Figures are single runs unless a range is given. Old and new builds did not alte
 | Symptom | Cause | Fix, and its effect |
 | --- | --- | --- |
 | Loopback: `source_publish_ms_max` of 2,392-4,418 for a crash (4 crashes), although detection takes 1-2 s | Every waiting request dialled the failed owner every 25 ms, and the takeover competed with that for the CPU. | Wait 500 ms, or until the owner changes. 1,491-2,586 (4 crashes; two of them also had the server's later CPU savings). |
-| Random: a server that returned within a second lost 78-120 entries each time, 3-5 of them 160p30. A longer outage lost at most 4. | The new process was the emptiest candidate, so it took its own shards back. It had no workers, and no record of when past revisions were committed, so every open job counted as overdue. | Its shards go to the others, and a starting server copies the revision clock's history. No 160p30 gap since. The two changes were not measured apart. |
+| Random: a server that returned within a second lost 78-120 entries each time, 3-5 of them 160p30. A longer outage lost at most 4. | The new process was the emptiest candidate, so it took its own shards back. It had no workers, and no record of when past revisions were committed, so every open job counted as overdue. | Its shards go to the others, and a starting server copies the revision clock's history. No 160p30 gap at a quick restart since. The two changes were not measured apart. |
 | 197 entries shed right after a partition healed | Probably the returning server: it was still the oldest, and became the controller again with outdated state. | Seniority restarts after an outage. At most 8 since. |
 | Acknowledged segments were never seen, after a disk stall of over 20 s on all servers | Read from the code, not from that run: the window's minimum listing time ran during the outage, so the publishers' backlog pushed entries out before any client had reloaded. | The window's start stays for 12 s after an outage or a takeover. A quorum loss of 60 s now gives only `source_late`. |
 | Found by reading: a partitioned owner held blocking reloads for 12 s | It cannot hear of its successor. The load tool's probes hid that. | It releases its shards when it loses the quorum, after 2.5 s. |
