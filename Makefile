@@ -63,7 +63,7 @@ test-faults:
 smoke: build
 	bin/sparecast bench scenarios/smoke.yaml --report bin/smoke.json
 
-# Needs SeaweedFS, 8 idle cores and 20 GB on ext4; see docs/performance.md.
+# Needs SeaweedFS, 8 idle cores and 50 GB free on ext4; see docs/performance.md.
 LOAD_CPUS ?= 4-7
 bench-peers: build
 	go build -o bin/peers ./benchmarks/peers

@@ -45,7 +45,7 @@ func main() {
 	flag.StringVar(&o.sparecastProgram, "sparecast", "bin/sparecast", "the sparecast `program`")
 	flag.StringVar(&o.weedProgram, "weed", "weed", "the SeaweedFS `program`")
 	flag.StringVar(&o.serverCPUs, "server-cpus", "0-3", "CPU `list` that the servers share; use taskset to keep this program off it")
-	flag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "`directory` on ext4 with room for 12 MB per segment of one run")
+	flag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "`directory` on ext4 with 1.2 GB free per unit of -rate")
 	flag.IntVar(&o.rate, "rate", 40, "source segments per second")
 	flag.DurationVar(&o.duration, "duration", 12*time.Second, fmt.Sprintf("measured time of one run; Sparecast runs %v longer", report.WarmUp+report.CoolDown))
 	runCount := flag.Int("runs", 3, "runs of each system")
