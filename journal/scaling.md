@@ -32,6 +32,11 @@ At payload scale 0.1, twelve 4-core servers wrote 0.85 GB/s until one was lost. 
 server after another, and every pair of servers exchanged probes. They wrote 2.5 GB/s, mostly useless copies, and never recovered. Hedges and probes are now rationed, and repair yields, while
 the mean latency of all servers is high. One slow server does not raise that mean, so a single failure is handled as before. The run that passed afterwards was at scale 0.06; 0.1 was not repeated.
 
+## Half an hour of churn
+
+Two runs, before and after most of these changes, had no violation. In both, memory rose by 30 MB between minutes 10 and 30, and the etcd database by 3 MB. Heap
+profiles at minutes 7 and 21 differ mainly by 9 MB in the map of the buffer cache, whose number of entries the ring bounds. Ended channels also stay until they are deleted.
+
 ## Open
 
 - Run 2 did not recover while the load lasted. Each metadata call is sent up to nine times, and the load tool's 150,000 observers retry five times a second.
