@@ -41,7 +41,7 @@ Each row switches one change off in the finished code. Medians of 7 or 8 interle
   One batched WebSocket per peer took 9.2 to 7.3 ms (1% payloads, one profiled run each).
 - **Joined TLS records**, 128 KiB per system call in both directions: 49.5 against 51.8 ms (6 pairs; two earlier pairs were equal). I had expected far more; the cipher dominates.
 - **Live streams** are read on a shared 100 ms tick with a raised `SO_RCVLOWAT`. The earlier pause between reads (`ingest-cpu.md`) still let each packet wake the runtime's poller.
-  I did not measure this change by itself. RTMP now costs about 4 ms per segment more than numbered uploads.
+  I did not measure this change by itself. RTMP now costs 2 to 4 ms per segment more than numbered uploads (two series, each across machines).
 
 ## Tried and dropped
 
@@ -58,7 +58,28 @@ Zero copy is the only one with a real gain. But the kernel keeps referring to th
 A slow reader behind a local proxy would get another segment's bytes once the ring wraps. Replacing the pages before reuse is safe, but
 must clear 13.5 MB per segment, which I estimate at half of the gain, and depends on huge pages. None of it applies with TLS, which real clusters use.
 
+## Late listings
+
+Three of nine TLS runs of an earlier build broke the promises on listing delay, 30 to 48 s into the run, and none of the three had disk statistics.
+(One of three MPEG-TS runs of that series was refused too, for publishing 96.9% of the expected bytes; the limit is 97%.)
+I ran TLS six more times on the final code, on an idle 32 vCPU VM, and sampled `/proc/diskstats` and the four server cores every 3 s.
+
+| Highest mean write latency | Highest CPU use | Longest listing delay, source / rendition | Verdict |
+| --- | --- | --- | --- |
+| Under 1 ms | 40% | 0.17 / 0.22 s | Passed |
+| 1 ms | 45% | 0.21 / 0.17 s | Passed |
+| 3 ms | 52% | 0.86 / 0.88 s | Passed |
+| 10 ms | 48% | 1.7 / 1.8 s | Passed |
+| 17 ms | 40% | 2.7 / 2.9 s | One `result_delayed` at 35 s; a server drained itself as slow |
+| 25 ms | 44% | 2.7 / 3.2 s | Passed |
+
+The delay follows the disk, not the CPU, and steal time was 0. Each rise began 33 to 36 s into the run, after about 14 GB of writes.
+One of three runs without TLS had the same rise, to 27 ms, and passed. The RTMP and MPEG-TS runs end before that point.
+So I attribute this failure, and probably the earlier three, to the virtual disk, which holds both copies and all three etcd logs.
+That is a correlation: I did not inject the latency or give each server its own disk, and I do not know why the disk slows.
+
 ## Result
 
-41.7 ms became 22.6 ms, 0.47 of SeaweedFS. The goal of a third was missed: copies and checksums alone are about 0.23, and the rest of the profile is flat.
+On the final code, 43.5 ms became 24.4 ms, 0.47 of SeaweedFS's 51.7 ms. An earlier series on another machine gave 41.7, 22.6 and 47.8 ms, the same share.
+The goal of a third was missed: copies and checksums alone are about 0.23, and the rest of the profile is flat.
 The next gains would be kernel TLS with `sendfile`, fewer source fetches, and reads that go straight to a holder.
