@@ -48,9 +48,10 @@ func startCluster(t *testing.T, options localcluster.Options, configure ...func(
 	t.Helper()
 	c := &testCluster{t: t, directory: t.TempDir()}
 	options.Binary, options.Directory = binaryPath, c.directory
+	originSecretFile := c.writeFile("origin.secret", originSecret) // Once, since a server reads it while the next is configured.
 	options.ConfigureServer = func(_ int, configuration *config.Config) {
 		configuration.Ladder = smallLadder
-		configuration.Secrets.OriginSecretFile = c.writeFile("origin.secret", originSecret)
+		configuration.Secrets.OriginSecretFile = originSecretFile
 		for _, apply := range configure {
 			apply(configuration)
 		}
