@@ -1,5 +1,5 @@
 # Four times the live channels try to start within a second. Servers that cannot carry them all must
-# refuse some, and keep the others on time.
+# refuse some, and keep the others on time. Run it with --allow-refusals.
 duration: 80s
 load: 0.4
 channels:

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -75,6 +77,8 @@ func TestRunFailsUnlessItIsValidAndWithoutViolation(t *testing.T) {
 		"no rendition was published":  func(_ *Result, totals *report.Totals, _ *part.Health) { totals.Seconds = nil },
 		"up to 2s late":               func(_ *Result, _ *report.Totals, h *part.Health) { h.MaxLag = 2 * time.Second },
 		"for 10s in total":            func(_ *Result, _ *report.Totals, h *part.Health) { h.LaggingTime = 10 * time.Second },
+		"lost 21% of its CPU time":    func(_ *Result, _ *report.Totals, h *part.Health) { h.StealShare = 0.21 },
+		"refused 3 attempts":          func(_ *Result, _ *report.Totals, h *part.Health) { h.OverloadCount = 3 },
 		"had 1 errors":                func(_ *Result, _ *report.Totals, h *part.Health) { h.ErrorCount = 1 },
 	} {
 		result := &Result{Report: &report.Report{ClusterFigures: &report.ClusterFigures{Coverage: history.Coverage{SegmentCount: 100}}}}
@@ -82,10 +86,40 @@ func TestRunFailsUnlessItIsValidAndWithoutViolation(t *testing.T) {
 		change(result, totals, &health)
 		result.addHealth(0, health, time.Minute)
 		result.checkCoverage(totals)
+		result.checkRefusals(false)
 		if expected == "" {
 			require.NoError(t, result.Err())
 		} else {
 			require.ErrorContains(t, result.Err(), expected)
 		}
 	}
+}
+
+func TestExpectedRefusalsKeepARunValid(t *testing.T) {
+	result := &Result{OverloadRefusals: 3}
+	result.checkRefusals(true)
+	require.Empty(t, result.InvalidReasons)
+}
+
+func TestDeclaredFaultsAreRecordedInPairs(t *testing.T) {
+	var faults []history.ServerFault
+	handler := newDeclarationHandler([]Server{{"a", "http://a"}}, func(fault history.ServerFault) error {
+		faults = append(faults, fault)
+		return nil
+	})
+	for _, step := range []struct {
+		method, path   string
+		expectedStatus int
+	}{
+		{http.MethodPost, "/faults/b", http.StatusNotFound},
+		{http.MethodDelete, "/faults/a", http.StatusConflict},
+		{http.MethodPost, "/faults/a?action=pause", http.StatusNoContent},
+		{http.MethodPost, "/faults/a", http.StatusConflict},
+		{http.MethodDelete, "/faults/a", http.StatusNoContent},
+	} {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(step.method, step.path, nil))
+		require.Equal(t, step.expectedStatus, response.Code, step)
+	}
+	require.Equal(t, []history.ServerFault{{Server: "http://a", Action: "pause"}, {Server: "http://a", Action: "pause", IsRecovery: true}}, faults)
 }

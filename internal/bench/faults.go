@@ -88,6 +88,9 @@ func (r *run) scheduleFaults(ctx context.Context, group *errgroup.Group) {
 			return runFaults(ctx, func(fault history.ServerFault) error { return r.recordFault(ctx, fault) })
 		})
 	}
+	if listener := r.options.FaultListener; listener != nil {
+		group.Go(func() error { return r.serveDeclarations(ctx, listener) })
+	}
 	for _, event := range r.options.Plan.ServerEvents {
 		group.Go(func() error {
 			if !r.clock.SleepUntil(ctx, event.At) {

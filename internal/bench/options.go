@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"runtime"
 	"slices"
 
@@ -32,8 +33,8 @@ type Load struct {
 	ExternalWorkers bool
 	// ExternalCapacity is their output pixels per second; 0 if it is unknown.
 	ExternalCapacity float64
-	// ExternalFaults counts a server that fails its readiness probes as having a fault.
-	ExternalFaults bool
+	// AllowsRefusals keeps a run valid in which the cluster refused broadcasts for lack of capacity.
+	AllowsRefusals bool
 }
 
 // Validate checks the factors, so that a caller can refuse them before it starts a cluster.
@@ -90,6 +91,8 @@ type Options struct {
 	// RunFaults, if set, injects faults that a scenario cannot express. It starts at time 0, and must
 	// call record before each injection and after each reversal. An empty server URL means all servers.
 	RunFaults func(ctx context.Context, record func(history.ServerFault) error) error
+	// FaultListener, if set, receives the declarations of faults that another program injects.
+	FaultListener net.Listener
 
 	Output io.Writer // Receives progress lines.
 }

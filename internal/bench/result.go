@@ -22,6 +22,8 @@ const (
 	maxLag               = time.Second // About one lease.
 	maxLaggingShare      = 0.05
 	maxInconclusiveShare = 0.01
+	// maxStealShare lies between a load machine that caused late listings and those that did not (journal/release-runs.md).
+	maxStealShare = 0.1
 )
 
 // Result is the report of a run, with the fields that only the load tool has.
@@ -43,6 +45,8 @@ type LoadToolUsage struct {
 	Cores     float64 `json:"cores"` // CPU time per run time.
 	RSSMB     float64 `json:"rss_mb"`
 	LagMsMax  int64   `json:"lag_ms_max"`
+	// StealShareMax is the largest share of a part's CPUs that their hypervisor withheld.
+	StealShareMax float64 `json:"steal_share_max"`
 }
 
 // Err is nil if the run was valid and violated no promise.
@@ -107,6 +111,7 @@ func (r *run) collectResult(ctx context.Context) (*Result, error) {
 		result.addHealth(index, results[index].Health, r.options.Plan.Duration+part.TailDuration)
 	}
 	result.checkCoverage(results[0].Totals)
+	result.checkRefusals(r.options.AllowsRefusals)
 	return result, nil
 }
 
@@ -147,6 +152,10 @@ func (r *Result) addHealth(partIndex int, health part.Health, runTime time.Durat
 		r.addInvalidReason("part %d fell behind: its timers were up to %v late, and more than %v late for %v in total; give it more cores or lower the scale",
 			partIndex, health.MaxLag.Round(time.Millisecond), part.LagThreshold, health.LaggingTime.Round(time.Millisecond))
 	}
+	r.LoadTool.StealShareMax = max(r.LoadTool.StealShareMax, health.StealShare)
+	if health.StealShare > maxStealShare {
+		r.addInvalidReason("part %d lost %.0f%% of its CPU time to steal, expected at most %.0f%%; use another machine", partIndex, 100*health.StealShare, 100*maxStealShare)
+	}
 	if health.ErrorCount > 0 {
 		r.addInvalidReason("part %d had %d errors, such as: %s", partIndex, health.ErrorCount, strings.Join(health.Errors, "; "))
 	}
@@ -166,5 +175,12 @@ func (r *Result) checkCoverage(totals *report.Totals) {
 		r.addInvalidReason("no rendition was published")
 	case float64(r.Coverage.InconclusiveCount) > maxInconclusiveShare*float64(entryCount):
 		r.addInvalidReason("%d of %d playlist entries were not observed in time to be judged", r.Coverage.InconclusiveCount, entryCount)
+	}
+}
+
+// checkRefusals refuses a run that had less load than its scenario.
+func (r *Result) checkRefusals(areAllowed bool) {
+	if r.OverloadRefusals > 0 && !areAllowed {
+		r.addInvalidReason("the cluster refused %d attempts to start a broadcast; lower the scale, or pass --allow-refusals", r.OverloadRefusals)
 	}
 }

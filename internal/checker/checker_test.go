@@ -122,6 +122,8 @@ func TestHistories(t *testing.T) {
 			Start: 13 * second, BodyEnd: 13 * second, End: 14 * second, Status: 503,
 		})},
 		{name: "source never listed", expectedKinds: "source_lost", editModel: func(s []*modelSegment) { s[19].entries[0].listedAt = time.Hour }},
+		{name: "healthy server refuses for longer than the window", expectedKinds: "source_late source_unread",
+			editEvents: editResponses("source", 22*second, 56*second, func(r *history.PlaylistResponse) { r.Status = 503 })},
 		{name: "saved index forgotten", expectedKinds: "source_lost", editEvents: editUpload(5, func(u *history.Upload) { u.Status = 409 })},
 		{name: "indexes swapped", expectedKinds: "source_order", editModel: func(s []*modelSegment) { s[5].index, s[6].index = 6, 5 }},
 		{name: "replaced broadcast revived", expectedKinds: "source_order", editModel: func(s []*modelSegment) { s[19].broadcast, s[19].index, s[19].discontinuity = "first", 0, 2 }},
@@ -149,6 +151,9 @@ func TestHistories(t *testing.T) {
 		}},
 		{name: "URI reused", expectedKinds: "object_changed object_wrong uri_reused", editModel: func(s []*modelSegment) { s[13].entries[1].uri = s[1].entries[1].uri }},
 		{name: "listed object not found", expectedKinds: "object_missing", editEvents: editFetch("low-5.ts", func(f *history.ObjectFetch) { f.Status = 404 })},
+		{name: "listed object unavailable for 9 s", expectedKinds: "object_unread", editEvents: combineEdits(
+			insertEvents(34*second, history.ObjectFetch{Channel: "channel-0", Path: "/hls/channel-0/low-5.ts", Server: "a", Start: 34 * second, End: 34 * second}),
+			editFetch("low-5.ts", func(f *history.ObjectFetch) { f.Status = 503 }))},
 		{name: "object overwritten", expectedKinds: "object_changed", editEvents: insertEvents(80*second, history.ObjectFetch{
 			Channel: "channel-0", Path: "/hls/channel-0/low-5.ts", Start: 79 * second, End: 80 * second, Status: 200, Hash: 7, Size: 100,
 		})},

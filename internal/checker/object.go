@@ -81,7 +81,7 @@ func (ch *channel) checkAvailability(s *segment, index int, o *object) {
 		ch.reportViolation(objectMissing, index, s.sequence, denial.End,
 			"%s answered %d for %s, which was listed by %v", denial.Server, denial.Status, denial.Path, s.entries[index].listedAt)
 	} else if !o.isRead && o.failure.latestStart-o.failure.firstEnd > promiseLimit {
-		ch.reportViolation(objectMissing, index, s.sequence, o.failure.latestStart,
+		ch.reportViolation(objectUnread, index, s.sequence, o.failure.latestStart,
 			"healthy servers failed every fetch from %v to %v", o.failure.firstEnd, o.failure.latestStart)
 	}
 }

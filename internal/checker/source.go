@@ -165,9 +165,13 @@ func (ch *channel) checkSource(s *segment) {
 	switch absentAt, isConclusive := source.findLateness(u.uploadedAt + promiseLimit); {
 	case !isConclusive:
 		ch.stripe.coverage.InconclusiveCount++
+	case absentAt > 0 && source.state == history.Unobserved && source.absentAt > u.acknowledgedAt:
+		ch.reportViolation(sourceLost, sourceIndex, s.sequence, source.absentAt,
+			"%s was acknowledged at %v, not listed at %v, and never seen", s.describeUpload(), u.acknowledgedAt, source.absentAt)
 	case absentAt > 0 && source.state == history.Unobserved:
-		ch.reportViolation(sourceLost, sourceIndex, s.sequence, absentAt,
-			"%s was acknowledged at %v, not listed at %v, and never seen", s.describeUpload(), u.acknowledgedAt, absentAt)
+		ch.reportViolation(sourceUnread, sourceIndex, s.sequence, absentAt,
+			"%s was not available at %v, and no playlist that could have it was read within %v of its acknowledgement at %v",
+			s.describeUpload(), absentAt, settleDelay, u.acknowledgedAt)
 	case absentAt > 0:
 		ch.reportViolation(sourceLate, sourceIndex, s.sequence, absentAt,
 			"the first upload attempt ended at %v; the entry was not listed at %v, and first seen at %v", u.uploadedAt, absentAt, source.listedAt)

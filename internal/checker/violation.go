@@ -17,6 +17,7 @@ type kind struct{ promise, name string }
 var (
 	sourceLate     = kind{"saved", "source_late"}
 	sourceLost     = kind{"saved", "source_lost"}
+	sourceUnread   = kind{"saved", "source_unread"}
 	sourceOrder    = kind{"saved", "source_order"}
 	sourceUnknown  = kind{"saved", "source_unknown"}
 	sourceBytes    = kind{"saved", "source_bytes"}
@@ -30,6 +31,7 @@ var (
 	entryMismatch  = kind{"append-only", "entry_mismatch"}
 	uriReused      = kind{"append-only", "uri_reused"}
 	objectMissing  = kind{"append-only", "object_missing"}
+	objectUnread   = kind{"append-only", "object_unread"}
 	objectChanged  = kind{"append-only", "object_changed"}
 	objectWrong    = kind{"append-only", "object_wrong"}
 	entryLate      = kind{"gaps", "entry_late"}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -20,6 +21,7 @@ type benchFlags struct {
 	scenario           scenarioFlags
 	capacityMegapixels float64
 	faultCommand       string
+	faultAddress       string
 	access             benchAccessFlags
 	local              benchLocalFlags
 }
@@ -52,7 +54,10 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.options.PartCount, "parts", 0, "number of load processes (default: the fewest that the descriptor limit allows)")
 	flags.StringVar(&f.options.ListenAddress, "listen", "", "wait on this `address` for --parts processes of 'sparecast bench part'")
 	flags.StringVar(&f.faultCommand, "fault-command", "", "shell `command` that injects and reverts the faults of --server")
-	flags.BoolVar(&f.options.ExternalFaults, "external-faults", false, "treat a server that fails /readyz as having a fault that was injected elsewhere")
+	flags.StringVar(&f.faultAddress, "fault-listen", "", "accept on this `address` the declarations of faults that another program injects")
+	flags.Bool("external-faults", false, "")
+	_ = flags.MarkDeprecated("external-faults", "a failed probe excuses nothing; declare each fault through --fault-listen") // The flag exists.
+	flags.BoolVar(&f.options.AllowsRefusals, "allow-refusals", false, "pass although the cluster refused broadcasts for lack of capacity")
 	flags.BoolVar(&f.options.ExternalWorkers, "external-workers", false, "run none of the scenario's workers; the cluster has its own")
 	flags.Float64Var(&f.capacityMegapixels, "capacity", 0, "output megapixels per second of the external workers (default: unknown)")
 	f.scenario.addFlags(command)
@@ -111,6 +116,12 @@ func (f *benchFlags) runAndReport(ctx context.Context, binary string, output io.
 			return err
 		}
 		f.options.PartCommand = append([]string{binary, "bench", "part"}, f.access.listArguments()...)
+	}
+	if f.faultAddress != "" {
+		if f.options.FaultListener, err = net.Listen("tcp", f.faultAddress); err != nil {
+			return fmt.Errorf("--fault-listen: %w", err)
+		}
+		defer f.options.FaultListener.Close()
 	}
 	result, err := bench.Run(ctx, f.options)
 	if err != nil {

@@ -71,13 +71,26 @@ func (h *Host) computeSpareCores(before, after usage, elapsed time.Duration) flo
 
 func (h *Host) readIdleTime() time.Duration {
 	const idleIndex, ioWaitIndex = 4, 5
+	return h.sumCPUTimes(idleIndex, ioWaitIndex)
+}
+
+// ReadStealTime returns the mean time for which a hypervisor has kept each allowed CPU from running.
+func (h *Host) ReadStealTime() time.Duration {
+	const stealIndex = 8
+	return h.sumCPUTimes(stealIndex) / time.Duration(h.affinity.Count())
+}
+
+// sumCPUTimes adds the given columns of /proc/stat for the allowed CPUs.
+func (h *Host) sumCPUTimes(indexes ...int) time.Duration {
 	data, _ := fs.ReadFile(h.root, "proc/stat") // Open has checked it. After an error no core counts as idle.
 	var tickCount int64
 	for line := range strings.Lines(string(data)) {
 		name, _, _ := strings.Cut(line, " ")
 		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && h.affinity.IsSet(cpu) {
 			fields := strings.Fields(line)
-			tickCount += parseField(fields, idleIndex) + parseField(fields, ioWaitIndex)
+			for _, index := range indexes {
+				tickCount += parseField(fields, index)
+			}
 		}
 	}
 	return time.Duration(tickCount) * clockTick

@@ -125,3 +125,8 @@ func TestGovernorDoesNotFlap(t *testing.T) {
 		require.LessOrEqual(t, len(changes), 2, "%s: %v", name, changes)
 	}
 }
+
+func TestStealTimeIsTheMeanOfTheAllowedCPUs(t *testing.T) {
+	h := newHost(map[string]string{"proc/stat": "cpu 0 0 0 0 0 0 0 9400\ncpu0 1 2 3 4 5 6 7 100\ncpu3 1 2 3 4 5 6 7 300\ncpu4 1 2 3 4 5 6 7 9000\n"})
+	require.Equal(t, time.Second, h.ReadStealTime())
+}

@@ -94,7 +94,7 @@ func (r *loadRun) buildBenchOptions(binary string, duration time.Duration) bench
 	// The tests stop and start the processes themselves, so the tool must not supervise them.
 	servers := &bench.RemoteCluster{Servers: bench.NewLocalCluster(r.Cluster).ListServers()}
 	return bench.Options{
-		Load:    bench.Load{ScenarioName: r.t.Name(), ScenarioText: text, Plan: plan, PayloadScale: 0.01, ViewerSample: new(1.0)},
+		Load:    bench.Load{ScenarioName: r.t.Name(), ScenarioText: text, Plan: plan, PayloadScale: 0.01, ViewerSample: new(1.0), AllowsRefusals: true},
 		Cluster: servers, TLSConfig: r.TLSConfig, Output: io.Discard,
 		PartCommand: []string{
 			binary, "bench", "part", "--server", strings.Join(r.GetURLs(), ","), "--ca-file=" + r.CAFile,

@@ -27,8 +27,6 @@ type Options struct {
 	TLSConfig *tls.Config
 	Clock     *runclock.Clock
 	Recorder  history.Recorder
-	// RecordsOutages records a history.ServerFault for each period in which a server fails its probes.
-	RecordsOutages bool
 }
 
 // Audience holds the connections that all observers and viewers of a process share.

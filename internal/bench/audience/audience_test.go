@@ -89,7 +89,7 @@ func (o *fakeOrigin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // startAudience runs actor against two servers until the test ends.
 func startAudience(t *testing.T, origin *fakeOrigin, actor func(context.Context, *Audience)) (*Audience, *eventLog) {
 	log := &eventLog{}
-	options := Options{Clock: runclock.New(), Recorder: log, RecordsOutages: true}
+	options := Options{Clock: runclock.New(), Recorder: log}
 	for range 2 {
 		server := httptest.NewUnstartedServer(origin)
 		server.Config.Protocols = new(http.Protocols)
@@ -129,7 +129,7 @@ func TestPausedServerDoesNotHideAListing(t *testing.T) {
 		}
 		return len(paths) == 1+len(renditions) && paths["/hls/c/segments/source-0.ts"]
 	})
-	require.Equal(t, a.servers[0].url, listEvents[history.ServerFault](log)[0].Server)
+	require.Empty(t, listEvents[history.ServerFault](log), "a failed probe must not excuse a late listing")
 }
 
 func TestViewerStartsBehindTheLiveEdgeAndStallsOnAFrozenPlaylist(t *testing.T) {

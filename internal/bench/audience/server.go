@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/history"
 	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
@@ -20,9 +19,6 @@ const (
 	probeInterval = 200 * time.Millisecond
 	probeTimeout  = 600 * time.Millisecond
 )
-
-// quorumLossDelay is how long a server that is cut off from the others still passes its probes.
-const quorumLossDelay = 2500 * time.Millisecond
 
 type server struct {
 	url     string
@@ -65,22 +61,9 @@ func (a *Audience) ProbeServers(ctx context.Context) {
 
 func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.Transport) {
 	probe := request{transport: transport, server: s, path: "/readyz", timeout: probeTimeout, isPinned: true}
-	var lastReadyTime time.Duration
-	for wasReady := true; a.sleep(ctx, probeInterval); {
-		start := a.options.Clock.Now()
+	for a.sleep(ctx, probeInterval) {
 		status := probe.send(ctx, discardBody)
 		isReady := status == http.StatusOK
-		if isReady {
-			lastReadyTime = start
-		}
-		if isReady != wasReady && a.options.RecordsOutages && ctx.Err() == nil {
-			fault := history.ServerFault{Server: s.url, Action: "outage", Time: lastReadyTime, IsRecovery: isReady}
-			if status == http.StatusServiceUnavailable {
-				fault.Time -= quorumLossDelay
-			}
-			a.options.Recorder.Record(fault)
-		}
-		wasReady = isReady
 		// A server that still answers other requests is slow, not paused. Abandoning those requests
 		// would replace them with new connections and retries, and overload the other servers too.
 		if status == 0 && monotonic.Now()-time.Duration(s.successTime.Load()) < probeTimeout/2 {

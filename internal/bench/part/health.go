@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/bench/runclock"
+	"github.com/pocket-arena/sparecast/internal/host"
 )
 
 const (
@@ -22,6 +23,8 @@ type Health struct {
 	LaggingTime time.Duration // The sum of the latenesses above LagThreshold.
 	CPUTime     time.Duration // User plus system, of the process.
 	MaxRSSBytes int64
+	// StealShare is the share of the allowed CPUs' time since time 0 that their hypervisor withheld.
+	StealShare float64
 	// OverloadCount counts the starts of broadcasts that were refused, and tried again a segment later.
 	OverloadCount int
 	// ErrorCount counts the workers and channels that stopped early; Errors holds the first few causes.
@@ -47,6 +50,18 @@ func (m *healthMonitor) countOverload() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.health.OverloadCount++
+}
+
+// measureSteal runs until ctx ends. Steal delays sockets and goroutines, although timers may stay within their limits.
+func (m *healthMonitor) measureSteal(ctx context.Context, clock *runclock.Clock, machine *host.Host) {
+	clock.SleepUntil(ctx, 0)
+	initial := machine.ReadStealTime()
+	for clock.SleepUntil(ctx, clock.Now()+time.Second) {
+		share := (machine.ReadStealTime() - initial).Seconds() / clock.Now().Seconds()
+		m.mutex.Lock()
+		m.health.StealShare = share
+		m.mutex.Unlock()
+	}
 }
 
 // measureLag runs until ctx ends. Uploads, encodes and heartbeats are all driven by timers, so they

@@ -7,6 +7,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/bench/audience"
 	"github.com/pocket-arena/sparecast/internal/bench/broadcaster"
 	"github.com/pocket-arena/sparecast/internal/bench/fleet"
+	"github.com/pocket-arena/sparecast/internal/host"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scenario"
 )
@@ -23,7 +24,6 @@ func (p *Part) prepareLoad() (err error) {
 	}
 	p.audience, err = audience.New(audience.Options{
 		Servers: options.Servers, TLSConfig: options.TLSConfig, Clock: p.clock, Recorder: p.recorder,
-		RecordsOutages: assignment.ExternalFaults,
 	})
 	if err != nil {
 		return err
@@ -40,7 +40,12 @@ func (p *Part) prepareLoad() (err error) {
 	if err != nil {
 		return err
 	}
+	machine, err := host.Open()
+	if err != nil {
+		return err
+	}
 
+	p.load.Go(func() { p.health.measureSteal(p.ctx, p.clock, machine) })
 	p.load.Go(func() { p.health.measureLag(p.ctx, p.clock) })
 	p.load.Go(func() { p.audience.ProbeServers(p.ctx) })
 	p.load.Go(p.updateViewerCounts)

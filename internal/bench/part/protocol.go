@@ -23,7 +23,7 @@ const (
 	MethodFinish      = "Part.Finish"
 
 	// ProtocolVersion must be equal in the coordinator and the part.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 )
 
 // TailDuration is how long a part observes after the end of the plan, so that it sees every
@@ -50,7 +50,6 @@ type Assignment struct {
 	PayloadScale    float64
 	ViewerSample    float64
 	ExternalWorkers bool // The part runs no workers.
-	ExternalFaults  bool // Failed probes count as server faults.
 	DeletesChannels bool // The part deletes its channels when it ends.
 }
 
