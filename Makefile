@@ -1,4 +1,4 @@
-.PHONY: build demo test test-race test-faults-short test-faults test-players test-dashboard test-install audit update-hls lint smoke bench-peers install install-files dist clean
+.PHONY: build demo test test-race test-faults-short test-faults test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -68,6 +68,19 @@ LOAD_CPUS ?= 4-7
 bench-peers: build
 	go build -o bin/peers ./benchmarks/peers
 	taskset -c $(LOAD_CPUS) bin/peers $(PEERS_FLAGS)
+
+# The next three need 32 idle cores, and bench-edge needs nginx; see docs/performance.md.
+bench-latency: build
+	taskset -c 6-31 bin/sparecast bench scenarios/steady.yaml --scale 0.483 --payload-scale 0.02 --viewer-sample 0 \
+	  --server-cpus 0-1 --server-cpus 2-3 --server-cpus 4-5 --report bin/latency.json $(LATENCY_FLAGS)
+
+bench-origin: build
+	go build -o bin/viewers ./benchmarks/viewers
+	taskset -c 3-31 bin/viewers -scale 0.05 -server-cpus '0 1 2' -rates 60000,max $(VIEWERS_FLAGS)
+
+bench-edge: build
+	go build -o bin/viewers ./benchmarks/viewers
+	taskset -c 20-31 bin/viewers -scale 1 -server-cpus '0-3 4-7 8-11' -edge-cpus 12-19 -rates 55000,110000,165000 $(VIEWERS_FLAGS)
 
 install: build
 	$(MAKE) install-files BINARY=bin/sparecast

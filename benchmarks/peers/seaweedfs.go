@@ -9,8 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/pocket-arena/sparecast/benchmarks/internal/cputime"
 )
 
 const (
@@ -74,33 +75,8 @@ func measureSeaweedFS(ctx context.Context, o options) (float64, error) {
 	for _, server := range servers {
 		processIDs = append(processIDs, server.Process.Pid)
 	}
-	milliseconds, err := measureCPUTime(processIDs, func() error { return client.runSets(ctx, o.rate, o.duration) })
+	milliseconds, err := cputime.Measure(processIDs, func() error { return client.runSets(ctx, o.rate, o.duration) })
 	return milliseconds / (float64(o.rate) * o.duration.Seconds()), err
-}
-
-// measureCPUTime returns the user and system milliseconds that the processes use during run.
-func measureCPUTime(processIDs []int, run func() error) (milliseconds float64, err error) {
-	addCPUTime := func(factor float64) error {
-		for _, processID := range processIDs {
-			process, err := procfs.NewProc(processID)
-			if err != nil {
-				return err
-			}
-			stat, err := process.Stat()
-			if err != nil {
-				return err
-			}
-			milliseconds += factor * stat.CPUTime()
-		}
-		return nil
-	}
-	if err = addCPUTime(-1000); err == nil {
-		err = run()
-	}
-	if err == nil {
-		err = addCPUTime(1000)
-	}
-	return milliseconds, err
 }
 
 func findFreePorts(count int) (ports []int, err error) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/benchmarks/internal/cputime"
 	"github.com/pocket-arena/sparecast/internal/bench/audience"
 	"github.com/pocket-arena/sparecast/internal/bench/fleet"
 	"github.com/pocket-arena/sparecast/internal/bench/runclock"
@@ -112,7 +113,7 @@ func measureStreams(parent context.Context, o options, getOutput outputArguments
 	}
 	clock.Start()
 	clock.SleepUntil(ctx, report.WarmUp)
-	milliseconds, err := measureCPUTime(processIDs, func() error {
+	milliseconds, err := cputime.Measure(processIDs, func() error {
 		clock.SleepUntil(ctx, report.WarmUp+o.duration)
 		return context.Cause(ctx)
 	})
