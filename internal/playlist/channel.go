@@ -74,7 +74,8 @@ type segment struct {
 	savedRevision int64
 	entries       []entry // By ladder index.
 
-	savedAt time.Duration // No later than the commit.
+	savedAt  time.Duration // No later than the commit. Deadlines count from it.
+	listedAt time.Duration // When clients could first see the segment. The window counts from it.
 }
 
 // NewChannel returns a channel without history.

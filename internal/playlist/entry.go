@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// resultTimeout leaves 500 ms of the promised 8 s for the commit and for the client's reload.
-	resultTimeout = 7500 * time.Millisecond
+	// ResultTimeout limits the wait for a result, after the save and after the playlist's previous append.
+	// It leaves 500 ms of the promised 8 s for the commit and for the client's reload.
+	ResultTimeout = 7500 * time.Millisecond
 	// maxSourceDelay is how late a source segment may be and still count as on time.
 	maxSourceDelay = time.Second
 )
@@ -69,7 +70,10 @@ type entry struct {
 	decision
 	state    entryState
 	deadline time.Duration // Until listed.
-	listedAt time.Duration // Once listed by this owner.
+	// listedRevision is the commit that listed the entry, or 0 if the entry was read from a snapshot.
+	listedRevision int64
+	// nextDeadline, once listed, limits the playlist's next entry while the source is on time.
+	nextDeadline time.Duration
 }
 
 func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }
@@ -79,10 +83,10 @@ func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }
 // lower renditions decided to choose its fallback.
 func (s *segment) setDeadlines(previous *segment) {
 	isOnTime := previous != nil && s.savedAt-previous.savedAt <= s.Info.Duration+maxSourceDelay
-	deadline := s.savedAt + resultTimeout
+	deadline := s.savedAt + ResultTimeout
 	for rendition := s.outputCount - 1; rendition >= 0; rendition-- {
-		if isOnTime && previous.entries[rendition].listedAt > 0 {
-			deadline = min(deadline, previous.entries[rendition].listedAt+resultTimeout)
+		if isOnTime && previous.entries[rendition].state == listed {
+			deadline = min(deadline, previous.entries[rendition].nextDeadline)
 		}
 		s.entries[rendition].deadline = deadline
 	}
@@ -103,24 +107,6 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 				ID:     job.ID{Channel: c.id, Sequence: sequence, Rendition: rendition},
 				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, Deadline: e.deadline,
 			})
-		}
-	}
-	return jobs
-}
-
-// Recover prepares a channel that was read from the log, and returns the jobs that can still finish.
-// findInstant returns an instant no later than the commit of a revision; if it knows none, the
-// segment's deadline counts as passed.
-func (c *Channel) Recover(now time.Duration, findInstant func(revision int64) (time.Duration, bool)) []job.Job {
-	c.EndOutage(now)
-	var jobs []job.Job
-	for _, s := range c.segments {
-		var isKnown bool
-		if s.savedAt, isKnown = findInstant(s.savedRevision); !isKnown {
-			s.savedAt = now - resultTimeout
-		}
-		if s.setDeadlines(nil); now < s.savedAt+resultTimeout {
-			jobs = append(jobs, c.GetJobs(s.sequence)...)
 		}
 	}
 	return jobs

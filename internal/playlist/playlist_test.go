@@ -170,7 +170,7 @@ func TestLaterResultIsNotDelayed(t *testing.T) {
 }
 
 func TestDeadlineFollowsThePreviousAppend(t *testing.T) {
-	for sourceInterval, expected := range map[time.Duration]time.Duration{4 * time.Second: 3500 * time.Millisecond, 6 * time.Second: resultTimeout} {
+	for sourceInterval, expected := range map[time.Duration]time.Duration{4 * time.Second: 3500 * time.Millisecond, 6 * time.Second: ResultTimeout} {
 		o := newOwner(t)
 		o.save(o.newSource("a", 0), 1)
 		require.NoError(t, o.deliver(0, 0))
@@ -277,4 +277,17 @@ func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
 	master := string(o.RenderMultivariant(ViewFilled))
 	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\"\n720p60/filled.m3u8")
 	require.NotContains(t, master, "source/")
+}
+
+func TestWindowCountsFromTheEndOfASlowCommit(t *testing.T) {
+	o := newOwner(t)
+	_, records, err := o.ProposeSource(o.newSource("a", 0), func([]media.Output) int { return 1 })
+	require.NoError(t, err)
+	require.NoError(t, o.Apply(&records[0], Commit{SentAt: o.now - 25*time.Second, ConfirmedAt: o.now}))
+	require.NoError(t, o.follower.Apply(&records[0], Commit{}))
+	for index := range int64(8) {
+		o.save(o.newSource("a", 1+index), 1)
+	}
+	o.advance(minListingDuration - time.Second)
+	require.Zero(t, o.GetPosition(SourceIndex).FirstSequence)
 }

@@ -21,9 +21,9 @@ func TestPromisesHoldForAnyResultTimes(t *testing.T) {
 			if record.Kind != KindEntry {
 				return
 			}
-			require.LessOrEqual(t, o.now-savedAt[record.Sequence], resultTimeout, "entry is late")
+			require.LessOrEqual(t, o.now-savedAt[record.Sequence], ResultTimeout, "entry is late")
 			if record.Sequence > 0 {
-				require.LessOrEqual(t, o.now-appendedAt[record.Rendition], resultTimeout, "playlist stalled")
+				require.LessOrEqual(t, o.now-appendedAt[record.Rendition], ResultTimeout, "playlist stalled")
 			}
 			appendedAt[record.Rendition] = o.now
 			s := o.findSegment(record.Sequence)

@@ -105,7 +105,9 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 			return fmt.Errorf("entry %s is not the next one of its playlist", record.GetJobID())
 		}
 		s := c.findSegment(record.Sequence)
-		s.entries[record.Rendition] = entry{decision: *record.decision, state: listed, listedAt: commit.ConfirmedAt}
+		s.entries[record.Rendition] = entry{
+			decision: *record.decision, state: listed, listedRevision: commit.Revision, nextDeadline: commit.ConfirmedAt + ResultTimeout,
+		}
 		if record.decision.gap == NoGap {
 			c.recordBitrate(record.Rendition, s)
 		}
@@ -145,7 +147,7 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 
 	s := &segment{
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
-		savedAt: commit.SentAt, entries: make([]entry, len(c.settings.Ladder)),
+		savedAt: commit.SentAt, listedAt: commit.ConfirmedAt, entries: make([]entry, len(c.settings.Ladder)),
 	}
 	s.setDeadlines(c.findSegment(s.sequence - 1))
 	c.segments = append(c.segments, s)

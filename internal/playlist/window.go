@@ -58,7 +58,7 @@ func countExpiredSegments(segments []*segment, now time.Duration) int {
 	for index, s := range segments {
 		remainingDuration -= s.Info.Duration
 		remainingCount := len(segments) - index - 1
-		if now < s.savedAt+minListingDuration || remainingCount < minWindowLength ||
+		if now < s.listedAt+minListingDuration || remainingCount < minWindowLength ||
 			(remainingDuration < minWindowDuration && remainingCount < maxWindowLength/2) {
 			return index
 		}

@@ -28,6 +28,13 @@ func (m *Manager) runCommits(ctx context.Context) {
 		if len(proposals) > 0 {
 			m.commit(ctx, proposals, sentAt)
 		}
+		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
+		view, _ := m.options.Membership.GetView()
+		if now := m.options.Now(); now-sentAt > outageDuration || !view.HasQuorum {
+			for _, s := range m.listShards() {
+				s.endOutage(now)
+			}
+		}
 	})
 }
 
@@ -103,10 +110,13 @@ func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
 	for _, r := range p.requests {
 		close(r.done)
 	}
-	if commit.ConfirmedAt-commit.SentAt > outageDuration {
-		for _, state := range s.channels {
-			state.log.EndOutage(commit.ConfirmedAt)
-		}
-	}
 	return nil
+}
+
+func (s *shard) endOutage(now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, state := range s.channels {
+		state.log.EndOutage(now)
+	}
 }

@@ -80,11 +80,11 @@ func (m *Manager) ListShardsByServer() map[cluster.ServerID][]int {
 	view, _ := m.options.Membership.GetView()
 	indexes := map[cluster.ServerID][]int{}
 	for index, ownership := range *m.directory.owners.Load() {
-		server, _ := view.FindServer(ownership.server)
-		if !server.Live || server.StartRevision != ownership.startRevision {
-			server.ID = 0
+		var id cluster.ServerID
+		if ownership.isRunning(view) {
+			id = ownership.server
 		}
-		indexes[server.ID] = append(indexes[server.ID], index)
+		indexes[id] = append(indexes[id], index)
 	}
 	return indexes
 }

@@ -57,6 +57,12 @@ func (o *ownerRecord) CodeFields(c *wire.Codec) {
 	wire.Int(c, &o.startRevision)
 }
 
+// isRunning reports whether that run of the server is live in view.
+func (o *ownerRecord) isRunning(view *cluster.View) bool {
+	server, _ := view.FindServer(o.server)
+	return server.Live && server.StartRevision == o.startRevision
+}
+
 type headRecord struct {
 	nextPosition int64
 	// floor never decreases. The shard lists no object with a lower Key.Revision, and never will.

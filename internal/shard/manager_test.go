@@ -295,3 +295,30 @@ func TestSuccessorReadsASnapshotInParts(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowCommitIsAnOutageOfIdleShardsToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, testShardCount, nil)
+		var ids []channel.ID // Of two shards with one owner.
+		var owner *testServer
+		for index := 0; len(ids) < 2; index++ {
+			owner, ids = c.getServer(index), nil
+			for _, s := range owner.listShards() {
+				ids = append(ids, channel.ID((s.index+testShardCount-1)%testShardCount+1))
+			}
+		}
+		c.save(c.newSource(ids[0], 0))
+		time.Sleep(28 * time.Second)
+		var isDelayed atomic.Bool
+		owner.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
+			if len(call.Transactions) > 0 && isProtocolStep(call) && !isDelayed.Swap(true) {
+				return kvtest.Fault{ResponseDelay: 3 * time.Second}
+			}
+			return kvtest.Fault{}
+		})
+		_, err := owner.AppendSource(t.Context(), c.newSource(ids[1], 0))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.Contains(t, owner.ListLiveChannels(), ids[0], "its publisher could not have saved a segment")
+	})
+}

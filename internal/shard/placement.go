@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/kv"
+	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/wire"
 )
 
@@ -99,6 +100,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 	self := buildOwnerRecord(view)
 	value := wire.Append(nil, formatVersion, &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
+	previousOwners := *m.directory.owners.Load()
 	for _, index := range indexes {
 		key := formatKey(ownerPrefix, index)
 		transactions = append(transactions, kv.Transaction{
@@ -121,7 +123,9 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 		// is loaded only once, because a commit of its first use may still be in flight.
 		if bytes.Equal(owner.Value, value) && owner.Revision > m.loadedEpochs[index] {
 			claimed, m.loadedEpochs[index] = append(claimed, index), owner.Revision
-			group.Go(func() error { return m.loadShard(ctx, index, owner.Revision) })
+			previous := previousOwners[index].ownerRecord
+			isHandover := previous != self && previous.isRunning(view)
+			group.Go(func() error { return m.loadShard(ctx, index, owner.Revision, isHandover) })
 		}
 	}
 	if err := group.Wait(); err != nil || len(claimed) == 0 {
@@ -132,7 +136,8 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 	return nil
 }
 
-func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
+// loadShard replays a claimed shard's log and serves it. isHandover says that the previous owner has not failed.
+func (m *Manager) loadShard(ctx context.Context, index int, epoch int64, isHandover bool) error {
 	s := &shard{
 		index: index, epoch: epoch, released: make(chan struct{}),
 		channels: map[channel.ID]*channelState{}, openJobs: map[job.ID]time.Duration{},
@@ -155,9 +160,12 @@ func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	m.shards[index].Store(s)
-	now := m.options.Now()
+	now, recoverChannel := m.options.Now(), (*playlist.Channel).Recover
+	if isHandover {
+		recoverChannel = (*playlist.Channel).RecoverAfterHandover
+	}
 	for _, state := range s.channels {
-		s.addJobs(m.options.Dispatcher, state.log.Recover(now, m.options.Membership.GetInstantBefore))
+		s.addJobs(m.options.Dispatcher, recoverChannel(state.log, now, m.options.Membership.GetInstantBefore))
 	}
 	return nil
 }

@@ -56,12 +56,12 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 		{Key: formatKey(ownerPrefix, s.index), Revision: s.epoch},
 		{Key: formatKey(headPrefix, s.index), Revision: s.headRevision},
 	}
+	p.transaction.Deletes = s.proposeTruncation(now)
 	if len(p.records) > 0 {
 		logged := logBatch{channels: created, records: p.records}
 		position := s.head.nextPosition
-		if isSnapshot = allowsSnapshot && s.needsSnapshot(); isSnapshot {
-			part, obsolete := s.proposeSnapshotPart()
-			logged.channels, p.transaction.Deletes = append(logged.channels, part...), obsolete
+		if isSnapshot = allowsSnapshot && s.needsSnapshotPart(); isSnapshot {
+			logged.channels = append(logged.channels, s.proposeSnapshotPart(now)...)
 		}
 		value := wire.Append(make([]byte, 0, 128*len(p.records)), formatVersion, &logged)
 		p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: formatLogKey(s.index, position), Value: value})

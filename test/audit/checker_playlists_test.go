@@ -194,7 +194,7 @@ func (c *channelChecker) checkTimeliness() {
 }
 
 // checkAppendIntervals requires that no playlist stands still for longer than players tolerate,
-// while the source is on time and no shard changes its owner.
+// while the source is on time and no server fails. Handovers and graceful restarts are not failures.
 func (c *channelChecker) checkAppendIntervals() {
 	const maxSourceInterval = 4300 * time.Millisecond
 	for level, listings := range c.listings {
@@ -204,8 +204,7 @@ func (c *channelChecker) checkAppendIntervals() {
 			previousSource := c.saved[sequence]
 			span := interval{previousSource.Start, next.seenAt}
 			if isListed && hasSource && source.Index > 0 && source.End-previousSource.End < maxSourceInterval &&
-				next.seenAt-previous.seenAt > listingLimit && !c.history.hasFault(span, scopeServer) && !c.mayBeBanned(span) &&
-				!slices.ContainsFunc(c.history.Handovers, span.overlaps) {
+				next.seenAt-previous.seenAt > listingLimit && !c.history.hasFault(span, scopeServerFailure) && !c.mayBeBanned(span) {
 				c.addViolation("freeze", "%s had no append between sequence %d at %v and the next at %v", renditions[level], sequence, previous.seenAt, next.seenAt)
 			}
 		}

@@ -52,7 +52,6 @@ func TestFaults(t *testing.T) {
 	shared.requests.Go(func() { maxStall = measureMaxStall(ctx) })
 
 	h := &history{}
-	shared.requests.Go(func() { h.Handovers = shared.recordHandovers() })
 	faults := &injector{traffic: shared, t: t, random: mathrand.New(mathrand.NewPCG(*seed, 0))}
 	for _, kind := range selectFaults(t, faults.random) {
 		time.Sleep(settleTime)

@@ -63,7 +63,8 @@ type scope int
 
 const (
 	scopeWorkers scope = iota
-	scopeServer
+	scopeServer        // A server stopped gracefully.
+	scopeServerFailure
 	scopeCluster // Several servers failed at once, so no time limit is promised.
 )
 
@@ -77,8 +78,6 @@ type fault struct {
 type history struct {
 	Channels []*channelHistory
 	Faults   []fault
-	// Handovers are the spans in which a shard may have changed its owner, also without a fault.
-	Handovers []interval
 }
 
 func (h *history) hasFault(span interval, minScope scope) bool {

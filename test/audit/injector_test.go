@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -23,19 +22,20 @@ type faultKind struct {
 }
 
 var faultKinds = []faultKind{
-	{"crash", scopeServer, func(i *injector, s *localcluster.Server) { s.Kill(); i.startAfter(s, 6*time.Second) }},
-	{"quick-restart", scopeServer, func(i *injector, s *localcluster.Server) { s.Kill(); i.startAfter(s, 0) }},
-	{"short-pause", scopeServer, func(i *injector, s *localcluster.Server) { i.pause(1300*time.Millisecond, s.Process) }},
-	{"long-pause", scopeServer, func(i *injector, s *localcluster.Server) { i.pause(35*time.Second, s.Process) }},
-	{"partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, true, true) }},
-	{"inbound-partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, true, false) }},
-	{"outbound-partition", scopeServer, func(i *injector, s *localcluster.Server) { i.partition(s, false, true) }},
-	{"slow-link", scopeServer, (*injector).delayLinks},
-	{"empty-disk", scopeServer, (*injector).replaceDisksInTurn},
-	{"old-disk", scopeServer, (*injector).restoreOldDisk},
+	{"crash", scopeServerFailure, func(i *injector, s *localcluster.Server) { s.Kill(); i.startAfter(s, 6*time.Second) }},
+	{"quick-restart", scopeServerFailure, func(i *injector, s *localcluster.Server) { s.Kill(); i.startAfter(s, 0) }},
+	{"short-pause", scopeServerFailure, func(i *injector, s *localcluster.Server) { i.pause(1300*time.Millisecond, s.Process) }},
+	{"long-pause", scopeServerFailure, func(i *injector, s *localcluster.Server) { i.pause(35*time.Second, s.Process) }},
+	{"partition", scopeServerFailure, func(i *injector, s *localcluster.Server) { i.partition(s, true, true) }},
+	{"inbound-partition", scopeServerFailure, func(i *injector, s *localcluster.Server) { i.partition(s, true, false) }},
+	{"outbound-partition", scopeServerFailure, func(i *injector, s *localcluster.Server) { i.partition(s, false, true) }},
+	{"slow-link", scopeServerFailure, (*injector).delayLinks},
+	{"empty-disk", scopeServerFailure, (*injector).replaceDisksInTurn},
+	{"old-disk", scopeServerFailure, (*injector).restoreOldDisk},
 	{"graceful-restart", scopeServer, (*injector).restartGracefully},
 	{"cluster-crash", scopeCluster, (*injector).crashCluster},
 	{"worker-loss", scopeWorkers, (*injector).loseWorkers},
+	{"worker-loss-in-rebalancing", scopeWorkers, (*injector).loseWorkersDuringRebalancing},
 }
 
 type clusterStatus struct {
@@ -98,27 +98,6 @@ func (i *injector) waitUntilRepaired() (status clusterStatus) {
 		return true
 	})
 	return status
-}
-
-// recordHandovers polls the owners of the shards until the traffic ends.
-func (t *traffic) recordHandovers() (handovers []interval) {
-	var previous exchange
-	previousOwners := ""
-	for server := 0; sleep(t.ctx, 300*time.Millisecond); server = (server + 1) % len(t.cluster.servers) {
-		e, result := t.sendTo(t.cluster.client, server, request{url: "/v1/status", token: t.cluster.AdminToken, timeout: time.Second})
-		if e.Status != http.StatusOK {
-			continue
-		}
-		owners := ""
-		for _, s := range decodeJSON[clusterStatus](result).Servers {
-			owners += fmt.Sprint(s.Shards)
-		}
-		if owners != previousOwners {
-			handovers = append(handovers, interval{previous.Start, e.End})
-		}
-		previous, previousOwners = e, owners
-	}
-	return handovers
 }
 
 func (i *injector) startAfter(server *localcluster.Server, delay time.Duration) {
@@ -204,4 +183,36 @@ func (i *injector) loseWorkers(*localcluster.Server) {
 	for _, worker := range workers[3:6] {
 		require.NoError(i.t, worker.Start())
 	}
+}
+
+// loseWorkersDuringRebalancing drains a server and ends the drain. The workers are lost once the
+// server has taken back its first shards, so that the others move while jobs miss their deadlines.
+func (i *injector) loseWorkersDuringRebalancing(server *localcluster.Server) {
+	const minMovedCount = 10
+	setDraining := func(method string) {
+		require.Equal(i.t, http.StatusOK, i.cluster.sendAdmin(server.Index, method, "/v1/servers/"+server.Name+"/drain", "").status)
+	}
+	setDraining(http.MethodPost)
+	waitUntil(i.t, 10*time.Second, "the drained server has no shard", func() bool { return i.countShards(server) == 0 })
+	time.Sleep(listingLimit)
+	setDraining(http.MethodDelete)
+	var countBeforeLoss int
+	waitUntil(i.t, 20*time.Second, "rebalancing has begun", func() bool {
+		countBeforeLoss = i.countShards(server)
+		return countBeforeLoss > 1
+	})
+	countAfterLoss := make(chan int, 1)
+	time.AfterFunc(listingLimit, func() { countAfterLoss <- i.countShards(server) })
+	i.loseWorkers(server)
+	require.GreaterOrEqual(i.t, <-countAfterLoss-countBeforeLoss, minMovedCount, "shards that moved within %v of the loss", listingLimit)
+}
+
+// countShards returns -1 if the server does not answer.
+func (i *injector) countShards(server *localcluster.Server) int {
+	for _, s := range decodeJSON[clusterStatus](i.cluster.sendAdmin(server.Index, http.MethodGet, "/v1/status", "")).Servers {
+		if s.Name == server.Name {
+			return len(s.Shards)
+		}
+	}
+	return -1
 }
