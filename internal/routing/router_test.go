@@ -1,0 +1,117 @@
+package routing
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+const ownerURL = "http://server-1"
+
+// testMembership is one server's view of the servers 1 and 2.
+type testMembership struct {
+	self                    cluster.ServerID
+	isFirstSilent, isCutOff atomic.Bool
+}
+
+func (m *testMembership) GetView() (*cluster.View, <-chan struct{}) {
+	return &cluster.View{Self: m.self, HasQuorum: !m.isCutOff.Load(), Servers: []cluster.Server{
+		{ID: 1, Live: !m.isFirstSilent.Load(), PeerURL: ownerURL}, {ID: 2, Live: true, PeerURL: "http://server-2"},
+	}}, nil
+}
+
+func (*testMembership) GetInstantBefore(int64) (time.Duration, bool) { return 0, false }
+
+func (*testMembership) GetRevisionAt(time.Duration) int64 { return 0 }
+
+// runWithRouter calls test in virtual time with the router of server 2. Server 1 owns the only shard.
+func runWithRouter(t *testing.T, test func(*testing.T, *Router, *testMembership)) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kvtest.NewStore()
+		var manager *shard.Manager
+		var membership *testMembership
+		for _, self := range []cluster.ServerID{1, 2} {
+			membership = &testMembership{self: self}
+			var err error
+			manager, err = shard.NewManager(shard.Options{
+				ShardCount: 1, CommitInterval: time.Second, Settings: playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute},
+				Store: store.NewClient(), Membership: membership, Now: monotonic.Now, Logger: slog.New(slog.DiscardHandler),
+			})
+			require.NoError(t, err)
+			go manager.Run(t.Context())
+		}
+		time.Sleep(2 * time.Second)
+		test(t, NewRouter(manager, membership, nil, nil), membership)
+	})
+}
+
+func TestRouteRepeatsOnlyRetryableErrors(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router *Router, _ *testMembership) {
+		outcomes := []error{shard.ErrNotOwner, errUnreachable, context.DeadlineExceeded, playlist.ErrBroadcastClosed}
+		err := router.route(t.Context(), 1, failoverTimeout, func(_ context.Context, peerURL string) (err error) {
+			require.Equal(t, ownerURL, peerURL)
+			err, outcomes = outcomes[0], outcomes[1:]
+			return err
+		})
+		require.ErrorIs(t, err, playlist.ErrBroadcastClosed)
+	})
+}
+
+func TestRouteFollowsTheOwnerAtOnce(t *testing.T) {
+	for name, callFailedOwner := range map[string]func(context.Context) error{
+		"paused":  func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+		"crashed": func(context.Context) error { return errUnreachable },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRouter(t, func(t *testing.T, router *Router, membership *testMembership) {
+				time.AfterFunc(1050*time.Millisecond, func() { membership.isFirstSilent.Store(true) })
+				changedAt := make(chan time.Time, 1)
+				context.AfterFunc(router.manager.GetOwnership(1).Context, func() { changedAt <- time.Now() })
+				require.NoError(t, router.route(t.Context(), 1, failoverTimeout, func(ctx context.Context, peerURL string) error {
+					if peerURL == "" {
+						return nil
+					}
+					return callFailedOwner(ctx)
+				}))
+				require.Zero(t, time.Since(<-changedAt))
+			})
+		})
+	}
+}
+
+func TestRouteSparesAnUnreachableOwnerAndTimesOut(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router *Router, _ *testMembership) {
+		startTime, attemptCount := time.Now(), 0
+		err := router.route(t.Context(), 1, failoverTimeout, func(context.Context, string) error { attemptCount++; return errUnreachable })
+		require.ErrorIs(t, err, shard.ErrNotOwner)
+		require.WithinRange(t, time.Now(), startTime.Add(failoverTimeout), startTime.Add(failoverTimeout+maxRetryDelay))
+		require.LessOrEqual(t, attemptCount, 20)
+	})
+}
+
+func TestRouteEndsWithTheCallerOrTheQuorum(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router *Router, membership *testMembership) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		err := router.route(ctx, 1, failoverTimeout, func(context.Context, string) error { cancel(); return shard.ErrNotOwner })
+		require.ErrorIs(t, err, context.Canceled)
+
+		err = router.route(t.Context(), 1, failoverTimeout, func(context.Context, string) error {
+			membership.isCutOff.Store(true)
+			return errUnreachable
+		})
+		require.ErrorIs(t, err, cluster.ErrNoQuorum)
+	})
+}
