@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 
@@ -29,6 +30,22 @@ func newStatusError(status int, format string, arguments ...any) error {
 
 func (e *statusError) Error() string { return e.cause.Error() }
 func (e *statusError) Unwrap() error { return e.cause }
+
+// bodyReadError is a failure of the connection that carries a segment.
+type bodyReadError struct{ error }
+
+func (e *bodyReadError) Unwrap() error { return e.error }
+
+// bodyReader returns every error but io.EOF as a *bodyReadError.
+type bodyReader struct{ io.Reader }
+
+func (r bodyReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = &bodyReadError{err}
+	}
+	return count, err
+}
 
 // newInputError blames err on what the publisher sent, unless err has a status already.
 func newInputError(err error) error {
@@ -70,6 +87,12 @@ func getHTTPStatus(err error) int {
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable
+}
+
+// isAbandonedUpload reports whether the client closed its request before the end of the body. That is
+// what a correct publisher does once another server has answered, so it says nothing about the input.
+func isAbandonedUpload(err error) bool {
+	return hasType[*bodyReadError](err) && !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func isRetryable(err error) bool {

@@ -106,7 +106,7 @@ func (b *backend) Write(_ context.Context, request replica.WriteRequest) (object
 	if err == nil {
 		b.update(func(state *backendState) { b.objects[checksum], state.writeCount = body.Bytes(), state.writeCount+1 })
 	}
-	return object.Ref{Key: object.Key{Channel: request.Channel}, Size: body.Len(), Checksum: checksum}, err
+	return object.Ref{Key: object.Key{Channel: request.Channel, Revision: request.Revision}, Size: body.Len(), Checksum: checksum}, err
 }
 
 func (b *backend) GetOwner(channel.ID) cluster.ServerID { return 0 }
@@ -144,6 +144,7 @@ func (b *backend) DescribeChannel(context.Context, channel.ID) (playlist.Descrip
 	}
 	last := saved[len(saved)-1].Info
 	return playlist.Description{
+		Live: true, Broadcast: saved[len(saved)-1].Broadcast,
 		Segments: make([]playlist.SegmentDescription, len(saved)), EndTicks: last.StartTicks + mpegts.ConvertToTicks(last.Duration),
 	}, nil
 }

@@ -29,18 +29,18 @@ func (s *Service) RegisterRoutes(router httpapi.Router) {
 }
 
 // newHandler authenticates the publisher, calls handle, and turns its error into the response.
-func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *http.Request, channel.Channel) error) http.HandlerFunc {
+func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *http.Request, publisher) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var target channel.Channel
+		p := publisher{arrivalRevision: s.options.GetArrivalRevision()}
 		err := newInputError(channel.ValidateName("channel", r.PathValue("channel")))
 		if err == nil {
-			target, err = s.options.Registry.AuthenticatePublisher(r.Context(), r.PathValue("channel"), httpapi.GetBearerToken(r))
+			p.channel, err = s.options.Registry.AuthenticatePublisher(r.Context(), r.PathValue("channel"), httpapi.GetBearerToken(r))
 		}
 		if err == nil {
-			err = handle(w, r, target)
+			err = handle(w, r, p)
 		}
 		if err != nil {
-			s.recordRefusal(target, protocol, err)
+			s.recordRefusal(p.channel, protocol, err)
 			writeRefusal(w, r, err)
 		}
 	}
@@ -70,19 +70,19 @@ func writeRefusal(w http.ResponseWriter, r *http.Request, err error) {
 	httpapi.WriteError(w, status, err)
 }
 
-func (s *Service) deleteBroadcast(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+func (s *Service) deleteBroadcast(w http.ResponseWriter, r *http.Request, p publisher) error {
 	broadcast := r.PathValue("broadcast")
 	if err := channel.ValidateName("broadcast", broadcast); err != nil {
 		return newInputError(err)
 	}
-	if err := s.options.Router.EndBroadcast(r.Context(), target.ID, broadcast); err != nil {
+	if err := s.options.Router.EndBroadcast(r.Context(), p.channel.ID, broadcast); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
 
-func (s *Service) postStream(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher) error {
 	if r.ProtoMajor == 1 {
 		w.Header().Set("Connection", "close") // An interrupted read leaves the connection unusable.
 	}
@@ -91,7 +91,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, target chan
 		return err
 	}
 	// FFmpeg closes the connection after the last byte, which must not cancel the saving of the tail.
-	session, err := s.openSession(context.WithoutCancel(r.Context()), target, protocolMPEGTS, httpapi.GetBearerToken(r))
+	session, err := s.openSession(context.WithoutCancel(r.Context()), p, protocolMPEGTS, httpapi.GetBearerToken(r))
 	if err != nil {
 		return err
 	}

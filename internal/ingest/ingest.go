@@ -68,6 +68,9 @@ type Options struct {
 	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.
 	// isStream is set if the broadcast depends on one connection to this server. segmentSize is -1 if unknown.
 	AdmitBroadcast func(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error
+	// GetArrivalRevision, if set, returns the store's revision for a request that has just been read, or
+	// UnknownRevision. Otherwise a broadcast counts as started when its first segment is stored.
+	GetArrivalRevision func() int64
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.
@@ -105,6 +108,9 @@ func New(options Options) (*Service, error) {
 	options.MaxBitrate = cmp.Or(options.MaxBitrate, defaultMaxBitrate)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.GetArrivalRevision == nil {
+		options.GetArrivalRevision = func() int64 { return 0 }
+	}
 	return &Service{
 		options:        options,
 		metrics:        newMetrics(options.Registerer),
@@ -145,27 +151,17 @@ func (s *Service) ClosePublishers(ctx context.Context) error {
 	return err
 }
 
-func (s *Service) admitBroadcast(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
-	if s.options.AdmitBroadcast == nil {
-		return nil
-	}
-	if err := s.options.AdmitBroadcast(ctx, target, isStream, segmentSize); err != nil {
-		return &statusError{http.StatusServiceUnavailable, err}
-	}
-	return nil
-}
-
 // recordRefusal publishes why a request or connection was refused. target is zero if it is unknown.
 func (s *Service) recordRefusal(target channel.Channel, protocol string, err error) {
 	status := getHTTPStatus(err)
 	s.metrics.countRefusal(protocol, status)
 	// Anybody can cause an unauthenticated refusal, and a server failure causes one per channel.
-	level := slog.LevelWarn
-	if target.ID == 0 || status == http.StatusUnauthorized || status == http.StatusServiceUnavailable {
+	level, isAbandoned := slog.LevelWarn, isAbandonedUpload(err)
+	if target.ID == 0 || status == http.StatusUnauthorized || status == http.StatusServiceUnavailable || isAbandoned {
 		level = slog.LevelDebug
 	}
 	s.options.Logger.Log(context.Background(), level, "publisher refused", "channel", target.Name, "protocol", protocol, "error", err)
-	if target.ID != 0 && (hasType[*statusError](err) || !isRetryable(err)) {
+	if target.ID != 0 && !isAbandoned && (hasType[*statusError](err) || !isRetryable(err)) {
 		s.options.Registry.RecordDisconnect(target.ID, err.Error())
 	}
 }

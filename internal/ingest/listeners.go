@@ -54,9 +54,10 @@ func (s *Service) openSessionByKey(ctx context.Context, protocol, streamKey stri
 	lookupContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	var opened *session
+	arrivalRevision := s.options.GetArrivalRevision()
 	target, err := s.options.Registry.FindChannelByKey(lookupContext, streamKey)
 	if err == nil {
-		opened, err = s.openSession(ctx, target, protocol, streamKey)
+		opened, err = s.openSession(ctx, publisher{target, arrivalRevision}, protocol, streamKey)
 	}
 	if err != nil {
 		s.recordRefusal(target, protocol, err)

@@ -39,13 +39,15 @@ type upload struct {
 	exactDuration, keyframeInterval time.Duration
 }
 
-func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher) error {
 	u, err := s.parseUpload(r)
 	if err != nil {
 		return newInputError(err)
 	}
+	var revision int64
 	if u.source.Index == 0 {
-		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), target, false, int(r.ContentLength)); err != nil {
+		revision = p.arrivalRevision
+		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), p, false, int(r.ContentLength)); err != nil {
 			return err
 		}
 	}
@@ -59,7 +61,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target chan
 	defer body.Close()
 	var receiveTime time.Time
 	u.source.Object, err = s.options.Objects.Write(ctx, replica.WriteRequest{
-		Channel: target.ID, Body: body, Size: int(r.ContentLength), Preferred: s.options.Router.GetOwner(target.ID),
+		Channel: p.channel.ID, Revision: revision, Body: bodyReader{body}, Size: int(r.ContentLength), Preferred: s.options.Router.GetOwner(p.channel.ID),
 		Validate: func(data []byte, _ uint64) error {
 			receiveTime = time.Now()
 			return newInputError(s.inspectUpload(&u, data))
@@ -76,7 +78,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, target chan
 	if !receipt.IsDuplicate {
 		status = http.StatusCreated
 		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, receiveTime)
-		s.options.Registry.RecordInput(target.ID, s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval))
+		s.options.Registry.RecordInput(p.channel.ID, s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval))
 	}
 	httpapi.WriteJSON(w, status, struct {
 		Sequence int64 `json:"sequence"`

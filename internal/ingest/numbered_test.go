@@ -133,3 +133,21 @@ func TestAdmissionAppliesOnlyToTheFirstSegment(t *testing.T) {
 	require.Regexp(t, "^503 .*overloaded", server.request(t, "POST", "arena", streamKey, "", segment))
 	require.Regexp(t, "^409 ", server.request(t, "PUT", "arena/a/1", streamKey, "", segment))
 }
+
+// A publisher closes its request to a slow server once another server has saved the segment.
+func TestAbandonedUploadIsNotBlamedOnThePublisher(t *testing.T) {
+	t.Parallel()
+	store := replicatest.Start(t, 2)
+	server := startServer(t, func(options *ingest.Options) { options.Objects = store.Nodes[0] })
+	conn, err := net.Dial("tcp", strings.TrimPrefix(server.httpURL, "http://"))
+	require.NoError(t, err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "PUT /v1/ingest/arena/a/0 HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 1000\r\n\r\nshort", streamKey)
+	require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+	_, err = io.Copy(io.Discard, conn)
+	require.NoError(t, err)
+	require.Empty(t, server.getState().disconnects)
+
+	require.Regexp(t, "^400 ", server.request(t, "PUT", "arena/a/0", streamKey, "", nil))
+	require.Len(t, server.getState().disconnects, 1, "an empty body is the publisher's fault")
+}

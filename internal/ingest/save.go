@@ -89,28 +89,37 @@ func (s *session) saveSegments() {
 
 // saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
 func (s *session) saveSegment(segment segmenter.Segment) error {
-	options := &s.service.options
 	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
+	isStale := false
 	return s.retryUntilFinal(func() (err error) {
 		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) {
 			return errReplaced // Index 0 would take the channel back.
 		}
 		ctx, cancel := context.WithTimeout(s.saveContext, commitTimeout)
 		defer cancel()
-		if source.Object.Size == 0 {
-			ref, err := options.Objects.Write(ctx, replica.WriteRequest{
-				Channel: s.channel.ID, Body: bytes.NewReader(segment.Data), Size: len(segment.Data), Preferred: options.Router.GetOwner(s.channel.ID),
-			})
-			if err != nil {
+		if source.Index == 0 && isStale {
+			if err := s.renewArrivalRevision(ctx); err != nil {
 				return err
 			}
-			source.Object = ref
 		}
-		if _, err = options.Router.AppendSource(ctx, source); errors.Is(err, playlist.ErrStaleObject) {
-			source.Object = object.Ref{}
+		if source.Object.Size == 0 || isStale {
+			if source.Object, err = s.storeSegment(ctx, source.Index, segment.Data); err != nil {
+				return err
+			}
 		}
+		_, err = s.service.options.Router.AppendSource(ctx, source)
+		isStale = errors.Is(err, playlist.ErrStaleObject)
 		return err
 	})
+}
+
+func (s *session) storeSegment(ctx context.Context, index int64, data []byte) (object.Ref, error) {
+	options := &s.service.options
+	request := replica.WriteRequest{Channel: s.channel.ID, Body: bytes.NewReader(data), Size: len(data), Preferred: options.Router.GetOwner(s.channel.ID)}
+	if index == 0 {
+		request.Revision = s.arrivalRevision
+	}
+	return options.Objects.Write(ctx, request)
 }
 
 // retryUntilFinal repeats attempt while its error is retryable. The owner's rate limit is not a failure: it

@@ -29,8 +29,8 @@ const (
 // session is one continuous stream, and one broadcast. It runs three goroutines: the caller's reads
 // and cuts, one saves the segments in order, and one watches the stream key and the idle time.
 type session struct {
+	publisher
 	service   *Service
-	channel   channel.Channel
 	protocol  string
 	streamKey string
 	broadcast string
@@ -51,12 +51,12 @@ type session struct {
 // openSession admits a stream and disconnects the channel's previous one on this server. One on
 // another server is refused by the channel's owner once this one has saved a segment. The caller
 // must call run.
-func (s *Service) openSession(ctx context.Context, target channel.Channel, protocol, streamKey string) (*session, error) {
-	if err := s.admitBroadcast(ctx, target, true, -1); err != nil {
+func (s *Service) openSession(ctx context.Context, p publisher, protocol, streamKey string) (*session, error) {
+	if err := s.admitBroadcast(ctx, p, true, -1); err != nil {
 		return nil, err
 	}
 	opened := &session{
-		service: s, channel: target, protocol: protocol, streamKey: streamKey,
+		publisher: p, service: s, protocol: protocol, streamKey: streamKey,
 		broadcast: protocol + "-" + strings.ToLower(rand.Text()),
 		queue:     make(chan queuedSegment, queueLength), done: make(chan struct{}),
 	}
@@ -68,7 +68,7 @@ func (s *Service) openSession(ctx context.Context, target channel.Channel, proto
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous := s.newest[target.ID]
+	previous := s.newest[p.channel.ID]
 	switch {
 	case previous != nil:
 		previous.stopReading(errReplaced)
@@ -77,7 +77,7 @@ func (s *Service) openSession(ctx context.Context, target channel.Channel, proto
 	}
 	opened.saveContext, opened.abort = context.WithCancelCause(ctx)
 	opened.readContext, opened.stopReading = context.WithCancelCause(opened.saveContext)
-	s.sessions[opened], s.newest[target.ID] = struct{}{}, opened
+	s.sessions[opened], s.newest[p.channel.ID] = struct{}{}, opened
 	s.metrics.publishers.WithLabelValues(protocol).Inc()
 	return opened, nil
 }

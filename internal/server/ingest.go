@@ -17,7 +17,7 @@ import (
 const (
 	// tailSaveTimeout is how long disconnected publishers' last segments may take to be saved.
 	tailSaveTimeout = 3 * time.Second
-	// staleRequestDuration is how long after an outage the requests that waited in sockets may take
+	// staleRequestDuration is how long after a pause or outage the requests that waited in sockets may take
 	// to be handled. Their age is unknown, and an abandoned start would replace its own successor.
 	staleRequestDuration = 2 * time.Second
 	// defaultSegmentSize stands for an unknown one: 4 s at 6 Mbit/s.
@@ -28,23 +28,22 @@ func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: s.replica, Router: s.router, AdmitBroadcast: s.admitBroadcast,
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.config.Limits.Connections,
-		Logger: s.logger, Registerer: s.metrics,
+		GetArrivalRevision: s.getArrivalRevision, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
 }
 
-// admitBroadcast checks for an outage last, because the call to the owner can span one. From then on
-// the revision in the first segment's key keeps it from replacing a later broadcast.
-func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
-	err := s.checkCapacity(ctx, target, isStream, segmentSize)
-	if err == nil && s.membership.IsInOrAfterOutage(staleRequestDuration) {
-		return errors.New("server has been cut off or paused, and starts no broadcast yet")
+// getArrivalRevision reads the revision first, so that a pause between the two steps cannot go unnoticed.
+func (s *server) getArrivalRevision() int64 {
+	revision := s.membership.GetRevision()
+	if s.pauses.HasResumedWithin(staleRequestDuration) || s.membership.IsInOrAfterOutage(staleRequestDuration) {
+		return ingest.UnknownRevision
 	}
-	return err
+	return revision
 }
 
-// checkCapacity never refuses a live channel for overload, so that a publisher can always reconnect.
-func (s *server) checkCapacity(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
+// admitBroadcast never refuses a live channel for overload, so that a publisher can always reconnect.
+func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error {
 	switch {
 	case !s.isStarted.Load():
 		return errors.New("server is starting")

@@ -21,6 +21,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/membership"
 	"github.com/pocket-arena/sparecast/internal/metadata"
+	"github.com/pocket-arena/sparecast/internal/monotonic"
 	"github.com/pocket-arena/sparecast/internal/origin"
 	"github.com/pocket-arena/sparecast/internal/peer"
 	"github.com/pocket-arena/sparecast/internal/registry"
@@ -58,6 +59,7 @@ type server struct {
 
 	isStarted atomic.Bool
 	wasReady  atomic.Bool
+	pauses    monotonic.PauseDetector
 	drain     drainState
 	capacity  capacity
 
@@ -118,6 +120,7 @@ func (s *server) start(ctx context.Context) error {
 		return fmt.Errorf("register the server: %w", err)
 	}
 	s.copyClockHistory(ctx)
+	s.runTask(s.pauses.Run)
 	s.runTask(s.measureLoad)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)
