@@ -71,7 +71,8 @@ func (r *Router) route(ctx context.Context, id channel.ID, timeout time.Duration
 		if !time.Now().Before(deadline) {
 			return fmt.Errorf("no answer from the shard's owner within %v: %w", timeout, err)
 		}
-		if errors.Is(err, errUnreachable) {
+		// The first failure may be that of one connection, which the next attempt replaces.
+		if errors.Is(err, errUnreachable) && retryDelay > minRetryDelay {
 			retryDelay = maxRetryDelay
 		}
 		select {

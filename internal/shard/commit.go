@@ -85,6 +85,7 @@ func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
 		return nil
 	}
 	s.headRevision, s.commitSentAt = commit.Revision, commit.SentAt
+	s.signalCommit()
 	for index := range p.records {
 		record := &p.records[index]
 		if err := s.applyRecord(record, commit); err != nil {

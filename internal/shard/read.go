@@ -13,7 +13,7 @@ import (
 
 const (
 	// minConfirmationInterval bounds the load that viewers put on the store, whatever their number.
-	minConfirmationInterval = 4 * time.Millisecond
+	minConfirmationInterval = 10 * time.Millisecond
 	// clusterConfirmationInterval does the same for all servers together.
 	clusterConfirmationInterval = time.Millisecond
 	confirmationTimeout         = 2 * time.Second
@@ -26,6 +26,8 @@ var (
 	ErrOffline          = errors.New("channel is offline")
 	ErrSequenceTooLarge = errors.New("_HLS_msn is more than two segments ahead of the playlist")
 )
+
+var errConfirmedByCommit = errors.New("a commit has confirmed the epoch")
 
 // Multivariant stands for the multivariant playlist in Query.Rendition.
 const Multivariant = playlist.SourceIndex - 1
@@ -102,15 +104,31 @@ func (c Confirmation) ReadPlaylist(ctx context.Context, query Query, minSequence
 }
 
 // ReadPlaylist is Confirm followed by Confirmation.ReadPlaylist. A request that has to wait usually
-// needs no read of the store: the commit that ends the wait has compared the epoch.
+// needs no read of the store: the commit that ends the wait has compared the epoch. Otherwise the
+// shard's next commit competes with the read, so that a slow read does not delay a listing.
 func (m *Manager) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
-	if minSequence >= 0 {
-		arrivedAt := m.options.Now()
-		text, commitSentAt, err := m.waitForPlaylist(ctx, query, minSequence, m.lockShard)
-		if commitSentAt > arrivedAt || errors.Is(err, ErrNotOwner) || ctx.Err() != nil && err != nil {
-			return text, err
-		}
+	if minSequence < 0 {
+		return m.readAfterConfirm(ctx, query, minSequence)
 	}
+	arrivedAt := m.options.Now()
+	text, s, err := m.waitForPlaylist(ctx, query, minSequence, m.lockShard)
+	if s == nil || s.getCommitSignal(arrivedAt) == nil {
+		return text, err
+	}
+	readCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if s.waitForCommit(readCtx, arrivedAt) == nil {
+			cancel(errConfirmedByCommit)
+		}
+	}()
+	if confirmedText, readErr := m.readAfterConfirm(readCtx, query, minSequence); !errors.Is(readErr, errConfirmedByCommit) {
+		return confirmedText, readErr
+	}
+	return text, err
+}
+
+func (m *Manager) readAfterConfirm(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
 	confirmation, err := m.Confirm(ctx)
 	if err != nil {
 		return nil, err
@@ -118,26 +136,56 @@ func (m *Manager) ReadPlaylist(ctx context.Context, query Query, minSequence int
 	return confirmation.ReadPlaylist(ctx, query, minSequence)
 }
 
-// waitForPlaylist also returns the commitSentAt of the shard that answered, or 0.
+// waitForCommit returns nil once the shard has applied a transaction that was sent after instant.
+func (s *shard) waitForCommit(ctx context.Context, instant time.Duration) error {
+	for signal := s.getCommitSignal(instant); signal != nil; signal = s.getCommitSignal(instant) {
+		if err := s.wait(ctx, signal); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getCommitSignal returns nil if the shard has applied a transaction that was sent after instant, and
+// otherwise a channel that the next one closes.
+func (s *shard) getCommitSignal(instant time.Duration) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.commitSentAt > instant {
+		return nil
+	}
+	if s.committed == nil {
+		s.committed = make(chan struct{})
+	}
+	return s.committed
+}
+
+func (s *shard) signalCommit() {
+	if s.committed != nil {
+		close(s.committed)
+		s.committed = nil
+	}
+}
+
+// waitForPlaylist also returns the shard whose state decided the result, or nil.
 func (m *Manager) waitForPlaylist(
 	ctx context.Context, query Query, minSequence int64, lockShard func(channel.ID) (*shard, error),
-) ([]byte, time.Duration, error) {
+) ([]byte, *shard, error) {
 	if query.Rendition < Multivariant || query.Rendition >= len(m.options.Settings.Ladder) || query.View > playlist.ViewFilled {
-		return nil, 0, fmt.Errorf("query %+v is out of range", query)
+		return nil, nil, fmt.Errorf("query %+v is out of range", query)
 	}
 	for {
 		s, err := lockShard(query.Channel)
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence)
-		commitSentAt := s.commitSentAt
 		s.mutex.Unlock()
 		if changed == nil {
-			return text, commitSentAt, err
+			return text, s, err
 		}
 		if err := s.wait(ctx, changed); err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 	}
 }

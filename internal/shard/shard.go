@@ -27,6 +27,7 @@ type shard struct {
 	headRevision int64
 	// commitSentAt precedes the newest applied transaction, so the epoch was current after that instant.
 	commitSentAt  time.Duration
+	committed     chan struct{} // Closed when commitSentAt changes. It is nil without waiters.
 	nextFloorAt   time.Duration
 	firstPosition int64             // Of the log.
 	snapshot      *snapshotProgress // Nil between snapshots.
