@@ -11,11 +11,16 @@ type Meter struct {
 }
 
 // NewMeter returns a meter whose first measurement starts now.
-func (h *Host) NewMeter() *Meter { return &Meter{host: h, previous: h.readUsage()} }
+func (h *Host) NewMeter() *Meter { return &Meter{host: h, previous: h.readProcessUsage()} }
+
+// readProcessUsage is readUsage without running children, whose search reads a file per thread.
+func (h *Host) readProcessUsage() usage {
+	return usage{idle: h.readIdleTime(), own: h.readProcessTime("self"), cgroup: h.quota.readUsage()}
+}
 
 // Measure returns the cores that this process used, and the share of GetCores that was not idle.
 func (m *Meter) Measure(elapsed time.Duration) (ownCores, busyShare float64) {
-	before, after := m.previous, m.host.readUsage()
+	before, after := m.previous, m.host.readProcessUsage()
 	m.previous = after
 	return (after.own - before.own).Seconds() / elapsed.Seconds(), max(0, 1-m.host.computeUnusedCores(before, after, elapsed)/m.host.GetCores())
 }

@@ -24,6 +24,7 @@ const (
 type observation struct {
 	configuration configuration
 	databaseSize  int64
+	revision      int64 // Applied.
 }
 
 func (i *instance) getConfiguration() configuration {
@@ -35,7 +36,7 @@ func (i *instance) getConfiguration() configuration {
 }
 
 func (i *instance) updateObservation() {
-	i.observation.Store(&observation{configuration: i.getConfiguration(), databaseSize: i.server.Backend().Size()})
+	i.observation.Store(&observation{configuration: i.getConfiguration(), databaseSize: i.server.Backend().Size(), revision: i.server.KV().Rev()})
 }
 
 func (i *instance) isLeader() bool { return memberID(i.server.Lead()) == i.id }

@@ -20,6 +20,9 @@ const (
 	// member makes progress, since the cause may be a large backlog.
 	minStalledCount = 3
 	maxStalledCount = 20
+	// maxSkippedCount is the number of consecutive intervals for which the local member's applied
+	// revision replaces a progress request. Those requests were an eighth of an idle server's CPU time.
+	maxSkippedCount = 9
 )
 
 var (
@@ -84,6 +87,7 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 	var (
 		isCreated        bool
 		stalledCount     int
+		skippedCount     int
 		expectedRevision int64
 	)
 	for {
@@ -98,6 +102,11 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 				stalledCount, w.stalledLimit = 0, minStalledCount
 			}
 		case <-ticker.C:
+			if isCreated && stalledCount == 0 && skippedCount < maxSkippedCount && e.hasAppliedLocally(expectedRevision) {
+				skippedCount, expectedRevision = skippedCount+1, w.store.revision.Load()
+				continue
+			}
+			skippedCount = 0
 			if stalledCount++; stalledCount > w.stalledLimit {
 				return errStalled
 			}
@@ -112,6 +121,15 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// hasAppliedLocally reports whether the member is in this process and has applied revision.
+func (e *endpoint) hasAppliedLocally(revision int64) bool {
+	if e.local == nil {
+		return false
+	}
+	i := e.local.instance.Load()
+	return i != nil && i.observation.Load().revision >= revision
 }
 
 // streamWatch relays one watch stream until it fails or ctx ends.
