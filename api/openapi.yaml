@@ -740,7 +740,7 @@ components:
         url: {type: string}
         live: {type: boolean}
         draining: {type: boolean}
-        etcd_role: {type: string, enum: [leader, follower, learner, client]}
+        etcd_role: {type: string, enum: [leader, follower, learner, lagging, client], description: "A learner does not vote yet. A lagging member votes, but has not confirmed within the last second that it replicates."}
         shards: {type: array, description: The indices of the shards that the server owns., items: {type: integer}}
         shard_count: {type: integer}
         worker_count: {type: integer}

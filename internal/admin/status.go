@@ -12,6 +12,7 @@ const (
 	EtcdLeader   = "leader"
 	EtcdFollower = "follower"
 	EtcdLearner  = "learner"
+	EtcdLagging  = "lagging" // A voter that is unreachable, stopped or not replicating.
 	EtcdClient   = "client"
 )
 

@@ -58,7 +58,7 @@ func (c Config) Validate() error {
 func (c Config) validateMembers(v *validator) {
 	_, isListed := c.FindMember()
 	v.require(isListed || !c.MetadataOnly, "metadata_only is true, but members has no entry with name %q", c.Name)
-	v.require(len(c.Members)%2 == 1 && len(c.Members) <= 7, "members has %d entries, expected 1, 3, 5 or 7", len(c.Members))
+	v.require(len(c.Members) >= 1 && len(c.Members) <= 7, "members has %d entries, expected 1 to 7", len(c.Members))
 	seen := map[string]bool{}
 	for index, member := range c.Members {
 		key := fmt.Sprintf("members[%d]", index)

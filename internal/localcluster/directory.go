@@ -50,14 +50,19 @@ func (c *Cluster) prepareDirectory() (err error) {
 	return c.prepareMembers()
 }
 
+func (c *Cluster) createMember(index int) (config.Member, error) {
+	member := config.Member{Name: getServerName(index)}
+	var errs [3]error
+	member.PeerURL, errs[0] = c.exposePort(index, config.PeerPortOffset)
+	member.EtcdClientURL, errs[1] = c.exposePort(index, config.EtcdClientPortOffset)
+	member.EtcdPeerURL, errs[2] = c.exposePort(index, config.EtcdPeerPortOffset)
+	return member, errors.Join(errs[:]...)
+}
+
 func (c *Cluster) prepareMembers() error {
 	for index := range c.options.MemberCount {
-		member := config.Member{Name: getServerName(index)}
-		var errs [3]error
-		member.PeerURL, errs[0] = c.exposePort(index, config.PeerPortOffset)
-		member.EtcdClientURL, errs[1] = c.exposePort(index, config.EtcdClientPortOffset)
-		member.EtcdPeerURL, errs[2] = c.exposePort(index, config.EtcdPeerPortOffset)
-		if err := errors.Join(errs[:]...); err != nil {
+		member, err := c.createMember(index)
+		if err != nil {
 			return err
 		}
 		c.template.Members = append(c.template.Members, member)

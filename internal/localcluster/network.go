@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -14,6 +15,10 @@ type Link struct {
 	// IsBlocked withholds all bytes, and the closing of connections, until it is cleared.
 	IsBlocked bool
 	Delay     time.Duration
+	// LossShare is the probability, from 0 to 1, that the kernel drops a packet of an established
+	// connection. Unlike IsBlocked, it makes the sender's TCP retransmit and back off. At 1, a new
+	// connection waits as under IsBlocked.
+	LossShare float64
 }
 
 // SetLink sets the condition of one direction of peer and etcd traffic, whichever server dialled.
@@ -22,8 +27,10 @@ func (c *Cluster) SetLink(from, to *Server, link Link) error {
 	if c.network == nil {
 		return errors.New("link conditions need the local cluster option Partitionable")
 	}
-	c.network.setLink(direction{from.Index, to.Index}, link)
-	return nil
+	if link.LossShare < 0 || link.LossShare > 1 {
+		return fmt.Errorf("link has LossShare %v, expected 0 to 1", link.LossShare)
+	}
+	return c.network.setLink(direction{from.Index, to.Index}, link)
 }
 
 // SetServerLinks sets the conditions between a server and all others. Clients are not affected.
@@ -57,19 +64,48 @@ type network struct {
 	mutex   sync.Mutex
 	links   map[direction]Link
 	changed chan struct{} // Closed and replaced when links changes.
+	// sockets holds the proxies' open sockets, each with the direction of the packets that it receives.
+	sockets map[*net.TCPConn]direction
 }
 
 func newNetwork(findDialer func(net.Conn) (int, error)) *network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &network{findDialer: findDialer, ctx: ctx, close: cancel, links: map[direction]Link{}, changed: make(chan struct{})}
+	return &network{
+		findDialer: findDialer, ctx: ctx, close: cancel,
+		links: map[direction]Link{}, changed: make(chan struct{}), sockets: map[*net.TCPConn]direction{},
+	}
 }
 
-func (n *network) setLink(d direction, link Link) {
+func (n *network) setLink(d direction, link Link) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.links[d] = link
 	close(n.changed)
 	n.changed = make(chan struct{})
+	for socket, received := range n.sockets {
+		if received != d {
+			continue
+		}
+		if err := SetPacketLoss(socket, link.LossShare); err != nil && !errors.Is(err, net.ErrClosed) {
+			return err
+		}
+	}
+	return nil
+}
+
+// addSocket applies the loss of direction d to the packets that socket receives, until remove is called.
+func (n *network) addSocket(socket *net.TCPConn, d direction) (remove func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sockets[socket] = d
+	if share := n.links[d].LossShare; share > 0 && SetPacketLoss(socket, share) != nil {
+		socket.Close() // Relaying without the filter would bypass the loss.
+	}
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.sockets, socket)
+	}
 }
 
 // waitForLink returns once data sent at sendTime may arrive, or the network is closed.
@@ -79,9 +115,10 @@ func (n *network) waitForLink(d direction, sendTime time.Time) {
 		link, changed := n.links[d], n.changed
 		n.mutex.Unlock()
 		var arrival <-chan time.Time
-		if remaining := link.Delay - time.Since(sendTime); !link.IsBlocked && remaining <= 0 {
+		isOpen := !link.IsBlocked && link.LossShare < 1
+		if remaining := link.Delay - time.Since(sendTime); isOpen && remaining <= 0 {
 			return
-		} else if !link.IsBlocked {
+		} else if isOpen {
 			arrival = time.After(remaining)
 		}
 		select {
@@ -127,6 +164,8 @@ func (n *network) relayConnection(dialer net.Conn, serverIndex int, targetAddres
 	closeBoth := func() { dialer.Close(); target.Close() }
 	defer context.AfterFunc(n.ctx, closeBoth)()
 	defer closeBoth()
+	defer n.addSocket(dialer.(*net.TCPConn), forward)()
+	defer n.addSocket(target.(*net.TCPConn), backward)()
 	var group sync.WaitGroup
 	group.Go(func() { n.relayBytes(forward, dialer, target) })
 	group.Go(func() { n.relayBytes(backward, target, dialer) })

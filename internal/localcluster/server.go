@@ -37,12 +37,8 @@ func (c *Cluster) AddServer() (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := configuration.Render()
-	if err != nil {
-		return nil, err
-	}
 	path, listen := c.getPath(getServerName(index)+".yaml"), configuration.Listen
-	if err := os.WriteFile(path, data, 0o600); err != nil {
+	if err := writeConfig(path, configuration); err != nil {
 		return nil, err
 	}
 	server := &Server{
@@ -56,6 +52,40 @@ func (c *Cluster) AddServer() (*Server, error) {
 	}
 	c.servers = append(c.servers, server)
 	return server, server.Start()
+}
+
+// SetMembers rewrites the list of etcd members in every configuration. A server reads it at its next
+// start. It changes Server.Config, which must not be read concurrently.
+func (c *Cluster) SetMembers(servers ...*Server) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var members []config.Member
+	for _, server := range servers {
+		member, isMember := server.Config.FindMember()
+		if !isMember {
+			var err error
+			if member, err = c.createMember(server.Index); err != nil {
+				return err
+			}
+		}
+		members = append(members, member)
+	}
+	c.template.Members = members
+	for _, server := range c.servers {
+		server.Config.Members = members
+		if err := writeConfig(server.ConfigPath, server.Config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeConfig(path string, configuration config.Config) error {
+	data, err := configuration.Render()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
 }
 
 func formatURL(scheme, address string) string {

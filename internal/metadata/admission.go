@@ -1,10 +1,13 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/pocket-arena/sparecast/internal/peer"
 )
@@ -21,6 +24,9 @@ type replacement struct {
 	// removing a successor.
 	OldID memberID `json:"old_id"`
 	NewID memberID `json:"new_id"` // 0 adds no learner.
+	// EtcdPeerURL, if set, overrides the leader's configuration. A machine that replaces a lost one can
+	// so join under a new address, before the others can be restarted with it.
+	EtcdPeerURL string `json:"etcd_peer_url,omitempty"`
 }
 
 func requestReplacement(ctx context.Context, options *Options, leader *report, request replacement) error {
@@ -32,8 +38,10 @@ func requestReplacement(ctx context.Context, options *Options, leader *report, r
 }
 
 func (s *supervisor) requestAdmission(ctx context.Context, leader *report, id memberID) error {
-	name := s.options.Name
-	return requestReplacement(ctx, s.options, leader, replacement{Name: name, OldID: leader.Configuration.findID(name), NewID: id})
+	self, _ := s.options.findMember(s.options.Name)
+	return requestReplacement(ctx, s.options, leader, replacement{
+		Name: self.Name, OldID: leader.Configuration.findID(self.Name), NewID: id, EtcdPeerURL: self.EtcdPeerURL,
+	})
 }
 
 // replaceMember runs on the leader.
@@ -41,6 +49,10 @@ func (s *supervisor) replaceMember(ctx context.Context, request replacement) (st
 	member, isConfigured := s.options.findMember(request.Name)
 	if request.NewID != 0 && (!isConfigured || !request.NewID.belongsTo(request.Name)) {
 		return struct{}{}, fmt.Errorf("%q is not a metadata member in the configuration of %q", request.Name, s.options.Name)
+	}
+	member.EtcdPeerURL = cmp.Or(request.EtcdPeerURL, member.EtcdPeerURL)
+	if _, err := types.NewURLs([]string{member.EtcdPeerURL}); request.NewID != 0 && err != nil { // etcd would panic on every member.
+		return struct{}{}, fmt.Errorf("member %q has an invalid etcd peer URL: %w", request.Name, err)
 	}
 	i := s.instance.Load()
 	if i == nil || !i.isLeader() {

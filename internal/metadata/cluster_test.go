@@ -120,7 +120,7 @@ func waitUntilHealthy(t testing.TB, store *Store) (leaderIndex int) {
 		leader := fresh.findLeader()
 		for index, member := range store.options.Members {
 			r := fresh[member.Name]
-			if leader == nil || r == nil || !r.IsCaughtUp || r.LeaderID != leader.ID || !leader.Configuration[r.ID] {
+			if leader == nil || r == nil || !r.isReplicating() || r.LeaderID != leader.ID || !leader.Configuration[r.ID] {
 				return false
 			}
 			if r == leader {

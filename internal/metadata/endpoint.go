@@ -15,8 +15,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
-
-	"github.com/pocket-arena/sparecast/internal/monotonic"
 )
 
 const (
@@ -28,8 +26,8 @@ const (
 type endpoint struct {
 	name       string
 	connection *grpc.ClientConn
-	local      *supervisor  // Set if the member is in this process; its calls then bypass gRPC.
-	penaltyEnd atomic.Int64 // Monotonic instant until which other members are preferred.
+	local      *supervisor               // Set if the member is in this process; its calls then bypass gRPC.
+	penaltyEnd atomic.Pointer[time.Time] // Until then, other members are preferred.
 }
 
 func (s *Store) newEndpoint(member Member) (*endpoint, error) {
@@ -46,6 +44,7 @@ func (s *Store) newEndpoint(member Member) (*endpoint, error) {
 		return nil, err
 	}
 	e := &endpoint{name: member.Name}
+	e.penaltyEnd.Store(&time.Time{})
 	if member.Name == s.options.Name {
 		e.local = s.supervisor
 	}
@@ -63,7 +62,7 @@ func (s *Store) newEndpoint(member Member) (*endpoint, error) {
 	return e, err
 }
 
-func (e *endpoint) penalize() { e.penaltyEnd.Store(int64(monotonic.Now() + penaltyDuration)) }
+func (e *endpoint) penalize() { e.penaltyEnd.Store(new(time.Now().Add(penaltyDuration))) }
 
 func (e *endpoint) getLocalKV() pb.KVServer {
 	if e.local != nil {
@@ -91,14 +90,14 @@ func (e *endpoint) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnR
 // rankEndpoints orders the members by preference. Among the healthy ones, the local member costs
 // the least CPU, and the leader has the lowest latency.
 func (s *Store) rankEndpoints() []*endpoint {
-	latest, now := s.poller.getReports(), int64(monotonic.Now())
+	latest, now := s.poller.getReports(), time.Now()
 	computeRank := func(e *endpoint) int64 {
-		switch r, penalty := latest[e.name], e.penaltyEnd.Load()-now; {
+		switch r, penalty := latest[e.name], int64(e.penaltyEnd.Load().Sub(now)); {
 		case r == nil || r.State != StateRunning:
 			return math.MaxInt64
 		case penalty > 0:
 			return penalty
-		case !r.IsCaughtUp || r.LeaderID == 0:
+		case !r.isReplicating() || r.LeaderID == 0:
 			return 0
 		case e.local != nil:
 			return -3

@@ -1,10 +1,13 @@
 package metadata
 
 import (
+	"bytes"
+	"encoding/binary"
 	"flag"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -111,6 +114,50 @@ func TestClusterRestartsWithOneDamagedDisk(t *testing.T) {
 		t.Logf("recovery=%v", time.Since(start).Round(time.Millisecond))
 	}
 	c.waitUntilRecovered()
+}
+
+// A power loss tears the last write of every member's log.
+func TestClusterRestartsWithTornLogs(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t, 3)
+	c.kill(c.listAll()...)
+	for _, spec := range c.specs {
+		paths, err := filepath.Glob(filepath.Join(spec.Directory, "*/member/wal/*.wal"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		data, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		// A frame is a word with the lengths of a record and of its padding, followed by both.
+		end := 0
+		for word := binary.LittleEndian.Uint64(data); word != 0; word = binary.LittleEndian.Uint64(data[end:]) {
+			end += 8 + int(word&(1<<56-1)+word>>56&7)
+		}
+		binary.LittleEndian.PutUint64(data[end:], 4096)
+		copy(data[end+8:], bytes.Repeat([]byte{0xa5}, 512-end%512+504)) // Its later sectors stay empty.
+		require.NoError(t, os.WriteFile(paths[0], data, 0o600))
+	}
+	c.start(c.listAll()...)
+	c.waitUntilRecovered()
+}
+
+// The others cannot be restarted with the new address first, since the two of them are the quorum.
+func TestLostMemberIsReplacedAtANewAddress(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t, 3)
+	lost := c.waitUntilRecovered()
+	c.kill(lost)
+	replacement, members := createSpecs(t, 3)[lost], slices.Clone(c.specs[0].Members)
+	members[lost] = replacement.Members[lost]
+	c.specs[lost] = replacement
+	client := startClient(t, members)
+	for offset := range 3 {
+		index := (lost + offset) % 3
+		c.specs[index].Members = members
+		c.kill(index)
+		c.waitForProgress()
+		c.start(index)
+		waitUntilHealthy(t, client)
+	}
 }
 
 func TestTwoOfThreeMembersCrashAndReturn(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 
 	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -49,15 +48,16 @@ const (
 // embed, so that it can be cut off from its peers even when etcd is deadlocked after a failure.
 type instance struct {
 	*guard
-	id        memberID
-	directory string
-	server    *etcdserver.EtcdServer
-	kv        pb.KVServer
-	peers     *http.Server
-	clients   *grpc.Server
+	id          memberID
+	directory   string
+	server      *etcdserver.EtcdServer
+	kv          pb.KVServer
+	peers       *http.Server
+	peerSockets *peerListener
+	clients     *grpc.Server
 
-	isCaughtUp  atomic.Bool
-	observation atomic.Pointer[observation]
+	confirmation atomic.Pointer[confirmation] // The latest one; nil until the member has caught up and votes.
+	observation  atomic.Pointer[observation]
 }
 
 func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) config.ServerConfig {
@@ -105,16 +105,20 @@ func startInstance(g *guard, options *Options, id memberID, directory string) (*
 			return nil, fmt.Errorf("load the TLS files: %w", err)
 		}
 	}
-	peerListener, clientListener, err := openListeners(options)
+	probes, err := rafthttp.NewRoundTripper(options.getTLSInfo(), probeDialTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("load the TLS files: %w", err)
+	}
+	peerSockets, clientListener, err := openListeners(options)
 	if err != nil {
 		return nil, err
 	}
-	i := &instance{guard: g, id: id, directory: directory}
+	i := &instance{guard: g, id: id, directory: directory, peerSockets: peerSockets}
 	if err := g.run(func() (err error) {
 		i.server, err = etcdserver.NewServer(buildEtcdConfig(options, directory, g.logger))
 		return err
 	}); err != nil {
-		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), peerListener.Close(), clientListener.Close())
+		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), peerSockets.Close(), clientListener.Close())
 	}
 	i.updateObservation()
 	i.server.Start()
@@ -122,12 +126,13 @@ func startInstance(g *guard, options *Options, id memberID, directory string) (*
 	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}))
-	peerHandler := etcdhttp.NewPeerHandler(g.logger, i.server)
+	peerHandler := peerSockets.monitorStreams(g.ctx, options, probes, etcdhttp.NewPeerHandler(g.logger, i.server))
 	i.peers = &http.Server{
 		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { peerHandler.ServeHTTP(raftResponseWriter{w}, r) }),
 		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
+	peerListener := netutil.LimitListener(peerSockets, maxConnections)
 	if serverTLS != nil {
 		peerListener = tls.NewListener(peerListener, serverTLS)
 	}
@@ -143,15 +148,16 @@ func startInstance(g *guard, options *Options, id memberID, directory string) (*
 	return i, nil
 }
 
-func openListeners(options *Options) (peers, clients net.Listener, err error) {
-	peers, err = transport.NewListenerWithOpts(options.PeerListenAddress, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+func openListeners(options *Options) (*peerListener, net.Listener, error) {
+	peers, err := net.Listen("tcp", options.PeerListenAddress)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the etcd peer listener: %w", err)
 	}
-	if clients, err = net.Listen("tcp", options.ClientListenAddress); err != nil {
+	clients, err := net.Listen("tcp", options.ClientListenAddress)
+	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the etcd client listener: %w", err), peers.Close())
 	}
-	return netutil.LimitListener(peers, maxConnections), netutil.LimitListener(clients, maxConnections), nil
+	return &peerListener{TCPListener: peers.(*net.TCPListener)}, netutil.LimitListener(clients, maxConnections), nil
 }
 
 // close disconnects the member and reports whether etcd has released its files.

@@ -54,34 +54,10 @@ func (i *instance) confirmQuorum(ctx context.Context) (revision int64, err error
 // startMaintenance starts the tasks that last as long as the instance.
 func (s *supervisor) startMaintenance(i *instance) {
 	go monotonic.Repeat(i.ctx, observeInterval, i.updateObservation)
-	go s.catchUp(i)
+	go s.confirmReplication(i)
 	go s.compactHistory(i)
 	go s.probeDisk(i)
 	go monotonic.Repeat(i.ctx, syncProbeInterval, func() { s.resignIfSlow(i) })
-}
-
-// catchUp waits until the member holds every committed entry, and then promotes it if it is a learner.
-func (s *supervisor) catchUp(i *instance) {
-	ctx, finish := context.WithCancel(i.ctx)
-	defer finish()
-	monotonic.Repeat(ctx, tickInterval, func() {
-		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		if i.server.Lead() == 0 {
-			return
-		}
-		if _, err := i.confirmQuorum(attempt); err != nil {
-			return
-		}
-		if !i.getConfiguration()[i.id] {
-			_, _ = i.server.PromoteMember(attempt, uint64(i.id)) // The next attempt observes the outcome.
-			return
-		}
-		i.updateObservation()
-		i.isCaughtUp.Store(true)
-		s.options.Logger.Info("metadata member has caught up and votes")
-		finish()
-	})
 }
 
 // compactHistory retains one to two intervals of history. A watch that lags further takes a new snapshot.

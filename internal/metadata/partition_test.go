@@ -95,8 +95,13 @@ func TestMemberWithStalledRaftStreamsRestarts(t *testing.T) {
 	servers := startServers(t, createSpecs(t, 3))
 	leader := waitUntilHealthy(t, servers[0].Store)
 	w := startWorkload(t, servers[leader], "writer")
-	stalled := servers[(leader+1)%3].supervisor.instance.Load()
+	follower := servers[(leader+1)%3]
+	stalled := follower.supervisor.instance.Load()
 	stalled.server.PauseSending()
+	testenv.WaitUntil(t, testTimeout, "the member is reported as not replicating, before its restart", func() bool {
+		member := servers[leader].GetStatus().Members[(leader+1)%3]
+		return member.State == StateRunning && !member.IsCaughtUp && !follower.IsReady() && follower.HasStalledMember() && stalled.ctx.Err() == nil
+	})
 	testenv.WaitUntil(t, testTimeout, "the member has restarted", func() bool { return stalled.ctx.Err() != nil })
 	waitUntilHealthy(t, servers[leader].Store)
 	w.waitForProgress()

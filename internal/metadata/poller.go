@@ -40,7 +40,7 @@ func (p *poller) pollMember(ctx context.Context, member Member, isReady func() b
 		}
 		p.mutex.Unlock()
 		interval := fastPollInterval
-		if isReady() && (err != nil || r.IsCaughtUp) {
+		if isReady() && (err != nil || r.isReplicating()) {
 			interval = steadyPollInterval
 		}
 		monotonic.Sleep(ctx, interval)

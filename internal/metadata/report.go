@@ -44,7 +44,8 @@ type report struct {
 	ID            memberID              `json:"id,omitempty"`
 	LeaderID      memberID              `json:"leader_id,omitempty"`
 	Configuration configuration         `json:"configuration,omitempty"`
-	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"`
+	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"` // It has held every commit at some time, and votes.
+	IsLagging     bool                  `json:"is_lagging,omitempty"`   // It has caught up, but not confirmed that within maxConfirmationAge.
 	AppliedIndex  uint64                `json:"applied_index,omitempty"`
 	DatabaseSize  int64                 `json:"database_size,omitempty"`
 	CommitLatency time.Duration         `json:"commit_latency,omitempty"` // Expected, if this member were the leader.
@@ -61,14 +62,17 @@ type invitation struct {
 // reports holds the reports of the reachable members by name.
 type reports map[string]*report
 
-// findLeader returns the report of a member that considers itself the leader, or nil.
-func (rs reports) findLeader() *report {
+func (r *report) isReplicating() bool { return r.IsCaughtUp && !r.IsLagging }
+
+// findLeader returns the report of a member that considers itself the leader, or nil. If an outdated
+// report makes that two, it prefers the one that has applied more.
+func (rs reports) findLeader() (leader *report) {
 	for _, r := range rs {
-		if r.ID != 0 && r.LeaderID == r.ID {
-			return r
+		if r.ID != 0 && r.LeaderID == r.ID && (leader == nil || r.AppliedIndex > leader.AppliedIndex) {
+			leader = r
 		}
 	}
-	return nil
+	return leader
 }
 
 func (rs reports) countCaughtUp() (count int) {

@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Status describes the group as this server last saw it, normally less than a second ago.
@@ -16,20 +17,30 @@ type Status struct {
 type MemberStatus struct {
 	Name         string `json:"name"`
 	State        State  `json:"state"`
-	IsVoter      bool   `json:"is_voter"` // According to the leader.
-	IsCaughtUp   bool   `json:"is_caught_up"`
+	IsVoter      bool   `json:"is_voter"`     // According to the leader.
+	IsCaughtUp   bool   `json:"is_caught_up"` // It has confirmed within the last second that it holds every commit.
 	DatabaseSize int64  `json:"database_bytes"`
 	Error        string `json:"error,omitempty"`
 }
 
-// IsReady reports whether the group has a leader and this server's member, if any, has caught up
+// IsReady reports whether the group has a leader and this server's member, if any, replicates
 // and votes. A rolling restart must wait for it before it stops the next server.
 func (s *Store) IsReady() bool {
 	if s.supervisor == nil {
 		return s.poller.getReports().findLeader() != nil
 	}
 	i := s.supervisor.instance.Load()
-	return i != nil && i.isCaughtUp.Load() && i.server.Lead() != 0
+	return i != nil && i.isReplicating() && i.server.Lead() != 0
+}
+
+// HasStalledMember reports whether this server's member does not vote, or has completed no
+// confirmation for stalledTimeout. Unlike IsReady, it is unaffected by an election or a slow group.
+func (s *Store) HasStalledMember() bool {
+	if s.supervisor == nil {
+		return false
+	}
+	i := s.supervisor.instance.Load()
+	return i == nil || !i.isCaughtUp() || time.Since(i.confirmation.Load().end) > stalledTimeout
 }
 
 // GetStatus returns the status without blocking.
@@ -43,7 +54,7 @@ func (s *Store) GetStatus() Status {
 	for _, name := range s.options.listMemberNames() {
 		member := MemberStatus{Name: name, State: StateUnreachable, IsVoter: members[members.findID(name)]}
 		if r := latest[name]; r != nil {
-			member.State, member.IsCaughtUp, member.DatabaseSize = r.State, r.IsCaughtUp, r.DatabaseSize
+			member.State, member.IsCaughtUp, member.DatabaseSize = r.State, r.isReplicating(), r.DatabaseSize
 			if r.HasFailed || r.IsUnreadable {
 				member.Error = "local failure; see this server's log"
 			}

@@ -30,6 +30,7 @@ type Store struct {
 	endpoints  []*endpoint
 	metrics    *metrics
 	latency    latencyEstimate
+	retries    retryBudget
 	revision   atomic.Int64 // A recent revision that a call has returned.
 
 	ctx    context.Context // Ends with Close.

@@ -55,7 +55,8 @@ func (s *supervisor) getReport() *report {
 	r := *s.published.Load()
 	if i := s.instance.Load(); i != nil && r.State == StateRunning {
 		observed := i.observation.Load()
-		r.ID, r.LeaderID, r.IsCaughtUp = i.id, memberID(i.server.Lead()), i.isCaughtUp.Load()
+		r.ID, r.LeaderID, r.IsCaughtUp = i.id, memberID(i.server.Lead()), i.isCaughtUp()
+		r.IsLagging = r.IsCaughtUp && !i.isReplicating()
 		r.Configuration, r.DatabaseSize = observed.configuration, observed.databaseSize
 		r.AppliedIndex = i.server.AppliedIndex()
 		r.CommitLatency = s.estimateCommitLatency()
@@ -69,7 +70,7 @@ func (s *supervisor) run(ctx context.Context) {
 		i, err := s.waitAndStart(ctx, restartDelay)
 		if err == nil {
 			err = s.supervise(ctx, i)
-			if i.isCaughtUp.Load() {
+			if i.isCaughtUp() {
 				restartDelay = 0
 			}
 		}
@@ -248,15 +249,14 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 			return context.Cause(i.ctx)
 		case <-time.After(fastPollInterval):
 		}
-		if i.isCaughtUp.Load() {
+		if i.isCaughtUp() {
 			removeOldDirectories()
 		}
 		latest := s.poller.getReports()
 		isLeaderless := latest.isLeaderless(names)
-		// After a partition, a Raft stream can stay in TCP's retransmission backoff for a minute or more.
-		// The member then looks healthy, but would not help to commit once another one has failed.
+		// A restart covers every cause that monitorStream does not, such as a reset that was lost.
 		index := i.server.AppliedIndex()
-		isStuck := i.isCaughtUp.Load() && index == previousIndex && latest.hasMajorityBeyond(index, len(names))
+		isStuck := i.isCaughtUp() && index == previousIndex && latest.hasMajorityBeyond(index, len(names))
 		previousIndex = index
 		switch {
 		case stuck.measure(isStuck) > stuckTimeout:

@@ -70,6 +70,7 @@ func (s *server) leave() {
 		}
 	}
 	s.disconnectPublishers()
+	s.stopPublicListener() // An upload in progress needs this server's registration to commit.
 	ctx, cancel = context.WithTimeout(s.lifetime, peerCallTimeout)
 	defer cancel()
 	if err := s.membership.Leave(ctx); err != nil {

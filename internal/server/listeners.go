@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/http1"
@@ -95,18 +96,29 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),
 	}
-	s.runFallibleTask(func(context.Context) error {
+	s.runFallibleTask(func(context.Context) (err error) {
 		if tlsConfig != nil {
-			return httpServer.ServeTLS(listener, "", "")
+			err = httpServer.ServeTLS(listener, "", "")
+		} else {
+			err = httpServer.Serve(listener)
 		}
-		return httpServer.Serve(listener)
+		if errors.Is(err, http.ErrServerClosed) {
+			return nil
+		}
+		return err
 	})
-	s.runTask(func(ctx context.Context) {
-		<-ctx.Done()
+	stop := sync.OnceFunc(func() {
 		shutdownCtx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		_ = httpServer.Shutdown(shutdownCtx) // Close ends the requests that remain.
 		_ = httpServer.Close()
+	})
+	if name == "http" {
+		s.stopPublicListener = stop
+	}
+	s.runTask(func(ctx context.Context) {
+		<-ctx.Done()
+		stop()
 	})
 	return nil
 }

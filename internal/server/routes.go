@@ -115,12 +115,14 @@ func (s *server) checkReadiness() error {
 		return errDraining
 	case !view.HasQuorum:
 		return cluster.ErrNoQuorum
+	case s.metadata.HasStalledMember():
+		return errors.New("etcd member is catching up")
 	}
 	// The remaining conditions apply to the whole cluster during a failover. If they made every
 	// server unready, a load balancer would have none left, so they only delay the first success.
 	if !s.wasReady.Load() {
 		if !s.metadata.IsReady() {
-			return errors.New("etcd member is catching up")
+			return errors.New("etcd has no leader yet")
 		}
 		if count := s.shards.CountShardsByServer()[0]; count > 0 {
 			return fmt.Errorf("%d shards have no owner yet", count)

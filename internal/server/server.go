@@ -57,21 +57,24 @@ type server struct {
 	history    dashboard.History
 	webhooks   *webhook.Sender // Nil without a webhook URL.
 
-	isStarted atomic.Bool
-	wasReady  atomic.Bool
-	pauses    monotonic.PauseDetector
-	drain     drainState
-	capacity  capacity
+	isStarted  atomic.Bool
+	startEnded chan struct{} // Closed when start returns.
+	wasReady   atomic.Bool
+	pauses     monotonic.PauseDetector
+	drain      drainState
+	capacity   capacity
 
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
 	lifetime context.Context
 	abort    context.CancelCauseFunc
 	tasks    sync.WaitGroup
+	// stopPublicListener refuses new connections, and gives requests shutdownTimeout to complete.
+	stopPublicListener func()
 }
 
 // Run runs a server until ctx ends, and then hands its work over to the others.
 func Run(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
-	s := &server{config: configuration, logger: logger.With("server", configuration.Name)}
+	s := &server{config: configuration, logger: logger.With("server", configuration.Name), startEnded: make(chan struct{})}
 	s.lifetime, s.abort = context.WithCancelCause(context.Background())
 	defer s.close()
 	if err := s.build(); err != nil {
@@ -99,6 +102,7 @@ func Run(ctx context.Context, configuration config.Config, logger *slog.Logger) 
 
 // start joins the cluster. The listeners are open already, and refuse what needs a quorum.
 func (s *server) start(ctx context.Context) error {
+	defer close(s.startEnded)
 	s.logger.Info("waiting for the metadata store")
 	if err := s.metadata.Start(ctx); err != nil {
 		return fmt.Errorf("start the metadata store: %w", err)

@@ -124,12 +124,14 @@ func (s *server) getEtcdRole(name string) string {
 	for _, member := range status.Members {
 		switch {
 		case member.Name != name:
+		case !member.IsVoter:
+			return admin.EtcdLearner
+		case !member.IsCaughtUp:
+			return admin.EtcdLagging
 		case name == status.Leader:
 			return admin.EtcdLeader
-		case member.IsVoter:
-			return admin.EtcdFollower
 		default:
-			return admin.EtcdLearner
+			return admin.EtcdFollower
 		}
 	}
 	return admin.EtcdClient

@@ -102,23 +102,48 @@ func TestSlowLinks(t *testing.T) {
 
 func TestRandomFaults(t *testing.T) {
 	requireFaultSet(t, "long")
-	for name, options := range map[string]localcluster.Options{
-		"3 servers":                 {TLS: true},
-		"5 servers, 3 etcd members": {ServerCount: 5, MemberCount: 3},
-		"5 servers, 5 etcd members": {ServerCount: 5, MemberCount: 5},
+	for name, test := range map[string]struct {
+		options localcluster.Options
+		faults  []fault
+	}{
+		"3 servers":                 {localcluster.Options{TLS: true}, allFaults},
+		"5 servers, 3 etcd members": {localcluster.Options{ServerCount: 5, MemberCount: 3}, allFaults},
+		"5 servers, 5 etcd members": {localcluster.Options{ServerCount: 5, MemberCount: 5}, allFaults},
+		"4 servers, packet loss":    {localcluster.Options{ServerCount: 4, MemberCount: 3}, packetFaults},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			options := test.options
 			r := startRun(t, options, *randomDuration)
 			random := rand.New(rand.NewPCG(*faultSeed, uint64(options.ServerCount+options.MemberCount)))
 			selectAny := func() *localcluster.Server { return r.GetServers()[random.IntN(len(r.GetServers()))] }
 			roles := []func() *localcluster.Server{selectAny, r.findLeader, r.findController, r.combineRoles}
 			drawDuration := func() time.Duration { return time.Duration(random.Int64N(12_000)) * time.Millisecond }
 			for time.Until(r.endTime) > conditionTimeout {
-				r.runFault(allFaults[random.IntN(len(allFaults))], roles[random.IntN(len(roles))](), drawDuration())
+				r.runFault(test.faults[random.IntN(len(test.faults))], roles[random.IntN(len(roles))](), drawDuration())
 				time.Sleep(drawDuration())
 			}
 			r.requirePromises()
 		})
 	}
+}
+
+// TCP retransmits 12.6 and 25.4 s after a packet was first lost, so the connections that the first
+// fault interrupts stay silent for more than 10 s after its end.
+func TestSecondFailureRightAfterAPartition(t *testing.T) {
+	requireFaultSet(t, "long")
+	r := startRun(t, localcluster.Options{TLS: true}, 110*time.Second)
+	for index, f := range []fault{packetDrop, inboundPacketDrop, packetDrop} {
+		partitioned := r.findLeader()
+		if index == 0 {
+			partitioned = r.findOther(partitioned)
+		}
+		r.runFault(f, partitioned, 14*time.Second)
+		paused := r.findLeader()
+		if paused == partitioned {
+			paused = r.findOther(partitioned)
+		}
+		r.runFault(pause, paused, 9*time.Second) // Without a quorum, this exceeds the 8 s of a source segment.
+	}
+	r.requirePromises()
 }

@@ -24,9 +24,11 @@ type fault struct {
 }
 
 var (
-	blockedLink = localcluster.Link{IsBlocked: true}
-	slowerLink  = localcluster.Link{Delay: 700 * time.Millisecond}
-	slowLink    = localcluster.Link{Delay: 250 * time.Millisecond}
+	blockedLink  = localcluster.Link{IsBlocked: true}
+	droppingLink = localcluster.Link{LossShare: 1}
+	lossyLink    = localcluster.Link{LossShare: 0.1}
+	slowerLink   = localcluster.Link{Delay: 700 * time.Millisecond}
+	slowLink     = localcluster.Link{Delay: 250 * time.Millisecond}
 
 	crash = fault{name: "crash", inject: func(_ *loadRun, server *localcluster.Server) func() error {
 		server.Kill()
@@ -53,10 +55,16 @@ var (
 	partition         = newLinkFault("partition", blockedLink, blockedLink)
 	inboundPartition  = newLinkFault("inbound partition", blockedLink, localcluster.Link{})
 	outboundPartition = newLinkFault("outbound partition", localcluster.Link{}, blockedLink)
+	// TCP backs off, so a connection stays silent long after the link has healed.
+	packetDrop = newLinkFault("all packets dropped", droppingLink, droppingLink)
+	// The proxy keeps acknowledging what this server sends, so its member cannot see the stall, and lags longer.
+	inboundPacketDrop = newLinkFault("inbound packets dropped", droppingLink, localcluster.Link{})
+	lossyLinks        = newLinkFault("lossy links", lossyLink, lossyLink)
 	slowLinks         = newLinkFault("slow links", slowLink, slowLink)
 	slowerLinks       = newLinkFault("slower links", slowerLink, slowerLink)
 
-	allFaults = []fault{crash, restart, pause, emptyDisk, oldDisk, failingDisk, corruption, partition, inboundPartition, outboundPartition, slowLinks, slowerLinks}
+	allFaults    = []fault{crash, restart, pause, emptyDisk, oldDisk, failingDisk, corruption, partition, inboundPartition, outboundPartition, slowLinks, slowerLinks}
+	packetFaults = []fault{packetDrop, inboundPacketDrop, lossyLinks, crash, pause}
 )
 
 // newLinkFault returns a fault of the traffic between servers. Clients still reach all of them.
@@ -117,7 +125,9 @@ func (r *loadRun) runFault(f fault, server *localcluster.Server, duration time.D
 	time.Sleep(max(duration, f.minDuration))
 	require.NoError(r.t, revert())
 	recordRecovery()
+	revertTime := time.Now()
 	r.waitUntilRepaired()
+	r.t.Logf("%s: repaired after %v", server.Name, time.Since(revertTime).Round(time.Millisecond))
 }
 
 // Every server receives uploads, owns shards and holds copies. These functions select the other roles.
@@ -132,6 +142,11 @@ func (r *loadRun) findLeader() (leader *localcluster.Server) {
 		return index >= 0
 	})
 	return leader
+}
+
+func (r *loadRun) findOther(server *localcluster.Server) *localcluster.Server {
+	servers := r.GetServers()
+	return servers[(server.Index+1)%len(servers)]
 }
 
 func (r *loadRun) findController() *localcluster.Server {

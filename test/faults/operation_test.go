@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"os/exec"
 	"slices"
 	"testing"
@@ -18,13 +19,7 @@ func TestRollingRestartAndReplacement(t *testing.T) {
 	servers := r.GetServers()
 	sources := r.fetchSources(servers[0])
 
-	// Each server stops as soon as the previous one passes /readyz.
-	for _, server := range servers {
-		recordRecovery := r.recordFault(server.URL, restart.name)
-		require.NoError(t, restart.inject(r, server)())
-		require.NoError(t, server.WaitUntilReady(t.Context()))
-		recordRecovery()
-	}
+	r.restartInTurn(servers)
 
 	added, err := r.AddServer()
 	require.NoError(t, err)
@@ -34,18 +29,58 @@ func TestRollingRestartAndReplacement(t *testing.T) {
 		})
 	})
 
-	removed := servers[3]
-	r.recordFault(removed.URL, "removal")
-	output, err := exec.CommandContext(t.Context(), removed.Command[0], "server", "drain", removed.Name, "--client", r.ClientFile).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	restart.inject(r, removed)
-	require.NoError(t, removed.Wipe())
-	require.NoError(t, r.Admin.RemoveServer(t.Context(), removed.Name))
-	r.waitUntilRepaired()
+	r.removeServer(servers[3])
 	r.requireSources(added, sources)
+	r.requireNoFailedUpload()
+}
 
-	// A publisher learns of a stopped server by a refused connection, and uses the next one at once.
+// The steps are those of "Changing the members" in docs/metadata.md.
+func TestLeaderIsReplacedByANewMember(t *testing.T) {
+	requireFaultSet(t, "long")
+	r := startRun(t, localcluster.Options{ServerCount: 4, MemberCount: 3, TLS: true}, 75*time.Second)
+	servers := r.GetServers()
+	sources := r.fetchSources(servers[0])
+	require.NoError(t, r.SetMembers(servers...))
+	r.restartInTurn(servers)
+	r.waitUntilRepaired()
+
+	removed := r.findLeader()
+	r.removeServer(removed)
+	servers = slices.Delete(servers, removed.Index, removed.Index+1)
+	require.NoError(t, r.SetMembers(servers...))
+	// These restarts keep the quorum only if the new member votes and the removed one does not count.
+	r.restartInTurn(servers)
+	r.waitUntilRepaired()
+	r.requireSources(servers[0], sources)
+	r.requireNoFailedUpload()
+}
+
+// restartInTurn stops each server as soon as the previous one passes /readyz.
+func (r *loadRun) restartInTurn(servers []*localcluster.Server) {
+	ctx, cancel := context.WithTimeout(r.t.Context(), conditionTimeout)
+	defer cancel()
+	for _, server := range servers {
+		recordRecovery := r.recordFault(server.URL, restart.name)
+		require.NoError(r.t, restart.inject(r, server)())
+		require.NoError(r.t, server.WaitUntilReady(ctx))
+		recordRecovery()
+	}
+}
+
+// removeServer drains and stops a server, deletes its disk and removes it for good.
+func (r *loadRun) removeServer(server *localcluster.Server) {
+	r.recordFault(server.URL, "removal")
+	output, err := exec.CommandContext(r.t.Context(), server.Command[0], "server", "drain", server.Name, "--client", r.ClientFile).CombinedOutput()
+	require.NoError(r.t, err, "%s", output)
+	restart.inject(r, server)
+	require.NoError(r.t, server.Wipe())
+	require.NoError(r.t, r.Admin.RemoveServer(r.t.Context(), server.Name))
+	r.waitUntilRepaired()
+}
+
+// A publisher learns of a stopped server by a refused connection, and uses the next one at once.
+func (r *loadRun) requireNoFailedUpload() {
 	failures := r.requirePromises().FailedUploadsByStatus
 	delete(failures, 0)
-	require.Empty(t, failures, "upload attempts with an error response, by status")
+	require.Empty(r.t, failures, "upload attempts with an error response, by status")
 }
