@@ -184,9 +184,12 @@ func (b *baseline) FinishEncode(_ time.Duration, workerID scheduler.WorkerID, id
 	}
 }
 
-func (b *baseline) AcceptResult(now time.Duration, _ scheduler.WorkerID, id job.ID) {
+func (b *baseline) RecordDelivery(now time.Duration, _ scheduler.WorkerID, id job.ID) {
 	b.CloseJob(now, id)
 }
+
+// AcceptResult has nothing to do: RecordDelivery has closed the job.
+func (b *baseline) AcceptResult(time.Duration, scheduler.WorkerID, job.ID) {}
 
 // ReturnJob has nothing to do: a simulated worker returns only jobs that are already decided.
 func (b *baseline) ReturnJob(time.Duration, scheduler.WorkerID, job.ID) {}

@@ -15,9 +15,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scenario"
 )
 
-// batchWindow is the period of a shard's commits.
-const batchWindow = 25 * time.Millisecond
-
 // simulatedChannel is a publisher together with the owner's state of its channel.
 type simulatedChannel struct {
 	member
@@ -29,8 +26,14 @@ type simulatedChannel struct {
 	uploads      []playlist.Source // Stored, and waiting for their commit.
 	isCommitting bool
 	batchAt      time.Duration // The earliest scheduled batch.
+	deliveries   []delivery    // Accepted results that wait for their commit.
 	// outcomes holds the segments that have unlisted entries, oldest first.
 	outcomes []history.SegmentOutcome
+}
+
+type delivery struct {
+	id         job.ID
+	connection *connection
 }
 
 func (s *simulation) scheduleChannel(spec *scenario.Channel) {
@@ -64,13 +67,13 @@ func (c *simulatedChannel) scheduleUploads(source playlist.Source, uploads []sce
 
 func (c *simulatedChannel) getOwner() *server { return c.sim.owners[c.id.GetShard(shardCount)] }
 
-// requestBatch schedules runBatch for the shard's first batch after the given instant.
+// requestBatch schedules runBatch for the owner's first transaction after the given instant.
 func (c *simulatedChannel) requestBatch(after time.Duration) {
 	if after >= scenario.Never {
 		return
 	}
-	phase := time.Duration(c.id.GetShard(shardCount)) * resolution % batchWindow
-	at := (max(after, c.home.now) - phase + batchWindow).Truncate(batchWindow) + phase
+	interval, phase := c.sim.model.CommitInterval, c.getOwner().commitPhase
+	at := (max(after, c.home.now) - phase + interval).Truncate(interval) + phase
 	if at < c.batchAt {
 		c.batchAt = at
 		c.scheduleEvent(at, c.runBatch)
@@ -142,9 +145,24 @@ func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.
 		c.outcomes = append(c.outcomes, outcome)
 		c.addJobs(c.log.GetJobs(record.Sequence))
 	case playlist.KindEntry:
-		c.getOwner().usePolicy().CloseJob(c.home.now, record.GetJobID())
+		c.closeJob(record.GetJobID())
 		c.recordEntry(record)
 	}
+}
+
+// closeJob credits the worker whose result has been committed, and ends all other attempts.
+func (c *simulatedChannel) closeJob(id job.ID) {
+	if index := slices.IndexFunc(c.deliveries, func(d delivery) bool { return d.id == id }); index >= 0 {
+		sender := c.deliveries[index].connection
+		c.deliveries = slices.Delete(c.deliveries, index, index+1)
+		creditWorker := func() { sender.server.usePolicy().AcceptResult(sender.server.now, sender.id, id) }
+		if sender.server.partition == c.home {
+			creditWorker()
+		} else {
+			c.home.deferToBarrier(creditWorker)
+		}
+	}
+	c.getOwner().usePolicy().CloseJob(c.home.now, id)
 }
 
 func (c *simulatedChannel) addJobs(jobs []job.Job) {
@@ -173,18 +191,23 @@ func (c *simulatedChannel) recordEntry(record *playlist.Record) {
 }
 
 // recoverJobs gives the open jobs to the channel's new owner.
-func (c *simulatedChannel) recoverJobs() {
+func (c *simulatedChannel) recoverJobs(isHandover bool) {
 	c.home = c.getOwner().partition
-	c.addJobs(c.log.Recover(c.home.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
+	recoverLog := c.log.Recover
+	if isHandover {
+		recoverLog = c.log.RecoverAfterHandover
+	}
+	c.addJobs(recoverLog(c.home.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
 	c.requestBatch(c.home.now)
 }
 
 // acceptResult reports whether the owner accepts a stored result.
-func (c *simulatedChannel) acceptResult(id job.ID) bool {
+func (c *simulatedChannel) acceptResult(id job.ID, sender *connection) bool {
 	ref := object.Ref{Key: object.Key{Channel: c.id, Nonce: c.home.random.Uint64()}}
 	if c.log.AcceptResult(job.Result{ID: id, Object: ref}, c.home.now) != nil {
 		return false
 	}
+	c.deliveries = append(c.deliveries, delivery{id, sender})
 	c.requestBatch(c.home.now)
 	return true
 }

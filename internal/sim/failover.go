@@ -54,7 +54,7 @@ func (s *simulation) failServer(event scenario.ServerEvent) {
 	case scenario.ActionPause, scenario.ActionPartition:
 		workerDelay = serverSilenceTimeout
 	case scenario.ActionRestart:
-		peerDelay = 2 * batchWindow
+		peerDelay = 2 * s.model.CommitInterval
 	}
 	for _, c := range s.connections {
 		if w := c.worker; c.server == failed && w.connection == c {
@@ -113,7 +113,7 @@ func (s *simulation) moveShard(shard int, destination *server) {
 	for _, c := range s.channels {
 		if c.id.GetShard(shardCount) == shard {
 			previous.tracker.RemoveChannel(c.id)
-			c.recoverJobs()
+			c.recoverJobs(previous.isRunning)
 		}
 	}
 }

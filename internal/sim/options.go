@@ -50,9 +50,11 @@ type Model struct {
 	MessageDelay time.Duration `yaml:"message_delay"`
 	// StoreTime is the mean time to store a result on two servers.
 	StoreTime time.Duration `yaml:"store_time"`
-	// CommitTime is the mean duration of a transaction, after its batching window.
+	// CommitInterval is the server setting commit_interval, in whole milliseconds.
+	CommitInterval time.Duration `yaml:"commit_interval"`
+	// CommitTime is the mean duration of a transaction.
 	CommitTime time.Duration `yaml:"commit_time"`
-	// ServerSlowdown multiplies these three delays on the first server, as an overloaded machine does.
+	// ServerSlowdown multiplies MessageDelay, StoreTime and CommitTime on the first server, as an overloaded machine does.
 	ServerSlowdown float64 `yaml:"server_slowdown"`
 	// EncodeCosts are the relative encode times of the renditions, lowest first. If empty, encode
 	// time is proportional to pixels. Otherwise the report weights pixels by their cost.
@@ -76,7 +78,10 @@ type BaselineTuning struct {
 // NewDefaultParameters returns the product's tuning and the default model.
 func NewDefaultParameters() *Parameters {
 	return &Parameters{
-		Model:     Model{MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond, CommitTime: 15 * time.Millisecond, ServerSlowdown: 1, LieFactor: 10},
+		Model: Model{
+			MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond,
+			CommitInterval: 100 * time.Millisecond, CommitTime: 15 * time.Millisecond, ServerSlowdown: 1, LieFactor: 10,
+		},
 		Scheduler: scheduler.NewDefaultTuning(),
 		Shedding:  shedding.NewDefaultTuning(),
 		Baseline:  BaselineTuning{VisibilityTimeout: 30 * time.Second, MaxBacklog: time.Second},
@@ -112,6 +117,8 @@ func (o *Options) applyDefaults(plan *scenario.Plan) error {
 		return fmt.Errorf("model.encode_costs is %v; expected %d positive numbers", model.EncodeCosts, len(plan.Ladder))
 	case min(model.MessageDelay, model.StoreTime, model.CommitTime) < 0 || !(model.EncodeNoise >= 0 && model.EncodeNoise <= 2):
 		return fmt.Errorf("model %+v needs durations of at least 0 and encode_noise from 0 to 2", model)
+	case model.CommitInterval < resolution || model.CommitInterval%resolution != 0:
+		return fmt.Errorf("model.commit_interval is %v; expected a positive multiple of %v", model.CommitInterval, resolution)
 	case !(model.ServerSlowdown >= 1 && model.ServerSlowdown <= 1000):
 		return fmt.Errorf("model.server_slowdown is %v; expected 1 to 1000", model.ServerSlowdown)
 	case !(model.LyingShare >= 0 && model.LyingShare <= 1 && model.LieFactor >= 1 && model.LieFactor <= scheduler.MaxSlotCount):

@@ -40,6 +40,7 @@ func (r *rendezvous) wait(exclusive func()) {
 			if r.round.Load() != round {
 				return
 			}
+			runtime.Gosched() // Concurrent simulations share the processors.
 		}
 	}
 	r.released.L.Lock()

@@ -18,6 +18,7 @@ type policy interface {
 	RecordHeartbeat(now time.Duration, id scheduler.WorkerID, running []scheduler.Progress)
 	NotifyPreemption(now time.Duration, id scheduler.WorkerID, grace time.Duration)
 	FinishEncode(now time.Duration, workerID scheduler.WorkerID, id job.ID, encodeTime time.Duration)
+	RecordDelivery(now time.Duration, workerID scheduler.WorkerID, id job.ID)
 	AcceptResult(now time.Duration, workerID scheduler.WorkerID, id job.ID)
 	ReturnJob(now time.Duration, workerID scheduler.WorkerID, id job.ID)
 	AddJob(now time.Duration, j job.Job)
@@ -32,9 +33,11 @@ type server struct {
 	sim       *simulation
 	id        cluster.ServerID
 	startedAt time.Duration
-	isRunning bool
-	hasEvents bool
-	delegate  *server // Has received the delegated jobs.
+	// commitPhase is the offset of the transactions, which all of the server's shards share.
+	commitPhase time.Duration
+	isRunning   bool
+	hasEvents   bool
+	delegate    *server // Has received the delegated jobs.
 
 	// Exactly one of scheduler and baseline is set, and policy is that one.
 	policy     policy
@@ -46,6 +49,7 @@ type server struct {
 
 func (s *simulation) startServer(id cluster.ServerID) *server {
 	v := &server{partition: s.partitions[id-1], sim: s, id: id, startedAt: s.barrier.now, isRunning: true, tracker: shedding.NewTracker()}
+	v.commitPhase = v.drawOffset(s.model.CommitInterval).Truncate(resolution)
 	if s.Policy != PolicySparecast {
 		v.baseline = newBaseline(s.Policy, s.Parameters.Baseline, s.plan.SlotPixelRate)
 		v.policy = v.baseline

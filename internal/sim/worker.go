@@ -207,8 +207,8 @@ func (w *worker) deliverResult(j *workerJob) {
 		switch {
 		case !c.server.isRunning || !channel.getOwner().isRunning:
 			w.scheduleAt(p.now+uploadRetryDelay, func() { w.deliverResult(j) })
-		case channel.acceptResult(j.id):
-			c.server.usePolicy().AcceptResult(p.now, c.id, j.id)
+		case channel.acceptResult(j.id, c):
+			c.server.usePolicy().RecordDelivery(p.now, c.id, j.id)
 		default:
 			c.server.usePolicy().ReturnJob(p.now, c.id, j.id)
 		}
