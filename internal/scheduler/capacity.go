@@ -89,10 +89,15 @@ func computeRate(work, seconds float64) float64 {
 	return work / max(seconds-transferAllowance, seconds/3)
 }
 
+// getSlotSpeed returns the reported speed, as far as the recent deliveries confirm it.
+func (w *worker) getSlotSpeed() float64 {
+	return min(w.reportedSpeed, reportTolerance*w.meter.deliveredSpeed)
+}
+
 // getCapacity returns the work per second that the worker is credited with. It is 0 before its
 // first valid result.
 func (w *worker) getCapacity() float64 {
-	slotSpeed := min(w.speed, reportTolerance*w.meter.deliveredSpeed)
+	slotSpeed := w.getSlotSpeed()
 	if slotSpeed == 0 {
 		return 0
 	}

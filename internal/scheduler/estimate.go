@@ -11,8 +11,6 @@ import (
 const (
 	// initialSpeed is assumed until any worker is measured. It is high, so that no job looks infeasible.
 	initialSpeed = 200e6
-	// speedWindow is the encode time, in seconds, over which a worker's speed is averaged.
-	speedWindow = 2.0
 	// minSpeedStep is the smallest factor by which one unfinished attempt changes a speed.
 	minSpeedStep = 0.25
 	// minLearningRate is the weight of one sample in the estimates that all workers share.
@@ -70,28 +68,6 @@ func (m *costModel) learnTypicalSpeed(speed float64) {
 	m.typicalSpeed *= math.Exp(max(minLearningRate, 1/float64(m.speedSampleCount)) * logError)
 }
 
-// speedEstimate is the speed of one slot, from the worker's own reports. It guides matching only.
-type speedEstimate struct {
-	speed      float64 // 0 until measured.
-	bucket     int
-	evidence   float64 // Seconds of encoding behind speed, at most speedWindow.
-	lastSample encodeSample
-}
-
-func (e *speedEstimate) isMeasured() bool { return e.speed > 0 }
-
-func (e *speedEstimate) recordSpeed(speed, seconds float64) {
-	speed = min(max(speed, minSpeed), maxSpeed)
-	if e.isMeasured() && math.Abs(math.Log(speed/e.speed)) > maxLogError {
-		e.evidence = min(e.evidence, seconds) // The host's load has changed.
-	}
-	e.speed += (speed - e.speed) * seconds / (seconds + e.evidence)
-	e.evidence = min(e.evidence+seconds, speedWindow)
-	e.bucket = computeBucket(e.speed)
-}
-
-func (s *Scheduler) getSpeed(w *worker) float64 { return cmp.Or(w.speed, s.model.typicalSpeed) }
-
 func (w *worker) estimateUpload(rendition int) time.Duration {
 	return cmp.Or(w.uploadTimes[rendition], w.fetchTime)
 }
@@ -111,7 +87,7 @@ func (s *Scheduler) recordEncode(a *attempt, encodeTime time.Duration) {
 		s.model.learnCosts(w.lastSample, sample)
 	}
 	w.lastSample = sample
-	w.recordSpeed(s.getWork(a.task)/encodeTime.Seconds(), encodeTime.Seconds())
+	s.recordSpeed(w, s.getWork(a.task)/encodeTime.Seconds(), encodeTime.Seconds())
 	// After a wait for a slot, the delay is only an upper bound of the transfer time.
 	if delay := s.now - a.assignedAt - encodeTime; a.hadFreeSlot || delay < w.fetchTime {
 		w.fetchTime = smoothDelay(w.fetchTime, delay)
@@ -129,16 +105,17 @@ func (s *Scheduler) recordAcceptance(a *attempt) {
 		w.uploadTimes[a.id.Rendition] = smoothDelay(w.uploadTimes[a.id.Rendition], a.getUploadTime(s.now))
 	} else if !w.isMeasured() { // The upload has overtaken the report of its encode time.
 		seconds := max(s.now-a.assignedAt, time.Microsecond).Seconds()
-		w.recordSpeed(s.getWork(a.task)/seconds, seconds)
+		s.recordSpeed(w, s.getWork(a.task)/seconds, seconds)
 	}
-	if len(w.attempts) >= w.slotLimit && !w.isDistrusted {
+	s.recordProvenSpeed(a)
+	if len(w.attempts) >= w.slotLimit && !w.isDistrusted && w.isSpeedCredible() {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
 	}
 	if w.isDistrusted {
 		s.reviewDistrust(a)
 	}
-	if w.isMeasured() {
-		s.model.learnTypicalSpeed(w.speed)
+	if speed := w.getSlotSpeed(); speed > 0 {
+		s.model.learnTypicalSpeed(speed)
 	}
 }
 
@@ -151,7 +128,7 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 	}
 	if a.phase == encoding && a.recentExpected < a.recentElapsed {
 		w.evidence = 0
-		w.recordSpeed(s.getSpeed(w)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
+		s.recordSpeed(w, s.getSpeed(w)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
 	}
 	w.slotLimit = max(1, w.getUsableSlots()*3/4)
 	s.recordUnproductiveTime(a)

@@ -32,6 +32,8 @@ type Load struct {
 	BusySlotCount   int `json:"busy_slot_count"`
 	QueuedJobCount  int `json:"queued_job_count"`
 	OpenJobCount    int `json:"open_job_count"`
+	// UsableSlotCount is the part of SlotCount, a sum of claims, that the workers have earned.
+	UsableSlotCount int `json:"usable_slot_count"`
 }
 
 // PoolStatus sums the usable workers of one pool.
@@ -79,6 +81,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			load.Outgoing[w.destination] += w.getCapacity()
 		case w.isUsable(s.now):
 			total.addWorker(w)
+			load.UsableSlotCount += w.getUsableSlots()
 			load.BusyWorkerCount += min(len(w.attempts), 1)
 			if w.meter.slotSeconds == 0 {
 				load.UnprovenCapacity += s.model.typicalSpeed

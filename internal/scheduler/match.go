@@ -28,7 +28,10 @@ func (s *Scheduler) matchJobs() {
 	priorityWait := s.tuning.PriorityWait * time.Duration(min(len(s.workers), fullWaitWorkerCount)) / fullWaitWorkerCount
 	s.matchQueue(&s.queues[0], probeBucket, 0)
 	for rendition := 1; rendition < len(s.queues); rendition++ {
-		s.matchAffinity(&s.queues[rendition])
+		// Affinity also takes busy workers, which would then never become available to a lower rendition.
+		if !s.hasWaitingLowerJob(rendition, priorityWait) {
+			s.matchAffinity(&s.queues[rendition])
+		}
 		if s.hasHigherJobs(rendition) {
 			s.matchQueue(&s.queues[rendition], probeBucket, priorityWait)
 		}
@@ -45,6 +48,10 @@ func (s *Scheduler) matchJobs() {
 
 func (s *Scheduler) hasHigherJobs(rendition int) bool {
 	return slices.ContainsFunc(s.queues[rendition+1:], func(q taskQueue) bool { return len(q.tasks) > 0 })
+}
+
+func (s *Scheduler) hasWaitingLowerJob(rendition int, minWait time.Duration) bool {
+	return slices.ContainsFunc(s.queues[:rendition], func(q taskQueue) bool { return len(q.tasks) > 0 && s.now-q.tasks[0].queuedAt >= minWait })
 }
 
 // matchQueue assigns the jobs that have waited minWait to workers in firstBucket or above.

@@ -68,6 +68,30 @@ func TestJobsOfOneSegmentShareAWorker(t *testing.T) {
 	require.Equal(t, actions[0].Worker, actions[1].Worker)
 }
 
+func TestAffinityDoesNotOvertakeAWaitingLowerRendition(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	j := f.newJob(0, 800*time.Millisecond, timeout)
+	f.AddJob(f.time, j)
+	f.requireAssignment(f.takeActions(), 1, j.ID)
+	lower := f.addJob(1, 100*time.Millisecond, timeout)
+	require.Empty(t, f.advance(200*time.Millisecond))
+	j.ID.Rendition = 2
+	f.AddJob(f.time, j)
+	require.Equal(t, lower, f.advance(600 * time.Millisecond)[0].Job.ID)
+}
+
+func TestResultsThatWaitForTheirCommitDoNotBlockTheWorker(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	for range 2 * maxAssignmentsPerSlot {
+		id := f.addJob(0, TickInterval, timeout)
+		f.requireAssignment(f.advance(TickInterval), 1, id)
+		f.FinishEncode(f.time, 1, id, TickInterval)
+		f.RecordDelivery(f.time, 1, id)
+	}
+}
+
 func TestLowestRenditionPreemptsBeforeItsDeadline(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)

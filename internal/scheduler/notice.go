@@ -27,7 +27,7 @@ func (s *Scheduler) fillGracePeriods() {
 	for _, w := range s.leaving {
 		for w.liveness == responsive && w.isMeasured() && w.slots > 0 && s.now >= w.suspendedUntil && w.freeAt <= s.now+w.fetchTime+sweepInterval {
 			t := s.findJobBeforeStop(w)
-			if t == nil || len(w.attempts) >= maxAssignmentsPerSlot*w.getUsableSlots() {
+			if t == nil || !w.hasRoom() {
 				break
 			}
 			s.assignTask(t, w)

@@ -29,7 +29,7 @@ type trust struct {
 
 // estimateClaimedEnd returns when a job's encode ends if the worker's claims are true.
 func (s *Scheduler) estimateClaimedEnd(t *task, w *worker) time.Duration {
-	return max(w.freeAt, s.now+min(w.fetchTime, maxClaimedTransferTime)) + toDuration(s.getWork(t)/w.speed)
+	return max(w.freeAt, s.now+min(w.fetchTime, maxClaimedTransferTime)) + toDuration(s.getWork(t)/w.reportedSpeed)
 }
 
 // checkEncode is called when an attempt leaves its slot. encodeTime is 0 if it has not finished.
@@ -67,22 +67,22 @@ func (s *Scheduler) recordContradiction(a *attempt) {
 	w.isDistrusted, w.contradictedAt = true, s.now
 	w.distrustDuration = min(max(4*w.distrustDuration, minDistrustDuration), trustMemory/2)
 	w.slotLimit = max(1, w.getUsableSlots()/2)
-	w.replaceEstimates(min(w.speed, w.meter.deliveredSpeed))
+	s.replaceEstimates(w, min(w.speed, w.meter.deliveredSpeed))
 }
 
 // reviewDistrust is called for a distrusted worker's accepted result. Trust returns once a reported
 // encode time accounts for most of the time that the server has measured.
 func (s *Scheduler) reviewDistrust(a *attempt) {
 	w := a.worker
-	w.replaceEstimates(w.meter.deliveredSpeed)
+	s.replaceEstimates(w, w.meter.deliveredSpeed)
 	w.isDistrusted = s.now < w.contradictedAt+w.distrustDuration || a.encodeTime < (s.now-a.assignedAt)*2/3
 }
 
 // replaceEstimates takes a speed that includes the transfers.
-func (w *worker) replaceEstimates(speed float64) {
+func (s *Scheduler) replaceEstimates(w *worker, speed float64) {
 	if speed > 0 {
 		w.fetchTime, w.evidence = 0, 0
 		clear(w.uploadTimes[:])
-		w.recordSpeed(speed, speedWindow/4)
+		s.recordSpeed(w, speed, speedWindow/4)
 	}
 }

@@ -36,7 +36,7 @@ const (
 	assignAheadMargin = 40 * time.Millisecond
 	// staleSpeedAge is the idle time after which a worker is measured again.
 	staleSpeedAge = 10 * time.Second
-	// maxAssignmentsPerSlot bounds the jobs that one worker holds, uploads included.
+	// maxAssignmentsPerSlot bounds the jobs that one worker has not delivered, uploads included.
 	maxAssignmentsPerSlot = 8
 )
 
@@ -80,6 +80,12 @@ type worker struct {
 }
 
 func (w *worker) getUsableSlots() int { return min(w.slots, w.slotLimit) }
+
+// hasRoom does not count the results that wait for their commit, or the commit interval would limit
+// the rate of short jobs.
+func (w *worker) hasRoom() bool {
+	return len(w.attempts)-w.deliveredCount < maxAssignmentsPerSlot*w.getUsableSlots()
+}
 
 func (w *worker) isSpeedStale(now time.Duration) bool {
 	return len(w.attempts) == 0 && now-w.lastAssignedAt > staleSpeedAge
@@ -155,7 +161,7 @@ func (s *Scheduler) updateWorker(w *worker) {
 }
 
 func (s *Scheduler) indexWorker(w *worker) {
-	acceptsJobs := w.isUsable(s.now) && w.liveness == responsive && len(w.attempts) < maxAssignmentsPerSlot*w.getUsableSlots()
+	acceptsJobs := w.isUsable(s.now) && w.liveness == responsive && w.hasRoom()
 	availableAt := w.freeAt
 	if s.tuning.AssignAhead && w.isMeasured() {
 		availableAt -= w.fetchTime + assignAheadMargin

@@ -20,6 +20,9 @@ const (
 	swingFactor = 1.12
 	// swingWorkerCount is added to that amplitude, because one moving worker is a large part of a small pool.
 	swingWorkerCount = 4
+	// noiseFactor replaces both while the number of workers is constant. Nothing averages out the
+	// measurement noise of a few workers, or the other load on their hosts.
+	noiseFactor = 1.05
 	// instabilityMemory is how long one swing keeps capacity unstable.
 	instabilityMemory = time.Minute
 	// farBelowFactor is the possible gain that justifies a restore soon after a loss.
@@ -62,6 +65,8 @@ type budgetState struct {
 	// swingPeak is the top of the latest swing. Capacity far above it is not part of the swings.
 	swingPeak                 float64
 	overloadedAt, abandonedAt time.Duration
+	workerCount               float64
+	workerCountSince          time.Duration
 }
 
 func newBudgetState(tuning Tuning) budgetState {
@@ -89,11 +94,12 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 	} else if hasBacklog && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor {
 		b.overloadedAt, b.cautiousUntil = now, now+b.tuning.RestoreHold
 	}
+	if isStarting || total.workerCount != b.workerCount {
+		b.workerCount, b.workerCountSince = total.workerCount, now
+	}
 	if isShedding || hasBacklog {
 		b.capacities.addSample(now, total.capacity)
-		if total.capacity+total.unprovenCapacity < total.demand && b.capacities.hasSwing(total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) {
-			b.unstableUntil, b.swingPeak = now+instabilityMemory, b.capacities.findMaximum()
-		}
+		b.detectSwing(now, total)
 	}
 	b.backlogs.addSample(now, total.backlog)
 	capacity := b.estimateLastingCapacity(now, total)
@@ -117,6 +123,20 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 		budget.shedAbove = (target + total.unprovenCapacity) * (1 + tolerance)
 	}
 	return budget
+}
+
+// detectSwing marks the capacity as unstable if it has risen, and fallen again to below the demand.
+func (b *budgetState) detectSwing(now time.Duration, total totals) {
+	hasSwing := b.capacities.hasSwing(0, total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) ||
+		b.capacities.hasSwing(b.workerCountSince, total.capacity, noiseFactor)
+	if !hasSwing || total.capacity+total.unprovenCapacity >= total.demand {
+		return
+	}
+	if now >= b.unstableUntil {
+		// A much lower sample is from an earlier shortfall, and would become the minimum of these swings.
+		b.capacities.removeBelow(total.capacity / swingFactor)
+	}
+	b.unstableUntil, b.swingPeak = now+instabilityMemory, b.capacities.findMaximum()
 }
 
 // estimateLastingCapacity follows a loss at once, and a gain after a hold.

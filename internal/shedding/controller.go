@@ -217,7 +217,7 @@ func (c *Controller) sumReports() totals {
 		total.admitted += server.Admitted
 		total.backlog += server.Load.Backlog
 		total.abandonedWork += server.abandonedWork
-		total.slotsPerServer += float64(server.Load.SlotCount) / float64(len(c.servers))
+		total.slotsPerServer += float64(server.Load.UsableSlotCount) / float64(len(c.servers))
 		total.workerCount += float64(server.Load.WorkerCount)
 		total.busyWorkerCount += float64(server.Load.BusyWorkerCount)
 		total.isLineApplied = total.isLineApplied && server.Line == c.line

@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type testServer struct {
 	*Tracker
 	id                   cluster.ServerID
 	channelCount         int
+	workerCount          int // 0 keeps that of newLoad.
 	capacity, backlog    float64
 	isSilent, isDraining bool
 	moves                []Move
@@ -63,7 +65,7 @@ func (c *testCluster) advance(interval time.Duration) {
 				admitChannel(server.Tracker, now, id, id)
 			}
 			report := server.BuildReport(now, server.id, newLoad(server.capacity, server.backlog))
-			report.Draining = server.isDraining
+			report.Draining, report.Load.WorkerCount = server.isDraining, cmp.Or(server.workerCount, report.Load.WorkerCount)
 			server.backlog = min(max(0, server.backlog+(report.Admitted-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
 			if !server.isSilent {
 				directive := c.controller.HandleReport(now, report)
@@ -125,6 +127,35 @@ func TestOscillatingCapacityDoesNotFlapTheLine(t *testing.T) {
 	require.LessOrEqual(t, c.lineMoves, 1)
 	c.advance(25 * time.Second)
 	require.False(t, c.controller.line.IsShedding())
+}
+
+func TestNoisyCapacityOfThreeWorkersDoesNotFlapTheLine(t *testing.T) {
+	c := newTestCluster(t, 1, 100)
+	c.servers[0].workerCount = 3
+	c.setCapacity(0.6)
+	c.advance(25 * time.Second)
+	for cycle := range 60 {
+		if cycle == 10 {
+			c.lineMoves = 0
+		}
+		c.setCapacity(0.68)
+		c.advance(time.Second)
+		c.setCapacity(0.52)
+		c.advance(time.Second)
+	}
+	require.LessOrEqual(t, c.lineMoves, 1)
+	require.Greater(t, c.getAdmittedShare(), 0.5)
+}
+
+func TestDipAfterARecoveryDoesNotRepeatTheEarlierShortfall(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	c.setCapacity(0.4)
+	c.advance(25 * time.Second)
+	c.setCapacity(1.25)
+	c.advance(5 * time.Second)
+	c.setCapacity(0.9)
+	c.advance(5 * time.Second)
+	require.InDelta(t, 0.88, c.getAdmittedShare(), 0.05)
 }
 
 func TestSuccessorContinuesFromTheServersLine(t *testing.T) {

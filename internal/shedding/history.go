@@ -2,6 +2,7 @@ package shedding
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -25,6 +26,10 @@ func (h *history) removeBefore(limit time.Duration) {
 	for len(h.samples) > 0 && h.samples[0].at < limit {
 		h.samples = h.samples[1:]
 	}
+}
+
+func (h *history) removeBelow(limit float64) {
+	h.samples = slices.DeleteFunc(h.samples, func(s sample) bool { return s.value < limit })
 }
 
 // findMinimum returns the smallest sample since the given instant, or +Inf if there is none.
@@ -56,10 +61,13 @@ func (h *history) computeMean(since time.Duration) float64 {
 	return sum / max(1, count)
 }
 
-// hasSwing reports whether the signal has risen by factor, and fallen by factor to current.
-func (h *history) hasSwing(current, factor float64) bool {
+// hasSwing reports whether, since the given instant, the signal has risen by factor and fallen by factor to current.
+func (h *history) hasSwing(since time.Duration, current, factor float64) bool {
 	lowest := math.Inf(1)
 	for _, sample := range h.samples {
+		if sample.at < since {
+			continue
+		}
 		if lowest = min(lowest, sample.value); sample.value > factor*max(lowest, current) {
 			return true
 		}

@@ -2,19 +2,26 @@ package sim
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/report"
 	"github.com/pocket-arena/sparecast/internal/scenario"
 )
 
 func loadPlan(t testing.TB, name string, scale float64, duration time.Duration) *scenario.Plan {
+	return expandScenario(t, name, scenario.Options{Scale: scale, Duration: duration})
+}
+
+func expandScenario(t testing.TB, name string, options scenario.Options) *scenario.Plan {
 	loaded, err := scenario.Load("../../scenarios/" + name + ".yaml")
 	require.NoError(t, err)
-	plan, err := scenario.Expand(loaded, scenario.Options{Scale: scale, Duration: duration})
+	plan, err := scenario.Expand(loaded, options)
 	require.NoError(t, err)
 	return plan
 }
@@ -48,6 +55,10 @@ func TestScenariosMeetTheirTargetsAtSmallScale(t *testing.T) {
 	}
 }
 
+func TestModelHasTheServersCommitInterval(t *testing.T) {
+	require.Equal(t, config.NewDefault().CommitInterval, NewDefaultParameters().Model.CommitInterval)
+}
+
 func TestRunWithServerFaultsIsDeterministic(t *testing.T) {
 	plan := loadPlan(t, "server-faults", 0.02, 0)
 	first := runPlan(t, plan, Options{})
@@ -64,14 +75,40 @@ func TestUnequalEncodeCostsNeedCostLearning(t *testing.T) {
 	require.Greater(t, learned.CapacityShare, max(0.9, assumed.CapacityShare))
 }
 
+var seedCount = flag.Int64("sim.seeds", 3, "number of seeds, from 1, for the tests that use several")
+
+func runWithSeeds(t *testing.T, name string, scale float64, check func(*testing.T, *scenario.Plan)) {
+	for index := range *seedCount {
+		t.Run(fmt.Sprint("seed ", index+1), func(t *testing.T) {
+			t.Parallel()
+			check(t, expandScenario(t, name, scenario.Options{Scale: scale, Seed: new(index + 1)}))
+		})
+	}
+}
+
 func TestFalseClaimsDoNotDistortShedding(t *testing.T) {
-	plan, parameters := loadPlan(t, "preempt-half", 0.04, 0), NewDefaultParameters()
-	honest := runPlan(t, plan, Options{Parameters: parameters})
-	require.NoError(t, parameters.SetValue("model.lying_share=0.1"))
-	result := runPlan(t, plan, Options{Parameters: parameters})
-	require.InEpsilon(t, honest.Renditions["720p60"].Shed, result.Renditions["720p60"].Shed, 0.05)
-	require.InDelta(t, honest.CapacityShare, result.CapacityShare, 0.02)
-	require.Less(t, result.MissedShare, 0.005)
+	runWithSeeds(t, "preempt-half", 0.04, func(t *testing.T, plan *scenario.Plan) {
+		parameters := NewDefaultParameters()
+		honest := runPlan(t, plan, Options{Parameters: parameters})
+		require.NoError(t, parameters.SetValue("model.lying_share=0.1"))
+		result := runPlan(t, plan, Options{Parameters: parameters})
+		require.InEpsilon(t, honest.Renditions["720p60"].Shed, result.Renditions["720p60"].Shed, 0.05)
+		require.InDelta(t, honest.CapacityShare, result.CapacityShare, 0.02)
+		require.Less(t, result.MissedShare, 0.005)
+		require.Zero(t, result.Renditions["160p30"].Missed)
+	})
+}
+
+// The loss and the return of the workers alone cause 0.09 transitions per minute.
+func TestNoisyShortJobsDoNotFlapTheLine(t *testing.T) {
+	runWithSeeds(t, "short-jobs", 1, func(t *testing.T, plan *scenario.Plan) {
+		parameters := NewDefaultParameters()
+		require.NoError(t, parameters.SetValue("model.encode_noise=0.7"))
+		result := runPlan(t, plan, Options{Parameters: parameters})
+		require.Empty(t, result.Violations)
+		require.Less(t, result.TransitionsPerMinute, 0.2)
+		require.Greater(t, result.CapacityShare, 0.8)
+	})
 }
 
 func TestPoolWithFewerWorkersThanServersKeepsTheLowestRendition(t *testing.T) {

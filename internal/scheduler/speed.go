@@ -1,0 +1,62 @@
+package scheduler
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// speedWindow is the encode time, in seconds, over which a worker's speed is averaged.
+	speedWindow = 2.0
+	// minSpeedEvidence is the part of that window that survives an outlier. One descheduling
+	// multiplies the time of a short encode, and says little about the next.
+	minSpeedEvidence = 0.5
+	// maxClaimFactor is the factor by which a reported speed may exceed the proven or the typical one.
+	// It covers the transfers, which the proven speed includes.
+	maxClaimFactor = 1.5
+)
+
+// speedEstimate is the speed of one slot. A report can lower it at once, but only a delivery can
+// raise it far above the typical speed. Otherwise a false report would attract the retries and the
+// other jobs with the least time left.
+type speedEstimate struct {
+	speed  float64 // For matching; 0 until measured.
+	bucket int
+	// reportedSpeed is the average of the worker's reports.
+	reportedSpeed float64
+	evidence      float64 // Seconds of encoding behind reportedSpeed, at most speedWindow.
+	lastSample    encodeSample
+	// provenSpeed is the highest ratio of a job's work to the time from its assignment to its delivery.
+	provenSpeed float64
+}
+
+func (e *speedEstimate) isMeasured() bool { return e.speed > 0 }
+
+func (e *speedEstimate) isSpeedCredible() bool { return e.reportedSpeed <= e.speed }
+
+func (s *Scheduler) getSpeed(w *worker) float64 { return cmp.Or(w.speed, s.model.typicalSpeed) }
+
+func (s *Scheduler) recordSpeed(w *worker, speed, seconds float64) {
+	speed = min(max(speed, minSpeed), maxSpeed)
+	if w.isMeasured() && math.Abs(math.Log(speed/w.reportedSpeed)) > maxLogError {
+		w.evidence = min(w.evidence, max(seconds, minSpeedEvidence)) // The host's load has changed.
+	}
+	w.reportedSpeed += (speed - w.reportedSpeed) * seconds / (seconds + w.evidence)
+	w.evidence = min(w.evidence+seconds, speedWindow)
+	s.updateSpeed(w)
+}
+
+// recordProvenSpeed is called for a delivered attempt that began under this server.
+func (s *Scheduler) recordProvenSpeed(a *attempt) {
+	w := a.worker
+	w.provenSpeed = max(w.provenSpeed, s.getWork(a.task)/max(a.deliveredAt-a.assignedAt, time.Microsecond).Seconds())
+	if w.isMeasured() {
+		s.updateSpeed(w)
+	}
+}
+
+func (s *Scheduler) updateSpeed(w *worker) {
+	w.speed = min(w.reportedSpeed, maxClaimFactor*max(w.provenSpeed, s.model.typicalSpeed))
+	w.bucket = computeBucket(w.speed)
+}
