@@ -12,7 +12,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/shard"
 )
 
-var playlistType = []string{"application/vnd.apple.mpegurl"}
+var (
+	playlistType = []string{"application/vnd.apple.mpegurl"}
+	// playlistVary keeps the playlists for Chromium's native player apart in a shared cache.
+	playlistVary = []string{"Accept-Encoding"}
+	entryTag     = []byte("#EXTINF")
+)
 
 func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
 	view := playlist.ViewFilled
@@ -21,10 +26,14 @@ func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
 	}
 	return func(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
 		text, err := o.options.Playlists.ReadPlaylist(r.Context(), shard.Query{Channel: target.ID, Rendition: shard.Multivariant, View: view})
-		if err == nil {
-			o.writePlaylist(w, text)
+		if err != nil {
+			return err
 		}
-		return err
+		if isForChromium(r, view) {
+			text = addStartVariant(text)
+		}
+		o.writePlaylist(w, text, shortLivedRule)
+		return nil
 	}
 }
 
@@ -37,25 +46,30 @@ func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target chann
 	if err != nil {
 		return err
 	}
-	var text []byte
+	if minSequence < 0 && isForChromium(r, query.View) {
+		return o.serveChromiumStart(w, r, query)
+	}
+	text, err := o.readMedia(r, query, minSequence)
+	if err == nil {
+		o.writePlaylist(w, text, shortLivedRule)
+	}
+	return err
+}
+
+// readMedia returns a media playlist. Unless minSequence is -1, it waits for that entry.
+func (o *Origin) readMedia(r *http.Request, query shard.Query, minSequence int64) ([]byte, error) {
 	if minSequence < 0 {
-		if text, err = o.options.Playlists.ReadPlaylist(r.Context(), query); err != nil {
-			return err
-		}
+		text, err := o.options.Playlists.ReadPlaylist(r.Context(), query)
 		// Several players give up on an empty playlist, so viewers wait for a rendition's first entry.
-		if query.View == playlist.ViewGaps || bytes.Contains(text, []byte("#EXTINF")) {
-			o.writePlaylist(w, text)
-			return nil
+		if err != nil || query.View == playlist.ViewGaps || bytes.Contains(text, entryTag) {
+			return text, err
 		}
 	}
-	if text, err = o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence)); err != nil {
-		return err
+	text, err := o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
+	if err == nil {
+		_, err = o.findChannel(r) // The channel may have been banned during the wait.
 	}
-	if _, err := o.findChannel(r); err != nil { // The channel may have been banned during the wait.
-		return err
-	}
-	o.writePlaylist(w, text)
-	return nil
+	return text, err
 }
 
 func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error) {
@@ -95,9 +109,9 @@ func parseMinSequence(r *http.Request) (int64, error) {
 	return int64(sequence), nil
 }
 
-func (o *Origin) writePlaylist(w http.ResponseWriter, text []byte) {
+func (o *Origin) writePlaylist(w http.ResponseWriter, text []byte, cacheRule []string) {
 	header := w.Header()
-	header["Content-Type"], header["Cache-Control"] = playlistType, shortLivedRule
+	header["Content-Type"], header["Cache-Control"], header["Vary"] = playlistType, cacheRule, playlistVary
 	header["Content-Length"] = []string{strconv.Itoa(len(text))}
 	_, _ = w.Write(text) // A failure means that the client has disconnected.
 	o.playlistCount.Inc()

@@ -25,8 +25,8 @@ async function startMockEdge(t, respond) {
     await edge.stop();
     origins.forEach((origin) => origin.close());
   });
-  const getText = async (path) => {
-    const response = await fetch(edge.url + path);
+  const getText = async (path, headers) => {
+    const response = await fetch(edge.url + path, {headers});
     const text = await response.text();
     return response.ok ? text : response.status;
   };
@@ -87,6 +87,14 @@ test('edge', {concurrency: true}, (t) => Promise.all([
         newestSeen = Math.max(newestSeen, seen);
       }
     });
+  }),
+
+  t.test("keeps the responses for Chromium's native player apart", async (t) => {
+    const encoding = 'gzip, identity;q=1, *;q=0';
+    const {getText} = await startMockEdge(t, ({headers}) => `${headers['accept-encoding'] === encoding} ${'if-none-match' in headers}`);
+    assert.equal(await getText(playlistPath, {'Accept-Encoding': encoding}), 'true false');
+    assert.equal(await getText(playlistPath, {'Accept-Encoding': encoding, 'If-None-Match': '"1"'}), 'true true');
+    assert.equal(await getText(playlistPath, {'If-None-Match': '"1"'}), 'false false');
   }),
 
   t.test('stops serving a disabled channel', async (t) => {

@@ -22,7 +22,7 @@ const pageServer = createServer((_, response) => response.setHeader('Content-Typ
 await new Promise((resolve) => pageServer.listen(0, '127.0.0.1', resolve).unref());
 
 /** Runs in the page. Each player has its default settings, apart from maxHeight. */
-async function playInPage({kind, url, maxHeight}) {
+async function playInPage({kind, url, maxHeight, startsLate}) {
   const video = document.querySelector('video');
   const recording = window.recording = {frames: [], errors: []};
   const recordFrame = (_, {mediaTime, height}) => {
@@ -60,15 +60,18 @@ async function playInPage({kind, url, maxHeight}) {
       if (qualityLevel.height > maxHeight) qualityLevel.enabled = false;
     });
     player.src({src: url, type: 'application/x-mpegURL'});
+  } else if (startsLate) {
+    // Like a slow decoder or a viewer who clicks: playback starts after the player has requested its first segments.
+    Object.assign(video, {autoplay: false, preload: 'auto', src: url});
+    video.addEventListener('canplay', () => setTimeout(() => video.play().catch((error) => console.log(error.message)), 200), {once: true});
   } else {
-    // With the autoplay attribute alone, Chromium can use up a live playlist while paused, and then fails.
     video.src = url;
     video.play().catch((error) => console.log(error.message));
   }
 }
 
 /** Starts a player in its own context, so that it shares no cache or connection with another. */
-export async function startBrowserPlayer(browser, kind, {url, maxHeight, logPath}) {
+export async function startBrowserPlayer(browser, kind, {url, maxHeight, startsLate, logPath}) {
   const page = await browser.newPage({viewport: {width: 340, height: 200}});
   const log = createWriteStream(logPath);
   const writeLog = (text) => log.write(`${getTime().toFixed(2)} ${text}\n`);
@@ -80,7 +83,7 @@ export async function startBrowserPlayer(browser, kind, {url, maxHeight, logPath
   await session.send('Media.enable');
   await page.goto(`http://127.0.0.1:${pageServer.address().port}/`);
   if (scripts[kind]) await page.addScriptTag({content: readFileSync(new URL(`../node_modules/${scripts[kind]}`, import.meta.url), 'utf8')});
-  await page.evaluate(playInPage, {kind, url, maxHeight});
+  await page.evaluate(playInPage, {kind, url, maxHeight, startsLate});
   const frames = [];
   // Only new frames are transferred, because the page's thread also feeds the player.
   const takeNewFrames = () => JSON.stringify({newFrames: window.recording.frames.splice(0), errors: window.recording.errors, endTime: performance.now() / 1000});

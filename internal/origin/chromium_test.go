@@ -1,0 +1,115 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/admission"
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+// liveLog serves the playlists of a real log. A wait saves the segments that it asks for.
+type liveLog struct {
+	*playlist.Channel
+	t *testing.T
+}
+
+func (l liveLog) applyRecords(records []playlist.Record, err error) {
+	require.NoError(l.t, err)
+	for index := range records {
+		require.NoError(l.t, l.Apply(&records[index], playlist.Commit{}))
+	}
+}
+
+func (l liveLog) saveSegmentsUntil(nextSequence int64) {
+	for index := l.GetNextSequence(); index < nextSequence; index++ {
+		_, records, err := l.ProposeSource(playlist.Source{
+			Broadcast: "b", Index: index, Object: object.Ref{Key: object.Key{Channel: 1, Nonce: uint64(index)}, Size: 1000}, Discontinuity: index%2 == 1,
+			Info: media.SegmentInfo{Format: media.Format{Width: 854, Height: 480, FrameRate: 30}, Duration: media.TargetDuration, FrameCount: 120, Opaque: true},
+		}, func(outputs []media.Output) int { return len(outputs) })
+		l.applyRecords(records, err)
+	}
+}
+
+func (l liveLog) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, error) {
+	if query.Rendition == shard.Multivariant {
+		return l.RenderMultivariant(query.View), nil
+	}
+	return l.RenderMedia(query.Rendition, query.View), nil
+}
+
+func (l liveLog) WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error) {
+	if !l.GetPosition(query.Rendition).IsEnded {
+		l.saveSegmentsUntil(minSequence + 1)
+	}
+	return l.ReadPlaylist(ctx, query)
+}
+
+// startLiveOrigin returns a function that sends a request as Chromium's native player.
+func startLiveOrigin(t *testing.T, segmentCount int64) (liveLog, func(path, eTag string) *httptest.ResponseRecorder) {
+	log := liveLog{playlist.NewChannel(&playlist.Settings{Ladder: media.NewDefaultLadder()}, channel.ID(1)), t}
+	log.saveSegmentsUntil(segmentCount)
+	b := &backend{view: cluster.View{HasQuorum: true}}
+	o, err := New(Options{
+		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
+		Registry: b, Playlists: log, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
+	})
+	require.NoError(t, err)
+	mux := http.NewServeMux()
+	o.RegisterRoutes(mux)
+	return log, func(path, eTag string) *httptest.ResponseRecorder {
+		request, response := httptest.NewRequest(http.MethodGet, "/hls/live/"+path, nil), httptest.NewRecorder()
+		request.Header = http.Header{"Accept-Encoding": {chromiumAcceptEncoding}, "If-None-Match": {eTag}}
+		mux.ServeHTTP(response, request)
+		require.Equal(t, "Accept-Encoding", response.Header().Get("Vary"), response.Body.String())
+		return response
+	}
+}
+
+func TestChromiumsFirstReloadHasNewEntries(t *testing.T) {
+	for segmentCount, expectedCount := range map[int64]int{1: 1, 2: 1, 3: 1, 4: 1, 5: 3, 8: 6} {
+		t.Run(fmt.Sprint(segmentCount), func(t *testing.T) {
+			log, get := startLiveOrigin(t, segmentCount)
+			first := get("source/filled.m3u8", "")
+			complete := string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))
+			withheld, isPrefix := strings.CutPrefix(complete, first.Body.String())
+			require.True(t, isPrefix && strings.HasSuffix(first.Body.String(), ".ts\n"), first.Body.String())
+			require.Equal(t, expectedCount, strings.Count(first.Body.String(), "#EXTINF"))
+			require.GreaterOrEqual(t, strings.Count(withheld, "#EXTINF"), withheldEntryCount)
+			require.Greater(t, strings.Count(complete, "#EXTINF"), queuedEntryCount)
+			require.Equal(t, "private, no-cache", first.Header().Get("Cache-Control"))
+
+			reload := get("source/filled.m3u8", first.Header().Get("ETag"))
+			require.Equal(t, http.StatusTemporaryRedirect, reload.Code)
+			require.Equal(t, complete, get("source/"+reload.Header().Get("Location"), "").Body.String())
+		})
+	}
+}
+
+func TestChromiumGetsEndedAndGapPlaylistsUnchanged(t *testing.T) {
+	log, get := startLiveOrigin(t, 6)
+	require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewGaps), get("source/index.m3u8", "").Body.Bytes())
+	require.Equal(t, log.RenderMultivariant(playlist.ViewGaps), get("master-gaps.m3u8", "").Body.Bytes())
+	log.applyRecords(log.ProposeClose("b"))
+	require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled), get("source/filled.m3u8", "").Body.Bytes())
+}
+
+func TestChromiumStartsOnAVariantThatItLeaves(t *testing.T) {
+	_, get := startLiveOrigin(t, 6)
+	text := get("master.m3u8", "").Body.String()
+	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/filled\.m3u8\?_HLS_msn=0\n){3}`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/filled\.m3u8\?_HLS_msn=0\n`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/filled\.m3u8\?join=\w+\n$`, text)
+	require.NotEqual(t, text, get("master.m3u8", "").Body.String(), "a returning viewer's cache has the start variant's URI")
+}

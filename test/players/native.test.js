@@ -1,0 +1,68 @@
+// Chromium's native player starts after it has filled its buffer, at each phase of the
+// segment clock. JOIN_COUNT sets the number of viewers for each URL.
+import assert from 'node:assert/strict';
+import {writeFileSync} from 'node:fs';
+import {join} from 'node:path';
+import test from 'node:test';
+import {launchChromium, startBrowserPlayer} from './harness/browser.js';
+import {Cluster} from './harness/cluster.js';
+import {originSecret, startEdge} from './harness/edge.js';
+import {fastWorker, ladder, ladderArguments, source} from './harness/ladder.js';
+import {measurePlayback} from './harness/measure.js';
+import {sleepSeconds, waitUntil} from './harness/processes.js';
+import {createCaseDirectory, prepareSource} from './harness/source.js';
+
+const joinCount = Number(process.env.JOIN_COUNT ?? 5);
+/** Five joins cover one segment duration evenly. */
+const joinIntervalSeconds = 0.8;
+const maxInterruptionSeconds = 0.5;
+/** Includes the first periodic reload. */
+const playSeconds = 8;
+const highest = ladder.at(-1);
+const playlists = ['master.m3u8', `${highest.name}/filled.m3u8`];
+
+/** Returns the measurements of viewers who start late, once each has failed or has played for playSeconds. */
+function joinViewers(browser, url, count, logPrefix) {
+  return Promise.all(Array.from({length: count}, async (_, index) => {
+    await sleepSeconds(index * joinIntervalSeconds);
+    const player = await startBrowserPlayer(browser, 'native', {url, logPath: `${logPrefix}-${index}.log`, startsLate: true});
+    return waitUntil(`viewer ${index} has played for ${playSeconds} s`, 45, async () => {
+      const result = measurePlayback(await player.readRecording());
+      return (result.errors.length > 0 || result.playedSeconds >= playSeconds) && result;
+    }, 0.5).finally(player.stop);
+  }));
+}
+
+test("Chromium's native player", async (t) => {
+  const path = await prepareSource({...source, keyframeInterval: 60});
+  const directory = createCaseDirectory('native');
+  const cluster = new Cluster(directory);
+  t.after(() => cluster.stop());
+  const secretPath = join(directory, 'origin.secret');
+  writeFileSync(secretPath, originSecret);
+  await cluster.start([...ladderArguments, '--set', `secrets.origin_secret_file=${secretPath}`]);
+  for (let count = 0; count < 3; count++) cluster.addWorker(fastWorker);
+  const edge = await startEdge(cluster.servers.map((server) => server.viewer_url), directory);
+  t.after(() => edge.stop());
+  const browser = await launchChromium();
+  t.after(() => browser.close());
+  cluster.startBroadcaster(path);
+
+  await t.test('does not fail in the first seconds of a broadcast', async () => {
+    await waitUntil('a segment is saved', 30, () => cluster.sourceSequences.size > 0);
+    const results = await Promise.all(playlists.map((playlist, index) =>
+      joinViewers(browser, `${cluster.getChannelURL()}/${playlist}`, joinCount, join(directory, `early-${index}`))));
+    assert.deepEqual(results.flat().flatMap(({errors}) => errors), []);
+  });
+
+  await cluster.waitForOutcome(highest.name, 'published', 5);
+  for (const [route, baseURL] of [['origin', undefined], ['edge', edge.url]]) {
+    for (const [index, playlist] of playlists.entries()) {
+      await t.test(`plays ${playlist} from the ${route}`, async () => {
+        const results = await joinViewers(browser, `${cluster.getChannelURL(baseURL)}/${playlist}`, joinCount, join(directory, `${route}-${index}`));
+        const hasFailed = ({errors, stallSeconds, skippedSeconds}) => errors.length > 0 || stallSeconds + skippedSeconds >= maxInterruptionSeconds;
+        assert.deepEqual(results.filter(hasFailed), []);
+      });
+    }
+  }
+});
