@@ -37,6 +37,22 @@ func parseADTSHeader(data []byte) (header adtsHeader, isValid bool) {
 	return adtsHeader{frameSize, sampleRates[rateIndex], mpeg4audio.SamplesPerAccessUnit * int(data[6]&3+1)}, true
 }
 
+// skipPartialADTSFrame returns data from its first frame on, because a PES packet may start inside one.
+// Frame data can resemble a header, so another header or the end of data must follow a candidate.
+func skipPartialADTSFrame(data []byte) []byte {
+	if _, isValid := parseADTSHeader(data); isValid {
+		return data
+	}
+	for rest := data; len(rest) > ADTSHeaderSize; rest = rest[1:] {
+		if header, isValid := parseADTSHeader(rest); isValid && header.frameSize <= len(rest) {
+			if _, isFollowed := parseADTSHeader(rest[header.frameSize:]); isFollowed || header.frameSize == len(rest) {
+				return rest
+			}
+		}
+	}
+	return data
+}
+
 // convertSamples returns the duration of sampleCount samples in ticks.
 func (h adtsHeader) convertSamples(sampleCount int) int64 {
 	return (int64(sampleCount)*TicksPerSecond + int64(h.sampleRate)/2) / int64(h.sampleRate)

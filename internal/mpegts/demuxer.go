@@ -24,10 +24,9 @@ type Demuxer struct {
 
 	pat, pmt     sectionReader
 	video, audio pesReader
-	// isCounted marks the PIDs of the layout whose first counter is known.
-	isCounted struct{ pat, pmt, video, audio bool }
-	hasPCR    bool
-	audioTail Frame // An ADTS frame that continues in the next PES packet.
+	counters     struct{ pat, pmt, video, audio packetCounter }
+	hasPCR       bool
+	audioTail    Frame // An ADTS frame that continues in the next PES packet.
 
 	offset      int64 // Of the next packet.
 	partial     [PacketSize]byte
@@ -37,6 +36,8 @@ type Demuxer struct {
 // NewDemuxer returns a Demuxer that passes frames to writer.
 func NewDemuxer(writer FrameWriter) *Demuxer {
 	demuxer := &Demuxer{writer: writer, layout: Layout{PCRDelay: NewLayout(0, false).PCRDelay}}
+	demuxer.pat = sectionReader{tableID: tableIDPAT, emit: demuxer.readPAT}
+	demuxer.pmt = sectionReader{tableID: tableIDPMT, emit: demuxer.readPMT}
 	demuxer.video = pesReader{emit: demuxer.emitVideo, maxKeptSize: MaxFrameSize}
 	demuxer.audio = pesReader{emit: demuxer.emitAudio, maxKeptSize: MaxFrameSize}
 	return demuxer
@@ -59,6 +60,9 @@ func (d *Demuxer) Write(data []byte) (int, error) {
 		if err := d.readPacket((*[PacketSize]byte)(data)); err != nil {
 			return 0, err
 		}
+	}
+	for _, counter := range []*packetCounter{&d.counters.pat, &d.counters.pmt, &d.counters.video, &d.counters.audio} {
+		counter.detachPayload()
 	}
 	d.partialSize = copy(d.partial[:], data)
 	if d.partialSize > 0 && data[0] != SyncByte {
@@ -104,43 +108,38 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 	isStart, counter := packet[1]&startFlag != 0, packet[3]&counterMask
 	switch binary.BigEndian.Uint16(packet[1:]) & pidMask {
 	case patPID: // First, because 0 also stands for a PID that is not known yet.
-		d.layout.PAT.countPacket(counter, &d.isCounted.pat)
-		return d.readPAT(payload, isStart)
-	case d.layout.Video.Number:
-		d.layout.Video.countPacket(counter, &d.isCounted.video)
-		err := d.video.readPayload(payload, isStart)
-		if isStart && !d.hasPCR {
-			d.readPCR(adaptation)
+		if d.counters.pat.acceptPacket(&d.layout.PAT, counter, payload) {
+			return d.pat.readPayload(payload, isStart)
 		}
-		return err
+	case d.layout.Video.Number:
+		if d.counters.video.acceptPacket(&d.layout.Video, counter, payload) {
+			err := d.video.readPayload(payload, isStart)
+			if isStart && !d.hasPCR {
+				d.readPCR(adaptation)
+			}
+			return err
+		}
 	case d.layout.Audio.Number:
-		d.layout.Audio.countPacket(counter, &d.isCounted.audio)
-		return d.audio.readPayload(payload, isStart)
+		if d.counters.audio.acceptPacket(&d.layout.Audio, counter, payload) {
+			return d.audio.readPayload(payload, isStart)
+		}
 	case d.layout.PMT.Number:
-		d.layout.PMT.countPacket(counter, &d.isCounted.pmt)
-		return d.readPMT(payload, isStart)
+		if d.counters.pmt.acceptPacket(&d.layout.PMT, counter, payload) {
+			return d.pmt.readPayload(payload, isStart)
+		}
 	}
 	return nil
 }
 
-func (p *PID) countPacket(counter uint8, isCounted *bool) {
-	if !*isCounted {
-		p.FirstCounter, *isCounted = counter, true
-	}
-	p.NextCounter = (counter + 1) & counterMask
-}
-
-func (d *Demuxer) readPAT(payload []byte, isStart bool) error {
-	section, err := d.pat.readPayload(payload, isStart)
-	if section != nil && section[0] == tableIDPAT {
+func (d *Demuxer) readPAT(section []byte) (err error) {
+	if sectionNumber := section[6]; sectionNumber == 0 {
 		d.layout.ProgramNumber, d.layout.PMT.Number, err = parsePAT(section)
 	}
 	return err
 }
 
-func (d *Demuxer) readPMT(payload []byte, isStart bool) error {
-	section, err := d.pmt.readPayload(payload, isStart)
-	if section != nil && section[0] == tableIDPMT && binary.BigEndian.Uint16(section[3:]) == d.layout.ProgramNumber {
+func (d *Demuxer) readPMT(section []byte) (err error) {
+	if binary.BigEndian.Uint16(section[3:]) == d.layout.ProgramNumber {
 		d.layout.Video.Number, d.layout.Audio.Number, err = parsePMT(section)
 	}
 	return err
@@ -181,6 +180,7 @@ func (d *Demuxer) emitAudio(packet Frame) error {
 			}
 		}
 	}
+	data = skipPartialADTSFrame(data)
 	for pts, sampleCount := packet.PTS, 0; len(data) > 0; {
 		header, isValid := parseADTSHeader(data)
 		if len(data) < max(ADTSHeaderSize, header.frameSize) {

@@ -19,6 +19,7 @@ type pesReader struct {
 	// maxKeptSize stops the copying of a payload once this many bytes are kept.
 	maxKeptSize int
 
+	header      []byte // The start of a header that continues in the next transport packet.
 	frame       Frame
 	isOpen      bool
 	size        int // Payload bytes of the frame, kept or not.
@@ -26,7 +27,15 @@ type pesReader struct {
 }
 
 func (r *pesReader) readPayload(payload []byte, isStart bool) error {
-	if isStart {
+	if isStart || len(r.header) > 0 {
+		if !isStart {
+			payload = append(r.header, payload...)
+		}
+		if len(payload) < pesFixedHeaderSize || bytes.HasPrefix(payload, shortStartCode) && len(payload) < pesFixedHeaderSize+int(payload[8]) {
+			r.header = bytes.Clone(payload)
+			return nil
+		}
+		r.header = nil
 		var err error
 		if payload, err = r.readHeader(payload); err != nil {
 			return err
@@ -47,7 +56,7 @@ func (r *pesReader) readPayload(payload []byte, isStart bool) error {
 
 // readHeader emits the previous frame if the header starts a new one, and returns the bytes after it.
 func (r *pesReader) readHeader(payload []byte) ([]byte, error) {
-	if len(payload) < pesFixedHeaderSize || !bytes.HasPrefix(payload, shortStartCode) || len(payload) < pesFixedHeaderSize+int(payload[8]) {
+	if !bytes.HasPrefix(payload, shortStartCode) {
 		return nil, fmt.Errorf("invalid or scrambled PES header %.9x", payload)
 	}
 	flags, fields := payload[7], payload[pesFixedHeaderSize:pesFixedHeaderSize+int(payload[8])]
@@ -76,6 +85,9 @@ func (r *pesReader) emitFrame() error {
 }
 
 func (r *pesReader) flush() error {
+	if len(r.header) > 0 {
+		return fmt.Errorf("%w: the last PES header has only %d bytes", ErrTruncated, len(r.header))
+	}
 	if r.isOpen && r.missingSize > 0 {
 		return fmt.Errorf("%w: the last PES packet lacks %d bytes", ErrTruncated, r.missingSize)
 	}

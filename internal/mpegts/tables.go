@@ -1,7 +1,6 @@
 package mpegts
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -43,46 +42,13 @@ var (
 		"\x05\x04AC-3": {Codec: "AC-3", IsAudio: true},
 		"\x05\x04EAC3": {Codec: "E-AC-3", IsAudio: true},
 	}
+	// unsupportedDescriptorTags is keyed by the descriptor with which DVB marks a private stream.
+	unsupportedDescriptorTags = map[byte]UnsupportedCodecError{
+		0x6a: {Codec: "AC-3", IsAudio: true},
+		0x7a: {Codec: "E-AC-3", IsAudio: true},
+		0x7b: {Codec: "DTS", IsAudio: true},
+	}
 )
-
-// sectionReader reassembles the table sections of one PID.
-type sectionReader struct {
-	partial, previous []byte
-}
-
-// readPayload returns a section once it is complete, unless it repeats the previous one or is not
-// applicable yet. A damaged section is an error only if no valid one came before: tables are repeated.
-func (r *sectionReader) readPayload(payload []byte, isStart bool) ([]byte, error) {
-	switch {
-	case isStart && int(payload[0]) < len(payload):
-		r.partial = append(r.partial[:0], payload[1+int(payload[0]):]...)
-	case !isStart && len(r.partial) > 0:
-		r.partial = append(r.partial, payload...)
-	}
-	if len(r.partial) < 3 {
-		return nil, nil
-	}
-	size := 3 + int(binary.BigEndian.Uint16(r.partial[1:])&lengthMask)
-	if len(r.partial) < size {
-		return nil, nil
-	}
-	section := r.partial[:size]
-	r.partial = r.partial[:0]
-	if bytes.Equal(section, r.previous) {
-		return nil, nil
-	}
-	if size < sectionHeaderSize+crcSize || computeCRC(section) != 0 {
-		if len(r.previous) > 0 {
-			return nil, nil
-		}
-		return nil, fmt.Errorf("table section with table_id %d has a wrong length or CRC", section[0])
-	}
-	if isCurrent := section[5]&1 != 0; !isCurrent {
-		return nil, nil
-	}
-	r.previous = append(r.previous[:0], section...)
-	return section, nil
-}
 
 // parsePAT returns the first program.
 func parsePAT(section []byte) (programNumber, pmtPID uint16, err error) {
@@ -149,7 +115,7 @@ func identifyUnsupportedCodec(streamType byte, descriptors []byte) UnsupportedCo
 	}
 	for len(descriptors) >= 2 {
 		size := min(len(descriptors), 2+int(descriptors[1]))
-		if codec, isKnown := unsupportedRegistrations[string(descriptors[:size])]; isKnown {
+		if codec := cmp.Or(unsupportedRegistrations[string(descriptors[:size])], unsupportedDescriptorTags[descriptors[0]]); codec.Codec != "" {
 			return codec
 		}
 		descriptors = descriptors[size:]

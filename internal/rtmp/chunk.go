@@ -141,12 +141,12 @@ func (r *chunkReader) readChunkHeader() (*chunkStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	if stream.isPartial && format != 3 {
-		return nil, fmt.Errorf("RTMP chunk with header format %d interrupts a message after %d of %d bytes", format, len(stream.body), stream.length)
-	}
 	header, err := r.readBytes([...]int{11, 7, 3, 0}[format])
 	if err != nil {
 		return nil, err
+	}
+	if stream.isPartial {
+		return stream, r.continueMessage(format, header, stream)
 	}
 	if format <= 2 {
 		stream.timestampField = parseUint24(header)
@@ -159,12 +159,11 @@ func (r *chunkReader) readChunkHeader() (*chunkStream, error) {
 		stream.streamID, stream.timestamp = binary.LittleEndian.Uint32(header[7:]), 0
 	}
 	if stream.isExtended {
-		if err := r.readExtendedTimestamp(format, stream); err != nil {
+		field, err := r.readBytes(4)
+		if err != nil {
 			return nil, err
 		}
-	}
-	if stream.isPartial {
-		return stream, nil
+		stream.timestampField = binary.BigEndian.Uint32(field)
 	}
 	stream.timestamp += stream.timestampField
 	if stream.length > cap(stream.body) {
@@ -177,19 +176,24 @@ func (r *chunkReader) readChunkHeader() (*chunkStream, error) {
 	return stream, nil
 }
 
-// readExtendedTimestamp handles both conventions for format 3: FFmpeg repeats the field, as the
-// specification says, and older librtmp omits it.
-func (r *chunkReader) readExtendedTimestamp(format byte, stream *chunkStream) error {
-	data, err := r.reader.Peek(4)
-	if err != nil {
-		return err
+// continueMessage finishes the header of a message's later chunk, which changes no field.
+func (r *chunkReader) continueMessage(format byte, header []byte, stream *chunkStream) error {
+	if format <= 1 && (int(parseUint24(header[3:])) != stream.length || header[6] != stream.messageType) {
+		return fmt.Errorf("RTMP chunk with header format %d interrupts a message after %d of %d bytes", format, len(stream.body), stream.length)
 	}
-	value := binary.BigEndian.Uint32(data)
-	if format == 3 && value != stream.timestampField {
+	isExtended := format <= 2 && parseUint24(header) == extendedTimestamp
+	if format == 3 && stream.isExtended {
+		// FFmpeg repeats the field, as section 5.3.1.3 says. librtmp, and so OBS, omits it.
+		field, err := r.reader.Peek(4)
+		if err != nil {
+			return err
+		}
+		isExtended = binary.BigEndian.Uint32(field) == stream.timestampField
+	}
+	if !isExtended {
 		return nil
 	}
-	stream.timestampField = value
-	_, err = r.readBytes(4)
+	_, err := r.readBytes(4)
 	return err
 }
 

@@ -125,6 +125,28 @@ func TestChunkHeaderFormats(t *testing.T) {
 	}
 }
 
+// FFmpeg chooses format 3 for a new message whenever both deltas need the extended field.
+func TestFormat3MayCarryANewExtendedDelta(t *testing.T) {
+	conn, _ := newTestConn([]byte("\x04\xff\xff\xff\x00\x00\x01\x08\x01\x00\x00\x00\x01\x00\x00\x00a" + "\xc4\x02\x00\x00\x00b"))
+	for _, expected := range []message{{typeAudio, 1, 1 << 24, []byte("a")}, {typeAudio, 1, 3 << 24, []byte("b")}} {
+		m, err := conn.readMessage()
+		require.NoError(t, err)
+		require.Equal(t, expected, m)
+	}
+}
+
+// Section 5.3.1.2.4 only recommends format 3 for the later chunks of a message.
+func TestLaterChunksMayRepeatTheHeader(t *testing.T) {
+	const header = "\x04\x00\x00\x0a\x00\x01\x01\x09\x01\x00\x00\x00"
+	part := string(bytes.Repeat([]byte{'v'}, defaultChunkSize))
+	conn, _ := newTestConn([]byte(header + part + header + part + "\x84\x00\x00\x00v" + header + part + "\x44\x00\x00\x00\x00\x00\x01\x09v"))
+	m, err := conn.readMessage()
+	require.NoError(t, err)
+	require.Equal(t, message{typeVideo, 1, 10, []byte(part + part + "v")}, m)
+	_, err = conn.readMessage()
+	require.ErrorContains(t, err, "interrupts a message after 128 of 257 bytes")
+}
+
 func TestWindowIsAcknowledged(t *testing.T) {
 	input := slices.Concat(encodeMessage(typeWindowAckSize, "\x00\x00\x00\x64"), encodeMessage(typeDataAMF0, string(make([]byte, 100))))
 	conn, output := newTestConn(input)
