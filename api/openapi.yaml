@@ -176,6 +176,21 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/ingest/{channel}:
     parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getTimeline
+      tags: [ingest]
+      summary: Get the timestamp from which a new broadcast should continue
+      security: [{streamKey: []}]
+      responses:
+        "200":
+          description: The end of the channel's playlists.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  end_ticks: {type: integer, description: The 33-bit video DTS after the newest segment. Absent if the channel is offline.}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: postStream
       tags: [ingest]
@@ -234,6 +249,7 @@ paths:
         - {name: _HLS_msn, in: query, description: Blocks until this sequence number is listed., schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
+        "307": {description: "Only for a reload by Chromium's native player: the same path with `_HLS_msn=0`."}
         default: {$ref: "#/components/responses/Error"}
   /hls/{channel}/segments/{segment}:
     parameters:

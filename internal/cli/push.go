@@ -76,7 +76,7 @@ func runPush(command *cobra.Command, settings *pushFlags, channelName, path stri
 		ctx, cancel = context.WithTimeout(ctx, settings.duration)
 		defer cancel()
 	}
-	source, closeSource, err := settings.openSource(ctx, path, command.InOrStdin())
+	source, closeSource, err := settings.openSource(ctx, broadcast, path, command.InOrStdin())
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (f *pushFlags) buildOptions(channelName string) (options publisher.Options,
 	return options, err
 }
 
-func (f *pushFlags) openSource(ctx context.Context, path string, standardInput io.Reader) (_ publisher.Source, closeSource func(), err error) {
+func (f *pushFlags) openSource(ctx context.Context, broadcast *publisher.Publisher, path string, standardInput io.Reader) (_ publisher.Source, closeSource func(), err error) {
 	closeSource = func() {}
 	if f.loop && path == "-" {
 		return nil, nil, errors.New("--loop cannot repeat standard input")
@@ -128,7 +128,7 @@ func (f *pushFlags) openSource(ctx context.Context, path string, standardInput i
 			}
 		}
 	}
-	source, err := publisher.NewStreamSource(cancellableReader{ctx, reader}, rewind)
+	source, err := broadcast.NewStreamSource(ctx, cancellableReader{ctx, reader}, rewind)
 	return source, closeSource, err
 }
 
@@ -163,11 +163,11 @@ func newAttemptPrinter(output, diagnostics io.Writer) func(publisher.Attempt) {
 		switch {
 		case attempt.Err == nil && attempt.Method == http.MethodDelete:
 			fmt.Fprintln(output, "broadcast ended")
-		case attempt.Err == nil:
+		case attempt.Err == nil && attempt.Method == http.MethodPut:
 			delete(lastFailures, attempt.Server)
 			fmt.Fprintf(output, "segment %d saved as sequence %d by %s in %v\n",
 				attempt.Index, attempt.Sequence, attempt.Server, attempt.EndTime.Sub(attempt.StartTime).Round(time.Millisecond))
-		case !isRefused && !errors.Is(attempt.Err, context.Canceled) && lastFailures[attempt.Server] != attempt.Err.Error():
+		case attempt.Err != nil && !isRefused && !errors.Is(attempt.Err, context.Canceled) && lastFailures[attempt.Server] != attempt.Err.Error():
 			lastFailures[attempt.Server] = attempt.Err.Error()
 			fmt.Fprintf(diagnostics, "retrying: %v\n", attempt.Err)
 		}

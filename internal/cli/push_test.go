@@ -37,7 +37,7 @@ func TestPushPublishesStandardInput(t *testing.T) {
 	output, err := push(mpegtstest.NewSegment(t, 0, 10))
 	require.NoError(t, err)
 	require.Regexp(t, "^segment 0 saved as sequence 5 .*\nbroadcast ended\n$", output)
-	require.Equal(t, []string{"PUT Bearer key 4", "DELETE Bearer key "}, []string{<-requests, <-requests})
+	require.Equal(t, []string{"GET Bearer key ", "PUT Bearer key 4", "DELETE Bearer key "}, []string{<-requests, <-requests, <-requests})
 
 	_, err = push([]byte("\x00\x00\x00\x20ftypisom"))
 	require.ErrorContains(t, err, "ffmpeg -i FILE -c copy -f mpegts -")

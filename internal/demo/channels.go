@@ -51,26 +51,22 @@ func publishChannel(ctx context.Context, cluster *localcluster.Cluster, options 
 		if options.Encoder == encoder.KindFFmpeg {
 			publish = publishTestVideo
 		}
-		if err := publish(ctx, publishing); err != nil && ctx.Err() == nil {
+		broadcast, err := publisher.New(publishing)
+		if err == nil {
+			err = publish(ctx, broadcast)
+		}
+		if err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { console.printLine("%s stopped publishing, and retries: %v", channel.Name, err) })
 		}
 	}
 }
 
-func publishSource(ctx context.Context, options publisher.Options, source publisher.Source) error {
-	broadcast, err := publisher.New(options)
-	if err != nil {
-		return err
-	}
-	return broadcast.Run(ctx, source)
-}
-
-func publishSyntheticSource(ctx context.Context, options publisher.Options) error {
-	return publishSource(ctx, options, &publisher.SyntheticSource{Source: "1080p60", SegmentSize: segmentSize, Seed: uint64(time.Now().UnixNano())})
+func publishSyntheticSource(ctx context.Context, broadcast *publisher.Publisher) error {
+	return broadcast.Run(ctx, &publisher.SyntheticSource{Source: "1080p60", SegmentSize: segmentSize, Seed: uint64(time.Now().UnixNano())})
 }
 
 // publishTestVideo publishes FFmpeg's test pattern. The pipe paces FFmpeg, and ends it if this process dies.
-func publishTestVideo(ctx context.Context, options publisher.Options) error {
+func publishTestVideo(ctx context.Context, broadcast *publisher.Publisher) error {
 	size := "1920x1080"
 	if runtime.GOMAXPROCS(0) < 4 {
 		size = "960x540" // 1080p would need more CPU than the machine has.
@@ -90,9 +86,9 @@ func publishTestVideo(ctx context.Context, options publisher.Options) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	source, err := publisher.NewStreamSource(stream, nil)
+	source, err := broadcast.NewStreamSource(ctx, stream, nil)
 	if err == nil {
-		err = publishSource(ctx, options, source)
+		err = broadcast.Run(ctx, source)
 	}
 	cancel()
 	_ = command.Wait() // The kill determines the exit status; diagnostics has the cause of an earlier exit.

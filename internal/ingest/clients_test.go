@@ -177,7 +177,7 @@ func pushSegments(t testing.TB, server *testServer, data []byte) error {
 		Servers: []string{server.httpURL}, Channel: channelName, StreamKey: streamKey, HTTPClient: server.httpClient,
 	})
 	require.NoError(t, err)
-	source, err := publisher.NewStreamSource(bytes.NewReader(data), nil)
+	source, err := broadcast.NewStreamSource(t.Context(), bytes.NewReader(data), nil)
 	require.NoError(t, err)
 	for {
 		segment, err := source.ReadSegment()

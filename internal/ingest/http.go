@@ -25,6 +25,7 @@ const (
 func (s *Service) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("PUT /v1/ingest/{channel}/{broadcast}/{index}", s.newHandler(protocolNumbered, s.putSegment))
 	router.HandleFunc("DELETE /v1/ingest/{channel}/{broadcast}", s.newHandler(protocolNumbered, s.deleteBroadcast))
+	router.HandleFunc("GET /v1/ingest/{channel}", s.newHandler(protocolNumbered, s.getTimeline))
 	router.HandleFunc("POST /v1/ingest/{channel}", s.newHandler(protocolMPEGTS, s.postStream))
 }
 

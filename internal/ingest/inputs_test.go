@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
@@ -82,6 +84,8 @@ var inputCases = map[string]inputCase{
 	},
 	"no audio":        {clips: []clip{{seconds: 5, options: "-an"}}, segments: "4.0 1.0", format: "160x90@30 "},
 	"44.1 kHz stereo": {clips: []clip{{seconds: 9, options: "-ar 44100 -ac 2"}}, segments: "4.0 4.0 1.0"},
+	"44.1 kHz mono":   {clips: []clip{{seconds: 1, options: "-ar 44100"}}, segments: "1.0"},
+	"48 kHz stereo":   {clips: []clip{{seconds: 1, options: "-ac 2"}}, segments: "1.0"},
 	"resolution change": {
 		clips:    []clip{{seconds: 5}, {seconds: 5, size: "320x180", options: "-output_ts_offset 5.0667"}},
 		segments: "4.0 1.0 |4.0 1.0", format: "320x180@30 mp4a.40.2", isSpliced: true,
@@ -89,6 +93,8 @@ var inputCases = map[string]inputCase{
 	"portrait":   {clips: []clip{{seconds: 1, size: "90x160"}}, segments: "1.0", format: "90x160@30 mp4a.40.2"},
 	"square":     {clips: []clip{{seconds: 1, size: "100x100"}}, segments: "1.0", format: "100x100@30 mp4a.40.2"},
 	"ultrawide":  {clips: []clip{{seconds: 0.1, size: "3440x1440"}}, segments: "0.1", format: "3440x1440@30 mp4a.40.2", isSpliced: true},
+	"720p":       {clips: []clip{{seconds: 0.1, size: "1280x720"}}, segments: "0.1", format: "1280x720@30 mp4a.40.2", isSpliced: true},
+	"1440p":      {clips: []clip{{seconds: 0.1, size: "2560x1440"}}, segments: "0.1", format: "2560x1440@30 mp4a.40.2", isSpliced: true},
 	"2160p":      {clips: []clip{{seconds: 0.1, size: "3840x2160"}}, segments: "0.1", format: "3840x2160@30 mp4a.40.2", isSpliced: true},
 	"interlaced": {clips: []clip{{seconds: 1, size: "160x96", options: "-flags +ildct+ilme"}}, segments: "1.0", format: "160x96@30 mp4a.40.2"},
 	"4:4:4":      {clips: []clip{{seconds: 1, options: "-pix_fmt yuv444p"}}, segments: "1.0", warning: "yuv420p"},
@@ -238,6 +244,21 @@ func TestFFmpegPublishes(t *testing.T) {
 			require.Equal(t, 275, mpegtstest.CountDecodedFrames(t, slices.Concat(server.getSegments()...)))
 		})
 	}
+}
+
+// These segments are cut and muxed by FFmpeg and stored unchanged, so they keep their own timestamps.
+func TestFFmpegSegmentsPass33Bits(t *testing.T) {
+	t.Parallel()
+	server, directory := startServer(t), t.TempDir()
+	mpegtstest.RunFFmpeg(t, encodeClips(t, clip{seconds: 10}), "-i - -c copy -output_ts_offset 95437 -f hls -hls_time 4 "+directory+"/index.m3u8")
+	for index := range 3 {
+		segment, err := os.ReadFile(fmt.Sprintf("%s/index%d.ts", directory, index))
+		require.NoError(t, err)
+		require.Regexp(t, "^201 ", server.request(t, "PUT", fmt.Sprint("arena/a/", index), streamKey, "", segment))
+	}
+	saved := server.getState().saved
+	require.Less(t, saved[2].Info.StartTicks, saved[0].Info.StartTicks)
+	require.NotContains(t, string(checkRenditions(t, server).RenderMedia(playlist.SourceIndex, playlist.ViewGaps)), "#EXT-X-DISCONTINUITY\n")
 }
 
 func TestUnsupportedInputIsRefusedWithItsName(t *testing.T) {

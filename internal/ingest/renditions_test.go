@@ -1,7 +1,9 @@
 package ingest_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -27,20 +29,23 @@ var getEncoder = sync.OnceValues(func() (*ffmpeg.Encoder, error) { return ffmpeg
 
 // checkRenditions takes the saved segments through the playlist's jobs and the FFmpeg encoder. Each
 // rendition must decode without an error, also when it alternates with the source.
-func checkRenditions(t *testing.T, server *testServer) {
+func checkRenditions(t *testing.T, server *testServer) *playlist.Channel {
 	log, segments := playlist.NewChannel(&playlist.Settings{Ladder: renditionLadder}, 1), server.getSegments()
 	results := make([][][]byte, len(renditionLadder))
 	for index, source := range server.getState().saved {
 		receipt, records, err := log.ProposeSource(source, func(outputs []media.Output) int { return len(outputs) })
 		require.NoError(t, err)
 		require.NoError(t, log.Apply(&records[0], playlist.Commit{}))
+		requireVariant(t, log, media.SourceName, segments[index])
 		jobs := log.GetJobs(receipt.Sequence)
 		require.NotEmpty(t, jobs)
 		for _, j := range jobs {
 			if results[j.ID.Rendition] == nil {
 				results[j.ID.Rendition] = slices.Clone(segments) // The source stands in where there is no job.
 			}
-			results[j.ID.Rendition][index] = encodeJob(t, j, segments[index-len(j.Preroll):index], segments[index])
+			result := encodeJob(t, j, segments[index-len(j.Preroll):index], segments[index])
+			requireVariant(t, log, renditionLadder[j.ID.Rendition].Name, result)
+			results[j.ID.Rendition][index] = result
 		}
 	}
 	for _, rendition := range slices.DeleteFunc(results, func(rendition [][]byte) bool { return rendition == nil }) {
@@ -55,6 +60,16 @@ func checkRenditions(t *testing.T, server *testServer) {
 			require.Equal(t, len(mpegtstest.ReadFrames(t, data).Video), mpegtstest.CountDecodedFrames(t, data))
 		}
 	}
+	return log
+}
+
+// requireVariant checks that the multivariant playlist describes the bytes of a variant's newest segment.
+func requireVariant(t *testing.T, log *playlist.Channel, name string, segment []byte) {
+	inspection, err := mpegts.Inspect(segment, media.MaxSegmentDuration)
+	require.NoError(t, err)
+	info := inspection.Info
+	codecs := strings.TrimSuffix(info.VideoCodec+","+info.AudioCodec, ",")
+	require.Regexp(t, fmt.Sprintf(`RESOLUTION=%dx%d,FRAME-RATE=[\d.]+,CODECS="%s"\n%s/`, info.Width, info.Height, codecs, name), string(log.RenderMultivariant(playlist.ViewGaps)))
 }
 
 func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte {

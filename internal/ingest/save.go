@@ -35,18 +35,6 @@ type queuedSegment struct {
 	cutTime time.Time
 }
 
-// findStartTicks returns the end of the channel's playlists, for the broadcast to continue from.
-// FFmpeg and the players built on it ignore EXT-X-DISCONTINUITY, and mpv freezes for as long as
-// timestamps have gone back. Without the owner's answer the broadcast still starts.
-func (s *session) findStartTicks() (ticks int64, exists bool) {
-	s.isBlocked.Store(true)
-	defer s.isBlocked.Store(false)
-	ctx, cancel := context.WithTimeout(s.saveContext, commitTimeout)
-	defer cancel()
-	description, err := s.service.options.Router.DescribeChannel(ctx, s.channel.ID)
-	return description.EndTicks, err == nil && len(description.Segments) > 0
-}
-
 func (s *session) enqueueSegment(segment segmenter.Segment) error {
 	s.cutCount++
 	s.isBlocked.Store(true)

@@ -18,7 +18,7 @@ const maxResponseSize = 16 << 10
 
 // Attempt records one request to one server.
 type Attempt struct {
-	Method    string // PUT for a segment, DELETE for the end of the broadcast.
+	Method    string // PUT for a segment, DELETE for the end of the broadcast, GET for its first timestamp.
 	Broadcast string
 	Index     int64
 	Number    int    // Counts from 0 for each segment. Attempts may overlap and finish out of order.
@@ -32,6 +32,7 @@ type Attempt struct {
 	Err           error // nil if the server accepted the request.
 
 	serverIndex int
+	endTicks    *int64 // The answer to a GET.
 }
 
 // RefusedError is a response that no retry can change.
@@ -51,22 +52,33 @@ type request struct {
 	body                      []byte
 }
 
+type responseFields struct {
+	Sequence      *int64 `json:"sequence"`
+	EndTicks      *int64 `json:"end_ticks"`
+	Error         string `json:"error"`
+	ExpectedIndex int64  `json:"expected_index"`
+}
+
 // sendAttempt performs one attempt and fills in its outcome.
 func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader, attempt Attempt) Attempt {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body.startWatchdog(func() { cancel(fmt.Errorf("no progress for %v", attemptTimeout)) })
 	attempt.StartTime = time.Now()
-	attempt.Status, attempt.Sequence, attempt.Err = p.sendRequest(ctx, attempt.Server, r, body)
+	var fields responseFields
+	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt.Server, r, body, &fields)
+	if attempt.endTicks = fields.EndTicks; fields.Sequence != nil {
+		attempt.Sequence = *fields.Sequence
+	}
 	attempt.UploadEndTime = body.detach()
 	attempt.EndTime = time.Now()
 	return attempt
 }
 
-func (p *Publisher) sendRequest(ctx context.Context, server string, r request, body *bodyReader) (status int, sequence int64, err error) {
+func (p *Publisher) sendRequest(ctx context.Context, server string, r request, body *bodyReader, fields *responseFields) (status int, err error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, strings.TrimSuffix(server, "/")+r.path, nil)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+p.options.StreamKey)
 	if r.contentType != "" {
@@ -77,35 +89,28 @@ func (p *Publisher) sendRequest(ctx context.Context, server string, r request, b
 	}
 	response, err := p.options.HTTPClient.Do(httpRequest)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
 	defer response.Body.Close()
 	status = response.StatusCode
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	if err != nil {
-		return status, 0, fmt.Errorf("read response of %s: %w", server, err)
+		return status, fmt.Errorf("read response of %s: %w", server, err)
 	}
-	var fields struct {
-		Sequence      *int64 `json:"sequence"`
-		Error         string `json:"error"`
-		ExpectedIndex int64  `json:"expected_index"`
-	}
-	if json.Unmarshal(text, &fields) != nil { // A proxy's error page is not JSON.
+	if json.Unmarshal(text, fields) != nil { // A proxy's error page is not JSON.
 		fields.Error = fmt.Sprintf("%.200q", text)
 	}
 	switch {
 	case strings.HasPrefix(fields.Error, channel.ErrOverloaded.Error()):
-		return status, 0, fmt.Errorf("%s has %w%s", server, channel.ErrOverloaded, strings.TrimPrefix(fields.Error, channel.ErrOverloaded.Error()))
+		return status, fmt.Errorf("%s has %w%s", server, channel.ErrOverloaded, strings.TrimPrefix(fields.Error, channel.ErrOverloaded.Error()))
 	case status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
-		return status, 0, fmt.Errorf("%s answered with status %d: %s", server, status, fields.Error)
+		return status, fmt.Errorf("%s answered with status %d: %s", server, status, fields.Error)
 	case status >= 300:
-		return status, 0, &RefusedError{Status: status, Message: fields.Error, ExpectedIndex: fields.ExpectedIndex}
-	case r.method == http.MethodDelete:
-		return status, 0, nil
-	case fields.Sequence == nil:
-		return status, 0, &RefusedError{Status: status, Message: "response has no sequence field; " + server + " is not a Sparecast server"}
+		return status, &RefusedError{Status: status, Message: fields.Error, ExpectedIndex: fields.ExpectedIndex}
+	case r.method == http.MethodPut && fields.Sequence == nil:
+		return status, &RefusedError{Status: status, Message: "response has no sequence field; " + server + " is not a Sparecast server"}
 	}
-	return status, *fields.Sequence, nil
+	return status, nil
 }
 
 // bodyReader is a request body that records its progress. A transport may read a body after the

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/publisher"
 )
@@ -126,10 +127,29 @@ func TestSyntheticSegmentsDependOnSeedAndIndex(t *testing.T) {
 	require.NotEqual(t, generate(1, 0), generate(2, 0))
 }
 
+func TestStreamSourceContinuesTheChannelsTimestamps(t *testing.T) {
+	const defaultTicks = 10 * mpegts.TicksPerSecond
+	for answer, expectedTicks := range map[fakeServer]int64{
+		{status: http.StatusOK, body: `{"end_ticks":8589934000}`}: 8589934000,
+		{status: http.StatusOK, body: `{}`}:                       defaultTicks,
+		{status: http.StatusMethodNotAllowed}:                     defaultTicks,
+	} {
+		broadcast, _ := newPublisher(t, fakeCluster{"b": answer}) // Server a is down.
+		source, err := broadcast.NewStreamSource(t.Context(), bytes.NewReader(mpegtstest.NewSegment(t, 0, 10)), nil)
+		require.NoError(t, err)
+		segment, err := source.ReadSegment()
+		require.NoError(t, err)
+		info, err := mpegts.Probe(segment.Data)
+		require.NoError(t, err)
+		require.Equal(t, expectedTicks, info.StartTicks)
+	}
+}
+
 func TestStreamSourceLoopsWithADiscontinuity(t *testing.T) {
 	data := mpegtstest.NewSegment(t, 0, 10)
 	file := bytes.NewReader(data)
-	source, err := publisher.NewStreamSource(file, func() error {
+	broadcast, _ := newPublisher(t, fakeCluster{"a": {status: http.StatusOK, body: "{}"}})
+	source, err := broadcast.NewStreamSource(t.Context(), file, func() error {
 		_, err := file.Seek(0, io.SeekStart)
 		return err
 	})

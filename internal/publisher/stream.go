@@ -1,8 +1,10 @@
 package publisher
 
 import (
+	"context"
 	"errors"
 	"io"
+	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/mpegts"
 	"github.com/pocket-arena/sparecast/internal/segmenter"
@@ -20,18 +22,31 @@ type StreamSource struct {
 }
 
 // NewStreamSource returns a source that reads reader to its end. If rewind is not nil, it is called
-// there and reading starts again, after a discontinuity.
-func NewStreamSource(reader io.Reader, rewind func() error) (*StreamSource, error) {
+// there and reading starts again, after a discontinuity. The timestamps continue those in the
+// channel's playlists, which the source asks for with ctx before its first segment.
+func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewind func() error) (*StreamSource, error) {
 	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
 	var err error
-	source.segmenter, err = segmenter.New(segmenter.Options{OnSegment: func(segment segmenter.Segment) error {
-		source.ready = append(source.ready, Segment{
-			Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
-		})
-		return nil
-	}})
+	source.segmenter, err = segmenter.New(segmenter.Options{
+		FindStartTicks: func() (int64, bool) { return p.findStartTicks(ctx) },
+		OnSegment: func(segment segmenter.Segment) error {
+			source.ready = append(source.ready, Segment{
+				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
+			})
+			return nil
+		},
+	})
 	source.demuxer = mpegts.NewDemuxer(source.segmenter)
 	return source, err
+}
+
+// findStartTicks ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
+func (p *Publisher) findStartTicks(ctx context.Context) (ticks int64, exists bool) {
+	attempt, err := p.sendUntilAnswered(ctx, request{method: http.MethodGet, path: "/v1/ingest/" + p.options.Channel})
+	if err != nil || attempt.endTicks == nil {
+		return 0, false
+	}
+	return *attempt.endTicks, true
 }
 
 // ReadSegment implements Source.

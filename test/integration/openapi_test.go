@@ -149,7 +149,9 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	}
 
 	const putSegment = "PUT /v1/ingest/{channel}/{broadcast}/{index}?duration=4&source=1080p60"
+	require.JSONEq(t, "{}", callRoute("GET /v1/ingest/{channel}", "", http.StatusOK))
 	callRoute(putSegment, "first", http.StatusCreated)
+	require.Contains(t, callRoute("GET /v1/ingest/{channel}", "", http.StatusOK), "end_ticks")
 	callRoute(putSegment, "first", http.StatusOK)
 	callRoute(putSegment, "other", http.StatusConflict)
 	c.waitUntil("the channel has an input status, a disconnect and, without workers, a gap", func() bool {

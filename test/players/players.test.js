@@ -14,7 +14,7 @@ import {createCaseDirectory, prepareSource} from './harness/source.js';
 
 const maxInterruptionSeconds = 0.5;
 /** Longer than a player's distance from the live edge, so that it plays what a fault left behind. */
-const drainSeconds = 22;
+const drainSeconds = 30;
 /** The time for which a broadcaster is away; OBS retries after 2 s by default. */
 const reconnectDelaySeconds = 2;
 const maxReconnectStallSeconds = 12;
@@ -116,12 +116,12 @@ async function waitForDiscontinuity(cluster) {
   return {isInterrupted: true};
 }
 
-function createBroadcaster(cluster, path) {
+function createBroadcaster(cluster, path, usesPush) {
   return {
     async restart(server, delaySeconds = 0) {
       if (this.process) await killProcess(this.process);
       await sleepSeconds(delaySeconds);
-      Object.assign(this, {server, process: cluster.startBroadcaster(path, server)});
+      Object.assign(this, {server, process: usesPush ? cluster.startPush(path, server) : cluster.startBroadcaster(path, server)});
     },
   };
 }
@@ -134,7 +134,7 @@ function listFailures(result, keyframeInterval, {expectedHeights = [], isInterru
     'had a fatal error': result.errors.length > 0,
     'is not playing': !result.isPlaying || result.playedSeconds < drainSeconds,
     'stalled': result.stallSeconds >= (isInterrupted ? maxReconnectStallSeconds : maxInterruptionSeconds),
-    'skipped or repeated media': !isInterrupted && result.skippedSeconds + result.rewoundSeconds >= maxInterruptionSeconds,
+    'skipped or repeated media': (isInterrupted ? 0 : result.skippedSeconds) + result.rewoundSeconds >= maxInterruptionSeconds,
     'did not show the fallbacks': result.mode === 'capped' && !expectedHeights.every((height) => result.heights.includes(height)),
     'is not at its original quality': result.heights.at(-1) !== getBestHeight(result.mode, keyframeInterval),
   };
@@ -146,8 +146,8 @@ function formatResult({name, playedSeconds, stallSeconds, skippedSeconds, rewoun
   return `${name.padEnd(22)}${times.map(([label, seconds]) => `${label} ${seconds.toFixed(2).padStart(6)}`).join('  ')}  heights ${heights}  ${errors.join('; ')}`;
 }
 
-async function runCase(t, {play, keyframeInterval, workers, usesEdge}) {
-  const path = await prepareSource({...source, keyframeInterval});
+async function runCase(t, {play, keyframeInterval, workers, usesEdge, usesPush, size = source}) {
+  const path = await prepareSource({...source, width: size.width, height: size.height, keyframeInterval, container: usesPush ? 'mpegts' : 'flv'});
   const directory = createCaseDirectory(t.name);
   const cluster = new Cluster(directory);
   const audience = new Audience(directory);
@@ -159,7 +159,7 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge}) {
   workers.forEach((workerArguments) => cluster.addWorker(workerArguments));
   const edge = usesEdge ? await startEdge(cluster.servers.map((server) => server.viewer_url), directory) : undefined;
   t.after(() => edge?.stop());
-  const broadcaster = createBroadcaster(cluster, path);
+  const broadcaster = createBroadcaster(cluster, path, usesPush);
   await broadcaster.restart(cluster.servers[0]);
   await cluster.waitForOutcome(highest.name, 'published', 4);
 
@@ -182,12 +182,15 @@ const fastWorkers = Array(3).fill(fastWorker);
 const matrix = [
   ['shed', 60, slowWorkers], ['shed', 250, slowWorkers],
   ['missed-deadlines', 60, slowWorkers], ['missed-deadlines', 250, slowWorkers],
-  ['owner-killed', 60, fastWorkers, true], ['reconnect', 60, fastWorkers], ['rtmp-server-killed', 60, fastWorkers, true],
+  ['owner-killed', 60, fastWorkers, {usesEdge: true}], ['rtmp-server-killed', 60, fastWorkers, {usesEdge: true}],
+  ['reconnect', 60, fastWorkers], ['reconnect', 60, fastWorkers, {usesPush: true, suffix: '-push'}],
   ['worker-killed', 60, slowWorkers],
+  // The highest rendition has the source's size, so it exists only because the source is not offered.
+  ['worker-killed', 250, slowWorkers, {size: highest, suffix: '-source-size'}],
 ];
 
 const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 12));
-test('players', {concurrency}, (t) => Promise.all(matrix.map(([caseName, keyframeInterval, workers, usesEdge]) => {
-  const name = `${caseName}-gop${keyframeInterval}`;
-  return name.match(process.env.CASES ?? '') && t.test(name, (t) => runCase(t, {play: cases[caseName], keyframeInterval, workers, usesEdge}));
+test('players', {concurrency}, (t) => Promise.all(matrix.map(([caseName, keyframeInterval, workers, {suffix = '', ...options} = {}]) => {
+  const name = `${caseName}-gop${keyframeInterval}${suffix}`;
+  return name.match(process.env.CASES ?? '') && t.test(name, (t) => runCase(t, {play: cases[caseName], keyframeInterval, workers, ...options}));
 })));

@@ -35,8 +35,8 @@ export class Cluster {
     this.recorder = setInterval(() => this.recordOutcomes(), 500);
   }
 
-  startChild(name, command) {
-    const child = startProcess(command, join(this.directory, `${name}.log`));
+  startChild(name, command, options) {
+    const child = startProcess(command, join(this.directory, `${name}.log`), options);
     this.children.push(child);
     return child;
   }
@@ -130,6 +130,11 @@ export class Cluster {
     return this.startChild('broadcaster', [
       'ffmpeg', '-nostdin', '-loglevel', 'warning', '-re', '-i', path, '-c', 'copy', '-f', 'flv', `${server.rtmp_url}/live/${this.streamKey}`,
     ]);
+  }
+
+  /** Publishes an MPEG-TS file as numbered segments in real time. */
+  startPush(path, server = this.servers[0]) {
+    return this.startChild('push', [binary, 'push', channelName, path, '--server', server.url], {environment: {SPARECAST_STREAM_KEY: this.streamKey}});
   }
 
   /** Stops all processes and deletes the servers' data. The logs remain. */
