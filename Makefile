@@ -76,11 +76,11 @@ bench-latency: build
 
 bench-origin: build
 	go build -o bin/viewers ./benchmarks/viewers
-	taskset -c 3-31 bin/viewers -scale 0.05 -server-cpus '0 1 2' -rates 60000,max $(VIEWERS_FLAGS)
+	taskset -c 3-31 bin/viewers -scale 0.05 -server-cpus '0 1 2' -connections 1500 -rates max $(VIEWERS_FLAGS)
 
 bench-edge: build
 	go build -o bin/viewers ./benchmarks/viewers
-	taskset -c 20-31 bin/viewers -scale 1 -server-cpus '0-3 4-7 8-11' -edge-cpus 12-19 -rates 55000,110000,165000 $(VIEWERS_FLAGS)
+	taskset -c 24-31 bin/viewers -scale 1 -server-cpus '0-5 6-11 12-17' -edge-cpus 18-23 -rates 55000,110000,max $(VIEWERS_FLAGS)
 
 install: build
 	$(MAKE) install-files BINARY=bin/sparecast

@@ -40,7 +40,7 @@ func TestCommitSentBeforeAReloadDoesNotConfirmIt(t *testing.T) {
 		c.save(c.newSource(1, 0))
 		owner := c.getServer(c.findOwner())
 		isReloading := make(chan struct{})
-		owner.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
+		owner.client.SetFaultHook(func(kvtest.Call) kvtest.Fault {
 			select {
 			case <-isReloading:
 				return kvtest.Fault{RequestDelay: 2 * time.Second, DropRequest: true}

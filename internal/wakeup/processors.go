@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"syscall"
 	"time"
@@ -19,8 +20,11 @@ const (
 	sampleInterval = 200 * time.Millisecond
 	// historyLength is the number of samples for which a peak keeps its processors.
 	historyLength = 50
-	// minProcessorCount leaves one processor for goroutines while another waits for the disk.
-	minProcessorCount = 2
+	// One processor never wakes another, which saves a fifth of a lightly loaded server's CPU time. It is
+	// enough below both limits. The wait also shows a processor that is held by disk calls, or whose
+	// thread gets too little of a shared core.
+	maxSingleBusyCores = 0.6
+	maxSingleWait      = 5 * time.Millisecond
 	// headroom is the number of processors per busy core. A saturated process therefore at least
 	// doubles its processors with each sample.
 	headroom = 2.5
@@ -35,25 +39,51 @@ func ScaleProcessors(ctx context.Context) {
 	}
 	s := scaler{limit: runtime.GOMAXPROCS(0)}
 	defer runtime.GOMAXPROCS(s.limit)
+	var waits waitMeter
 	previousTime, previousUsage := time.Now(), readCPUTime()
 	monotonic.Repeat(ctx, sampleInterval, func() {
 		now, usage := time.Now(), readCPUTime()
-		runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage) / float64(now.Sub(previousTime))))
+		runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage)/float64(now.Sub(previousTime)), waits.measureMeanWait()))
 		previousTime, previousUsage = now, usage
 	})
 }
 
 type scaler struct {
 	limit       int
-	busyCores   [historyLength]float64
+	counts      [historyLength]int
 	sampleCount int
 }
 
 // addSample returns the number of processors to use.
-func (s *scaler) addSample(busyCores float64) int {
-	s.busyCores[s.sampleCount%historyLength] = busyCores
+func (s *scaler) addSample(busyCores float64, meanWait time.Duration) int {
+	count := 1
+	if busyCores >= maxSingleBusyCores || meanWait >= maxSingleWait {
+		count = max(2, int(math.Ceil(headroom*busyCores)))
+	}
+	s.counts[s.sampleCount%historyLength] = count
 	s.sampleCount++
-	return min(s.limit, max(minProcessorCount, int(math.Ceil(headroom*slices.Max(s.busyCores[:])))))
+	return min(s.limit, slices.Max(s.counts[:]))
+}
+
+// waitMeter measures how long runnable goroutines wait for a processor.
+type waitMeter struct {
+	samples        [1]metrics.Sample
+	count, seconds float64 // Totals at the previous call.
+}
+
+// measureMeanWait returns the mean since the previous call, rounded down to the histogram's buckets.
+func (m *waitMeter) measureMeanWait() time.Duration {
+	m.samples[0].Name = "/sched/latencies:seconds"
+	metrics.Read(m.samples[:])
+	histogram := m.samples[0].Value.Float64Histogram()
+	var count, seconds float64
+	for index, bucketCount := range histogram.Counts {
+		count += float64(bucketCount)
+		seconds += float64(bucketCount) * max(0, histogram.Buckets[index])
+	}
+	mean := (seconds - m.seconds) / max(1, count-m.count)
+	m.count, m.seconds = count, seconds
+	return time.Duration(mean * float64(time.Second))
 }
 
 func readCPUTime() time.Duration {
