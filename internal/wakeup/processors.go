@@ -25,6 +25,8 @@ const (
 	// thread gets too little of a shared core.
 	maxSingleBusyCores = 0.6
 	maxSingleWait      = 5 * time.Millisecond
+	// A single processor that uses saturatedCores counts as two, so that a burst does not take a sample longer.
+	saturatedCores = 0.9
 	// headroom is the number of processors per busy core. A saturated process therefore at least
 	// doubles its processors with each sample.
 	headroom = 2.5
@@ -56,6 +58,9 @@ type scaler struct {
 
 // addSample returns the number of processors to use.
 func (s *scaler) addSample(busyCores float64, meanWait time.Duration) int {
+	if busyCores >= saturatedCores && slices.Max(s.counts[:]) == 1 {
+		busyCores *= 2
+	}
 	count := 1
 	if busyCores >= maxSingleBusyCores || meanWait >= maxSingleWait {
 		count = max(2, int(math.Ceil(headroom*busyCores)))
