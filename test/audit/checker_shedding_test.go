@@ -1,51 +1,75 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
 
-// admission is a span of consecutive segments of a channel, and the renditions that the first kept.
-type admission struct {
-	interval
+const (
+	// shedChangeTolerance is the time before and after a change in which the promise allows any order.
+	shedChangeTolerance = 2 * time.Second
+	// maxAdmissionInterval is the longest time between two segments over which a channel's renditions are known.
+	maxAdmissionInterval = 4500 * time.Millisecond
+)
+
+// steadyAdmission is two consecutive segments of a channel that kept the same renditions. Each
+// interval contains the instant at which the segment was admitted.
+type steadyAdmission struct {
+	first, second  interval
 	channel        *channelChecker
 	renditionCount int
 }
 
-// checkOrderAcrossChannels compares channels whose shedding did not change for longer than the 2 s
-// that the promise exempts. A cut line that swings back and forth can look the same to two channels,
-// so a change in any channel that ranks above either exempts them too. A server without the
-// controller may shed by itself.
+// checkOrderAcrossChannels compares every two steady admissions that overlap, at the segment that
+// ends the overlap. What is shed changes with each segment that keeps other renditions than its
+// predecessor. One move of the cut line cannot invert such a pair, and a line that swings in step
+// with the two channels, while no channel shows a change, is an inversion for their viewers.
+// A server without the controller may shed by itself.
 func checkOrderAcrossChannels(checkers []*channelChecker) (violations []violation) {
-	var admissions, changes []admission
+	var admissions []steadyAdmission
+	var exemptSpans []interval
 	for _, c := range checkers {
-		for sequence, first := range c.saved {
-			count := c.countAdmitted(sequence)
-			if next, ok := c.saved[sequence+1]; ok && count >= 0 && c.countAdmitted(sequence+1) >= 0 && count != c.countAdmitted(sequence+1) {
-				changes = append(changes, admission{interval{first.Start, next.End}, c, count})
-			}
-			last, ok := c.saved[sequence+2]
-			span := interval{first.End, last.Start}
-			if ok && count >= 0 && count == c.countAdmitted(sequence+1) && count == c.countAdmitted(sequence+2) &&
-				span.End-span.Start < 9*time.Second && !c.history.hasFault(span, scopeServer) {
-				admissions = append(admissions, admission{span, c, count})
-			}
+		steady, changes := c.classifyAdmissions()
+		admissions = append(admissions, steady...)
+		for _, change := range changes {
+			exemptSpans = append(exemptSpans, interval{change.Start - shedChangeTolerance, change.End + shedChangeTolerance})
 		}
 	}
 	for _, a := range admissions {
 		for _, b := range admissions {
 			isInverted := b.renditionCount > a.renditionCount+1 || b.renditionCount > a.renditionCount && b.channel.Viewers < a.channel.Viewers
-			common := interval{max(a.Start, b.Start), min(a.End, b.End)}
-			if isInverted && common.End-common.Start > 6*time.Second && !slices.ContainsFunc(changes, func(change admission) bool {
-				return change.Start >= common.Start && change.End <= common.End && change.channel.Viewers > min(a.channel.Viewers, b.channel.Viewers)
-			}) {
-				a.channel.addViolation("shed-order", "kept %d renditions at %v, while %s kept %d", a.renditionCount, a.interval, b.channel.Name, b.renditionCount)
+			if !isInverted || max(a.first.End, b.first.End) >= min(a.second.Start, b.second.Start) {
+				continue
+			}
+			overlapEnd := interval{min(a.second.Start, b.second.Start), min(a.second.End, b.second.End)}
+			if !slices.ContainsFunc(exemptSpans, overlapEnd.overlaps) {
+				a.channel.addViolation("shed-order", "kept %d renditions at %v, while %s kept %d", a.renditionCount, overlapEnd, b.channel.Name, b.renditionCount)
 				violations = append(violations, a.channel.violations[len(a.channel.violations)-1])
 				break
 			}
 		}
 	}
 	return violations
+}
+
+// classifyAdmissions compares each segment whose entries were seen with the previous such segment.
+func (c *channelChecker) classifyAdmissions() (steady []steadyAdmission, changes []interval) {
+	var previous interval
+	previousCount := -1
+	for _, sequence := range slices.Sorted(maps.Keys(c.saved)) {
+		count, current := c.countAdmitted(sequence), interval{c.saved[sequence].firstAttemptAt, c.saved[sequence].End}
+		switch span := (interval{previous.Start, current.End}); {
+		case count < 0:
+			continue
+		case previousCount >= 0 && count != previousCount:
+			changes = append(changes, current)
+		case count == previousCount && current.Start-previous.End <= maxAdmissionInterval && !c.history.hasFault(span, scopeServer):
+			steady = append(steady, steadyAdmission{previous, current, c, count})
+		}
+		previous, previousCount = current, count
+	}
+	return steady, changes
 }
 
 // countAdmitted returns the number of renditions that were not shed, or -1 if one was never seen.
