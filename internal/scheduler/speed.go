@@ -15,6 +15,9 @@ const (
 	// maxClaimFactor is the factor by which a reported speed may exceed the proven or the typical one.
 	// It covers the transfers, which the proven speed includes.
 	maxClaimFactor = 1.5
+	// maxCredibleFactor is the excess over that bound up to which a worker still earns slots. A distant
+	// worker's first jobs consist mostly of transfers.
+	maxCredibleFactor = 2
 )
 
 // speedEstimate is the speed of one slot. A report can lower it at once, but only a delivery can
@@ -33,7 +36,7 @@ type speedEstimate struct {
 
 func (e *speedEstimate) isMeasured() bool { return e.speed > 0 }
 
-func (e *speedEstimate) isSpeedCredible() bool { return e.reportedSpeed <= e.speed }
+func (e *speedEstimate) isSpeedCredible() bool { return e.reportedSpeed <= maxCredibleFactor*e.speed }
 
 func (s *Scheduler) getSpeed(w *worker) float64 { return cmp.Or(w.speed, s.model.typicalSpeed) }
 

@@ -150,6 +150,8 @@ func (b *budgetState) estimateLastingCapacity(now time.Duration, total totals) f
 	case now < b.cautiousUntil && min(total.capacity, total.demand) < lowest*farBelowFactor:
 		return lowest
 	default:
+		// After a large gain, a small dip must not bring the earlier minimum back.
+		b.cautiousUntil, b.unstableUntil = 0, 0
 		return min(total.capacity, b.capacities.findMinimum(now-b.tuning.FastRestoreHold))
 	}
 }

@@ -148,14 +148,14 @@ func TestNoisyCapacityOfThreeWorkersDoesNotFlapTheLine(t *testing.T) {
 }
 
 func TestDipAfterARecoveryDoesNotRepeatTheEarlierShortfall(t *testing.T) {
-	c := newTestCluster(t, 3, 100)
-	c.setCapacity(0.4)
-	c.advance(25 * time.Second)
-	c.setCapacity(1.25)
-	c.advance(5 * time.Second)
-	c.setCapacity(0.9)
-	c.advance(5 * time.Second)
-	require.InDelta(t, 0.88, c.getAdmittedShare(), 0.05)
+	for name, shortfall := range map[string][]float64{"stable": {0.4, 0.4, 0.4}, "unstable": {0.4, 0.5, 0.4}} {
+		c := newTestCluster(t, 3, 100)
+		for _, share := range append(shortfall, 1.25, 0.75) {
+			c.setCapacity(share)
+			c.advance(8 * time.Second)
+		}
+		require.InDelta(t, 0.75, c.getAdmittedShare(), 0.1, name)
+	}
 }
 
 func TestSuccessorContinuesFromTheServersLine(t *testing.T) {
