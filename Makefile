@@ -54,11 +54,12 @@ lint:
 test-faults-short:
 	go test ./test/faults -count 1 -v -parallel 2 -faults short
 
+# One cluster runs on each core.
 test-faults: SEED = 1
 test-faults:
 	go test ./internal/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
 	go test ./internal/metadata -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
-	go test ./test/faults -count 1 -v -timeout 1h -parallel 2 -faults long -fault-seed $(SEED)
+	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)
 
 smoke: build
 	bin/sparecast bench scenarios/smoke.yaml --report bin/smoke.json

@@ -166,6 +166,13 @@ func TestLinksAreBlockedAndDelayedPerDirection(t *testing.T) {
 	require.NoError(t, cluster.Heal(a))
 	require.True(t, callPeer(a, b, timeout))
 
+	require.NoError(t, cluster.SetLink(a, b, Link{LossShare: 1}))
+	require.False(t, callPeer(a, b, blockedTimeout))
+	require.True(t, callPeer(c, b, timeout))
+	require.NoError(t, cluster.Heal(a))
+	require.True(t, callPeer(a, b, timeout))
+	require.ErrorContains(t, cluster.SetLink(a, b, Link{LossShare: 2}), "LossShare 2")
+
 	require.NoError(t, cluster.SetLink(b, a, Link{Delay: blockedTimeout}))
 	start := time.Now()
 	require.True(t, callPeer(a, b, timeout))

@@ -16,7 +16,7 @@ func newMetrics(s *Store) *metrics {
 	addGauge := func(name, help string, get func(Status) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(get(s.GetStatus())) })
 	}
-	addGauge("sparecast_metadata_caught_up_members", "Members that are reachable, have caught up and vote.", func(status Status) (count int64) {
+	addGauge("sparecast_metadata_caught_up_members", "Members that are reachable, replicate and vote.", func(status Status) (count int64) {
 		for _, member := range status.Members {
 			if member.IsCaughtUp && member.IsVoter {
 				count++

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -55,9 +56,9 @@ type loadRun struct {
 
 // startRun returns once the load is warm. The load ends after duration.
 func startRun(t *testing.T, options localcluster.Options, duration time.Duration) *loadRun {
-	var err error
-	options.Binary, err = os.Executable()
+	self, err := os.Executable()
 	require.NoError(t, err)
+	options.Binary = cmp.Or(options.Binary, self)
 	options.Directory, options.Partitionable = t.TempDir(), true
 	r := &loadRun{t: t, done: make(chan struct{})}
 	r.Cluster, err = localcluster.Start(t.Context(), options)

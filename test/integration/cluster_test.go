@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -46,8 +47,8 @@ type testCluster struct {
 // startCluster applies each function in configure to every server's configuration.
 func startCluster(t *testing.T, options localcluster.Options, configure ...func(*config.Config)) *testCluster {
 	t.Helper()
-	c := &testCluster{t: t, directory: t.TempDir()}
-	options.Binary, options.Directory = binaryPath, c.directory
+	c := &testCluster{t: t, directory: cmp.Or(options.Directory, t.TempDir())}
+	options.Binary, options.Directory = cmp.Or(options.Binary, binaryPath), c.directory
 	originSecretFile := c.writeFile("origin.secret", originSecret) // Once, since a server reads it while the next is configured.
 	options.ConfigureServer = func(_ int, configuration *config.Config) {
 		configuration.Ladder = smallLadder
