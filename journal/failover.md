@@ -55,7 +55,44 @@ stream still in backoff while the other had recovered; it is an inference. Calls
 In the next full run the restart fired after the partition, and the graceful stop that followed cost under 400 ms.
 
 It leaves a window. In one random run a member restarted 5.5 s after its partition had healed, another was paused half a second later, and the cluster had no quorum for
-7 s (`source_publish_ms_max` 8,357). Reconnecting the streams at once would shorten that window. Five members do not have it.
+7 s (`source_publish_ms_max` 8,357). Five members do not have that window.
+
+### Closing the window
+
+etcd means its stream readers to time out after 5 s, but sets that on `http.Transport.Dial`, and net/http prefers the `DialContext` that is also set. The local proxy had hidden the
+fault, because it kept acknowledging packets. With a socket filter that drops them, `TestSecondFailureRightAfterAPartition` had 61 violations and a `source_publish_ms_max` of 12,296.
+
+| Option | Finding |
+| --- | --- |
+| Repair the reader's timeout | The transport is not exported, and its readers start before it could be patched by reflection. Not built. |
+| `TCP_USER_TIMEOUT` on the sender | By reading: the receiver learns nothing until its keepalive after 30 s, and meanwhile every message is a POST. Not built. |
+| `TCP_RTO_MAX_MS` | Needs a recent kernel. Not built. |
+| Restart the member sooner | Copies the database after every short partition, with only two voters meanwhile. It remains the fallback. |
+| **The sender resets a stream that is in backoff, once a new connection to its receiver works** | Chosen. The receiver redials within 100 ms. |
+
+The status had latched "caught up". It now follows a linearizable read that each member repeats on itself.
+
+Three idle servers in network namespaces, with nftables dropping packets in the router between them, on two shared cores; one run each. As soon as the status
+and `/readyz` said repaired, another member (the leader, unless that was the partitioned one) was paused. The figures are seconds from the heal to "repaired", and from the pause to the next write:
+
+| Partition | Before | After |
+| --- | --- | --- |
+| Follower, 2 s | 0.79, 1.37 | 1.46, 0.92 |
+| Leader, 7 s | 0.86, 5.96 | 0.66, 0.92 |
+| Follower, 14 s | 0.45, 13.02 | 0.66, 0.62 |
+| Leader, inbound only, 14.3 s | 0.21, 13.09 | 0.96, 0.66 |
+| Follower, outbound only, 14.6 s | 1.12, 11.85 | 0.40, 0.82 |
+| Follower, 28 s | 1.37, over 20 | 0.73, 0.95 |
+
+No member restarted. The test above then had no violation and a maximum of 2,437 ms. Its one-way drops show the status change by itself: the proxy still acknowledges the
+member's packets, so nothing is reset, and the status says `lagging` until the restart, 4.1 to 4.6 s after the heal.
+
+## Changing the members under load
+
+- The documented steps to add or remove a member could not be followed: the configuration refused 2, 4 and 6 members. Only `init` refuses them now.
+- A lost member could not return at another address. The leader took the URL from its own configuration, and could not be restarted with a new one while it was one of two voters.
+- A rolling restart answered 503 to uploads that met a process before its registration, or after it had deregistered. The first now wait, and the public listener closes before the deregistration.
+  With 64 channels on one saturated core, 12 such answers became 0 (one run each; the two changes were not measured apart).
 
 ## Without spare CPU
 

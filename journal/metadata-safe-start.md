@@ -74,6 +74,34 @@ the file stayed at 146 MB from 30 s to the end of a 3.5-minute run. Commit laten
 per 30 s of 4.7 to 8.9 ms with the map, and 7.4 to 8.6 ms with the array), so the array was chosen. The rejoin
 times above were measured with the map.
 
+Two later runs seemed to show growth: 21 to 24 MB in half an hour of churn, and 380 MB after 100 s at 30,000 channels. Both levelled off when repeated in another form.
+
+- **Real servers, 384 channels on 2 shards** (the 192 per shard of the large run), each replaced after 4 minutes on average. The log cycled between 1.1 and 3.4 MB every 40 s.
+  The file, which never shrinks, was 5.5 MB after 1 minute, 7.5 MB after 2.5, and 7.7 MB from 5 to 10. Only the status keys grew, by 220 bytes per channel that had ever
+  broadcast. Such a channel also stays in its shard's snapshots until it is deleted, and the load tool deletes none.
+- **A throwaway replay of those sizes at 30,000 channels** (156 logs, 120,000 other keys, 260 commits/s), on one member with one core and its files in memory. One run each, side by side:
+
+| Compaction every | File after 80 / 120 / 200 / 400 s | Cores, from 240 s |
+| --- | --- | --- |
+| 5 s | 308 / 370 / 374 / 375 MB | 0.27 |
+| 20 s, keeping 5 s | 383 / 442 / 450 / 450 MB | 0.23 |
+
+The longer interval saves 0.04 cores on machines that are dedicated at this size, and adds 75 MB to every rejoin, during which no failure is tolerated. It was not kept.
+
+## Bounding the extra attempts
+
+A call was repeated at every hedge delay until its timeout, so the load on etcd was highest when it could least bear it. Doubling the delay within a call was rejected without a run: after an election,
+a server without a member could then send its heartbeat 0.8 s later than the others, and 1 s counts as silence. A budget that successes refill leaves a single failure as it was.
+Attempts per call in the steady state, in virtual time (`TestOverloadedGroupGetsFewExtraAttempts`):
+
+| The members | Before | After |
+| --- | --- | --- |
+| Never answer | 31 | 1 |
+| Answer after 2 s | 5 | at most 1.21 |
+| Refuse at once | 43 | at most 11, one at a time |
+
+Whether the overloaded cluster of [scaling.md](scaling.md) would now recover was not tested.
+
 ## Hedging large commits
 
 Under the race detector on a busy machine, a 2 MiB commit timed out after eight hedged attempts: a
