@@ -1,4 +1,4 @@
-.PHONY: build demo test test-race test-faults-short test-faults test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge install install-files dist clean
+.PHONY: build demo test test-race test-faults-short test-faults test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -60,6 +60,10 @@ test-faults:
 	go test ./internal/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
 	go test ./internal/metadata -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
 	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)
+
+# Needs root, cgroup v1, tc, mkfs.ext4, 4 idle cores and 20 GB free in TMPDIR, which should be a tmpfs. It takes about 10 minutes.
+test-overload:
+	go test ./test/overload -count 1 -v -timeout 30m -parallel 2 -overload
 
 smoke: build
 	bin/sparecast bench scenarios/smoke.yaml --report bin/smoke.json

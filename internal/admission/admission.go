@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,11 @@ const (
 	reservationTimeout = 20 * time.Second
 	// priorityRange is the largest share by which a priority raises or lowers the limit.
 	priorityRange = 0.25
+	// A server is congested, saturated and overloaded once its WriteLatency has been above these shares for
+	// so many samples in a row. A burst, or the failure of one holder, has passed by then.
+	congestedLatency, congestionLength = 0.1, 3
+	saturatedLatency, saturationLength = 0.25, 4
+	overloadedLatency, overloadLength  = 0.5, 3
 )
 
 // Options configure a Controller.
@@ -127,6 +133,22 @@ func (c *Controller) GetIngestRefusal(priority int) string {
 		return "the receiving server uses " + excess
 	}
 	return ""
+}
+
+// IsCongested reports whether this server's writes wait for a disk, a link or a core. Traffic that
+// no promise depends on must then yield.
+func (c *Controller) IsCongested() bool { return c.hasWriteQueue(congestedLatency, congestionLength) }
+
+// IsSaturated reports whether they wait so long that renditions must be shed.
+func (c *Controller) IsSaturated() bool { return c.hasWriteQueue(saturatedLatency, saturationLength) }
+
+// IsOverloaded reports whether they wait so long that the jobs already in progress endanger the sources.
+func (c *Controller) IsOverloaded() bool { return c.hasWriteQueue(overloadedLatency, overloadLength) }
+
+func (c *Controller) hasWriteQueue(latency float64, sampleCount int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(c.window[len(c.window)-sampleCount:], func(s Sample) bool { return s.Usage[WriteLatency] <= latency })
 }
 
 // GetUsage returns the usage of the last few seconds.

@@ -124,3 +124,52 @@ func TestPacerLeavesIdleTimeAndTheGuaranteedShare(t *testing.T) {
 		require.False(t, p.IsActive())
 	})
 }
+
+func TestSheddingForSaturationRefusesBroadcastsAlthoughQueuesAreEmpty(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	m.advance(SampleInterval, Usage{Bandwidth: 1})
+	require.ErrorContains(t, m.Admit(m.now, Request{Channel: 1}), "bandwidth")
+	m.advance(SampleInterval, Usage{})
+	require.NoError(t, m.Admit(m.now, Request{Channel: 1}))
+}
+
+func TestWriteQueueRaisesTheLevelsInOrder(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	for _, step := range []struct {
+		duration time.Duration
+		latency  float64
+		expected [3]bool
+	}{
+		{2 * SampleInterval, 5, [3]bool{}}, {SampleInterval, 0, [3]bool{}}, {time.Second, 0.2, [3]bool{true}},
+		{time.Second, 0.4, [3]bool{true, true}}, {time.Second, 0.6, [3]bool{true, true, true}}, {SampleInterval, 0.05, [3]bool{}},
+	} {
+		m.advance(step.duration, Usage{WriteLatency: step.latency})
+		require.Equal(t, step.expected, [3]bool{m.IsCongested(), m.IsSaturated(), m.IsOverloaded()}, step)
+	}
+}
+
+func TestViewersGetWhatTheLinkHasLeftAndAtLeastWhatACacheNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeRate, segmentSize, demand = 100e6, 1e6, 1000e6
+		p := NewPacer(1)
+		// serveViewers returns the mean rate of the last 10 s.
+		serveViewers := func(spareRate float64) (meanRate float64) {
+			for index := range 120 {
+				sendRate, end := 0.0, time.Now().Add(SampleInterval)
+				for ; time.Now().Before(end) && sendRate < demand; sendRate += segmentSize / SampleInterval.Seconds() {
+					require.NoError(t, p.Wait(t.Context(), segmentSize))
+				}
+				time.Sleep(time.Until(end))
+				if p.AddLinkSample(SampleInterval, sendRate > spareRate, writeRate); index >= 80 {
+					meanRate += sendRate / 40
+				}
+			}
+			return meanRate
+		}
+		require.InEpsilon(t, 0.9*400e6, serveViewers(400e6), 0.1)
+		require.InEpsilon(t, guaranteedWriteShare*writeRate, serveViewers(0), 0.05)
+		serveViewers(2 * demand)
+		serveViewers(2 * demand)
+		require.False(t, p.IsActive())
+	})
+}

@@ -27,15 +27,19 @@ type Pacer struct {
 	minRate    float64
 	tokenCount atomic.Int64                 // Since the last sample.
 	limiter    atomic.Pointer[rate.Limiter] // Nil unless requests are paced.
+	link       linkPacer
 }
 
 // NewPacer returns a pacer for a machine with the given number of cores.
 func NewPacer(cores float64) *Pacer {
-	return &Pacer{minRate: guaranteedShare * cores / tokenTime.Seconds()}
+	return &Pacer{minRate: guaranteedShare * cores / tokenTime.Seconds(), link: linkPacer{turn: make(chan struct{}, 1)}}
 }
 
 // Wait returns when a request for size bytes may proceed.
 func (p *Pacer) Wait(ctx context.Context, size int) error {
+	if err := p.link.wait(ctx, size); err != nil {
+		return err
+	}
 	tokens := 1 + size/bytesPerToken
 	if limiter := p.limiter.Load(); limiter != nil {
 		if err := limiter.WaitN(ctx, min(tokens, maxBurst)); err != nil {
@@ -47,7 +51,7 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 }
 
 // IsActive reports whether requests are being delayed.
-func (p *Pacer) IsActive() bool { return p.limiter.Load() != nil }
+func (p *Pacer) IsActive() bool { return p.limiter.Load() != nil || p.link.limiter.Load() != nil }
 
 // AddSample adapts the rate to the busy share of the machine's cores. It returns the estimated cores
 // that viewers used above their guaranteed share, which pacing can take back for new broadcasts.

@@ -12,13 +12,15 @@ const (
 	WriteRate
 	BufferMemory
 	WriteLatency
+	// Bandwidth is 1 while renditions are shed because the cluster is saturated, which empties the queues.
+	Bandwidth
 	ResourceCount
 
 	firstQueueResource = BufferMemory
 )
 
 func (r Resource) String() string {
-	return [ResourceCount]string{"cpu", "heap_memory", "disk_space", "write_rate", "buffer_memory", "write_latency"}[r]
+	return [ResourceCount]string{"cpu", "heap_memory", "disk_space", "write_rate", "buffer_memory", "write_latency", "bandwidth"}[r]
 }
 
 // Usage holds the used share of each resource.
@@ -37,5 +39,6 @@ func summarizeWindow(window *[lagLength + windowLength]Sample) (usage Usage, cha
 			}
 		}
 	}
+	usage[Bandwidth] = window[len(window)-1].Usage[Bandwidth]
 	return usage, channelCount
 }

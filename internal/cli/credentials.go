@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/pki"
@@ -34,5 +35,5 @@ func newTransport(servers []string, caFile string, allowPlaintext bool) (*http.T
 		}
 	}
 	tlsConfig, err := pki.LoadClientConfig(caFile)
-	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig}, err
+	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, ExpectContinueTimeout: time.Second}, err
 }

@@ -58,15 +58,18 @@ type Options struct {
 	Membership cluster.Membership
 	Client     *http.Client // For peer calls.
 	Dispatcher Dispatcher
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// IsSaturated, if set, reports whether this server's writes stand in a queue.
+	IsSaturated func() bool
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Controller reports for this server, and answers all servers' reports while it is elected.
 type Controller struct {
-	options    Options
-	aggregator aggregator
-	status     atomic.Pointer[receivedStatus]
+	options            Options
+	aggregator         aggregator
+	status             atomic.Pointer[receivedStatus]
+	isClusterSaturated atomic.Bool
 }
 
 type receivedStatus struct {
@@ -102,6 +105,9 @@ func (c *Controller) GetStatus() Status {
 	return status
 }
 
+// IsClusterSaturated reports whether, by the latest directive, the servers cannot carry all renditions.
+func (c *Controller) IsClusterSaturated() bool { return c.isClusterSaturated.Load() }
+
 // Run reports until ctx is cancelled.
 func (c *Controller) Run(ctx context.Context) {
 	ticker := time.NewTicker(shedding.ReportInterval)
@@ -125,6 +131,7 @@ func (c *Controller) Run(ctx context.Context) {
 func (c *Controller) sendReport(ctx context.Context) error {
 	dispatcher := c.options.Dispatcher
 	request := reportRequest{Report: dispatcher.BuildReport()}
+	request.Report.IsSaturated = c.options.IsSaturated != nil && c.options.IsSaturated()
 	if previous := c.status.Load(); previous.Controller == "" || monotonic.Now()-previous.receiveTime >= statusInterval {
 		request.Status = new(dispatcher.GetStatus())
 	}
@@ -133,6 +140,7 @@ func (c *Controller) sendReport(ctx context.Context) error {
 		return err
 	}
 	dispatcher.ApplyDirective(response.Directive)
+	c.isClusterSaturated.Store(response.Directive.IsSaturated)
 	if response.Status != nil {
 		c.status.Store(&receivedStatus{Status: *response.Status, receiveTime: monotonic.Now()})
 		dispatcher.SetRemoteQuarantine(response.Status.Quarantined)

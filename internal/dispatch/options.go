@@ -54,9 +54,11 @@ type Options struct {
 
 	// The remaining fields are optional.
 
-	MaxWorkers int // Sessions on this server; 0 selects 10,000.
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// IsOverloaded reports whether this server must give up the jobs of all but the lowest rendition.
+	IsOverloaded func() bool
+	MaxWorkers   int // Sessions on this server; 0 selects 10,000.
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 func (o *Options) applyDefaults() error {

@@ -79,7 +79,13 @@ func (d *Dispatcher) runTransfer(r *http.Request, transfer func(ctx context.Cont
 	defer d.endTransfer(key)
 	ctx, cancel := context.WithTimeout(r.Context(), transferTimeout)
 	defer cancel()
-	if err = transfer(ctx, grant, isLocal); errors.Is(err, job.ErrClosed) {
+	if grant.Job.Rendition > 0 && d.options.IsOverloaded != nil && d.options.IsOverloaded() {
+		// The cut line affects only new segments, and each transfer takes its share of the link from the sources.
+		err = fmt.Errorf("%w: server is overloaded", job.ErrClosed)
+	} else {
+		err = transfer(ctx, grant, isLocal)
+	}
+	if errors.Is(err, job.ErrClosed) {
 		// If another server owns the job, nothing else tells the scheduler not to retry it.
 		d.CloseJob(grant.Job)
 	}
@@ -180,9 +186,10 @@ func (d *Dispatcher) receiveResult(ctx context.Context, r *http.Request, grant *
 	body := socket.NewBodyReader(r)
 	defer body.Close()
 	ref, err := d.options.Objects.Write(ctx, replica.WriteRequest{
-		Channel: grant.Job.Channel,
-		Body:    body,
-		Size:    int(r.ContentLength),
+		Channel:   grant.Job.Channel,
+		Rendition: grant.Job.Rendition,
+		Body:      body,
+		Size:      int(r.ContentLength),
 		Validate: func(data []byte, checksum uint64) error {
 			if checksum != declared {
 				return fmt.Errorf("result has checksum %016x, but header %s declares %016x", checksum, workerproto.ChecksumHeader, declared)

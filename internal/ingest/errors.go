@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	errDraining = newStatusError(http.StatusServiceUnavailable, "server is draining; reconnect to another server")
-	errReplaced = newStatusError(http.StatusGone, "another publisher took over the channel")
+	errDraining  = newStatusError(http.StatusServiceUnavailable, "server is draining; reconnect to another server")
+	errCongested = errors.New("server is congested too; wait for the attempt in progress")
+	errReplaced  = newStatusError(http.StatusGone, "another publisher took over the channel")
 )
 
 // statusError is an error for which ingest itself chose the HTTP status.

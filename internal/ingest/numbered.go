@@ -45,6 +45,9 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		return newInputError(err)
 	}
 	var revision int64
+	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.IsCongested != nil && s.options.IsCongested() {
+		return errCongested
+	}
 	if u.source.Index == 0 {
 		revision = p.arrivalRevision
 		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), p, false, int(r.ContentLength)); err != nil {

@@ -151,3 +151,18 @@ func TestAbandonedUploadIsNotBlamedOnThePublisher(t *testing.T) {
 	require.Regexp(t, "^400 ", server.request(t, "PUT", "arena/a/0", streamKey, "", nil))
 	require.Len(t, server.getState().disconnects, 1, "an empty body is the publisher's fault")
 }
+
+func TestCongestedServerRefusesOnlyHedges(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(options *ingest.Options) { options.IsCongested = func() bool { return true } })
+	segment := mpegtstest.NewSegment(t, 0, 100)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.httpURL+"/v1/ingest/arena/a/0", bytes.NewReader(segment))
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + streamKey}, "Sparecast-Hedge": {"true"}}
+	response, err := server.httpClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.Zero(t, server.getState().writeCount)
+	require.Equal(t, `201 {"sequence":0}`, server.request(t, "PUT", "arena/a/0", streamKey, "", segment))
+}

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A server is slow if the median of its last latencySampleCount heartbeats takes longer than
-	// slowLatency, and more than slownessFactor times as long as on most others.
+	// slowLatency, and more than slownessFactor times as long as the slowest of them on most others.
 	latencySampleCount = 5
 	slowLatency        = 250 * time.Millisecond
 	slownessFactor     = 4
@@ -27,7 +27,10 @@ type slowness struct {
 func (t *Tracker) recordLatencyLocked(latency time.Duration) {
 	s := &t.slowness
 	s.latencies = append(s.latencies[max(0, len(s.latencies)+1-latencySampleCount):], latency)
-	t.self.latency = slices.Sorted(slices.Values(s.latencies))[(len(s.latencies)-1)/2]
+	// The others learn the maximum. When all become slow at once, it reaches them before any median rises.
+	sorted := slices.Sorted(slices.Values(s.latencies))
+	median := sorted[(len(sorted)-1)/2]
+	t.self.latency = sorted[len(sorted)-1]
 
 	var others []time.Duration
 	for key, stored := range t.records {
@@ -40,10 +43,10 @@ func (t *Tracker) recordLatencyLocked(latency time.Duration) {
 	switch {
 	case len(others) < max(2, len(t.records)/2+1):
 		s.endsAt = now
-	case len(s.latencies) == latencySampleCount && t.self.latency > max(slowLatency, slownessFactor*others[len(others)/2]):
+	case len(s.latencies) == latencySampleCount && median > max(slowLatency, slownessFactor*others[len(others)/2]):
 		s.endsAt = now.Add(slownessHold)
 	}
 	if t.isSlow = now.Before(s.endsAt); t.isSlow != wasSlow {
-		t.logger.Warn("slowness changed; a slow server drains itself", "slow", t.isSlow, "heartbeat_latency", t.self.latency)
+		t.logger.Warn("slowness changed; a slow server drains itself", "slow", t.isSlow, "heartbeat_latency", median)
 	}
 }

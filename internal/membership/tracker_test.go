@@ -280,3 +280,18 @@ func TestSlowServerDrainsItselfOnlyWhileOthersCanTakeOver(t *testing.T) {
 		requireDraining(3*time.Second, false, false, false)
 	})
 }
+
+func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		for index, server := range servers {
+			delay := time.Duration(400+100*index) * time.Millisecond
+			server.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: delay} })
+		}
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			for _, server := range servers[0].getSettledView().Servers {
+				require.False(t, server.Draining, server.Name)
+			}
+		}
+	})
+}

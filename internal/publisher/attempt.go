@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/httpapi"
 )
 
 const maxResponseSize = 16 << 10
@@ -32,6 +33,7 @@ type Attempt struct {
 	Err           error // nil if the server accepted the request.
 
 	serverIndex int
+	isHedge     bool
 	endTicks    *int64 // The answer to a GET.
 }
 
@@ -66,7 +68,7 @@ func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader
 	body.startWatchdog(func() { cancel(fmt.Errorf("no progress for %v", attemptTimeout)) })
 	attempt.StartTime = time.Now()
 	var fields responseFields
-	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt.Server, r, body, &fields)
+	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt, r, body, &fields)
 	if attempt.endTicks = fields.EndTicks; fields.Sequence != nil {
 		attempt.Sequence = *fields.Sequence
 	}
@@ -75,7 +77,8 @@ func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader
 	return attempt
 }
 
-func (p *Publisher) sendRequest(ctx context.Context, server string, r request, body *bodyReader, fields *responseFields) (status int, err error) {
+func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request, body *bodyReader, fields *responseFields) (status int, err error) {
+	server := attempt.Server
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, strings.TrimSuffix(server, "/")+r.path, nil)
 	if err != nil {
 		return 0, err
@@ -83,6 +86,10 @@ func (p *Publisher) sendRequest(ctx context.Context, server string, r request, b
 	httpRequest.Header.Set("Authorization", "Bearer "+p.options.StreamKey)
 	if r.contentType != "" {
 		httpRequest.Header.Set("Content-Type", r.contentType)
+	}
+	if attempt.isHedge {
+		httpRequest.Header.Set(httpapi.HedgeHeader, "true")
+		httpRequest.Header.Set("Expect", "100-continue")
 	}
 	if len(r.body) > 0 {
 		httpRequest.Body, httpRequest.ContentLength = io.NopCloser(body), int64(len(r.body))

@@ -21,6 +21,9 @@ const (
 	// progressTimeout is how long an attempt may send and receive nothing before another server is
 	// tried in parallel.
 	progressTimeout = time.Second
+	// A congested server refuses such a hedge, because it would be no faster. That lasts for
+	// minHedgePeriod from the first attempt, or twice what the previous segment took.
+	minHedgePeriod = 6 * time.Second
 	// attemptTimeout ends an attempt that has made no progress, so that its server can be tried again.
 	attemptTimeout = 10 * time.Second
 	minRetryDelay  = 25 * time.Millisecond
@@ -39,7 +42,7 @@ type Options struct {
 	StreamKey        string
 	// Broadcast defaults to a random name.
 	Broadcast string
-	// HTTPClient defaults to http.DefaultClient.
+	// HTTPClient defaults to http.DefaultClient. With an ExpectContinueTimeout, a refused hedge sends no body.
 	HTTPClient *http.Client
 	// OnAttempt, if set, receives every finished or canceled request, on the goroutine that called
 	// Publish or End and before that call returns.
@@ -85,6 +88,7 @@ type Publisher struct {
 	options     Options
 	nextIndex   int64
 	serverIndex int
+	latency     time.Duration // Of the attempt that was last answered.
 }
 
 // New returns a Publisher whose first segment has index 0. It sends nothing.
@@ -166,6 +170,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 		}
 	}()
 
+	hedgePeriodEnd := time.Now().Add(max(minHedgePeriod, 2*p.latency))
 	var lastFailure error
 	attemptCount, nextServer, retryDelay := 0, p.serverIndex, minRetryDelay
 	var newest *bodyReader // Of the latest attempt, while it runs.
@@ -197,6 +202,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			attempt := Attempt{
 				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, Number: attemptCount,
 				Server: p.options.Servers[nextServer], serverIndex: nextServer,
+				isHedge: len(running) > 1 && len(r.body) > 0 && time.Now().Before(hedgePeriodEnd),
 			}
 			go func(body *bodyReader) { results <- p.sendAttempt(ctx, r, body, attempt) }(newest)
 			attemptCount++
@@ -205,7 +211,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			isNewest := running[attempt.serverIndex] == newest
 			receive(attempt)
 			if _, isRefused := errors.AsType[*RefusedError](attempt.Err); isRefused || attempt.Err == nil {
-				p.serverIndex = attempt.serverIndex
+				p.serverIndex, p.latency = attempt.serverIndex, attempt.EndTime.Sub(attempt.StartTime)
 				return attempt, attempt.Err
 			}
 			if parent.Err() == nil {

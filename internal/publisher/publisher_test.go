@@ -48,7 +48,7 @@ func (c fakeCluster) RoundTrip(r *http.Request) (*http.Response, error) {
 var healthyServer = fakeServer{status: http.StatusCreated, body: `{"sequence":7}`}
 
 // newPublisher returns a publisher to the servers a and b, and the log of its attempts.
-func newPublisher(t *testing.T, cluster fakeCluster) (*publisher.Publisher, *[]string) {
+func newPublisher(t *testing.T, cluster http.RoundTripper) (*publisher.Publisher, *[]string) {
 	var log []string
 	start := time.Now()
 	broadcast, err := publisher.New(publisher.Options{
@@ -160,5 +160,30 @@ func TestStreamSourceLoopsWithADiscontinuity(t *testing.T) {
 		require.Equal(t, 4*time.Second, segment.Duration)
 		require.Equal(t, index > 0, segment.Discontinuity)
 		require.Len(t, mpegtstest.ReadFrames(t, segment.Data).Audio, len(mpegtstest.ReadFrames(t, data).Audio))
+	}
+}
+
+// congestedCluster refuses the attempts that are marked as hedges.
+type congestedCluster struct{ fakeCluster }
+
+func (c congestedCluster) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Header.Get("Sparecast-Hedge") == "true" && r.Header.Get("Expect") == "100-continue" {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	}
+	return c.fakeCluster.RoundTrip(r)
+}
+
+func TestCongestedServersGetOneUploadUnlessTheFirstStaysSilent(t *testing.T) {
+	for firstDelay, expectedServer := range map[time.Duration]string{5 * time.Second: "a", time.Hour: "b"} {
+		synctest.Test(t, func(t *testing.T) {
+			first := healthyServer
+			first.delay = firstDelay
+			broadcast, log := newPublisher(t, congestedCluster{fakeCluster{"a": first, "b": healthyServer}})
+			start := time.Now()
+			_, err := broadcast.Publish(t.Context(), publisher.Segment{Data: []byte("bytes")})
+			require.NoError(t, err)
+			require.Less(t, time.Since(start), 7*time.Second)
+			require.Regexp(t, `^(PUT 0 b \S+ 503,)+PUT 0 `+expectedServer+` \S+ 201`, strings.Join(*log, ","))
+		})
 	}
 }

@@ -128,7 +128,7 @@ func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
 	if !set.view.HasQuorum {
 		failures = append(failures, errors.New("the list of servers may be outdated"))
 	}
-	hedgeDelay, start := r.hedging.getDelay(ref.Size), monotonic.Now()
+	hedgeDelay, start := r.hedging.getSilenceLimit(ref.Size), monotonic.Now()
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for isHedge := false; ; {

@@ -148,6 +148,9 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 		if p.waitForBudget(ctx, cost) != nil {
 			break
 		}
+		if p.replica.hedging.isSaturated() { // A fixed rate can be more than all that a disk or link has.
+			_ = group.Wait() // The final call returns the error again.
+		}
 		group.Go(func() error {
 			err := p.copyObject(ctx, deficit.ref, t)
 			// ErrNotFound means expired, or lost everywhere; either way nothing can be done.

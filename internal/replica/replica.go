@@ -61,7 +61,8 @@ type Status struct {
 	MemoryBytes int64
 	Hedges      int64 // Additional requests sent because of a slow server.
 	Repairs     int64 // Copies restored by this server.
-	// Replications counts the writes that received their whole body. ReplicationTime sums what they took from then.
+	// Replications counts the ended writes that received their whole body. ReplicationTime sums what
+	// they took from then, and what those in progress have taken so far.
 	Replications    int64
 	ReplicationTime time.Duration
 }
@@ -87,8 +88,8 @@ type Replica struct {
 	suspectHedges *rate.Limiter
 	hedgeCount    atomic.Int64
 	hedging       hedgePolicy
-
-	replicationCount, replicationTime atomic.Int64
+	replications  latencyMeter
+	gate          *writeGate
 }
 
 func (o *Options) validate() error {
@@ -132,7 +133,7 @@ func Open(options Options) (*Replica, error) {
 	r := &Replica{
 		options: options, pool: pool, store: local, fetches: map[object.Ref]*sharedFetch{},
 		diskReadSlots: make(chan struct{}, maxDiskReads), searchSlots: make(chan struct{}, maxSearches),
-		suspectHedges: rate.NewLimiter(10, 20),
+		suspectHedges: rate.NewLimiter(10, 20), gate: newWriteGate(),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.targets.Store(&targetSet{})
@@ -159,10 +160,11 @@ func (r *Replica) SetWatermarks(watermarks []int64) { r.store.SetWatermarks(wate
 
 // GetStatus returns the current counters.
 func (r *Replica) GetStatus() Status {
+	replicationCount, replicationTime := r.replications.getTotals()
 	return Status{
 		Status: r.store.GetStatus(), UnderReplicated: int(r.repair.deficitCount.Load()),
 		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
-		Replications: r.replicationCount.Load(), ReplicationTime: time.Duration(r.replicationTime.Load()),
+		Replications: replicationCount, ReplicationTime: replicationTime,
 	}
 }
 

@@ -237,3 +237,31 @@ func TestReadsShareOneFetchAndHedgeAroundStalledDisk(t *testing.T) {
 	group.Wait()
 	require.EqualValues(t, 1, readCount.Load())
 }
+
+func TestEquallySlowServersGetFewAdditionalCopies(t *testing.T) {
+	c := replicatest.Start(t, 3)
+	for _, node := range c.Nodes {
+		node.Disk.SetHook(func(operation vfstest.Operation) error {
+			if operation == vfstest.Sync {
+				time.Sleep(400 * time.Millisecond)
+			}
+			return nil
+		})
+	}
+	const writerCount, roundCount = 16, 3
+	runWriters := func() (hedgeCount int64) {
+		var group sync.WaitGroup
+		for range writerCount {
+			group.Go(func() {
+				for range roundCount {
+					_, err := c.Nodes[0].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1})
+					assert.NoError(t, err)
+				}
+			})
+		}
+		group.Wait()
+		return c.Nodes[0].GetStatus().Hedges
+	}
+	initialCount := runWriters() // The mean latency rises meanwhile.
+	require.Less(t, runWriters()-initialCount, int64(writerCount*roundCount/10))
+}

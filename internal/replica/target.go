@@ -168,7 +168,7 @@ func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, exc
 		}
 		rank := [4]uint64{3: rand.NewPCG(ref.Nonce, uint64(t.ID)).Uint64()}
 		if isSuspect, succeededAt := t.getState(); isSuspect { // A slow server is better than a silent one.
-			rank[0] = ^uint64(succeededAt / time.Second)
+			rank[0] = 1 + uint64(max(0, monotonic.Now()-succeededAt)/time.Second)
 		}
 		if t.Zone != "" && slices.ContainsFunc(holders, func(holder *target) bool { return holder.Zone == t.Zone }) {
 			rank[1] = 1

@@ -34,6 +34,8 @@ type WriteRequest struct {
 	Size int
 	// Preferred, if not 0, gets the second copy when it is eligible, responsive and in another zone.
 	Preferred cluster.ServerID
+	// Rendition is a result's ladder index, and 0 for a source. Under overload, the lowest goes first.
+	Rendition int
 	// Validate, if set, can refuse the body before anything is stored. It must not retain data.
 	Validate func(data []byte, checksum uint64) error
 }
@@ -54,7 +56,7 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 			return object.Ref{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
-	w := replication{set: r.getTargets(), ref: ref, content: content, preferred: request.Preferred}
+	w := replication{set: r.getTargets(), ref: ref, content: content, preferred: request.Preferred, rendition: request.Rendition}
 	if err := r.replicate(ctx, &w); err != nil {
 		return object.Ref{}, fmt.Errorf("%w: %d of %d copies are durable: %w", ErrUnavailable, len(w.durable), copyCount, err)
 	}
@@ -75,19 +77,23 @@ type replication struct {
 	ref       object.Ref
 	content   *buffer.Buffer
 	preferred cluster.ServerID
+	rendition int
 	outcomes  chan putOutcome // Has room for every server, so a late outcome never blocks.
 
 	tried    []*target
 	expected []*target // Durable, or pending for less than the hedge delay.
 	durable  []*target
+	failed   []*target
 	failures []error
 }
 
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
-	defer func(start time.Duration) {
-		r.replicationCount.Add(1)
-		r.replicationTime.Add(int64(monotonic.Now() - start))
-	}(monotonic.Now())
+	r.replications.begin()
+	defer r.replications.end()
+	if err := r.gate.enter(ctx, w.rendition); err != nil {
+		return err
+	}
+	defer r.gate.leave(time.Now(), w.ref.Size)
 	w.outcomes = make(chan putOutcome, len(w.set.targets))
 	w.startPuts(nil)
 	r.hedging.countWrite()
@@ -112,7 +118,11 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 			}
 			if len(w.outcomes) == 0 { // Otherwise it is this goroutine that was slow.
 				w.markPendingSuspect()
-				r.hedgeCount.Add(int64(w.startPuts(r.allowHedge)))
+				if w.countProgressing(monotonic.Now()-r.hedging.getSilenceLimit(w.ref.Size)) < copyCount {
+					r.hedgeCount.Add(int64(w.startPuts(r.allowHedge)))
+				} else {
+					r.hedgeCount.Add(int64(w.startPuts(r.allowOvertaking)))
+				}
 			}
 			timer.Reset(hedgeDelay)
 		}
@@ -122,6 +132,23 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 
 func (r *Replica) allowHedge(isSuspect bool) bool {
 	return !isSuspect && r.hedging.allowHedge() || r.suspectHedges.Allow()
+}
+
+// allowOvertaking permits a hedge beside servers that are slow but complete puts. It can win only on
+// a faster server; on any other it lengthens the queue that delays everyone.
+func (r *Replica) allowOvertaking(isSuspect bool) bool {
+	return !isSuspect && !r.hedging.isCongested()
+}
+
+// countProgressing counts the servers that have the copy, or are working on it and have completed
+// another since the given instant.
+func (w *replication) countProgressing(since time.Duration) (count int) {
+	for _, t := range w.tried {
+		if _, succeededAt := t.getState(); slices.Contains(w.durable, t) || succeededAt > since && !slices.Contains(w.failed, t) {
+			count++
+		}
+	}
+	return count
 }
 
 // startPuts adds servers until two copies are expected, and returns their number. allow, if set, is
@@ -161,7 +188,7 @@ func (w *replication) sendProbes(allow func() bool) {
 func (w *replication) recordOutcome(outcome putOutcome) {
 	w.expected = slices.DeleteFunc(w.expected, func(t *target) bool { return t == outcome.target })
 	if outcome.err != nil {
-		w.failures = append(w.failures, outcome.target.describeError(outcome.err))
+		w.failed, w.failures = append(w.failed, outcome.target), append(w.failures, outcome.target.describeError(outcome.err))
 		return
 	}
 	w.expected, w.durable = append(w.expected, outcome.target), append(w.durable, outcome.target)

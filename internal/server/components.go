@@ -105,13 +105,14 @@ func (s *server) buildScheduling() (err error) {
 		PeerClient: s.peerClient,
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Validate: validators[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
-		Logger: s.logger, Registerer: s.metrics,
+		IsOverloaded: s.admission.IsOverloaded, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err
 	}
 	s.controller, err = controller.New(controller.Options{
-		Membership: s.membership, Client: s.peerClient, Dispatcher: s.dispatcher, Logger: s.logger, Registerer: s.metrics,
+		Membership: s.membership, Client: s.peerClient, Dispatcher: s.dispatcher, IsSaturated: s.admission.IsSaturated,
+		Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
 }

@@ -22,7 +22,9 @@ import (
 const (
 	cpuTimePerSegment  = 5 * time.Millisecond
 	cpuTimePerMegabyte = 3 * time.Millisecond
-	heapPerChannel     = 256 << 10
+	// tlsFactor is what TLS multiplies the time per megabyte by: at least the ratio of docs/performance.md.
+	tlsFactor      = 1.65
+	heapPerChannel = 256 << 10
 	// writeAmplification is two copies of the source and of a ladder of about the same size.
 	writeAmplification = 4
 )
@@ -67,7 +69,11 @@ func (s *server) buildAdmission() (err error) {
 		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,
 		EstimateUsage: func(segmentSize int) admission.Usage {
 			size, period := float64(segmentSize), media.TargetDuration.Seconds()
-			cpuSeconds := cpuTimePerSegment.Seconds() + cpuTimePerMegabyte.Seconds()*size/1e6
+			cpuSeconds := cpuTimePerMegabyte.Seconds() * size / 1e6
+			if s.config.TLS.IsEnabled() {
+				cpuSeconds *= tlsFactor
+			}
+			cpuSeconds += cpuTimePerSegment.Seconds()
 			return s.computeUsage(cpuSeconds/period, heapPerChannel, writeAmplification*size/period)
 		},
 	})
@@ -103,11 +109,16 @@ func (s *server) measureLoad(ctx context.Context) {
 		elapsed := now - previousTime
 		ownCores, busyShare := meter.Measure(elapsed)
 		ownCores = max(0, ownCores-s.pacer.AddSample(elapsed, busyShare))
-		usage := s.computeUsage(ownCores, readLiveHeap(), float64(storage.WrittenBytes-previous.WrittenBytes)/elapsed.Seconds())
+		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
+		usage := s.computeUsage(ownCores, readLiveHeap(), writeRate)
 		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.config.Storage.MemoryLimit)
 		usage[admission.WriteLatency] = computeWriteLatency(previous, storage).Seconds() / maxWriteLatency.Seconds()
+		if s.controller.IsClusterSaturated() {
+			usage[admission.Bandwidth] = 1
+		}
 		view, _ := s.membership.GetView()
 		s.admission.AddSample(now, admission.Sample{Usage: usage, Channels: s.shards.ListLiveChannels(), ServerCount: len(view.ListEligible(0))})
+		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now
 	}
 }

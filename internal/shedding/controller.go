@@ -81,11 +81,12 @@ type serverState struct {
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
 // It is not safe for concurrent use.
 type Controller struct {
-	tuning   Tuning
-	servers  []*serverState // Sorted by ID.
-	line     Line
-	budget   budgetState
-	delegate Delegate
+	tuning     Tuning
+	servers    []*serverState // Sorted by ID.
+	line       Line
+	budget     budgetState
+	saturation saturationLimit
+	delegate   Delegate
 
 	hasDecided                bool
 	delegateHoldUntil         time.Duration
@@ -128,7 +129,7 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if c.delegate.Server != 0 {
 		c.selectDelegate(now) // This report may show that the pool has grown.
 	}
-	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate}
+	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate, IsSaturated: c.saturation.isActive}
 	if server.moves = nil; c.delegate.Server != 0 {
 		directive.Moves = c.planDelegateMoves(server)
 	}
@@ -170,12 +171,15 @@ func (c *Controller) decide(now time.Duration) {
 	if c.delegate.Server != 0 {
 		total.slotsPerServer *= float64(len(c.servers))
 	}
+	c.saturation.update(now, elapsed, c.servers, total)
 	if now >= c.holdUntil {
 		if !c.hasDecided && c.line.IsShedding() {
 			c.budget.inheritLimit(now, total)
 		}
 		c.hasDecided = true
-		c.moveLine(now, total, c.budget.computeBudget(now, elapsed, total, c.line.IsShedding()))
+		c.moveLine(now, total, c.saturation.limitBudget(c.budget.computeBudget(now, elapsed, total, c.line.IsShedding())))
+	} else if c.saturation.isActive { // Saturation also delays reports, and would prolong the hold for ever.
+		c.moveLine(now, total, c.saturation.limitBudget(budgetRange{target: total.admitted, shedAbove: math.Inf(1)}))
 	}
 	// While workers join or leave in bulk, reports of different ages show an imbalance that is not there.
 	supply := total.capacity + total.unprovenCapacity

@@ -27,7 +27,9 @@ type testServer struct {
 	workerCount          int // 0 keeps that of newLoad.
 	capacity, backlog    float64
 	isSilent, isDraining bool
-	moves                []Move
+	// maxWork, if not 0, is the admitted work above which the server is saturated.
+	maxWork float64
+	moves   []Move
 }
 
 func newTestCluster(t *testing.T, serverCount, channelsPerServer int) *testCluster {
@@ -66,6 +68,7 @@ func (c *testCluster) advance(interval time.Duration) {
 			}
 			report := server.BuildReport(now, server.id, newLoad(server.capacity, server.backlog))
 			report.Draining, report.Load.WorkerCount = server.isDraining, cmp.Or(server.workerCount, report.Load.WorkerCount)
+			report.IsSaturated = server.maxWork > 0 && report.Admitted > server.maxWork
 			server.backlog = min(max(0, server.backlog+(report.Admitted-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
 			if !server.isSilent {
 				directive := c.controller.HandleReport(now, report)

@@ -16,8 +16,10 @@ const ReportInterval = 250 * time.Millisecond
 type Report struct {
 	Server cluster.ServerID `json:"server"`
 	// Draining is set by the caller to have the server's workers moved away.
-	Draining bool           `json:"draining,omitempty"`
-	Load     scheduler.Load `json:"load"`
+	Draining bool `json:"draining,omitempty"`
+	// IsSaturated is set by the caller while the server's writes stand in a queue.
+	IsSaturated bool           `json:"saturated,omitempty"`
+	Load        scheduler.Load `json:"load"`
 	// Line is the line in force on the server.
 	Line         Line     `json:"line"`
 	Delegate     Delegate `json:"delegate,omitzero"` // In force on the server.
@@ -33,6 +35,8 @@ type Directive struct {
 	Line     Line     `json:"line"`
 	Moves    []Move   `json:"moves,omitempty"`
 	Delegate Delegate `json:"delegate,omitzero"`
+	// IsSaturated is set while the servers, rather than the workers, limit the admitted work.
+	IsSaturated bool `json:"saturated,omitempty"`
 }
 
 // Delegate names the server that has all workers of a small pool, and schedules the jobs of all

@@ -130,7 +130,7 @@ func (s *Store) prepareWriter() (*writer, error) {
 		return nil, err
 	}
 	staging, err := buffer.MapMemory(stagingSize)
-	return &writer{store: s, sequence: sequence, staging: staging}, err
+	return &writer{store: s, sequence: sequence, staging: staging, sizer: batchSizer{limit: maxBatchSize}}, err
 }
 
 // Close completes the queued writes and the reads in progress, and releases the directory.

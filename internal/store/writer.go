@@ -16,7 +16,6 @@ const (
 	// commitInterval is the least time between the starts of two commits, unless maxBatchSize bytes
 	// wait. A commit has a fixed CPU cost, which larger batches share (journal/server-cpu.md).
 	commitInterval = 20 * time.Millisecond
-	maxBatchSize   = 16 << 20
 	stagingSize    = 2 << 20
 	// failureBackoff is how long writes fail without a disk access after one has failed.
 	failureBackoff = 200 * time.Millisecond
@@ -73,6 +72,7 @@ type writer struct {
 	sequence                uint64   // The highest in use.
 	file                    *logFile // nil before the first write and after a failure.
 	offset                  int      // The end of file's last batch.
+	sizer                   batchSizer
 	failure                 error
 	firstFailedAt, failedAt time.Time // Of the current series of failures.
 
@@ -157,7 +157,7 @@ func (w *writer) countFittingRequests(requests []*putRequest) int {
 		}
 		stagedSize := buffer.AlignUp(getMaxHeaderSize(index+1) + packedSize)
 		summarySize := buffer.AlignUp(getMaxHeaderSize(len(w.file.entries) + index + 1))
-		if stagedSize > stagingSize || vectorLength > vfs.MaxVectorLength || index > 0 && alignedSize > maxBatchSize ||
+		if stagedSize > stagingSize || vectorLength > vfs.MaxVectorLength || index > 0 && packedSize+alignedSize > w.sizer.getLimit() ||
 			w.offset+stagedSize+alignedSize+summarySize > w.store.options.FileSize {
 			return index
 		}
@@ -186,6 +186,7 @@ func (w *writer) writeBatch(requests []*putRequest) error {
 		}
 	}
 	encodeHeader(w.staging, w.file.id, w.offset, &header{entries: w.entries})
+	start := time.Now()
 	err := w.file.WriteVectorAt(w.vector, int64(w.offset))
 	if err == nil {
 		err = w.file.Sync()
@@ -194,6 +195,7 @@ func (w *writer) writeBatch(requests []*putRequest) error {
 		return fmt.Errorf("write file %s at offset %d: %w", w.file.id, w.offset, err)
 	}
 	w.offset += size
+	w.sizer.addBatch(size, time.Since(start))
 
 	s := w.store
 	s.mutex.Lock()

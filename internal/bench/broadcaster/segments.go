@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -53,6 +54,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 		// A transport with its own dialer uses HTTP/1.1.
 		HTTPClient: &http.Client{Transport: &http.Transport{
 			DialContext: network.DialContext, TLSClientConfig: options.TLSConfig.Clone(), DisableCompression: true, MaxIdleConns: 1,
+			ExpectContinueTimeout: time.Second,
 		}},
 	})
 	return s, err

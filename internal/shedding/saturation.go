@@ -1,0 +1,58 @@
+package shedding
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// saturationHalfLife is the time in which a saturated cluster halves its admitted work. Results
+	// follow their jobs by seconds, so a faster decrease would only overshoot further.
+	saturationHalfLife = 2 * time.Second
+	// After saturationHold without saturation the limit rises: slowly at first, because the capacity
+	// is probably near, and by the whole demand within saturationRecovery.
+	saturationHold     = 8 * time.Second
+	saturationRecovery = 24 * time.Second
+)
+
+// saturationLimit bounds the admitted work when the servers' disks, links or cores cannot carry the
+// bytes of all renditions. Their capacity is unknown, so it is probed as by a congestion window.
+type saturationLimit struct {
+	isActive    bool
+	share       float64 // Of the demand, at saturatedAt.
+	saturatedAt time.Duration
+	limit       float64 // Work per second.
+}
+
+// update moves the limit. One slow server is avoided by the
+// writes of the others, so the cluster is saturated only if half of its servers are.
+func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverState, total totals) {
+	saturatedCount := 0
+	for _, server := range servers {
+		if server.IsSaturated {
+			saturatedCount++
+		}
+	}
+	if saturatedCount > 0 && 2*saturatedCount >= len(servers) {
+		if !l.isActive || now > l.saturatedAt+saturationHold {
+			l.share = total.admitted / max(total.demand, math.SmallestNonzeroFloat64) / math.Sqrt2
+		}
+		l.share *= math.Exp2(-elapsed.Seconds() / saturationHalfLife.Seconds())
+		l.isActive, l.saturatedAt = true, now
+	}
+	share := l.share + math.Pow(max(0, now-l.saturatedAt-saturationHold).Seconds()/saturationRecovery.Seconds(), 2)
+	l.isActive = l.isActive && share < 1
+	l.limit = share * total.demand
+}
+
+// limitBudget lowers a budget to the limit. It sheds also if no job waits for a worker.
+func (l *saturationLimit) limitBudget(budget budgetRange) budgetRange {
+	if !l.isActive {
+		return budget
+	}
+	return budgetRange{
+		restoreBelow: min(budget.restoreBelow, l.limit*(1-unstableDeadband)),
+		target:       min(budget.target, l.limit),
+		shedAbove:    min(budget.shedAbove, l.limit*(1+unstableDeadband)),
+	}
+}

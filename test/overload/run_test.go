@@ -1,0 +1,213 @@
+package overload
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/pocket-arena/sparecast/internal/bench"
+	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/history"
+	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scenario"
+	"github.com/pocket-arena/sparecast/internal/testenv"
+)
+
+// At payloadScale, the channels move about 830 Mbit/s, and each of three servers writes 15 MB/s.
+// With only the lowest rendition, they need about half of both.
+const (
+	channelCount   = 60
+	payloadScale   = 0.25
+	scenarioFormat = `
+duration: %v
+load: 0.6
+channels: [{name: streams, count: %d}]
+workers: [{name: runners, count: 120, speed: [0.6, 1.4]}]
+%s`
+)
+
+// runOptions describe a run on three servers.
+type runOptions struct {
+	duration       time.Duration
+	scenarioSuffix string
+	configure      func(*config.Config)
+}
+
+// loadRun is a local cluster under the load of the bench tool.
+type loadRun struct {
+	*localcluster.Cluster
+	t                *testing.T
+	historyDirectory string
+	startTime        time.Time
+	done             chan struct{} // Closed once result or err is set.
+	result           *bench.Result
+	err              error
+}
+
+// startRun returns at time 0 of the load.
+func startRun(t *testing.T, options runOptions) *loadRun {
+	binary, err := os.Executable()
+	require.NoError(t, err)
+	r := &loadRun{t: t, historyDirectory: t.TempDir(), done: make(chan struct{})}
+	r.Cluster, err = localcluster.Start(t.Context(), localcluster.Options{
+		Binary: binary, Directory: t.TempDir(),
+		ConfigureServer: func(_ int, configuration *config.Config) {
+			configuration.Retention = options.duration + 2*time.Minute // For requireSavedSources.
+			if configuration.Storage.MemoryLimit = 256 << 20; options.configure != nil {
+				options.configure(configuration)
+			}
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(r.close)
+
+	text := fmt.Appendf(nil, scenarioFormat, options.duration, channelCount, options.scenarioSuffix)
+	parsed, err := scenario.Parse(text)
+	require.NoError(t, err)
+	plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Ladder: media.NewDefaultLadder()})
+	require.NoError(t, err)
+	started := make(chan struct{})
+	go func() {
+		defer close(r.done)
+		r.result, r.err = bench.Run(t.Context(), bench.Options{
+			Load:    bench.Load{ScenarioName: t.Name(), ScenarioText: text, Plan: plan, PayloadScale: payloadScale, ViewerSample: new(1.0), AllowsRefusals: true},
+			Cluster: bench.NewLocalCluster(r.Cluster), Output: io.Discard,
+			PartCommand: []string{
+				binary, "bench", "part", "--server", strings.Join(r.GetURLs(), ","), "--history-dir", r.historyDirectory,
+				"--join-token-file", r.JoinTokenFile, "--admin-token-file", r.GetServers()[0].Config.Secrets.AdminTokenFile,
+			},
+			RunFaults: func(context.Context, func(history.ServerFault) error) error {
+				r.startTime = time.Now()
+				close(started)
+				return nil
+			},
+		})
+	}()
+	t.Cleanup(func() { <-r.done })
+	select {
+	case <-started:
+	case <-r.done:
+		require.NoError(t, r.err)
+	}
+	return r
+}
+
+func (r *loadRun) close() {
+	r.Close()
+	for _, server := range r.GetServers() {
+		if log, err := os.ReadFile(server.LogPath); err == nil && r.t.Failed() {
+			r.t.Logf("log of %s:\n%s", server.Name, log[max(0, len(log)-5000):])
+		}
+	}
+}
+
+func (r *loadRun) sleepUntil(second int) {
+	time.Sleep(time.Until(r.startTime.Add(time.Duration(second) * time.Second)))
+}
+
+// finish waits for the end of the load, logs its course, and lifts the limit of the network.
+func (r *loadRun) finish() {
+	<-r.done
+	require.NoError(r.t, r.err)
+	limitNetwork(r.t, 20_000)
+	const step = 8
+	for second := 0; second+step <= len(r.result.Timeline); second += step {
+		fmt.Fprintf(r.t.Output(), "%3d s: %+v\n", second, r.summarize(second, second+step))
+	}
+	require.NoError(r.t, r.result.WriteSummary(r.t.Output()))
+	r.t.Logf("violations: %v", r.result.ViolationCounts)
+}
+
+// period summarizes the segments that were saved in some seconds of a run.
+type period struct {
+	sourceCount, sourcePublishMsMax int64
+	// These are by ladder index.
+	published, shed, missed [4]int64
+}
+
+func (r *loadRun) summarize(fromSecond, toSecond int) (p period) {
+	for _, row := range r.result.Timeline[fromSecond:toSecond] {
+		p.sourceCount += row.SourceSegmentCount
+		p.sourcePublishMsMax = max(p.sourcePublishMsMax, row.SourcePublishMsMax)
+		for index, name := range r.result.RenditionNames {
+			p.published[index] += row.Renditions[name].Published
+			p.shed[index] += row.Renditions[name].Shed
+			p.missed[index] += row.Renditions[name].Missed
+		}
+	}
+	return p
+}
+
+// sourceLog is a history.Recorder of what was acknowledged and what was listed.
+type sourceLog struct {
+	acknowledgedHashes map[sourceKey]uint64
+	listedPaths        map[sourceKey]string
+}
+
+type sourceKey struct {
+	channel  string
+	sequence int64
+}
+
+func (l *sourceLog) Record(event history.Event) {
+	if upload, isUpload := event.(history.Upload); isUpload && upload.IsAcknowledged() {
+		l.acknowledgedHashes[sourceKey{upload.Channel, upload.Sequence}] = upload.Hash
+	}
+	if response, _ := event.(history.PlaylistResponse); response.Rendition == history.SourceName && response.Status == http.StatusOK {
+		key := sourceKey{channel: response.Channel}
+		for line := range strings.FieldsSeq(string(response.Body)) {
+			if _, _ = fmt.Sscanf(line, "#EXT-X-MEDIA-SEQUENCE:%d", &key.sequence); line[0] != '#' {
+				l.listedPaths[key] = path.Join("/hls", key.channel, history.SourceName, line)
+				key.sequence++
+			}
+		}
+	}
+}
+
+// requireSavedSources checks, after the limits have ended, that every acknowledged segment was seen
+// in a playlist and still has its bytes. It does not depend on the checker.
+func (r *loadRun) requireSavedSources() {
+	file, err := os.Open(filepath.Join(r.historyDirectory, "part-0.history"))
+	require.NoError(r.t, err)
+	defer file.Close()
+	log := sourceLog{map[sourceKey]uint64{}, map[sourceKey]string{}}
+	require.NoError(r.t, history.Replay(file, &log))
+	var unlisted, unreadable []sourceKey
+	for key, expectedHash := range log.acknowledgedHashes {
+		if objectPath, isListed := log.listedPaths[key]; !isListed {
+			unlisted = append(unlisted, key)
+		} else if status, body := r.fetchPath(objectPath); status != http.StatusOK || xxh3.Hash(body) != expectedHash {
+			unreadable = append(unreadable, key)
+		}
+	}
+	r.t.Logf("of %d acknowledged sources, %d were never seen and %d are unreadable", len(log.acknowledgedHashes), len(unlisted), len(unreadable))
+	assert.NotEmpty(r.t, log.acknowledgedHashes)
+	assert.Empty(r.t, unlisted)
+	assert.Empty(r.t, unreadable)
+}
+
+// fetchPath repeats a request that is answered with 503.
+func (r *loadRun) fetchPath(path string) (status int, body []byte) {
+	testenv.WaitUntil(r.t, time.Minute, path+" is available", func() bool {
+		response, err := r.HTTPClient.Get(r.GetURLs()[0] + path)
+		require.NoError(r.t, err)
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
+		require.NoError(r.t, err)
+		status = response.StatusCode
+		return status != http.StatusServiceUnavailable
+	})
+	return status, body
+}
