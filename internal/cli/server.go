@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -13,10 +11,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/server"
 	"github.com/pocket-arena/sparecast/internal/wakeup"
 )
-
-// serverGCPercent makes garbage collections rare, because each delays every request in progress
-// (journal/latency-tail.md). limits.memory still bounds the heap.
-const serverGCPercent = 400
 
 func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -30,9 +24,6 @@ func newServerCommand() *cobra.Command {
 		configuration, err := loadConfig()
 		if err != nil {
 			return err
-		}
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(serverGCPercent)
 		}
 		go wakeup.ScaleProcessors(command.Context())
 		return server.Run(command.Context(), configuration, configuration.Log.NewLogger(command.ErrOrStderr()))
