@@ -239,8 +239,10 @@ paths:
       - name: playlist
         in: path
         required: true
-        description: Both list a fallback for each gap. Only `index.m3u8` marks it with `EXT-X-GAP`.
-        schema: {type: string, enum: [index.m3u8, filled.m3u8]}
+        description: >-
+          All list a fallback for each gap. Only `index.m3u8` marks it with `EXT-X-GAP`. The last two are for Chromium's
+          native player: `aligned.m3u8` ends at the same entry in every rendition, and `start.m3u8` one entry earlier. They ignore `_HLS_msn`.
+        schema: {type: string, enum: [index.m3u8, filled.m3u8, aligned.m3u8, start.m3u8]}
     get:
       operationId: getMediaPlaylist
       tags: [playback]
@@ -250,7 +252,7 @@ paths:
         - {name: _HLS_msn, in: query, description: Blocks until this sequence number is listed., schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
-        "307": {description: "Only for a reload by Chromium's native player: the same path with `_HLS_msn=0`."}
+        "307": {description: "Only for a reload by Chromium's native player: `aligned.m3u8`."}
         default: {$ref: "#/components/responses/Error"}
   /hls/{channel}/segments/{segment}:
     parameters:

@@ -31,12 +31,50 @@ stalled on that for 0.3 s. The URI names the preroll, so the window no longer st
 "Segment queue never had any data". With only the `autoplay` attribute, the player can use up the live playlist before it starts. It failed in 22 of 120 joins on
 overloaded cores, and in 0 of 40 with an immediate `play()` at half the join rate. The pages call `play()`.
 
-That did not end it: 3 of 60 joins failed in three later runs of the whole matrix. Chromium's source shows the cause. It queues exactly three segments, counts its start as
-a pause, and on resuming with an empty queue demands a new segment at once. No tag changes that. Adding 100 ms of latency to that player proved nothing (0 of 108
-failures with it and without), and made its start-up skip longer, so it was not kept. The test stays strict, and so fails now and then.
+That did not end it: 3 of 60 joins failed in three later runs of the whole matrix. Adding 100 ms of latency proved nothing (0 of 108 failures with it and without).
+
+**The condition**, from the source of Chromium 156.0.8078.159 (`hls_rendition_impl.cc`, `segment_stream.cc`). The player queues the last three entries and fetches
+while it has less than 10 s, so all three. Its rate is 0 until the first frame is decoded, which counts as a pause. At the first check with rate 1, it seeks ahead
+by the pause if that is shorter than the queue's length times the target duration. Otherwise it discards about two segments, reloads, and fails without a new entry.
+So the decoder's start races with the second download. `native.test.js` calls `play()` 0.2 s late, which always loses the race.
+
+| Option | Result |
+| --- | --- |
+| `EXT-X-START`, `HOLD-BACK`, the window's length, the variants' order, the timestamps' origin | Not run: the player reads none of them for this. It sorts variants, and appends in sequence mode. |
+| A larger target duration; `EXT-X-PROGRAM-DATE-TIME` | Not run: the first is multiplied by an empty queue, and the resume clears the second. |
+| Segments above 5 s | Would leave one entry queued, but segments have 4 s. |
+| Hold the reload until there is a new entry | By itself, the first frame would stand for up to 4 s, and then 8 s would be skipped. |
+| Answer a media playlist's URL with a multivariant playlist | Stateless, but fatal for any other multivariant playlist that refers to that URL. |
+| Withhold two entries unless the request has `If-None-Match`, and hold an unchanged reload | No failure at the start, but playlists went backward. The player sends `Range`, and Chromium's cache deletes an entry whose range revalidation gets new content. So only every second reload had a validator. |
+| Withhold two entries, and redirect a conditional request | A redirect leaves the cache entry. No failure at the start (0 of 30 against 30 of 30), but 6 of 12 such viewers in the matrix failed 11 to 28 s later; see below. |
+| **A start variant with `BANDWIDTH=1`** | A switch refills the queue without the limit of three. 0 of 30 failures on `master.m3u8`, against 29 of 30. |
+| **Hold the first load until four entries exist** | With a wait for only three, 11 of 30 joins in a broadcast's first 12 s failed; with four, none; with no rule, 26. |
+| **Withhold one entry of aligned playlists, with the redirect** | 0 of 100 failures, half of them late starts. |
+
+Two withheld entries were a mistake that a test of 8 s did not show. A reload that finds the queue empty keeps only the last three new entries, and the hole is fatal when
+playback reaches it. The player sleeps until 5 s of buffer are left, so it must stay less than 21 s behind the earliest time at which an entry can be listed. One withheld entry
+puts it 16 to 20 s behind the playlist as it was at the join. A rendition that is late then and prompt later would use up the rest, so the aligned playlists never list the
+source's newest segment. They also end together, which by the source prevents another hole: the player never queues a sequence number twice, even if a switch has dropped it.
+`Accept-Encoding` identifies the player rather than `Sec-Fetch-Dest`: it is also sent without TLS, and a cache that replaces it merely turns the rules off.
+
+A pause in mid-stream has the same defect, and its reload cannot be told from a periodic one. With two withheld entries and a pause of 0.5 s just at a reload,
+23 of 30 viewers of a media playlist failed, and 0 of 30 of `master.m3u8`.
+
+## A restart of `sparecast push`
+
+Numbered segments are stored unchanged, so the server cannot continue their timestamps. mpv went back by 19.6 s, which the test had allowed after a reconnect and
+no longer does. The publisher now asks for the end of the playlists before its first segment.
+
+## Open GOP stays refused
+
+Renditions could be made from recovery points, but the source is the last fallback. In a static playlist, two open-GOP segments (x264, a recovery point every 2 s)
+replaced two of a rendition. hls.js and video.js had a fatal decode error; Shaka and the native player skipped both. No preroll helps, because it has no IDR frame either.
 
 ## The edge and a paused origin
 
 nginx cannot tell a blocking reload from a paused origin. A long read timeout leaves viewers on the paused one for 12 s; marking origins down after a short one marks
 all of them. A blocking reload is idempotent, so the edge uses a 2 s timeout, marks nothing, and continues the wait on the next origin. That costs about
 one more origin request and connection per playlist and segment. With one origin paused, segments took at most 1.04 s and playlists 2.07 s.
+
+Two attempts per origin gave only 8 s while one was dead. A reconnect after that server's crash can take longer; hls.js then got a 504 and never returned to its variant.
+Each origin now has three attempts, and the total is limited to 12 s.

@@ -12,6 +12,8 @@ someone who had written none of them. Figures are from a 32 vCPU AMD EPYC VM wit
 | RTMP | FFmpeg's `rtmppkt.c`; an old `flv-mux.c` of OBS; Enhanced RTMP's ModEx as other implementations quote it. OBS 29.0.2 and FFmpeg 5.1 and 9.0.2 were run. | Adobe's text (from memory); NVENC |
 | HLS | Quotations of RFC 8216, 4.1 and 6.2.2, and of the second edition's blocking reload | The rest of both texts (from memory) |
 | MPEG-TS | FFmpeg's demuxer and decoder were run on all output. | ISO/IEC 13818-1 (from memory) |
+| RTMP, second reading | FFmpeg 5.1.9 `rtmppkt.c`; OBS 29.0.2 `flv-mux.c` and its librtmp's sender and command handler; Adobe's 5.3.1.2.4 and 5.3.1.3 as other implementations quote them | The rest of Adobe's text |
+| MPEG-TS, second reading | FFmpeg 5.1.9 `mpegts.c`; libdvbpsi 1.3.3 `dvbpsi.c`; the start of Chromium 156's ADTS frame search | The standard's text; TSDuck |
 
 ## Mismatches that were fixed
 
@@ -29,6 +31,13 @@ someone who had written none of them. Figures are from a 32 vCPU AMD EPYC VM wit
 | A FourCC follows an enhanced header. | ModEx fields may come first. | Skip them. | `TestLegacyAndEnhancedTagsGiveTheSameFrames` |
 | `onStatus` alone starts a publisher. | The documented flow has Stream Begin first. | Send it. | `TestStartSendsStreamBegin` |
 | Every PAT and PMT is intact and current. | Tables repeat, and may announce a future version. | Skip such a table. | `TestDamagedAndFutureTablesAreIgnored` |
+| A packet is sent once. | It may be repeated with the same counter. Its payload was appended twice, which damaged the frame. | Drop it if the payload is equal too. | `TestDuplicatePacketsAreDropped` |
+| A packet holds at most one section, from `pointer_field` on. | Sections may be packed, and one may end before that offset. A PAT may have several. Such a PMT was never found. | Read them all. | `TestSectionsMaySharePackets` |
+| A PES header fits in one packet. | It may be split anywhere. The stream was disconnected. | Reassemble it. | `TestPESHeaderMaySpanPackets` |
+| The first audio PES packet starts with an ADTS frame. | Frames need not be aligned. Audio was dropped until a packet happened to be. | Search for two consecutive headers. | `TestAudioStartsInsideAFrame` |
+| A private stream names its codec in a registration descriptor. | DVB has its own tags for AC-3, E-AC-3 and DTS. Such a stream played without sound. | Refuse it by name. | `TestDVBAudioIsRefusedWithItsName` |
+| Format 3 repeats the previous extended timestamp. | FFmpeg starts a new message with it whenever both deltas are extended. The field was read as payload. | Compare only in later chunks, where librtmp omits it. | `TestFormat3MayCarryANewExtendedDelta` |
+| A message's later chunks have format 3. | That is only recommended, and FFmpeg accepts the others. | Accept a header with the same length and type. | `TestLaterChunksMayRepeatTheHeader` |
 | Numbered publishers send keyframes. | A job could get up to 127 preroll segments. | 400 after 16 s. | `TestChainOfDependentSegmentsIsBounded` |
 | 32 closed broadcast names suffice. | A reconnect loop uses them up in seconds. | 1,024 until the channel is offline. | `TestReplacedBroadcastStaysClosedThroughAReconnectLoop` |
 | The tests run with any FFmpeg from 5.1 on. | 9.0 has no `-vsync` and verifies TLS. The product's arguments work. | Test options. | The ingest tests, without SRT in that build. |
@@ -70,6 +79,7 @@ acknowledgements. A learner's local read goes through ReadIndex, so it is linear
 - An RTMP publisher stays connected and loses none of 900 frames when the owner or the second holder is killed or paused.
 - Every generated input case now also goes through the playlist's jobs and the FFmpeg encoder, and decodes alone and alternating with the source.
 - HEVC and AV1 from FFmpeg 9 over Enhanced RTMP are refused by name.
+- OBS waits only for the answers to `connect`, `createStream` and `publish`, and treats `NetStream.Publish.Rejected` as an error.
 - Version 3 covers the tags in use. Blocking reload has the limits of two segments and three target durations, and ends with the playlist.
 
 ## Remaining deviations
@@ -82,6 +92,6 @@ acknowledgements. A learner's local read goes through ReadIndex, so it is linear
 - An SRT stream ID without `m=` publishes; the convention's default is to play. Passphrases are refused: SRT never
   encrypts the stream ID, and the key cannot be the passphrase because only its hash is stored.
 - gosrt does not repeat a lost handshake response, so that caller must connect again.
-- Duplicate transport packets are not removed, a PES header must fit in one packet, and each picture needs its own PTS.
-- An RTMP chunk of format 3 whose extended timestamp differs from the previous one is read as lacking the field.
+- Each picture needs its own PTS, although one in 0.7 s is allowed. The PCR is written with each video frame, so below 10 fps less often than each 0.1 s.
+- librtmp uses format 3 for a new message with the previous one's timestamp, size and type. It is read as the specification says, with the previous delta.
 - A name that is 1,024 broadcasts old, or 32 once the channel was offline, can start a new broadcast with index 0.

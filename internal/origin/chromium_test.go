@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -19,10 +20,11 @@ import (
 	"github.com/pocket-arena/sparecast/internal/shard"
 )
 
-// liveLog serves the playlists of a real log. A wait saves the segments that it asks for.
+// liveLog serves a real log's source playlist for every rendition. A wait saves the segments that it asks for.
 type liveLog struct {
 	*playlist.Channel
-	t *testing.T
+	t              *testing.T
+	lagByRendition map[int]int // Entries that a rendition lacks.
 }
 
 func (l liveLog) applyRecords(records []playlist.Record, err error) {
@@ -46,11 +48,16 @@ func (l liveLog) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, err
 	if query.Rendition == shard.Multivariant {
 		return l.RenderMultivariant(query.View), nil
 	}
-	return l.RenderMedia(query.Rendition, query.View), nil
+	text := l.RenderMedia(playlist.SourceIndex, query.View)
+	if lag := l.lagByRendition[query.Rendition]; lag > 0 {
+		parts := bytes.SplitAfter(text, []byte(".ts\n"))
+		text = bytes.Join(parts[:len(parts)-1-lag], nil)
+	}
+	return text, nil
 }
 
 func (l liveLog) WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error) {
-	if !l.GetPosition(query.Rendition).IsEnded {
+	if !l.GetPosition(playlist.SourceIndex).IsEnded {
 		l.saveSegmentsUntil(minSequence + 1)
 	}
 	return l.ReadPlaylist(ctx, query)
@@ -58,7 +65,7 @@ func (l liveLog) WaitForPlaylist(ctx context.Context, query shard.Query, minSequ
 
 // startLiveOrigin returns a function that sends a request as Chromium's native player.
 func startLiveOrigin(t *testing.T, segmentCount int64) (liveLog, func(path, eTag string) *httptest.ResponseRecorder) {
-	log := liveLog{playlist.NewChannel(&playlist.Settings{Ladder: media.NewDefaultLadder()}, channel.ID(1)), t}
+	log := liveLog{playlist.NewChannel(&playlist.Settings{Ladder: media.NewDefaultLadder()}, channel.ID(1)), t, map[int]int{}}
 	log.saveSegmentsUntil(segmentCount)
 	b := &backend{view: cluster.View{HasQuorum: true}}
 	o, err := New(Options{
@@ -77,39 +84,51 @@ func startLiveOrigin(t *testing.T, segmentCount int64) (liveLog, func(path, eTag
 	}
 }
 
-func TestChromiumsFirstReloadHasNewEntries(t *testing.T) {
-	for segmentCount, expectedCount := range map[int64]int{1: 1, 2: 1, 3: 1, 4: 1, 5: 3, 8: 6} {
+func TestChromiumsFirstReloadHasOneNewEntry(t *testing.T) {
+	for segmentCount, expectedCount := range map[int64]int{1: 3, 3: 3, 4: 3, 5: 3, 8: 6} {
 		t.Run(fmt.Sprint(segmentCount), func(t *testing.T) {
 			log, get := startLiveOrigin(t, segmentCount)
 			first := get("source/filled.m3u8", "")
 			complete := string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))
-			withheld, isPrefix := strings.CutPrefix(complete, first.Body.String())
-			require.True(t, isPrefix && strings.HasSuffix(first.Body.String(), ".ts\n"), first.Body.String())
-			require.Equal(t, expectedCount, strings.Count(first.Body.String(), "#EXTINF"))
-			require.GreaterOrEqual(t, strings.Count(withheld, "#EXTINF"), withheldEntryCount)
-			require.Greater(t, strings.Count(complete, "#EXTINF"), queuedEntryCount)
+			requirePrefix(t, complete, expectedCount, first)
 			require.Equal(t, "private, no-cache", first.Header().Get("Cache-Control"))
 
 			reload := get("source/filled.m3u8", first.Header().Get("ETag"))
 			require.Equal(t, http.StatusTemporaryRedirect, reload.Code)
-			require.Equal(t, complete, get("source/"+reload.Header().Get("Location"), "").Body.String())
+			requirePrefix(t, complete, expectedCount+1, get("source/"+reload.Header().Get("Location"), ""))
 		})
 	}
 }
 
+func requirePrefix(t *testing.T, complete string, expectedCount int, response *httptest.ResponseRecorder) {
+	require.Equal(t, strings.Join(strings.SplitAfter(complete, ".ts\n")[:expectedCount], ""), response.Body.String())
+}
+
+func TestAlignedPlaylistsEndWithTheSlowestRendition(t *testing.T) {
+	log, get := startLiveOrigin(t, 7)
+	log.lagByRendition[1], log.lagByRendition[2] = 2, 1
+	complete := string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))
+	for _, name := range []string{"source", "160p30", "360p30", "480p30"} {
+		requirePrefix(t, complete, 5, get(name+"/aligned.m3u8", ""))
+		requirePrefix(t, complete, 4, get(name+"/start.m3u8", ""))
+	}
+	log.applyRecords(log.ProposeClose("b"))
+	requirePrefix(t, complete, 5, get("source/aligned.m3u8", ""))
+}
+
 func TestChromiumGetsEndedAndGapPlaylistsUnchanged(t *testing.T) {
-	log, get := startLiveOrigin(t, 6)
+	log, get := startLiveOrigin(t, 2)
 	require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewGaps), get("source/index.m3u8", "").Body.Bytes())
 	require.Equal(t, log.RenderMultivariant(playlist.ViewGaps), get("master-gaps.m3u8", "").Body.Bytes())
 	log.applyRecords(log.ProposeClose("b"))
-	require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled), get("source/filled.m3u8", "").Body.Bytes())
+	for _, name := range []string{"filled", "aligned", "start"} {
+		require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled), get("source/"+name+".m3u8", "").Body.Bytes())
+	}
 }
 
 func TestChromiumStartsOnAVariantThatItLeaves(t *testing.T) {
 	_, get := startLiveOrigin(t, 6)
-	text := get("master.m3u8", "").Body.String()
-	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/filled\.m3u8\?_HLS_msn=0\n){3}`+
-		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/filled\.m3u8\?_HLS_msn=0\n`+
-		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/filled\.m3u8\?join=\w+\n$`, text)
-	require.NotEqual(t, text, get("master.m3u8", "").Body.String(), "a returning viewer's cache has the start variant's URI")
+	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/aligned\.m3u8\n){3}`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/aligned\.m3u8\n`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/start\.m3u8\n$`, get("master.m3u8", "").Body.String())
 }

@@ -16,7 +16,6 @@ var (
 	playlistType = []string{"application/vnd.apple.mpegurl"}
 	// playlistVary keeps the playlists for Chromium's native player apart in a shared cache.
 	playlistVary = []string{"Accept-Encoding"}
-	entryTag     = []byte("#EXTINF")
 )
 
 func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
@@ -46,10 +45,15 @@ func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target chann
 	if err != nil {
 		return err
 	}
-	if minSequence < 0 && isForChromium(r, query.View) {
-		return o.serveChromiumStart(w, r, query)
+	var text []byte
+	switch name := r.PathValue("playlist"); {
+	case name == alignedFileName || name == startFileName:
+		text, err = o.readAligned(r, query, name == startFileName)
+	case minSequence < 0 && isForChromium(r, query.View):
+		return o.serveChromiumMedia(w, r, query)
+	default:
+		text, err = o.readMedia(r, query, minSequence)
 	}
-	text, err := o.readMedia(r, query, minSequence)
 	if err == nil {
 		o.writePlaylist(w, text, shortLivedRule)
 	}
@@ -61,7 +65,7 @@ func (o *Origin) readMedia(r *http.Request, query shard.Query, minSequence int64
 	if minSequence < 0 {
 		text, err := o.options.Playlists.ReadPlaylist(r.Context(), query)
 		// Several players give up on an empty playlist, so viewers wait for a rendition's first entry.
-		if err != nil || query.View == playlist.ViewGaps || bytes.Contains(text, entryTag) {
+		if err != nil || query.View == playlist.ViewGaps || bytes.Contains(text, []byte("#EXTINF")) {
 			return text, err
 		}
 	}
@@ -82,7 +86,7 @@ func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error)
 	switch name := r.PathValue("playlist"); name {
 	case playlist.ViewGaps.GetFileName():
 		query.View = playlist.ViewGaps
-	case playlist.ViewFilled.GetFileName():
+	case playlist.ViewFilled.GetFileName(), alignedFileName, startFileName:
 		query.View = playlist.ViewFilled
 	default:
 		return query, fmt.Errorf("%w: playlist %.64q, expected index.m3u8 or filled.m3u8", errNotFound, name)

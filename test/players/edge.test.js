@@ -55,6 +55,14 @@ test('edge', {concurrency: true}, (t) => Promise.all([
     assert.deepEqual(await runConcurrently(5, () => getText(`${playlistPath}?_HLS_msn=8`)), Array(5).fill('8'));
   }),
 
+  t.test('holds a blocking reload through a reconnect while an origin is dead', async (t) => {
+    let appended;
+    const {origins, getText} = await startMockEdge(t, () => appended.then(() => '8'));
+    origins[1].close();
+    appended = sleepSeconds(11);
+    assert.equal(await getText(`${playlistPath}?_HLS_msn=8`), '8');
+  }),
+
   t.test('passes over paused, unavailable and dead origins', async (t) => {
     const behaviors = [neverRespond, () => ({status: 503}), () => 'ok'];
     const {origins, requests, getText} = await startMockEdge(t, (_, originIndex) => behaviors[originIndex]());

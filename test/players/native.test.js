@@ -1,4 +1,4 @@
-// Chromium's native player starts after it has filled its buffer, at each phase of the
+// Chromium's native player starts before and after it has filled its buffer, at each phase of the
 // segment clock. JOIN_COUNT sets the number of viewers for each URL.
 import assert from 'node:assert/strict';
 import {writeFileSync} from 'node:fs';
@@ -12,21 +12,21 @@ import {measurePlayback} from './harness/measure.js';
 import {sleepSeconds, waitUntil} from './harness/processes.js';
 import {createCaseDirectory, prepareSource} from './harness/source.js';
 
-const joinCount = Number(process.env.JOIN_COUNT ?? 5);
-/** Five joins cover one segment duration evenly. */
+const joinCount = Number(process.env.JOIN_COUNT ?? 10);
+/** Five joins of each kind cover one segment duration evenly. */
 const joinIntervalSeconds = 0.8;
 const maxInterruptionSeconds = 0.5;
-/** Includes the first periodic reload. */
-const playSeconds = 8;
+/** The player notices a segment that its first periodic reload has lost only after 12 s. */
+const playSeconds = 14;
 const highest = ladder.at(-1);
 const playlists = ['master.m3u8', `${highest.name}/filled.m3u8`];
 
-/** Returns the measurements of viewers who start late, once each has failed or has played for playSeconds. */
-function joinViewers(browser, url, count, logPrefix) {
-  return Promise.all(Array.from({length: count}, async (_, index) => {
+/** Returns the measurements of viewers, of whom every second one starts late, once each has failed or has played for playSeconds. */
+function joinViewers(browser, url, logPrefix) {
+  return Promise.all(Array.from({length: joinCount}, async (_, index) => {
     await sleepSeconds(index * joinIntervalSeconds);
-    const player = await startBrowserPlayer(browser, 'native', {url, logPath: `${logPrefix}-${index}.log`, startsLate: true});
-    return waitUntil(`viewer ${index} has played for ${playSeconds} s`, 45, async () => {
+    const player = await startBrowserPlayer(browser, 'native', {url, logPath: `${logPrefix}-${index}.log`, startsLate: index % 2 === 0});
+    return waitUntil(`viewer ${index} has played for ${playSeconds} s`, 50, async () => {
       const result = measurePlayback(await player.readRecording());
       return (result.errors.length > 0 || result.playedSeconds >= playSeconds) && result;
     }, 0.5).finally(player.stop);
@@ -51,7 +51,7 @@ test("Chromium's native player", async (t) => {
   await t.test('does not fail in the first seconds of a broadcast', async () => {
     await waitUntil('a segment is saved', 30, () => cluster.sourceSequences.size > 0);
     const results = await Promise.all(playlists.map((playlist, index) =>
-      joinViewers(browser, `${cluster.getChannelURL()}/${playlist}`, joinCount, join(directory, `early-${index}`))));
+      joinViewers(browser, `${cluster.getChannelURL()}/${playlist}`, join(directory, `early-${index}`))));
     assert.deepEqual(results.flat().flatMap(({errors}) => errors), []);
   });
 
@@ -59,7 +59,7 @@ test("Chromium's native player", async (t) => {
   for (const [route, baseURL] of [['origin', undefined], ['edge', edge.url]]) {
     for (const [index, playlist] of playlists.entries()) {
       await t.test(`plays ${playlist} from the ${route}`, async () => {
-        const results = await joinViewers(browser, `${cluster.getChannelURL(baseURL)}/${playlist}`, joinCount, join(directory, `${route}-${index}`));
+        const results = await joinViewers(browser, `${cluster.getChannelURL(baseURL)}/${playlist}`, join(directory, `${route}-${index}`));
         const hasFailed = ({errors, stallSeconds, skippedSeconds}) => errors.length > 0 || stallSeconds + skippedSeconds >= maxInterruptionSeconds;
         assert.deepEqual(results.filter(hasFailed), []);
       });
