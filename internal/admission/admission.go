@@ -25,10 +25,11 @@ const (
 	// priorityRange is the largest share by which a priority raises or lowers the limit.
 	priorityRange = 0.25
 	// A server is congested, saturated and overloaded once its WriteLatency has been above these shares for
-	// so many samples in a row. A burst, or the failure of one holder, has passed by then.
+	// so many samples in a row. The failure of one holder has passed by then. The last two also outlast
+	// the burst of channels whose segments are aligned, on a server that has room for them.
 	congestedLatency, congestionLength = 0.1, 3
-	saturatedLatency, saturationLength = 0.25, 4
-	overloadedLatency, overloadLength  = 0.5, 3
+	saturatedLatency, saturationLength = 0.25, 10
+	overloadedLatency, overloadLength  = 0.5, 8
 )
 
 // Options configure a Controller.

@@ -27,7 +27,7 @@ const (
 func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: startingWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
-		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.config.Limits.Connections,
+		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		GetArrivalRevision: s.getArrivalRevision, IsCongested: s.admission.IsCongested, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err

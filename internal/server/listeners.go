@@ -65,7 +65,7 @@ func (s *server) openListener(name, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, nil
 	}
-	limit := s.config.Limits.Connections
+	limit := s.capacity.connections
 	if name == "viewer" {
 		limit = s.capacity.viewerConnections
 	}

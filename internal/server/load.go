@@ -34,6 +34,8 @@ const (
 	defaultMemoryShare = 0.8
 	// heapPerViewerRequest lets waiting requests of about 32 KiB each fill a quarter of the heap.
 	heapPerViewerRequest = 4 * 32 << 10
+	// heapPerConnection does the same for half of the heap, also if the requests stall in their headers.
+	heapPerConnection = heapPerViewerRequest / 2
 	// minStorageTime is how long an object stays because it is listed or was listed recently.
 	minStorageTime  = 90 * time.Second
 	maxWriteLatency = time.Second
@@ -41,10 +43,11 @@ const (
 
 // capacity is what the machine and the configuration allow this server.
 type capacity struct {
-	machine           *host.Host
-	heapBytes         int64
-	diskBytes         atomic.Int64 // Follows the filesystem's other users.
-	viewerConnections int
+	machine   *host.Host
+	heapBytes int64
+	diskBytes atomic.Int64 // Follows the filesystem's other users.
+	// connections bounds each listener, and viewerConnections the viewers on all of them.
+	connections, viewerConnections int
 }
 
 func (s *server) buildAdmission() (err error) {
@@ -63,7 +66,8 @@ func (s *server) buildAdmission() (err error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
 		return fmt.Errorf("read the descriptor limit: %w", err)
 	}
-	c.viewerConnections = max(1, int(min(descriptors.Cur/3, uint64(limits.Connections/2), uint64(c.heapBytes/heapPerViewerRequest))))
+	c.connections = min(limits.Connections, int(c.heapBytes/heapPerConnection))
+	c.viewerConnections = max(1, int(min(descriptors.Cur/3, uint64(c.connections/2))))
 	s.pacer = admission.NewPacer(c.machine.GetCores())
 	s.admission, err = admission.NewController(admission.Options{
 		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,

@@ -75,6 +75,18 @@ func TestSaturatedDisksShedRenditions(t *testing.T) {
 	})
 }
 
+// All channels upload at once, and so fill a link of twice their need for part of every segment.
+func TestBurstsThatFitShedNothing(t *testing.T) {
+	runIsolated(t, func() {
+		limitNetwork(t, 1700)
+		r := startRun(t, runOptions{duration: 64 * time.Second, phase: "aligned"})
+		r.finish()
+		require.NoError(t, r.result.Err())
+		total := r.summarize(24, 64)
+		require.Equal(t, total.sourceCount, total.published[3])
+	})
+}
+
 // The viewers ask for ten times what the link carries, so some of their requests must fail.
 func TestViewersDoNotStarveIngestOfBandwidth(t *testing.T) {
 	runIsolated(t, func() {
@@ -127,10 +139,10 @@ func TestCollapseLosesNothingAndEnds(t *testing.T) {
 	}
 }
 
-// Slow disks keep uploads in memory, more broadcasts try to start, and every server gets more
-// blocking reloads than its heap could hold.
+// Slow disks keep uploads in memory, and more broadcasts try to start. One server also gets more
+// blocking reloads, and more requests that stall in their header, than its heap could hold.
 func TestMemoryStaysWithinItsLimit(t *testing.T) {
-	const memoryLimit, connectionsPerServer = 320 << 20, 6000
+	const memoryLimit, connectionCount = 320 << 20, 8000
 	runIsolated(t, func() {
 		r := startRun(t, runOptions{
 			duration: 64 * time.Second, scenarioSuffix: "events: [{at: 24s, action: add, target: streams, fraction: 2}]",
@@ -142,21 +154,17 @@ func TestMemoryStaysWithinItsLimit(t *testing.T) {
 		group := r.createControlGroup("blkio")
 		r.sleepUntil(16)
 		r.limitDisks(group, 11)
-		var connections []net.Conn
-		for _, server := range r.GetServers() {
-			for range connectionsPerServer {
-				connection, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
-				require.NoError(t, err)
-				defer connection.Close()
-				connections = append(connections, connection)
-			}
-		}
-		for second := 20; second < 56; second += 4 {
+		for second := 20; second < 56; second += 12 {
 			r.sleepUntil(second)
-			for index, connection := range connections {
-				// The server closes the connections above its limit.
-				_, _ = fmt.Fprintf(connection, "GET /hls/streams-%d/source/index.m3u8?_HLS_msn=%d HTTP/1.1\r\nHost: origin\r\nCookie: %s\r\n\r\n",
-					index%channelCount, second/4+1, strings.Repeat("x", 12<<10))
+			for _, headerEnd := range []string{"\r\n\r\n", ""} {
+				for index := range connectionCount {
+					connection, err := net.Dial("tcp", strings.TrimPrefix(r.GetURLs()[0], "http://"))
+					require.NoError(t, err)
+					time.AfterFunc(time.Until(r.startTime.Add(time.Duration(second+10)*time.Second)), func() { connection.Close() })
+					// The server closes the connections above its limits.
+					_, _ = fmt.Fprintf(connection, "GET /hls/streams-%d/source/index.m3u8?_HLS_msn=%d HTTP/1.1\r\nHost: origin\r\nCookie: %s%s",
+						index%channelCount, second/4+1, strings.Repeat("x", 12<<10), headerEnd)
+				}
 			}
 		}
 		r.finish()
@@ -165,6 +173,7 @@ func TestMemoryStaysWithinItsLimit(t *testing.T) {
 			t.Logf("%s: peak memory %d MiB", server.Name, peak>>20)
 			assert.Less(t, peak, int64(memoryLimit))
 		}
+		r.requireOnlyKinds()
 		require.Positive(t, r.result.OverloadRefusals)
 		r.requireSavedSources()
 	})

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -33,16 +34,16 @@ const (
 	scenarioFormat = `
 duration: %v
 load: 0.6
-channels: [{name: streams, count: %d}]
+channels: [{name: streams, count: %d, phase: %s}]
 workers: [{name: runners, count: 120, speed: [0.6, 1.4]}]
 %s`
 )
 
 // runOptions describe a run on three servers.
 type runOptions struct {
-	duration       time.Duration
-	scenarioSuffix string
-	configure      func(*config.Config)
+	duration              time.Duration
+	phase, scenarioSuffix string
+	configure             func(*config.Config)
 }
 
 // loadRun is a local cluster under the load of the bench tool.
@@ -73,7 +74,7 @@ func startRun(t *testing.T, options runOptions) *loadRun {
 	require.NoError(t, err)
 	t.Cleanup(r.close)
 
-	text := fmt.Appendf(nil, scenarioFormat, options.duration, channelCount, options.scenarioSuffix)
+	text := fmt.Appendf(nil, scenarioFormat, options.duration, channelCount, cmp.Or(options.phase, "uniform"), options.scenarioSuffix)
 	parsed, err := scenario.Parse(text)
 	require.NoError(t, err)
 	plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Ladder: media.NewDefaultLadder()})
