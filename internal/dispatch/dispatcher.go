@@ -129,12 +129,19 @@ func (d *Dispatcher) Admit(settings channel.Channel, info media.SegmentInfo, out
 	return d.tracker.Admit(monotonic.Now(), settings, info, outputs)
 }
 
-// RemoveChannel stops counting the demand of a channel whose broadcast has ended or whose shard has
-// moved. Otherwise that happens only after the channel has been silent for some segments.
+// RemoveChannel stops counting the demand of a channel whose broadcast has ended. Otherwise that
+// happens only after the channel has been silent for some segments.
 func (d *Dispatcher) RemoveChannel(id channel.ID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.tracker.RemoveChannel(id)
+}
+
+// ReleaseChannel counts the demand of a channel whose shard has moved only until its next segment is due.
+func (d *Dispatcher) ReleaseChannel(id channel.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.tracker.ReleaseChannel(id)
 }
 
 // AddJob queues a job, unless it is open already.

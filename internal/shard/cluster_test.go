@@ -164,3 +164,5 @@ func (c *testCluster) AddJob(newJob job.Job) {
 func (c *testCluster) CloseJob(job.ID) {}
 
 func (c *testCluster) RemoveChannel(channel.ID) {}
+
+func (c *testCluster) ReleaseChannel(channel.ID) {}

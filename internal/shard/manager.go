@@ -43,6 +43,8 @@ type Dispatcher interface {
 	CloseJob(id job.ID)
 	// RemoveChannel says that this server expects no more segments of the channel.
 	RemoveChannel(id channel.ID)
+	// ReleaseChannel says that another server will receive the channel's next segment.
+	ReleaseChannel(id channel.ID)
 }
 
 // Registry provides the channels' settings.
@@ -163,7 +165,7 @@ func (m *Manager) release(s *shard, reason string) {
 	s.isReleased = true
 	close(s.released)
 	for id := range s.channels {
-		m.options.Dispatcher.RemoveChannel(id)
+		m.options.Dispatcher.ReleaseChannel(id)
 	}
 	var lastDeadline time.Duration
 	for _, deadline := range s.openJobs {

@@ -30,10 +30,10 @@ type channelDemand struct {
 	id       channel.ID
 	rank     Rank
 	rankedAt time.Duration
-	seenAt   time.Duration
+	// nextSegmentAt is when the next segment is due, and expiresAt when the channel stops counting.
+	nextSegmentAt, expiresAt time.Duration
 	// pixelRates are per second of media time, so a burst of segments does not inflate them.
 	pixelRates []float64
-	isRemoved  bool
 }
 
 // Tracker applies the cut line on one server and measures its demand. It is not safe for concurrent use.
@@ -66,7 +66,8 @@ func (t *Tracker) Admit(now time.Duration, settings channel.Channel, info media.
 		t.channelsByID[c.id] = c
 		t.channels = append(t.channels, c)
 	}
-	c.seenAt, c.rank.Priority = now, min(max(settings.Priority, math.MinInt32), math.MaxInt32)
+	c.nextSegmentAt, c.expiresAt = now+info.Duration, now+demandTimeout
+	c.rank.Priority = min(max(settings.Priority, math.MinInt32), math.MaxInt32)
 	if now-c.rankedAt >= rankHold && float64(max(viewers, c.rank.Viewers)) > rankChangeFactor*float64(min(viewers, c.rank.Viewers)) {
 		c.rank.Viewers, c.rankedAt = viewers, now
 	}
@@ -78,11 +79,18 @@ func (t *Tracker) Admit(now time.Duration, settings channel.Channel, info media.
 	return t.line.countAdmitted(c.rank, len(outputs))
 }
 
-// RemoveChannel stops counting a channel whose broadcast has ended or whose shard has moved.
+// RemoveChannel stops counting a channel whose broadcast has ended.
 func (t *Tracker) RemoveChannel(id channel.ID) {
 	if c := t.channelsByID[id]; c != nil {
-		c.isRemoved = true
-		delete(t.channelsByID, id)
+		c.expiresAt = math.MinInt64
+	}
+}
+
+// ReleaseChannel stops counting a channel whose shard has moved, once its next segment is due. The new
+// owner counts it only from that segment on, and the controller would take the difference for spare capacity.
+func (t *Tracker) ReleaseChannel(id channel.ID) {
+	if c := t.channelsByID[id]; c != nil {
+		c.expiresAt = c.nextSegmentAt
 	}
 }
 
@@ -95,10 +103,10 @@ func (t *Tracker) ApplyDirective(directive Directive) {
 // no controller answers.
 func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load scheduler.Load) Report {
 	t.channels = slices.DeleteFunc(t.channels, func(c *channelDemand) bool {
-		if !c.isRemoved && now-c.seenAt > demandTimeout {
-			t.RemoveChannel(c.id)
+		if now > c.expiresAt {
+			delete(t.channelsByID, c.id)
 		}
-		return c.isRemoved
+		return now > c.expiresAt
 	})
 	slices.SortFunc(t.channels, func(a, b *channelDemand) int { return a.rank.Compare(b.rank) })
 

@@ -64,6 +64,14 @@ func TestDemandIgnoresBurstsAndEndsWithTheChannel(t *testing.T) {
 	require.Zero(t, tracker.BuildReport(demandTimeout+1, 1, newLoad(0, 0)).Demand)
 }
 
+func TestMovedChannelCountsUntilItsNextSegment(t *testing.T) {
+	tracker := NewTracker()
+	admitChannel(tracker, 0, 1, 0)
+	tracker.ReleaseChannel(1 << 32)
+	require.InDelta(t, channelWork, tracker.BuildReport(testInfo.Duration, 1, newLoad(0, 0)).Demand, 0.01)
+	require.Zero(t, tracker.BuildReport(testInfo.Duration+1, 1, newLoad(0, 0)).Demand)
+}
+
 func TestReportIsSmallAndSurvivesJSON(t *testing.T) {
 	tracker := NewTracker()
 	for id := range 10_000 {

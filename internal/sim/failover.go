@@ -112,7 +112,7 @@ func (s *simulation) moveShard(shard int, destination *server) {
 	s.owners[shard] = destination
 	for _, c := range s.channels {
 		if c.id.GetShard(shardCount) == shard {
-			previous.tracker.RemoveChannel(c.id)
+			previous.tracker.ReleaseChannel(c.id)
 			c.recoverJobs(previous.isRunning)
 		}
 	}
