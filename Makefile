@@ -77,7 +77,8 @@ bench-peers: build
 # The next three need 32 idle cores, and bench-edge needs nginx; see docs/performance.md.
 bench-latency: build
 	taskset -c 6-31 bin/sparecast bench scenarios/steady.yaml --scale 0.483 --payload-scale 0.02 --viewer-sample 0 \
-	  --server-cpus 0-1 --server-cpus 2-3 --server-cpus 4-5 --set limits.utilization=1 --report bin/latency.json $(LATENCY_FLAGS)
+	  --server-cpus 0-1 --server-cpus 2-3 --server-cpus 4-5 --set limits.utilization=1 --allow-refusals \
+	  --report bin/latency.json $(LATENCY_FLAGS)
 
 bench-origin: build
 	go build -o bin/viewers ./benchmarks/viewers
