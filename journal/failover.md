@@ -70,7 +70,8 @@ fault, because it kept acknowledging packets. With a socket filter that drops th
 | Restart the member sooner | Copies the database after every short partition, with only two voters meanwhile. It remains the fallback. |
 | **The sender resets a stream that is in backoff, once a new connection to its receiver works** | Chosen. The receiver redials within 100 ms. |
 
-The status had latched "caught up". It now follows a linearizable read that each member repeats on itself.
+The status had latched "caught up". It now follows a linearizable read that each member repeats on itself. `/readyz` first failed 2.5 s after the last such read, which can be
+200 ms before the server gives up its quorum. `TestQuorumLossAndClusterCrash` caught that, and the limit is now 3 s.
 
 Three idle servers in network namespaces, with nftables dropping packets in the router between them, on two shared cores; one run each. As soon as the status
 and `/readyz` said repaired, another member (the leader, unless that was the partitioned one) was paused. The figures are seconds from the heal to "repaired", and from the pause to the next write:

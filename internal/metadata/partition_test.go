@@ -100,9 +100,21 @@ func TestMemberWithStalledRaftStreamsRestarts(t *testing.T) {
 	stalled.server.PauseSending()
 	testenv.WaitUntil(t, testTimeout, "the member is reported as not replicating, before its restart", func() bool {
 		member := servers[leader].GetStatus().Members[(leader+1)%3]
-		return member.State == StateRunning && !member.IsCaughtUp && !follower.IsReady() && follower.HasStalledMember() && stalled.ctx.Err() == nil
+		return member.State == StateRunning && !member.IsCaughtUp && !follower.IsReady() && stalled.ctx.Err() == nil
 	})
 	testenv.WaitUntil(t, testTimeout, "the member has restarted", func() bool { return stalled.ctx.Err() != nil })
 	waitUntilHealthy(t, servers[leader].Store)
 	w.waitForProgress()
+}
+
+func TestMemberWithoutConfirmationsIsStalled(t *testing.T) {
+	t.Parallel()
+	servers := startServers(t, createSpecs(t, 3))
+	waitUntilHealthy(t, servers[0].Store)
+	require.False(t, servers[0].HasStalledMember())
+	running := servers[0].supervisor.instance.Load()
+	servers[1].stop()
+	servers[2].stop()
+	testenv.WaitUntil(t, testTimeout, "the member is stalled", servers[0].HasStalledMember)
+	require.NoError(t, running.ctx.Err(), "it must be stalled while it runs")
 }

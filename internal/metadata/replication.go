@@ -10,9 +10,9 @@ import (
 const (
 	confirmationInterval = 200 * time.Millisecond
 	maxConfirmationAge   = time.Second
-	// stalledTimeout equals the time after which a server gives up its quorum, so that a failure of
-	// the whole group makes no server unready earlier than that.
-	stalledTimeout = 2500 * time.Millisecond
+	// stalledTimeout exceeds the 2.5 s after which a server gives up its quorum by more than
+	// confirmationInterval, so that a failure of the whole group is reported as the loss of the quorum.
+	stalledTimeout = 3 * time.Second
 )
 
 // confirmation is a linearizable read that a voter has served itself. It proves that messages passed
