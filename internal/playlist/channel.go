@@ -76,6 +76,8 @@ type segment struct {
 
 	savedAt  time.Duration // No later than the commit. Deadlines count from it.
 	listedAt time.Duration // When clients could first see the segment. The window counts from it.
+	// sourceDelay is how far the save was behind the broadcast's recent cadence, up to maxDeductedDelay.
+	sourceDelay time.Duration
 }
 
 // NewChannel returns a channel without history.

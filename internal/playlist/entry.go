@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/wire"
 )
@@ -16,6 +17,10 @@ const (
 	ResultTimeout = 7500 * time.Millisecond
 	// maxSourceDelay is how late a source segment may be and still count as on time.
 	maxSourceDelay = time.Second
+	// maxDeductedDelay leaves a late segment's jobs as much time as a shed entry waits.
+	maxDeductedDelay = ResultTimeout - media.TargetDuration
+	// sourceDelayDecay is the delay that is forgotten with each segment, because a source may never catch up.
+	sourceDelayDecay = 250 * time.Millisecond
 )
 
 // ErrAlreadyListed is returned by AcceptResult for the very object that the entry lists.
@@ -78,12 +83,23 @@ type entry struct {
 
 func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }
 
+// measureSourceDelay takes nil if the previous segment, or the instant of its save, is unknown.
+func (s *segment) measureSourceDelay(previous *segment) time.Duration {
+	if previous == nil || s.Index == 0 {
+		return 0
+	}
+	delay := previous.sourceDelay + s.savedAt - previous.savedAt - s.Info.Duration - sourceDelayDecay
+	return min(max(delay, 0), maxDeductedDelay)
+}
+
 // setDeadlines limits each entry by the save and, while the source is on time, by its playlist's
 // previous append. No deadline is later than that of a higher rendition, because a gap needs the
 // lower renditions decided to choose its fallback.
+//
+// The source's delay is deducted. A viewer's buffer covers it or ResultTimeout, but not their sum.
 func (s *segment) setDeadlines(previous *segment) {
 	isOnTime := previous != nil && s.savedAt-previous.savedAt <= s.Info.Duration+maxSourceDelay
-	deadline := s.savedAt + ResultTimeout
+	deadline := s.savedAt + ResultTimeout - s.sourceDelay
 	for rendition := s.outputCount - 1; rendition >= 0; rendition-- {
 		if isOnTime && previous.entries[rendition].state == listed {
 			deadline = min(deadline, previous.entries[rendition].nextDeadline)

@@ -149,7 +149,9 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
 		savedAt: commit.SentAt, listedAt: commit.ConfirmedAt, entries: make([]entry, len(c.settings.Ladder)),
 	}
-	s.setDeadlines(c.findSegment(s.sequence - 1))
+	previous := c.findSegment(s.sequence - 1)
+	s.sourceDelay = s.measureSourceDelay(previous)
+	s.setDeadlines(previous)
 	c.segments = append(c.segments, s)
 	c.recordBitrate(SourceIndex, s)
 }

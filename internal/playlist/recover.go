@@ -29,7 +29,7 @@ func (c *Channel) RecoverAfterHandover(now time.Duration, findInstant FindInstan
 func (c *Channel) recoverDeadlines(now time.Duration, findInstant FindInstantFunc, grace time.Duration) []job.Job {
 	c.EndOutage(now)
 	var jobs []job.Job
-	var previous *segment
+	var previous, datedPrevious *segment
 	for _, s := range c.segments {
 		var isKnown bool
 		if s.savedAt, isKnown = findInstant(s.savedRevision); !isKnown {
@@ -42,6 +42,10 @@ func (c *Channel) recoverDeadlines(now time.Duration, findInstant FindInstantFun
 			if listedAt, isKnown := findInstant(e.listedRevision); isKnown && e.listedRevision > 0 {
 				e.nextDeadline = max(listedAt+ResultTimeout, now+grace)
 			}
+		}
+		s.sourceDelay, datedPrevious = s.measureSourceDelay(datedPrevious), nil
+		if isKnown {
+			datedPrevious = s
 		}
 		s.setDeadlines(previous)
 		jobs, previous = append(jobs, c.GetJobs(s.sequence)...), s
