@@ -50,9 +50,39 @@ The table has that test's run (`preempt-half` at scale 0.04) with seeds 1 to 20.
 
 The gains are no larger than the noise between seeds. The bound of 250 ms was chosen because it left the capacity share,
 missed share and 160p30 gaps of all 28 scenarios with honest workers unchanged (scale 0.1; 1 for the small ones). It was not measured on real servers.
-The test's limit and seed are unchanged, but it has little margin, and can fail again after any change to the scheduler.
+The test then passed with little margin. The next section removed the cause.
+
+## Claims before the first delivery
+
+With the simulator's commit interval corrected, the test failed again. We logged every attempt of every missed job. Capacity was
+hardly involved: the shed count was within 1% of the honest one. Nearly all the extra misses were on *new connections* of lying workers.
+
+1. The first encode report set the speed, before any delivery. The worker was then the fastest, so it got the retries, and held up to 24 jobs.
+2. Its slots grew with each small result.
+3. Rebalancing moves the workers that will drain first. By their claims those were the liars, and each move erased their record.
+
+Three paths did lead into the budget: the reserve used claimed slots, the typical speed (and so the unproven capacity) used claimed
+speeds, and the speed tiers' top speed decided which jobs were abandoned. All three now use values that deliveries bound.
+
+`preempt-half` at scale 0.04, seeds 1 to 20; `missed_share` as mean and worst. Honest workers have 0.0018 and 0.0021.
+
+| Step | Both claims false | Only the slots false | 160p30 gaps (both) |
+| --- | --- | --- | --- |
+| Before | 0.0047, 0.0070 | not measured | 25 |
+| Speed bounded by the fastest delivery or the typical speed; slots grow only if deliveries confirm it | 0.0024, 0.0037 | 0.0037, 0.0049 | 2 |
+| The same with one initial slot instead of four | 0.0018, 0.0023 | 0.0033, 0.0046 | 0 |
+| Four slots; contradicted workers move last; the reserve counts usable slots (**chosen**) | 0.0021, 0.0025 | 0.0031, 0.0043 | 0 |
+
+What each bound costs honest workers (scale 0.1, seeds 1 to 5, mean `capacity_share`):
+
+- One initial slot cost `lease-storm` 0.4 points and `ci-runners` 0.8, so it stays four.
+- A bound at the typical speed itself cost `distant-workers` 1.0 point, and 1.5 times that speed nothing.
+- Requiring the recent deliveries to confirm the speed within 25% before a slot is added took 16 workers of 32 slots, 150 ms away,
+  from 0.80 to 0.66. Requiring the bound gave 0.72, and twice the bound 0.79. Such workers still need about 30 s to earn their slots.
+- Cutting a contradicted worker's slots to its peak throughput over its proven speed gained nothing against false slots (0.0029 either way).
 
 ## What remains
 
-Each lying connection makes a few jobs late before it is distrusted. With half of the workers lying, `preempt-half`
-has 0.71 / 0.08. A worker that reconnects starts afresh.
+With half of the workers lying, the same runs have 0.952 / 0.0059; it was 0.71 / 0.08 at scale 0.1. A worker that lies only about its
+slots makes a few jobs of each connection late, and one that reconnects starts afresh. The ratios between renditions' costs are still learned
+from reports, each with a bounded step; a worker that misreports only one rendition was not simulated.

@@ -88,6 +88,15 @@ Also:
 - `capacity_share` can exceed 1 because pixels are attributed to the second in which their source was saved. Segments
   saved just before a loss of demand, or the end of the interval, use capacity after it.
 
+**Shards that move hid their demand.** The old owner dropped a channel at once, and the new one saw it with its next segment. While a returned
+server got its shards back, 10% of the demand was missing, and the line moved back and forth. The old owner now counts the channel until that segment is due.
+In `bench` (`failover-in-shortfall`, scale 0.07, seeds 2 and 3), transitions went from 0.265 and 0.195 to 0.160 and 0.144, and `capacity_share` from 0.926 and 0.948
+to 0.936 and 0.949; those runs applied it to ended broadcasts too, which cost simulated `flash-crowd` 0.6 points and was dropped. A returned server still gets
+shards before it has workers for them.
+
+**The simulator's commits** went from 25 ms for each shard to the servers' 100 ms for all, with the worker credited after the commit. At scale 0.1, no mean
+`capacity_share` of the eight main scenarios moved by more than 0.15 points, and the longest append interval rose by 50 to 80 ms.
+
 Not explained:
 
 - After a loss, `bench` needs 12 to 20 s at three quarters of the budget to drain the backlog, and the simulator about 8 s.

@@ -42,4 +42,55 @@ benchmarked capacity that was published rose from 0.68 to 0.81. The rest is the 
 and the worker beside the busy loops, which keeps one slot of the two free cores.
 
 In the last run, sources took up to 3.3 s to be listed instead of 0.25 s, from the start and regardless of
-the workers, and the modelled viewers stalled for 10.7 s in all. The cause was not found.
+the workers, and the modelled viewers stalled for 10.7 s in all. The cause is in the next section.
+
+A later run had four one-slot worker processes, each on its own core of one AMD EPYC VM, 7 channels, `rounds_per_pixel: 3` and
+payload scale 0.1. Three workers were frozen in turn. Sources were listed within 132 ms, one job was missed, and no viewer stalled.
+The controller measured 172 to 195 Mpixel/s per worker, against 167 in a short benchmark, and admitted 0.88 of that with three workers, 0.72 to 0.89 with
+two and 0.75 with one. So the loss is the reserve of 9% and the rounding down to a whole channel's 720p60 (55 Mpixel/s), not the measurement.
+In `few-machines` at loads from 0.55 to 0.8, half the reserve gained 2 to 3 points and raised the misses by 30 to 100%. We kept the reserve.
+
+## Late sources and late results add up
+
+The stalls need no real worker. `bench` with timers and punctual sources had none (`few-machines`, 1,000 viewers). `late-sources.yaml` delays sources by up to
+3.3 s, as in the run with stalls. In its largest stalls a source was 3.2 s late and its 720p60 took another 7.2 to 7.4 s, where the viewer had joined at 2.2 s.
+A viewer three segments behind the edge, which may see an entry 2 s late, survives a shift of about 6 s. The limit on append intervals did not apply, because the source was late.
+
+| Deadline of a late segment | `stall_seconds`, seeds 1 to 6 | Mean `missed_share` |
+| --- | --- | --- |
+| 7.5 s after the save | 2.1, 0, 1.7, 1.0, 3.3, 0 | 0.026 |
+| 7.5 s after the previous append, but at least 4 s after the save | 3.3, 0, 0 (three seeds) | 0.032 |
+| 7.5 s less the source's delay, but at least 4 s (**chosen**) | 0, 0, 0, 0, 0, 0 | 0.031 |
+
+The second failed because the previous append can be late itself. The price is more gaps for late sources: simulated `churn` misses 0.0018 instead of 0.0012.
+Nothing helps a source that is more than about 4 s late. Why the sources of the first run were late is unknown; its machines are gone.
+
+## Flapping with short jobs
+
+The audit left three workers with jobs of 3 to 100 ms, and the line kept moving. A trace of the controller's inputs showed capacity
+changing by up to 30% between reports. `short-jobs.yaml` with `model.encode_noise=0.7` reproduces it. There were two causes:
+
+- An encode that differed from the average by a factor of 1.65 discarded the average, even if it had taken 3 ms. Half a second of it now survives.
+- A swing had to exceed 1.12 + 4 / workers to count as unstable, which allows for workers that move. With three workers that is 2.45,
+  so the line followed every sample. While the number of workers is constant, 1.05 now suffices.
+
+Seeds 1 to 5, means. Without noise the scenario has 0.91 and 0.09.
+
+| Step | `capacity_share` | Transitions/min |
+| --- | --- | --- |
+| Before, with the 8 s hold after a reversed restore | 0.720 | 0.337 |
+| The scheduler's changes | 0.842 | 0.304 |
+| And swings of 5% at a constant worker count (**chosen**) | 0.866 | 0.136 |
+| Instead: any shed of 5% within 20 s of a restore is a swing | 0.860 | 0.152 |
+| Instead: a fall of 5% since the last restore, with no fewer workers, is a swing | 0.859 | 0.143 |
+
+The last two mistook real losses for noise: `staircase` missed twice as much with one, and `ci-runners` lost 2 points with the other.
+A wider deadband, and a longer memory of the contended throughput, changed the transitions by less than their spread.
+
+The same traces showed three other faults:
+
+- Affinity assigns to busy workers, and applied to each rendition only while its queue was short. A long 360p30 queue was starved by higher
+  renditions: `inversion_share` was 0.022 with 1 Gbit/s links, and is 0.
+- Results that waited for their commit counted toward a slot's eight jobs. Without that, the same case went from 0.77 to 0.83.
+- After workers had returned, one dip made the minimum of the *earlier* shortfall the budget: 961 admitted of 2,400.
+  A large gain now ends the caution, and a new swing ignores much lower samples.

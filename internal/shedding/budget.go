@@ -47,6 +47,8 @@ const (
 // budgetRange is the work per second to admit. The line stays while the admitted work is in range.
 type budgetRange struct {
 	restoreBelow, target, shedAbove float64
+	// restoreDelay is how long the admitted work must have been below the range.
+	restoreDelay time.Duration
 }
 
 // budgetState turns measured capacity into a budget. The main term is feed-forward. Two feedback
@@ -119,6 +121,10 @@ func (b *budgetState) computeBudget(now, elapsed time.Duration, total totals, is
 		target -= min(excessBacklog/b.tuning.DrainTime.Seconds(), target/4)
 	}
 	budget := budgetRange{restoreBelow: target * (1 - tolerance), target: target, shedAbove: math.Inf(1)}
+	if now < b.unstableUntil && now-b.workerCountSince > settlingTime {
+		// In a small, noisy pool, the line would otherwise also follow each broadcast that restarts.
+		budget.restoreDelay = settlingTime
+	}
 	if hasBacklog {
 		budget.shedAbove = (target + total.unprovenCapacity) * (1 + tolerance)
 	}

@@ -94,6 +94,7 @@ type Controller struct {
 	decidedAt                 time.Duration
 	nextRebalanceAt           time.Duration
 	restoredAt, nextRestoreAt time.Duration
+	budgetUsedAt              time.Duration // The last decision without room for a restore.
 	previousSupply            float64
 }
 
@@ -233,8 +234,11 @@ func (c *Controller) sumReports() totals {
 // moveLine moves the line if the admitted work has left the budget's range.
 func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRange) {
 	mustShed := total.admitted > budget.shedAbove
-	mayRestore := c.line.IsShedding() && total.isLineApplied && now >= c.nextRestoreAt &&
-		(total.admitted < budget.restoreBelow || total.demand <= budget.target)
+	hasRoom := total.admitted < budget.restoreBelow || total.demand <= budget.target
+	if !hasRoom {
+		c.budgetUsedAt = now
+	}
+	mayRestore := hasRoom && c.line.IsShedding() && total.isLineApplied && now >= max(c.nextRestoreAt, c.budgetUsedAt+budget.restoreDelay)
 	if !mustShed && !mayRestore {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 )
 
@@ -148,6 +149,27 @@ func TestNoisyCapacityOfThreeWorkersDoesNotFlapTheLine(t *testing.T) {
 	}
 	require.LessOrEqual(t, c.lineMoves, 1)
 	require.Greater(t, c.getAdmittedShare(), 0.5)
+}
+
+func TestBriefDipsOfDemandDoNotFlapTheLineOfANoisyPool(t *testing.T) {
+	c := newTestCluster(t, 1, 100)
+	server := c.servers[0]
+	server.workerCount = 3
+	c.advance(2 * time.Second) // The channels' segments arrive at multiples of 4 s.
+	for cycle := range 12 {
+		if cycle == 4 {
+			c.lineMoves = 0
+		}
+		c.setCapacity(0.65)
+		c.advance(time.Second)
+		for id := 90; id < 100; id++ {
+			server.RemoveChannel(channel.ID(id) << 32)
+		}
+		c.advance(3 * time.Second)
+		c.setCapacity(0.5)
+		c.advance(4 * time.Second)
+	}
+	require.LessOrEqual(t, c.lineMoves, 1)
 }
 
 func TestDipAfterARecoveryDoesNotRepeatTheEarlierShortfall(t *testing.T) {
