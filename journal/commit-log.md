@@ -47,3 +47,4 @@ and elections. Both run in virtual time. Their first run found no protocol fault
 A snapshot was first one value. Review showed that a shard whose state passed the 16 MiB limit of a commit would retry it for ever, and stall every shard of its server.
 Skipping such a snapshot would only have let the log grow without bound. Now each batch carries at most 128 channels, and a replay skips a channel's records until its part arrives.
 The trigger became a count of batches at the same time, since the size of the last snapshot is no longer in one place.
+The log before a snapshot is deleted 7.5 s after its last part; [handover deadlines](handover-deadlines.md) says why.

@@ -20,6 +20,7 @@ All 500 playlists are followed on all three servers.
 Faults hit the etcd leader, the controller or the owner of the most shards: crash, immediate restart, pauses of 1.3 s
 and 35 s, a full and both one-way partitions, links with 400 ms of delay, an old disk, two empty disks in turn, a
 graceful restart, a crash of all servers with one disk emptied, and the loss of 9 workers, of which 6 wake up 30 s later.
+A later fault repeats that loss during a rebalancing, and requires that 10 shards move within 8 s of it.
 
 ## Promises and their rules
 
@@ -31,11 +32,11 @@ graceful restart, a crash of all servers with one disk emptied, and the loss of 
 | Playlists are append-only on every server, in both views | `append-only`, `monotonic` (against every response that ended before the request began), `window`, `alignment`, `format` |
 | Published bytes never change, and belong to their entry | `immutable`, `content` (the result's header names its source's hash and its width) |
 | A rendition is listed or a gap within 8 s; a gap has the right fallback | `rendition-late` (16 s through a server failure), `fallback` |
-| No playlist stands still for over 8 s | `freeze` |
+| No playlist stands still for over 8 s | `freeze`, unless a server fails; a graceful restart is no failure |
 | Shed order, in a segment and across channels | `shed-order` |
 | A ban works everywhere within 2 s | `ban`, `TestSecurityIsolatedServerHonoursBans` |
 | A stream loses no frame when another server fails | `TestAPIStreamsSurviveFailuresOfOtherServers` (FFmpeg over RTMPS, SRT and HTTPS) |
-| A delayed request revives no broadcast; a lost quorum gives clear errors | `TestAPIReplaced…`, `TestAPIAbandoned…`, `TestAPIWithoutQuorum` |
+| A delayed request revives no broadcast; a lost quorum gives clear errors | `TestAPIReplaced…`, `TestAPI…Abandoned…`, `TestAPIWithoutQuorum` |
 | Status codes, error bodies, cache and CORS headers; new credentials work at once | the other `TestAPI…` |
 | Size, time, rate and connection limits | `TestLimits…` |
 | Each credential has one role; no secret is in a log, metric, response or argument; peer and etcd ports need a certificate; plaintext needs a flag | `TestSecurity…` |
@@ -51,30 +52,36 @@ No run showed a lost segment, a changed entry, an older playlist or a source lat
 | --- | --- | --- |
 | A listed segment got 404 for an instant after a restart (3 reads). | The first heartbeat committed before the watch delivered the servers. The view had a quorum and no server, so "everyone denies it" held. | A view has a quorum only once it has this process's record. |
 | A banned channel was served up to 4.6 s after the ban (26 reads). | A server that is cut off, or has just woken up, trusted its mirror of the registry. | The mirror is confirmed every 400 ms, and a lookup waits if that is over 2 s ago. |
-| A live broadcast was replaced by one that its publisher had given up (2 runs of 2). | Its first segment had waited in a paused server's socket, and got a fresh revision after the pause. The previous fix made that more likely. | No broadcast starts for 2 s after an outage. That failed once more, probably because the pause began during the admission call to the owner (8 attempts did not reproduce it), so the check now follows that call. A pause of under 2.5 s is not covered. |
+| A live broadcast was replaced by one that its publisher had given up (2 runs of 2). | Its first segment had waited in a paused server's socket, and got a fresh revision after the pause. The previous fix made that more likely. | No broadcast starts for 2 s after an outage. That failed once more, probably because the pause began during the admission call to the owner (8 attempts did not reproduce it), so the check now follows that call. |
+| The same after a pause of 2 s (15 channels of 20), and from a stream that was admitted before a pause and cut its first segment after it. | The guard noticed only a lost quorum, and only at the admission. | The first segment's key has the revision of the request's arrival, and a timer detects pauses from 0.5 s. A delay before the server remains indistinguishable from a takeover. |
 | The first of 40 replaced broadcasts could start again. | A channel remembered 32 names. | Another review raised that to 1,024 at the same time; the manual states the bound. |
 | A client without a token could hold a connection for ever. | No deadline for a request body, nor for writing a response. The etcd client port waited for a handshake for over 45 s. | Deadlines of 30 s, 1 minute and 10 s. |
 | Connections above the limit hung instead of being refused. The etcd ports had no limit. | The listener stopped accepting. | It closes them. |
 | A failed `If-Match` was cacheable for 5 minutes; it and 416 were not JSON. A wrong method got 404. | `http.ServeContent`; the catch-all route. | Rewritten errors; 405. |
 | An oversized admin body was read before it was refused. Opaque segments ignored the bitrate limit. | | Both get 413. |
 | With 3 workers left, 203 entries of 1,060 segments missed their deadlines. | An upload holds its connection until the commit, so two connections allowed a slot about 20 jobs/s, which the scheduler did not know. | Eight connections per slot: 16 misses in a simultaneous run, and 6 and 1 in later ones. Only jobs shorter than the commit interval are affected. |
-| **Open:** 11.2 s between two appends (37 times in one run). | Workers were lost while shards were being rebalanced. A new owner does not know when the previous entry was listed, and applies only the first deadline limit. | The manual now says so. Storing each entry's revision would fix it. |
-| **Open:** with 3 workers and jobs of 3 to 100 ms, the cut line moved across most channels about every second. | Not diagnosed. | None. |
+| 11.2 s between two appends (37 times in one run). | Workers were lost while shards were being rebalanced. A new owner did not know when the previous entry was listed, and applied only the first deadline limit. | It dates the entry by its batch's revision; see [handover deadlines](handover-deadlines.md). |
+| With 3 workers and jobs of 3 to 100 ms, the cut line moved across most channels about every second. | One slow encode of 3 ms replaced a worker's speed, and with three workers only a factor of 2.45 counted as unstable capacity. | An outlier leaves 0.5 s of the average, and a swing of 5% at a constant worker count is unstable; see [small pools](small-pools.md). |
+| `body is truncated` warnings blamed publishers while a server's disk was slow (not found by the audit). | Read from the code: a publisher closes its attempt once another server has answered, so nobody receives the 400. The channel's status showed it as a disconnect. | A closed upload is logged at debug level and leaves the status alone. It was tested with a closed connection, not with a slow disk. |
 
-The last run (commit 3183759, seed 2, 329 s) passed every test: 8,290 source segments, 264,921 playlists and 104,171 segment
+Its author's last run (commit 3183759, seed 2, 329 s) passed every test: 8,290 source segments, 264,921 playlists and 104,171 segment
 reads, and 81 bans. The slowest source was listed after 2.6 s through a single failure, and after 3.0 s through the crash of all servers.
 
-## Rules that were wrong
+The later fixes and their tests were written by models that also changed the product, so they are not independent.
 
-Three rules were stricter than the promise, and were changed after they had failed.
+## Rules that were changed
 
-- `freeze` now exempts spans in which any shard changed its owner, as the design does. `rendition-late` still bounds them.
+Three rules were changed after they had failed.
+
+- `freeze` was made to exempt spans in which any shard changed its owner. That hid a real fault. The rule is restored, and no longer exempts graceful restarts either.
 - `shed-order` compared two channels that each kept the same renditions three times. The oscillating line produced that
-  by chance, within the exempt 2 s of a change. A change in a higher-ranked channel now exempts the pair.
+  by chance, within the exempt 2 s of a change. It now exempts the 2 s around each change that clients saw.
 - `monotonic` took a playlist for live for 30 s after a segment, but a ban ends the broadcast. The manual had not said so.
 
 ## Not checked
 
 Loss of unsynced writes, failing disks and wrong clocks (tmpfs, one machine); more than three servers; real-size payloads;
-zombies with other bytes and workers that lie; webhooks, backups and drains; an HTTP/2 client that withholds flow-control
-credit from a playlist response, which has no deadline.
+zombies with other bytes and workers that lie; webhooks and backups.
+
+An HTTP/2 client that withholds flow-control credit was suspected of holding a playlist response for ever. It does not: the response deadline
+resets the stream after a minute, on both listeners (`TestLimitsClientThatWithholdsCredit`).

@@ -14,10 +14,10 @@ The ten given scenario files are byte-identical in `scenarios/`, and no scenario
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | a514313 | The HAProxy test expects a small pool on one server, not a worker on a resumed server. | Stricter for a small pool, but rebalancing was no longer tested. **Restored** as `TestBalancerRebalancesADividedPool`, with the original assertions and 24 workers. |
-| 3c8142c | `bench` drops a segment that is refused for overload, and keeps the attempt from the checker. | A refused segment was never saved, so no promise covers it. But a run can now pass with less load than its scenario has. `capacity_share` counts the refused demand; latencies and costs do not. **Restored** for the long fault tests, which require 0 refusals. For `bench` itself, read `overload_refusals` beside every figure. |
-| 16acf73 | The audit's `freeze` rule exempts a span in which any shard changed its owner. | **Weaker, not restored.** The design allows a new owner only the first deadline limit, but the rule exempts the channels of all other shards too, and the failure that it found (11.2 s between appends) is real and open. `rendition-late` still applies, and `bench` still reports `append_interval_ms_max`. |
-| 16acf73 | The audit's `shed-order` rule exempts a pair of channels if a higher-ranked one changed within their common span. | The old rule could fail a correct history. The new one exempts the whole span of 6 to 9 s, where the promise exempts 2 s. **Weaker than the promise, not restored.** The rule of `bench`'s checker is unchanged. |
-| 24fcf8e, 9012607 | With `--external-faults` every failed probe is an outage, dated 2.5 s earlier after status 503. | **Weaker, in that mode only.** The earlier date also ends the allowance of 8 s earlier. But a server that is merely slow excuses its own late listings, so such a run says nothing about an overload. The limit for sources is unaffected. |
+| 3c8142c | `bench` drops a segment that is refused for overload, and keeps the attempt from the checker. | A refused segment was never saved, so no promise covers it. But a run could pass with less load than its scenario has. **Restored:** `bench` fails a run with refusals unless `--allow-refusals` is given. |
+| 16acf73 | The audit's `freeze` rule exempts a span in which any shard changed its owner. | It exempted the channels of all other shards too, and the failure that it had found (11.2 s between appends) was real. **Restored**, and stricter: a graceful restart is no longer exempt. |
+| 16acf73 | The audit's `shed-order` rule exempts a pair of channels if a higher-ranked one changed within their common span. | The old rule could fail a correct history. The new one exempted 6 to 9 s, where the promise exempts 2 s. **Replaced:** the rule compares any two overlapping pairs of consecutive segments, and exempts them only within 2 s of a segment that kept other renditions than its predecessor. It accepts every cut line that holds each position for 4.5 s; a faster one fails only if two channels are inverted while no channel shows a change. Spans with a server fault stay exempt, as in the original. |
+| 24fcf8e, 9012607 | With `--external-faults` every failed probe is an outage, dated 2.5 s earlier after status 503. | A server that was merely slow excused its own late listings. **Restored:** a failed probe is no longer a fault. Another program declares its faults through `--fault-listen`, which records them like injected ones. |
 
 ## As strict
 
@@ -38,3 +38,17 @@ The ten given scenario files are byte-identical in `scenarios/`, and no scenario
 | 4d59cbf, 5c2fd37, a958e63 | Tests of quarantine, read batching and SRT shutdown. | The first two were removed with their code. The last now sends 1,500 packets instead of one. |
 | eaedcd3, 0f255fe | The report has two more totals. | No existing definition changed. |
 | 2aea602, 829d785, c19b481 | The workload of the host slowdown measurement. | It is a measurement; figures from before and after are not comparable. |
+
+## Later changes
+
+The models that made these changes described them, as they did the four repairs of 3c8142c, 16acf73 and 24fcf8e above. The review has not checked them.
+
+| Change | Effect |
+| --- | --- |
+| The audit has a 14th fault, `worker-loss-in-rebalancing`. | Stricter. A seed now gives another order of the faults. |
+| The checker splits `source_lost` and `object_missing`: where it only could not read, it reports `source_unread` and `object_unread`. | Each history has the same number of violations. |
+| `TestPausedServerDoesNotHideAListing` expected a recorded outage, and now requires that none is recorded. | It follows the restored rule for probes. |
+| A `bench` run is invalid above 10% CPU steal on a load machine. | Stricter. |
+| `TestFalseClaimsDoNotDistortShedding` has the same limits on three seeds (`-sim.seeds`), and also requires no 160p30 gap. | Stricter. |
+| `TestMemberWithStalledRaftStreamsRestarts` also requires the member to be reported as lagging. `waitUntilHealthy` requires a current confirmation of replication. | Stricter. |
+| `TestDeadlineFollowsThePreviousAppend` expects 5.75 s instead of 7.5 s for a source that is 2 s late. | An intended change: a source's delay is now deducted from the deadline. The value is still exact. |
