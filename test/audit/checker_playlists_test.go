@@ -54,6 +54,21 @@ func (c *channelChecker) checkAppendOnly(level int) {
 	}
 }
 
+// checkListingDuration requires that an entry stays in the window for 24 s, unless a server fails or
+// the broadcast ends. After a handover, the successor dates the listing by an earlier heartbeat.
+func (c *channelChecker) checkListingDuration() {
+	const minListingDuration, datingError = 24 * time.Second, 500 * time.Millisecond
+	for _, r := range c.PlaylistReads {
+		if r.Playlist == nil || len(c.Ends)+len(c.Bans) > 0 {
+			continue
+		}
+		s, isSaved := c.saved[r.Playlist.FirstSequence-1]
+		if span := (interval{s.firstAttemptAt, r.End}); isSaved && span.End-span.Start < minListingDuration-datingError && !c.history.hasFault(span, scopeServerFailure) {
+			c.addViolation("window-early", "%s lacks sequence %d, first sent at %v: %v", renditions[r.Level], s.Sequence, s.firstAttemptAt, r.exchange)
+		}
+	}
+}
+
 // isLive reports whether a segment was saved so shortly before span that its playlists must exist.
 // A DELETE or a ban ends the broadcast.
 func (c *channelChecker) isLive(span interval) bool {

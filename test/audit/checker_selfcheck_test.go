@@ -62,6 +62,12 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(status, 14), Playlist: p})
 		}
 	}
+	// addNativeRead adds the lowest rendition's first entryCount entries.
+	addNativeRead := func(c *channelHistory, seconds float64, entryCount int, isStart bool) *playlist {
+		p := &playlist{Entries: slices.Clone(getLastRead(c, 0).Playlist.Entries[:entryCount])}
+		c.NativeReads = append(c.NativeReads, nativeRead{playlistRead{exchange: newExchange(200, seconds), Playlist: p}, isStart})
+		return p
+	}
 	for _, test := range []struct {
 		name, expectedRule string
 		corrupt            func(c *channelHistory)
@@ -93,6 +99,16 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		{"late rendition", "rendition-late", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 20.1) }},
 		{"frozen playlist", "freeze", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 18) }},
 		{"short window", "window", addRead(200, &playlist{FirstSequence: segmentCount, TargetDuration: 4})},
+		{"entry removed early", "window-early", addRead(200, &playlist{FirstSequence: 1, TargetDuration: 4})},
+		{"native player's start", "", func(c *channelHistory) { addNativeRead(c, 14, 2, true); addNativeRead(c, 15, 3, false) }},
+		{"older aligned playlist", "native-monotonic", func(c *channelHistory) { addNativeRead(c, 14, 4, false); addNativeRead(c, 15, 3, false) }},
+		{"older start playlist", "native-monotonic", func(c *channelHistory) { addNativeRead(c, 14, 3, true); addNativeRead(c, 15, 2, true) }},
+		{"aligned playlist too short", "native-stale", func(c *channelHistory) { addNativeRead(c, 14, 2, false) }},
+		{"aligned playlist ahead of a rendition", "native-alignment", func(c *channelHistory) { addNativeRead(c, 8, 4, false) }},
+		{"other entry in an aligned playlist", "native-append-only", func(c *channelHistory) { addNativeRead(c, 14, 3, false).Entries[0].Segment = "0-1" }},
+		{"aligned playlist not found", "native-format", func(c *channelHistory) {
+			c.NativeReads = []nativeRead{{playlistRead: playlistRead{exchange: newExchange(404, 14)}}}
+		}},
 		{"ignored ban", "ban", func(c *channelHistory) { c.Bans = []ban{{Certain: interval{0, 5 * time.Second}}} }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -54,6 +54,8 @@ func checkHistory(h *history) (violations []violation, checkers []*channelChecke
 		for level := range renditions {
 			c.checkAppendOnly(level)
 		}
+		c.checkListingDuration()
+		c.checkNativePlaylists()
 		c.checkSegmentReads()
 		c.checkListedBytes()
 		c.checkGaps()
@@ -151,6 +153,9 @@ func (c *channelChecker) checkBans() {
 		check("upload", u.exchange)
 	}
 	for _, r := range c.PlaylistReads {
+		check("playlist", r.exchange)
+	}
+	for _, r := range c.NativeReads {
 		check("playlist", r.exchange)
 	}
 	for _, r := range c.SegmentReads {

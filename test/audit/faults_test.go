@@ -151,6 +151,9 @@ func logCoverage(t *testing.T, checkers []*channelChecker) {
 		for _, r := range c.PlaylistReads {
 			counts[fmt.Sprint("playlists/", r.Status)]++
 		}
+		for _, r := range c.NativeReads {
+			counts[fmt.Sprint("native-playlists/", r.Status)]++
+		}
 		for _, r := range c.SegmentReads {
 			counts[fmt.Sprint("segments/", r.Status)]++
 		}
@@ -161,7 +164,7 @@ func logCoverage(t *testing.T, checkers []*channelChecker) {
 		}
 	}
 	t.Log(counts)
-	for _, name := range append([]string{"uploads/200", "uploads/201", "uploads/409", "uploads/410", "bans"}, renditions...) {
+	for _, name := range append([]string{"uploads/200", "uploads/201", "uploads/409", "uploads/410", "native-playlists/200", "bans"}, renditions...) {
 		assert.Positive(t, counts[name], "the run did not cover %s", name)
 	}
 }

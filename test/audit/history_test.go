@@ -40,6 +40,12 @@ type playlistRead struct {
 	Error    string    `json:",omitempty"` // Why it is malformed.
 }
 
+// nativeRead is a request with the headers of Chromium's native player.
+type nativeRead struct {
+	playlistRead
+	IsStart bool // It asks for the content of start.m3u8, and otherwise of aligned.m3u8.
+}
+
 type segmentRead struct {
 	exchange
 	Segment string
@@ -54,6 +60,7 @@ type channelHistory struct {
 	Viewers       int
 	Uploads       []upload
 	PlaylistReads []playlistRead
+	NativeReads   []nativeRead
 	SegmentReads  []segmentRead
 	Bans          []ban
 	Ends          map[int]time.Duration // By broadcast: when its DELETE was first sent.

@@ -14,6 +14,7 @@ func (c *channelClients) startViewers(ctx context.Context) {
 		for level := range renditions {
 			c.requests.Go(func() { c.followPlaylist(ctx, server, level) })
 		}
+		c.requests.Go(func() { c.pollAsNativePlayer(ctx, server) })
 		if c.pattern == patternBusy || c.pattern == patternBanned {
 			c.requests.Go(func() { c.poll(ctx, server) })
 		}
