@@ -27,3 +27,17 @@ on its connections, so every connection would soon have moved to net/http.
 wrk's closed loop measures the misses, not nginx: 8 connections gave 500 requests/s, because a miss waits for the origin or for
 nginx's cache lock. With 512 connections on 250 playlists, one edge with four workers gave 139,000 to 156,000. With all 15,000
 playlists it gave 33,000 to 64,000, since each miss also creates and renames a file.
+
+## Checked, on all three servers
+
+`benchmarks/viewers` replaced wrk, which checked nothing. It loads all three servers and counts the CPU time of all three, on an idle 32 vCPU VM.
+
+| Least time between two reads of etcd | Connections | Requests/s | Per added core |
+| --- | --- | --- | --- |
+| 4 ms | 3,000 | 56,400 | 26,700 |
+| 10 ms (kept), side by side, with `GOGC=400` | 3,000 | 60,600 | 27,900 |
+| 10 ms, two other machines | 1,500 | 55,300; 46,300 | 28,500; 23,800 |
+
+So most of the distance from the earlier 16,000 to 19,000 is the method and the machine, not the code. Before, one server took all requests, and the other two paid
+the fixed cost of confirmations and batches for a quarter of the traffic. System calls are 53% of the servers' time, much of it loopback TCP, and no function
+of ours exceeds 2%. Halving the remaining user time would give an estimated 33,000.

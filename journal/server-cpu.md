@@ -83,3 +83,28 @@ That is a correlation: I did not inject the latency or give each server its own 
 On the final code, 43.5 ms became 24.4 ms, 0.47 of SeaweedFS's 51.7 ms. An earlier series on another machine gave 41.7, 22.6 and 47.8 ms, the same share.
 The goal of a third was missed: copies and checksums alone are about 0.23, and the rest of the profile is flat.
 The next gains would be kernel TLS with `sendfile`, fewer source fetches, and reads that go straight to a holder.
+
+## Fixed cost
+
+Three servers with 267 workers and two channels used 0.26 cores, which is 6.6 ms per segment at 40 segments/s (a busy 32 vCPU VM). Shares are of that profile.
+
+| Change | Evidence |
+| --- | --- |
+| The CPU meter no longer searches each thread for children | 5% of the idle profile |
+| A watch on the local member skips nine of ten progress requests | Those requests were 12% of the idle profile |
+| One processor below 0.6 cores | Real sizes, alternating, both with `GOGC=400`: 18.4 and 20.1 ms against 24.5 and 24.4 |
+
+The first two were not timed by themselves. With 0.2% payloads, old and new ran at the same time on the same two cores: 15.1 against 12.2 ms, although
+the samples of a profile differed by only 7%. With real sizes the three together gained less than the last row promised:
+
+| | Runs, ms | Median |
+| --- | --- | --- |
+| Before | 24.0, 22.1, 20.9; 23.4 and three failed | 22.8 |
+| After, with the other changes of that day | 20.4, 22.5, 22.2; 21.4, 20.1, 19.2, 22.9 | 21.4 |
+| SeaweedFS | 47.8, 48.4, 53.2; 48.2, 47.4 | 48.2 |
+
+The ranges overlap, so the gain of 6% is not established. The three failed runs listed entries late from about 34 s on, as under "Late listings"; the disk was not sampled.
+
+Huge pages for the Go heap gained nothing (10.9 against 10.8 ms, small payloads, side by side). With one processor, sending and receiving bytes is 10.4 of 21 ms:
+2.6 to workers, 2.3 to peers, 2.2 to viewers and 3.3 received. etcd is about 2 ms, and nothing else exceeds 1.1 ms. Zero copy was not tried again. It is safe only where an
+answer proves that the bytes were consumed, which is the second copy: 5.8 of the 20 MB sent, or an estimated 0.8 ms, and nothing with TLS.
