@@ -43,7 +43,7 @@ batches grow with load. What they lacked was room for a server's failure.
 
 Admission did not prevent a collapse of the network (payload scale 0.18, twelve 4-core servers). All 3,000
 channels start within 4 s, the estimate knows no bandwidth unless `limits.write_rate` is set, and write latency
-reacts only afterwards. [scaling.md](scaling.md) has what made that collapse worse.
+reacts only afterwards. [scaling.md](scaling.md) has what made that collapse worse, and [overload.md](overload.md) what contains it.
 
 ## Viewers
 

@@ -107,7 +107,7 @@ With `--external-faults` the tool learns of a fault from `/readyz`, and it learn
 - A partitioned server passes its probes for 2.5 s (199 violations in one full run, 1 in a random one). Such an outage is now dated 2.5 s earlier.
 - A server on a lossy link timed out its probes but answered other requests, and never counted as failed (4 violations). Every failed probe now counts.
 
-Faults that the tool injects are recorded at their true time, and no limit changed.
+Both corrections let a slow server excuse itself, so `--fault-listen` has replaced that mode. Faults that the tool injects are recorded at their true time, and no limit changed.
 
 A 30-channel run once reported a `source_publish_ms_max` of 106 through a crash. The figure does include retried uploads; probably no upload of that run met the
 failure. The timeline now has the maximum of each second, which shows every fault at larger scales.

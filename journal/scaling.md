@@ -42,6 +42,6 @@ profiles at minutes 7 and 21 differ mainly by 9 MB in the map of the buffer cach
 - Run 2 did not recover while the load lasted. Each metadata call was sent up to nine times ([now bounded](metadata-safe-start.md#bounding-the-extra-attempts)), and the load tool's 150,000 observers retry five times a second.
   Refusals are cheap, but not cheap enough. A server without a quorum would have to slow its clients down.
 - The remaining violations are listings seen more than 1 s after the acceptance. An acceptance is answered after its commit, so the delay is on the way to the observer: the forwarding server, the tunnel or the load process.
-- The overloaded runs also reported `source_lost` and `object_missing`, from entries and objects that could not be read while the overload lasted. Whether any was really lost was not examined.
+- The overloaded runs also reported `source_lost` and `object_missing`. [Overload](overload.md) examines both, and the collapse.
 - Compaction walks etcd's whole index every 5 s, and was 17% of the leader's CPU in one profile. [A longer interval](metadata-safe-start.md#keeping-the-database-level) cost more than it saved.
 - The database was still growing when the 100 s runs ended. A shard's log is cut after 400 batches, and a replay of such writes levels off at 375 MB, but no long run of real servers at this scale shows it.

@@ -85,7 +85,7 @@ storage:
 
 # Limits of this server. Requests above them are refused.
 limits:
-  # Open connections per listener.
+  # Open connections per listener; at most one per 64 KiB of the heap that memory leaves.
   connections: 50000
   # Attached workers.
   workers: 20000

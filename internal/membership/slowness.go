@@ -7,7 +7,7 @@ import (
 
 const (
 	// A server is slow if the median of its last latencySampleCount heartbeats takes longer than
-	// slowLatency, and more than slownessFactor times as long as the slowest of them on most others.
+	// slowLatency, and more than slownessFactor times as long as the latest ones on most others.
 	latencySampleCount = 5
 	slowLatency        = 250 * time.Millisecond
 	slownessFactor     = 4
@@ -27,10 +27,10 @@ type slowness struct {
 func (t *Tracker) recordLatencyLocked(latency time.Duration) {
 	s := &t.slowness
 	s.latencies = append(s.latencies[max(0, len(s.latencies)+1-latencySampleCount):], latency)
-	// The others learn the maximum. When all become slow at once, it reaches them before any median rises.
-	sorted := slices.Sorted(slices.Values(s.latencies))
-	median := sorted[(len(sorted)-1)/2]
-	t.self.latency = sorted[len(sorted)-1]
+	// The others learn the slower of the last two. When all become slow at once, that reaches them before
+	// any median rises, and it falls before the median when a slow leader has been replaced.
+	t.self.latency = slices.Max(s.latencies[max(0, len(s.latencies)-2):])
+	median := slices.Sorted(slices.Values(s.latencies))[(len(s.latencies)-1)/2]
 
 	var others []time.Duration
 	for key, stored := range t.records {
@@ -43,6 +43,7 @@ func (t *Tracker) recordLatencyLocked(latency time.Duration) {
 	switch {
 	case len(others) < max(2, len(t.records)/2+1):
 		s.endsAt = now
+	case t.isClusterSaturated != nil && t.isClusterSaturated(): // Its queue is the longest by chance.
 	case len(s.latencies) == latencySampleCount && median > max(slowLatency, slownessFactor*others[len(others)/2]):
 		s.endsAt = now.Add(slownessHold)
 	}

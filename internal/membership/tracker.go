@@ -35,16 +35,19 @@ type Options struct {
 	Name, Zone, PeerURL, PublicURL string
 	// History is how far back the revision clock reaches. It must cover the retention. Default: 10 minutes.
 	History time.Duration
-	Logger  *slog.Logger
+	// IsClusterSaturated, if set, reports whether the other servers have no room for this one's load.
+	IsClusterSaturated func() bool
+	Logger             *slog.Logger
 }
 
 // Tracker registers this server, provides the view of all servers, and is the revision clock.
 type Tracker struct {
 	clock
-	store  kv.Store
-	logger *slog.Logger
-	key    string
-	wake   chan struct{} // Requests a write ahead of the next heartbeat.
+	store              kv.Store
+	logger             *slog.Logger
+	key                string
+	isClusterSaturated func() bool
+	wake               chan struct{} // Requests a write ahead of the next heartbeat.
 
 	mutex     sync.Mutex
 	self      record            // What the next heartbeat writes.
@@ -69,15 +72,16 @@ func New(options Options) (*Tracker, error) {
 	}
 	server := cluster.Server{Name: options.Name, Zone: options.Zone, PeerURL: options.PeerURL, PublicURL: options.PublicURL}
 	return &Tracker{
-		clock:    clock{history: cmp.Or(options.History, 10*time.Minute)},
-		store:    options.Store,
-		logger:   cmp.Or(options.Logger, slog.Default()),
-		key:      formatKey(options.Name),
-		wake:     make(chan struct{}, 1),
-		self:     record{server: server, processID: rand.Uint64()},
-		records:  map[string]record{},
-		view:     &cluster.View{Self: cluster.ComputeServerID(options.Name)},
-		replaced: make(chan struct{}),
+		clock:              clock{history: cmp.Or(options.History, 10*time.Minute)},
+		store:              options.Store,
+		logger:             cmp.Or(options.Logger, slog.Default()),
+		key:                formatKey(options.Name),
+		isClusterSaturated: options.IsClusterSaturated,
+		wake:               make(chan struct{}, 1),
+		self:               record{server: server, processID: rand.Uint64()},
+		records:            map[string]record{},
+		view:               &cluster.View{Self: cluster.ComputeServerID(options.Name)},
+		replaced:           make(chan struct{}),
 	}, nil
 }
 

@@ -295,3 +295,12 @@ func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowServerStaysInASaturatedCluster(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		servers[0].update(func() { servers[0].isClusterSaturated = func() bool { return true } })
+		servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: 500 * time.Millisecond} })
+		time.Sleep(5 * time.Second)
+		require.False(t, servers[1].getSettledView().Servers[0].Draining)
+	})
+}

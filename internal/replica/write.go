@@ -19,7 +19,7 @@ import (
 
 const (
 	copyCount = len(object.Ref{}.Holders)
-	// writeTimeout bounds the time from the end of the body to the second durable copy.
+	// writeTimeout bounds the time from passing the writeGate to the second durable copy.
 	writeTimeout = 6 * time.Second
 )
 
@@ -98,7 +98,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	w.startPuts(nil)
 	r.hedging.countWrite()
 	w.sendProbes(r.hedging.allowHedge)
-	hedgeDelay, deadline := r.hedging.getDelay(w.ref.Size), monotonic.Now()+writeTimeout
+	hedgeDelay, start := r.hedging.getDelay(w.ref.Size), monotonic.Now()
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for len(w.durable) < copyCount {
@@ -113,16 +113,16 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 				timer.Reset(hedgeDelay)
 			}
 		case <-timer.C:
-			if monotonic.Now() > deadline {
+			if monotonic.Now() > start+writeTimeout {
 				return errors.Join(append(w.failures, fmt.Errorf("timeout after %v", writeTimeout))...)
 			}
 			if len(w.outcomes) == 0 { // Otherwise it is this goroutine that was slow.
 				w.markPendingSuspect()
-				if w.countProgressing(monotonic.Now()-r.hedging.getSilenceLimit(w.ref.Size)) < copyCount {
-					r.hedgeCount.Add(int64(w.startPuts(r.allowHedge)))
-				} else {
-					r.hedgeCount.Add(int64(w.startPuts(r.allowOvertaking)))
+				allow := r.allowHedge
+				if now := monotonic.Now(); now-start < saturatedSilenceLimit && w.countProgressing(now-r.hedging.getSilenceLimit(w.ref.Size)) >= copyCount {
+					allow = r.allowOvertaking
 				}
+				r.hedgeCount.Add(int64(w.startPuts(allow)))
 			}
 			timer.Reset(hedgeDelay)
 		}
@@ -135,7 +135,8 @@ func (r *Replica) allowHedge(isSuspect bool) bool {
 }
 
 // allowOvertaking permits a hedge beside servers that are slow but complete puts. It can win only on
-// a faster server; on any other it lengthens the queue that delays everyone.
+// a faster server; on any other it lengthens the queue that delays everyone. It applies only at
+// first, because one put can be stuck while others complete.
 func (r *Replica) allowOvertaking(isSuspect bool) bool {
 	return !isSuspect && !r.hedging.isCongested()
 }

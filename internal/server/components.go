@@ -71,6 +71,7 @@ func (s *server) buildMetadata() (err error) {
 	s.membership, err = membership.New(membership.Options{
 		Store: s.metadata, Name: s.config.Name, Zone: s.config.Zone, Logger: s.logger,
 		PeerURL: s.config.Advertise.PeerURL, PublicURL: s.config.Advertise.PublicURL, History: s.config.Retention + 2*time.Minute,
+		IsClusterSaturated: func() bool { return s.controller.IsClusterSaturated() },
 	})
 	if err != nil {
 		return err

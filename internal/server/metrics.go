@@ -27,7 +27,7 @@ func (s *server) registerMetrics() error {
 		}
 		return count
 	})
-	addGauge("sparecast_viewers_paced", "1 while viewers' requests are delayed because the machine is saturated.", func() float64 {
+	addGauge("sparecast_viewers_paced", "1 while viewers' requests are delayed because the cores or the link are saturated.", func() float64 {
 		if s.pacer.IsActive() {
 			return 1
 		}

@@ -25,7 +25,8 @@ type saturationLimit struct {
 }
 
 // update moves the limit. One slow server is avoided by the
-// writes of the others, so the cluster is saturated only if half of its servers are.
+// writes of the others, so the cluster is saturated only if half of its servers are. It takes two,
+// because a controller on a slow link receives no report but its own.
 func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverState, total totals) {
 	saturatedCount := 0
 	for _, server := range servers {
@@ -33,7 +34,7 @@ func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverSt
 			saturatedCount++
 		}
 	}
-	if saturatedCount > 0 && 2*saturatedCount >= len(servers) {
+	if saturatedCount >= 2 && 2*saturatedCount >= len(servers) {
 		if !l.isActive || now > l.saturatedAt+saturationHold {
 			l.share = total.admitted / max(total.demand, math.SmallestNonzeroFloat64) / math.Sqrt2
 		}

@@ -34,5 +34,8 @@ func TestSaturationShedsWhileAFailedServerHoldsTheLine(t *testing.T) {
 	c.advance(serverTimeout + ReportInterval)
 	c.servers[0].maxWork = 1
 	c.advance(time.Second)
+	require.False(t, c.controller.line.IsShedding())
+	c.servers[1].maxWork = 1
+	c.advance(time.Second)
 	require.Less(t, c.getAdmittedShare(), 0.7)
 }

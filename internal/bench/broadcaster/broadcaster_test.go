@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/pocket-arena/sparecast/internal/bench/link"
 	"github.com/pocket-arena/sparecast/internal/bench/runclock"
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/history"
 	"github.com/pocket-arena/sparecast/internal/scenario"
 )
@@ -64,4 +66,32 @@ func TestRestartEndsTheBroadcastAndSendsNewContent(t *testing.T) {
 	require.Equal(t, ingest.receivedHashes, ingest.recordedHashes)
 	require.NotEqual(t, ingest.receivedHashes[0], ingest.receivedHashes[1])
 	require.Equal(t, 1, firstAttemptCount)
+}
+
+type statusLog []int
+
+func (l *statusLog) Record(event history.Event) { *l = append(*l, event.(history.Upload).Status) }
+
+func TestOnlyTheAttemptsOfADroppedSegmentAreNotRecorded(t *testing.T) {
+	responses := make(chan string, 4)
+	for _, text := range []string{"no quorum", channel.ErrOverloaded.Error(), "no quorum", ""} {
+		responses <- text
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		text := <-responses
+		if text != "" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprintf(w, `{"sequence": 0, "error": %q}`, text)
+	}))
+	defer server.Close()
+	var statuses statusLog
+	options := &Options{Servers: []string{server.URL}, Clock: runclock.New(), Recorder: &statuses, OnOverload: func() {}}
+	target := Channel{Planned: &scenario.Channel{Source: "1080p60"}, Name: "c", StreamKey: "key", OnFirstAttempt: func() {}}
+	sender, err := newSegmentSender(options, target, "first", link.New(link.Options{}))
+	require.NoError(t, err)
+	require.NoError(t, sender.sendSegment(t.Context()))
+	require.Empty(t, statuses)
+	require.NoError(t, sender.sendSegment(t.Context()))
+	require.Equal(t, statusLog{http.StatusServiceUnavailable, http.StatusOK}, statuses)
 }

@@ -30,6 +30,8 @@ type segmentSender struct {
 	source         publisher.SyntheticSource
 	abandonSegment context.CancelCauseFunc
 	upload         history.Upload // The fields that all attempts of the current segment share.
+	// failedStarts holds the failed attempts of index 0 until it is known whether that segment is dropped.
+	failedStarts []history.Upload
 }
 
 func newSegmentSender(options *Options, channel Channel, broadcast string, network *link.Link) (*segmentSender, error) {
@@ -72,8 +74,11 @@ func (s *segmentSender) sendSegment(ctx context.Context) error {
 	s.upload.Index, s.upload.Hash, s.upload.Size = index, xxh3.Hash(segment.Data), len(segment.Data)
 	_, err := s.publisher.Publish(ctx, segment)
 	if errors.Is(context.Cause(ctx), channel.ErrOverloaded) {
+		// The later segment has the same index and bytes, so the checker would time it from these attempts.
+		s.failedStarts = nil
 		return nil
 	}
+	s.recordFailedStarts()
 	return err
 }
 
@@ -94,6 +99,18 @@ func (s *segmentSender) recordAttempt(attempt publisher.Attempt) {
 	if attempt.Err != nil && upload.IsAcknowledged() { // The response was cut off before the sequence number.
 		upload.Status = 0
 	}
-	s.options.Recorder.Record(upload)
+	if upload.Index == 0 && !upload.IsAcknowledged() {
+		s.failedStarts = append(s.failedStarts, upload)
+	} else {
+		s.recordFailedStarts()
+		s.options.Recorder.Record(upload)
+	}
 	s.channel.OnFirstAttempt()
+}
+
+func (s *segmentSender) recordFailedStarts() {
+	for _, upload := range s.failedStarts {
+		s.options.Recorder.Record(upload)
+	}
+	s.failedStarts = nil
 }
