@@ -83,6 +83,6 @@ What each bound costs honest workers (scale 0.1, seeds 1 to 5, mean `capacity_sh
 
 ## What remains
 
-With half of the workers lying, the same runs have 0.952 / 0.0059; it was 0.71 / 0.08 at scale 0.1. A worker that lies only about its
+With half of the workers lying, the same runs have 0.951 / 0.0062; it was 0.71 / 0.08 at scale 0.1. A worker that lies only about its
 slots makes a few jobs of each connection late, and one that reconnects starts afresh. The ratios between renditions' costs are still learned
 from reports, each with a bounded step; a worker that misreports only one rendition was not simulated.

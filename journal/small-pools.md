@@ -87,6 +87,20 @@ Seeds 1 to 5, means. Without noise the scenario has 0.91 and 0.09.
 The last two mistook real losses for noise: `staircase` missed twice as much with one, and `ci-runners` lost 2 points with the other.
 A wider deadband, and a longer memory of the contended throughput, changed the transitions by less than their spread.
 
+The audit also restarts and bans popular channels, and the line followed those dips of demand. While the capacity is unstable at a constant worker count, a
+restore now needs room for 8 s. With 15 restarting channels added to the scenario, that took the transitions from 0.217 to 0.132, for 2.7 points of `capacity_share`;
+without them, 0.136 became 0.121. Applied to all unstable capacity, it cost `noisy-capacity` 1.4 points.
+
+In the audit itself (`-audit.faults worker-loss`, five cores, seeds 1 to 3), we counted the segments that kept other renditions than their predecessor:
+
+| | From 18 to 39 s, with three workers | Whole run, with the loss and the return |
+| --- | --- | --- |
+| Before | 59, 40, 35 | 237, 243, 182 |
+| Without the delay of restores | 46, 27, 38 | 166, 160, 167 |
+| With it | 26, 19, 4 | 162, 160, 157 |
+
+The first finding, on a machine with a load average of 30 to 110, was worse than these runs before the change. It was not repeated under such load.
+
 The same traces showed three other faults:
 
 - Affinity assigns to busy workers, and applied to each rendition only while its queue was short. A long 360p30 queue was starved by higher

@@ -195,6 +195,17 @@ func TestSourceDelayIsDeductedFromTheDeadline(t *testing.T) {
 	}
 }
 
+func TestUndatedSaveIsNoSourceDelay(t *testing.T) {
+	o := newOwner(t)
+	o.save(o.newSource("a", 0), 1)
+	o.advance(4 * time.Second)
+	firstDatedRevision := o.revision + 1
+	o.save(o.newSource("a", 1), 1)
+	jobs := o.follower.Recover(o.now, func(revision int64) (time.Duration, bool) { return o.now, revision >= firstDatedRevision })
+	require.Len(t, jobs, 1)
+	require.Equal(t, ResultTimeout, jobs[0].Deadline-o.now)
+}
+
 func TestSmallerSourceAndBadInputLeaveInputGaps(t *testing.T) {
 	o := newOwner(t)
 	source := o.newSource("a", 0)
