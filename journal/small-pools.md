@@ -108,3 +108,7 @@ The same traces showed three other faults:
 - Results that waited for their commit counted toward a slot's eight jobs. Without that, the same case went from 0.77 to 0.83.
 - After workers had returned, one dip made the minimum of the *earlier* shortfall the budget: 961 admitted of 2,400.
   A large gain now ends the caution, and a new swing ignores much lower samples.
+
+In one full audit, three workers that had room for half of 720p60 shed 360p30 for half of the segments. A traced repetition did not show it. One way to get
+there is an instant without capacity while the pool is unstable, which set the budget for 20 s: a unit test reproduces that. The minimum now counts as at
+least the mean divided by 1.6. That this was the audit's cause is not proven.

@@ -151,8 +151,11 @@ func (b *budgetState) estimateLastingCapacity(now time.Duration, total totals) f
 	lowest := min(total.capacity, b.capacities.findMinimum(since))
 	switch {
 	case now < b.unstableUntil && total.capacity < b.swingPeak*farBelowFactor:
+		// A minimum far below the mean was a brief outage, such as the move of all workers to a delegate.
+		mean := b.capacities.computeMean(since)
+		lowest = max(lowest, min(total.capacity, mean)/farBelowFactor)
 		// The queue absorbs the excess over the minimum during a dip, and drains during the next peak.
-		return min(lowest+b.tuning.Overcommit*max(0, b.capacities.computeMean(since)-lowest), lowest*maxOvercommit)
+		return min(lowest+b.tuning.Overcommit*max(0, mean-lowest), lowest*maxOvercommit)
 	case now < b.cautiousUntil && min(total.capacity, total.demand) < lowest*farBelowFactor:
 		return lowest
 	default:

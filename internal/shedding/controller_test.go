@@ -172,6 +172,19 @@ func TestBriefDipsOfDemandDoNotFlapTheLineOfANoisyPool(t *testing.T) {
 	require.LessOrEqual(t, c.lineMoves, 1)
 }
 
+func TestBriefOutageOfAnUnstablePoolDoesNotSetTheBudget(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	for _, share := range []float64{0.6, 0.8, 0.6} {
+		c.setCapacity(share)
+		c.advance(4 * time.Second)
+	}
+	c.setCapacity(0.01)
+	c.advance(500 * time.Millisecond)
+	c.setCapacity(0.6)
+	c.advance(12 * time.Second)
+	require.Greater(t, c.getAdmittedShare(), 0.35)
+}
+
 func TestDipAfterARecoveryDoesNotRepeatTheEarlierShortfall(t *testing.T) {
 	for name, shortfall := range map[string][]float64{"stable": {0.4, 0.4, 0.4}, "unstable": {0.4, 0.5, 0.4}} {
 		c := newTestCluster(t, 3, 100)
