@@ -52,3 +52,4 @@ The models that made these changes described them, as they did the four repairs 
 | `TestFalseClaimsDoNotDistortShedding` has the same limits on three seeds (`-sim.seeds`), and also requires no 160p30 gap. | Stricter. |
 | `TestMemberWithStalledRaftStreamsRestarts` also requires the member to be reported as lagging. `waitUntilHealthy` requires a current confirmation of replication. | Stricter. |
 | `TestDeadlineFollowsThePreviousAppend` expects 5.75 s instead of 7.5 s for a source that is 2 s late. | An intended change: a source's delay is now deducted from the deadline. The value is still exact. |
+| `bench` no longer records the other failed attempts of a first segment that it drops after an overload refusal. | The later first segment has the same index and bytes, so it was timed from them (2 false `source_late` of 36 s). All attempts of a segment that is not dropped are recorded. |
