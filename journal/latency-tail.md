@@ -25,6 +25,9 @@ The guess was half right. `gctrace` shows that a server marks for 100 to 135 ms 
 that serve requests. Without collections the tail is 45 ms shorter. But the larger part was the load tool: its own collector marked 490 MB for 150 to 210 ms on four cores, and its timers
 were up to 250 ms late. The fix is therefore in the measurement. `GOMAXPROCS` plays no part, because these servers stay at their limit of 2.
 
+With 26 cores for the tool, the code before these changes alternated with the final one: 434, 174 and 162 ms against 174, 171 and 165. So no change to the servers
+shortened the tail. The 434 ms, like one run of 784 ms on the final code, came while the machine's CPUs waited about 120 s in all for their host.
+
 `GOGC=400` was committed and reverted. It gained 10 ms twice, for 350 MB per server, and at 40 real segments/s it cost 25.5 and 24.9 ms against 22.9 and 21.1.
 Dropping the timer slack gains about 20 ms for 15% more CPU time.
 
