@@ -60,6 +60,10 @@ source's newest segment. They also end together, which by the source prevents an
 A pause in mid-stream has the same defect, and its reload cannot be told from a periodic one. With two withheld entries and a pause of 0.5 s just at a reload,
 23 of 30 viewers of a media playlist failed, and 0 of 30 of `master.m3u8`.
 
+The independent check found three defects in this design. The edge's key and the origin's comparison differed for a header with a trailing tab or in upper case, so one
+request could store the shorter playlist for every viewer; the edge now sends only the value in its key. The playlists offered a blocking reload and ignored it; the tag is gone.
+And `start.m3u8` was complete after the end, and so lost an entry at the next broadcast; it now withholds one then too.
+
 ## A restart of `sparecast push`
 
 Numbered segments are stored unchanged, so the server cannot continue their timestamps. mpv went back by 19.6 s, which the test had allowed after a reconnect and

@@ -38,6 +38,8 @@ var (
 	// revalidationRule makes the browser's cache send If-None-Match with every later request.
 	revalidationRule = []string{"private, no-cache"}
 	entryEnd         = []byte(".ts\n")
+	// blockingReloadTag is removed, because these playlists ignore _HLS_msn.
+	blockingReloadTag = []byte("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n")
 
 	firstSequencePattern = regexp.MustCompile(`#EXT-X-MEDIA-SEQUENCE:(\d+)\n`)
 	lowestVariantPattern = regexp.MustCompile(`#EXT-X-STREAM-INF:BANDWIDTH=\d+(.*\n.*/).*\n$`)
@@ -99,10 +101,11 @@ func (o *Origin) readAligned(r *http.Request, query shard.Query, isStart bool) (
 		}
 		nextSequence = min(nextSequence, otherSequence)
 	}
-	if isStart && isLive(text) {
+	// The entry is withheld after the end too, or the next broadcast would make this playlist shorter.
+	if isStart && bytes.Count(text, entryEnd) >= startEntryCount {
 		nextSequence--
 	}
-	return truncateEntries(text, nextSequence), nil
+	return bytes.Replace(truncateEntries(text, nextSequence), blockingReloadTag, nil, 1), nil
 }
 
 // readEntries returns a media playlist once it has minCount entries or has ended.

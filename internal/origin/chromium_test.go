@@ -36,12 +36,16 @@ func (l liveLog) applyRecords(records []playlist.Record, err error) {
 
 func (l liveLog) saveSegmentsUntil(nextSequence int64) {
 	for index := l.GetNextSequence(); index < nextSequence; index++ {
-		_, records, err := l.ProposeSource(playlist.Source{
-			Broadcast: "b", Index: index, Object: object.Ref{Key: object.Key{Channel: 1, Nonce: uint64(index)}, Size: 1000}, Discontinuity: index%2 == 1,
-			Info: media.SegmentInfo{Format: media.Format{Width: 854, Height: 480, FrameRate: 30}, Duration: media.TargetDuration, FrameCount: 120, Opaque: true},
-		}, func(outputs []media.Output) int { return len(outputs) })
-		l.applyRecords(records, err)
+		l.saveSegment("b", index)
 	}
+}
+
+func (l liveLog) saveSegment(broadcast string, index int64) {
+	_, records, err := l.ProposeSource(playlist.Source{
+		Broadcast: broadcast, Index: index, Object: object.Ref{Key: object.Key{Channel: 1, Nonce: uint64(l.GetNextSequence())}, Size: 1000}, Discontinuity: index%2 == 1,
+		Info: media.SegmentInfo{Format: media.Format{Width: 854, Height: 480, FrameRate: 30}, Duration: media.TargetDuration, FrameCount: 120, Opaque: true},
+	}, func(outputs []media.Output) int { return len(outputs) })
+	l.applyRecords(records, err)
 }
 
 func (l liveLog) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, error) {
@@ -101,7 +105,26 @@ func TestChromiumsFirstReloadHasOneNewEntry(t *testing.T) {
 }
 
 func requirePrefix(t *testing.T, complete string, expectedCount int, response *httptest.ResponseRecorder) {
-	require.Equal(t, strings.Join(strings.SplitAfter(complete, ".ts\n")[:expectedCount], ""), response.Body.String())
+	require.Equal(t, strings.Join(strings.SplitAfter(removeBlockingReloadTag(t, complete), ".ts\n")[:expectedCount], ""), response.Body.String())
+}
+
+func removeBlockingReloadTag(t *testing.T, text string) string {
+	before, after, isFound := strings.Cut(text, string(blockingReloadTag))
+	require.True(t, isFound)
+	return before + after
+}
+
+func TestStartPlaylistDoesNotShrinkAtTheNextBroadcast(t *testing.T) {
+	for segmentCount := range int64(6) {
+		log, get := startLiveOrigin(t, 1+segmentCount)
+		log.applyRecords(log.ProposeClose("b"))
+		endedSequence := findNextSequence(get("source/start.m3u8", "").Body.Bytes())
+		log.saveSegment("next", 0)
+		for index := int64(1); log.GetNextSequence() < startEntryCount; index++ {
+			log.saveSegment("next", index)
+		}
+		require.GreaterOrEqual(t, findNextSequence(get("source/start.m3u8", "").Body.Bytes()), endedSequence, "%d segments", 1+segmentCount)
+	}
 }
 
 func TestAlignedPlaylistsEndWithTheSlowestRendition(t *testing.T) {
@@ -122,7 +145,7 @@ func TestChromiumGetsEndedAndGapPlaylistsUnchanged(t *testing.T) {
 	require.Equal(t, log.RenderMultivariant(playlist.ViewGaps), get("master-gaps.m3u8", "").Body.Bytes())
 	log.applyRecords(log.ProposeClose("b"))
 	for _, name := range []string{"filled", "aligned", "start"} {
-		require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled), get("source/"+name+".m3u8", "").Body.Bytes())
+		require.Equal(t, removeBlockingReloadTag(t, string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))), get("source/"+name+".m3u8", "").Body.String())
 	}
 }
 

@@ -1,6 +1,8 @@
 // The nginx edge configuration, before mock origins.
 import assert from 'node:assert/strict';
 import {createServer} from 'node:http';
+import {connect} from 'node:net';
+import {text as readText} from 'node:stream/consumers';
 import test from 'node:test';
 import {originSecret, startEdge} from './harness/edge.js';
 import {getTime, sleepSeconds, waitUntil} from './harness/processes.js';
@@ -30,7 +32,7 @@ async function startMockEdge(t, respond) {
     const text = await response.text();
     return response.ok ? text : response.status;
   };
-  return {origins, requests, getText};
+  return {origins, requests, getText, url: new URL(edge.url)};
 }
 
 const runConcurrently = (count, action) => Promise.all(Array.from({length: count}, (_, index) => action(index)));
@@ -103,6 +105,18 @@ test('edge', {concurrency: true}, (t) => Promise.all([
     assert.equal(await getText(playlistPath, {'Accept-Encoding': encoding}), 'true false');
     assert.equal(await getText(playlistPath, {'Accept-Encoding': encoding, 'If-None-Match': '"1"'}), 'true true');
     assert.equal(await getText(playlistPath, {'If-None-Match': '"1"'}), 'false false');
+  }),
+
+  t.test('lets no spelling of Accept-Encoding change the playlist of other viewers', async (t) => {
+    const encoding = 'gzip, identity;q=1, *;q=0';
+    const {getText, url} = await startMockEdge(t, ({headers}) => `${headers['accept-encoding'] === encoding}`);
+    for (const [index, spelling] of [`${encoding}\t`, encoding.toUpperCase(), `${encoding}\r\nAccept-Encoding: br`].entries()) {
+      const path = `/hls/spelling${index}/source/filled.m3u8`;
+      const socket = connect(url.port, url.hostname); // fetch would normalize the header.
+      socket.write(`GET ${path} HTTP/1.1\r\nHost: edge\r\nConnection: close\r\nAccept-Encoding: ${spelling}\r\n\r\n`);
+      assert.match(await readText(socket), /^HTTP\/1.1 200/);
+      assert.deepEqual([await getText(path), await getText(path, {'Accept-Encoding': encoding})], ['false', 'true'], spelling);
+    }
   }),
 
   t.test('stops serving a disabled channel', async (t) => {

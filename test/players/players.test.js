@@ -169,7 +169,7 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge, usesPush, 
   };
   const expectations = await play({cluster, broadcaster, joinAudience}).finally(() => cluster.formatOutcomes().forEach((line) => t.diagnostic(line)));
   await sleepSeconds(drainSeconds);
-  await audience.waitForAll(30, ({mode, heights, isPlaying}) => isPlaying && heights.at(-1) === getBestHeight(mode, keyframeInterval));
+  await audience.waitForAll(22, ({mode, heights, isPlaying}) => isPlaying && heights.at(-1) === getBestHeight(mode, keyframeInterval));
 
   const results = await audience.measure();
   results.forEach((result) => t.diagnostic(formatResult(result)));
