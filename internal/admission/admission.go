@@ -27,8 +27,9 @@ const (
 	// A server is congested, saturated and overloaded once its WriteLatency has been above these shares for
 	// so many samples in a row. The failure of one holder has passed by then. The last two also outlast
 	// the burst of channels whose segments are aligned, on a server that has room for them.
-	congestedLatency, congestionLength = 0.1, 3
-	saturatedLatency, saturationLength = 0.25, 10
+	// A lower latency can be normal for a disk or a distance, and must cost viewers and hedges nothing.
+	congestedLatency, congestionLength = 0.25, 3
+	saturatedLatency, saturationLength = congestedLatency, 10
 	overloadedLatency, overloadLength  = 0.5, 8
 )
 
