@@ -103,3 +103,9 @@ Not explained:
   That is most of their difference.
 - One 80 s run of `preempt-half` stalled for 8 s before any loss, and reported 899 late listings. Its VMs had lost 3 to 29% of
   their busy time to other guests. Two repetitions, one on the same VMs, had no violation.
+
+## A drain holds the line
+
+Once a moved shard's demand stayed counted, a graceful restart in `server-faults.yaml` at full counts shed 28% of 720p60 for 20 s at a load of 0.8 (`capacity_share` 0.982
+instead of 1.000). The draining server's workers are unmeasured at their new servers for a second or two, so the capacity read two thirds. Before, a third of the demand had vanished
+at the same moment, which hid that. A drain now holds the line for 4 s, as a failure does. The simulator did not show it, because its servers do not drain.

@@ -15,7 +15,7 @@ const (
 	serverTimeout = 4 * ReportInterval
 	// startupHold is how long a new controller collects reports before it moves the line.
 	startupHold = 2 * ReportInterval
-	// failoverHold is how long the line stays while a failed server's workers and shards move.
+	// failoverHold is how long the line stays while a failed or draining server's workers and shards move.
 	failoverHold = 4 * time.Second
 	// A shed that removes much work within reversalWindow of a restore postpones the next restore by reversalHold.
 	// Whatever makes the measurements noisy, a channel then keeps its renditions for several segments.
@@ -143,6 +143,10 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 		c.servers = slices.Insert(c.servers, index, &serverState{Report: report})
 	}
 	server := c.servers[index]
+	// A draining server releases all workers at once, and they count again only after their first results.
+	if report.Draining && (!found || !server.Draining) && report.ChannelCount+report.Load.WorkerCount > 0 {
+		c.holdUntil = now + failoverHold
+	}
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
 	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)
 	server.Report, server.reportedAt = report, now

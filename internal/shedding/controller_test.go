@@ -219,6 +219,23 @@ func TestLineHoldsWhileAFailedServersWorkersReconnect(t *testing.T) {
 	require.Zero(t, c.lineMoves)
 }
 
+func TestLineHoldsWhileADrainingServersWorkersReconnect(t *testing.T) {
+	for _, isController := range []bool{false, true} {
+		c := newTestCluster(t, 3, 100)
+		if isController {
+			c.replaceController()
+		}
+		c.servers[2].isDraining, c.servers[2].capacity = true, 0
+		c.servers[0].backlog, c.servers[1].backlog = c.servers[0].capacity, c.servers[1].capacity
+		c.advance(3 * time.Second)
+		require.Zero(t, c.lineMoves, "isController %t", isController)
+
+		c.servers[0].backlog, c.servers[1].backlog = c.servers[0].capacity, c.servers[1].capacity
+		c.advance(2 * time.Second)
+		require.True(t, c.controller.line.IsShedding(), "the workers have not returned, so the hold must end")
+	}
+}
+
 func TestWorkersMoveTowardDemand(t *testing.T) {
 	c := newTestCluster(t, 3, 100)
 	require.Empty(t, c.servers[0].moves)
