@@ -21,3 +21,37 @@ A starved load machine is the likely cause, but was not reproduced on purpose. `
 ## Not repeated
 
 The runs of `docs/sizing.md`, the failover on separate machines, and the run with real workers that use the CPU.
+
+## Latency and viewers of release 0.1.0 on separate machines
+
+These figures were in the manual until benchmarks on one machine replaced them. The later ones differ mostly by their method; see [latency-tail.md](latency-tail.md).
+
+Three servers with two cores each admit about 2,070 of these channels. The first row is 70% of that.
+
+| Servers | Channels | Source p99 / max | Result listed, p99 | `sparecast bench scenarios/…` |
+| --- | --- | --- | --- | --- |
+| 3 × 2 cores of 8 | 1,449 | 260 / 472 ms | 246 ms | `steady.yaml --scale 0.483 --payload-scale 0.02` |
+| 3 × 2 cores of 4 | 1,449 | 362 / 600 ms | 334 ms | The same |
+| 3 × 4 cores | 1,000 | 179 / 473 ms | 171 ms | `churn.yaml --payload-scale 0.01` |
+| 3 × 8 cores | 3,000 | 201 to 293 ms in four runs | 204 to 308 ms | `steady.yaml --payload-scale 0.001` |
+| 12 × 4 cores, one lost | 3,000 | 356 / 1,538 ms | 269 ms | `peak-losses.yaml --payload-scale 0.06` |
+| 5 × 4 cores, one lost | 3,000 | 913 / 2,351 ms | 636 ms | `peak-losses.yaml --payload-scale 0.001` |
+
+The mean save takes about 90 ms. The likely cause of the tail is the garbage collector's marking, which takes about 130 ms every 4 s with 1,000 channels on a server. A `commit_interval` of 50 ms did not shorten it.
+
+The peak (`steady.yaml --payload-scale 0.001`, three or five servers) was transcoded without violation while wrk read playlists through [nginx](../deploy/nginx/sparecast.conf), with Zipf 1.1 over channels.
+Each edge shared its machine with its wrk. In the last two rows its cache was on tmpfs.
+
+| Edges | Channels watched | Requests/s at the edges | Requests/s that reached the origin |
+| --- | --- | --- | --- |
+| 2 × 8 cores | 50 | 83,000 | about 200 |
+| 2 × 8 cores | 50 | 295,000 | about 200 |
+| 2 × 8 cores | 3,000 | 82,000 | about 8,500 |
+| 4 × 4 cores | 3,000 | 94,000 | about 13,000 |
+| 1, on one saturated 32-core machine with the servers and all load | 3,000 | 74,000, then 99,000 | about 5,200, then 5,700 |
+
+An edge fetches a playlist at most once a second, so the origin's load follows the edges and the watched playlists, not the viewers.
+
+Without a cache, a server with one core answered 12,500 to 14,400 playlist requests/s on `listen.viewer`, beside its channels. That is 20,000 to 23,000 per core that the requests
+used there, or 16,000 to 19,000 with the owners' share. `listen.http` is about a third slower.
+
