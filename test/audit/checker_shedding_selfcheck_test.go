@@ -36,6 +36,12 @@ func TestShedOrderExemptsOnlyTwoSecondsAroundAChange(t *testing.T) {
 	}
 }
 
+func TestFlappingChannelHidesNoLastingInversion(t *testing.T) {
+	require.NotEmpty(t, checkLastingInversions([]*channelChecker{
+		newAdmissionHistory(100, 0, 3, 3, 3), newAdmissionHistory(10, 1, 4, 4, 4), newAdmissionHistory(1, 0, 1, 2, 1, 2),
+	}))
+}
+
 func TestShedOrderForbidsADifferenceOfTwoRenditions(t *testing.T) {
 	require.NotEmpty(t, checkOrderAcrossChannels([]*channelChecker{newAdmissionHistory(10, 0, 2, 2), newAdmissionHistory(100, 1, 4, 4)}))
 }
@@ -60,5 +66,6 @@ func TestShedOrderAcceptsHistoriesOfOneCutLine(t *testing.T) {
 			checkers = append(checkers, newAdmissionHistory(rank, firstSecond, counts...))
 		}
 		require.Empty(t, checkOrderAcrossChannels(checkers), "hold time %v", holdTime)
+		require.Empty(t, checkLastingInversions(checkers), "hold time %v", holdTime)
 	}
 }

@@ -13,12 +13,45 @@ const (
 	maxAdmissionInterval = 4500 * time.Millisecond
 )
 
-// steadyAdmission is two consecutive segments of a channel that kept the same renditions. Each
-// interval contains the instant at which the segment was admitted.
+// steadyAdmission is the first and last of consecutive segments of a channel that kept the same
+// renditions. Each interval contains the instant at which the segment was admitted.
 type steadyAdmission struct {
 	first, second  interval
 	channel        *channelChecker
 	renditionCount int
+}
+
+// isInvertedWith reports whether other kept a rendition that should have been shed before one of a's.
+func (a steadyAdmission) isInvertedWith(other steadyAdmission) bool {
+	return other.renditionCount > a.renditionCount+1 || other.renditionCount > a.renditionCount && other.channel.Viewers < a.channel.Viewers
+}
+
+// checkLastingInversions compares channels that each kept the same renditions three times, for over
+// 6 s in common. Changes in other channels excuse nothing: one that flaps would exempt the whole history
+// from checkOrderAcrossChannels. One cut line causes such an inversion only if it flaps itself.
+func checkLastingInversions(checkers []*channelChecker) (violations []violation) {
+	const maxSpan, minOverlap = 9 * time.Second, 6 * time.Second
+	var admissions []steadyAdmission
+	for _, c := range checkers {
+		for sequence, first := range c.saved {
+			last, isSaved := c.saved[sequence+2]
+			count, span := c.countAdmitted(sequence), interval{first.End, last.Start}
+			if isSaved && count >= 0 && count == c.countAdmitted(sequence+1) && count == c.countAdmitted(sequence+2) &&
+				span.End-span.Start < maxSpan && !c.history.hasFault(span, scopeServer) {
+				admissions = append(admissions, steadyAdmission{first.interval, last.interval, c, count})
+			}
+		}
+	}
+	for _, a := range admissions {
+		for _, b := range admissions {
+			if overlap := (interval{max(a.first.End, b.first.End), min(a.second.Start, b.second.Start)}); a.isInvertedWith(b) && overlap.End-overlap.Start > minOverlap {
+				a.channel.addViolation("shed-order", "kept %d renditions throughout %v, while %s kept %d", a.renditionCount, overlap, b.channel.Name, b.renditionCount)
+				violations = append(violations, a.channel.violations[len(a.channel.violations)-1])
+				break
+			}
+		}
+	}
+	return violations
 }
 
 // checkOrderAcrossChannels compares every two steady admissions that overlap, at the segment that
@@ -38,8 +71,7 @@ func checkOrderAcrossChannels(checkers []*channelChecker) (violations []violatio
 	}
 	for _, a := range admissions {
 		for _, b := range admissions {
-			isInverted := b.renditionCount > a.renditionCount+1 || b.renditionCount > a.renditionCount && b.channel.Viewers < a.channel.Viewers
-			if !isInverted || max(a.first.End, b.first.End) >= min(a.second.Start, b.second.Start) {
+			if !a.isInvertedWith(b) || max(a.first.End, b.first.End) >= min(a.second.Start, b.second.Start) {
 				continue
 			}
 			overlapEnd := interval{min(a.second.Start, b.second.Start), min(a.second.End, b.second.End)}

@@ -64,7 +64,7 @@ func checkHistory(h *history) (violations []violation, checkers []*channelChecke
 		c.checkBans()
 		violations, checkers = append(violations, c.violations...), append(checkers, c)
 	}
-	return append(violations, checkOrderAcrossChannels(checkers)...), checkers
+	return slices.Concat(violations, checkOrderAcrossChannels(checkers), checkLastingInversions(checkers)), checkers
 }
 
 // checkAcknowledgements requires one payload and one sequence for each index, in index order.
