@@ -34,6 +34,9 @@ A later fault repeats that loss during a rebalancing, and requires that 10 shard
 | A rendition is listed or a gap within 8 s; a gap has the right fallback | `rendition-late` (16 s through a server failure), `fallback` |
 | No playlist stands still for over 8 s | `freeze`, unless a server fails; a graceful restart is no failure |
 | Shed order, in a segment and across channels | `shed-order` |
+| An entry is listed for 24 s | `window-early`, with 0.5 s of tolerance, unless a server fails or the channel has had an end or a ban |
+| The playlists of Chromium's native player show the same log, only grow, end together, and withhold no more than documented | `native-…` (its headers, on every channel and server), `TestAPINativePlayer` |
+| `GET /v1/ingest/{channel}` gives the newest segment's end on every server, and only for the stream key | `TestAPITimeline` (against ffprobe, through pauses) |
 | A ban works everywhere within 2 s | `ban`, `TestSecurityIsolatedServerHonoursBans` |
 | A stream loses no frame when another server fails | `TestAPIStreamsSurviveFailuresOfOtherServers` (FFmpeg over RTMPS, SRT and HTTPS) |
 | A delayed request revives no broadcast; a lost quorum gives clear errors | `TestAPIReplaced…`, `TestAPI…Abandoned…`, `TestAPIWithoutQuorum` |
@@ -67,7 +70,25 @@ No run showed a lost segment, a changed entry, an older playlist or a source lat
 Its author's last run (commit 3183759, seed 2, 329 s) passed every test: 8,290 source segments, 264,921 playlists and 104,171 segment
 reads, and 81 bans. The slowest source was listed after 2.6 s through a single failure, and after 3.0 s through the crash of all servers.
 
-The later fixes and their tests were written by models that also changed the product, so they are not independent.
+## The second check
+
+Another model, which had written none of the product, read the changes since release 0.1.0 and added the rules for the new promises. Unlike the first, it read the code before it wrote them.
+
+| Finding | Change |
+| --- | --- |
+| One request with a tab after that player's `Accept-Encoding` put the short playlist in the nginx edge's cache for everyone: 7 entries, then 5. | The edge sends the origin only the values that are in its key. |
+| `start.m3u8` lost an entry when a new broadcast followed an ended one. | It withholds that entry after the end too, and so has no `EXT-X-ENDLIST` from four entries on. |
+| The aligned playlists offered blocking reloads, and ignored them. | They no longer offer them. |
+| Writes of over 100 ms, for any cause, paced viewers and refused hedged uploads (read from the code). | The threshold is 250 ms. Above it both remain, as [sizing](../docs/sizing.md#saturated-disks-and-links) says. |
+
+Each run below had new seeds, was made once, and had no violation. They ran on 8 to 10 cores of the same VM, at a load average of 33 to 44 during the first two.
+
+| Commit | Seed | Tests | Sources | Playlists, ordinary and native | Slowest source |
+| --- | --- | --- | --- | --- | --- |
+| b147f5b | 101 | All, with 14 faults | 9,594 | 307,820 and 109,659 | 2.3 s; 3.1 s through the crash of all servers |
+| 0df1247 | 102 | All, with 14 faults | 10,291 | 322,307 and 109,727 | 4.4 s, on a slow link |
+| 0df1247, with the original `shed-order` rule restored | 103 | Both losses of workers | 2,613 | 93,958 and 32,852 | 0.2 s |
+| dd4700a | 104 | Graceful restart, workers lost in a rebalancing, crash | 2,300 | 82,697 and 28,298 | 1.1 s |
 
 ## Rules that were changed
 
@@ -75,13 +96,14 @@ Three rules were changed after they had failed.
 
 - `freeze` was made to exempt spans in which any shard changed its owner. That hid a real fault. The rule is restored, and no longer exempts graceful restarts either.
 - `shed-order` compared two channels that each kept the same renditions three times. The oscillating line produced that
-  by chance, within the exempt 2 s of a change. It now exempts the 2 s around each change that clients saw.
+  by chance, within the exempt 2 s of a change. That oscillation was a fault too, and is fixed. The original rule is restored, beside one for shorter inversions that exempts the 2 s around each change.
 - `monotonic` took a playlist for live for 30 s after a segment, but a ban ends the broadcast. The manual had not said so.
 
 ## Not checked
 
 Loss of unsynced writes, failing disks and wrong clocks (tmpfs, one machine); more than three servers; real-size payloads;
-zombies with other bytes and workers that lie; webhooks and backups.
+zombies with other bytes and workers that lie; webhooks and backups; saturated disks and links; the edge; the time from a result's acceptance to its listing;
+the floor of one processor, because the audit sets `GOMAXPROCS`.
 
 An HTTP/2 client that withholds flow-control credit was suspected of holding a playlist response for ever. It does not: the response deadline
 resets the stream after a minute, on both listeners (`TestLimitsClientThatWithholdsCredit`).

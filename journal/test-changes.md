@@ -16,7 +16,7 @@ The ten given scenario files are byte-identical in `scenarios/`, and no scenario
 | a514313 | The HAProxy test expects a small pool on one server, not a worker on a resumed server. | Stricter for a small pool, but rebalancing was no longer tested. **Restored** as `TestBalancerRebalancesADividedPool`, with the original assertions and 24 workers. |
 | 3c8142c | `bench` drops a segment that is refused for overload, and keeps the attempt from the checker. | A refused segment was never saved, so no promise covers it. But a run could pass with less load than its scenario has. **Restored:** `bench` fails a run with refusals unless `--allow-refusals` is given. |
 | 16acf73 | The audit's `freeze` rule exempts a span in which any shard changed its owner. | It exempted the channels of all other shards too, and the failure that it had found (11.2 s between appends) was real. **Restored**, and stricter: a graceful restart is no longer exempt. |
-| 16acf73 | The audit's `shed-order` rule exempts a pair of channels if a higher-ranked one changed within their common span. | The old rule could fail a correct history. The new one exempted 6 to 9 s, where the promise exempts 2 s. **Replaced:** the rule compares any two overlapping pairs of consecutive segments, and exempts them only within 2 s of a segment that kept other renditions than its predecessor. It accepts every cut line that holds each position for 4.5 s; a faster one fails only if two channels are inverted while no channel shows a change. Spans with a server fault stay exempt, as in the original. |
+| 16acf73 | The audit's `shed-order` rule exempts a pair of channels if a higher-ranked one changed within their common span. | It exempted 6 to 9 s, where the promise exempts 2 s. A second rule (73fb644) exempts only 2 s around a change in any channel, but one flapping channel thereby hid an inversion of 56 s. **Restored:** the original rule runs beside it, and fails a correct cut line only if that flaps. |
 | 24fcf8e, 9012607 | With `--external-faults` every failed probe is an outage, dated 2.5 s earlier after status 503. | A server that was merely slow excused its own late listings. **Restored:** a failed probe is no longer a fault. Another program declares its faults through `--fault-listen`, which records them like injected ones. |
 
 ## As strict
@@ -39,17 +39,22 @@ The ten given scenario files are byte-identical in `scenarios/`, and no scenario
 | eaedcd3, 0f255fe | The report has two more totals. | No existing definition changed. |
 | 2aea602, 829d785, c19b481 | The workload of the host slowdown measurement. | It is a measurement; figures from before and after are not comparable. |
 
-## Later changes
+## Changes since release 0.1.0
 
-The models that made these changes described them, as they did the four repairs of 3c8142c, 16acf73 and 24fcf8e above. The review has not checked them.
+A second model, which had written none of them, read each changed or removed line of the tests, scenarios, checker and `bench`'s verdict from b138ea9 to dd4700a.
+It confirms the repairs of 3c8142c, 16acf73 and 24fcf8e above. It tried `freeze` and `shed-order` on faulty histories, and judged the rest from the diffs.
+The ten given scenarios and `TestBacklogAfterAnOutageLeavesTimeToReload` are unchanged.
 
-| Change | Effect |
+| Change | Verdict |
 | --- | --- |
-| The audit has a 14th fault, `worker-loss-in-rebalancing`. | Stricter. A seed now gives another order of the faults. |
-| The checker splits `source_lost` and `object_missing`: where it only could not read, it reports `source_unread` and `object_unread`. | Each history has the same number of violations. |
-| `TestPausedServerDoesNotHideAListing` expected a recorded outage, and now requires that none is recorded. | It follows the restored rule for probes. |
-| A `bench` run is invalid above 10% CPU steal on a load machine. | Stricter. |
-| `TestFalseClaimsDoNotDistortShedding` has the same limits on three seeds (`-sim.seeds`), and also requires no 160p30 gap. | Stricter. |
-| `TestMemberWithStalledRaftStreamsRestarts` also requires the member to be reported as lagging. `waitUntilHealthy` requires a current confirmation of replication. | Stricter. |
-| `TestDeadlineFollowsThePreviousAppend` expects 5.75 s instead of 7.5 s for a source that is 2 s late. | An intended change: a source's delay is now deducted from the deadline. The value is still exact. |
-| `bench` no longer records the other failed attempts of a first segment that it drops after an overload refusal. | The later first segment has the same index and bytes, so it was timed from them (2 false `source_late` of 36 s). All attempts of a segment that is not dropped are recorded. |
+| The audit's `freeze` | Stricter than the original: a standstill of 9 s is found during a graceful restart too, and is exempt only during a server's failure. |
+| The audit's second `shed-order` rule | Alone it was weaker than the original, and stricter only for inversions of two segments. Both now run. The reviewer restored the original's logic and limits; nobody has checked that. Spans with a server fault are exempt in both. |
+| The players' `drainSeconds` went from 22 to 30. | It gave every player 60 s instead of 52 s to return to its best quality. **Restored** to 52 s in 188ddd3. |
+| Players may no longer go back after a reconnect; the audit has a 14th fault; `TestFalseClaimsDoNotDistortShedding` has three seeds and allows no 160p30 gap; `bench` is invalid above 10% steal; `TestPausedServerDoesNotHideAListing` allows no recorded outage; the metadata tests require a current confirmation | Stricter. An audit seed now gives another order of the faults. |
+| The checker splits `source_unread` and `object_unread` from `source_lost` and `object_missing`. | As strict: the conditions are the same, and each is a violation. Only `test/overload` tolerates the new kinds, under loads beyond the promises' assumptions. |
+| `test/faults` allows refusals in `bench`. | As before: the long set still requires 0, and the short set never did. |
+| `bench` omits the failed attempts of a first segment that it drops after a refusal. | As strict, except with `--allow-refusals`: if such an attempt was saved after all, its listing is not timed from it. |
+| `TestDeadlineFollowsThePreviousAppend` expects 5.75 s instead of 7.5 s for a late source. | An intended change, within the promised "at most 8 s". The value is exact. |
+| The processor tests expect a floor of 1 instead of 2. | An intended change. The values are exact, and 64 processors are still required within four samples. |
+| `TestWriteQueueRaisesTheLevelsInOrder` follows the threshold of 250 ms. | It now requires that a minute at 200 ms has no effect. One step is shorter, so it accepts an overload after 5 to 8 samples instead of 7 or 8, which is slightly weaker. |
+| Saturation needs two servers; the native player's playlists lack `CAN-BLOCK-RELOAD`; `push` first sends a GET. | Intended changes, with exact expectations. |
