@@ -65,6 +65,8 @@ The servers' own hedges, the repair's pace and the drain rule were not measured 
 - **Saturation after 1 s of slow writes.** It reacted sooner, but 60 aligned channels on a link of twice their need got a `capacity_share` of 0.69 instead of 1. At 2.5 s they lose nothing.
 - **Pacing by reservation.** Viewers had reserved 4 s at the old rate when it was lowered, so the link oscillated and sources took 5.8 s. Now one request at a time reserves.
 - **Taking the fastest recent batch as the cost of a sync.** A unit test showed that a disk with slow syncs would get the smallest batches, and so the lowest throughput. A probe measures it now.
+- **One threshold of 250 ms for pacing and for hedges.** At 100 ms, a merely slow disk throttled viewers, and a publisher whose server had paused waited 6 s. At 250 ms the link test failed three times
+  of three (slowest source 10.5, 5.5 and 6.2 s; 54, 3 and 10 gaps in 160p30). Pacing stays at 250 ms, and hedges are refused from 100 ms unless a server is failed or draining: two runs of two passed (4.0 and 4.8 s).
 
 One run on slow disks failed, in three ways. A server whose queue was the longest for a second drained itself, which is now prevented. The load tool timed two admitted
 broadcasts from attempts of a segment that it had dropped 36 s earlier, which is corrected. And in the first seconds four results were listed 1.1 to 2.4 s after their acceptance, which is open.

@@ -27,7 +27,8 @@ const (
 	// A server is congested, saturated and overloaded once its WriteLatency has been above these shares for
 	// so many samples in a row. The failure of one holder has passed by then. The last two also outlast
 	// the burst of channels whose segments are aligned, on a server that has room for them.
-	// A lower latency can be normal for a disk or a distance, and must cost viewers and hedges nothing.
+	// queuedLatency is the first sign of a full link, but can also be normal for a disk or a distance.
+	queuedLatency                      = 0.1
 	congestedLatency, congestionLength = 0.25, 3
 	saturatedLatency, saturationLength = congestedLatency, 10
 	overloadedLatency, overloadLength  = 0.5, 8
@@ -141,7 +142,13 @@ func (c *Controller) GetIngestRefusal(priority int) string {
 // no promise depends on must then yield.
 func (c *Controller) IsCongested() bool { return c.hasWriteQueue(congestedLatency, congestionLength) }
 
-// IsSaturated reports whether they wait so long that renditions must be shed.
+// RefusesHedges reports whether a publisher's parallel attempt would only add to the queue. While another
+// server is failed or draining, the first attempt may be stuck there, so it takes congestion to refuse.
+func (c *Controller) RefusesHedges(areAllServersEligible bool) bool {
+	return c.IsCongested() || areAllServersEligible && c.hasWriteQueue(queuedLatency, congestionLength)
+}
+
+// IsSaturated reports whether the writes wait so long that renditions must be shed.
 func (c *Controller) IsSaturated() bool { return c.hasWriteQueue(saturatedLatency, saturationLength) }
 
 // IsOverloaded reports whether they wait so long that the jobs already in progress endanger the sources.

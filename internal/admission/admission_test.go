@@ -140,12 +140,20 @@ func TestWriteQueueRaisesTheLevelsInOrder(t *testing.T) {
 		latency  float64
 		expected [3]bool
 	}{
-		{2 * SampleInterval, 5, [3]bool{}}, {SampleInterval, 0, [3]bool{}}, {time.Minute, 0.2, [3]bool{}}, {time.Second, 0.3, [3]bool{true}},
-		{time.Second, 1.5, [3]bool{true}}, {time.Second, 0.4, [3]bool{true, true}},
+		{2 * SampleInterval, 5, [3]bool{}}, {SampleInterval, 0, [3]bool{}}, {time.Minute, 0.2, [3]bool{}}, {3 * SampleInterval, 0.3, [3]bool{true}},
+		{1500 * time.Millisecond, 1.5, [3]bool{true}}, {time.Second, 0.4, [3]bool{true, true}},
 		{2 * time.Second, 0.6, [3]bool{true, true, true}}, {SampleInterval, 0.05, [3]bool{}},
 	} {
 		m.advance(step.duration, Usage{WriteLatency: step.latency})
 		require.Equal(t, step.expected, [3]bool{m.IsCongested(), m.IsSaturated(), m.IsOverloaded()}, step)
+	}
+}
+
+func TestHedgesPassAShortQueueOnlyDuringAFailure(t *testing.T) {
+	for latency, expected := range map[float64][2]bool{0.05: {false, false}, 0.2: {true, false}, 0.3: {true, true}} {
+		m := newModel(t, 10_000, 0.8)
+		m.advance(time.Second, Usage{WriteLatency: latency})
+		require.Equal(t, expected, [2]bool{m.RefusesHedges(true), m.RefusesHedges(false)}, latency)
 	}
 }
 

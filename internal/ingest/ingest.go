@@ -71,8 +71,8 @@ type Options struct {
 	// GetArrivalRevision, if set, returns the store's revision for a request that has just been read, or
 	// UnknownRevision. Otherwise a broadcast counts as started when its first segment is stored.
 	GetArrivalRevision func() int64
-	// IsCongested, if set, reports whether this server's writes are slow. It then refuses hedged uploads.
-	IsCongested func() bool
+	// RefusesHedges, if set, reports whether this server's writes are too slow to accept a hedged upload.
+	RefusesHedges func() bool
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.

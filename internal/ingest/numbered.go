@@ -45,7 +45,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		return newInputError(err)
 	}
 	var revision int64
-	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.IsCongested != nil && s.options.IsCongested() {
+	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges() {
 		return errCongested
 	}
 	if u.source.Index == 0 {

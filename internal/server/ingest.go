@@ -28,9 +28,14 @@ func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: startingWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
-		GetArrivalRevision: s.getArrivalRevision, IsCongested: s.admission.IsCongested, Logger: s.logger, Registerer: s.metrics,
+		GetArrivalRevision: s.getArrivalRevision, RefusesHedges: s.refusesHedges, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
+}
+
+func (s *server) refusesHedges() bool {
+	view, _ := s.membership.GetView()
+	return s.admission.RefusesHedges(len(view.ListEligible(0)) == len(view.Servers))
 }
 
 // getArrivalRevision reads the revision first, so that a pause between the two steps cannot go unnoticed.
