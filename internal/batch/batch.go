@@ -8,10 +8,11 @@ import (
 	"time"
 )
 
-// Group runs one operation at a time for all the keys that are waiting. A request joins only an
-// operation that has not begun, so its answer reflects a state no older than the request.
+// Group runs one operation for all the keys that are waiting. A request joins only an operation
+// that has not begun, so its answer reflects a state no older than the request.
 type Group[Key comparable, Value any] struct {
 	minInterval atomic.Int64 // A time.Duration.
+	maxWait     time.Duration
 	run         func(keys []Key) ([]Value, error)
 
 	mutex     sync.Mutex
@@ -27,10 +28,11 @@ type operation[Key comparable, Value any] struct {
 	err     error
 }
 
-// NewGroup returns a group whose operations begin at least minInterval apart. run returns one value
-// per key, and must have its own timeout.
-func NewGroup[Key comparable, Value any](minInterval time.Duration, run func(keys []Key) ([]Value, error)) *Group[Key, Value] {
-	g := &Group[Key, Value]{run: run}
+// NewGroup returns a group whose operations begin at least minInterval apart. An operation waits for
+// the previous one until that has run for maxWait, and then overlaps it. run returns one value per
+// key, and must have its own timeout.
+func NewGroup[Key comparable, Value any](minInterval, maxWait time.Duration, run func(keys []Key) ([]Value, error)) *Group[Key, Value] {
+	g := &Group[Key, Value]{maxWait: maxWait, run: run}
 	g.SetMinInterval(minInterval)
 	return g
 }
@@ -79,8 +81,12 @@ func (g *Group[Key, Value]) runOperations() {
 			return
 		}
 		startTime := time.Now()
+		successor := time.AfterFunc(g.maxWait, g.runOperations)
 		current.values, current.err = g.run(current.keys)
 		close(current.done)
+		if !successor.Stop() {
+			return // The timer's goroutine has taken over the loop.
+		}
 		time.Sleep(time.Duration(g.minInterval.Load()) - time.Since(startTime))
 	}
 }

@@ -45,11 +45,12 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 			}
 			quorumTimer.Reset(quorumTimeout)
 			t.update(func() {
-				if t.isInOutageLocked() {
+				endsOutage := t.isInOutageLocked()
+				if endsOutage {
 					t.recoveredAt = time.Now()
 				}
 				t.hasQuorum, t.confirmedAt = true, sentAt
-				t.recordLatencyLocked(time.Since(sentAt))
+				t.recordLatencyLocked(time.Since(sentAt), endsOutage)
 				if len(revisions) == silentIntervalCount {
 					t.self.horizon, revisions = revisions[0], revisions[1:]
 				}

@@ -37,7 +37,9 @@ type Options struct {
 	History time.Duration
 	// IsClusterSaturated, if set, reports whether the other servers have no room for this one's load.
 	IsClusterSaturated func() bool
-	Logger             *slog.Logger
+	// HasSlowLinks, if set, reports whether this server is already known to have slower links than the others.
+	HasSlowLinks func() bool
+	Logger       *slog.Logger
 }
 
 // Tracker registers this server, provides the view of all servers, and is the revision clock.
@@ -47,6 +49,7 @@ type Tracker struct {
 	logger             *slog.Logger
 	key                string
 	isClusterSaturated func() bool
+	hasSlowLinks       func() bool
 	wake               chan struct{} // Requests a write ahead of the next heartbeat.
 
 	mutex     sync.Mutex
@@ -77,6 +80,7 @@ func New(options Options) (*Tracker, error) {
 		logger:             cmp.Or(options.Logger, slog.Default()),
 		key:                formatKey(options.Name),
 		isClusterSaturated: options.IsClusterSaturated,
+		hasSlowLinks:       options.HasSlowLinks,
 		wake:               make(chan struct{}, 1),
 		self:               record{server: server, processID: rand.Uint64()},
 		records:            map[string]record{},

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -293,6 +294,46 @@ func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
 				require.False(t, server.Draining, server.Name)
 			}
 		}
+	})
+}
+
+// A slow etcd leader delays the heartbeats of all servers alike.
+func TestServerWithSlowLinksDrainsAlthoughAllHeartbeatsAreSlow(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		for _, server := range servers {
+			server.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: 500 * time.Millisecond} })
+		}
+		servers[0].update(func() { servers[0].hasSlowLinks = func() bool { return true } })
+		time.Sleep(1500 * time.Millisecond)
+		for index, server := range servers[1].getSettledView().Servers {
+			require.Equal(t, index == 0, server.Draining, server.Name)
+		}
+		servers[2].crash()
+		time.Sleep(6 * time.Second)
+		require.False(t, servers[1].getSettledView().Servers[0].Draining, "two servers must stay eligible")
+	})
+}
+
+func TestServerIsSlowFromTheFirstSlowHeartbeatOnlyAfterAnOutage(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		// delayOneHeartbeat reports whether IsSlow was ever true. The next heartbeat takes 50 ms.
+		delayOneHeartbeat := func(delay time.Duration) (wasSlow bool) {
+			var isDelayed atomic.Bool
+			servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault {
+				if isDelayed.CompareAndSwap(false, true) {
+					return kvtest.Fault{ResponseDelay: delay}
+				}
+				return kvtest.Fault{ResponseDelay: 50 * time.Millisecond}
+			})
+			for range 500 {
+				time.Sleep(10 * time.Millisecond)
+				wasSlow = wasSlow || servers[0].IsSlow()
+			}
+			require.False(t, servers[0].IsSlow())
+			return wasSlow
+		}
+		require.False(t, delayOneHeartbeat(time.Second))
+		require.True(t, delayOneHeartbeat(quorumTimeout+100*time.Millisecond))
 	})
 }
 

@@ -41,8 +41,19 @@ func (s *supervisor) resignIfSlow(i *instance) {
 		s.transferLeadership(i, successor)
 	case isNetworkSlow && i.isLeader():
 		// Stopping forces an election, and all the others are there to hold it.
+		s.resignedAt.Store(new(time.Now()))
 		i.cancel(fmt.Errorf("%w: it leads with a commit latency of %v", errMustRestart, latency))
 	}
+}
+
+// HasResignedForSlowLinks reports whether this server's member has just stopped as the leader because
+// its links are slow and another member's are not. It stays true as long as a call in progress may last.
+func (s *Store) HasResignedForSlowLinks() bool {
+	if s.supervisor == nil {
+		return false
+	}
+	resignedAt := s.supervisor.resignedAt.Load()
+	return resignedAt != nil && time.Since(*resignedAt) < callTimeout
 }
 
 // resignBeforeStop spares the others an election, if it can.

@@ -41,7 +41,8 @@ type supervisor struct {
 	published   atomic.Pointer[report]
 	instance    atomic.Pointer[instance]
 	syncLatency atomic.Int64
-	admission   sync.Mutex // Serializes the changes of configuration that this member makes as the leader.
+	resignedAt  atomic.Pointer[time.Time] // When this member last stopped as the leader because of its slow links.
+	admission   sync.Mutex                // Serializes the changes of configuration that this member makes as the leader.
 
 	lockedDirectory string // Still held by a failed instance.
 }

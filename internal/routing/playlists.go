@@ -20,6 +20,8 @@ const (
 	readBatchVersion  = 1
 	maxReadBatchSize  = 4 << 20
 	readBatchTimeout  = 2 * time.Second
+	// maxReadBatchWait keeps a read from waiting for two round trips to a slow owner.
+	maxReadBatchWait = 100 * time.Millisecond
 	// blockingTimeout is the limit of three target durations that HLS sets for a blocking reload.
 	blockingTimeout = 3 * media.TargetDuration
 )
@@ -111,7 +113,7 @@ func (r *readResults) CodeFields(c *wire.Codec) {
 func (r *Router) getReader(peerURL string) *playlistReader {
 	reader, exists := r.readers.Load(peerURL)
 	if !exists {
-		reader, _ = r.readers.LoadOrStore(peerURL, batch.NewGroup(0, func(queries []shard.Query) ([]readResult, error) {
+		reader, _ = r.readers.LoadOrStore(peerURL, batch.NewGroup(0, maxReadBatchWait, func(queries []shard.Query) ([]readResult, error) {
 			return r.fetchReadBatch(peerURL, queries)
 		}))
 	}

@@ -72,6 +72,7 @@ func (s *server) buildMetadata() (err error) {
 		Store: s.metadata, Name: s.config.Name, Zone: s.config.Zone, Logger: s.logger,
 		PeerURL: s.config.Advertise.PeerURL, PublicURL: s.config.Advertise.PublicURL, History: s.config.Retention + 2*time.Minute,
 		IsClusterSaturated: func() bool { return s.controller.IsClusterSaturated() },
+		HasSlowLinks:       s.metadata.HasResignedForSlowLinks,
 	})
 	if err != nil {
 		return err

@@ -115,6 +115,8 @@ func (s *server) checkReadiness() error {
 		return errDraining
 	case !view.HasQuorum:
 		return cluster.ErrNoQuorum
+	case s.membership.IsSlow():
+		return errors.New("server's heartbeats are slower than the other servers'; use another server")
 	case s.metadata.HasStalledMember():
 		return errors.New("etcd member is catching up")
 	}

@@ -93,10 +93,7 @@ type Manager struct {
 	loadedEpochs []int64
 
 	confirmations *batch.Group[struct{}, []int64]
-	// confirmedEpochs were read at or after confirmedVersion of ownerVersionKey. Only the running
-	// confirmation uses these fields.
-	confirmedEpochs  []int64
-	confirmedVersion int64
+	cachedEpochs  atomic.Pointer[versionedEpochs]
 }
 
 // NewManager returns a manager that owns nothing until Run.
@@ -113,7 +110,7 @@ func NewManager(options Options) (*Manager, error) {
 	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], options.ShardCount), directory: newDirectory(options.ShardCount)}
 	m.loadedEpochs = make([]int64, options.ShardCount)
 	m.metrics = newMetrics(options.Registerer, options.Settings.Ladder, m)
-	m.confirmations = batch.NewGroup(minConfirmationInterval, m.readEpochs)
+	m.confirmations = batch.NewGroup(minConfirmationInterval, maxConfirmationWait, m.readEpochs)
 	return m, nil
 }
 

@@ -17,6 +17,8 @@ const (
 	// clusterConfirmationInterval does the same for all servers together.
 	clusterConfirmationInterval = time.Millisecond
 	confirmationTimeout         = 2 * time.Second
+	// maxConfirmationWait keeps a request from waiting for two reads of a slow store.
+	maxConfirmationWait = 100 * time.Millisecond
 	// maxSequenceLead is how far past its last entry a client may ask a playlist to advance.
 	maxSequenceLead = 2
 )
@@ -59,6 +61,13 @@ func (m *Manager) Confirm(ctx context.Context) (Confirmation, error) {
 	return Confirmation{m, epochs}, err
 }
 
+// versionedEpochs are immutable, and were read at or after version of ownerVersionKey.
+type versionedEpochs struct {
+	epochs  []int64
+	version int64
+}
+
+// readEpochs may run concurrently. If it replaces a newer cache entry, the next call lists the owners again.
 func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
 	view, _ := m.options.Membership.GetView()
 	m.confirmations.SetMinInterval(max(minConfirmationInterval, time.Duration(len(view.Servers))*clusterConfirmationInterval))
@@ -68,7 +77,8 @@ func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotOwner, err)
 	}
-	if m.confirmedEpochs == nil || version.Revision != m.confirmedVersion {
+	cached := m.cachedEpochs.Load()
+	if cached == nil || version.Revision != cached.version {
 		entries, _, err := m.options.Store.List(ctx, ownerPrefix)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNotOwner, err)
@@ -81,9 +91,10 @@ func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
 			}
 			epochs[index] = entry.Revision
 		}
-		m.confirmedEpochs, m.confirmedVersion = epochs, version.Revision
+		cached = &versionedEpochs{epochs, version.Revision}
+		m.cachedEpochs.Store(cached)
 	}
-	return [][]int64{m.confirmedEpochs}, nil
+	return [][]int64{cached.epochs}, nil
 }
 
 // lockShard returns the channel's shard, locked, if its epoch is the confirmed one.
