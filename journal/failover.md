@@ -44,6 +44,27 @@ four link delays for as long as the fault lasts. At 700 ms each way that exceeds
 On a machine whose CPUs were saturated by other work, the first version passed the leadership back and forth between the two survivors of a crash, six times in
 two minutes. The network now counts only above 200 ms, after a confirming poll, and with all members present.
 
+### Viewer stalls
+
+`TestSlowLinks` sometimes had a viewer stall without a violation. A log of every viewer's requests showed plain playlist reads of up to 5.7 s on the healthy servers. There were three causes:
+
+- The slow leader resigned after 2.4-3.0 s, but kept its shards until about 6.3 s: it had delayed everybody's heartbeats, so its own stood out only later. It now drains when it resigns, and its shards move after 4.2-4.6 s.
+- A read waited for the previous batch and then for the previous confirmation, which can exceed the batch's timeout of 2 s. Both now overlap after 100 ms.
+- At 700 ms each way, the server regained its quorum and passed `/readyz` for about 4 s more, while its requests timed out after 3 s. It now stays unready while its heartbeats are slow.
+
+Ten copies ran at once on six cores, which were over 90% busy. The first two changes were not measured apart.
+
+| Build | Runs with a stall | Slowest playlist read at 250 ms | Slowest segment at 700 ms |
+| --- | --- | --- | --- |
+| Before | 3 of 10 | 5.4 s | 3.5 s |
+| First two changes | 0 of 10 | 3.5 s | 4.1 s |
+| All three | 2 of 20 | 3.9 s | 1.4 s |
+
+With more copies than the cores could carry, 2 of 14 runs failed before, and 8 of 16 with the first two changes and a concurrent compilation; those loads are not comparable.
+
+**The test can still fail.** The remaining stalls, of 1.2 and 0.3 s, followed the 250 ms fault. In the first, a viewer that needs 3.1 s per segment had just started, and could afford a read of 2.6 s.
+Until the slow leader resigns, every confirmation crosses its links, and a read that fails then waits for the takeover. Resigning sooner, and a batch timeout above the confirmation's, were not tried.
+
 ## The member that looked healthy
 
 The first guess for the 50 s outage was a retry storm that had saturated the tunnels. A repeat with etcd's own log did not reproduce the outage, but showed
