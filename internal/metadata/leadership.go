@@ -10,6 +10,8 @@ import (
 const (
 	slowCommitLatency = 100 * time.Millisecond
 	slowRoundTrip     = 200 * time.Millisecond
+	// resignationInterval is the period at which a leader compares its latencies with these limits.
+	resignationInterval = 100 * time.Millisecond
 	// slowPollTimeout lets a leader whose links are slow still learn that the others are fast.
 	slowPollTimeout = 3 * time.Second
 	// maxTransferRoundTrip is below the election timeout, after which Raft abandons a transfer.

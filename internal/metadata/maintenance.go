@@ -57,7 +57,7 @@ func (s *supervisor) startMaintenance(i *instance) {
 	go s.confirmReplication(i)
 	go s.compactHistory(i)
 	go s.probeDisk(i)
-	go monotonic.Repeat(i.ctx, syncProbeInterval, func() { s.resignIfSlow(i) })
+	go monotonic.Repeat(i.ctx, resignationInterval, func() { s.resignIfSlow(i) })
 }
 
 // compactHistory retains one to two intervals of history. A watch that lags further takes a new snapshot.

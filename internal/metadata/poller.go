@@ -40,7 +40,8 @@ func (p *poller) pollMember(ctx context.Context, member Member, isReady func() b
 		}
 		p.mutex.Unlock()
 		interval := fastPollInterval
-		if isReady() && (err != nil || r.isReplicating()) {
+		// A slow poll is repeated soon, because every read in the cluster waits while a slow leader leads.
+		if isReady() && (err != nil || r.isReplicating() && roundTrip <= slowRoundTrip) {
 			interval = steadyPollInterval
 		}
 		monotonic.Sleep(ctx, interval)

@@ -10,7 +10,7 @@ const (
 	getReportMethod = peer.Method[struct{}, *report]("/peer/v1/metadata/report")
 
 	reportTimeout      = time.Second
-	fastPollInterval   = 100 * time.Millisecond // While this server is not ready.
+	fastPollInterval   = 100 * time.Millisecond // While this server is not ready, or the member is slow.
 	steadyPollInterval = 500 * time.Millisecond
 )
 
