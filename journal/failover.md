@@ -62,8 +62,9 @@ Ten copies ran at once on six cores, which were over 90% busy. The first two cha
 
 With more copies than the cores could carry, 2 of 14 runs failed before, and 8 of 16 with the first two changes and a concurrent compilation; those loads are not comparable.
 
-**The test can still fail.** The remaining stalls, of 1.2 and 0.3 s, followed the 250 ms fault. In the first, a viewer that needs 3.1 s per segment had just started, and could afford a read of 2.6 s.
-Until the slow leader resigns, every confirmation crosses its links, and a read that fails then waits for the takeover. Resigning sooner, and a batch timeout above the confirmation's, were not tried.
+The remaining stalls, of 1.2 and 0.3 s, followed the 250 ms fault. In the first, a viewer that needs 3.1 s per segment had just started, and could afford a read of 2.6 s.
+Until the slow leader resigns, every confirmation crosses its links, and a read that fails then waits for the takeover. A slow poll is now repeated after 100 ms instead of 500, and the leader checks every 100 ms. With that, 0 of 20 runs stalled, which is too few to show that none will.
+A CPU burst of 0.7 s on the leader can now cause a transfer; that was not measured. A batch timeout above the confirmation's was not tried.
 
 ## The member that looked healthy
 

@@ -1,5 +1,7 @@
 # Runs on the release code
 
+## Release 0.1.0
+
 Most figures were first measured while the code was still changing. These runs repeat the main ones on the product code of commit 1c1d3ce,
 on AMD EPYC virtual machines, with timers in place of encoders.
 
@@ -55,3 +57,23 @@ An edge fetches a playlist at most once a second, so the origin's load follows t
 Without a cache, a server with one core answered 12,500 to 14,400 playlist requests/s on `listen.viewer`, beside its channels. That is 20,000 to 23,000 per core that the requests
 used there, or 16,000 to 19,000 with the owners' share. `listen.http` is about a third slower.
 
+
+## Release 0.2.0
+
+All on single 32 vCPU AMD EPYC VMs; nothing ran on separate machines. The product code last changed in d6bd186. Several suites often shared the machine, on separate vCPUs.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `server-faults.yaml` | b147f5b | No violation, but the graceful restart shed 720p60 for 20 s; fixed in 6626f77 |
+| | 6c5fa20 | No violation, stall or 160p30 gap |
+| | cc1bc07 | No violation, but **182 s of stalls** and a source of 6.2 s, beside 18 other clusters. Its median latency was about twice the usual between the faults too, so contention is the likely cause. The overlapping read batches of that commit are not ruled out. |
+| | d6bd186 | Invalid, with 23% of steal. No violation or stall; two 160p30 gaps |
+| `make test-faults` | 0df1247 | `TestSlowLinks` **failed** on a stall of 0.9 s; see [failover](failover.md#viewer-stalls) |
+| | cc1bc07 | Passed |
+| `make test-overload` | 0df1247 | The link case **failed**; see [overload](overload.md#what-failed). On 6c5fa20 it and three other cases passed; the rest were not repeated. |
+| `make audit`, seed 105 | d6bd186 | Passed. One graceful restart was followed by 30 gaps in 160p30, which no rule forbids. |
+| Four of its faults, with and without the hold of a drain | d6bd186 | Both **failed** `freeze` (up to 8.9 s), on four shared vCPUs where the audit asks for eight. The run without the hold had 37 gaps in 160p30 at one restart, so the hold is not their cause. |
+| `make test-players` | 0df1247 | Passed |
+| | d6bd186 | Nine of ten cases passed. The tenth **failed** on an error of the harness; see [test-changes](test-changes.md#after-the-second-check). The full-size test was not repeated. |
+| `zombies.yaml --scale 1.8`, seeds 1 to 3 | 0df1247 | No violation. Release 0.1.0, run alternately, had 100 late listings in one run, in which the host was contended. |
+| `make bench-peers` | 6c5fa20 | Two of 12 runs of Sparecast missed the rate; see the manual |

@@ -58,3 +58,13 @@ The ten given scenarios and `TestBacklogAfterAnOutageLeavesTimeToReload` are unc
 | The processor tests expect a floor of 1 instead of 2. | An intended change. The values are exact, and 64 processors are still required within four samples. |
 | `TestWriteQueueRaisesTheLevelsInOrder` follows the threshold of 250 ms. | It now requires that a minute at 200 ms has no effect. One step is shorter, so it accepts an overload after 5 to 8 samples instead of 7 or 8, which is slightly weaker. |
 | Saturation needs two servers; the native player's playlists lack `CAN-BLOCK-RELOAD`; `push` first sends a GET. | Intended changes, with exact expectations. |
+
+## After the second check
+
+A third model, which had written none of these, read them.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| dd4700a | The original `shed-order` rule runs beside the new one. | At least as strict as the original. |
+| c919dfb | GStreamer's picture height comes from the sink's caps event. | The test was wrong: it recorded height 0 for a viewer whose log shows 216. As strict; the other 39 recordings give the same heights. |
+| 0df1247, 6c5fa20 | Admission's thresholds. | The test had lost the exact lengths of saturation and of the refusal of hedges. **Restored** as the reviewer proposed. |

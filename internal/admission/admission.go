@@ -142,7 +142,7 @@ func (c *Controller) GetIngestRefusal(priority int) string {
 // no promise depends on must then yield.
 func (c *Controller) IsCongested() bool { return c.hasWriteQueue(congestedLatency, congestionLength) }
 
-// RefusesHedges reports whether a publisher's parallel attempt would only add to the queue. While another
+// RefusesHedges reports whether a publisher's parallel attempt would only add to the queue. While any
 // server is failed or draining, the first attempt may be stuck there, so it takes congestion to refuse.
 func (c *Controller) RefusesHedges(areAllServersEligible bool) bool {
 	return c.IsCongested() || areAllServersEligible && c.hasWriteQueue(queuedLatency, congestionLength)

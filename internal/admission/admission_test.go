@@ -141,7 +141,7 @@ func TestWriteQueueRaisesTheLevelsInOrder(t *testing.T) {
 		expected [3]bool
 	}{
 		{2 * SampleInterval, 5, [3]bool{}}, {SampleInterval, 0, [3]bool{}}, {time.Minute, 0.2, [3]bool{}}, {3 * SampleInterval, 0.3, [3]bool{true}},
-		{1500 * time.Millisecond, 1.5, [3]bool{true}}, {time.Second, 0.4, [3]bool{true, true}},
+		{1500 * time.Millisecond, 1.5, [3]bool{true}}, {SampleInterval, 0.4, [3]bool{true, true}},
 		{2 * time.Second, 0.6, [3]bool{true, true, true}}, {SampleInterval, 0.05, [3]bool{}},
 	} {
 		m.advance(step.duration, Usage{WriteLatency: step.latency})
@@ -152,7 +152,9 @@ func TestWriteQueueRaisesTheLevelsInOrder(t *testing.T) {
 func TestHedgesPassAShortQueueOnlyDuringAFailure(t *testing.T) {
 	for latency, expected := range map[float64][2]bool{0.05: {false, false}, 0.2: {true, false}, 0.3: {true, true}} {
 		m := newModel(t, 10_000, 0.8)
-		m.advance(time.Second, Usage{WriteLatency: latency})
+		m.advance(2*SampleInterval, Usage{WriteLatency: latency})
+		require.False(t, m.RefusesHedges(true), latency)
+		m.advance(SampleInterval, Usage{WriteLatency: latency})
 		require.Equal(t, expected, [2]bool{m.RefusesHedges(true), m.RefusesHedges(false)}, latency)
 	}
 }

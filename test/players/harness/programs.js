@@ -47,7 +47,7 @@ export function startGStreamer(element, {url, logPath}) {
   const command = ['gst-launch-1.0', '-v', element, `uri=${url}`, 'video-sink=fakesink name=screen sync=true silent=false', 'audio-sink=fakesink sync=true'];
   let height = 0;
   return startPlayer(command, logPath, (line, frames) => {
-    // The sink's caps event is in order with its frames, and is one line even if other threads print.
+    // The sink's caps event is in order with its frames.
     height = Number(line.match(/screen: last-message = event .*GstEventCaps.* height\\=\\\(int\\\)(\d+)/)?.[1] ?? height);
     const match = line.match(/screen: last-message = chain .* pts: (\d+):(\d+):([\d.]+)/);
     if (match) frames.push({time: getTime(), mediaTime: match[1] * 3600 + match[2] * 60 + Number(match[3]), height});
