@@ -13,7 +13,7 @@ import (
 const (
 	// serverTimeout is the time without a report after which a server counts as failed.
 	serverTimeout = 4 * ReportInterval
-	// startupHold is how long a new controller collects reports before it moves the line.
+	// startupHold is how long a new controller collects reports before it moves the line or a worker.
 	startupHold = 2 * ReportInterval
 	// failoverHold is how long the line stays while a failed or draining server's workers and shards move.
 	failoverHold = 4 * time.Second
@@ -117,7 +117,7 @@ func NewController(options Options) (*Controller, error) {
 // ReportInterval, so its cost grows linearly with the number of servers.
 func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if len(c.servers) == 0 {
-		c.holdUntil, c.decidedAt = now+startupHold, now
+		c.holdUntil, c.nextRebalanceAt, c.decidedAt = now+startupHold, now+startupHold, now
 		c.delegate, c.delegateHoldUntil = report.Delegate, now+delegationHold
 	}
 	server := c.recordReport(now, report)
@@ -192,7 +192,7 @@ func (c *Controller) decide(now time.Duration) {
 		c.nextRebalanceAt = max(c.nextRebalanceAt, now+ReportInterval*3/2)
 	}
 	c.previousSupply = supply
-	if c.tuning.Rebalancing && c.delegate.Server == 0 && c.hasDecided && now >= c.nextRebalanceAt {
+	if c.tuning.Rebalancing && c.delegate.Server == 0 && now >= c.nextRebalanceAt {
 		c.planMoves(now, total)
 	}
 }

@@ -236,6 +236,15 @@ func TestLineHoldsWhileADrainingServersWorkersReconnect(t *testing.T) {
 	}
 }
 
+func TestNewControllerMovesWorkersWhileTheLineHolds(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	c.replaceController()
+	c.servers[2].isDraining, c.servers[2].capacity = true, 0
+	c.servers[0].capacity, c.servers[1].capacity = 3*c.servers[0].capacity, 0
+	c.advance(1500 * time.Millisecond)
+	require.NotEmpty(t, c.servers[0].moves)
+}
+
 func TestWorkersMoveTowardDemand(t *testing.T) {
 	c := newTestCluster(t, 3, 100)
 	require.Empty(t, c.servers[0].moves)
