@@ -60,19 +60,19 @@ used there, or 16,000 to 19,000 with the owners' share. `listen.http` is about a
 
 ## Release 0.2.0
 
-All on single 32 vCPU AMD EPYC VMs; nothing ran on separate machines. The product code last changed in d6bd186. Several suites often shared the machine, on separate vCPUs.
+All on single 32 vCPU AMD EPYC VMs; nothing ran on separate machines. After d6bd186 the servers changed only in that a new controller moves workers during a hold. Several suites often shared the machine, on separate vCPUs.
 
 | Run | Commit | Outcome |
 | --- | --- | --- |
 | `server-faults.yaml` | b147f5b | No violation, but the graceful restart shed 720p60 for 20 s; fixed in 6626f77 |
 | | 6c5fa20 | No violation, stall or 160p30 gap |
 | | cc1bc07 | No violation, but **182 s of stalls** and a source of 6.2 s, beside 18 other clusters. Its median latency was about twice the usual between the faults too, so contention is the likely cause. The overlapping read batches of that commit are not ruled out. |
-| | d6bd186 | Invalid, with 23% of steal. No violation or stall; two 160p30 gaps |
+| | d6bd186 | Invalid by the rule of that commit, with 23% of steal. No violation or stall; two 160p30 gaps |
 | `make test-faults` | 0df1247 | `TestSlowLinks` **failed** on a stall of 0.9 s; see [failover](failover.md#viewer-stalls) |
 | | cc1bc07 | Passed |
 | `make test-overload` | 0df1247 | The link case **failed**; see [overload](overload.md#what-failed). On 6c5fa20 it and three other cases passed; the rest were not repeated. |
 | `make audit`, seed 105 | d6bd186 | Passed. One graceful restart was followed by 30 gaps in 160p30, which no rule forbids. |
-| Four of its faults, with and without the hold of a drain | d6bd186 | Both **failed** `freeze` (up to 8.9 s), on four shared vCPUs where the audit asks for eight. The run without the hold had 37 gaps in 160p30 at one restart, so the hold is not their cause. |
+| Four of its faults, with and without the hold of a drain | d6bd186 | Both **failed** `freeze` (up to 8.9 s), on four shared vCPUs where the audit asks for eight. The run without the hold had 37 gaps in 160p30 at one restart, so the hold is not their only cause: a server took over shards and had no worker for 6.5 s, for an unknown reason. The hold did also keep a new controller from moving workers, which is fixed. |
 | `make test-players` | 0df1247 | Passed |
 | | d6bd186 | Nine of ten cases passed. The tenth **failed** on an error of the harness; see [test-changes](test-changes.md#after-the-second-check). The full-size test was not repeated. |
 | `zombies.yaml --scale 1.8`, seeds 1 to 3 | 0df1247 | No violation. Release 0.1.0, run alternately, had 100 late listings in one run, in which the host was contended. |

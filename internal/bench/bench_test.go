@@ -77,7 +77,7 @@ func TestRunFailsUnlessItIsValidAndWithoutViolation(t *testing.T) {
 		"no rendition was published":  func(_ *Result, totals *report.Totals, _ *part.Health) { totals.Seconds = nil },
 		"up to 2s late":               func(_ *Result, _ *report.Totals, h *part.Health) { h.MaxLag = 2 * time.Second },
 		"for 10s in total":            func(_ *Result, _ *report.Totals, h *part.Health) { h.LaggingTime = 10 * time.Second },
-		"lost 21% of its CPU time":    func(_ *Result, _ *report.Totals, h *part.Health) { h.StealShare = 0.21 },
+		"lost 21% of its CPU time":    func(r *Result, _ *report.Totals, h *part.Health) { h.StealShare, r.Coverage.ViolationCount = 0.21, 1 },
 		"refused 3 attempts":          func(_ *Result, _ *report.Totals, h *part.Health) { h.OverloadCount = 3 },
 		"had 1 errors":                func(_ *Result, _ *report.Totals, h *part.Health) { h.ErrorCount = 1 },
 	} {

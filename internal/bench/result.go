@@ -153,7 +153,8 @@ func (r *Result) addHealth(partIndex int, health part.Health, runTime time.Durat
 			partIndex, health.MaxLag.Round(time.Millisecond), part.LagThreshold, health.LaggingTime.Round(time.Millisecond))
 	}
 	r.LoadTool.StealShareMax = max(r.LoadTool.StealShareMax, health.StealShare)
-	if health.StealShare > maxStealShare {
+	// Steal only delays observations. It can cause a violation, so it casts doubt on a failure but not on a pass.
+	if health.StealShare > maxStealShare && r.Coverage.ViolationCount > 0 {
 		r.addInvalidReason("part %d lost %.0f%% of its CPU time to steal, expected at most %.0f%%; use another machine", partIndex, 100*health.StealShare, 100*maxStealShare)
 	}
 	if health.ErrorCount > 0 {
