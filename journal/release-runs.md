@@ -18,7 +18,7 @@ on AMD EPYC virtual machines, with timers in place of encoders.
 
 Seeds 2 and 3 had 57 and 193 late listings, and 3 and 13 gaps in 160p30. The servers logged no election, takeover or warning after their start.
 One of the two load machines had lost 21% of its CPU time to its host, against at most 8% on the other 44 machines of the series. Both seeds passed on fresh machines, with one attempt each.
-A starved load machine is the likely cause, but was not reproduced on purpose. `bench` counted both runs as valid, with timers at most 611 ms late, so its validity rule did not catch this. It now refuses a run with more than 10% steal.
+A starved load machine is the likely cause, but was not reproduced on purpose. `bench` counted both runs as valid, with timers at most 611 ms late, so its validity rule did not catch this. It now refuses a run with more than 10% steal that has violations.
 
 ## Not repeated
 

@@ -68,4 +68,4 @@ A third model, which had written none of these, read them.
 | dd4700a | The original `shed-order` rule runs beside the new one. | At least as strict as the original. |
 | c919dfb | GStreamer's picture height comes from the sink's caps event. | The test was wrong: it recorded height 0 for a viewer whose log shows 216. As strict; the other 39 recordings give the same heights. |
 | 0df1247, 6c5fa20 | Admission's thresholds. | The test had lost the exact lengths of saturation and of the refusal of hedges. **Restored** as the reviewer proposed. |
-| After 85e95a5 | Steal above 10% invalidates only a run with violations. | **Weaker than 85e95a5, as strict as release 0.1.0.** Two functional tests of `bench` had failed with no violation on a host with 18% of steal. The limits on timer lag still apply to every run. |
+| 4815bd5, read by a fourth model | Steal above 10% invalidates only a run with violations. | **Weaker than 85e95a5, as strict as release 0.1.0.** Two functional tests of `bench` had failed with no violation on a host with 18% of steal. The limits on timer lag still apply to every run. |

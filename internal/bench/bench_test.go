@@ -123,3 +123,10 @@ func TestDeclaredFaultsAreRecordedInPairs(t *testing.T) {
 	}
 	require.Equal(t, []history.ServerFault{{Server: "http://a", Action: "pause"}, {Server: "http://a", Action: "pause", IsRecovery: true}}, faults)
 }
+
+func TestStealWithoutAViolationIsOnlyReported(t *testing.T) {
+	result := &Result{Report: &report.Report{ClusterFigures: &report.ClusterFigures{}}}
+	result.addHealth(0, part.Health{StealShare: 0.21}, time.Minute)
+	require.NoError(t, result.Err())
+	require.InDelta(t, 0.21, result.LoadTool.StealShareMax, 1e-9)
+}
