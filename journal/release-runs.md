@@ -68,6 +68,7 @@ All on single 32 vCPU AMD EPYC VMs; nothing ran on separate machines. After d6bd
 | | 6c5fa20 | No violation, stall or 160p30 gap |
 | | cc1bc07 | No violation, but **182 s of stalls** and a source of 6.2 s, beside 18 other clusters. Its median latency was about twice the usual between the faults too, so contention is the likely cause. The overlapping read batches of that commit are not ruled out. |
 | | d6bd186 | Invalid by the rule of that commit, with 23% of steal. No violation or stall; two 160p30 gaps |
+| | 4815bd5 | 23% of steal again. No violation, stall or 160p30 gap; the graceful restart took 1,203 ms |
 | `make test-faults` | 0df1247 | `TestSlowLinks` **failed** on a stall of 0.9 s; see [failover](failover.md#viewer-stalls) |
 | | cc1bc07 | Passed |
 | `make test-overload` | 0df1247 | The link case **failed**; see [overload](overload.md#what-failed). On 6c5fa20 it and three other cases passed; the rest were not repeated. |
