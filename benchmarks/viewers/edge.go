@@ -42,7 +42,7 @@ func startEdge(o options, originAddresses []string) (address string, stop func()
 	if err != nil {
 		return "", nil, err
 	}
-	replacements := []string{"listen 8080", "listen " + address, "/var/lib/nginx", directory, "/var/log/nginx", directory, "/dev/shm", directory}
+	replacements := []string{"listen 8080", "listen " + address, "/var/lib/nginx", directory, "/var/log/nginx", directory}
 	for index, origin := range originAddresses {
 		replacements = append(replacements, fmt.Sprint("127.0.0.1:", 8201+index), origin)
 	}

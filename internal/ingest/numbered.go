@@ -44,10 +44,10 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if err != nil {
 		return newInputError(err)
 	}
-	var revision int64
 	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges() {
 		return errCongested
 	}
+	var revision int64
 	if u.source.Index == 0 {
 		revision = p.arrivalRevision
 		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), p, false, int(r.ContentLength)); err != nil {

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// MinPause is the shortest time without running that counts as a pause.
-	MinPause          = 500 * time.Millisecond
-	pauseTickInterval = MinPause / 5
+	// minPause is the shortest time without running that counts as a pause.
+	minPause          = 500 * time.Millisecond
+	pauseTickInterval = minPause / 5
 )
 
 // PauseDetector notices that this process did not run. Its zero value reports no pause.
@@ -40,5 +40,5 @@ func (d *PauseDetector) recordTick() {
 }
 
 func (d *PauseDetector) isTickOverdueLocked() bool {
-	return !d.tickedAt.IsZero() && time.Since(d.tickedAt) >= MinPause
+	return !d.tickedAt.IsZero() && time.Since(d.tickedAt) >= minPause
 }

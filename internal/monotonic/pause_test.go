@@ -19,11 +19,11 @@ func TestPauseIsReportedFromItsEnd(t *testing.T) {
 		}
 		require.False(t, detector.HasResumedWithin(time.Hour))
 		runFor(time.Minute)
-		time.Sleep(MinPause / 2)
+		time.Sleep(minPause / 2)
 		runFor(time.Second)
 		require.False(t, detector.HasResumedWithin(time.Hour))
 
-		time.Sleep(MinPause)
+		time.Sleep(minPause)
 		require.True(t, detector.HasResumedWithin(0), "before the next tick")
 		runFor(time.Second)
 		require.True(t, detector.HasResumedWithin(time.Second))

@@ -89,11 +89,13 @@ func (o *Origin) readAligned(r *http.Request, query shard.Query, isStart bool) (
 	if err != nil {
 		return nil, err
 	}
-	nextSequence := findNextSequence(text)
+	nextSequence, requested := findNextSequence(text), query.Rendition
 	for query.Rendition = playlist.SourceIndex; query.Rendition < len(o.options.Ladder); query.Rendition++ {
-		other, err := o.readEntries(r, query, minEntryCount)
-		if err != nil {
-			return nil, err
+		other := text
+		if query.Rendition != requested {
+			if other, err = o.readEntries(r, query, minEntryCount); err != nil {
+				return nil, err
+			}
 		}
 		otherSequence := findNextSequence(other)
 		if query.Rendition == playlist.SourceIndex && isLive(other) && bytes.Count(other, entryEnd) > startEntryCount {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -71,14 +70,7 @@ func (l liveLog) WaitForPlaylist(ctx context.Context, query shard.Query, minSequ
 func startLiveOrigin(t *testing.T, segmentCount int64) (liveLog, func(path, eTag string) *httptest.ResponseRecorder) {
 	log := liveLog{playlist.NewChannel(&playlist.Settings{Ladder: media.NewDefaultLadder()}, channel.ID(1)), t, map[int]int{}}
 	log.saveSegmentsUntil(segmentCount)
-	b := &backend{view: cluster.View{HasQuorum: true}}
-	o, err := New(Options{
-		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
-		Registry: b, Playlists: log, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
-	})
-	require.NoError(t, err)
-	mux := http.NewServeMux()
-	o.RegisterRoutes(mux)
+	mux := newHandler(t, &backend{view: cluster.View{HasQuorum: true}}, log)
 	return log, func(path, eTag string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequest(http.MethodGet, "/hls/live/"+path, nil), httptest.NewRecorder()
 		request.Header = http.Header{"Accept-Encoding": {chromiumAcceptEncoding}, "If-None-Match": {eTag}}

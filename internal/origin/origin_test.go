@@ -62,15 +62,20 @@ func (b *backend) Read(_ context.Context, ref object.Ref) (*buffer.Buffer, error
 	return buffer.Wrap([]byte("0123456789")), nil
 }
 
-func startOrigin(t *testing.T) (*backend, func(path string, header ...string) *httptest.ResponseRecorder) {
-	b := &backend{view: cluster.View{HasQuorum: true}}
+func newHandler(t *testing.T, b *backend, playlists Playlists) http.Handler {
 	o, err := New(Options{
 		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
-		Registry: b, Playlists: b, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
+		Registry: b, Playlists: playlists, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
 	})
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	o.RegisterRoutes(mux)
+	return mux
+}
+
+func startOrigin(t *testing.T) (*backend, func(path string, header ...string) *httptest.ResponseRecorder) {
+	b := &backend{view: cluster.View{HasQuorum: true}}
+	mux := newHandler(t, b, b)
 	return b, func(path string, header ...string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequest(http.MethodGet, "/hls/"+path, nil), httptest.NewRecorder()
 		if len(header) > 0 {

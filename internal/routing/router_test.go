@@ -115,3 +115,16 @@ func TestRouteEndsWithTheCallerOrTheQuorum(t *testing.T) {
 		require.ErrorIs(t, err, cluster.ErrNoQuorum)
 	})
 }
+
+func TestBrokenStreamIsRetriedSoonAndAFailedOwnerRarely(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router *Router, _ *testMembership) {
+		start := time.Now()
+		var attemptTimes []time.Duration
+		err := router.route(t.Context(), 1, time.Second, func(context.Context, string) error {
+			attemptTimes = append(attemptTimes, time.Since(start))
+			return errUnreachable
+		})
+		require.ErrorIs(t, err, errUnreachable)
+		require.Equal(t, []time.Duration{0, 20 * time.Millisecond, 520 * time.Millisecond, 1020 * time.Millisecond}, attemptTimes)
+	})
+}

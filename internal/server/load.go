@@ -22,7 +22,7 @@ import (
 const (
 	cpuTimePerSegment  = 5 * time.Millisecond
 	cpuTimePerMegabyte = 3 * time.Millisecond
-	// tlsFactor is what TLS multiplies the time per megabyte by: at least the ratio of docs/performance.md.
+	// tlsFactor is what TLS multiplies the time per megabyte by. docs/performance.md has the measured costs.
 	tlsFactor      = 1.65
 	heapPerChannel = 256 << 10
 	// writeAmplification is two copies of the source and of a ladder of about the same size.
