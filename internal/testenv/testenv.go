@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -36,4 +37,22 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, conditio
 func HasExited(pid int) bool {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	return err != nil || strings.Contains(string(status), "State:\tZ")
+}
+
+// GetCPUTime returns the user and system time of this process, without its children.
+func GetCPUTime(t testing.TB) time.Duration {
+	t.Helper()
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		t.Fatalf("read the CPU time: %v", err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// RunProgram runs an external program, which must succeed. It may be called during the test's cleanup.
+func RunProgram(t testing.TB, name string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command(RequireProgram(t, name), arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %v: %v: %s", name, arguments, err, output)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
 // clockPatch follows the line of time.Now that reads both clocks. Every 7 s, at an instant that depends
@@ -63,7 +64,6 @@ func buildWithJumpingClock(t *testing.T) (binary string) {
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: patchedPath}})
 	require.NoError(t, err)
 	binary = filepath.Join(directory, "sparecast")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeFile("overlay.json", overlay), "-o", binary, "../../cmd/sparecast").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	testenv.RunProgram(t, "go", "build", "-overlay", writeFile("overlay.json", overlay), "-o", binary, "../../cmd/sparecast")
 	return binary
 }

@@ -67,7 +67,7 @@ func TestQuorumLossAndClusterCrash(t *testing.T) {
 	sources = r.fetchSources(survivor)
 	crashServers("quorum loss", servers[1:], func() {
 		r.waitUntil("the survivor is not ready", func() bool { return !survivor.IsReady(t.Context()) })
-		status, body := r.fetchURL(survivor.URL + playlistPath)
+		status, body := r.FetchURL(survivor.URL + playlistPath)
 		require.Equal(t, http.StatusServiceUnavailable, status)
 		require.Contains(t, body, "quorum")
 		time.Sleep(outage)

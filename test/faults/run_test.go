@@ -1,12 +1,8 @@
 package faults
 
 import (
-	"cmp"
-	"context"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -19,10 +15,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/bench"
 	"github.com/pocket-arena/sparecast/internal/history"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/report"
-	"github.com/pocket-arena/sparecast/internal/scenario"
 	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/test/loadrun"
 )
 
 const (
@@ -45,80 +40,28 @@ events: [{at: 7s, action: pause, target: runners, fraction: 0.15, duration: %v}]
 
 // loadRun is a local cluster under the load of the bench tool.
 type loadRun struct {
-	*localcluster.Cluster
+	*loadrun.Run
 	t       *testing.T
 	endTime time.Time
-	record  func(history.ServerFault) error
-	done    chan struct{} // Closed once result or err is set.
-	result  *bench.Result
-	err     error
 }
 
 // startRun returns once the load is warm. The load ends after duration.
 func startRun(t *testing.T, options localcluster.Options, duration time.Duration) *loadRun {
-	self, err := os.Executable()
-	require.NoError(t, err)
-	options.Binary = cmp.Or(options.Binary, self)
-	options.Directory, options.Partitionable = t.TempDir(), true
-	r := &loadRun{t: t, done: make(chan struct{})}
-	r.Cluster, err = localcluster.Start(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(r.close)
-
-	started := make(chan struct{})
-	benchOptions := r.buildBenchOptions(options.Binary, duration)
-	benchOptions.RunFaults = func(_ context.Context, record func(history.ServerFault) error) error {
-		r.record, r.endTime = record, time.Now().Add(duration)
-		close(started)
-		return nil
-	}
-	go func() {
-		defer close(r.done)
-		r.result, r.err = bench.Run(t.Context(), benchOptions)
-	}()
-	t.Cleanup(func() { <-r.done })
-	select {
-	case <-started:
-	case <-r.done:
-		require.NoError(t, r.err)
-	}
+	options.Partitionable = true
+	run := loadrun.Start(t, loadrun.Options{
+		Cluster: options, PayloadScale: 0.01, AllowsServerExits: true,
+		ScenarioText: fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, *channelCount, 3**channelCount, min(duration*2/3, 3*time.Minute)),
+	})
 	time.Sleep(warmUp)
-	return r
-}
-
-func (r *loadRun) buildBenchOptions(binary string, duration time.Duration) bench.Options {
-	text := fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, *channelCount, 3**channelCount, min(duration*2/3, 3*time.Minute))
-	parsed, err := scenario.Parse(text)
-	require.NoError(r.t, err)
-	plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Ladder: media.NewDefaultLadder()})
-	require.NoError(r.t, err)
-	// The tests stop and start the processes themselves, so the tool must not supervise them.
-	servers := &bench.RemoteCluster{Servers: bench.NewLocalCluster(r.Cluster).ListServers()}
-	return bench.Options{
-		Load:    bench.Load{ScenarioName: r.t.Name(), ScenarioText: text, Plan: plan, PayloadScale: 0.01, ViewerSample: new(1.0), AllowsRefusals: true},
-		Cluster: servers, TLSConfig: r.TLSConfig, Output: io.Discard,
-		PartCommand: []string{
-			binary, "bench", "part", "--server", strings.Join(r.GetURLs(), ","), "--ca-file=" + r.CAFile,
-			"--join-token-file", r.JoinTokenFile, "--admin-token-file", r.GetServers()[0].Config.Secrets.AdminTokenFile,
-		},
-	}
-}
-
-func (r *loadRun) close() {
-	r.Close()
-	for _, server := range r.GetServers() {
-		if log, err := os.ReadFile(server.LogPath); err == nil && r.t.Failed() {
-			r.t.Logf("log of %s:\n%s", server.Name, log[max(0, len(log)-20_000):])
-		}
-	}
+	return &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration)}
 }
 
 // recordFault tells the checker about a fault of the server at serverURL, or of all if that is
 // empty. The returned function records the recovery.
 func (r *loadRun) recordFault(serverURL, action string) (recordRecovery func()) {
-	require.NoError(r.t, r.record(history.ServerFault{Server: serverURL, Action: action}))
+	require.NoError(r.t, r.RecordFault(history.ServerFault{Server: serverURL, Action: action}))
 	return func() {
-		require.NoError(r.t, r.record(history.ServerFault{Server: serverURL, Action: action, IsRecovery: true}))
+		require.NoError(r.t, r.RecordFault(history.ServerFault{Server: serverURL, Action: action, IsRecovery: true}))
 	}
 }
 
@@ -126,11 +69,10 @@ func (r *loadRun) recordFault(serverURL, action string) (recordRecovery func()) 
 func (r *loadRun) finish() *bench.Result {
 	r.t.Logf("the faults ended %v before the load", time.Until(r.endTime).Round(time.Second))
 	require.True(r.t, time.Now().Before(r.endTime), "the load ended before the faults did")
-	<-r.done
-	require.NoError(r.t, r.err)
-	faults := slices.DeleteFunc(slices.Clone(r.result.Faults), func(fault report.Fault) bool { return fault.IsRecovery })
+	result := r.WaitForResult()
+	faults := slices.DeleteFunc(slices.Clone(result.Faults), func(fault report.Fault) bool { return fault.IsRecovery })
 	for index, fault := range faults {
-		rows := r.result.Timeline
+		rows := result.Timeline
 		if index+1 < len(faults) {
 			rows = rows[:int(faults[index+1].TimeSeconds)]
 		}
@@ -140,8 +82,8 @@ func (r *loadRun) finish() *bench.Result {
 		}
 		r.t.Logf("%6.1f s  source_publish_ms_max %5d  %s", fault.TimeSeconds, slowest, fault.Action)
 	}
-	require.NoError(r.t, r.result.WriteSummary(r.t.Output()))
-	return r.result
+	require.NoError(r.t, result.WriteSummary(r.t.Output()))
+	return result
 }
 
 // requirePromises finishes a run in which only one server failed at a time.
@@ -200,17 +142,6 @@ func (r *loadRun) findServer(name string) *localcluster.Server {
 	return servers[slices.IndexFunc(servers, func(server *localcluster.Server) bool { return server.Name == name })]
 }
 
-func (r *loadRun) fetchURL(url string) (status int, body string) {
-	request, err := http.NewRequestWithContext(r.t.Context(), http.MethodGet, url, nil)
-	require.NoError(r.t, err)
-	response, err := r.HTTPClient.Do(request)
-	require.NoError(r.t, err)
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	require.NoError(r.t, err)
-	return response.StatusCode, string(data)
-}
-
 // listSourceDirectories returns the path of the directory of each channel's source playlist.
 func (r *loadRun) listSourceDirectories() (paths []string) {
 	page, err := r.Admin.ListChannels(r.t.Context(), admin.ChannelQuery{})
@@ -225,10 +156,10 @@ func (r *loadRun) listSourceDirectories() (paths []string) {
 func (r *loadRun) fetchSources(server *localcluster.Server) map[string]string {
 	contents := map[string]string{}
 	for _, directory := range r.listSourceDirectories() {
-		_, text := r.fetchURL(server.URL + directory + "index.m3u8")
+		_, text := r.FetchURL(server.URL + directory + "index.m3u8")
 		for line := range strings.FieldsSeq(text) {
 			if line[0] != '#' {
-				status, content := r.fetchURL(server.URL + path.Join(directory, line))
+				status, content := r.FetchURL(server.URL + path.Join(directory, line))
 				require.Equal(r.t, http.StatusOK, status, content)
 				contents[path.Join(directory, line)] = content
 			}
@@ -241,7 +172,7 @@ func (r *loadRun) fetchSources(server *localcluster.Server) map[string]string {
 // requireSources checks that a result of fetchSources is still served.
 func (r *loadRun) requireSources(server *localcluster.Server, contents map[string]string) {
 	for objectPath, expected := range contents {
-		status, content := r.fetchURL(server.URL + objectPath)
+		status, content := r.FetchURL(server.URL + objectPath)
 		require.True(r.t, status == http.StatusOK && content == expected, "%s has status %d or other bytes", objectPath, status)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"flag"
 	"net/http"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/localcluster"
 	"github.com/pocket-arena/sparecast/internal/object"
 	"github.com/pocket-arena/sparecast/internal/registry"
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
 var releaseBinary = flag.String("release-binary", "", "absolute path of a release's binary; its data is archived as testdata/releases/<file name>.tar.gz")
@@ -39,7 +39,7 @@ func TestDataOfEarlierReleasesOpens(t *testing.T) {
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			directory := t.TempDir()
-			runProgram(t, "tar", "--extract", "--file", archive, "--directory", directory)
+			testenv.RunProgram(t, "tar", "--extract", "--file", archive, "--directory", directory)
 			c := startCluster(t, localcluster.Options{Directory: directory, MemberCount: releaseMemberCount})
 			var state releaseState
 			require.NoError(t, json.Unmarshal([]byte(c.readFile(c.getPath("state.json"))), &state))
@@ -97,13 +97,8 @@ func TestWriteReleaseArchive(t *testing.T) {
 	c.writeFile("state.json", string(encoded))
 	archive := filepath.Join("testdata/releases", filepath.Base(*releaseBinary)+".tar.gz")
 	sparseCopy := t.TempDir() // The logs are preallocated, and tar omits only holes.
-	runProgram(t, "cp", "--archive", "--sparse=always", c.directory+"/.", sparseCopy)
-	runProgram(t, "tar", append([]string{"--create", "--gzip", "--sparse", "--file", archive, "--directory", sparseCopy}, names...)...)
-}
-
-func runProgram(t *testing.T, name string, arguments ...string) {
-	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	testenv.RunProgram(t, "cp", "--archive", "--sparse=always", c.directory+"/.", sparseCopy)
+	testenv.RunProgram(t, "tar", append([]string{"--create", "--gzip", "--sparse", "--file", archive, "--directory", sparseCopy}, names...)...)
 }
 
 // readBackup returns the whole registry, without the time of the backup.

@@ -10,19 +10,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
 // limitNetwork puts all traffic, also etcd's, through one link with a tail-drop queue of 50 ms.
 func limitNetwork(t *testing.T, megabitsPerSecond int) {
-	runCommand(t, "tc", "qdisc", "replace", "dev", "lo", "root", "tbf", "rate", fmt.Sprint(megabitsPerSecond, "mbit"), "burst", "512k", "latency", "50ms")
+	testenv.RunProgram(t, "tc", "qdisc", "replace", "dev", "lo", "root", "tbf", "rate", fmt.Sprint(megabitsPerSecond, "mbit"), "burst", "512k", "latency", "50ms")
 }
 
 // mountDisk returns the directory of an ext4 filesystem on its own block device.
 func mountDisk(t *testing.T) string {
 	image, directory := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	runCommand(t, "mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", "-T", "largefile", image, "16G")
-	runCommand(t, "mount", "-o", "loop", image, directory)
-	t.Cleanup(func() { runCommand(t, "umount", "--lazy", directory) })
+	testenv.RunProgram(t, "mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", "-T", "largefile", image, "16G")
+	testenv.RunProgram(t, "mount", "-o", "loop", image, directory)
+	t.Cleanup(func() { testenv.RunProgram(t, "umount", "--lazy", directory) })
 	return directory
 }
 

@@ -40,7 +40,7 @@ func runIsolated(t *testing.T, body func()) {
 		t.Skip("pass -overload to run this test")
 	}
 	if isIsolated {
-		runCommand(t, "ip", "link", "set", "lo", "up", "mtu", "9000")
+		testenv.RunProgram(t, "ip", "link", "set", "lo", "up", "mtu", "9000")
 		body()
 		return
 	}
@@ -51,10 +51,4 @@ func runIsolated(t *testing.T, body func()) {
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), isolationVariable+"=1"), t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
 	require.NoError(t, command.Run())
-}
-
-func runCommand(t *testing.T, name string, arguments ...string) {
-	t.Helper()
-	output, err := exec.Command(testenv.RequireProgram(t, name), arguments...).CombinedOutput()
-	require.NoError(t, err, "%s %v: %s", name, arguments, output)
 }

@@ -26,7 +26,7 @@ var latenessKinds = []string{"source_late", "entry_late", "result_delayed", "sou
 func (r *loadRun) requireOrderlyDegradation() {
 	require.NoError(r.t, r.result.Err())
 	require.Positive(r.t, r.result.OverloadRefusals)
-	shortfall := r.summarize(32, 72)
+	shortfall := r.summarizePeriod(32, 72)
 	require.Equal(r.t, shortfall.sourceCount, shortfall.published[0], "the lowest rendition has gaps")
 	require.Greater(r.t, shortfall.shed[3], shortfall.sourceCount/2, "the highest rendition is not shed")
 	r.requireRecovery()
@@ -36,7 +36,7 @@ func (r *loadRun) requireOrderlyDegradation() {
 func (r *loadRun) requireRecovery() {
 	r.requireSavedSources()
 	end := int(r.result.DurationSeconds)
-	last := r.summarize(end-8, end)
+	last := r.summarizePeriod(end-8, end)
 	require.GreaterOrEqual(r.t, last.sourceCount, int64(2*channelCount*0.9))
 	require.Less(r.t, last.sourcePublishMsMax, int64(2000))
 	require.Greater(r.t, last.published[3], last.sourceCount*9/10, "the highest rendition has not returned")
@@ -82,7 +82,7 @@ func TestBurstsThatFitShedNothing(t *testing.T) {
 		r := startRun(t, runOptions{duration: 64 * time.Second, phase: "aligned"})
 		r.finish()
 		require.NoError(t, r.result.Err())
-		total := r.summarize(24, 64)
+		total := r.summarizePeriod(24, 64)
 		require.Equal(t, total.sourceCount, total.published[3])
 	})
 }
@@ -95,7 +95,7 @@ func TestViewersDoNotStarveIngestOfBandwidth(t *testing.T) {
 events: [{at: 16s, action: add, target: viewers, fraction: 14, ramp: 2s}]`})
 		r.finish()
 		r.requireOnlyKinds("object_unread")
-		flood := r.summarize(24, 80)
+		flood := r.summarizePeriod(24, 80)
 		require.Equal(t, flood.sourceCount, flood.published[0], "the lowest rendition has gaps")
 		r.requireSavedSources()
 	})
@@ -160,7 +160,7 @@ func TestMemoryStaysWithinItsLimit(t *testing.T) {
 				for index := range connectionCount {
 					connection, err := net.Dial("tcp", strings.TrimPrefix(r.GetURLs()[0], "http://"))
 					require.NoError(t, err)
-					time.AfterFunc(time.Until(r.startTime.Add(time.Duration(second+10)*time.Second)), func() { connection.Close() })
+					time.AfterFunc(time.Until(r.StartTime.Add(time.Duration(second+10)*time.Second)), func() { connection.Close() })
 					// The server closes the connections above its limits.
 					_, _ = fmt.Fprintf(connection, "GET /hls/streams-%d/source/index.m3u8?_HLS_msn=%d HTTP/1.1\r\nHost: origin\r\nCookie: %s%s",
 						index%channelCount, second/4+1, strings.Repeat("x", 12<<10), headerEnd)

@@ -2,9 +2,7 @@ package overload
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path"
@@ -21,9 +19,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/config"
 	"github.com/pocket-arena/sparecast/internal/history"
 	"github.com/pocket-arena/sparecast/internal/localcluster"
-	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/scenario"
 	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/test/loadrun"
 )
 
 // At payloadScale, the channels move about 830 Mbit/s, and each of three servers writes 15 MB/s.
@@ -48,84 +45,40 @@ type runOptions struct {
 
 // loadRun is a local cluster under the load of the bench tool.
 type loadRun struct {
-	*localcluster.Cluster
+	*loadrun.Run
 	t                *testing.T
 	historyDirectory string
-	startTime        time.Time
-	done             chan struct{} // Closed once result or err is set.
-	result           *bench.Result
-	err              error
+	result           *bench.Result // Set by finish.
 }
 
 // startRun returns at time 0 of the load.
 func startRun(t *testing.T, options runOptions) *loadRun {
-	binary, err := os.Executable()
-	require.NoError(t, err)
-	r := &loadRun{t: t, historyDirectory: t.TempDir(), done: make(chan struct{})}
-	r.Cluster, err = localcluster.Start(t.Context(), localcluster.Options{
-		Binary: binary, Directory: t.TempDir(),
-		ConfigureServer: func(_ int, configuration *config.Config) {
-			configuration.Retention = options.duration + 2*time.Minute // For requireSavedSources.
-			if configuration.Storage.MemoryLimit = 256 << 20; options.configure != nil {
-				options.configure(configuration)
-			}
-		},
-	})
-	require.NoError(t, err)
-	t.Cleanup(r.close)
-
-	text := fmt.Appendf(nil, scenarioFormat, options.duration, channelCount, cmp.Or(options.phase, "uniform"), options.scenarioSuffix)
-	parsed, err := scenario.Parse(text)
-	require.NoError(t, err)
-	plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Ladder: media.NewDefaultLadder()})
-	require.NoError(t, err)
-	started := make(chan struct{})
-	go func() {
-		defer close(r.done)
-		r.result, r.err = bench.Run(t.Context(), bench.Options{
-			Load:    bench.Load{ScenarioName: t.Name(), ScenarioText: text, Plan: plan, PayloadScale: payloadScale, ViewerSample: new(1.0), AllowsRefusals: true},
-			Cluster: bench.NewLocalCluster(r.Cluster), Output: io.Discard,
-			PartCommand: []string{
-				binary, "bench", "part", "--server", strings.Join(r.GetURLs(), ","), "--history-dir", r.historyDirectory,
-				"--join-token-file", r.JoinTokenFile, "--admin-token-file", r.GetServers()[0].Config.Secrets.AdminTokenFile,
-			},
-			RunFaults: func(context.Context, func(history.ServerFault) error) error {
-				r.startTime = time.Now()
-				close(started)
-				return nil
-			},
-		})
-	}()
-	t.Cleanup(func() { <-r.done })
-	select {
-	case <-started:
-	case <-r.done:
-		require.NoError(t, r.err)
+	configureServer := func(_ int, configuration *config.Config) {
+		configuration.Retention = options.duration + 2*time.Minute // For requireSavedSources.
+		configuration.Storage.MemoryLimit = 256 << 20
+		if options.configure != nil {
+			options.configure(configuration)
+		}
 	}
+	r := &loadRun{t: t, historyDirectory: t.TempDir()}
+	r.Run = loadrun.Start(t, loadrun.Options{
+		Cluster: localcluster.Options{ConfigureServer: configureServer}, PayloadScale: payloadScale, HistoryDirectory: r.historyDirectory,
+		ScenarioText: fmt.Appendf(nil, scenarioFormat, options.duration, channelCount, cmp.Or(options.phase, "uniform"), options.scenarioSuffix),
+	})
 	return r
 }
 
-func (r *loadRun) close() {
-	r.Close()
-	for _, server := range r.GetServers() {
-		if log, err := os.ReadFile(server.LogPath); err == nil && r.t.Failed() {
-			r.t.Logf("log of %s:\n%s", server.Name, log[max(0, len(log)-5000):])
-		}
-	}
-}
-
 func (r *loadRun) sleepUntil(second int) {
-	time.Sleep(time.Until(r.startTime.Add(time.Duration(second) * time.Second)))
+	time.Sleep(time.Until(r.StartTime.Add(time.Duration(second) * time.Second)))
 }
 
-// finish waits for the end of the load, logs its course, and lifts the limit of the network.
+// finish waits for the end of the load, logs its timeline, and removes the limit of the network.
 func (r *loadRun) finish() {
-	<-r.done
-	require.NoError(r.t, r.err)
+	r.result = r.WaitForResult()
 	limitNetwork(r.t, 20_000)
 	const step = 8
 	for second := 0; second+step <= len(r.result.Timeline); second += step {
-		fmt.Fprintf(r.t.Output(), "%3d s: %+v\n", second, r.summarize(second, second+step))
+		fmt.Fprintf(r.t.Output(), "%3d s: %+v\n", second, r.summarizePeriod(second, second+step))
 	}
 	require.NoError(r.t, r.result.WriteSummary(r.t.Output()))
 	r.t.Logf("violations: %v", r.result.ViolationCounts)
@@ -138,7 +91,7 @@ type period struct {
 	published, shed, missed [4]int64
 }
 
-func (r *loadRun) summarize(fromSecond, toSecond int) (p period) {
+func (r *loadRun) summarizePeriod(fromSecond, toSecond int) (p period) {
 	for _, row := range r.result.Timeline[fromSecond:toSecond] {
 		p.sourceCount += row.SourceSegmentCount
 		p.sourcePublishMsMax = max(p.sourcePublishMsMax, row.SourcePublishMsMax)
@@ -189,7 +142,7 @@ func (r *loadRun) requireSavedSources() {
 	for key, expectedHash := range log.acknowledgedHashes {
 		if objectPath, isListed := log.listedPaths[key]; !isListed {
 			unlisted = append(unlisted, key)
-		} else if status, body := r.fetchPath(objectPath); status != http.StatusOK || xxh3.Hash(body) != expectedHash {
+		} else if status, body := r.fetchPath(objectPath); status != http.StatusOK || xxh3.HashString(body) != expectedHash {
 			unreadable = append(unreadable, key)
 		}
 	}
@@ -200,14 +153,9 @@ func (r *loadRun) requireSavedSources() {
 }
 
 // fetchPath repeats a request that is answered with 503.
-func (r *loadRun) fetchPath(path string) (status int, body []byte) {
+func (r *loadRun) fetchPath(path string) (status int, body string) {
 	testenv.WaitUntil(r.t, time.Minute, path+" is available", func() bool {
-		response, err := r.HTTPClient.Get(r.GetURLs()[0] + path)
-		require.NoError(r.t, err)
-		defer response.Body.Close()
-		body, err = io.ReadAll(response.Body)
-		require.NoError(r.t, err)
-		status = response.StatusCode
+		status, body = r.FetchURL(r.GetURLs()[0] + path)
 		return status != http.StatusServiceUnavailable
 	})
 	return status, body
