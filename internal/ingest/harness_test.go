@@ -25,6 +25,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/pki"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/socket"
 	"github.com/pocket-arena/sparecast/internal/srt"
 	"github.com/pocket-arena/sparecast/internal/testenv"
 )
@@ -163,6 +164,10 @@ type testServer struct {
 }
 
 func startServer(t testing.TB, changes ...func(*ingest.Options)) *testServer {
+	return startServerWithListeners(t, listenTCP, changes...)
+}
+
+func startServerWithListeners(t testing.TB, listen func(testing.TB) net.Listener, changes ...func(*ingest.Options)) *testServer {
 	shared := &backend{objects: map[uint64][]byte{}}
 	var log strings.Builder
 	options := ingest.Options{
@@ -176,8 +181,9 @@ func startServer(t testing.TB, changes ...func(*ingest.Options)) *testServer {
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	service.RegisterRoutes(mux)
-	httpServer := httptest.NewServer(mux)
-	plain, secure := listenTCP(t), listenTCP(t)
+	httpServer := &httptest.Server{Listener: listen(t), Config: &http.Server{Handler: mux, ConnContext: socket.AddConnToContext}}
+	httpServer.Start()
+	plain, secure := listen(t), listen(t)
 	srtListener, err := srt.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 

@@ -214,16 +214,21 @@ func TestRTMPTimestampsWrap(t *testing.T) {
 	}
 }
 
+// getFFmpegOutput returns the arguments with which FFmpeg publishes to the server.
+func (s *testServer) getFFmpegOutput(protocol, key string) []string {
+	return map[string][]string{
+		"mpegts": {"-f", "mpegts", "-headers", "Authorization: Bearer " + key + "\r\n", s.httpURL + "/v1/ingest/" + channelName},
+		"rtmp":   {"-f", "flv", "rtmp://" + s.rtmpAddress + "/live/" + key},
+		"rtmps":  {"-f", "flv", "-tls_verify", "0", "rtmps://" + s.rtmpsAddress + "/live/" + key},
+		// Without linger, libsrt discards the packets that it has not sent when FFmpeg exits.
+		"srt": {"-f", "mpegts", "srt://" + s.srtAddress + "?linger=2&streamid=" + key},
+	}[protocol]
+}
+
 // publishWithFFmpeg returns FFmpeg's diagnostics. Its exit status is not checked, because a refused
 // FFmpeg may finish writing before it notices.
 func publishWithFFmpeg(t *testing.T, server *testServer, protocol, arguments string) string {
-	output := map[string][]string{
-		"mpegts": {"-f", "mpegts", "-headers", "Authorization: Bearer " + streamKey + "\r\n", server.httpURL + "/v1/ingest/" + channelName},
-		"rtmp":   {"-f", "flv", "rtmp://" + server.rtmpAddress + "/live/" + streamKey},
-		"rtmps":  {"-f", "flv", "-tls_verify", "0", "rtmps://" + server.rtmpsAddress + "/live/" + streamKey},
-		// Without linger, libsrt discards the packets that it has not sent when FFmpeg exits.
-		"srt": {"-f", "mpegts", "srt://" + server.srtAddress + "?linger=2&streamid=" + streamKey},
-	}[protocol]
+	output := server.getFFmpegOutput(protocol, streamKey)
 	diagnostics, _ := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), append(strings.Fields("-v error "+arguments), output...)...).CombinedOutput()
 	return string(diagnostics)
 }
