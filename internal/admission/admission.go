@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,14 +23,6 @@ const (
 	reservationTimeout = 20 * time.Second
 	// priorityRange is the largest share by which a priority raises or lowers the limit.
 	priorityRange = 0.25
-	// A server is congested, saturated and overloaded once its WriteLatency has been above these shares for
-	// so many samples in a row. The failure of one holder has passed by then. The last two also outlast
-	// the burst of channels whose segments are aligned, on a server that has room for them.
-	// queuedLatency is the first sign of a full link, but can also be normal for a disk or a distance.
-	queuedLatency                      = 0.1
-	congestedLatency, congestionLength = 0.25, 3
-	saturatedLatency, saturationLength = congestedLatency, 10
-	overloadedLatency, overloadLength  = 0.5, 8
 )
 
 // Options configure a Controller.
@@ -136,28 +127,6 @@ func (c *Controller) GetIngestRefusal(priority int) string {
 		return "the receiving server uses " + excess
 	}
 	return ""
-}
-
-// IsCongested reports whether this server's writes wait for a disk, a link or a core. Traffic that
-// no promise depends on must then yield.
-func (c *Controller) IsCongested() bool { return c.hasWriteQueue(congestedLatency, congestionLength) }
-
-// RefusesHedges reports whether a publisher's parallel attempt would only add to the queue. While any
-// server is failed or draining, the first attempt may be stuck there, so it takes congestion to refuse.
-func (c *Controller) RefusesHedges(areAllServersEligible bool) bool {
-	return c.IsCongested() || areAllServersEligible && c.hasWriteQueue(queuedLatency, congestionLength)
-}
-
-// IsSaturated reports whether the writes wait so long that renditions must be shed.
-func (c *Controller) IsSaturated() bool { return c.hasWriteQueue(saturatedLatency, saturationLength) }
-
-// IsOverloaded reports whether they wait so long that the jobs already in progress endanger the sources.
-func (c *Controller) IsOverloaded() bool { return c.hasWriteQueue(overloadedLatency, overloadLength) }
-
-func (c *Controller) hasWriteQueue(latency float64, sampleCount int) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return !slices.ContainsFunc(c.window[len(c.window)-sampleCount:], func(s Sample) bool { return s.Usage[WriteLatency] <= latency })
 }
 
 // GetUsage returns the usage of the last few seconds.

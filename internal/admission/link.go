@@ -21,8 +21,8 @@ const (
 	burstSize                      = 4 << 20
 	// maxLinkDelay is the wait beyond which a segment is refused, because its viewer would stall anyway.
 	maxLinkDelay = media.TargetDuration
-	// meanLength is the number of samples over which rates are smoothed.
-	meanLength = 8
+	// smoothingLength is the number of samples over which rates are smoothed.
+	smoothingLength = 8
 )
 
 var errLinkSaturated = fmt.Errorf("server's link is saturated; the segment would wait for more than %v", maxLinkDelay)
@@ -31,18 +31,18 @@ var errLinkSaturated = fmt.Errorf("server's link is saturated; the segment would
 type linkPacer struct {
 	byteCount atomic.Int64                 // Since the last sample.
 	limiter   atomic.Pointer[rate.Limiter] // Nil unless bytes are paced.
-	// turn lets one request at a time wait in the limiter, whose reservations would outlast a decrease.
-	turn chan struct{}
+	// semaphore lets one request at a time wait in the limiter, whose reservations would outlast a decrease.
+	semaphore chan struct{}
 
 	// These belong to the caller of AddLinkSample.
 	sendRate, writeRate float64 // Means, in bytes per second.
 }
 
-func (p *linkPacer) wait(ctx context.Context, size int) error {
+func (p *linkPacer) waitForBytes(ctx context.Context, size int) error {
 	if limiter := p.limiter.Load(); limiter != nil && size > 0 {
 		select {
-		case p.turn <- struct{}{}:
-			defer func() { <-p.turn }()
+		case p.semaphore <- struct{}{}:
+			defer func() { <-p.semaphore }()
 		case <-time.After(maxLinkDelay):
 			return errLinkSaturated
 		case <-ctx.Done():
@@ -58,12 +58,11 @@ func (p *linkPacer) wait(ctx context.Context, size int) error {
 	return nil
 }
 
-// AddLinkSample adapts the viewers' byte rate to Controller.IsCongested. writeRate is
-// in bytes per second.
+// AddLinkSample adapts the viewers' byte rate to Controller.IsCongested. writeRate is in bytes per second.
 func (p *Pacer) AddLinkSample(elapsed time.Duration, isCongested bool, writeRate float64) {
 	link := &p.link
-	link.sendRate += (float64(link.byteCount.Swap(0))/elapsed.Seconds() - link.sendRate) / meanLength
-	link.writeRate += (writeRate - link.writeRate) / meanLength
+	link.sendRate += (float64(link.byteCount.Swap(0))/elapsed.Seconds() - link.sendRate) / smoothingLength
+	link.writeRate += (writeRate - link.writeRate) / smoothingLength
 	minRate := max(minByteRate, guaranteedWriteShare*link.writeRate)
 	switch limiter := link.limiter.Load(); {
 	case limiter == nil:

@@ -32,12 +32,12 @@ type Pacer struct {
 
 // NewPacer returns a pacer for a machine with the given number of cores.
 func NewPacer(cores float64) *Pacer {
-	return &Pacer{minRate: guaranteedShare * cores / tokenTime.Seconds(), link: linkPacer{turn: make(chan struct{}, 1)}}
+	return &Pacer{minRate: guaranteedShare * cores / tokenTime.Seconds(), link: linkPacer{semaphore: make(chan struct{}, 1)}}
 }
 
 // Wait returns when a request for size bytes may proceed.
 func (p *Pacer) Wait(ctx context.Context, size int) error {
-	if err := p.link.wait(ctx, size); err != nil {
+	if err := p.link.waitForBytes(ctx, size); err != nil {
 		return err
 	}
 	tokens := 1 + size/bytesPerToken

@@ -5,22 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/replica"
 	"github.com/pocket-arena/sparecast/internal/replica/replicatest"
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkSegmentSet reports the CPU time of three servers, on the real disk, for one segment set:
 // five objects written twice and read once on the preferred holder. It has no public HTTP traffic.
@@ -38,9 +31,9 @@ func BenchmarkSegmentSet(b *testing.B) {
 				},
 			})
 			runSets(b, c, 3*load.setsPerSecond, load.setsPerSecond, load.sizeDivisor) // Warm-up.
-			start := getCPUTime(b)
+			start := testenv.GetCPUTime(b)
 			latencies := runSets(b, c, b.N, load.setsPerSecond, load.sizeDivisor)
-			b.ReportMetric((getCPUTime(b)-start).Seconds()*1000/float64(b.N), "cpu-ms/set")
+			b.ReportMetric((testenv.GetCPUTime(b)-start).Seconds()*1000/float64(b.N), "cpu-ms/set")
 			slices.Sort(latencies)
 			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
 			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")

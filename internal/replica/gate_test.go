@@ -27,14 +27,14 @@ func (l *gateLoad) offerWrites(t *testing.T, duration time.Duration) {
 		time.Sleep(10 * time.Millisecond)
 		for rendition := range l.timelyCounts {
 			writes.Go(func() {
-				if l.gate.enter(t.Context(), rendition) != nil {
+				if l.gate.acquireSlot(t.Context(), rendition) != nil {
 					return
 				}
 				start := time.Now()
 				l.disk <- struct{}{}
 				time.Sleep(l.serviceTime)
 				<-l.disk
-				l.gate.leave(start, 0)
+				l.gate.releaseSlot(start, 0)
 				if time.Since(start) < writeTimeout {
 					l.timelyCounts[rendition].Add(1)
 				}
@@ -59,19 +59,5 @@ func TestGateSpendsAllCapacityOnTimelyWritesInOrder(t *testing.T) {
 			}
 			require.Zero(t, load.gate.activeCount)
 		}
-	})
-}
-
-func TestLatencyRisesWhileNothingCompletes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var meter latencyMeter
-		meter.begin()
-		meter.begin()
-		time.Sleep(time.Second)
-		meter.end()
-		time.Sleep(time.Second)
-		endedCount, totalTime := meter.getTotals()
-		require.EqualValues(t, 1, endedCount)
-		require.Equal(t, 3*time.Second, totalTime)
 	})
 }

@@ -3,6 +3,8 @@ package replica
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/writelatency"
 )
 
 const (
@@ -11,16 +13,13 @@ const (
 	timePerByte   = 10 * time.Nanosecond
 	// latencyFactor times the mean latency is slow. Each put moves the mean by 1/latencyWindow.
 	latencyFactor, latencyWindow = 4, 32
-	// congestedLatency is the mean latency from which additional requests are rationed: each write
-	// then earns 1/writesPerHedge of one, and at most maxSavedHedges are saved for a server's failure.
-	congestedLatency               = 50 * time.Millisecond
+	// While puts are slow, each write earns 1/writesPerHedge of an additional request, and at most
+	// maxSavedHedges are saved for a server's failure.
 	writesPerHedge, maxSavedHedges = 10, 256
-	// congestedRepairCost multiplies what a repair is charged meanwhile.
-	congestedRepairCost = 8
-	// saturatedLatency is the mean latency from which repair sends one copy at a time.
-	saturatedLatency = 100 * time.Millisecond
-	// saturatedSilenceLimit outlasts the first retransmissions of a link that drops packets.
-	saturatedSilenceLimit = 2 * time.Second
+	// slowRepairCost multiplies what a repair is charged meanwhile.
+	slowRepairCost = 8
+	// queuedSilenceTimeout outlasts the first retransmissions of a link that drops packets.
+	queuedSilenceTimeout = 2 * time.Second
 )
 
 // hedgePolicy decides how long a healthy server may take. The delay follows the latency of all
@@ -30,12 +29,12 @@ type hedgePolicy struct {
 	debt        atomic.Int64 // Writes that the additional requests so far have yet to be earned by.
 }
 
-func (p *hedgePolicy) isCongested() bool {
-	return time.Duration(p.meanLatency.Load()) > congestedLatency
+func (p *hedgePolicy) arePutsSlow() bool {
+	return time.Duration(p.meanLatency.Load()) > writelatency.SlowPut
 }
 
-func (p *hedgePolicy) isSaturated() bool {
-	return time.Duration(p.meanLatency.Load()) > saturatedLatency
+func (p *hedgePolicy) arePutsQueued() bool {
+	return time.Duration(p.meanLatency.Load()) > writelatency.QueuedPut
 }
 
 func (p *hedgePolicy) countWrite() {
@@ -46,7 +45,7 @@ func (p *hedgePolicy) countWrite() {
 
 // allowHedge reports whether an additional copy may be sent, and charges it.
 func (p *hedgePolicy) allowHedge() bool {
-	if !p.isCongested() {
+	if !p.arePutsSlow() {
 		return true
 	}
 	if p.debt.Load() >= maxSavedHedges*writesPerHedge {
@@ -60,10 +59,10 @@ func (p *hedgePolicy) getDelay(size int) time.Duration {
 	return min(max(latencyFactor*time.Duration(p.meanLatency.Load()), minHedgeDelay), maxHedgeDelay) + time.Duration(size)*timePerByte
 }
 
-// getSilenceLimit returns how long a working server may go without completing a put.
-func (p *hedgePolicy) getSilenceLimit(size int) time.Duration {
-	if p.isSaturated() {
-		return saturatedSilenceLimit
+// getSilenceTimeout returns how long a working server may go without completing a put.
+func (p *hedgePolicy) getSilenceTimeout(size int) time.Duration {
+	if p.arePutsQueued() {
+		return queuedSilenceTimeout
 	}
 	return p.getDelay(size)
 }

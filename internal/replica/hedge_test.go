@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/writelatency"
 )
 
 func TestHedgeDelayFollowsAllServersButNotOne(t *testing.T) {
@@ -31,7 +33,7 @@ func TestCongestionRationsHedges(t *testing.T) {
 		return count
 	}
 	require.Equal(t, 10_000, countHedges(10_000))
-	p.meanLatency.Store(int64(2 * congestedLatency))
+	p.meanLatency.Store(int64(2 * writelatency.SlowPut))
 	require.InDelta(t, maxSavedHedges+1000, countHedges(10_000), 2)
 	require.InDelta(t, 1000, countHedges(10_000), 2)
 }

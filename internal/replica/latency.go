@@ -15,12 +15,14 @@ type latencyMeter struct {
 	totalTime, updatedAt    time.Duration
 }
 
-func (m *latencyMeter) begin() { m.update(1, 0) }
-func (m *latencyMeter) end()   { m.update(-1, 1) }
+func (m *latencyMeter) beginOperation() { m.addCounts(1, 0) }
+func (m *latencyMeter) endOperation()   { m.addCounts(-1, 1) }
 
-func (m *latencyMeter) getTotals() (endedCount int64, totalTime time.Duration) { return m.update(0, 0) }
+func (m *latencyMeter) getTotals() (endedCount int64, totalTime time.Duration) {
+	return m.addCounts(0, 0)
+}
 
-func (m *latencyMeter) update(activeChange, endedChange int64) (endedCount int64, totalTime time.Duration) {
+func (m *latencyMeter) addCounts(activeChange, endedChange int64) (endedCount int64, totalTime time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := monotonic.Now()

@@ -128,14 +128,14 @@ func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
 	if !set.view.HasQuorum {
 		failures = append(failures, errors.New("the list of servers may be outdated"))
 	}
-	hedgeDelay, start := r.hedging.getSilenceLimit(ref.Size), monotonic.Now()
+	hedgeDelay, start := r.hedging.getSilenceTimeout(ref.Size), monotonic.Now()
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for isHedge := false; ; {
 		var next []*target
 		if len(holders) > 0 {
 			next, holders = holders[:1], holders[1:]
-		} else if len(others) > 0 && (pendingCount == 0 || monotonic.Now()-start >= searchDelay && !r.hedging.isCongested()) {
+		} else if len(others) > 0 && (pendingCount == 0 || monotonic.Now()-start >= searchDelay && !r.hedging.arePutsSlow()) {
 			select {
 			case r.searchSlots <- struct{}{}:
 				defer func() { <-r.searchSlots }()

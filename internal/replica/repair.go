@@ -148,7 +148,7 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 		if p.waitForBudget(ctx, cost) != nil {
 			break
 		}
-		if p.replica.hedging.isSaturated() { // A fixed rate can be more than all that a disk or link has.
+		if p.replica.hedging.arePutsQueued() { // A fixed rate can be more than all that a disk or link has.
 			_ = group.Wait() // The final call returns the error again.
 		}
 		group.Go(func() error {
@@ -173,8 +173,8 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 }
 
 func (p *repairer) waitForBudget(ctx context.Context, cost int) error {
-	if p.replica.hedging.isCongested() {
-		cost *= congestedRepairCost
+	if p.replica.hedging.arePutsSlow() {
+		cost *= slowRepairCost
 	}
 	for ; cost > 0; cost -= repairBurst {
 		if err := p.limiter.WaitN(ctx, min(cost, repairBurst)); err != nil {

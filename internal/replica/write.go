@@ -88,12 +88,12 @@ type replication struct {
 }
 
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
-	r.replications.begin()
-	defer r.replications.end()
-	if err := r.gate.enter(ctx, w.rendition); err != nil {
+	r.replications.beginOperation()
+	defer r.replications.endOperation()
+	if err := r.gate.acquireSlot(ctx, w.rendition); err != nil {
 		return err
 	}
-	defer r.gate.leave(time.Now(), w.ref.Size)
+	defer r.gate.releaseSlot(time.Now(), w.ref.Size)
 	w.outcomes = make(chan putOutcome, len(w.set.targets))
 	w.startPuts(nil)
 	r.hedging.countWrite()
@@ -118,11 +118,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 			}
 			if len(w.outcomes) == 0 { // Otherwise it is this goroutine that was slow.
 				w.markPendingSuspect()
-				allow := r.allowHedge
-				if now := monotonic.Now(); now-start < saturatedSilenceLimit && w.countProgressing(now-r.hedging.getSilenceLimit(w.ref.Size)) >= copyCount {
-					allow = r.allowOvertaking
-				}
-				r.hedgeCount.Add(int64(w.startPuts(allow)))
+				r.hedgeCount.Add(int64(w.startPuts(r.selectHedgeRule(w, start))))
 			}
 			timer.Reset(hedgeDelay)
 		}
@@ -130,15 +126,24 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	return nil
 }
 
+// selectHedgeRule returns the condition for an additional copy of a replication that began at start.
+// Progress counts only at first, because one put can be stuck while others complete.
+func (r *Replica) selectHedgeRule(w *replication, start time.Duration) func(isSuspect bool) bool {
+	now := monotonic.Now()
+	if now-start < queuedSilenceTimeout && w.countProgressing(now-r.hedging.getSilenceTimeout(w.ref.Size)) >= copyCount {
+		return r.allowHedgeToFasterServer
+	}
+	return r.allowHedge
+}
+
 func (r *Replica) allowHedge(isSuspect bool) bool {
 	return !isSuspect && r.hedging.allowHedge() || r.suspectHedges.Allow()
 }
 
-// allowOvertaking permits a hedge beside servers that are slow but complete puts. It can win only on
-// a faster server; on any other it lengthens the queue that delays everyone. It applies only at
-// first, because one put can be stuck while others complete.
-func (r *Replica) allowOvertaking(isSuspect bool) bool {
-	return !isSuspect && !r.hedging.isCongested()
+// allowHedgeToFasterServer applies beside servers that are slow but complete puts. A hedge to an
+// equally slow server would only lengthen the queue that delays everyone.
+func (r *Replica) allowHedgeToFasterServer(isSuspect bool) bool {
+	return !isSuspect && !r.hedging.arePutsSlow()
 }
 
 // countProgressing counts the servers that have the copy, or are working on it and have completed

@@ -37,8 +37,7 @@ const (
 	// heapPerConnection does the same for half of the heap, also if the requests stall in their headers.
 	heapPerConnection = heapPerViewerRequest / 2
 	// minStorageTime is how long an object stays because it is listed or was listed recently.
-	minStorageTime  = 90 * time.Second
-	maxWriteLatency = time.Second
+	minStorageTime = 90 * time.Second
 )
 
 // capacity is what the machine and the configuration allow this server.
@@ -73,15 +72,20 @@ func (s *server) buildAdmission() (err error) {
 		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,
 		EstimateUsage: func(segmentSize int) admission.Usage {
 			size, period := float64(segmentSize), media.TargetDuration.Seconds()
-			cpuSeconds := cpuTimePerMegabyte.Seconds() * size / 1e6
-			if s.config.TLS.IsEnabled() {
-				cpuSeconds *= tlsFactor
-			}
-			cpuSeconds += cpuTimePerSegment.Seconds()
+			cpuSeconds := estimateCPUSeconds(size, s.config.TLS.IsEnabled())
 			return s.computeUsage(cpuSeconds/period, heapPerChannel, writeAmplification*size/period)
 		},
 	})
 	return err
+}
+
+// estimateCPUSeconds returns the cost of a source segment of size bytes, with its renditions.
+func estimateCPUSeconds(size float64, usesTLS bool) float64 {
+	secondsPerMegabyte := cpuTimePerMegabyte.Seconds()
+	if usesTLS {
+		secondsPerMegabyte *= tlsFactor
+	}
+	return cpuTimePerSegment.Seconds() + secondsPerMegabyte*size/1e6
 }
 
 // computeUsage counts the disk space that writeRate, in bytes per second, will fill, not what it has filled.
@@ -116,7 +120,7 @@ func (s *server) measureLoad(ctx context.Context) {
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
 		usage := s.computeUsage(ownCores, readLiveHeap(), writeRate)
 		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.config.Storage.MemoryLimit)
-		usage[admission.WriteLatency] = computeWriteLatency(previous, storage).Seconds() / maxWriteLatency.Seconds()
+		usage[admission.WriteLatency] = admission.ComputeLatencyShare(computeWriteLatency(previous, storage))
 		if s.controller.IsClusterSaturated() {
 			usage[admission.Bandwidth] = 1
 		}
