@@ -29,6 +29,10 @@ cores that end up 45% busy, 1,468 against 1,822. Those all get in within seconds
 An earlier bug was found by the unit test: a young server averaged usage over the full window and channels
 over the samples that it had, and admitted 2,334 channels where 1,500 fit.
 
+The estimate for a 3 MB source is 14 ms of CPU time, two thirds of the measured 20.9 ms. With TLS it was 19.9 ms, which is 45% of the 44.1 ms
+that were measured later, so a burst could be admitted at more than twice what fits. It is now 29.3 ms, again two thirds. Only the time per
+byte was raised, because TLS costs by the byte. No flood was run with TLS and real sizes.
+
 ## Flood
 
 `broadcast-flood.yaml`, three servers with two cores each, payload scale 0.02:
