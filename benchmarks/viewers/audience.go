@@ -21,8 +21,8 @@ import (
 
 const (
 	zipfExponent = 1.1
-	// connectTime spreads the connections, so that they do not overflow a listener's backlog.
-	connectTime = time.Second
+	// connectDuration spreads the connections, so that they do not overflow a listener's backlog.
+	connectDuration = time.Second
 )
 
 var errFinished = errors.New("the measurement has finished")
@@ -55,13 +55,13 @@ func (a *audience) sendRequestsDuring(ctx context.Context, addresses []string, c
 	// Connections take their send times from one schedule, so a slow response does not lower the rate.
 	// The schedule begins when all are open.
 	var requestCount atomic.Int64
-	start := monotonic.Now() + connectTime
+	start := monotonic.Now() + connectDuration
 	waitForSendTime := func() {
 		time.Sleep(start + time.Duration(float64(requestCount.Add(1))/rate*float64(time.Second)) - monotonic.Now())
 	}
 	for index := range connectionCount {
 		group.Go(func() error {
-			time.Sleep(connectTime * time.Duration(index) / time.Duration(connectionCount))
+			time.Sleep(connectDuration * time.Duration(index) / time.Duration(connectionCount))
 			random := rand.New(rand.NewPCG(uint64(start), uint64(index)))
 			for {
 				if err := a.runConnection(ctx, addresses[index%len(addresses)], random, waitForSendTime); err != nil {

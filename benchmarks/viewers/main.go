@@ -48,7 +48,8 @@ func main() {
 	if err == nil {
 		err = runBenchmark(ctx, o)
 	}
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "viewers:", err)
 		os.Exit(1)
 	}

@@ -22,10 +22,10 @@ import (
 )
 
 const (
-	// startTime covers the creation of the channels and the first entry of every playlist.
-	startTime = 20 * time.Second
-	// settleTime precedes the measurement at each rate.
-	settleTime = 3 * time.Second
+	// startupDuration covers the creation of the channels and the first entry of every playlist.
+	startupDuration = 20 * time.Second
+	// settleDuration precedes the measurement at each rate.
+	settleDuration = 3 * time.Second
 	// minRateShare is how much of an offered rate has to be answered.
 	minRateShare = 0.97
 )
@@ -70,7 +70,7 @@ func runBenchmark(ctx context.Context, o options) error {
 
 // runScenario fails if the load tool has found a violation, a refused broadcast or an invalid run.
 func runScenario(ctx context.Context, o options, cluster *localcluster.Cluster) error {
-	duration := startTime + time.Duration(1+len(o.rates))*(settleTime+o.duration) + settleTime
+	duration := startupDuration + time.Duration(1+len(o.rates))*(settleDuration+o.duration) + settleDuration
 	command := exec.CommandContext(ctx, o.sparecastProgram, "bench", "scenarios/steady.yaml", "--viewer-sample", "0",
 		"--scale", fmt.Sprint(o.scale), "--payload-scale", fmt.Sprint(o.payloadScale), "--duration", duration.String(),
 		"--server", strings.Join(cluster.GetURLs(), ","), "--join-token-file", cluster.JoinTokenFile,
@@ -85,7 +85,7 @@ func runScenario(ctx context.Context, o options, cluster *localcluster.Cluster) 
 }
 
 func measureRates(ctx context.Context, o options, cluster *localcluster.Cluster, addresses []string) error {
-	monotonic.Sleep(ctx, startTime)
+	monotonic.Sleep(ctx, startupDuration)
 	channelNames, err := listChannelNames(ctx, cluster.Admin)
 	if err != nil {
 		return err
@@ -134,11 +134,13 @@ func listChannelNames(ctx context.Context, client *admin.Client) (names []string
 		for _, listed := range page.Channels {
 			names = append(names, listed.Name)
 		}
-		if query.After = page.Next; len(names) == 0 {
-			return nil, fmt.Errorf("no channel exists after %v", startTime)
-		} else if page.Next == "" {
+		if len(names) == 0 {
+			return nil, fmt.Errorf("no channel exists after %v", startupDuration)
+		}
+		if page.Next == "" {
 			return names, nil
 		}
+		query.After = page.Next
 	}
 }
 
@@ -150,7 +152,7 @@ func measureUsage(ctx context.Context, o options, cluster *localcluster.Cluster,
 	for _, server := range cluster.GetServers() {
 		processIDs = append(processIDs, server.GetPID())
 	}
-	monotonic.Sleep(ctx, settleTime)
+	monotonic.Sleep(ctx, settleDuration)
 	firstOriginCount, firstErr := countOriginPlaylists(cluster)
 	firstResponseCount, start := viewers.responseCount.Load(), time.Now()
 	milliseconds, err := cputime.Measure(processIDs, func() error {

@@ -52,8 +52,10 @@ func newDeclarationHandler(servers []Server, record func(history.ServerFault) er
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		if actions[name] = action; isRecovery {
+		if isRecovery {
 			delete(actions, name)
+		} else {
+			actions[name] = action
 		}
 		w.WriteHeader(http.StatusNoContent)
 	}

@@ -83,15 +83,15 @@ func startLiveOrigin(t *testing.T, segmentCount int64) (liveLog, func(path, eTag
 func TestChromiumsFirstReloadHasOneNewEntry(t *testing.T) {
 	for segmentCount, expectedCount := range map[int64]int{1: 3, 3: 3, 4: 3, 5: 3, 8: 6} {
 		t.Run(fmt.Sprint(segmentCount), func(t *testing.T) {
-			log, get := startLiveOrigin(t, segmentCount)
-			first := get("source/filled.m3u8", "")
+			log, fetchPlaylist := startLiveOrigin(t, segmentCount)
+			first := fetchPlaylist("source/filled.m3u8", "")
 			complete := string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))
 			requirePrefix(t, complete, expectedCount, first)
 			require.Equal(t, "private, no-cache", first.Header().Get("Cache-Control"))
 
-			reload := get("source/filled.m3u8", first.Header().Get("ETag"))
+			reload := fetchPlaylist("source/filled.m3u8", first.Header().Get("ETag"))
 			require.Equal(t, http.StatusTemporaryRedirect, reload.Code)
-			requirePrefix(t, complete, expectedCount+1, get("source/"+reload.Header().Get("Location"), ""))
+			requirePrefix(t, complete, expectedCount+1, fetchPlaylist("source/"+reload.Header().Get("Location"), ""))
 		})
 	}
 }
@@ -108,42 +108,42 @@ func removeBlockingReloadTag(t *testing.T, text string) string {
 
 func TestStartPlaylistDoesNotShrinkAtTheNextBroadcast(t *testing.T) {
 	for segmentCount := range int64(6) {
-		log, get := startLiveOrigin(t, 1+segmentCount)
+		log, fetchPlaylist := startLiveOrigin(t, 1+segmentCount)
 		log.applyRecords(log.ProposeClose("b"))
-		endedSequence := findNextSequence(get("source/start.m3u8", "").Body.Bytes())
+		endedSequence := findNextSequence(fetchPlaylist("source/start.m3u8", "").Body.Bytes())
 		log.saveSegment("next", 0)
 		for index := int64(1); log.GetNextSequence() < startEntryCount; index++ {
 			log.saveSegment("next", index)
 		}
-		require.GreaterOrEqual(t, findNextSequence(get("source/start.m3u8", "").Body.Bytes()), endedSequence, "%d segments", 1+segmentCount)
+		require.GreaterOrEqual(t, findNextSequence(fetchPlaylist("source/start.m3u8", "").Body.Bytes()), endedSequence, "%d segments", 1+segmentCount)
 	}
 }
 
 func TestAlignedPlaylistsEndWithTheSlowestRendition(t *testing.T) {
-	log, get := startLiveOrigin(t, 7)
+	log, fetchPlaylist := startLiveOrigin(t, 7)
 	log.lagByRendition[1], log.lagByRendition[2] = 2, 1
 	complete := string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))
 	for _, name := range []string{"source", "160p30", "360p30", "480p30"} {
-		requirePrefix(t, complete, 5, get(name+"/aligned.m3u8", ""))
-		requirePrefix(t, complete, 4, get(name+"/start.m3u8", ""))
+		requirePrefix(t, complete, 5, fetchPlaylist(name+"/aligned.m3u8", ""))
+		requirePrefix(t, complete, 4, fetchPlaylist(name+"/start.m3u8", ""))
 	}
 	log.applyRecords(log.ProposeClose("b"))
-	requirePrefix(t, complete, 5, get("source/aligned.m3u8", ""))
+	requirePrefix(t, complete, 5, fetchPlaylist("source/aligned.m3u8", ""))
 }
 
 func TestChromiumGetsEndedAndGapPlaylistsUnchanged(t *testing.T) {
-	log, get := startLiveOrigin(t, 2)
-	require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewGaps), get("source/index.m3u8", "").Body.Bytes())
-	require.Equal(t, log.RenderMultivariant(playlist.ViewGaps), get("master-gaps.m3u8", "").Body.Bytes())
+	log, fetchPlaylist := startLiveOrigin(t, 2)
+	require.Equal(t, log.RenderMedia(playlist.SourceIndex, playlist.ViewGaps), fetchPlaylist("source/index.m3u8", "").Body.Bytes())
+	require.Equal(t, log.RenderMultivariant(playlist.ViewGaps), fetchPlaylist("master-gaps.m3u8", "").Body.Bytes())
 	log.applyRecords(log.ProposeClose("b"))
 	for _, name := range []string{"filled", "aligned", "start"} {
-		require.Equal(t, removeBlockingReloadTag(t, string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))), get("source/"+name+".m3u8", "").Body.String())
+		require.Equal(t, removeBlockingReloadTag(t, string(log.RenderMedia(playlist.SourceIndex, playlist.ViewFilled))), fetchPlaylist("source/"+name+".m3u8", "").Body.String())
 	}
 }
 
 func TestChromiumStartsOnAVariantThatItLeaves(t *testing.T) {
-	_, get := startLiveOrigin(t, 6)
+	_, fetchPlaylist := startLiveOrigin(t, 6)
 	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/aligned\.m3u8\n){3}`+
 		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/aligned\.m3u8\n`+
-		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/start\.m3u8\n$`, get("master.m3u8", "").Body.String())
+		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/start\.m3u8\n$`, fetchPlaylist("master.m3u8", "").Body.String())
 }

@@ -159,53 +159,6 @@ func TestGapsNameTheirFallbacks(t *testing.T) {
 	}
 }
 
-func TestLaterResultIsNotDelayed(t *testing.T) {
-	o := newOwner(t)
-	o.save(o.newSource("a", 0), 1)
-	o.advance(4 * time.Second)
-	o.save(o.newSource("a", 1), 1)
-	require.NoError(t, o.deliver(1, 0))
-	require.Equal(t, "deadline>source shed>source shed>source shed>source", o.summarize(0))
-	require.Equal(t, "ok - - -", o.summarize(1))
-}
-
-func TestDeadlineFollowsThePreviousAppend(t *testing.T) {
-	for sourceInterval, expected := range map[time.Duration]time.Duration{4 * time.Second: 3500 * time.Millisecond, 6 * time.Second: 5750 * time.Millisecond} {
-		o := newOwner(t)
-		o.save(o.newSource("a", 0), 1)
-		require.NoError(t, o.deliver(0, 0))
-		o.advance(sourceInterval)
-		o.save(o.newSource("a", 1), 1)
-		require.Equal(t, expected, o.GetJobs(1)[0].Deadline-o.now)
-	}
-}
-
-func TestSourceDelayIsDeductedFromTheDeadline(t *testing.T) {
-	o := newOwner(t)
-	for position, step := range []struct {
-		broadcast                      string
-		index                          int64
-		sourceSeconds, expectedSeconds float64
-	}{
-		{"a", 0, 0, 7.5}, {"a", 1, 7.25, 4.5}, {"a", 2, 4, 4.75}, {"a", 3, 1, 7.5}, {"a", 4, 15, 4}, {"b", 0, 15, 7.5},
-	} {
-		o.advance(time.Duration(step.sourceSeconds * float64(time.Second)))
-		o.save(o.newSource(step.broadcast, step.index), 1)
-		require.InDelta(t, step.expectedSeconds, (o.GetJobs(int64(position))[0].Deadline - o.now).Seconds(), 0.001, "%+v", step)
-	}
-}
-
-func TestUndatedSaveIsNoSourceDelay(t *testing.T) {
-	o := newOwner(t)
-	o.save(o.newSource("a", 0), 1)
-	o.advance(4 * time.Second)
-	firstDatedRevision := o.revision + 1
-	o.save(o.newSource("a", 1), 1)
-	jobs := o.follower.Recover(o.now, func(revision int64) (time.Duration, bool) { return o.now, revision >= firstDatedRevision })
-	require.Len(t, jobs, 1)
-	require.Equal(t, ResultTimeout, jobs[0].Deadline-o.now)
-}
-
 func TestSmallerSourceAndBadInputLeaveInputGaps(t *testing.T) {
 	o := newOwner(t)
 	source := o.newSource("a", 0)

@@ -69,7 +69,8 @@ func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader
 	attempt.StartTime = time.Now()
 	var fields responseFields
 	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt, r, body, &fields)
-	if attempt.endTicks = fields.EndTicks; fields.Sequence != nil {
+	attempt.endTicks = fields.EndTicks
+	if fields.Sequence != nil {
 		attempt.Sequence = *fields.Sequence
 	}
 	attempt.UploadEndTime = body.detach()

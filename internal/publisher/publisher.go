@@ -21,8 +21,8 @@ const (
 	// progressTimeout is how long an attempt may send and receive nothing before another server is
 	// tried in parallel.
 	progressTimeout = time.Second
-	// A congested server refuses such a hedge, because it would be no faster. That lasts for
-	// minHedgePeriod from the first attempt, or twice what the previous segment took.
+	// For minHedgePeriod from the first attempt, or twice the previous segment's latency, such an
+	// attempt is marked as a hedge. A congested server refuses it, because it would be no faster.
 	minHedgePeriod = 6 * time.Second
 	// attemptTimeout ends an attempt that has made no progress, so that its server can be tried again.
 	attemptTimeout = 10 * time.Second
