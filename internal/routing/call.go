@@ -25,9 +25,17 @@ const (
 
 // procedure is an operation that the owner of a channel's shard performs.
 type procedure[Request, Response any] struct {
-	name    string
-	timeout time.Duration
-	perform func(ctx context.Context, manager *shard.Manager, request Request) (Response, error)
+	name       string
+	timeout    time.Duration
+	getChannel func(request Request) channel.ID
+	perform    func(ctx context.Context, manager *shard.Manager, request Request) (Response, error)
+}
+
+// serve holds a request while this server loads the shard. Refusing it would cause retries, which
+// take the CPU that the load needs, and the last of which would come late.
+func (p *procedure[Request, Response]) serve(ctx context.Context, manager *shard.Manager, request Request) (Response, error) {
+	manager.WaitForClaim(ctx, p.getChannel(request))
+	return p.perform(ctx, manager, request)
 }
 
 func (p *procedure[Request, Response]) register(procedures peer.Procedures, manager *shard.Manager) {
@@ -36,7 +44,7 @@ func (p *procedure[Request, Response]) register(procedures peer.Procedures, mana
 		if err := decodeMessage(body, &request); err != nil {
 			return nil, err
 		}
-		response, err := p.perform(ctx, manager, request)
+		response, err := p.serve(ctx, manager, request)
 		if err != nil {
 			return appendMessage([]byte{replyFailure}, newFailure(err))
 		}
@@ -44,10 +52,10 @@ func (p *procedure[Request, Response]) register(procedures peer.Procedures, mana
 	}
 }
 
-func (p *procedure[Request, Response]) call(ctx context.Context, r *Router, id channel.ID, request Request) (response Response, err error) {
-	err = r.route(ctx, id, p.timeout, func(ctx context.Context, peerURL string) error {
+func (p *procedure[Request, Response]) call(ctx context.Context, r *Router, request Request) (response Response, err error) {
+	err = r.route(ctx, p.getChannel(request), p.timeout, func(ctx context.Context, peerURL string) error {
 		if peerURL == "" {
-			response, err = p.perform(ctx, r.manager, request)
+			response, err = p.serve(ctx, r.manager, request)
 			return err
 		}
 		body, err := appendMessage(nil, &request)

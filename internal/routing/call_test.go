@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/peer"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 	"github.com/pocket-arena/sparecast/internal/shard"
@@ -15,9 +16,12 @@ import (
 
 // echoRemotely passes value through the owner's side of a procedure that returns it and failure.
 func echoRemotely[T any](t *testing.T, value T, failure error) (response T, err error) {
-	echo := procedure[T, T]{name: "echo", perform: func(_ context.Context, _ *shard.Manager, request T) (T, error) { return request, failure }}
+	echo := procedure[T, T]{
+		name: "echo", getChannel: func(T) channel.ID { return 1 },
+		perform: func(_ context.Context, _ *shard.Manager, request T) (T, error) { return request, failure },
+	}
 	procedures := peer.Procedures{}
-	echo.register(procedures, nil)
+	echo.register(procedures, newManager(t, &testMembership{}))
 	body, err := appendMessage(nil, &value)
 	require.NoError(t, err)
 	reply, err := procedures["echo"](t.Context(), body)

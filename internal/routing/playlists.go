@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/batch"
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/httpapi"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/peer"
@@ -40,15 +41,17 @@ type playlistText []byte
 
 func (t *playlistText) CodeFields(c *wire.Codec) { wire.Bytes(c, t) }
 
-var waitForPlaylist = procedure[waitRequest, playlistText]{"wait-for-playlist", blockingTimeout, readLocalPlaylist}
-
-func readLocalPlaylist(ctx context.Context, m *shard.Manager, request waitRequest) (playlistText, error) {
-	return m.ReadPlaylist(ctx, request.Query, request.MinSequence)
+var waitForPlaylist = procedure[waitRequest, playlistText]{
+	"wait-for-playlist", blockingTimeout,
+	func(request waitRequest) channel.ID { return request.Query.Channel },
+	func(ctx context.Context, m *shard.Manager, request waitRequest) (playlistText, error) {
+		return m.ReadPlaylist(ctx, request.Query, request.MinSequence)
+	},
 }
 
 // WaitForPlaylist is ReadPlaylist, delayed until the playlist has the entry minSequence or has ended.
 func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error) {
-	return waitForPlaylist.call(ctx, r, query.Channel, waitRequest{query, minSequence})
+	return waitForPlaylist.call(ctx, r, waitRequest{query, minSequence})
 }
 
 // ReadPlaylist returns a playlist that is no older than any that was served, by any server, before

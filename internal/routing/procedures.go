@@ -20,42 +20,49 @@ type endRequest struct {
 	Broadcast string
 }
 
+func getJobChannel(id job.ID) channel.ID { return id.Channel }
+
 var (
 	appendSource = procedure[playlist.Source, playlist.Receipt]{
 		"append-source", failoverTimeout,
+		func(source playlist.Source) channel.ID { return source.Object.Channel },
 		func(ctx context.Context, m *shard.Manager, source playlist.Source) (playlist.Receipt, error) {
 			return m.AppendSource(ctx, source)
 		},
 	}
 	admitBroadcast = procedure[admission.Request, empty]{
 		"admit-broadcast", failoverTimeout,
+		func(request admission.Request) channel.ID { return request.Channel },
 		func(_ context.Context, m *shard.Manager, request admission.Request) (empty, error) {
 			return empty{}, m.AdmitBroadcast(request)
 		},
 	}
 	endBroadcast = procedure[endRequest, empty]{
 		"end-broadcast", failoverTimeout,
+		func(request endRequest) channel.ID { return request.Channel },
 		func(ctx context.Context, m *shard.Manager, request endRequest) (empty, error) {
 			return empty{}, m.EndBroadcast(ctx, request.Channel, request.Broadcast)
 		},
 	}
 	checkJob = procedure[job.ID, empty]{
-		"check-job", failoverTimeout,
+		"check-job", failoverTimeout, getJobChannel,
 		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.CheckJob(id) },
 	}
 	rejectInput = procedure[job.ID, empty]{
-		"reject-input", failoverTimeout,
+		"reject-input", failoverTimeout, getJobChannel,
 		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.RejectInput(id) },
 	}
 	// A result may wait for the entry before it, for at most a segment duration.
 	acceptResult = procedure[job.Result, empty]{
 		"accept-result", failoverTimeout + media.MaxSegmentDuration,
+		func(result job.Result) channel.ID { return result.ID.Channel },
 		func(ctx context.Context, m *shard.Manager, result job.Result) (empty, error) {
 			return empty{}, m.AcceptResult(ctx, result)
 		},
 	}
 	describeChannel = procedure[channel.ID, playlist.Description]{
 		"describe-channel", failoverTimeout,
+		func(id channel.ID) channel.ID { return id },
 		func(ctx context.Context, m *shard.Manager, id channel.ID) (playlist.Description, error) {
 			confirmation, err := m.Confirm(ctx)
 			if err != nil {
@@ -84,40 +91,40 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 // AppendSource saves a stored segment. Errors other than those of package playlist and
 // channel.ErrGone leave the outcome unknown; a retry is safe.
 func (r *Router) AppendSource(ctx context.Context, source playlist.Source) (playlist.Receipt, error) {
-	return appendSource.call(ctx, r, source.Object.Channel, source)
+	return appendSource.call(ctx, r, source)
 }
 
 // AdmitBroadcast returns an error that wraps channel.ErrOverloaded if a broadcast may not start.
 func (r *Router) AdmitBroadcast(ctx context.Context, request admission.Request) error {
-	_, err := admitBroadcast.call(ctx, r, request.Channel, request)
+	_, err := admitBroadcast.call(ctx, r, request)
 	return err
 }
 
 // EndBroadcast ends a channel's current broadcast.
 func (r *Router) EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error {
-	_, err := endBroadcast.call(ctx, r, id, endRequest{id, broadcast})
+	_, err := endBroadcast.call(ctx, r, endRequest{id, broadcast})
 	return err
 }
 
 // CheckJob returns an error that wraps job.ErrClosed if a result would be refused.
 func (r *Router) CheckJob(ctx context.Context, id job.ID) error {
-	_, err := checkJob.call(ctx, r, id.Channel, id)
+	_, err := checkJob.call(ctx, r, id)
 	return err
 }
 
 // RejectInput turns a job that no encoder can process into a gap.
 func (r *Router) RejectInput(ctx context.Context, id job.ID) error {
-	_, err := rejectInput.call(ctx, r, id.Channel, id)
+	_, err := rejectInput.call(ctx, r, id)
 	return err
 }
 
 // AcceptResult returns nil once the result is listed, or an error that wraps job.ErrClosed if it never will be.
 func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
-	_, err := acceptResult.call(ctx, r, result.ID.Channel, result)
+	_, err := acceptResult.call(ctx, r, result)
 	return err
 }
 
 // DescribeChannel returns a channel's recent segments.
 func (r *Router) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
-	return describeChannel.call(ctx, r, id, id)
+	return describeChannel.call(ctx, r, id)
 }

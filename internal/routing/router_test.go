@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/monotonic"
@@ -24,6 +25,7 @@ const ownerURL = "http://server-1"
 type testMembership struct {
 	self                    cluster.ServerID
 	isFirstSilent, isCutOff atomic.Bool
+	store                   *kvtest.Client
 }
 
 func (m *testMembership) GetView() (*cluster.View, <-chan struct{}) {
@@ -36,6 +38,15 @@ func (*testMembership) GetInstantBefore(int64) (time.Duration, bool) { return 0,
 
 func (*testMembership) GetRevisionAt(time.Duration) int64 { return 0 }
 
+func newManager(t *testing.T, membership *testMembership) *shard.Manager {
+	manager, err := shard.NewManager(shard.Options{
+		ShardCount: 1, CommitInterval: time.Second, Settings: playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute},
+		Store: membership.store, Membership: membership, Now: monotonic.Now, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	return manager
+}
+
 // runWithRouter calls test in virtual time with the router of server 2. Server 1 owns the only shard.
 func runWithRouter(t *testing.T, test func(*testing.T, *Router, *testMembership)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -43,13 +54,8 @@ func runWithRouter(t *testing.T, test func(*testing.T, *Router, *testMembership)
 		var manager *shard.Manager
 		var membership *testMembership
 		for _, self := range []cluster.ServerID{1, 2} {
-			membership = &testMembership{self: self}
-			var err error
-			manager, err = shard.NewManager(shard.Options{
-				ShardCount: 1, CommitInterval: time.Second, Settings: playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute},
-				Store: store.NewClient(), Membership: membership, Now: monotonic.Now, Logger: slog.New(slog.DiscardHandler),
-			})
-			require.NoError(t, err)
+			membership = &testMembership{self: self, store: store.NewClient()}
+			manager = newManager(t, membership)
 			go manager.Run(t.Context())
 		}
 		time.Sleep(2 * time.Second)
@@ -89,6 +95,24 @@ func TestRouteFollowsTheOwnerAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCallIsAnsweredAsSoonAsTheShardIsLoaded(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router *Router, membership *testMembership) {
+		const loadDuration = 630 * time.Millisecond // Just after a retry of route.
+		membership.store.SetFaultHook(func(call kvtest.Call) (fault kvtest.Fault) {
+			if call.Method == kvtest.MethodList {
+				fault.ResponseDelay = loadDuration
+			}
+			return fault
+		})
+		previousOwnership := router.manager.GetOwnership(1)
+		membership.isFirstSilent.Store(true)
+		<-previousOwnership.Context.Done()
+		claimTime := time.Now()
+		require.ErrorIs(t, router.CheckJob(t.Context(), job.ID{Channel: 1}), job.ErrClosed)
+		require.Equal(t, loadDuration, time.Since(claimTime))
+	})
 }
 
 func TestRouteSparesAnUnreachableOwnerAndTimesOut(t *testing.T) {

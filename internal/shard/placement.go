@@ -97,11 +97,14 @@ func buildOwnerRecord(view *cluster.View) ownerRecord {
 // claimShards begins a new epoch of each shard, unless another server was first, and then loads its
 // log. The claim comes first, so the log can no longer grow while it is read.
 func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes []int, epochs []int64) error {
-	self := buildOwnerRecord(view)
+	self, startedAt := buildOwnerRecord(view), m.options.Now()
 	value := wire.Append(nil, formatVersion, &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
 	previousOwners := *m.directory.owners.Load()
+	claimEnded := make(chan struct{})
+	defer close(claimEnded)
 	for _, index := range indexes {
+		m.claims[index].Store(&claimEnded) // Before the commit, from which requests may arrive.
 		key := formatKey(ownerPrefix, index)
 		transactions = append(transactions, kv.Transaction{
 			Conditions: []kv.Condition{{Key: key, Revision: epochs[index]}},
@@ -132,8 +135,19 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 		return err
 	}
 	m.metrics.claims.Add(float64(len(claimed)))
-	m.options.Logger.Info("claimed shards", "shards", claimed, "revision", revision)
+	m.options.Logger.Info("claimed shards", "shards", claimed, "revision", revision, "duration", m.options.Now()-startedAt)
 	return nil
+}
+
+// WaitForClaim returns at once unless this server is claiming or loading the channel's shard.
+func (m *Manager) WaitForClaim(ctx context.Context, id channel.ID) {
+	index := id.GetShard(len(m.shards))
+	if claimEnded := m.claims[index].Load(); claimEnded != nil && m.shards[index].Load() == nil {
+		select {
+		case <-*claimEnded:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // loadShard replays a claimed shard's log and serves it. isHandover says that the previous owner has not failed.
