@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -225,6 +226,14 @@ func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
 	require.Empty(t, plan(3, false, 1, 1, 2))
 	require.Equal(t, []int{1}, plan(3, true, 1, 1, 2))
 	require.Empty(t, plan(3, true, 1, 2))
+}
+
+func TestPlanTakesShardsGraduallyOnlyFromARunningOwner(t *testing.T) {
+	view := &cluster.View{Self: 1, Servers: []cluster.Server{{ID: 1, Live: true}, {ID: 2, Live: true, Draining: true}}}
+	owners := slices.Repeat([]ownerRecord{{server: 2}}, 64)
+	require.Equal(t, []int{0, 1}, planClaims(view, owners, false))
+	view.Servers[1].Live = false
+	require.Len(t, planClaims(view, owners, false), 64)
 }
 
 func TestBlockingReadOfAnEmptyPlaylistWaitsInALaterBroadcast(t *testing.T) {

@@ -7,6 +7,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 )
 
+// handoverShare is the share of all shards that one claim takes from a draining server, which serves the
+// others meanwhile. A shard is unavailable while it loads, and the loads of one claim delay each other.
+const handoverShare = 1.0 / 32
+
 // planClaims returns the shards that view.Self should claim. Every server computes the same plan
 // from the same inputs; while their inputs differ, the conditional claim picks one of them.
 //
@@ -41,6 +45,7 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 		}
 	}
 	compareLoad := func(a, b *candidate) int { return cmp.Compare(len(a.shards), len(b.shards)) }
+	handoverLimit := max(1, int(handoverShare*float64(len(owners))))
 	for _, index := range orphans {
 		// A server that restarted before it was declared silent has lost its workers to the others.
 		successors := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.server == owners[index].server })
@@ -48,7 +53,8 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 			successors = candidates
 		}
 		leastLoaded := slices.MinFunc(successors, compareLoad)
-		if leastLoaded.shards = append(leastLoaded.shards, index); leastLoaded == self {
+		leastLoaded.shards = append(leastLoaded.shards, index)
+		if leastLoaded == self && (len(claims) < handoverLimit || !owners[index].isRunning(view)) {
 			claims = append(claims, index)
 		}
 	}
