@@ -14,6 +14,7 @@ of six or more lines with one new side, all of them import or constant blocks. `
 | Three tests ran a program and required its success; two benchmarks read their CPU time. | `testenv.RunProgram`, `testenv.GetCPUTime` |
 | The manual's CPU cost of stream ingest came from a program that was never committed. | `BenchmarkStreams` in `ingest` |
 | Metaphors and bare verbs (`enter`, `leave`, `turn`, `allowOvertaking`), assignments hidden in an `if`, and a CPU meter that subtracted by a factor of -1000. | Renamed or written out |
+| `metadata` decided the times of extra attempts inside a `select` loop, with seven variables. `IsCaughtUp` meant "ever" in a report and "now" in a status. | `attemptSchedule`; the status has `IsReplicating`. |
 | Three test files had passed 300 lines with a second subject. | Split |
 
 ## The aligned playlists stay as they are

@@ -18,7 +18,7 @@ func newMetrics(s *Store) *metrics {
 	}
 	addGauge("sparecast_metadata_caught_up_members", "Members that are reachable, replicate and vote.", func(status Status) (count int64) {
 		for _, member := range status.Members {
-			if member.IsCaughtUp && member.IsVoter {
+			if member.IsReplicating && member.IsVoter {
 				count++
 			}
 		}

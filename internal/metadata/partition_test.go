@@ -100,7 +100,7 @@ func TestMemberWithStalledRaftStreamsRestarts(t *testing.T) {
 	stalled.server.PauseSending()
 	testenv.WaitUntil(t, testTimeout, "the member is reported as not replicating, before its restart", func() bool {
 		member := servers[leader].GetStatus().Members[(leader+1)%3]
-		return member.State == StateRunning && !member.IsCaughtUp && !follower.IsReady() && stalled.ctx.Err() == nil
+		return member.State == StateRunning && !member.IsReplicating && !follower.IsReady() && stalled.ctx.Err() == nil
 	})
 	testenv.WaitUntil(t, testTimeout, "the member has restarted", func() bool { return stalled.ctx.Err() != nil })
 	waitUntilHealthy(t, servers[leader].Store)

@@ -15,12 +15,12 @@ type Status struct {
 
 // MemberStatus describes one configured member.
 type MemberStatus struct {
-	Name         string `json:"name"`
-	State        State  `json:"state"`
-	IsVoter      bool   `json:"is_voter"`     // According to the leader.
-	IsCaughtUp   bool   `json:"is_caught_up"` // It has confirmed within the last second that it holds every commit.
-	DatabaseSize int64  `json:"database_bytes"`
-	Error        string `json:"error,omitempty"`
+	Name          string `json:"name"`
+	State         State  `json:"state"`
+	IsVoter       bool   `json:"is_voter"`       // According to the leader.
+	IsReplicating bool   `json:"is_replicating"` // It has confirmed within the last second that it holds every commit.
+	DatabaseSize  int64  `json:"database_bytes"`
+	Error         string `json:"error,omitempty"`
 }
 
 // IsReady reports whether the group has a leader and this server's member, if any, replicates
@@ -54,7 +54,7 @@ func (s *Store) GetStatus() Status {
 	for _, name := range s.options.listMemberNames() {
 		member := MemberStatus{Name: name, State: StateUnreachable, IsVoter: members[members.findID(name)]}
 		if r := latest[name]; r != nil {
-			member.State, member.IsCaughtUp, member.DatabaseSize = r.State, r.isReplicating(), r.DatabaseSize
+			member.State, member.IsReplicating, member.DatabaseSize = r.State, r.isReplicating(), r.DatabaseSize
 			if r.HasFailed || r.IsUnreadable {
 				member.Error = "local failure; see this server's log"
 			}

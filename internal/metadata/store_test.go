@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -243,14 +242,9 @@ func BenchmarkCalls(b *testing.B) {
 }
 
 func measureCalls(b *testing.B, call func() error) {
-	getCPUTime := func() time.Duration {
-		var usage syscall.Rusage
-		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
-	start := getCPUTime()
+	start := testenv.GetCPUTime(b)
 	for b.Loop() {
 		require.NoError(b, call())
 	}
-	b.ReportMetric(float64((getCPUTime()-start).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64((testenv.GetCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
 }

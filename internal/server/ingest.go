@@ -26,7 +26,7 @@ const (
 
 func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
-		ServerName: s.config.Name, Registry: s.registry, Objects: startingWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
+		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		GetArrivalRevision: s.getArrivalRevision, RefusesHedges: s.refusesHedges, Logger: s.logger, Registerer: s.metrics,
 	})

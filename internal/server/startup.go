@@ -11,11 +11,11 @@ import (
 // startWaitTimeout exceeds a normal start. After it, an upload is refused for the lack of a quorum.
 const startWaitTimeout = 2 * time.Second
 
-// startingWriter holds an upload that arrives between the opening of the listeners and the server's
+// startupAwareWriter holds an upload that arrives between the opening of the listeners and the server's
 // registration, as in every rolling restart. The first segment of a broadcast is refused before that.
-type startingWriter struct{ *server }
+type startupAwareWriter struct{ *server }
 
-func (s startingWriter) Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error) {
+func (s startupAwareWriter) Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error) {
 	if !s.isStarted.Load() {
 		select {
 		case <-s.startEnded:

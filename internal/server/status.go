@@ -126,7 +126,7 @@ func (s *server) getEtcdRole(name string) string {
 		case member.Name != name:
 		case !member.IsVoter:
 			return admin.EtcdLearner
-		case !member.IsCaughtUp:
+		case !member.IsReplicating:
 			return admin.EtcdLagging
 		case name == status.Leader:
 			return admin.EtcdLeader
