@@ -24,9 +24,9 @@ type saturationLimit struct {
 	limit       float64 // Work per second.
 }
 
-// update moves the limit. One slow server is avoided by the
-// writes of the others, so the cluster is saturated only if half of its servers are. It takes two,
-// because a controller on a slow link receives no report but its own.
+// update moves the limit. One slow server is avoided by the writes of the others, so the cluster is
+// saturated only if half of its servers are. It takes two, because a controller on a slow link
+// receives no report but its own.
 func (l *saturationLimit) update(now, elapsed time.Duration, servers []*serverState, total totals) {
 	saturatedCount := 0
 	for _, server := range servers {
@@ -51,9 +51,8 @@ func (l *saturationLimit) limitBudget(budget budgetRange) budgetRange {
 	if !l.isActive {
 		return budget
 	}
-	return budgetRange{
-		restoreBelow: min(budget.restoreBelow, l.limit*(1-unstableDeadband)),
-		target:       min(budget.target, l.limit),
-		shedAbove:    min(budget.shedAbove, l.limit*(1+unstableDeadband)),
-	}
+	budget.restoreBelow = min(budget.restoreBelow, l.limit*(1-unstableDeadband))
+	budget.target = min(budget.target, l.limit)
+	budget.shedAbove = min(budget.shedAbove, l.limit*(1+unstableDeadband))
+	return budget
 }

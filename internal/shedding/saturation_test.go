@@ -39,3 +39,8 @@ func TestSaturationShedsWhileAFailedServerHoldsTheLine(t *testing.T) {
 	c.advance(time.Second)
 	require.Less(t, c.getAdmittedShare(), 0.7)
 }
+
+func TestSaturationLimitKeepsTheRestoreDelay(t *testing.T) {
+	limit := saturationLimit{isActive: true, limit: 1}
+	require.Equal(t, time.Second, limit.limitBudget(budgetRange{restoreDelay: time.Second}).restoreDelay)
+}

@@ -90,7 +90,7 @@ func (t *Tracker) RemoveChannel(id channel.ID) {
 // owner counts it only from that segment on, and the controller would take the difference for spare capacity.
 func (t *Tracker) ReleaseChannel(id channel.ID) {
 	if c := t.channelsByID[id]; c != nil {
-		c.expiresAt = c.nextSegmentAt
+		c.expiresAt = min(c.expiresAt, c.nextSegmentAt)
 	}
 }
 
@@ -103,10 +103,11 @@ func (t *Tracker) ApplyDirective(directive Directive) {
 // no controller answers.
 func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load scheduler.Load) Report {
 	t.channels = slices.DeleteFunc(t.channels, func(c *channelDemand) bool {
-		if now > c.expiresAt {
+		isExpired := now > c.expiresAt
+		if isExpired {
 			delete(t.channelsByID, c.id)
 		}
-		return now > c.expiresAt
+		return isExpired
 	})
 	slices.SortFunc(t.channels, func(a, b *channelDemand) int { return a.rank.Compare(b.rank) })
 

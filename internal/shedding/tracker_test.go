@@ -72,6 +72,14 @@ func TestMovedChannelCountsUntilItsNextSegment(t *testing.T) {
 	require.Zero(t, tracker.BuildReport(testInfo.Duration+1, 1, newLoad(0, 0)).Demand)
 }
 
+func TestMoveDoesNotReviveAnEndedChannel(t *testing.T) {
+	tracker := NewTracker()
+	admitChannel(tracker, 0, 1, 0)
+	tracker.RemoveChannel(1 << 32)
+	tracker.ReleaseChannel(1 << 32)
+	require.Zero(t, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand)
+}
+
 func TestReportIsSmallAndSurvivesJSON(t *testing.T) {
 	tracker := NewTracker()
 	for id := range 10_000 {

@@ -149,14 +149,14 @@ func TestAPIPlayback(t *testing.T) {
 	header := c.sendTo(0, request{method: http.MethodHead, url: segment}).header
 	assert.Equal(t, []string{"public, max-age=300, immutable", "*", "10"}, []string{header.Get("Cache-Control"), header.Get("Access-Control-Allow-Origin"), header.Get("Content-Length")})
 	for server := range c.servers {
-		get := func(name, value string) response {
+		getSegment := func(name, value string) response {
 			return c.sendTo(server, request{url: segment, headers: map[string]string{name: value}})
 		}
-		assert.Equal(t, http.StatusNotModified, get("If-None-Match", header.Get("ETag")).status)
-		part := get("Range", "bytes=2-4")
+		assert.Equal(t, http.StatusNotModified, getSegment("If-None-Match", header.Get("ETag")).status)
+		part := getSegment("Range", "bytes=2-4")
 		assert.Equal(t, []any{206, "234"}, []any{part.status, string(part.body)})
-		assertError(t, http.StatusRequestedRangeNotSatisfiable, get("Range", "bytes=20-"), "range")
-		assertError(t, http.StatusPreconditionFailed, get("If-Match", `"other"`), "precondition")
+		assertError(t, http.StatusRequestedRangeNotSatisfiable, getSegment("Range", "bytes=20-"), "range")
+		assertError(t, http.StatusPreconditionFailed, getSegment("If-Match", `"other"`), "precondition")
 	}
 	assert.Equal(t, http.StatusNoContent, c.sendTo(0, request{method: http.MethodOptions, url: segment}).status)
 

@@ -7,16 +7,16 @@ import (
 	"time"
 )
 
-// progress holds, for reads in the order of their ends, the highest next sequence up to each.
-type progress []struct {
+// sequenceProgress holds, for reads in the order of their ends, the highest next sequence up to each.
+type sequenceProgress []struct {
 	end  time.Duration
 	next int
 }
 
-func newProgress(reads []playlistRead, isIncluded func(playlistRead) bool) (result progress) {
+func newSequenceProgress(reads []playlistRead, isIncluded func(playlistRead) bool) (result sequenceProgress) {
 	reads = slices.DeleteFunc(slices.Clone(reads), func(r playlistRead) bool { return r.Playlist == nil || !isIncluded(r) })
 	slices.SortFunc(reads, func(a, b playlistRead) int { return int(a.End - b.End) })
-	result, next := make(progress, len(reads)), 0
+	result, next := make(sequenceProgress, len(reads)), 0
 	for index, r := range reads {
 		next = max(next, r.Playlist.getNextSequence())
 		result[index].end, result[index].next = r.End, next
@@ -25,7 +25,7 @@ func newProgress(reads []playlistRead, isIncluded func(playlistRead) bool) (resu
 }
 
 // getNextBefore returns the highest next sequence of the reads that had ended before an instant.
-func (p progress) getNextBefore(instant time.Duration) int {
+func (p sequenceProgress) getNextBefore(instant time.Duration) int {
 	if count := sort.Search(len(p), func(i int) bool { return p[i].end >= instant }); count > 0 {
 		return p[count-1].next
 	}
@@ -35,16 +35,16 @@ func (p progress) getNextBefore(instant time.Duration) int {
 // checkNativePlaylists requires that the playlists for Chromium's native player show the same log as
 // the ordinary ones, never go backward, end together, and end no earlier than documented.
 func (c *channelChecker) checkNativePlaylists() {
-	var ordinary [sourceLevel + 1]progress
+	var ordinary [sourceLevel + 1]sequenceProgress
 	for level := range ordinary {
-		ordinary[level] = newProgress(c.PlaylistReads, func(r playlistRead) bool { return r.Level == level })
+		ordinary[level] = newSequenceProgress(c.PlaylistReads, func(r playlistRead) bool { return r.Level == level })
 	}
 	readsByKind := map[bool][]playlistRead{}
 	for _, r := range c.NativeReads {
 		readsByKind[r.IsStart] = append(readsByKind[r.IsStart], r.playlistRead)
 	}
 	includeAll := func(playlistRead) bool { return true }
-	aligned, start := newProgress(readsByKind[false], includeAll), newProgress(readsByKind[true], includeAll)
+	aligned, start := newSequenceProgress(readsByKind[false], includeAll), newSequenceProgress(readsByKind[true], includeAll)
 
 	for _, r := range c.NativeReads {
 		name, p := renditions[r.Level], r.Playlist

@@ -45,45 +45,45 @@ func TestAPINativePlayer(t *testing.T) {
 	for index := range savedCount {
 		require.Equal(t, http.StatusCreated, c.putSegment(0, key, fmt.Sprint("a/b/", index), fmt.Sprint(index)).status)
 	}
-	get := func(file string, headers map[string]string) response {
+	getFile := func(file string, headers map[string]string) response {
 		result := c.sendTo(1, request{url: "/hls/a/" + file, headers: headers})
 		assert.Contains(t, result.header.Values("Vary"), "Accept-Encoding", file)
 		return result
 	}
 	countEntries := func(result response) int { return strings.Count(string(result.body), "#EXTINF") }
 	for _, name := range renditions { // Without workers, the entries are listed at their deadlines.
-		waitUntil(t, 2*listingLimit, name+" lists every segment", func() bool { return countEntries(get(name+"/index.m3u8", nil)) == savedCount })
+		waitUntil(t, 2*listingLimit, name+" lists every segment", func() bool { return countEntries(getFile(name+"/index.m3u8", nil)) == savedCount })
 	}
 
-	master := string(get("master.m3u8", nativeHeaders).body)
+	master := string(getFile("master.m3u8", nativeHeaders).body)
 	assert.Regexp(t, `BANDWIDTH=1,.*\n160p30/start.m3u8\n`, master)
 	assert.NotContains(t, master, "filled.m3u8")
 	for _, name := range renditions {
 		assert.Contains(t, master, name+"/aligned.m3u8")
-		assert.Equal(t, savedCount-1, countEntries(get(name+"/aligned.m3u8", nativeHeaders)), name)
-		assert.Equal(t, savedCount-2, countEntries(get(name+"/start.m3u8", nativeHeaders)), name)
+		assert.Equal(t, savedCount-1, countEntries(getFile(name+"/aligned.m3u8", nativeHeaders)), name)
+		assert.Equal(t, savedCount-2, countEntries(getFile(name+"/start.m3u8", nativeHeaders)), name)
 	}
 
-	first := get("source/filled.m3u8", nativeHeaders)
+	first := getFile("source/filled.m3u8", nativeHeaders)
 	assert.Equal(t, savedCount-2, countEntries(first))
 	assert.Contains(t, first.header.Get("Cache-Control"), "private")
-	reload := get("source/filled.m3u8", map[string]string{"Accept-Encoding": nativeEncoding, "If-None-Match": first.header.Get("ETag")})
+	reload := getFile("source/filled.m3u8", map[string]string{"Accept-Encoding": nativeEncoding, "If-None-Match": first.header.Get("ETag")})
 	assert.Equal(t, []any{307, "aligned.m3u8"}, []any{reload.status, path.Base(reload.header.Get("Location"))})
 
 	for _, encoding := range []string{"gzip", "identity", "gzip, deflate, br, zstd", "identity;q=1, *;q=0"} {
 		headers := map[string]string{"Accept-Encoding": encoding, "If-None-Match": first.header.Get("ETag")}
-		assert.Equal(t, savedCount, countEntries(get("source/filled.m3u8", headers)), encoding)
-		assert.Contains(t, string(get("master.m3u8", headers).body), "source/filled.m3u8", encoding)
+		assert.Equal(t, savedCount, countEntries(getFile("source/filled.m3u8", headers)), encoding)
+		assert.Contains(t, string(getFile("master.m3u8", headers).body), "source/filled.m3u8", encoding)
 	}
-	assert.Equal(t, savedCount, countEntries(get("source/index.m3u8", nativeHeaders)))
+	assert.Equal(t, savedCount, countEntries(getFile("source/index.m3u8", nativeHeaders)))
 
 	// HLS forbids an answer without the requested entry from a playlist that offers blocking reloads.
-	if strings.Contains(string(get("source/aligned.m3u8", nil).body), "CAN-BLOCK-RELOAD=YES") {
+	if strings.Contains(string(getFile("source/aligned.m3u8", nil).body), "CAN-BLOCK-RELOAD=YES") {
 		assertError(t, 503, c.sendTo(1, request{url: fmt.Sprint("/hls/a/source/aligned.m3u8?_HLS_msn=", savedCount)}), "blocking reload")
 	}
 
 	require.Equal(t, http.StatusNoContent, c.sendTo(0, request{method: http.MethodDelete, url: "/v1/ingest/a/b", token: key}).status)
-	ended := get("720p60/aligned.m3u8", nativeHeaders)
+	ended := getFile("720p60/aligned.m3u8", nativeHeaders)
 	assert.Equal(t, savedCount, countEntries(ended))
 	assert.Contains(t, string(ended.body), "#EXT-X-ENDLIST")
 }

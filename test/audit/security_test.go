@@ -87,15 +87,15 @@ func TestSecurityListeners(t *testing.T) {
 	for _, address := range []string{listen.HTTP, listen.Peer, listen.EtcdClient, listen.EtcdPeer} {
 		assert.Contains(t, []int{0, 400}, c.client.send(t.Context(), request{url: "http://" + address + "/healthz"}).status, "plaintext on %s", address)
 	}
-	get := func(path, value string) response {
+	getWithSecret := func(path, value string) response {
 		return c.client.send(t.Context(), request{url: server.ViewerURL + path, token: c.AdminToken, headers: map[string]string{"Sparecast-Origin-Secret": value}})
 	}
-	assert.Equal(t, http.StatusOK, get("/hls/a/master.m3u8", secret).status)
-	assert.Equal(t, http.StatusOK, get("/readyz", "").status)
-	assertError(t, 403, get("/hls/a/master.m3u8", ""), "no origin secret")
-	assertError(t, 403, get("/hls/a/master.m3u8", secret+"x"), "wrong origin secret")
+	assert.Equal(t, http.StatusOK, getWithSecret("/hls/a/master.m3u8", secret).status)
+	assert.Equal(t, http.StatusOK, getWithSecret("/readyz", "").status)
+	assertError(t, 403, getWithSecret("/hls/a/master.m3u8", ""), "no origin secret")
+	assertError(t, 403, getWithSecret("/hls/a/master.m3u8", secret+"x"), "wrong origin secret")
 	for _, path := range []string{"/", "/metrics", "/v1/status", "/v1/channels", "/v1/worker/session", "/debug/pprof/"} {
-		assertError(t, 404, get(path, secret), "viewer listener "+path)
+		assertError(t, 404, getWithSecret(path, secret), "viewer listener "+path)
 	}
 	assertError(t, 404, c.sendTo(0, request{url: "/debug/pprof/"}), "profiles on the public listener")
 }

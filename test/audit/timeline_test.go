@@ -31,12 +31,12 @@ func encodeSegment(t *testing.T, offsetSeconds int) (segment []byte, endTicks in
 func TestAPITimeline(t *testing.T) {
 	c := startCluster(t)
 	key, otherKey := c.createChannel(t, "a"), c.createChannel(t, "other")
-	get := func(server int, token string) response {
+	getIngestState := func(server int, token string) response {
 		return c.sendTo(server, request{url: "/v1/ingest/a", token: token})
 	}
-	assert.JSONEq(t, "{}", string(get(1, key).body))
+	assert.JSONEq(t, "{}", string(getIngestState(1, key).body))
 	for _, token := range []string{"", otherKey, c.AdminToken, c.JoinToken} {
-		assertError(t, 401, get(2, token), "timeline without the stream key")
+		assertError(t, 401, getIngestState(2, token), "timeline without the stream key")
 	}
 	assertError(t, 404, c.sendTo(0, request{url: "/v1/ingest/unknown", token: key}), "timeline of an unknown channel")
 
@@ -50,7 +50,7 @@ func TestAPITimeline(t *testing.T) {
 		for offset := range c.servers {
 			var result response
 			waitUntil(t, 15*time.Second, "a final answer", func() bool {
-				result = get((index+offset)%3, key)
+				result = getIngestState((index+offset)%3, key)
 				return !isRetryable(result.status)
 			})
 			assert.JSONEq(t, fmt.Sprintf(`{"end_ticks": %d}`, endTicks), string(result.body))
@@ -61,5 +61,5 @@ func TestAPITimeline(t *testing.T) {
 
 	require.Equal(t, http.StatusOK, c.sendAdmin(0, http.MethodPut, "/v1/channels/a", `{"disabled": true}`).status)
 	time.Sleep(banLimit)
-	assertError(t, 410, get(1, key), "timeline of a banned channel")
+	assertError(t, 410, getIngestState(1, key), "timeline of a banned channel")
 }
