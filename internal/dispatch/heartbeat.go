@@ -65,9 +65,11 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	d.lastWorkerID++
 	s.id, s.slots, s.lastHeard = d.lastWorkerID, heartbeat.Slots, monotonic.Now()
 	d.sessions[s.id], d.sessionsByIdentity[s.identity] = s, s
-	d.scheduler.AddWorker(s.lastHeard, scheduler.Worker{
-		ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Running: appendProgress(nil, heartbeat),
-	})
+	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Running: appendProgress(nil, heartbeat)}
+	for _, attempt := range heartbeat.Attempts {
+		hello.Held = append(hello.Held, attempt.Job)
+	}
+	d.scheduler.AddWorker(s.lastHeard, hello)
 	return true
 }
 

@@ -69,6 +69,7 @@ func (s *Scheduler) assignTask(t *task, w *worker) {
 	s.counters.Assignments++
 	a := s.addAttempt(w, t.ID)
 	a.hadFreeSlot, a.isContended = w.freeAt <= s.now, s.now-t.queuedAt > minContendedWait
+	a.isInherited = slices.Contains(w.heldJobs, t.ID)
 	if w.isMeasured() {
 		a.claimedEnd = s.estimateClaimedEnd(t, w)
 	}

@@ -20,3 +20,21 @@ func TestRunningJobWithRenditionOutOfRangeIsIgnored(t *testing.T) {
 		require.Zero(t, busySlotCount)
 	}
 }
+
+func TestResultThatWasEncodedForAnEarlierServerProvesNoCapacity(t *testing.T) {
+	f := newFixture(t)
+	held := f.newJob(0, 2*time.Second, time.Minute)
+	f.AddWorker(f.time, Worker{ID: 1, Slots: 1, Held: []job.ID{held.ID}})
+	f.heartbeats[1] = nil
+	f.AddJob(f.time, held)
+	f.requireAssignment(f.advance(TickInterval), 1, held.ID)
+	f.advance(TickInterval)
+	f.AcceptResult(f.time, 1, held.ID)
+	require.Zero(t, f.GetLoad(f.time).Capacity)
+
+	next := f.addJob(0, 2*time.Second, time.Minute)
+	f.requireAssignment(f.takeActions(), 1, next)
+	f.advance(2 * time.Second)
+	f.deliverResult(1, next, 2*time.Second)
+	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
+}

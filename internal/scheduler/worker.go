@@ -21,6 +21,8 @@ type Worker struct {
 	Slots int
 	// Running lists the jobs that the worker received from an earlier server and is still encoding.
 	Running []Progress
+	// Held lists all jobs that it has from an earlier server, including those that it is uploading.
+	Held []job.ID
 }
 
 // Progress says how far one encode is.
@@ -51,6 +53,8 @@ type worker struct {
 	deliveredCount int        // Of attempts.
 	// attemptStorage backs attempts for most workers, which saves a cache miss per heartbeat.
 	attemptStorage [4]*attempt
+	// heldJobs is Worker.Held. If one of them is assigned here too, its result may arrive at once.
+	heldJobs []job.ID
 
 	lease
 	trust
@@ -111,7 +115,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	s.RemoveWorker(now, hello.ID)
 	w := &worker{
 		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
-		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers),
+		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), heldJobs: hello.Held,
 	}
 	w.attempts = w.attemptStorage[:0]
 	s.workersByID[w.id] = w

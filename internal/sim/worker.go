@@ -27,6 +27,7 @@ type worker struct {
 	claimFactor       float64      // Of its reported slots and speed; 1 unless it lies.
 	jobs              []*workerJob // Not yet encoded, in order of assignment.
 	jobStorage        [4]*workerJob
+	uploads           []job.ID // Encoded, and neither accepted nor refused.
 	heartbeatDueAt    time.Duration
 	heartbeatCallback func()
 	downlink, uplink  link
@@ -102,6 +103,10 @@ func (w *worker) connect(destination *server) {
 	s.connections, w.connection = append(s.connections, c), c
 	w.jobs = slices.DeleteFunc(w.jobs, func(j *workerJob) bool { return !j.isEncoding })
 	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: int(float64(w.Slots) * w.claimFactor), Running: w.appendProgress(nil, w.home.now)}
+	hello.Held = slices.Clone(w.uploads)
+	for _, j := range w.jobs {
+		hello.Held = append(hello.Held, j.id)
+	}
 	c.sendToServer(func(p policy, now time.Duration) { p.AddWorker(now, hello) })
 }
 
@@ -196,6 +201,7 @@ func (w *worker) finishEncode(j *workerJob, encodeTime time.Duration) {
 	}
 	c := w.connection
 	w.cancelJob(j.id)
+	w.uploads = append(w.uploads, j.id)
 	c.sendToServer(func(p policy, now time.Duration) { p.FinishEncode(now, c.id, j.id, encodeTime) })
 	w.scheduleAt(w.uplink.reserveTransfer(w.home.now, j.resultSize, w.LinkRate), func() { w.deliverResult(j) })
 }
@@ -204,12 +210,14 @@ func (w *worker) finishEncode(j *workerJob, encodeTime time.Duration) {
 func (w *worker) deliverResult(j *workerJob) {
 	c, p, channel := w.connection, w.home, w.sim.channelsByID[j.id.Channel]
 	offerResult := func() {
-		switch {
-		case !c.server.isRunning || !channel.getOwner().isRunning:
+		if !c.server.isRunning || !channel.getOwner().isRunning {
 			w.scheduleAt(p.now+uploadRetryDelay, func() { w.deliverResult(j) })
-		case channel.acceptResult(j.id, c):
+			return
+		}
+		w.uploads = slices.DeleteFunc(w.uploads, func(id job.ID) bool { return id == j.id })
+		if channel.acceptResult(j.id, c) {
 			c.server.usePolicy().RecordDelivery(p.now, c.id, j.id)
-		default:
+		} else {
 			c.server.usePolicy().ReturnJob(p.now, c.id, j.id)
 		}
 	}
