@@ -13,7 +13,7 @@ import (
 const (
 	// serverTimeout is the time without a report after which a server counts as failed.
 	serverTimeout = 4 * ReportInterval
-	// startupHold is how long a new controller collects reports before it moves the line or a worker.
+	// startupHold is how long a new controller collects reports before it changes the line or the delegate, or moves a worker.
 	startupHold = 2 * ReportInterval
 	// failoverHold is how long the line stays while a failed or draining server's workers and shards move.
 	failoverHold = 4 * time.Second
@@ -76,6 +76,8 @@ type serverState struct {
 	// surcharge is the extra share of capacity that the server needs for its work; see updateSurcharges.
 	surcharge float64
 	moves     []Move // To be sent with the next directive.
+	// nextStarvationMoveAt is when the workers that planStarvationMoves sent to this server should have arrived.
+	nextStarvationMoveAt time.Duration
 }
 
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
@@ -89,6 +91,7 @@ type Controller struct {
 	delegate   Delegate
 
 	hasDecided                bool
+	startupEndsAt             time.Duration
 	delegateHoldUntil         time.Duration
 	holdUntil                 time.Duration
 	decidedAt                 time.Duration
@@ -117,8 +120,7 @@ func NewController(options Options) (*Controller, error) {
 // ReportInterval, so its cost grows linearly with the number of servers.
 func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if len(c.servers) == 0 {
-		c.holdUntil, c.nextRebalanceAt, c.decidedAt = now+startupHold, now+startupHold, now
-		c.delegate, c.delegateHoldUntil = report.Delegate, now+delegationHold
+		c.startupEndsAt, c.holdUntil, c.decidedAt = now+startupHold, now+startupHold, now
 	}
 	server := c.recordReport(now, report)
 	if !c.hasDecided && report.Line.shedsMoreThan(c.line) {
@@ -126,6 +128,10 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	}
 	if now-c.decidedAt >= ReportInterval/2 {
 		c.decide(now)
+	}
+	if now < c.startupEndsAt {
+		c.delegate = cmp.Or(c.delegate, report.Delegate)
+		return Directive{Line: c.line, Delegate: report.Delegate, IsSaturated: c.saturation.isActive}
 	}
 	if c.delegate.Server != 0 {
 		c.selectDelegate(now) // This report may show that the pool has grown.
@@ -169,8 +175,10 @@ func (c *Controller) decide(now time.Duration) {
 	})
 	c.updateSurcharges(elapsed)
 	total := c.sumReports()
-	// This does not wait for failoverHold: without a delegate, some server may have no worker.
-	if c.tuning.Delegation {
+	// Until every server has reported, a delegate's workers look like a large pool. The delegate and the
+	// moves do not wait for failoverHold, because some server may have no worker.
+	hasAllReports := now >= c.startupEndsAt
+	if c.tuning.Delegation && hasAllReports {
 		c.selectDelegate(now)
 	}
 	if c.delegate.Server != 0 {
@@ -192,8 +200,11 @@ func (c *Controller) decide(now time.Duration) {
 		c.nextRebalanceAt = max(c.nextRebalanceAt, now+ReportInterval*3/2)
 	}
 	c.previousSupply = supply
-	if c.tuning.Rebalancing && c.delegate.Server == 0 && now >= c.nextRebalanceAt {
-		c.planMoves(now, total)
+	if c.tuning.Rebalancing && c.delegate.Server == 0 && hasAllReports {
+		c.planStarvationMoves(now, total)
+		if now >= c.nextRebalanceAt {
+			c.planMoves(now, total)
+		}
 	}
 }
 

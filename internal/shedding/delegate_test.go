@@ -73,3 +73,29 @@ func TestSuccessorKeepsTheDelegate(t *testing.T) {
 		require.EqualValues(t, 3, f.directives[0].Delegate.Server)
 	}
 }
+
+func TestSuccessorKeepsTheDelegateWhicheverServerReportsFirst(t *testing.T) {
+	for name, firstWorkerCounts := range map[string][]int{"delegate": {-1, 12, -1}, "restarted server": {0, -1, -1}} {
+		t.Run(name, func(t *testing.T) {
+			f := newPoolFixture(t)
+			require.EqualValues(t, 2, f.reportWorkers(time.Second, 0, 3, 0))
+			require.EqualValues(t, 2, f.reportWorkers(time.Second, 0, 12, 0))
+			f.controller, f.directives[0] = newPoolFixture(t).controller, Directive{}
+			f.reportWorkers(ReportInterval, firstWorkerCounts...)
+			for range 8 {
+				require.EqualValues(t, 2, f.reportWorkers(ReportInterval, 0, 12, 0))
+			}
+			require.EqualValues(t, 2, f.directives[0].Delegate.Server)
+		})
+	}
+}
+
+func TestOutdatedDelegateMovesNoWorkerOfALargePool(t *testing.T) {
+	f := newPoolFixture(t)
+	f.directives[0].Delegate.Server = 1
+	for range 8 {
+		require.Zero(t, f.reportWorkers(ReportInterval, 5, 1000, 1000))
+		require.Empty(t, f.directives[1].Moves)
+	}
+	require.Zero(t, f.directives[0].Delegate.Server)
+}

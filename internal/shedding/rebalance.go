@@ -21,6 +21,8 @@ const (
 	// A server with ampleSupplyRatio times the capacity that it needs gets no more, whatever its share.
 	// Otherwise the first few broadcasts of an idle cluster would each attract thousands of workers.
 	ampleSupplyRatio = 1.5
+	// maxStarvationShare is the largest part of a server's workers that goes to one server without workers.
+	maxStarvationShare = 0.4
 	// surchargeGain is the surcharge per second of its admitted work that a server has missed.
 	surchargeGain = 1.0
 	maxSurcharge  = 0.3
@@ -56,10 +58,6 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	if totalNeed == 0 || totalSupply == 0 || !total.isLineApplied {
 		return
 	}
-	if c.planStarvationMoves() {
-		c.nextRebalanceAt = now + rebalanceInterval
-		return
-	}
 	// With spare capacity a larger imbalance is harmless, and every move costs a reconnect.
 	tolerance := min(max(minImbalance, (1-totalNeed/totalSupply)/8), 0.1)
 	var donors, recipients []balance
@@ -69,6 +67,10 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		surplus := server.getSupply() - share
 		isShort := -surplus > tolerance*share && server.getSupply() < ampleSupplyRatio*getNeed(server)
 		switch {
+		case surplus > 0 && server.needsWorker(): // It keeps one worker, however small its share.
+			if workerCount := float64(server.Load.WorkerCount); workerCount > 1 {
+				donors = append(donors, balance{server, min(surplus, server.getSupply()*(1-1/workerCount))})
+			}
 		case surplus > 0:
 			donors = append(donors, balance{server, surplus})
 		case isShort || hasDrainingDonor && surplus < 0:
@@ -111,23 +113,32 @@ func (c *Controller) updateSurcharges(elapsed time.Duration) {
 	}
 }
 
-// planStarvationMoves sends one worker to each server that has waiting jobs and no worker, however small its
-// share. It reports whether it moved any.
-func (c *Controller) planStarvationMoves() (hasMoves bool) {
+// planStarvationMoves gives each server that needs a worker and has none its share of the largest
+// server's workers, and at least one. Nothing that postpones planMoves applies here: an inexact move
+// costs a reconnect, but a server without a worker misses even the lowest rendition.
+func (c *Controller) planStarvationMoves(now time.Duration, total totals) {
 	for _, starved := range c.servers {
-		if starved.Draining || starved.Load.QueuedJobCount == 0 || starved.Load.WorkerCount > 0 || starved.incoming > 0 {
+		if !starved.needsWorker() || starved.Load.WorkerCount > 0 || starved.incoming > 0 || now < starved.nextStarvationMoveAt {
 			continue
 		}
-		donor := slices.MaxFunc(c.servers, func(a, b *serverState) int {
-			return cmp.Compare(a.Load.WorkerCount-len(a.moves), b.Load.WorkerCount-len(b.moves))
-		})
-		if donor.Load.WorkerCount > len(donor.moves) {
-			capacity := (donor.Load.Capacity + donor.Load.UnprovenCapacity) / float64(donor.Load.WorkerCount)
-			donor.moves, hasMoves = append(donor.moves, Move{To: starved.Server, Capacity: capacity}), true
+		donor := slices.MaxFunc(c.servers, func(a, b *serverState) int { return cmp.Compare(a.countRemainingWorkers(), b.countRemainingWorkers()) })
+		// A server's last worker would only move back and forth, and a pool that small is about to get a delegate.
+		if remainingCount := donor.countRemainingWorkers(); remainingCount == 0 || remainingCount == 1 && c.tuning.Delegation {
+			continue
 		}
+		share := max(1/float64(donor.Load.WorkerCount), min(starved.Admitted/max(total.admitted, 1), maxStarvationShare))
+		donor.moves = append(donor.moves, Move{To: starved.Server, Capacity: share * (donor.Load.Capacity + donor.Load.UnprovenCapacity)})
+		starved.nextStarvationMoveAt, c.nextRebalanceAt = now+rebalanceInterval, now+rebalanceInterval
 	}
-	return hasMoves
 }
+
+// needsWorker also considers the queue, because a new owner counts a channel's demand only from its next segment.
+func (s *serverState) needsWorker() bool {
+	return !s.Draining && (s.Admitted > 0 || s.Load.QueuedJobCount > 0)
+}
+
+// countRemainingWorkers assumes that each pending move takes one worker.
+func (s *serverState) countRemainingWorkers() int { return max(0, s.Load.WorkerCount-len(s.moves)) }
 
 // getSupply returns the capacity that the server has or is about to have. A worker that has just
 // arrived is both incoming and unproven.

@@ -176,6 +176,23 @@ func (c *channelChecker) checkGaps() {
 	}
 }
 
+// checkRestartGaps forbids a gap in the lowest rendition from the start of a graceful restart until the
+// server has taken its shards back, unless another kind of fault overlaps the segment.
+func (c *channelChecker) checkRestartGaps() {
+	const shardReturnTime = 20 * time.Second
+	for sequence, s := range c.saved {
+		l := c.listings[0][sequence]
+		span := interval{s.firstAttemptAt, l.seenAt}
+		isRestart := func(f fault) bool {
+			return f.Scope == scopeServer && span.overlaps(interval{f.Start, f.End + shardReturnTime})
+		}
+		isOtherFault := func(f fault) bool { return f.Scope != scopeServer && f.overlaps(span) }
+		if faults := c.history.Faults; l.GapReason != "" && !c.mayBeBanned(span) && slices.ContainsFunc(faults, isRestart) && !slices.ContainsFunc(faults, isOtherFault) {
+			c.addViolation("restart-gap", "%s sequence %d, uploaded and listed in %v, has gap reason %q", renditions[0], sequence, span, l.GapReason)
+		}
+	}
+}
+
 func (c *channelChecker) hasPublishedBelow(level, sequence int) bool {
 	return slices.ContainsFunc(c.listings[:level], func(listings map[int]listing) bool {
 		l, ok := listings[sequence]

@@ -123,3 +123,26 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		})
 	}
 }
+
+// The gap's segment is uploaded at second 12 and listed at second 13.
+func TestCheckerForbidsLowestRenditionGapsAroundAGracefulRestart(t *testing.T) {
+	newFault := func(s scope, startSecond, endSecond time.Duration) fault {
+		return fault{interval: interval{startSecond * time.Second, endSecond * time.Second}, Scope: s}
+	}
+	for _, test := range []struct {
+		name        string
+		faults      []fault
+		isViolation bool
+	}{
+		{"during the restart", []fault{newFault(scopeServer, 11, 14)}, true},
+		{"while the shards return", []fault{newFault(scopeServer, 1, 3)}, true},
+		{"before the restart", []fault{newFault(scopeServer, 14, 16)}, false},
+		{"during a crash", []fault{newFault(scopeServerFailure, 11, 14)}, false},
+		{"during a later loss of workers", []fault{newFault(scopeServer, 1, 3), newFault(scopeWorkers, 12, 40)}, false},
+	} {
+		channel := newValidChannel(100, 3)
+		*getLastEntry(channel, 0) = entry{"1-3", "4.000,", 0, "deadline"}
+		violations, _ := checkHistory(&history{Channels: []*channelHistory{channel}, Faults: test.faults})
+		require.Equal(t, test.isViolation, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "restart-gap" }), test.name)
+	}
+}

@@ -59,6 +59,7 @@ func checkHistory(h *history) (violations []violation, checkers []*channelChecke
 		c.checkSegmentReads()
 		c.checkListedBytes()
 		c.checkGaps()
+		c.checkRestartGaps()
 		c.checkTimeliness()
 		c.checkAppendIntervals()
 		c.checkBans()

@@ -1,0 +1,92 @@
+package shedding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+const workerCapacity = 100.0
+
+// moveFixture repeats its reports, which no move changes.
+type moveFixture struct {
+	controller *Controller
+	now        time.Duration
+	reports    []Report
+}
+
+// newMoveFixture returns servers with the given worker counts, whose demand is 80% of their capacity.
+func newMoveFixture(t *testing.T, workerCounts ...int) *moveFixture {
+	f := &moveFixture{controller: newPoolFixture(t).controller, reports: make([]Report, len(workerCounts))}
+	for index, workerCount := range workerCounts {
+		f.reports[index] = Report{Server: cluster.ServerID(index + 1), ChannelCount: workerCount, Admitted: 0.8 * workerCapacity * float64(workerCount)}
+		f.setWorkerCount(index, workerCount)
+	}
+	f.collectMoves(5 * time.Second)
+	return f
+}
+
+func (f *moveFixture) setWorkerCount(index, workerCount int) {
+	f.reports[index].Load.WorkerCount, f.reports[index].Load.Capacity = workerCount, workerCapacity*float64(workerCount)
+}
+
+// collectMoves returns the capacity that is moved to each server.
+func (f *moveFixture) collectMoves(interval time.Duration) map[cluster.ServerID]float64 {
+	capacities := map[cluster.ServerID]float64{}
+	for end := f.now + interval; f.now < end; f.now += ReportInterval {
+		for _, report := range f.reports {
+			for _, move := range f.controller.HandleReport(f.now, report).Moves {
+				capacities[move.To] += move.Capacity
+			}
+		}
+	}
+	return capacities
+}
+
+func TestNothingPostponesMovesToAServerWithoutWorkers(t *testing.T) {
+	for name, postponeRebalancing := range map[string]func(*moveFixture){
+		"recent move":    func(f *moveFixture) { f.controller.nextRebalanceAt = f.now + rebalanceInterval },
+		"supply change":  func(f *moveFixture) { f.reports[0].Load.Capacity *= 1.2 },
+		"unapplied line": func(f *moveFixture) { f.reports[0].Line = Line{Rendition: 3, Rank: topRank} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMoveFixture(t, 4, 4, 4)
+			f.setWorkerCount(0, 12)
+			f.setWorkerCount(1, 0)
+			f.setWorkerCount(2, 0)
+			postponeRebalancing(f)
+			capacities := f.collectMoves(2 * ReportInterval)
+			require.InDelta(t, 4*workerCapacity, capacities[2], workerCapacity)
+			require.InDelta(t, 4*workerCapacity, capacities[3], workerCapacity)
+			require.Empty(t, f.collectMoves(time.Second), "the moves are not repeated while the workers may be on their way")
+		})
+	}
+}
+
+func TestNewOwnerGetsAWorkerBeforeItCountsDemand(t *testing.T) {
+	f := newMoveFixture(t, 0, 6, 6)
+	f.controller.nextRebalanceAt = f.now + rebalanceInterval
+	f.reports[0].Load.QueuedJobCount = 1
+	require.InDelta(t, workerCapacity, f.collectMoves(2 * ReportInterval)[1], 1e-6)
+}
+
+func TestServerWithDemandKeepsItsLastWorker(t *testing.T) {
+	for workerCount, expectedCapacity := range map[int]float64{1: 0, 2: workerCapacity} {
+		f := newMoveFixture(t, workerCount, 12)
+		f.reports[0].Admitted, f.reports[1].Admitted = 1, 14*workerCapacity
+		require.InDelta(t, expectedCapacity, f.collectMoves(2 * time.Second)[2], 1e-6, "workerCount %d", workerCount)
+	}
+}
+
+func TestOnlyWorkerStaysUntilItsServerIsTheDelegate(t *testing.T) {
+	f := newMoveFixture(t, 0, 0, 0)
+	for index := range f.reports {
+		f.reports[index].ChannelCount, f.reports[index].Load.QueuedJobCount = 1, 1
+	}
+	f.setWorkerCount(1, 1)
+	require.Empty(t, f.collectMoves(3*time.Second))
+	require.EqualValues(t, 2, f.controller.delegate.Server)
+}
