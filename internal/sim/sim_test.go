@@ -118,6 +118,14 @@ func TestPoolWithFewerWorkersThanServersKeepsTheLowestRendition(t *testing.T) {
 	require.Less(t, result.MissedShare, 0.01)
 }
 
+func TestRestartsInASmallPoolShedNothing(t *testing.T) {
+	runWithSeeds(t, "repeated-restarts", 1, func(t *testing.T, plan *scenario.Plan) {
+		result := runPlan(t, plan, Options{})
+		require.Zero(t, result.Renditions["160p30"].Missed)
+		require.Zero(t, result.Renditions["720p60"].Shed)
+	})
+}
+
 func TestBaselinesMissMoreAfterALoss(t *testing.T) {
 	plan := loadPlan(t, "preempt-half", 0.04, 0)
 	product := runPlan(t, plan, Options{})
