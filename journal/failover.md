@@ -117,6 +117,29 @@ member's packets, so nothing is reset, and the status says `lagging` until the r
 - A rolling restart answered 503 to uploads that met a process before its registration, or after it had deregistered. The first now wait, and the public listener closes before the deregistration.
   With 64 channels on one saturated core, 12 such answers became 0 (one run each; the two changes were not measured apart).
 
+## The graceful handover
+
+A graceful restart at full counts cost 0.5 to 1.2 s, against a limit of 1 s. One shard loads in 10 to 30 ms, but each successor claimed its eleven at once, while
+1,700 workers reconnected, and none was available before the last. Meanwhile it refused requests, and their senders retried after 20, 60, 140, 300, 620 and 1,120 ms.
+A load of 630 ms therefore cost 1,120 ms, and about 5,000 blocking reloads repeated themselves five times on the cores that the load needed.
+
+These are five restarts of a shard owner per run, with 3,000 channels and 5,000 workers on 20 vCPUs of one VM; one run each, at 0 to 2% of steal:
+
+| Build | Longest claim and load of each restart, ms | `source_publish_ms_max` of each restart |
+| --- | --- | --- |
+| Before | 190 to 550 | 647, 586, 459, 804, 827 |
+| A request waits for the load | 270 to 510 | 588, 713, 526, under 450, 652 |
+| Also two shards per claim | 120 to 220 | At most 406 |
+
+The first change removes the overshoot, which none of these restarts happened to meet. It also applies to the takeover from a failed owner. Plain playlist reads still retry,
+because they travel in batches, and one waiting shard would delay the others.
+
+Three alternating pairs of four restarts then ran beside other work, and showed no gain: 1,872, 1,905 and 1,397 ms before, against 1,930, 1,648 and 1,032, at 6 to 15% of steal.
+There, sources took up to 1.1 s without any fault, and the peak came a second after the handover, when the server closes its connections. A profile of that second had garbage collection at 3 cores and
+repair at 0.5, so delaying repair was not tried.
+
+In a partition, publishers had their acknowledgement within 1.4 s, yet `source_publish_ms_max` was 2.9 s. The difference is probably the observers that wait on the partitioned server until it gives up its quorum, after 2.5 s.
+
 ## Without spare CPU
 
 Two runs of `server-faults.yaml` at full counts on one 32-vCPU machine that other work saturated (load average 40-100) had thousands of late entries during the first
