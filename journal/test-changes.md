@@ -69,3 +69,22 @@ A third model, which had written none of these, read them.
 | c919dfb | GStreamer's picture height comes from the sink's caps event. | The test was wrong: it recorded height 0 for a viewer whose log shows 216. As strict; the other 39 recordings give the same heights. |
 | 0df1247, 6c5fa20 | Admission's thresholds. | The test had lost the exact lengths of saturation and of the refusal of hedges. **Restored** as the reviewer proposed. |
 | 4815bd5, read by a fourth model | Steal above 10% invalidates only a run with violations. | **Weaker than 85e95a5, as strict as release 0.1.0.** Two functional tests of `bench` had failed with no violation on a host with 18% of steal. The limits on timer lag still apply to every run. |
+
+## Changes since release 0.2.0
+
+Another model, which had written none of them, read each changed or removed line of the tests from 40a9a18 to 473f83e.
+No test was removed, and no assertion is weaker. The scenarios, the checker and `bench`'s verdict are unchanged.
+
+| Change | Verdict |
+| --- | --- |
+| Four deadline tests, `TestLatencyRisesWhileNothingCompletes`, `TestBatchesShrinkOnASlowDiskButNotForASlowSync` and `BenchmarkEncode` moved to other files. Tests of `origin`, `replica`, `metadata`, `monotonic` and the audit follow renames. | As strict: the inputs and expectations are the same. `writelatency.SlowPut` is the same 50 ms. |
+| `TestBrokenStreamIsRetriedSoonAndAFailedOwnerRarely` uses running managers instead of a stub view. `echoRemotely` has a manager. | As strict: the four attempt times are still exact. |
+| `test/faults` and `test/overload` share `test/loadrun`. | As strict: the scenarios, payload scales, durations and assertions are the same. A server's exit still fails the load in `test/overload`. A failure there prints 20 kB of each log instead of 5 kB. |
+| The ingest harness passes each connection to its handler, as the server does. | As strict, and closer to the product. |
+| `testenv.RunProgram` replaces three helpers. | As strict in CI. Elsewhere a missing `tar`, `cp` or `go` now skips the test instead of failing it. |
+| The simulator's workers report the jobs that they hold. | It follows the dispatcher. No limit of the simulator's tests changed. |
+| The audit has the rule `restart-gap`. | Stricter. Its self-check has histories on both sides of the rule. |
+| `TestCallIsAnsweredAsSoonAsTheShardIsLoaded` is new. | It had one shard, and so missed that a request waited for every shard of a claim; see [the third check](independent-check.md#the-third-check). |
+
+The reviewer made two changes to the audit, which nobody else has checked. It has six more faults, so a seed gives another order.
+`rendition-late` no longer allows 16 s during a graceful restart, because the promise allows a delay only for a failure.

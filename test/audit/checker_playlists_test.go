@@ -210,7 +210,7 @@ func (c *channelChecker) checkTimeliness() {
 			rule, span := "source-late", interval{s.firstAttemptAt, s.firstAttemptAt + listingLimit}
 			if level != sourceLevel {
 				rule, span = "rendition-late", interval{s.End, s.End + listingLimit}
-				if c.history.hasFault(span, scopeServer) {
+				if c.history.hasFault(span, scopeServerFailure) {
 					span.End += listingLimit
 				}
 			}

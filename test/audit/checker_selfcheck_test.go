@@ -146,3 +146,13 @@ func TestCheckerForbidsLowestRenditionGapsAroundAGracefulRestart(t *testing.T) {
 		require.Equal(t, test.isViolation, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "restart-gap" }), test.name)
 	}
 }
+
+func TestCheckerExemptsALateRenditionOnlyDuringAServerFailure(t *testing.T) {
+	for faultScope, isViolation := range map[scope]bool{scopeWorkers: true, scopeServer: true, scopeServerFailure: false} {
+		channel := newValidChannel(100, 3)
+		getLastRead(channel, 0).exchange = newExchange(200, 20.1)
+		faults := []fault{{interval: interval{11 * time.Second, 14 * time.Second}, Scope: faultScope}}
+		violations, _ := checkHistory(&history{Channels: []*channelHistory{channel}, Faults: faults})
+		require.Equal(t, isViolation, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "rendition-late" }), "scope %d", faultScope)
+	}
+}

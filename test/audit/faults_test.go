@@ -22,14 +22,13 @@ import (
 
 const (
 	channelCount = 100
-	workerCount  = 12
 	// settleTime lets a returned server take shards again, so that the next fault can hit it as an owner.
 	settleTime = 9 * time.Second
 )
 
 func TestFaults(t *testing.T) {
 	cluster := startCluster(t, ladderVariable)
-	for range workerCount {
+	for range *workerCount {
 		_, err := cluster.AddWorker("--slots", "1")
 		require.NoError(t, err)
 	}

@@ -33,6 +33,12 @@ var faultKinds = []faultKind{
 	{"empty-disk", scopeServerFailure, (*injector).replaceDisksInTurn},
 	{"old-disk", scopeServerFailure, (*injector).restoreOldDisk},
 	{"graceful-restart", scopeServer, (*injector).restartGracefully},
+	{"rolling-restart", scopeServer, (*injector).restartAllServers},
+	{"canceled-drain", scopeServer, (*injector).cancelDrain},
+	{"crash-while-draining", scopeServerFailure, (*injector).crashDrainingServer},
+	{"pause-while-draining", scopeServerFailure, (*injector).pauseDrainingServer},
+	{"successor-crash", scopeServerFailure, (*injector).crashSuccessor},
+	{"successor-pause", scopeServerFailure, (*injector).pauseSuccessor},
 	{"cluster-crash", scopeCluster, (*injector).crashCluster},
 	{"worker-loss", scopeWorkers, (*injector).loseWorkers},
 	{"worker-loss-in-rebalancing", scopeWorkers, (*injector).loseWorkersDuringRebalancing},
@@ -176,6 +182,7 @@ func (i *injector) crashCluster(target *localcluster.Server) {
 // loseWorkers leaves three workers. Of the others, three crash and the rest wake up with expired jobs.
 func (i *injector) loseWorkers(*localcluster.Server) {
 	workers := i.cluster.GetWorkers()
+	require.Greater(i.t, len(workers), 6, "-audit.workers is too small for a loss of workers")
 	for _, worker := range workers[3:6] {
 		worker.Kill()
 	}
@@ -189,13 +196,10 @@ func (i *injector) loseWorkers(*localcluster.Server) {
 // server has taken back its first shards, so that the others move while jobs miss their deadlines.
 func (i *injector) loseWorkersDuringRebalancing(server *localcluster.Server) {
 	const minMovedCount = 10
-	setDraining := func(method string) {
-		require.Equal(i.t, http.StatusOK, i.cluster.sendAdmin(server.Index, method, "/v1/servers/"+server.Name+"/drain", "").status)
-	}
-	setDraining(http.MethodPost)
+	i.setDraining(server, http.MethodPost)
 	waitUntil(i.t, 10*time.Second, "the drained server has no shard", func() bool { return i.countShards(server) == 0 })
 	time.Sleep(listingLimit)
-	setDraining(http.MethodDelete)
+	i.setDraining(server, http.MethodDelete)
 	var countBeforeLoss int
 	waitUntil(i.t, 20*time.Second, "rebalancing has begun", func() bool {
 		countBeforeLoss = i.countShards(server)

@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	isEnabled  = flag.Bool("audit", false, "run the tests that start clusters")
-	seed       = flag.Uint64("audit.seed", 1, "seed of the order of the faults, their targets and the traffic")
-	faultNames = flag.String("audit.faults", "", "comma-separated faults to inject (default: each one once)")
+	isEnabled   = flag.Bool("audit", false, "run the tests that start clusters")
+	seed        = flag.Uint64("audit.seed", 1, "seed of the order of the faults, their targets and the traffic")
+	faultNames  = flag.String("audit.faults", "", "comma-separated faults to inject (default: each one once)")
+	workerCount = flag.Int("audit.workers", 12, "number of one-slot workers in TestFaults")
 
 	binaryPath string
 )
