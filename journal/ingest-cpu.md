@@ -46,3 +46,5 @@ streams were still connected at the end, for a reason that was not found. Nothin
 either; the cost needs a receiver with `recvmmsg` and a ring buffer.
 
 `batchingReader` was later replaced by `socket.BatchReads` (`server-cpu.md`).
+
+The program behind these runs was not kept. `BenchmarkStreams` replaces it, with FFmpeg as the sender, and `docs/broadcasting.md` has its figures.

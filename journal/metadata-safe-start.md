@@ -28,6 +28,7 @@ ID, so a log alone tells which identity belongs to which server.
 The price is a dependency on etcd's exported WAL package, and a copy of the database at every
 restart. From the process start to voting took a median of 229 ms with an almost empty database, and
 1.6 and 2.8 s with 220 MB under 2,500 puts/s. Restarting all three at that size took 4.6 s.
+One early series of 25 trials of `TestLeaderFailures` had a stall of 1,553 ms, after `SIGKILL`.
 
 ## Races
 

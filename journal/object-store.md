@@ -43,3 +43,20 @@ The holders stored with a copy are wrong after a hedge, a repair or a return wit
 instead of remembering: first the stored holders, then everybody about the few objects left. Puts are
 idempotent, so holders need no coordination. A second survey follows after the write timeout, because a write
 can be confirmed by a dying peer and become durable locally only after the first survey has listed the objects.
+
+## Benchmarks near the limits
+
+`BenchmarkSegmentSet` failed in some runs on four vCPUs, so release 0.1.0 and commit 9c3a0a6 ran alternately. I suspected the batch sizer, which takes a
+descheduled writer for a slow disk, and added a build without it.
+
+| Series | Steal | Failed runs: 0.1.0 | 9c3a0a6 | Without the sizer |
+| --- | --- | --- | --- | --- |
+| 150 sets/s | 2 to 7 CPU seconds per run | 1 of 5 | 0 of 5 | |
+| 7,500 sets/s | 3 to 8 | 0 of 5 | 3 of 5 | |
+| 7,500 sets/s, later | 1 to 5 | 1 of 6 | 0 of 6 | 0 of 6 |
+
+The three failures of the second row had 7 s of steal or more, which no run of 0.1.0 met. So the series show no difference, but do not exclude one under that much steal.
+Outside them, 2 of 6 runs failed at each rate. Where the errors were kept, they were mostly a full disk queue.
+
+The store's benchmark with 1 kB objects gave 220,000 objects/s, and 229,000 with release 0.1.0. It kept 4,096 writes in flight, and so measured the commit interval of 20 ms.
+With 32,768 it gives 657,000 to 810,000.

@@ -17,7 +17,8 @@ import (
 // BenchmarkFillAndOpen writes b.N objects to new files on the real disk as fast as it can, and then
 // reports how long Open takes.
 func BenchmarkFillAndOpen(b *testing.B) {
-	for size, queueDepth := range map[int]int{1000: 4096, 3_000_000: 32} {
+	// Both queues exceed maxBatchSize. A shorter one would be written only once per commitInterval.
+	for size, queueDepth := range map[int]int{1000: 32_768, 3_000_000: 32} {
 		b.Run(fmt.Sprint("size=", size), func(b *testing.B) {
 			pool, err := buffer.NewPool(64 << 20)
 			require.NoError(b, err)
