@@ -112,3 +112,56 @@ The same traces showed three other faults:
 In one full audit, three workers that had room for half of 720p60 shed 360p30 for half of the segments. A traced repetition did not show it. One way to get
 there is an instant without capacity while the pool is unstable, which set the budget for 20 s: a unit test reproduces that. The minimum now counts as at
 least the mean divided by 1.6. That this was the audit's cause is not proven.
+
+## Gaps after a graceful restart
+
+The audit, with 12 workers, twice had 30 or more gaps in 160p30 after a graceful restart. In the logs of one run, all workers were on the delegate,
+and the restarted server was the controller. Another server then had 21 new shards and no worker for 6.5 s.
+
+Random restarts did not reproduce it. It took a delegated pool and a restart of the controller: one of 12 workers pauses for 3 s before each
+restart, and a patched `bench` restarts the servers in turn. With every report logged, the old code showed the same 6.5 s. Two faults had to meet:
+
+- A new controller judged the pool by its first report. If that was the delegate's, 12 workers on one server looked large, and delegation ended
+  with all workers on that server. It now changes nothing for its first 0.5 s.
+- Before 344fb20 it moved no worker until its first decision about the line. The drain held that for 4 s, and the stop of the same server renewed the hold.
+
+The audit's run was recorded as a build without the drain's hold. Its first move came 4 s after the stopped server's timeout all the same, so the match is by timing only.
+
+After 344fb20, the move to a server without workers still shared the conditions of rebalancing: 1.5 s since the last move, a steady supply, and a line that
+every server had applied. It also sent one worker, however large the server's share, and rebalancing could take that worker away again. It now has
+none of these conditions and sends the share, and a server with demand keeps one worker.
+
+`bench`, 30 faults per run, load 0.7, 100 channels (60 with up to 6 workers), up to nine clusters on 8 vCPUs of an AMD EPYC VM. Cells are the longest and
+the total time for which a server reported waiting jobs and no worker, in steps of 0.25 s. Up to 0.25 s also appears when a job waits for its delegation.
+The first row's two older builds also shared their cores with simulations for half of the run.
+
+| Workers and fault | Before 344fb20 | With 344fb20 | Now |
+| --- | --- | --- | --- |
+| 12, delegated, restarts in turn | 6.5 s / 29.6 s, **103 gaps** | 1.25 / 12.5 | 0.25 / 2.7 |
+| 12, random restarts | | 1.75 / 9.8 | 0.5 / 3.5 |
+| 12, random crashes | | 1.75 / 10.5 | 1.0 / 4.7 |
+| 12 with 8 channels, so jobs of seconds | | 1.0 / 1.5 | 0.25 / 0.2 |
+| 3 | | 0.75 / 2.0 | 0.5 / 3.0 |
+| 6 | | 0 / 0 | 0.25 / 1.5 |
+| 10 | | 0.75 / 2.5 | 0.25 / 2.0 |
+| 30 | | 0 / 0 | 0 / 0 |
+
+No other run had a gap in 160p30. The run with 3 workers had a `capacity_share` of 0.956 against 0.985 before, with twice the steal. Three seeds of
+both builds side by side then gave 0.999 to 1.001 for each. The audit passed a loss of workers and 30 restarts, with no gap in any rendition around the restarts.
+
+The simulator found a third fault. A new owner may assign a job to the worker that is still uploading its result for the old one. The whole work was then
+credited for a few milliseconds: one worker counted as 150, and rebalancing moved the other ten away. Jobs that a worker brings along now measure nothing.
+The real runs never overstated a server's capacity per worker by more than 1.7.
+
+Simulated: nine pools of 1 to 30 workers at loads of 0.7 to 1.5, `model.encode_noise=0.4`, 30 restarts or crashes each, seeds 1 to 8 (4,320 faults).
+
+| Step | 160p30 gaps | `missed_share`, 12 workers and 100 channels at load 1.5, crashes |
+| --- | --- | --- |
+| With 344fb20 | 18 | 0.0056 |
+| The controller's changes | 17, in other pools | 0.0007 |
+| And no measurement of such jobs | 0 | 0.0005 |
+
+The simulated results of the 23 scenarios in the manual's two tables did not change in any digit.
+
+We did not build the alternative, in which a server without workers delegates its own jobs. It would not wait for a worker to finish its jobs,
+but it needs a delegate per server, and the remaining wait is a small part of the 7.5 s deadline.
