@@ -31,8 +31,9 @@ A later fault repeats that loss during a rebalancing, and requires that 10 shard
 | Retries are idempotent; 409 and 410 have their documented causes | `idempotency`, `refusal` |
 | Playlists are append-only on every server, in both views | `append-only`, `monotonic` (against every response that ended before the request began), `window`, `alignment`, `format` |
 | Published bytes never change, and belong to their entry | `immutable`, `content` (the result's header names its source's hash and its width) |
-| A rendition is listed or a gap within 8 s; a gap has the right fallback | `rendition-late` (16 s through a server failure), `fallback` |
+| A rendition is listed or a gap within 8 s; a gap has the right fallback | `rendition-late` (16 s through a server failure, but not a graceful restart), `fallback` |
 | No playlist stands still for over 8 s | `freeze`, unless a server fails; a graceful restart is no failure |
+| A graceful restart or a drain leaves no gap in the lowest rendition | `restart-gap` |
 | Shed order, in a segment and across channels | `shed-order` |
 | An entry is listed for 24 s | `window-early`, with 0.5 s of tolerance, unless a server fails or the channel has had an end or a ban |
 | The playlists of Chromium's native player show the same log, only grow, end together, and withhold no more than documented | `native-…` (its headers, on every channel and server), `TestAPINativePlayer` |
@@ -89,6 +90,37 @@ Each run below had new seeds, was made once, and had no violation. They ran on 8
 | 0df1247 | 102 | All, with 14 faults | 10,291 | 322,307 and 109,727 | 4.4 s, on a slow link |
 | 0df1247, with the original `shed-order` rule restored | 103 | Both losses of workers | 2,613 | 93,958 and 32,852 | 0.2 s |
 | dd4700a | 104 | Graceful restart, workers lost in a rebalancing, crash | 2,300 | 82,697 and 28,298 | 1.1 s |
+
+## The third check
+
+Another model, which had written none of the product, read the changes from release 0.2.0 to 473f83e and compared the promises with the audit's rules.
+No fault interrupted a handover or restarted servers back to back, and the pool always began with 12 workers. It added `-audit.workers` and six faults:
+a rolling restart of all servers, a drain that is ended halfway, and a crash or a pause of the draining server or of a successor, halfway and for 12 s.
+During the last five, all links have 8 ms of delay, and the test fails unless it has seen the server with only a part of its shards.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| While one of three servers drained, the failure of another stopped all ingest until it returned: 181 sources were late, and the slowest took 12.3 s. An outage of 5 s had passed, with sources of 5.3 s. | A draining server got no new copy, even when no other server could hold the second one. That code is the same in release 0.2.0. | Proposed: it gets copies while fewer than two servers are eligible. The slowest source then took 2.2 s. |
+| A request that was held for a loading shard waited for every shard of the claim (read from the code). With four shards, of which one took 2.5 s to load and three 50 ms, all four calls took 2.5 s; without the hold, three took 60 ms. | One signal for the whole claim. | Proposed: one for each shard. Three calls then took 50 ms. |
+
+The new schedule of metadata attempts and the constants of `writelatency` behave as before, judged from the code.
+
+Each run was made once, with TLS, on 8 cores of the same VM and with data on tmpfs. The product was 473f83e; "patched" has both proposals.
+The first run had the earlier audit. The outage was 5 s for the seeds 202 and 203.
+
+| Seed | Product | Workers | Faults | Sources | Slowest source | Steal | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 201 | | 12 | The earlier 14, and all other tests | 9,747 | 1.8 s; 2.7 s through the crash of all servers | 0.2% | 0 |
+| 202 | | 12 | The new six, slow link | 3,551 | 5.3 s | 0.4% | 0 |
+| 203 | | 3 | Two rolling restarts, ended drain, successor's crash, pause while draining, crash | 2,765 | 5.3 s | 0.1% | 0 |
+| 204 | | 12 | Successor's crash and pause | 1,443 | **12.3 s** | 0.1% | **181** |
+| 205 | | 1 | Two rolling restarts, ended drain, crash while draining, short pause | 2,235 | 1.4 s | 0.2% | 0 |
+| 206 | Patched | 12 | Successor's crash and pause, crash of all servers | 2,079 | 2.2 s; 2.5 s through the crash of all servers | 0.1% | 0 |
+| 207 | Patched | 2 | Successor's crash and pause, rolling restart, pause while draining, slow link | 2,988 | 5.2 s, on the slow link; otherwise 2.2 s | 1.3% | 0 |
+| 208 | Patched | 12 | Three slow links | 2,670 | 4.2 s | 0.3% | 0 |
+
+The six rolling restarts, in pools of 1 to 12 workers, left no gap in 160p30, and their slowest source took 0.42 s.
+In the logs of seed 208, the slow server counted as failed each time, so its shards moved at once and not gradually.
 
 ## Rules that were changed
 
