@@ -8,8 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/job"
 	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
@@ -21,7 +23,7 @@ import (
 
 const ownerURL = "http://server-1"
 
-// testMembership is one server's view of the servers 1 and 2.
+// testMembership is one server's view of the servers 1 and 2. Server 1 does not see server 2, so it claims every shard.
 type testMembership struct {
 	self                    cluster.ServerID
 	isFirstSilent, isCutOff atomic.Bool
@@ -30,7 +32,7 @@ type testMembership struct {
 
 func (m *testMembership) GetView() (*cluster.View, <-chan struct{}) {
 	return &cluster.View{Self: m.self, HasQuorum: !m.isCutOff.Load(), Servers: []cluster.Server{
-		{ID: 1, Live: !m.isFirstSilent.Load(), PeerURL: ownerURL}, {ID: 2, Live: true, PeerURL: "http://server-2"},
+		{ID: 1, Live: !m.isFirstSilent.Load(), PeerURL: ownerURL}, {ID: 2, Live: m.self == 2, PeerURL: "http://server-2"},
 	}}, nil
 }
 
@@ -40,24 +42,23 @@ func (*testMembership) GetRevisionAt(time.Duration) int64 { return 0 }
 
 func newManager(t *testing.T, membership *testMembership) *shard.Manager {
 	manager, err := shard.NewManager(shard.Options{
-		ShardCount: 1, CommitInterval: time.Second, Settings: playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute},
+		ShardCount: 2, CommitInterval: time.Second, Settings: playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute},
 		Store: membership.store, Membership: membership, Now: monotonic.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	return manager
 }
 
-// runWithRouter calls test in virtual time with the router of server 2. Server 1 owns the only shard.
+// runWithRouter calls test in virtual time with the router of server 2. Server 1 owns both shards.
 func runWithRouter(t *testing.T, test func(*testing.T, *Router, *testMembership)) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewStore()
-		var manager *shard.Manager
-		var membership *testMembership
-		for _, self := range []cluster.ServerID{1, 2} {
-			membership = &testMembership{self: self, store: store.NewClient()}
-			manager = newManager(t, membership)
-			go manager.Run(t.Context())
-		}
+		firstCtx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		newManager(t, &testMembership{self: 1, store: store.NewClient()}).Run(firstCtx) // Its claims remain.
+		membership := &testMembership{self: 2, store: store.NewClient()}
+		manager := newManager(t, membership)
+		go manager.Run(t.Context())
 		time.Sleep(2 * time.Second)
 		test(t, NewRouter(manager, membership, nil, nil), membership)
 	})
@@ -97,21 +98,27 @@ func TestRouteFollowsTheOwnerAtOnce(t *testing.T) {
 	}
 }
 
-func TestCallIsAnsweredAsSoonAsTheShardIsLoaded(t *testing.T) {
+func TestCallIsAnsweredAsSoonAsItsShardIsLoaded(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, router *Router, membership *testMembership) {
-		const loadDuration = 630 * time.Millisecond // Just after a retry of route.
+		loadDurations := []time.Duration{630 * time.Millisecond, 2500 * time.Millisecond} // The first ends just after a retry of route.
+		var listCount atomic.Int64
 		membership.store.SetFaultHook(func(call kvtest.Call) (fault kvtest.Fault) {
 			if call.Method == kvtest.MethodList {
-				fault.ResponseDelay = loadDuration
+				fault.ResponseDelay = loadDurations[(listCount.Add(1)-1)%2]
 			}
 			return fault
 		})
 		previousOwnership := router.manager.GetOwnership(1)
 		membership.isFirstSilent.Store(true)
 		<-previousOwnership.Context.Done()
-		claimTime := time.Now()
-		require.ErrorIs(t, router.CheckJob(t.Context(), job.ID{Channel: 1}), job.ErrClosed)
-		require.Equal(t, loadDuration, time.Since(claimTime))
+		claimTime, waits := time.Now(), make(chan time.Duration)
+		for _, id := range []channel.ID{1, 2} {
+			go func() {
+				assert.ErrorIs(t, router.CheckJob(t.Context(), job.ID{Channel: id}), job.ErrClosed)
+				waits <- time.Since(claimTime)
+			}()
+		}
+		require.Equal(t, loadDurations, []time.Duration{<-waits, <-waits})
 	})
 }
 

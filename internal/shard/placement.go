@@ -101,10 +101,12 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 	value := wire.Append(nil, formatVersion, &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
 	previousOwners := *m.directory.owners.Load()
-	claimEnded := make(chan struct{})
-	defer close(claimEnded)
-	for _, index := range indexes {
-		m.claims[index].Store(&claimEnded) // Before the commit, from which requests may arrive.
+	endClaims := make([]context.CancelFunc, len(indexes))
+	for position, index := range indexes {
+		claim, endClaim := context.WithCancel(ctx)
+		defer endClaim()
+		endClaims[position] = endClaim
+		m.claims[index].Store(new(claim.Done())) // Before the commit, from which requests may arrive.
 		key := formatKey(ownerPrefix, index)
 		transactions = append(transactions, kv.Transaction{
 			Conditions: []kv.Condition{{Key: key, Revision: epochs[index]}},
@@ -128,7 +130,10 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 			claimed, m.loadedEpochs[index] = append(claimed, index), owner.Revision
 			previous := previousOwners[index].ownerRecord
 			isHandover := previous != self && previous.isRunning(view)
-			group.Go(func() error { return m.loadShard(ctx, index, owner.Revision, isHandover) })
+			group.Go(func() error {
+				defer endClaims[position]()
+				return m.loadShard(ctx, index, owner.Revision, isHandover)
+			})
 		}
 	}
 	if err := group.Wait(); err != nil || len(claimed) == 0 {
