@@ -37,7 +37,7 @@ type Server struct {
 	Draining bool `json:"draining"`
 }
 
-// IsEligible reports whether the server may receive shards, workers and new object copies.
+// IsEligible reports whether the server may receive shards and workers, and is a regular target for copies.
 func (s Server) IsEligible() bool { return s.Live && !s.Draining }
 
 func (s Server) getStableSinceRevision() int64 { return max(s.StartRevision, s.RecoveryRevision) }

@@ -39,7 +39,7 @@ type repairer struct {
 	copyCount    atomic.Int64
 
 	mutex  sync.Mutex
-	losses []object.Ref // Dropped local copies that no pass has seen yet.
+	losses []object.Ref // Objects that may lack a copy, and that no pass has seen yet.
 }
 
 func newRepairer(r *Replica) *repairer {
@@ -101,13 +101,17 @@ func (p *repairer) runPasses(ctx context.Context) {
 	for isRechecked := false; ; {
 		refs = p.runPass(ctx, append(refs, p.takeLosses()...))
 		var retry <-chan time.Time
+		lossReported := p.lossReported
+		if len(refs) > 0 {
+			lossReported = nil // A loss per write would repeat the survey of refs without pause.
+		}
 		if len(refs) > 0 || !isRechecked {
 			retry = time.After(repairRetryInterval)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-p.lossReported:
+		case <-lossReported:
 		case <-retry:
 		}
 		if !isRechecked && monotonic.Now() > recheckAt {

@@ -76,6 +76,27 @@ func TestDrainMovesEveryCopy(t *testing.T) {
 	require.NotContains(t, writeObject(t, c.Nodes[0], []byte("x"), 0).Holders, c.Nodes[0].ID)
 }
 
+func TestDrainingServerTakesACopyWhileAnotherHasFailed(t *testing.T) {
+	failDisk := func(vfstest.Operation) error { return syscall.EIO }
+	for name, fault := range map[string]struct{ inject, revert func(*replicatest.Node) }{
+		"crash":        {func(n *replicatest.Node) { n.Stop(); n.UpdateServer(markDead) }, (*replicatest.Node).Start},
+		"pause":        {(*replicatest.Node).Pause, (*replicatest.Node).Resume},
+		"failing disk": {func(n *replicatest.Node) { n.Disk.SetHook(failDisk) }, func(n *replicatest.Node) { n.Disk.SetHook(nil) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := replicatest.Start(t, 3)
+			writer, draining, failed := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+			draining.UpdateServer(func(server *cluster.Server) { server.Draining = true })
+			fault.inject(failed)
+			ref := writeObject(t, writer, []byte("segment"), 0)
+			require.ElementsMatch(t, []cluster.ServerID{writer.ID, draining.ID}, ref.Holders)
+			testenv.WaitUntil(t, waitTimeout, "the deficit is reported", func() bool { return writer.GetStatus().UnderReplicated > 0 })
+			fault.revert(failed)
+			waitUntilStored(t, failed, 1)
+		})
+	}
+}
+
 func TestCopiesOnFailingDiskAreReplaced(t *testing.T) {
 	c := replicatest.Start(t, 3)
 	objects := writeObjects(t, c)

@@ -184,3 +184,15 @@ func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, exc
 	}
 	return best, bestRank[0] != 0
 }
+
+// selectDrainingTarget returns a live server that drains and is not in excluded, or nil. It is the last
+// resort of a write: of three servers, one failure during a drain would otherwise leave only one.
+func (s *targetSet) selectDrainingTarget(excluded []*target) (selected *target, suspect bool) {
+	for _, t := range s.targets {
+		if t.Live && t.Draining && !slices.Contains(excluded, t) {
+			suspect, _ = t.getState()
+			return t, suspect
+		}
+	}
+	return nil, false
+}

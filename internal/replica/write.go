@@ -62,6 +62,9 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 	}
 	ref.Holders = [copyCount]cluster.ServerID{w.durable[0].ID, w.durable[1].ID}
 	r.pool.AddToCache(ref, content)
+	if w.durable[0].Draining || w.durable[1].Draining {
+		r.repair.reportLoss(ref) // That copy is about to leave, and no change of the view may follow.
+	}
 	return ref, nil
 }
 
@@ -103,7 +106,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	defer timer.Stop()
 	for len(w.durable) < copyCount {
 		if len(w.tried)-len(w.failures) < copyCount {
-			return errors.Join(append(w.failures, errors.New("no other server is eligible"))...)
+			return errors.Join(append(w.failures, errors.New("no other server is live"))...)
 		}
 		select {
 		case <-ctx.Done():
@@ -163,6 +166,9 @@ func (w *replication) startPuts(allow func(isSuspect bool) bool) int {
 	firstIndex := len(w.tried)
 	for len(w.expected) < copyCount {
 		t, suspect := w.set.selectTarget(w.ref, w.preferred, w.tried, w.expected)
+		if t == nil {
+			t, suspect = w.set.selectDrainingTarget(w.tried)
+		}
 		if t == nil || allow != nil && !allow(suspect) {
 			break
 		}
