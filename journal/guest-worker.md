@@ -56,4 +56,17 @@ began, so the transition from four busy slots is not measured. The earlier workl
 did not saturate the worker, because the cluster shed most of it; the test now uses one rendition, which is never shed.
 
 Repeated on an idle 8-core VM, the worker was full before the job in seven of nine runs, and the job took 129.8 s alone and 130.0 s beside it in total.
-Wall time still moved by -11 to +18% per pair, with the worker at under 0.1 cores, so that noise comes from the VM's host. `docs/workers.md` has the runs.
+Wall time still moved by -11 to +18% per pair, with the worker at under 0.1 cores, so that noise comes from the VM's host.
+
+## Later series
+
+Each has nine pairs with a default worker, on four CPUs of a busy 32 vCPU VM. The third was added because the second was so noisy; `docs/workers.md` pools those two.
+
+| Commit | Change of the job's total time | Single pairs | Worker's cores during a job of four processes |
+| --- | --- | --- | --- |
+| 49dc79e | -1.5% | -14 to +10% | 0.02 to 0.08 |
+| 473f83e | +0.5% | -26 to +36% | 0.01 to 0.14 |
+| 473f83e, again | +9.2% | -18 to +28% | 0.02 to 0.08 |
+
+The worker's CPU time cannot explain the third row: in its three pairs of +17 to +28% in another group, it used 1 to 2% of the CPUs. The job alone took from 10.4 to 16.7 s.
+The cause was not found. A physical machine that runs nothing else would settle it.
