@@ -100,27 +100,34 @@ During the last five, all links have 8 ms of delay, and the test fails unless it
 
 | Finding | Cause | Change |
 | --- | --- | --- |
-| While one of three servers drained, the failure of another stopped all ingest until it returned: 181 sources were late, and the slowest took 12.3 s. An outage of 5 s had passed, with sources of 5.3 s. | A draining server got no new copy, even when no other server could hold the second one. That code is the same in release 0.2.0. | Proposed: it gets copies while fewer than two servers are eligible. The slowest source then took 2.2 s. |
-| A request that was held for a loading shard waited for every shard of the claim (read from the code). With four shards, of which one took 2.5 s to load and three 50 ms, all four calls took 2.5 s; without the hold, three took 60 ms. | One signal for the whole claim. | Proposed: one for each shard. Three calls then took 50 ms. |
+| While one of three servers drained, the failure of another stopped all ingest until it returned: 181 sources were late, and the slowest took 12.3 s. An outage of 5 s had passed, with sources of 5.3 s. | A draining server got no new copy, even when no other server could hold the second one. That code is the same in release 0.2.0. | It gets a copy when every other server has been tried (c251c7f). The slowest source then took 1.5 s. |
+| A request that was held for a loading shard waited for every shard of the claim (read from the code). With four shards, of which one took 2.5 s to load and three 50 ms, all four calls took 2.5 s; without the hold, three took 60 ms. | One signal for the whole claim. | One for each shard (8746ccc). Three calls then took 50 ms. |
 
 The new schedule of metadata attempts and the constants of `writelatency` behave as before, judged from the code.
 
-Each run was made once, with TLS, on 8 cores of the same VM and with data on tmpfs. The product was 473f83e; "patched" has both proposals.
-The first run had the earlier audit. The outage was 5 s for the seeds 202 and 203.
+Each run was made once, with TLS, on 8 cores of the same VM and with data on tmpfs. "Patched" is 473f83e with the reviewer's trial fixes: that of 8746ccc, and copies on a
+draining server only while fewer than two servers are eligible. The last two runs shared the machine with `make test-faults`, on other cores. The first run had the earlier audit. The outage was 5 s for the seeds 202 and 203.
 
 | Seed | Product | Workers | Faults | Sources | Slowest source | Steal | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 201 | | 12 | The earlier 14, and all other tests | 9,747 | 1.8 s; 2.7 s through the crash of all servers | 0.2% | 0 |
-| 202 | | 12 | The new six, slow link | 3,551 | 5.3 s | 0.4% | 0 |
-| 203 | | 3 | Two rolling restarts, ended drain, successor's crash, pause while draining, crash | 2,765 | 5.3 s | 0.1% | 0 |
-| 204 | | 12 | Successor's crash and pause | 1,443 | **12.3 s** | 0.1% | **181** |
-| 205 | | 1 | Two rolling restarts, ended drain, crash while draining, short pause | 2,235 | 1.4 s | 0.2% | 0 |
+| 201 | 473f83e | 12 | The earlier 14, and all other tests | 9,747 | 1.8 s; 2.7 s through the crash of all servers | 0.2% | 0 |
+| 202 | 473f83e | 12 | The new six, slow link | 3,551 | 5.3 s | 0.4% | 0 |
+| 203 | 473f83e | 3 | Two rolling restarts, ended drain, successor's crash, pause while draining, crash | 2,765 | 5.3 s | 0.1% | 0 |
+| 204 | 473f83e | 12 | Successor's crash and pause | 1,443 | **12.3 s** | 0.1% | **181** |
+| 205 | 473f83e | 1 | Two rolling restarts, ended drain, crash while draining, short pause | 2,235 | 1.4 s | 0.2% | 0 |
 | 206 | Patched | 12 | Successor's crash and pause, crash of all servers | 2,079 | 2.2 s; 2.5 s through the crash of all servers | 0.1% | 0 |
 | 207 | Patched | 2 | Successor's crash and pause, rolling restart, pause while draining, slow link | 2,988 | 5.2 s, on the slow link; otherwise 2.2 s | 1.3% | 0 |
 | 208 | Patched | 12 | Three slow links | 2,670 | 4.2 s | 0.3% | 0 |
+| 209 | c251c7f | 12 | All 20, and all other tests | 12,982 | 2.3 s; 3.1 s through the crash of all servers | 0.5% | 0 |
+| 210 | c251c7f | 12 | Six slow links | 4,857 | 4.4 s | 0.7% | 0 |
 
-The six rolling restarts, in pools of 1 to 12 workers, left no gap in 160p30, and their slowest source took 0.42 s.
-In the logs of seed 208, the slow server counted as failed each time, so its shards moved at once and not gradually.
+The seven rolling restarts, in pools of 1 to 12 workers, left no gap in 160p30, and their slowest source took 0.44 s.
+
+`make test-faults SEED=3` passed in one run of 15 minutes on 8 cores, with 0.8% of steal. It ran on the patched product, not on c251c7f.
+Through its single failures the slowest source took 3.6 s, on a slow link.
+
+Two effects of slow links violate no rule, and remain. Four of the 13 left gaps in 160p30: 11, 11, 11 and 21. A slow server that drains itself
+also hands over gradually, although it serves badly meanwhile: five such handovers took 0.2 to 0.8 s with seed 210, against 0.12 s for a takeover in the same run.
 
 ## Rules that were changed
 

@@ -72,8 +72,8 @@ A third model, which had written none of these, read them.
 
 ## Changes since release 0.2.0
 
-Another model, which had written none of them, read each changed or removed line of the tests from 40a9a18 to 473f83e.
-No test was removed, and no assertion is weaker. The scenarios, the checker and `bench`'s verdict are unchanged.
+Another model, which had written none of them, read each changed or removed line of the tests from 40a9a18 to c251c7f.
+No test was removed, and no assertion is weaker. The existing scenarios, the checker and `bench`'s verdict are unchanged.
 
 | Change | Verdict |
 | --- | --- |
@@ -85,6 +85,8 @@ No test was removed, and no assertion is weaker. The scenarios, the checker and 
 | The simulator's workers report the jobs that they hold. | It follows the dispatcher. No limit of the simulator's tests changed. |
 | The audit has the rule `restart-gap`. | Stricter. Its self-check has histories on both sides of the rule. |
 | `TestCallIsAnsweredAsSoonAsTheShardIsLoaded` is new. | It had one shard, and so missed that a request waited for every shard of a claim; see [the third check](independent-check.md#the-third-check). |
+| It became `TestCallIsAnsweredAsSoonAsItsShardIsLoaded`. The routing fixture has two shards, and stops the first manager after its claims. | Stricter: both waits are exact. The other tests read only the ownership, and expect the same. |
+| `BenchmarkFillAndOpen` queues 32,768 small objects instead of 4,096. | It is a measurement; figures from before and after are not comparable. |
 
 The reviewer made two changes to the audit, which nobody else has checked. It has six more faults, so a seed gives another order.
 `rendition-late` no longer allows 16 s during a graceful restart, because the promise allows a delay only for a failure.
