@@ -47,11 +47,12 @@ type loadRun struct {
 
 // startRun returns once the load is warm. The load ends after duration.
 func startRun(t *testing.T, options localcluster.Options, duration time.Duration) *loadRun {
+	return startScenario(t, options, duration, fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, *channelCount, 3**channelCount, min(duration*2/3, 3*time.Minute)))
+}
+
+func startScenario(t *testing.T, options localcluster.Options, duration time.Duration, scenarioText []byte) *loadRun {
 	options.Partitionable = true
-	run := loadrun.Start(t, loadrun.Options{
-		Cluster: options, PayloadScale: 0.01, AllowsServerExits: true,
-		ScenarioText: fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, *channelCount, 3**channelCount, min(duration*2/3, 3*time.Minute)),
-	})
+	run := loadrun.Start(t, loadrun.Options{Cluster: options, PayloadScale: 0.01, AllowsServerExits: true, ScenarioText: scenarioText})
 	time.Sleep(warmUp)
 	return &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration)}
 }
