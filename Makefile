@@ -17,7 +17,7 @@ demo: build
 test:
 	go test ./...
 
-# Checks the documented promises with independent clients. It takes about 6 minutes and 8 cores, and needs FFmpeg.
+# Checks the documented promises with independent clients. It takes about 9 minutes and 8 cores, and needs FFmpeg.
 AUDIT_SEED ?= 1
 audit:
 	go test ./test/audit -count=1 -timeout 20m -parallel 4 -v -audit -audit.seed $(AUDIT_SEED)

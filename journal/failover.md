@@ -140,6 +140,20 @@ repair at 0.5, so delaying repair was not tried.
 
 In a partition, publishers had their acknowledgement within 1.4 s, yet `source_publish_ms_max` was 2.9 s. The difference is probably the observers that wait on the partitioned server until it gives up its quorum, after 2.5 s.
 
+## A slow delegate
+
+This is open. The audit had 160p30 gaps after 4 of 13 slow-link faults, without knowing whose channels they were. `TestFailuresOfTheDelegate` aims each fault at the server that holds a pool of 6 workers.
+Twenty crashes, pauses and partitions cost the other servers' channels no gap. Five faults of 250 ms each way cost one, and five of 700 ms cost 131, with 0.3 s of stalls.
+
+At 700 ms the others took the shards after 1.5 to 2 s. The slow server drained itself only after about 4 s, on its third heartbeat of 1.4 s, and by the code it releases its workers only when its view shows that, a round trip later.
+A partitioned server releases them after 2.5 s. Each heartbeat also made the slow server live again, and with that the controller.
+
+None of these has been tried:
+
+- `dispatch.checkAvailability` could refuse workers while `Tracker.IsSlow` holds, or while the view shows this server as not live.
+- Two consecutive slow heartbeats that span 2 s could suffice for a drain.
+- Being declared silent could restart a server's seniority, as an outage does.
+
 ## Without spare CPU
 
 Two runs of `server-faults.yaml` at full counts on one 32-vCPU machine that other work saturated (load average 40-100) had thousands of late entries during the first

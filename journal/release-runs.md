@@ -78,3 +78,29 @@ All on single 32 vCPU AMD EPYC VMs; nothing ran on separate machines. After d6bd
 | | d6bd186 | Nine of ten cases passed. The tenth **failed** on an error of the harness; see [test-changes](test-changes.md#after-the-second-check). The full-size test was not repeated. |
 | `zombies.yaml --scale 1.8`, seeds 1 to 3 | 0df1247 | No violation. Release 0.1.0, run alternately, had 100 late listings in one run, in which the host was contended. |
 | `make bench-peers` | 6c5fa20 | Two of 12 runs of Sparecast missed the rate; see the manual |
+
+The four runs of `server-faults.yaml`, from 6c5fa20 on, had these values of `source_publish_ms_max`, and appends up to 10.8 s apart:
+
+| The machine | Crash | Pause | Empty disk | Partition from the other servers | Graceful restart | Stalls, s | 160p30 gaps |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 vCPUs beside other tests | 2,293 | 2,527 | 2,438 | 3,731 | 671 | 0 | 0 |
+| The same, beside 18 other test clusters | 2,969 | 2,907 | **6,207** | 3,858 | **1,232** | **182** | 2 |
+| 32 vCPUs with 23% of steal | 3,067 | 2,835 | 3,579 | 3,518 | 713 | 0 | 2 |
+| Again, with 23% of steal | 2,274 | 2,145 | 3,221 | 3,560 | **1,203** | 0 | 0 |
+
+## Release 0.2.1
+
+All on one 32 vCPU AMD EPYC VM, one run each. The product code is that of c251c7f. [The third check](independent-check.md#the-third-check) lists the audits and `make test-faults`.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `server-faults.yaml` | 600971f | No violation, stall or 160p30 gap; crash 1,421 ms, pause 1,425, graceful restart 516 |
+| | c251c7f | The same; see the manual |
+| Seven shedding scenarios, full counts | c251c7f | No violation |
+| `churn.yaml` | 473f83e | No violation |
+| `TestSaturatedDisksShedRenditions` | 9c3a0a6 | **Failed** with one result that was still unlisted 1.2 s after its acceptance |
+| `make test-overload` | c251c7f | Passed |
+| `make test-players` | 600971f | Passed |
+| `TestFailuresOfTheDelegate` | c251c7f | Both cases with slow links **failed**; see [failover](failover.md#a-slow-delegate) |
+
+Not repeated: `zombies.yaml`, the `make bench-*` targets, and `make test-faults` on c251c7f.

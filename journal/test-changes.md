@@ -90,3 +90,5 @@ No test was removed, and no assertion is weaker. The existing scenarios, the che
 
 The reviewer made two changes to the audit, which nobody else has checked. It has six more faults, so a seed gives another order.
 `rendition-late` no longer allows 16 s during a graceful restart, because the promise allows a delay only for a failure.
+
+`TestFailuresOfTheDelegate` was added after the third check. It changes no other test, and two of its five cases fail.
