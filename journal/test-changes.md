@@ -92,3 +92,5 @@ The reviewer made two changes to the audit, which nobody else has checked. It ha
 `rendition-late` no longer allows 16 s during a graceful restart, because the promise allows a delay only for a failure.
 
 `TestFailuresOfTheDelegate` was added after the third check. It changes no other test, and two of its five cases fail.
+
+`TestOverloadedServerGivesUpAllButTheLowestRendition` read the worker's uploads as soon as the server had the result, and failed when the answer had not arrived yet. It now waits for the first, and then expects exactly one, as before.

@@ -18,5 +18,6 @@ func TestOverloadedServerGivesUpAllButTheLowestRendition(t *testing.T) {
 	server.AddJob(lowest)
 	c.requireResult(lowest, "one")
 	require.EqualValues(t, 1, server.fetchCount.Load())
+	c.waitUntil("the worker has the answer to its upload", func() bool { return len(w.listUploads()) > 0 })
 	require.Len(t, w.listUploads(), 1)
 }
