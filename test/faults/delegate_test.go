@@ -2,7 +2,6 @@ package faults
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -25,16 +24,8 @@ viewers: {count: 60, link_mbps: [2, 30]}
 )
 
 // findDelegate returns the server to which the whole of a small pool is attached.
-func (r *loadRun) findDelegate() (delegate *localcluster.Server) {
-	r.waitUntil("one server has every worker", func() bool {
-		servers := r.getStatus().Servers
-		index := slices.IndexFunc(servers, func(server admin.ServerStatus) bool { return server.WorkerCount == smallPoolSize })
-		if index >= 0 {
-			delegate = r.findServer(servers[index].Name)
-		}
-		return index >= 0
-	})
-	return delegate
+func (r *loadRun) findDelegate() *localcluster.Server {
+	return r.waitForServer("one server has every worker", func(server admin.ServerStatus) bool { return server.WorkerCount == smallPoolSize })
 }
 
 // The delegate runs the jobs of all servers, so its failure also reaches the channels of the others.

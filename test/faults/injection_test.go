@@ -132,16 +132,21 @@ func (r *loadRun) runFault(f fault, server *localcluster.Server, duration time.D
 
 // Every server receives uploads, owns shards and holds copies. These functions select the other roles.
 
-func (r *loadRun) findLeader() (leader *localcluster.Server) {
-	r.waitUntil("etcd has a leader", func() bool {
+func (r *loadRun) findLeader() *localcluster.Server {
+	return r.waitForServer("etcd has a leader", func(server admin.ServerStatus) bool { return server.EtcdRole == admin.EtcdLeader })
+}
+
+// waitForServer returns the first server whose status matches.
+func (r *loadRun) waitForServer(description string, isMatch func(admin.ServerStatus) bool) (match *localcluster.Server) {
+	r.waitUntil(description, func() bool {
 		servers := r.getStatus().Servers
-		index := slices.IndexFunc(servers, func(server admin.ServerStatus) bool { return server.EtcdRole == admin.EtcdLeader })
+		index := slices.IndexFunc(servers, isMatch)
 		if index >= 0 {
-			leader = r.findServer(servers[index].Name)
+			match = r.findServer(servers[index].Name)
 		}
 		return index >= 0
 	})
-	return leader
+	return match
 }
 
 func (r *loadRun) findOther(server *localcluster.Server) *localcluster.Server {
