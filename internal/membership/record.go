@@ -27,6 +27,8 @@ type record struct {
 	horizon  int64
 	latency  time.Duration // Of the writer's recent heartbeats.
 	revision int64         // Revision of the entry; not stored.
+	// endsSilence is set by the watch on a process's first heartbeat after it was silent; not stored.
+	endsSilence bool
 }
 
 func (r *record) CodeFields(c *wire.Codec) {

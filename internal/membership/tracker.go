@@ -3,7 +3,7 @@
 // Silence is measured in the store's own progress, never by a timer: a server is silent once another
 // server has committed a second's worth of heartbeats after its last one. An election, a pause of
 // the observer or a lagging watch therefore never makes a peer appear silent, and all servers
-// derive the same view from the same revision.
+// that have watched a server's last two heartbeats derive the same view from the same revision.
 package membership
 
 import (
@@ -185,6 +185,8 @@ func (t *Tracker) applyChange(change kv.Change) {
 			case entry.Revision == 0:
 				delete(t.records, entry.Key)
 			default:
+				previous := t.records[entry.Key]
+				stored.endsSilence = previous.processID == stored.processID && previous.revision < t.horizon
 				t.records[entry.Key] = stored
 				t.horizon = max(t.horizon, stored.horizon)
 			}
@@ -198,8 +200,10 @@ func (t *Tracker) hasQuorumLocked() bool {
 	return t.hasQuorum && t.records[t.key].processID == t.self.processID
 }
 
+// isLiveLocked requires two timely heartbeats after a silence. Otherwise each late heartbeat of a
+// server with slow links would make it eligible, and the controller, for another second.
 func (t *Tracker) isLiveLocked(stored record) bool {
-	return !stored.hasLeft && stored.revision >= t.horizon
+	return !stored.hasLeft && !stored.endsSilence && stored.revision >= t.horizon
 }
 
 // update runs modify under the mutex, and replaces the view if that changed it.

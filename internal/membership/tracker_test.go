@@ -114,6 +114,20 @@ func TestPartitionedServerLosesQuorumAndAccusesNobody(t *testing.T) {
 	})
 }
 
+func TestLateHeartbeatsDoNotReviveASilentServer(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{RequestDelay: 1500 * time.Millisecond} })
+		time.Sleep(1300 * time.Millisecond)
+		for range 100 {
+			require.False(t, servers[1].getSettledView().Servers[0].Live)
+			time.Sleep(100 * time.Millisecond)
+		}
+		servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{} })
+		time.Sleep(1500*time.Millisecond + heartbeatInterval)
+		require.True(t, servers[1].getSettledView().Servers[0].Live)
+	})
+}
+
 func TestViewHasNoQuorumUntilItListsTheServers(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, store *kvtest.Store, _ []*testServer) {
 		client := store.NewClient()
