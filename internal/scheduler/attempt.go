@@ -251,7 +251,7 @@ func (s *Scheduler) FailAttempt(now time.Duration, workerID WorkerID, id job.ID,
 		t.failedWorkers = append(t.failedWorkers, workerID)
 		if failure == FailureWorker {
 			s.recordUnproductiveTime(a)
-			s.recordFailure(w)
+			s.recordFailure(a)
 		} else if t.inputFailureCount++; t.inputFailureCount >= min(maxInputFailureCount, len(s.workers)) {
 			s.counters.RejectedInputs++
 			s.closeTask(t)
@@ -262,10 +262,17 @@ func (s *Scheduler) FailAttempt(now time.Duration, workerID WorkerID, id job.ID,
 }
 
 // recordFailure suspends a worker that keeps failing, with exponential backoff. Otherwise a worker
-// that fails instantly would always be available, and attract every job.
-func (s *Scheduler) recordFailure(w *worker) {
+// that fails instantly would always be available, and attract every job. Concurrent attempts
+// count once, or a single event would suspend a worker with many slots for maxSuspension.
+func (s *Scheduler) recordFailure(a *attempt) (isCounted bool) {
+	w := a.worker
+	if a.assignedAt < w.failedAt {
+		return false
+	}
+	w.failedAt = s.now
 	if w.failureCount++; w.failureCount > toleratedFailureCount {
 		suspension := min(minSuspension<<min(w.failureCount-toleratedFailureCount-1, 10), maxSuspension)
 		w.suspendedUntil = max(w.suspendedUntil, s.now+suspension)
 	}
+	return true
 }

@@ -130,9 +130,10 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 		w.evidence = 0
 		s.recordSpeed(w, s.getSpeed(w)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
 	}
-	w.slotLimit = max(1, w.getUsableSlots()*3/4)
+	if s.recordFailure(a) {
+		w.slotLimit = max(1, w.getUsableSlots()*3/4)
+	}
 	s.recordUnproductiveTime(a)
-	s.recordFailure(w)
 }
 
 func (s *Scheduler) recordUnproductiveTime(a *attempt) {

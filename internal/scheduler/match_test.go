@@ -153,6 +153,21 @@ func TestWorkerThatKeepsFailingIsSuspended(t *testing.T) {
 	f.requireAssignment(f.advance(DefaultHeartbeatInterval), 1, id)
 }
 
+func TestConcurrentFailuresCountOnce(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, initialSlotLimit)
+	for range initialSlotLimit {
+		f.addJob(0, time.Second, timeout)
+	}
+	assignments := f.advance(TickInterval)
+	require.Len(t, assignments, initialSlotLimit)
+	f.advance(TickInterval)
+	for _, assignment := range assignments {
+		f.FailAttempt(f.time, 1, assignment.Job.ID, FailureWorker)
+	}
+	require.Len(t, f.takeActions(), initialSlotLimit, "the worker is suspended")
+}
+
 func TestRunningJobSurvivesAChangeOfOwner(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)

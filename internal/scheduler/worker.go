@@ -65,7 +65,8 @@ type worker struct {
 	// uploadTimes are the delays from the end of an encode to the delivery of its result.
 	uploadTimes [media.MaxRenditionCount]time.Duration
 
-	failureCount   int // Consecutive.
+	failureCount   int           // Consecutive.
+	failedAt       time.Duration // Of the last one counted.
 	suspendedUntil time.Duration
 	isLeaving      bool
 	stopAt         time.Duration // Of a worker that is leaving.
