@@ -2,6 +2,9 @@ package dispatch
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -16,6 +19,8 @@ const (
 	delegationRetryDelay = 100 * time.Millisecond
 )
 
+var errNoWorker = errors.New("server has no worker")
+
 // delegateMethod adds jobs to the receiver's scheduler. No message closes them: a closed job's
 // transfers are refused, and it expires at its deadline.
 const delegateMethod = peer.Method[delegateRequest, struct{}]("/peer/v1/dispatch/jobs")
@@ -24,12 +29,16 @@ type delegateRequest struct {
 	Jobs []job.Job `json:"jobs"`
 	// SentAt is on the same clock as the deadlines, which is the sender's.
 	SentAt time.Duration `json:"sent_at"`
+	// RequiresWorker makes a receiver without workers refuse the jobs. It is set for a substitute of the delegate.
+	RequiresWorker bool `json:"requires_worker,omitempty"`
 }
 
 // delegation is the process that has received this server's delegated jobs.
 type delegation struct {
-	server        cluster.ServerID
+	delegate      cluster.ServerID // As named by the controller.
+	server        cluster.ServerID // The delegate or its substitute.
 	startRevision int64
+	hasFailed     bool // Whether a call to server has failed since the last tick.
 	retryAt       time.Duration
 }
 
@@ -41,6 +50,9 @@ func (d *Dispatcher) RegisterPeerRoutes(router httpapi.Router) {
 func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest) (struct{}, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if request.RequiresWorker && len(d.sessions) == 0 {
+		return struct{}{}, errNoWorker
+	}
 	now := monotonic.Now()
 	for _, delegated := range request.Jobs {
 		delegated.Deadline += now - request.SentAt
@@ -50,35 +62,64 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 }
 
 // takeDelegatedJobs returns the waiting jobs if the controller has named another server to run them.
-func (d *Dispatcher) takeDelegatedJobs() (target cluster.Server, jobs []job.Job) {
+func (d *Dispatcher) takeDelegatedJobs() (target cluster.Server, request delegateRequest) {
 	view, _ := d.options.Membership.GetView()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
-	if target, _ = view.FindServer(d.tracker.GetDelegate()); target.ID == view.Self || !target.IsEligible() {
-		target = cluster.Server{}
-	}
-	if target.ID != d.delegation.server || target.StartRevision != d.delegation.startRevision {
-		d.delegation = delegation{server: target.ID, startRevision: target.StartRevision}
+	target, previous := d.selectDelegationTarget(view), d.delegation
+	d.delegation = delegation{delegate: d.tracker.GetDelegate(), server: target.ID, startRevision: target.StartRevision, retryAt: previous.retryAt}
+	if target.ID != previous.server || target.StartRevision != previous.startRevision {
 		d.scheduler.RecallJobs(now)
+		if previous.server != 0 {
+			// The workers of a failed delegate arrive before the controller knows, and it orders them back.
+			d.scheduler.CancelReleases(now, previous.server)
+		}
 	}
 	if target.ID == 0 || now < d.delegation.retryAt {
-		return target, nil
+		return target, request
 	}
-	return target, d.scheduler.DelegateJobs(now)
+	return target, delegateRequest{Jobs: d.scheduler.DelegateJobs(now), SentAt: now, RequiresWorker: target.ID != d.delegation.delegate}
 }
 
-func (d *Dispatcher) sendDelegatedJobs(ctx context.Context, target cluster.Server, jobs []job.Job) {
+// selectDelegationTarget returns the delegate, a substitute for it, or the zero Server. Naming a failed
+// delegate's successor takes seconds if the controller or etcd's leader has failed with it. Meanwhile a
+// server without workers looks for the delegate's on the other servers. The caller holds the mutex.
+func (d *Dispatcher) selectDelegationTarget(view *cluster.View) cluster.Server {
+	delegate, found := view.FindServer(d.tracker.GetDelegate())
+	if !found || delegate.ID == view.Self {
+		return cluster.Server{}
+	}
+	if len(d.sessions) == 0 && delegate.ID == d.delegation.delegate {
+		current, _ := view.FindServer(d.delegation.server)
+		if current.IsEligible() && !d.delegation.hasFailed {
+			return current
+		}
+		// An eligible delegate gets every second attempt, because its failure may have been transient.
+		substitutes := slices.DeleteFunc(view.ListEligible(view.Self), func(s cluster.Server) bool { return s.ID == delegate.ID })
+		if len(substitutes) > 0 && (current.ID == delegate.ID || !delegate.IsEligible()) {
+			return substitutes[rand.N(len(substitutes))]
+		}
+	}
+	if !delegate.IsEligible() {
+		return cluster.Server{}
+	}
+	return delegate
+}
+
+func (d *Dispatcher) sendDelegatedJobs(ctx context.Context, target cluster.Server, request delegateRequest) {
 	ctx, cancel := context.WithTimeout(ctx, delegationTimeout)
 	defer cancel()
-	_, err := delegateMethod.Call(ctx, d.options.PeerClient, target.PeerURL, delegateRequest{Jobs: jobs, SentAt: monotonic.Now()})
+	_, err := delegateMethod.Call(ctx, d.options.PeerClient, target.PeerURL, request)
 	if err == nil {
 		return
 	}
-	d.logger.Debug("delegating jobs failed; retrying", "server", target.Name, "jobs", len(jobs), "error", err)
+	d.logger.Debug("delegating jobs failed; retrying", "server", target.Name, "jobs", len(request.Jobs), "error", err)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := monotonic.Now()
-	d.delegation.retryAt = now + delegationRetryDelay
-	d.scheduler.RecallJobs(now)
+	if target.ID == d.delegation.server { // Otherwise the change of the target has recalled the jobs.
+		now := monotonic.Now()
+		d.delegation.hasFailed, d.delegation.retryAt = true, now+delegationRetryDelay
+		d.scheduler.RecallJobs(now)
+	}
 }

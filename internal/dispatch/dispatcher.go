@@ -43,6 +43,7 @@ type Dispatcher struct {
 	transferCounts     map[transferKey]int
 	quarantine         quarantine
 	delegation         delegation
+	isolation          isolation
 	isStopped          bool
 }
 
@@ -96,6 +97,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	var routines sync.WaitGroup
 	defer routines.Wait()
 	routines.Go(func() { d.superviseSessions(ctx) })
+	routines.Go(func() { d.monitorIsolation(ctx) })
 
 	// Matching once per tick, not once per event, bounds its cost and lets one message carry
 	// several jobs. The scheduler assigns ahead, so no slot waits for a tick.
@@ -108,8 +110,8 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
 			}
-			if target, jobs := d.takeDelegatedJobs(); len(jobs) > 0 {
-				routines.Go(func() { d.sendDelegatedJobs(ctx, target, jobs) })
+			if target, request := d.takeDelegatedJobs(); len(request.Jobs) > 0 {
+				routines.Go(func() { d.sendDelegatedJobs(ctx, target, request) })
 			}
 		case <-ctx.Done():
 			d.mutex.Lock()

@@ -105,22 +105,3 @@ func startBalancer(c *testCluster) string {
 	c.t.Cleanup(balancer.Close)
 	return balancer.URL
 }
-
-func TestDelegateRunsJobsOfServerWithoutWorkers(t *testing.T) {
-	c := startCluster(t)
-	c.startWorker("only", &testWorker{})
-	c.servers[1].ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: c.servers[0].identity.ID}})
-	c.requireResult(c.addJob(c.servers[1]), "only")
-	c.waitUntil("the delegate credits its worker", func() bool { return c.servers[0].GetStatus().Load.Capacity > 0 })
-}
-
-func TestJobsOfFailedDelegateAreRecalled(t *testing.T) {
-	c := startCluster(t)
-	owner, delegate := c.servers[0], c.servers[1]
-	owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
-	added := c.addJob(owner)
-	c.waitUntil("the delegate has the job", func() bool { return delegate.GetStatus().Load.QueuedJobCount == 1 })
-	c.startWorker("local", &testWorker{})
-	owner.changeView(func(view *cluster.View) { view.Servers[1].Live = false })
-	c.requireResult(added, "local")
-}

@@ -59,7 +59,7 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	if previous := d.sessionsByIdentity[s.identity]; previous != nil {
 		d.closeSession(previous, endReasonDisconnected)
 	}
-	if d.checkSessionLimit() != nil {
+	if d.checkSessionStart() != nil {
 		return false
 	}
 	d.lastWorkerID++

@@ -76,7 +76,7 @@ func (d *Dispatcher) admitWorker(r *http.Request, view *cluster.View) (identity 
 	if err := d.quarantine.checkWorker(identity); err != nil {
 		return identity, http.StatusForbidden, err
 	}
-	return identity, http.StatusServiceUnavailable, d.checkSessionLimit()
+	return identity, http.StatusServiceUnavailable, d.checkSessionStart()
 }
 
 func (d *Dispatcher) authenticateWorker(ctx context.Context, token string) (pool string, status int, err error) {
@@ -94,10 +94,13 @@ func (d *Dispatcher) authenticateWorker(ctx context.Context, token string) (pool
 	return "", http.StatusServiceUnavailable, fmt.Errorf("check the join token: %w", err)
 }
 
-// checkSessionLimit returns an error unless another session may start. The caller holds the mutex.
-func (d *Dispatcher) checkSessionLimit() error {
+// checkSessionStart returns an error unless another session may start. The caller holds the mutex.
+func (d *Dispatcher) checkSessionStart() error {
 	if d.isStopped {
 		return errDraining
+	}
+	if d.isolation.isActive() {
+		return errIsolated
 	}
 	if len(d.sessions) >= d.options.MaxWorkers {
 		return fmt.Errorf("server has reached its limit of %d workers; use another server", d.options.MaxWorkers)

@@ -41,7 +41,7 @@ func (d *Dispatcher) BuildReport() shedding.Report {
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
 	report := d.tracker.BuildReport(now, view.Self, d.scheduler.GetLoad(now))
-	report.Draining = checkAvailability(view) != nil
+	report.Draining = checkAvailability(view) != nil || now < d.isolation.holdEndsAt
 	return report
 }
 

@@ -43,6 +43,17 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 	}
 }
 
+// CancelReleases keeps the workers that have not yet left for destination, and gives them jobs again.
+func (s *Scheduler) CancelReleases(now time.Duration, destination cluster.ServerID) {
+	s.advanceClock(now)
+	for _, w := range s.workers {
+		if w.destination == destination {
+			w.destination = 0
+			s.updateWorker(w)
+		}
+	}
+}
+
 func (s *Scheduler) estimateDrain(w *worker) time.Duration {
 	drainedAt := s.now
 	for _, a := range w.attempts {

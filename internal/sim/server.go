@@ -119,6 +119,9 @@ func (v *server) updateDelegate() {
 		delegate = v.sim.servers[id-1]
 	}
 	if delegate != v.delegate {
+		if v.delegate != nil {
+			v.scheduler.CancelReleases(v.now, v.delegate.id)
+		}
 		v.delegate = delegate
 		v.scheduler.RecallJobs(v.now)
 	}
