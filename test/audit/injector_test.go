@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
 type faultKind struct {
@@ -148,8 +148,7 @@ func (i *injector) replaceDisksInTurn(first *localcluster.Server) {
 func (i *injector) restoreOldDisk(server *localcluster.Server) {
 	dataDirectory := server.Config.DataDirectory
 	require.NoError(i.t, server.Pause())
-	output, err := exec.Command("cp", "-a", dataDirectory, dataDirectory+".old").CombinedOutput()
-	require.NoError(i.t, err, "%s", output)
+	testenv.RunProgram(i.t, "cp", "-a", dataDirectory, dataDirectory+".old")
 	require.NoError(i.t, server.Resume())
 	time.Sleep(10 * time.Second)
 	require.NoError(i.t, server.Wipe())

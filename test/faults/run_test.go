@@ -93,6 +93,7 @@ func (r *loadRun) requirePromises() *bench.Result {
 	require.NoError(r.t, result.Err())
 	if *faultSet == "long" { // The short set also runs on small machines, which may have to refuse a start.
 		require.Zero(r.t, result.OverloadRefusals, "the run had less load than its scenario")
+		require.Zero(r.t, result.LowestGapCount, "channels whose owner did not fail have gaps in the lowest rendition")
 	}
 	require.Zero(r.t, result.StallSeconds)
 	require.Less(r.t, result.SourcePublishMsMax, int64(8000))
