@@ -34,6 +34,7 @@ A later fault repeats that loss during a rebalancing, and requires that 10 shard
 | A rendition is listed or a gap within 8 s; a gap has the right fallback | `rendition-late` (16 s through a server failure, but not a graceful restart), `fallback` |
 | No playlist stands still for over 8 s | `freeze`, unless a server fails; a graceful restart is no failure |
 | A graceful restart or a drain leaves no gap in the lowest rendition | `restart-gap` |
+| A server's failure leaves no gap in the lowest rendition of the other servers' channels | `failure-gap`, with the owners of the shards sampled every 200 ms |
 | Shed order, in a segment and across channels | `shed-order` |
 | An entry is listed for 24 s | `window-early`, with 0.5 s of tolerance, unless a server fails or the channel has had an end or a ban |
 | The playlists of Chromium's native player show the same log, only grow, end together, and withhold no more than documented | `native-…` (its headers, on every channel and server), `TestAPINativePlayer` |

@@ -147,6 +147,32 @@ func TestCheckerForbidsLowestRenditionGapsAroundAGracefulRestart(t *testing.T) {
 	}
 }
 
+// The gap's segment is uploaded at second 12 and listed at second 13. Server a fails.
+func TestCheckerForbidsLowestRenditionGapsUnlessTheOwnerFails(t *testing.T) {
+	failure := fault{interval: interval{8 * time.Second, 20 * time.Second}, Scope: scopeServerFailure, FailedServers: []string{"a"}}
+	workerLoss := fault{interval: failure.interval, Scope: scopeWorkers}
+	newSample := func(seconds float64, owner string) ownershipSample {
+		return ownershipSample{newExchange(200, seconds).interval, map[string][]int{owner: {0}}}
+	}
+	for _, test := range []struct {
+		name        string
+		faults      []fault
+		ownership   []ownershipSample
+		isViolation bool
+	}{
+		{"another server fails", []fault{failure}, []ownershipSample{newSample(7.8, "b")}, true},
+		{"the owner fails", []fault{failure}, []ownershipSample{newSample(7.8, "a"), newSample(10, "b")}, false},
+		{"an earlier owner fails", []fault{failure}, []ownershipSample{newSample(5, "a"), newSample(7.8, "b")}, true},
+		{"a later owner fails", []fault{failure}, []ownershipSample{newSample(7.8, "b"), newSample(19, "a")}, true},
+		{"workers fail too", []fault{failure, workerLoss}, []ownershipSample{newSample(7.8, "b")}, false},
+	} {
+		channel := newValidChannel(100, 3)
+		*getLastEntry(channel, 0) = entry{"1-3", "4.000,", 0, "deadline"}
+		violations, _ := checkHistory(&history{Channels: []*channelHistory{channel}, Faults: test.faults, Ownership: test.ownership})
+		require.Equal(t, test.isViolation, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "failure-gap" }), test.name)
+	}
+}
+
 func TestCheckerExemptsALateRenditionOnlyDuringAServerFailure(t *testing.T) {
 	for faultScope, isViolation := range map[scope]bool{scopeWorkers: true, scopeServer: true, scopeServerFailure: false} {
 		channel := newValidChannel(100, 3)

@@ -60,6 +60,7 @@ func checkHistory(h *history) (violations []violation, checkers []*channelChecke
 		c.checkListedBytes()
 		c.checkGaps()
 		c.checkRestartGaps()
+		c.checkFailureGaps()
 		c.checkTimeliness()
 		c.checkAppendIntervals()
 		c.checkBans()

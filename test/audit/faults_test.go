@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -51,6 +52,7 @@ func TestFaults(t *testing.T) {
 	shared.requests.Go(func() { maxStall = measureMaxStall(ctx) })
 
 	h := &history{}
+	shared.requests.Go(func() { h.Ownership = shared.sampleOwnership(ctx) })
 	faults := &injector{traffic: shared, t: t, random: mathrand.New(mathrand.NewPCG(*seed, 0))}
 	for _, kind := range selectFaults(t, faults.random) {
 		time.Sleep(settleTime)
@@ -87,6 +89,7 @@ func TestFaults(t *testing.T) {
 
 // createChannels gives twelve channels each to conflicts and takeovers, and four to each other special pattern.
 func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) {
+	shardCount := decodeJSON[clusterStatus](shared.cluster.sendAdmin(0, http.MethodGet, "/v1/status", "")).ShardCount
 	for index := range channelCount {
 		c := &channelClients{
 			traffic: shared, streamKey: rand.Text(), random: mathrand.New(mathrand.NewPCG(*seed, uint64(index)+1)),
@@ -99,7 +102,11 @@ func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) 
 			c.pattern = []pattern{patternConflict, patternTakeover}[index%2]
 		}
 		body := fmt.Sprintf(`{"viewers": %d, "stream_key": %q}`, c.history.Viewers, c.streamKey)
-		require.Equal(t, http.StatusCreated, shared.cluster.sendAdmin(index%3, http.MethodPut, "/v1/channels/"+c.history.Name, body).status)
+		result := shared.cluster.sendAdmin(index%3, http.MethodPut, "/v1/channels/"+c.history.Name, body)
+		require.Equal(t, http.StatusCreated, result.status)
+		id, err := strconv.ParseUint(decodeJSON[struct{ ID string }](result).ID, 16, 64)
+		require.NoError(t, err)
+		c.history.Shard = int(id % uint64(shardCount))
 		channels = append(channels, c)
 	}
 	return channels
@@ -172,8 +179,11 @@ func logCoverage(t *testing.T, checkers []*channelChecker) {
 func logFaultEffects(t *testing.T, f fault, checkers []*channelChecker) {
 	const margin = 4 * time.Second
 	var maxDelay time.Duration
-	segmentCount, gapCounts := 0, map[string]int{}
+	segmentCount, failedOwnerCount, gapCounts := 0, 0, map[string]int{}
 	for _, c := range checkers {
+		if f.Scope == scopeServerFailure && c.hasOwnerFailed(f, f.End) {
+			failedOwnerCount++
+		}
 		for sequence, s := range c.saved {
 			span := interval{s.firstAttemptAt, c.listings[sourceLevel][sequence].seenAt}
 			if span.Start < f.Start-margin || span.Start > f.End+settleTime-margin || c.mayBeBanned(span) {
@@ -187,7 +197,7 @@ func logFaultEffects(t *testing.T, f fault, checkers []*channelChecker) {
 			}
 		}
 	}
-	t.Logf("%s: %d sources listed within %v; gaps: %v", f.Name, segmentCount, maxDelay.Round(time.Millisecond), gapCounts)
+	t.Logf("%s: %d sources listed within %v; the owner of %d channels failed; gaps: %v", f.Name, segmentCount, maxDelay.Round(time.Millisecond), failedOwnerCount, gapCounts)
 }
 
 func reportViolations(t *testing.T, violations []violation) {

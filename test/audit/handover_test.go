@@ -26,11 +26,13 @@ func (i *injector) pauseDrainingServer(server *localcluster.Server) {
 
 func (i *injector) crashSuccessor(server *localcluster.Server) {
 	successor := i.selectOtherServer(server)
+	i.failedServers = []string{successor.Name}
 	i.interruptHandover(server, func() { successor.Kill(); i.startAfter(successor, handoverOutage) })
 }
 
 func (i *injector) pauseSuccessor(server *localcluster.Server) {
 	successor := i.selectOtherServer(server)
+	i.failedServers = []string{successor.Name}
 	i.interruptHandover(server, func() { i.pause(handoverOutage, successor.Process) })
 }
 

@@ -58,6 +58,7 @@ type ban struct{ Certain, Possible interval }
 type channelHistory struct {
 	Name          string
 	Viewers       int
+	Shard         int
 	Uploads       []upload
 	PlaylistReads []playlistRead
 	NativeReads   []nativeRead
@@ -78,13 +79,15 @@ const (
 // fault lasts until the cluster has recovered.
 type fault struct {
 	interval
-	Name  string
-	Scope scope
+	Name          string
+	Scope         scope
+	FailedServers []string // With scopeServerFailure.
 }
 
 type history struct {
-	Channels []*channelHistory
-	Faults   []fault
+	Channels  []*channelHistory
+	Faults    []fault
+	Ownership []ownershipSample
 }
 
 func (h *history) hasFault(span interval, minScope scope) bool {

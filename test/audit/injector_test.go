@@ -46,13 +46,17 @@ var faultKinds = []faultKind{
 
 type clusterStatus struct {
 	Controller string
-	Servers    []struct {
-		Name            string
-		Live            bool
-		EtcdRole        string `json:"etcd_role"`
-		Shards          []int
-		UnderReplicated int `json:"under_replicated"`
-	}
+	ShardCount int `json:"shard_count"`
+	Servers    []serverStatus
+}
+
+type serverStatus struct {
+	Name            string
+	Live            bool
+	EtcdRole        string `json:"etcd_role"`
+	Shards          []int
+	WorkerCount     int `json:"worker_count"`
+	UnderReplicated int `json:"under_replicated"`
 }
 
 // injector injects one fault at a time, each as soon as the cluster reports the previous one repaired.
@@ -60,14 +64,17 @@ type injector struct {
 	*traffic
 	t      *testing.T
 	random *rand.Rand
+	// failedServers are those of the current fault: its target, unless the fault selects others.
+	failedServers []string
 }
 
 func (i *injector) injectFault(kind faultKind) fault {
 	target := i.selectTarget(i.waitUntilRepaired())
 	start := i.getTime()
+	i.failedServers = []string{target.Name}
 	kind.inject(i, target)
 	i.waitUntilRepaired()
-	result := fault{interval{start, i.getTime()}, kind.name, kind.scope}
+	result := fault{interval{start, i.getTime()}, kind.name, kind.scope, i.failedServers}
 	if kind.scope != scopeWorkers {
 		result.Name += " (" + target.Name + ")"
 	}
@@ -75,13 +82,18 @@ func (i *injector) injectFault(kind faultKind) fault {
 	return result
 }
 
-// selectTarget returns the etcd leader, the controller or the owner of the most shards.
+// selectTarget returns the etcd leader, the controller or the owner of the most shards, unless -audit.delegate is set.
 func (i *injector) selectTarget(status clusterStatus) *localcluster.Server {
 	name, role, maxShardCount := status.Controller, i.random.IntN(3), 0
 	for _, s := range status.Servers {
 		if role == 1 && s.EtcdRole == "leader" || role == 2 && len(s.Shards) > maxShardCount {
 			name, maxShardCount = s.Name, len(s.Shards)
 		}
+	}
+	if *targetsDelegate {
+		delegate := slices.MaxFunc(status.Servers, func(a, b serverStatus) int { return a.WorkerCount - b.WorkerCount })
+		i.t.Logf("%s has %d of %d workers", delegate.Name, delegate.WorkerCount, *workerCount)
+		name = delegate.Name
 	}
 	return i.cluster.servers[slices.IndexFunc(i.cluster.servers, func(s *localcluster.Server) bool { return s.Name == name })]
 }
@@ -130,7 +142,7 @@ func (i *injector) partition(server *localcluster.Server, isInboundBlocked, isOu
 
 // delayLinks makes the server too slow to be useful, but hardly slow enough to count as failed.
 func (i *injector) delayLinks(server *localcluster.Server) {
-	slow := localcluster.Link{Delay: 400 * time.Millisecond}
+	slow := localcluster.Link{Delay: *linkDelay}
 	require.NoError(i.t, i.cluster.SetServerLinks(server, slow, slow))
 	time.Sleep(10 * time.Second)
 	require.NoError(i.t, i.cluster.Heal(server))
@@ -138,7 +150,9 @@ func (i *injector) delayLinks(server *localcluster.Server) {
 
 // replaceDisksInTurn empties two disks, the second as soon as the first is reported repaired.
 func (i *injector) replaceDisksInTurn(first *localcluster.Server) {
-	for _, server := range []*localcluster.Server{first, i.cluster.servers[(first.Index+1)%len(i.cluster.servers)]} {
+	second := i.cluster.servers[(first.Index+1)%len(i.cluster.servers)]
+	i.failedServers = []string{first.Name, second.Name}
+	for _, server := range []*localcluster.Server{first, second} {
 		require.NoError(i.t, server.Wipe())
 		i.startAfter(server, 0)
 		i.waitUntilRepaired()
