@@ -17,6 +17,9 @@ import (
 const (
 	delegationTimeout    = 500 * time.Millisecond
 	delegationRetryDelay = 100 * time.Millisecond
+	// localRunDuration is how long after a failed call a server with workers keeps its jobs. Each further
+	// call would withhold them from those workers for delegationTimeout.
+	localRunDuration = 2 * time.Second
 )
 
 var errNoWorker = errors.New("server has no worker")
@@ -35,11 +38,12 @@ type delegateRequest struct {
 
 // delegation is the process that has received this server's delegated jobs.
 type delegation struct {
-	delegate      cluster.ServerID // As named by the controller.
-	server        cluster.ServerID // The delegate or its substitute.
-	startRevision int64
-	hasFailed     bool // Whether a call to server has failed since the last tick.
-	retryAt       time.Duration
+	delegate       cluster.ServerID // As named by the controller.
+	server         cluster.ServerID // The delegate or its substitute.
+	startRevision  int64
+	hasFailed      bool // Whether a call to server has failed since the last tick.
+	retryAt        time.Duration
+	localRunEndsAt time.Duration
 }
 
 // RegisterPeerRoutes registers the route to which other servers delegate jobs.
@@ -67,8 +71,9 @@ func (d *Dispatcher) takeDelegatedJobs() (target cluster.Server, request delegat
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
-	target, previous := d.selectDelegationTarget(view), d.delegation
-	d.delegation = delegation{delegate: d.tracker.GetDelegate(), server: target.ID, startRevision: target.StartRevision, retryAt: previous.retryAt}
+	target, previous := d.selectDelegationTarget(now, view), d.delegation
+	d.delegation.delegate, d.delegation.hasFailed = d.tracker.GetDelegate(), false
+	d.delegation.server, d.delegation.startRevision = target.ID, target.StartRevision
 	if target.ID != previous.server || target.StartRevision != previous.startRevision {
 		d.scheduler.RecallJobs(now)
 		if previous.server != 0 {
@@ -85,9 +90,9 @@ func (d *Dispatcher) takeDelegatedJobs() (target cluster.Server, request delegat
 // selectDelegationTarget returns the delegate, a substitute for it, or the zero Server. Naming a failed
 // delegate's successor takes seconds if the controller or etcd's leader has failed with it. Meanwhile a
 // server without workers looks for the delegate's on the other servers. The caller holds the mutex.
-func (d *Dispatcher) selectDelegationTarget(view *cluster.View) cluster.Server {
+func (d *Dispatcher) selectDelegationTarget(now time.Duration, view *cluster.View) cluster.Server {
 	delegate, found := view.FindServer(d.tracker.GetDelegate())
-	if !found || delegate.ID == view.Self {
+	if !found || delegate.ID == view.Self || now < d.delegation.localRunEndsAt && d.scheduler.GetLoad(now).WorkerCount > 0 {
 		return cluster.Server{}
 	}
 	if len(d.sessions) == 0 && delegate.ID == d.delegation.delegate {
@@ -119,7 +124,7 @@ func (d *Dispatcher) sendDelegatedJobs(ctx context.Context, target cluster.Serve
 	defer d.mutex.Unlock()
 	if target.ID == d.delegation.server { // Otherwise the change of the target has recalled the jobs.
 		now := monotonic.Now()
-		d.delegation.hasFailed, d.delegation.retryAt = true, now+delegationRetryDelay
+		d.delegation.hasFailed, d.delegation.retryAt, d.delegation.localRunEndsAt = true, now+delegationRetryDelay, now+localRunDuration
 		d.scheduler.RecallJobs(now)
 	}
 }

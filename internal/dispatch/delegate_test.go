@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,6 +72,22 @@ func TestJobsReachTheWorkersOfAFailedDelegateWithoutAController(t *testing.T) {
 			c.requireResult(added, "one")
 		})
 	}
+}
+
+func TestServerWithWorkersKeepsItsJobsAfterAFailedDelegation(t *testing.T) {
+	c := startCluster(t)
+	owner, delegate := c.servers[0], c.servers[1]
+	w := c.startBlockedWorker("one", &testWorker{})
+	c.addJob(owner)
+	c.waitForEncodes(w, 1)
+	delegate.network.close()
+	owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	c.addJob(owner)
+	countDelegations := func() float64 { return owner.sumCounter(t, "sparecast_jobs_delegated_total") }
+	c.waitUntil("the job has been delegated", func() bool { return countDelegations() > 0 })
+	start, firstCount := time.Now(), countDelegations()
+	c.waitUntil("the job has been delegated again", func() bool { return countDelegations() > firstCount })
+	require.Greater(t, time.Since(start), time.Second, "a call and its retry delay take only 600 ms")
 }
 
 // partitionedTransport lets a request to a blocked server wait for its timeout.
