@@ -142,17 +142,44 @@ In a partition, publishers had their acknowledgement within 1.4 s, yet `source_p
 
 ## A slow delegate
 
-This is open. The audit had 160p30 gaps after 4 of 13 slow-link faults, without knowing whose channels they were. `TestFailuresOfTheDelegate` aims each fault at the server that holds a pool of 6 workers.
-Twenty crashes, pauses and partitions cost the other servers' channels no gap. Five faults of 250 ms each way cost one, and five of 700 ms cost 131, with 0.3 s of stalls.
+The audit had 160p30 gaps after 4 of 13 slow-link faults, without knowing whose channels they were. `TestFailuresOfTheDelegate` aims each fault at the server that holds a small pool.
+With 6 workers, twenty crashes, pauses and partitions cost the other servers' channels no gap. Five faults of 250 ms each way cost one, and five of 700 ms cost 131, with 0.3 s of stalls.
 
-At 700 ms the others took the shards after 1.5 to 2 s. The slow server drained itself only after about 4 s, on its third heartbeat of 1.4 s, and by the code it releases its workers only when its view shows that, a round trip later.
-A partitioned server releases them after 2.5 s. Each heartbeat also made the slow server live again, and with that the controller.
+A job has about 3.5 s, because the playlist's previous append limits it. At 700 ms the slow server drained itself only after about 4 s, on its third heartbeat of 1.4 s.
+The first ideas all made that drain faster. None was built: a slow leader delays everybody's heartbeats, so no rule on heartbeats can be both quick and sure.
+Moving a few workers is cheap, unlike moving shards, so the delegate now judges its links by itself, on less evidence.
 
-None of these has been tried:
+That alone passed with 6 workers. Pools of 1, 2 and 8 workers, and a trace of each 160p30 job, then showed five more causes:
 
-- `dispatch.checkAvailability` could refuse workers while `Tracker.IsSlow` holds, or while the view shows this server as not live.
-- Two consecutive slow heartbeats that span 2 s could suffice for a drain.
-- Being declared silent could restart a server's seniority, as an outage does.
+| Cause | Change |
+| --- | --- |
+| The controller, still naming the failed delegate, ordered the arriving workers back. They took no job for up to 3 s, while they finished their own. | Moves to a former delegate are cancelled. |
+| Each late heartbeat made the slow server the controller again, and its successor began its 0.5 s of startup anew. | A silent server needs two timely heartbeats. |
+| With the leader slow, a successor was named after 3.5 s. A server to which no worker had come waited for that. | It offers its jobs to substitutes. |
+| The backlog made a dozen attempts late at once. Each doubled the suspension, so the only worker was idle for 18 s. A crash or pause did that too. | Concurrent failures count once. |
+| A server with workers retried the delegate, so its jobs were away for 500 of every 600 ms. Guessed from [the independent check's](independent-check.md) histories, not traced. | It keeps them for 2 s. |
+
+Each row below is the final code without one change: 60 channels, three servers (five for the pool of 8), faults of 6 s, about ten per run, one run per case.
+Up to 15 such clusters shared 16 vCPUs. Cells are 160p30 gaps in the other servers' channels, and seconds of stalls.
+
+| Without | 1 worker, 250 ms | 1 worker, 1,500 ms | 1 worker, 700 ms | 2 workers, 700 ms | 8 workers, 700 ms | 1 worker, pause |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 0 | 0 | 0 | 0 | 0 | 0 |
+| The delegate's probes | 0 | 0 | 109 | 66, 3.5 s | 187, 3.9 s | 0 |
+| Cancelled moves | 4 | 0 | | | | |
+| The second heartbeat | 0 | 4 | | | | |
+| Substitutes | 0 | 0 | 0 | 2, 5.1 s | 0 | 3 |
+| Counting once | 377, 42.5 s | 37, 14.2 s | | | | |
+| Keeping the jobs | 0, 3.5 s | 3 | | | | |
+
+The first version probed for four rounds of 250 ms, and ended the isolation as soon as another delegate was named. It had 3 gaps in 77 faults; in one case the slow server became the delegate again.
+Hence the 5 s in which it asks for no workers. The timeout rose to 400 ms so that links that are slow everywhere isolate only a delegate whose calls nearly time out anyway.
+
+Counting once might have helped workers that lie about their slots. In 100 seeds of simulated `preempt-half --scale 0.04` it made no clear difference: 3 gaps in 160p30 against 6 with
+a tenth of the workers lying, and 55 against 47 with half.
+
+With segments of 1 s, a job that the failure delays for a second is overtaken by the next segment's, and becomes a gap. Waiting for it would delay an accepted result, and an owner
+cannot tell in time that a failure excuses that. This stays.
 
 ## Without spare CPU
 

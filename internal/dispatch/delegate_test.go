@@ -2,16 +2,12 @@ package dispatch_test
 
 import (
 	"math"
-	"net/http"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/dispatch"
 	"github.com/pocket-arena/sparecast/internal/shedding"
 )
 
@@ -90,42 +86,14 @@ func TestServerWithWorkersKeepsItsJobsAfterAFailedDelegation(t *testing.T) {
 	require.Greater(t, time.Since(start), time.Second, "a call and its retry delay take only 600 ms")
 }
 
-// partitionedTransport lets a request to a blocked server wait for its timeout.
-type partitionedTransport struct {
-	blockedURLs  sync.Map
-	requestCount atomic.Int64
-}
-
-func (p *partitionedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	p.requestCount.Add(1)
-	if _, isBlocked := p.blockedURLs.Load("http://" + request.Host); isBlocked {
-		<-request.Context().Done()
-		return nil, request.Context().Err()
-	}
-	return http.DefaultTransport.RoundTrip(request)
-}
-
-func TestIsolatedDelegateGivesUpItsWorkers(t *testing.T) {
-	var transport partitionedTransport
-	c := startCluster(t, func(options *dispatch.Options) { options.PeerClient = &http.Client{Transport: &transport} })
-	delegate := c.servers[0]
-	w := c.startBlockedWorker("one", &testWorker{})
-	added := c.addJob(delegate)
-	c.waitForEncodes(w, 1)
-
-	transport.blockedURLs.Store(c.servers[1].identity.PeerURL, true)
-	delegate.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
-	c.waitUntil("the delegate has probed both servers six times", func() bool { return transport.requestCount.Load() >= 12 })
-	require.Equal(t, "server-0", w.GetServer(), "one slow server does not isolate the delegate")
-
-	transport.blockedURLs.Store(c.servers[2].identity.PeerURL, true)
-	c.waitUntil("the worker has joined another server", func() bool { return c.servers[1].countWorkers()+c.servers[2].countWorkers() == 1 })
-	require.True(t, delegate.BuildReport().Draining)
-	w.encodes.open()
-	c.requireResult(added, "one")
-	require.EqualValues(t, 1, w.startedCount.Load())
-
-	delegate.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: c.servers[1].identity.ID}})
-	c.waitUntil("the former delegate asks for workers again", func() bool { return !delegate.BuildReport().Draining })
-	c.startWorker("two", &testWorker{})
+func TestDelegateIsRetriedAfterATransientFailure(t *testing.T) {
+	c := startCluster(t)
+	owner, delegate := c.servers[1], c.servers[2]
+	delegate.network.close()
+	owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	c.addJob(owner)
+	c.waitUntil("a substitute has been tried", func() bool { return owner.sumCounter(t, "sparecast_jobs_delegated_total") > 1 })
+	delegate.network.open()
+	c.addJob(owner)
+	c.waitUntil("the delegate has both jobs", func() bool { return delegate.GetStatus().Load.QueuedJobCount == 2 })
 }

@@ -168,6 +168,21 @@ func TestConcurrentFailuresCountOnce(t *testing.T) {
 	require.Len(t, f.takeActions(), initialSlotLimit, "the worker is suspended")
 }
 
+func TestConcurrentLateAttemptsReduceTheSlotsOnce(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.SetSlots(f.time, 1, initialSlotLimit)
+	for range initialSlotLimit {
+		f.heartbeats[1] = append(f.heartbeats[1], Progress{Job: f.addJob(0, 4*time.Second, 5*time.Second), Fraction: 0.01})
+	}
+	require.Len(t, f.takeActions(), initialSlotLimit)
+	for f.GetCounters().AbortedAttempts == 0 && f.time < time.Minute {
+		f.advance(TickInterval)
+	}
+	require.EqualValues(t, initialSlotLimit, f.GetCounters().AbortedAttempts)
+	require.Equal(t, initialSlotLimit*3/4, f.GetLoad(f.time).UsableSlotCount)
+}
+
 func TestRunningJobSurvivesAChangeOfOwner(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)
