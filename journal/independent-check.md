@@ -130,6 +130,41 @@ Through its single failures the slowest source took 3.6 s, on a slow link.
 Two effects of slow links violate no rule, and remain. Four of the 13 left gaps in 160p30: 11, 11, 11 and 21. A slow server that drains itself
 also hands over gradually, although it serves badly meanwhile: five such handovers took 0.2 to 0.8 s with seed 210, against 0.12 s for a takeover in the same run.
 
+## The fourth check
+
+Another model, which had written none of the product, read the changes from 539b452 to e971f91. No rule covered the aim that a server's failure leaves
+no 160p30 gap on the channels of the other servers. It added `failure-gap`, `-audit.delegate` and `-audit.link-delay`.
+
+Each run was made once, with TLS, on the same VM and with data on tmpfs. Except in the full audits, the faults hit the server with the most workers.
+The "11 faults" are five slow links of 400 ms, a crash, two pauses and three partitions. On 4 cores the pool sheds 720p60; on 8 it does not.
+
+| Seed | Product | Cores | Workers | Faults | Sources | Slowest source | `failure-gap` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 301 | 0c011c6 | 8 | 12 | All 20, and all other tests | 13,923 | 4.9 s | Not yet a rule; only the crash of all servers left 160p30 gaps |
+| 302 | 0c011c6 | 4 | 6 | 11 faults | 8,089 | 5.3 s | **3** |
+| 303 | 0c011c6 | 4 | 12 | 11 faults | 8,117 | 5.6 s | **1** |
+| 304 | 539b452 | 4 | 3 | Six slow links of 700 ms | 5,120 | 2.0 s | **234** |
+| 304 | 0c011c6 | 4 | 3 | The same | 5,119 | 3.0 s | 0 |
+| 302 | e971f91 | 8 | 6 | 11 faults | 7,895 | 2.6 s | 0 |
+| 303 | e971f91 | 8 | 12 | 11 faults | 7,720 | 4.2 s | 0 |
+| 302 | e971f91 | 4 | 6 | 11 faults | 8,369 | 3.9 s | 0 |
+| 303 | e971f91 | 4 | 12 | 11 faults | 8,259 | 6.9 s | **1** |
+| 306 | e971f91 | 8 | 12 | All 20, and all other tests | 12,583 | 2.5 s | **1** |
+| 307 | From 539b452 to e971f91 | 4 | 3 | A rolling upgrade with six faults between and after its steps | 4,209 | 2.7 s | 0 |
+| 308 | e971f91 | 4 | 2 | Four slow links of 150 ms, crash, rolling restart, successor's crash, partition | 5,580 | 1.8 s | 0 |
+
+No other rule was violated. The causes below are inferred from the logs and the code.
+
+| Gap | Cause |
+| --- | --- |
+| Seed 302 on 0c011c6, one segment of 4 s | The slow server was the delegate and etcd's leader. Commits stalled twice, and the limit since the previous append expired meanwhile. A healthy owner extends no deadline. |
+| Seeds 302 and 303 on 0c011c6, three segments of 1 s | A later segment's result closes an entry one segment duration after its save. That keeps promise 3, but is shorter than a failover. The rule does not exempt it. |
+| Seed 303 on e971f91 | The pool was divided. A server's only worker left as the controller's links became slow, and it had none for 3.4 s. Without a delegate, it offers its jobs to nobody. |
+| Seed 306 | A draining server released all workers at once. One successor crashed, and the other took 3.6 s to reach the shard. The job waited without a worker. |
+
+The upgrade used a temporary fault that is not in the repository, and so did a comparison with 215 ms of delay on all links, twice for 25 s (seed 305).
+That is beyond one failure: 539b452 had 692 gaps in 160p30 and sources of up to 9.7 s, and 0c011c6 had 641 and 8.5 s.
+
 ## Rules that were changed
 
 Three rules were changed after they had failed.
