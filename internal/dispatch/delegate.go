@@ -32,16 +32,25 @@ type delegateRequest struct {
 	Jobs []job.Job `json:"jobs"`
 	// SentAt is on the same clock as the deadlines, which is the sender's.
 	SentAt time.Duration `json:"sent_at"`
-	// RequiresWorker makes a receiver without workers refuse the jobs. It is set for a substitute of the delegate.
+	// RequiresWorker makes a receiver without workers refuse the jobs. It is set for a substitute.
 	RequiresWorker bool `json:"requires_worker,omitempty"`
 }
 
+type targetState uint8
+
+const (
+	targetUntried targetState = iota
+	targetProbing             // A substitute is being asked whether it has a worker.
+	targetAccepting
+	targetFailed
+)
+
 // delegation is the process that has received this server's delegated jobs.
 type delegation struct {
-	delegate       cluster.ServerID // As named by the controller.
-	server         cluster.ServerID // The delegate or its substitute.
+	delegate       cluster.ServerID // As named by the controller, or 0.
+	server         cluster.ServerID // The delegate, a substitute, or 0.
 	startRevision  int64
-	hasFailed      bool // Whether a call to server has failed since the last tick.
+	state          targetState
 	retryAt        time.Duration
 	localRunEndsAt time.Duration
 }
@@ -65,44 +74,50 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 	return struct{}{}, nil
 }
 
-// takeDelegatedJobs returns the waiting jobs if the controller has named another server to run them.
-func (d *Dispatcher) takeDelegatedJobs() (target cluster.Server, request delegateRequest) {
+// takeDelegation returns the request that is due for another server, or nil. The delegate gets all
+// waiting jobs. A substitute gets only those of the lowest rendition, which are cheap to repeat.
+func (d *Dispatcher) takeDelegation() (target cluster.Server, request *delegateRequest) {
 	view, _ := d.options.Membership.GetView()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
-	target, previous := d.selectDelegationTarget(now, view), d.delegation
-	d.delegation.delegate, d.delegation.hasFailed = d.tracker.GetDelegate(), false
-	d.delegation.server, d.delegation.startRevision = target.ID, target.StartRevision
-	if target.ID != previous.server || target.StartRevision != previous.startRevision {
-		d.scheduler.RecallJobs(now)
-		if previous.server != 0 {
-			// The workers of a failed delegate arrive before the controller knows, and it orders them back.
-			d.scheduler.CancelReleases(now, previous.server)
-		}
+	target = d.selectDelegationTarget(now, view)
+	d.setDelegationTarget(now, target)
+	isSubstitute := target.ID != d.delegation.delegate
+	var jobs []job.Job
+	switch {
+	case target.ID == 0 || now < d.delegation.retryAt:
+	case !isSubstitute:
+		jobs = d.scheduler.DelegateJobs(now)
+	case d.delegation.state == targetAccepting:
+		jobs = d.scheduler.DelegateLowestJobs(now)
+	case d.delegation.state == targetUntried:
+		d.delegation.state = targetProbing
+		return target, &delegateRequest{RequiresWorker: true}
 	}
-	if target.ID == 0 || now < d.delegation.retryAt {
-		return target, request
+	if len(jobs) == 0 {
+		return target, nil
 	}
-	return target, delegateRequest{Jobs: d.scheduler.DelegateJobs(now), SentAt: now, RequiresWorker: target.ID != d.delegation.delegate}
+	return target, &delegateRequest{Jobs: jobs, SentAt: now, RequiresWorker: isSubstitute}
 }
 
-// selectDelegationTarget returns the delegate, a substitute for it, or the zero Server. Naming a failed
-// delegate's successor takes seconds if the controller or etcd's leader has failed with it. Meanwhile a
-// server without workers looks for the delegate's on the other servers. The caller holds the mutex.
+// selectDelegationTarget returns the delegate, a substitute, or the zero Server. The controller needs
+// seconds to name a delegate or to move a worker if it, or etcd's leader, has failed. Meanwhile a server
+// without workers looks for a substitute that has some. The caller holds the mutex.
 func (d *Dispatcher) selectDelegationTarget(now time.Duration, view *cluster.View) cluster.Server {
-	delegate, found := view.FindServer(d.tracker.GetDelegate())
-	if !found || delegate.ID == view.Self || now < d.delegation.localRunEndsAt && d.scheduler.GetLoad(now).WorkerCount > 0 {
+	delegateID := d.tracker.GetDelegate()
+	if delegateID == view.Self || now < d.delegation.localRunEndsAt && d.scheduler.GetLoad(now).WorkerCount > 0 {
 		return cluster.Server{}
 	}
-	if len(d.sessions) == 0 && delegate.ID == d.delegation.delegate {
+	delegate, _ := view.FindServer(delegateID)
+	if len(d.sessions) == 0 && delegateID == d.delegation.delegate {
 		current, _ := view.FindServer(d.delegation.server)
-		if current.IsEligible() && !d.delegation.hasFailed {
+		if current.IsEligible() && d.delegation.state != targetFailed {
 			return current
 		}
 		// An eligible delegate gets every second attempt, because its failure may have been transient.
-		substitutes := slices.DeleteFunc(view.ListEligible(view.Self), func(s cluster.Server) bool { return s.ID == delegate.ID })
-		if len(substitutes) > 0 && (current.ID == delegate.ID || !delegate.IsEligible()) {
+		substitutes := slices.DeleteFunc(view.ListEligible(view.Self), func(s cluster.Server) bool { return s.ID == current.ID })
+		if len(substitutes) > 0 && (current.ID == delegateID || !delegate.IsEligible()) {
 			return substitutes[rand.N(len(substitutes))]
 		}
 	}
@@ -112,19 +127,35 @@ func (d *Dispatcher) selectDelegationTarget(now time.Duration, view *cluster.Vie
 	return delegate
 }
 
-func (d *Dispatcher) sendDelegatedJobs(ctx context.Context, target cluster.Server, request delegateRequest) {
+// setDelegationTarget takes the jobs back from a former target. The caller holds the mutex.
+func (d *Dispatcher) setDelegationTarget(now time.Duration, target cluster.Server) {
+	d.delegation.delegate = d.tracker.GetDelegate()
+	if target.ID == d.delegation.server && target.StartRevision == d.delegation.startRevision {
+		return
+	}
+	d.scheduler.RecallJobs(now)
+	if d.delegation.server != 0 {
+		// The workers of a failed delegate arrive before the controller knows, and it orders them back.
+		d.scheduler.CancelReleases(now, d.delegation.server)
+	}
+	d.delegation.server, d.delegation.startRevision, d.delegation.state = target.ID, target.StartRevision, targetUntried
+}
+
+func (d *Dispatcher) sendDelegation(ctx context.Context, target cluster.Server, request delegateRequest) {
 	ctx, cancel := context.WithTimeout(ctx, delegationTimeout)
 	defer cancel()
 	_, err := delegateMethod.Call(ctx, d.options.PeerClient, target.PeerURL, request)
-	if err == nil {
-		return
+	if err != nil && len(request.Jobs) > 0 {
+		d.logger.Debug("delegating jobs failed; retrying", "server", target.Name, "jobs", len(request.Jobs), "error", err)
 	}
-	d.logger.Debug("delegating jobs failed; retrying", "server", target.Name, "jobs", len(request.Jobs), "error", err)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if target.ID == d.delegation.server { // Otherwise the change of the target has recalled the jobs.
-		now := monotonic.Now()
-		d.delegation.hasFailed, d.delegation.retryAt, d.delegation.localRunEndsAt = true, now+delegationRetryDelay, now+localRunDuration
+	switch now := monotonic.Now(); {
+	case target.ID != d.delegation.server: // The change of the target has recalled the jobs.
+	case err == nil:
+		d.delegation.state = targetAccepting
+	default:
+		d.delegation.state, d.delegation.retryAt, d.delegation.localRunEndsAt = targetFailed, now+delegationRetryDelay, now+localRunDuration
 		d.scheduler.RecallJobs(now)
 	}
 }

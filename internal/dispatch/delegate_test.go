@@ -2,12 +2,14 @@ package dispatch_test
 
 import (
 	"math"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/dispatch"
 	"github.com/pocket-arena/sparecast/internal/shedding"
 )
 
@@ -50,22 +52,32 @@ func TestMovesToFailedDelegateAreCancelled(t *testing.T) {
 	require.Equal(t, "server-0", w.GetServer())
 }
 
-func TestJobsReachTheWorkersOfAFailedDelegateWithoutAController(t *testing.T) {
-	faults := map[string]func(owner, delegate *testServer){
-		"unreachable": func(_, delegate *testServer) { delegate.network.close() },
-		"silent":      func(owner, _ *testServer) { owner.changeView(func(v *cluster.View) { v.Servers[2].Live = false }) },
+func TestLowestJobsFindAWorkerWithoutAController(t *testing.T) {
+	nameDelegate := func(owner, delegate *testServer) {
+		owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	}
+	faults := map[string]func(owner, other *testServer){
+		"no delegate":          func(_, other *testServer) { other.network.close() },
+		"unreachable delegate": func(owner, other *testServer) { other.network.close(); nameDelegate(owner, other) },
+		"silent delegate": func(owner, other *testServer) {
+			owner.changeView(func(v *cluster.View) { v.Servers[2].Live = false })
+			nameDelegate(owner, other)
+		},
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
-			owner, delegate := c.servers[1], c.servers[2]
-			injectFault(owner, delegate)
-			owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
-			added := c.addJob(owner)
-			c.waitUntil("the substitute has refused the job", func() bool { return owner.sumCounter(t, "sparecast_jobs_delegated_total") > 2 })
-			require.Zero(t, c.servers[0].GetStatus().Load.OpenJobCount)
+			var transport partitionedTransport
+			c := startCluster(t, func(options *dispatch.Options) { options.PeerClient = &http.Client{Transport: &transport} })
+			owner, substitute := c.servers[1], c.servers[0]
+			injectFault(owner, c.servers[2])
+			jobs := c.createJobs(owner, 2)
+			owner.AddJob(jobs[0])
+			owner.AddJob(jobs[1])
+			c.waitUntil("the servers have asked each other for workers", func() bool { return transport.substituteCallCount.Load() > 20 })
+			require.Zero(t, substitute.GetStatus().Load.OpenJobCount)
 			c.startWorker("one", &testWorker{})
-			c.requireResult(added, "one")
+			c.requireResult(jobs[0], "one")
+			require.EqualValues(t, 1, substitute.sumCounter(t, "sparecast_jobs_added_total"), "only the lowest rendition is delegated")
 		})
 	}
 }
@@ -92,7 +104,7 @@ func TestDelegateIsRetriedAfterATransientFailure(t *testing.T) {
 	delegate.network.close()
 	owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
 	c.addJob(owner)
-	c.waitUntil("a substitute has been tried", func() bool { return owner.sumCounter(t, "sparecast_jobs_delegated_total") > 1 })
+	c.waitUntil("the call has been repeated", func() bool { return owner.sumCounter(t, "sparecast_jobs_delegated_total") > 1 })
 	delegate.network.open()
 	c.addJob(owner)
 	c.waitUntil("the delegate has both jobs", func() bool { return delegate.GetStatus().Load.QueuedJobCount == 2 })

@@ -110,8 +110,8 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
 			}
-			if target, request := d.takeDelegatedJobs(); len(request.Jobs) > 0 {
-				routines.Go(func() { d.sendDelegatedJobs(ctx, target, request) })
+			if target, request := d.takeDelegation(); request != nil {
+				routines.Go(func() { d.sendDelegation(ctx, target, *request) })
 			}
 		case <-ctx.Done():
 			d.mutex.Lock()

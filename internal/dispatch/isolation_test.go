@@ -1,6 +1,8 @@
 package dispatch_test
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -16,12 +18,17 @@ import (
 
 // partitionedTransport lets a request to a blocked server wait for its timeout.
 type partitionedTransport struct {
-	blockedURLs  sync.Map
-	requestCount atomic.Int64
+	blockedURLs                         sync.Map
+	substituteCallCount, otherCallCount atomic.Int64
 }
 
 func (p *partitionedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	p.requestCount.Add(1)
+	body, _ := request.GetBody()
+	if text, _ := io.ReadAll(body); bytes.Contains(text, []byte("requires_worker")) {
+		p.substituteCallCount.Add(1)
+	} else {
+		p.otherCallCount.Add(1)
+	}
 	if _, isBlocked := p.blockedURLs.Load("http://" + request.Host); isBlocked {
 		<-request.Context().Done()
 		return nil, request.Context().Err()
@@ -39,7 +46,7 @@ func TestIsolatedDelegateGivesUpItsWorkers(t *testing.T) {
 
 	transport.blockedURLs.Store(c.servers[1].identity.PeerURL, true)
 	delegate.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
-	c.waitUntil("the delegate has probed both servers six times", func() bool { return transport.requestCount.Load() >= 12 })
+	c.waitUntil("the delegate has probed both servers six times", func() bool { return transport.otherCallCount.Load() >= 12 })
 	require.Equal(t, "server-0", w.GetServer(), "one slow server does not isolate the delegate")
 
 	transport.blockedURLs.Store(c.servers[2].identity.PeerURL, true)
@@ -68,7 +75,7 @@ func TestDelegateWithOneOtherServerIsNeverIsolated(t *testing.T) {
 	for _, server := range []*testServer{delegate, other} {
 		server.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: server.identity.ID}})
 	}
-	c.waitUntil("the other server has probed ten times", func() bool { return transport.requestCount.Load() >= 20 })
+	c.waitUntil("the other server has probed ten times", func() bool { return transport.otherCallCount.Load() >= 20 })
 	require.False(t, delegate.BuildReport().Draining)
 	require.Equal(t, "server-0", w.GetServer())
 }

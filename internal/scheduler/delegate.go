@@ -11,19 +11,28 @@ import (
 // DelegateJobs dequeues all waiting jobs, which the caller adds to another server's scheduler. They
 // stay open here, so that RecallJobs can queue them again. They are ordered by sequence number,
 // as the receiver's burst detection expects.
-func (s *Scheduler) DelegateJobs(now time.Duration) (jobs []job.Job) {
+func (s *Scheduler) DelegateJobs(now time.Duration) []job.Job {
+	var queues []*taskQueue
+	for rendition := range s.queues {
+		queues = append(queues, &s.queues[rendition])
+	}
+	return s.delegateQueues(now, append(queues, &s.burstQueue)...)
+}
+
+// DelegateLowestJobs is DelegateJobs for the lowest rendition alone.
+func (s *Scheduler) DelegateLowestJobs(now time.Duration) []job.Job {
+	return s.delegateQueues(now, &s.queues[0])
+}
+
+func (s *Scheduler) delegateQueues(now time.Duration, queues ...*taskQueue) (jobs []job.Job) {
 	s.advanceClock(now)
-	delegate := func(queue *taskQueue) {
+	for _, queue := range queues {
 		for _, t := range queue.tasks {
 			t.isDelegated, t.queue = true, nil
 			jobs = append(jobs, t.Job)
 		}
 		queue.tasks = nil
 	}
-	for rendition := range s.queues {
-		delegate(&s.queues[rendition])
-	}
-	delegate(&s.burstQueue)
 	slices.SortStableFunc(jobs, func(a, b job.Job) int { return cmp.Compare(a.ID.Sequence, b.ID.Sequence) })
 	s.counters.DelegatedJobs += uint64(len(jobs))
 	return jobs
