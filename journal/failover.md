@@ -159,7 +159,7 @@ That alone passed with 6 workers. Pools of 1, 2 and 8 workers, and a trace of ea
 | The backlog made a dozen attempts late at once. Each doubled the suspension, so the only worker was idle for 18 s. A crash or pause did that too. | Concurrent failures count once. |
 | A server with workers retried the delegate, so its jobs were away for 500 of every 600 ms. Guessed from [the independent check's](independent-check.md) histories, not traced. | It keeps them for 2 s. |
 
-Each row below is the final code without one change: 60 channels, three servers (five for the pool of 8), faults of 6 s, about ten per run, one run per case.
+Each row below is e971f91 without one change: 60 channels, three servers (five for the pool of 8), faults of 6 s, about ten per run, one run per case.
 Up to 15 such clusters shared 16 vCPUs. Cells are 160p30 gaps in the other servers' channels, and seconds of stalls.
 
 | Without | 1 worker, 250 ms | 1 worker, 1,500 ms | 1 worker, 700 ms | 2 workers, 700 ms | 8 workers, 700 ms | 1 worker, pause |
@@ -177,6 +177,10 @@ Hence the 5 s in which it asks for no workers. The timeout rose to 400 ms so tha
 
 Counting once might have helped workers that lie about their slots. In 100 seeds of simulated `preempt-half --scale 0.04` it made no clear difference: 3 gaps in 160p30 against 6 with
 a tenth of the workers lying, and 55 against 47 with half.
+
+The independent check then found one gap in each of two runs without any delegate. A draining server had released its workers while its successor crashed, and a server's last worker left as the
+controller's links became slow. So any server without workers now looks for a substitute. In a large pool that would repeat thousands of running jobs at each drain, and a cluster without workers
+would exchange its queues ten times a second. A substitute therefore gets only the lowest rendition, after it has answered an empty request. With that, 158 faults on pools of 1, 2 and 8 cost no gap or stall.
 
 With segments of 1 s, a job that the failure delays for a second is overtaken by the next segment's, and becomes a gap. Waiting for it would delay an accepted result, and an owner
 cannot tell in time that a failure excuses that. This stays.
