@@ -132,11 +132,11 @@ also hands over gradually, although it serves badly meanwhile: five such handove
 
 ## The fourth check
 
-Another model, which had written none of the product, read the changes from 539b452 to e971f91. No rule covered the aim that a server's failure leaves
+Another model, which had written none of the product, read the changes from 539b452 to 6b0c17a. No rule covered the aim that a server's failure leaves
 no 160p30 gap on the channels of the other servers. It added `failure-gap`, `-audit.delegate` and `-audit.link-delay`.
 
-Each run was made once, with TLS, on the same VM and with data on tmpfs. Except in the full audits, the faults hit the server with the most workers.
-The "11 faults" are five slow links of 400 ms, a crash, two pauses and three partitions. On 4 cores the pool sheds 720p60; on 8 it does not.
+Each run was made once, with TLS, on the same VM and with data on tmpfs. Except in the full audits and with seed 309, the faults hit the server with the most workers.
+The "11 faults" are five slow links of 400 ms, a crash, two pauses and three partitions. With those, the pool sheds 720p60 on 4 cores, but not on 8.
 
 | Seed | Product | Cores | Workers | Faults | Sources | Slowest source | `failure-gap` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -152,6 +152,13 @@ The "11 faults" are five slow links of 400 ms, a crash, two pauses and three par
 | 306 | e971f91 | 8 | 12 | All 20, and all other tests | 12,583 | 2.5 s | **1** |
 | 307 | From 539b452 to e971f91 | 4 | 3 | A rolling upgrade with six faults between and after its steps | 4,209 | 2.7 s | 0 |
 | 308 | e971f91 | 4 | 2 | Four slow links of 150 ms, crash, rolling restart, successor's crash, partition | 5,580 | 1.8 s | 0 |
+| 309 | e971f91 | 8 | 12 | Partition, six failures of a successor | 5,231 | 1.6 s | 0 |
+| 302 | 6b0c17a | 4 | 6 | 11 faults | 8,050 | 5.1 s | **1** |
+| 303 | 6b0c17a | 4 | 12 | 11 faults | 8,416 | 4.9 s | 0 |
+| 304 | 6b0c17a | 4 | 3 | Six slow links of 700 ms | 5,107 | 4.2 s | 0 |
+| 306 | 6b0c17a | 8 | 12 | All 20, and all other tests | 12,509 | 4.9 s | 0 |
+| 307 | From 539b452 to 6b0c17a | 4 | 3 | The same upgrade | 4,219 | 2.8 s | 0 |
+| 309 | 6b0c17a | 8 | 12 | Partition, six failures of a successor | 5,047 | 1.7 s | 0 |
 
 No other rule was violated. The causes below are inferred from the logs and the code.
 
@@ -161,6 +168,10 @@ No other rule was violated. The causes below are inferred from the logs and the 
 | Seeds 302 and 303 on 0c011c6, three segments of 1 s | A later segment's result closes an entry one segment duration after its save. That keeps promise 3, but is shorter than a failover. The rule does not exempt it. |
 | Seed 303 on e971f91 | The pool was divided. A server's only worker left as the controller's links became slow, and it had none for 3.4 s. Without a delegate, it offers its jobs to nobody. |
 | Seed 306 | A draining server released all workers at once. One successor crashed, and the other took 3.6 s to reach the shard. The job waited without a worker. |
+| Seed 302 on 6b0c17a, one segment of 4 s | As in the first row. The slow leader delayed the source by 2.8 s, which left the job 0.9 s until the limit since the previous append. **This remains.** |
+
+6b0c17a lets any server without workers offer its 160p30 jobs to another, which addresses the third and fourth rows. A seed does not fix the timing,
+and these gaps are rare, so one passing run does not prove that. Nothing was changed for the segments of 1 s.
 
 The upgrade used a temporary fault that is not in the repository, and so did a comparison with 215 ms of delay on all links, twice for 25 s (seed 305).
 That is beyond one failure: 539b452 had 692 gaps in 160p30 and sources of up to 9.7 s, and 0c011c6 had 641 and 8.5 s.
