@@ -28,6 +28,22 @@ func TestDeadlineFollowsThePreviousAppend(t *testing.T) {
 	}
 }
 
+func TestSlowCommitLeavesTimeForItsJobs(t *testing.T) {
+	o := newOwner(t)
+	o.save(o.newSource("a", 0), 1)
+	require.NoError(t, o.deliver(0, 0))
+	o.advance(4 * time.Second)
+	o.commitLatency = 4 * time.Second
+	o.save(o.newSource("a", 1), 1)
+	o.now, o.commitLatency = o.now+o.commitLatency, 0
+	require.Equal(t, failoverGrace, o.GetJobs(1)[0].Deadline-o.now)
+
+	o.save(o.newSource("a", 2), 1)
+	require.NoError(t, o.deliver(2, 0))
+	o.advance(minResultWait / 2)
+	require.NoError(t, o.deliver(1, 0), "the later result has closed the entry")
+}
+
 func TestSourceDelayIsDeductedFromTheDeadline(t *testing.T) {
 	o := newOwner(t)
 	for position, step := range []struct {

@@ -19,6 +19,9 @@ const (
 	maxSourceDelay = time.Second
 	// maxDeductedDelay leaves a late segment's jobs as much time as a shed entry waits.
 	maxDeductedDelay = ResultTimeout - media.TargetDuration
+	// minResultWait is how long after the source's commit, however slow, a later segment's result may
+	// close an entry. A shorter segment waits for its duration.
+	minResultWait = time.Second
 	// sourceDelayDecay is the delay that is forgotten with each segment, because a source may never catch up.
 	sourceDelayDecay = 250 * time.Millisecond
 )
@@ -97,12 +100,13 @@ func (s *segment) measureSourceDelay(previous *segment) time.Duration {
 // lower renditions decided to choose its fallback.
 //
 // The source's delay is deducted. A viewer's buffer covers it or ResultTimeout, but not their sum.
+// Jobs start only after the source's commit, so a slow one still leaves them failoverGrace.
 func (s *segment) setDeadlines(previous *segment) {
 	isOnTime := previous != nil && s.savedAt-previous.savedAt <= s.Info.Duration+maxSourceDelay
 	deadline := s.savedAt + ResultTimeout - s.sourceDelay
 	for rendition := s.outputCount - 1; rendition >= 0; rendition-- {
 		if isOnTime && previous.entries[rendition].state == listed {
-			deadline = min(deadline, previous.entries[rendition].nextDeadline)
+			deadline = min(deadline, max(previous.entries[rendition].nextDeadline, s.listedAt+failoverGrace))
 		}
 		s.entries[rendition].deadline = deadline
 	}

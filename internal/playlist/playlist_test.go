@@ -24,11 +24,12 @@ var (
 // owner drives a channel as a shard does, and applies the encoded records to a follower.
 type owner struct {
 	*Channel
-	t        require.TestingT
-	follower *Channel
-	now      time.Duration
-	revision int64
-	onRecord func(*Record)
+	t             require.TestingT
+	follower      *Channel
+	now           time.Duration
+	revision      int64
+	commitLatency time.Duration // The test advances the clock by it.
+	onRecord      func(*Record)
 }
 
 func newOwner(t require.TestingT) *owner {
@@ -38,7 +39,7 @@ func newOwner(t require.TestingT) *owner {
 func (o *owner) commit(records []Record) {
 	o.revision++
 	for _, record := range o.Propose(records, o.now) {
-		commit := Commit{Revision: o.revision, SentAt: o.now, ConfirmedAt: o.now}
+		commit := Commit{Revision: o.revision, SentAt: o.now, ConfirmedAt: o.now + o.commitLatency}
 		require.NoError(o.t, o.Apply(&record, commit))
 		var decoded Record
 		require.NoError(o.t, wire.Decode(wire.Append(nil, 1, &record), 1, &decoded))

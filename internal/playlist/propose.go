@@ -56,7 +56,7 @@ func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
 			}
 			overdueAt := e.deadline
 			if hasLaterResult[rendition] {
-				overdueAt = min(overdueAt, usualLatency)
+				overdueAt = min(overdueAt, max(usualLatency, s.listedAt+min(s.Info.Duration, minResultWait)))
 			}
 			if now >= overdueAt {
 				highestOverdue = max(highestOverdue, rendition)

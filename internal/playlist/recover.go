@@ -7,8 +7,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/job"
 )
 
-// failoverGrace is the least time for which a failed owner's successor waits for a result, unless the
-// limit from the save comes first. Workers must reconnect, and deliver what they finished meanwhile.
+// failoverGrace is the least time for which an owner waits for a result after a takeover or a slow commit,
+// unless the limit from the save comes first. Workers must reconnect, and deliver what they finished meanwhile.
 const failoverGrace = 2 * time.Second
 
 // FindInstantFunc returns an instant no later than the commit of a revision, if it knows one.
