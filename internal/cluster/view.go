@@ -35,6 +35,8 @@ type Server struct {
 	Live bool `json:"live"`
 	// Draining is set while the server hands over its work, on request or because it is slow. It still serves reads.
 	Draining bool `json:"draining"`
+	// Slow is set while the server drains with slow heartbeats. It cannot be expected to serve its shards meanwhile.
+	Slow bool `json:"slow,omitempty"`
 }
 
 // IsEligible reports whether the server may receive shards and workers, and is a regular target for copies.

@@ -19,7 +19,7 @@ func formatKey(name string) string { return keyPrefix + cluster.ComputeServerID(
 
 // record is the value of a server's key. Every heartbeat rewrites it.
 type record struct {
-	server    cluster.Server // Live is not stored.
+	server    cluster.Server // Live and Slow are not stored.
 	processID uint64         // Random; identifies the writes of one process.
 	hasLeft   bool
 	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount

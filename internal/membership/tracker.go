@@ -225,6 +225,7 @@ func (t *Tracker) update(modify func()) {
 
 func (t *Tracker) describeLocked(stored record) cluster.Server {
 	stored.server.Live = t.isLiveLocked(stored)
+	stored.server.Slow = stored.server.Draining && stored.latency > slowLatency
 	return stored.server
 }
 

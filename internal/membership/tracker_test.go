@@ -282,8 +282,10 @@ func TestSlowServerDrainsItselfOnlyWhileOthersCanTakeOver(t *testing.T) {
 		}
 		setDelay(500*time.Millisecond, servers[0])
 		requireDraining(3*time.Second, true, false, false)
+		require.True(t, servers[1].getSettledView().Servers[0].Slow)
 		setDelay(0, servers[0])
 		requireDraining(5*time.Second, true, false, false)
+		require.False(t, servers[1].getSettledView().Servers[0].Slow)
 		requireDraining(7*time.Second, false, false, false)
 
 		setDelay(500*time.Millisecond, servers...)

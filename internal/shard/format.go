@@ -63,6 +63,12 @@ func (o *ownerRecord) isRunning(view *cluster.View) bool {
 	return server.Live && server.StartRevision == o.startRevision
 }
 
+// canHandOver reports whether that run still serves its shards in time. Otherwise it has failed.
+func (o *ownerRecord) canHandOver(view *cluster.View) bool {
+	server, _ := view.FindServer(o.server)
+	return o.isRunning(view) && !server.Slow
+}
+
 type headRecord struct {
 	nextPosition int64
 	// floor never decreases. The shard lists no object with a lower Key.Revision, and never will.

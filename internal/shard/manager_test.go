@@ -232,7 +232,9 @@ func TestPlanTakesShardsGraduallyOnlyFromARunningOwner(t *testing.T) {
 	view := &cluster.View{Self: 1, Servers: []cluster.Server{{ID: 1, Live: true}, {ID: 2, Live: true, Draining: true}}}
 	owners := slices.Repeat([]ownerRecord{{server: 2}}, 64)
 	require.Equal(t, []int{0, 1}, planClaims(view, owners, false))
-	view.Servers[1].Live = false
+	view.Servers[1].Slow = true
+	require.Len(t, planClaims(view, owners, false), 64)
+	view.Servers[1].Slow, view.Servers[1].Live = false, false
 	require.Len(t, planClaims(view, owners, false), 64)
 }
 

@@ -129,7 +129,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 		if bytes.Equal(owner.Value, value) && owner.Revision > m.loadedEpochs[index] {
 			claimed, m.loadedEpochs[index] = append(claimed, index), owner.Revision
 			previous := previousOwners[index].ownerRecord
-			isHandover := previous != self && previous.isRunning(view)
+			isHandover := previous != self && previous.canHandOver(view)
 			group.Go(func() error {
 				defer endClaims[position]()
 				return m.loadShard(ctx, index, owner.Revision, isHandover)

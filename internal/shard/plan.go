@@ -54,7 +54,7 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 		}
 		leastLoaded := slices.MinFunc(successors, compareLoad)
 		leastLoaded.shards = append(leastLoaded.shards, index)
-		if leastLoaded == self && (len(claims) < handoverLimit || !owners[index].isRunning(view)) {
+		if leastLoaded == self && (len(claims) < handoverLimit || !owners[index].canHandOver(view)) {
 			claims = append(claims, index)
 		}
 	}
