@@ -182,6 +182,23 @@ The independent check then found one gap in each of two runs without any delegat
 controller's links became slow. So any server without workers now looks for a substitute. In a large pool that would repeat thousands of running jobs at each drain, and a cluster without workers
 would exchange its queues ten times a second. A substitute therefore gets only the lowest rendition, after it has answered an empty request. With that, 158 faults on pools of 1, 2 and 8 cost no gap or stall.
 
+### When the delegate also leads etcd
+
+`make test-faults SEED=2` then failed with 4.1 s of stalls, after one 160p30 gap in a channel of the slow server itself. A viewer of that rendition gets a fallback, which may be the source.
+The slow leader lost its shards only after 3 to 4 s, and because it was draining and not silent, its successor gave the jobs no grace: they arrived with 0.05 to 0.3 s left.
+The independent check had a related gap on a healthy owner, whose source had taken 2.8 s to commit.
+
+Fourteen clusters ran at once, with 6 or 2 workers and 126 faults of 250 or 350 ms on the delegate, which was the leader in about half of them. One run per build:
+
+| Build | Clusters with any 160p30 gap | With a gap in another server's channel | With stalls |
+| --- | --- | --- | --- |
+| Jobs keep 2 s after their source's commit | 14 | 0 | 4 |
+| Also, a slow owner counts as failed | 4 | 1 | 0 |
+
+The first change was not measured against its absence; a unit test covers it. The one gap in another server's channel is unexplained: a worker that had just moved took 1.8 s for the job, which had 1.7 s.
+The others were in the slow server's own channels, mostly decided by that server before it lost the shard. Postponing deadlines whenever commits are slow would cover those, but would also
+lengthen the append interval on saturated disks, so it was not built.
+
 With segments of 1 s, a job that the failure delays for a second is overtaken by the next segment's, and becomes a gap. Waiting for it would delay an accepted result, and an owner
 cannot tell in time that a failure excuses that. This stays.
 
