@@ -127,8 +127,9 @@ The seven rolling restarts, in pools of 1 to 12 workers, left no gap in 160p30, 
 `make test-faults SEED=3` passed in one run of 15 minutes on 8 cores, with 0.8% of steal. It ran on the patched product, not on c251c7f.
 Through its single failures the slowest source took 3.6 s, on a slow link.
 
-Two effects of slow links violate no rule, and remain. Four of the 13 left gaps in 160p30: 11, 11, 11 and 21. A slow server that drains itself
-also hands over gradually, although it serves badly meanwhile: five such handovers took 0.2 to 0.8 s with seed 210, against 0.12 s for a takeover in the same run.
+Two effects of slow links violated no rule. Four of the 13 left gaps in 160p30: 11, 11, 11 and 21. A slow server that drains itself
+also handed over gradually, although it served badly meanwhile: five such handovers took 0.2 to 0.8 s with seed 210, against 0.12 s for a takeover in the same run.
+Since 6de6704 its successors claim all its shards at once.
 
 ## The fourth check
 
@@ -159,22 +160,36 @@ The "11 faults" are five slow links of 400 ms, a crash, two pauses and three par
 | 306 | 6b0c17a | 8 | 12 | All 20, and all other tests | 12,509 | 4.9 s | 0 |
 | 307 | From 539b452 to 6b0c17a | 4 | 3 | The same upgrade | 4,219 | 2.8 s | 0 |
 | 309 | 6b0c17a | 8 | 12 | Partition, six failures of a successor | 5,047 | 1.7 s | 0 |
+| 302 | 6de6704 | 4 | 6 | 11 faults | 8,084 | 4.3 s | 0 |
+| 303 | 6de6704 | 4 | 12 | 11 faults | 8,171 | 4.8 s | 0 |
+| 310 | 6de6704 | 8 | 12 | All 20, and all other tests | 13,049 | 2.7 s; 3.0 s through the crash of all servers | 0 |
 
 No other rule was violated. The causes below are inferred from the logs and the code.
 
 | Gap | Cause |
 | --- | --- |
-| Seed 302 on 0c011c6, one segment of 4 s | The slow server was the delegate and etcd's leader. Commits stalled twice, and the limit since the previous append expired meanwhile. A healthy owner extends no deadline. |
-| Seeds 302 and 303 on 0c011c6, three segments of 1 s | A later segment's result closes an entry one segment duration after its save. That keeps promise 3, but is shorter than a failover. The rule does not exempt it. |
+| Seed 302 on 0c011c6, one segment of 4 s | The slow server was the delegate and etcd's leader. Commits stalled twice, and the limit since the previous append expired meanwhile. A healthy owner extends no deadline for a stall that follows the source's commit, so **this remains possible**. |
+| Seeds 302 and 303 on 0c011c6, three segments of 1 s | A later segment's result closed an entry one segment duration after its save. That keeps promise 3, but is shorter than a failover. The rule does not exempt it. |
 | Seed 303 on e971f91 | The pool was divided. A server's only worker left as the controller's links became slow, and it had none for 3.4 s. Without a delegate, it offers its jobs to nobody. |
 | Seed 306 | A draining server released all workers at once. One successor crashed, and the other took 3.6 s to reach the shard. The job waited without a worker. |
-| Seed 302 on 6b0c17a, one segment of 4 s | As in the first row. The slow leader delayed the source by 2.8 s, which left the job 0.9 s until the limit since the previous append. **This remains.** |
+| Seed 302 on 6b0c17a, one segment of 4 s | As in the first row. The slow leader delayed the source by 2.8 s, which left the job 0.9 s until the limit since the previous append. Since ff1814c that limit leaves it 2 s. |
 
 6b0c17a lets any server without workers offer its 160p30 jobs to another, which addresses the third and fourth rows. A seed does not fix the timing,
-and these gaps are rare, so one passing run does not prove that. Nothing was changed for the segments of 1 s.
+and these gaps are rare, so one passing run does not prove that. For segments of 1 s, ff1814c counts that second from the end of the source's commit.
+It is still shorter than a failover.
 
 The upgrade used a temporary fault that is not in the repository, and so did a comparison with 215 ms of delay on all links, twice for 25 s (seed 305).
 That is beyond one failure: 539b452 had 692 gaps in 160p30 and sources of up to 9.7 s, and 0c011c6 had 641 and 8.5 s.
+
+A further model made the three runs on 6de6704, at the same time, and reviewed that commit and ff1814c. For a minute, unit tests at the lowest priority shared the cores of seed 310.
+Seeds 302 and 303 each had two 160p30 gaps that the rule permits, against 12 and 13 on 6b0c17a.
+
+The review found **a regression in 6de6704** that no audit hit. A draining server counts as slow if one of its last two heartbeats took over 250 ms.
+A requested drain after a single heartbeat of 300 ms is therefore a failover, with its 2 s of grace. In virtual time, with a job that never delivered, appends were 8.8 s apart,
+where less than 8 s is promised. They stayed within 7.5 s with a heartbeat of 200 ms, and with the earlier takeover code.
+
+The changed tests only gain assertions. The packages' tests detected five of seven mutations, and missed these: no grace after the takeover from a slow owner,
+and a later result that waits a whole segment duration after a slow commit, instead of `minResultWait`.
 
 ## Rules that were changed
 
