@@ -124,7 +124,8 @@ func (t *Tracker) Leave(ctx context.Context) error {
 	return t.waitForRecord(ctx, func(stored record) bool { return !t.isLiveLocked(stored) })
 }
 
-// RemoveServer forgets a server that is not live. If that server runs again, it registers as a new one.
+// RemoveServer forgets a server that is not live, and waits until the view agrees.
+// If that server runs again, it registers as a new one.
 func (t *Tracker) RemoveServer(ctx context.Context, name string) error {
 	key := formatKey(name)
 	t.mutex.Lock()
@@ -143,7 +144,7 @@ func (t *Tracker) RemoveServer(ctx context.Context, name string) error {
 			return fmt.Errorf("remove server %q: %w", name, err)
 		}
 		if results[0].Succeeded || results[0].Actual[0].Revision == 0 {
-			return nil
+			return t.waitForRecord(ctx, func(record) bool { return t.records[key].revision != stored.revision })
 		}
 	}
 	return fmt.Errorf("remove server %q: %w", name, ErrServerLive)

@@ -164,6 +164,8 @@ func TestRemoveServer(t *testing.T) {
 		require.ErrorIs(t, servers[1].RemoveServer(t.Context(), "server-00"), ErrServerLive)
 		servers[0].client.SetPartitioned(true)
 		time.Sleep(2 * time.Second)
+		servers[1].client.SetWatchPaused(true)
+		time.AfterFunc(time.Second, func() { servers[1].client.SetWatchPaused(false) })
 		require.NoError(t, servers[1].RemoveServer(t.Context(), "server-00"))
 		require.Len(t, servers[1].getSettledView().Servers, 1)
 		servers[0].client.SetPartitioned(false)
