@@ -191,6 +191,8 @@ where less than 8 s is promised. They stayed within 7.5 s with a heartbeat of 20
 The changed tests only gain assertions. The packages' tests detected five of seven mutations, and missed these: no grace after the takeover from a slow owner,
 and a later result that waits a whole segment duration after a slow commit, instead of `minResultWait`.
 
+A requested drain now publishes no latency, so it never counts as slow. `TestOnlyASlowOwnersDrainExtendsTheDeadline` and `TestSlowCommitLeavesTimeForItsJobs` cover the regression and both mutations.
+
 ## Rules that were changed
 
 Three rules were changed after they had failed.

@@ -35,7 +35,7 @@ type Server struct {
 	Live bool `json:"live"`
 	// Draining is set while the server hands over its work, on request or because it is slow. It still serves reads.
 	Draining bool `json:"draining"`
-	// Slow is set while the server drains with slow heartbeats. It cannot be expected to serve its shards meanwhile.
+	// Slow is set while the server drains because it is slow, and its heartbeats still are.
 	Slow bool `json:"slow,omitempty"`
 }
 

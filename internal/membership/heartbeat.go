@@ -89,6 +89,9 @@ func (t *Tracker) writeRecord(ctx context.Context, stored *record) error {
 	for {
 		t.mutex.Lock()
 		self := t.self
+		if self.server.Draining && !t.isSlow {
+			self.latency = 0 // With a high latency, the others would take a requested drain for slowness.
+		}
 		self.server.Draining = self.server.Draining || t.isSlow
 		t.mutex.Unlock()
 		isRegistered := stored.processID == self.processID

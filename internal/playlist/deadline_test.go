@@ -41,7 +41,10 @@ func TestSlowCommitLeavesTimeForItsJobs(t *testing.T) {
 	o.save(o.newSource("a", 2), 1)
 	require.NoError(t, o.deliver(2, 0))
 	o.advance(minResultWait / 2)
-	require.NoError(t, o.deliver(1, 0), "the later result has closed the entry")
+	id := o.GetJobs(1)[0].ID
+	require.NoError(t, o.CheckJob(id, o.now), "the later result has closed the entry")
+	o.advance(minResultWait / 2)
+	require.Error(t, o.CheckJob(id, o.now), "the later result still waits")
 }
 
 func TestSourceDelayIsDeductedFromTheDeadline(t *testing.T) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/playlist"
 )
 
@@ -91,6 +93,47 @@ func TestFailoverLeavesTimeForRunningJobs(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			c.waitForLowest(1)
 			require.WithinDuration(t, listedAt.Add(expectedDeadline), time.Now(), 300*time.Millisecond)
+		})
+	}
+}
+
+// The playlist's previous append was at 0 s, and the owner begins to drain shortly before 7.5 s.
+func TestOnlyASlowOwnersDrainExtendsTheDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(owner *testServer)
+		isExtended  bool
+	}{
+		"requested after one slow heartbeat": {injectFault: func(owner *testServer) {
+			time.Sleep(2500 * time.Millisecond)
+			var isDelayed atomic.Bool
+			owner.client.SetFaultHook(func(kvtest.Call) kvtest.Fault {
+				if isDelayed.Swap(true) {
+					return kvtest.Fault{}
+				}
+				time.AfterFunc(290*time.Millisecond, func() { owner.SetDraining(true) })
+				return kvtest.Fault{ResponseDelay: 300 * time.Millisecond}
+			})
+		}},
+		"slow links": {isExtended: true, injectFault: func(owner *testServer) {
+			time.Sleep(time.Second)
+			owner.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: 500 * time.Millisecond} })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTestCluster(t, 5, nil)
+				c.save(c.newSource(1, 0))
+				require.NoError(t, c.deliverLowest(0))
+				listedAt, firstOwner := time.Now(), c.findOwner()
+				time.Sleep(4 * time.Second)
+				c.save(c.newSource(1, 1)) // No worker delivers a result for it.
+				test.injectFault(c.getServer(firstOwner))
+
+				time.Sleep(time.Until(listedAt.Add(7400 * time.Millisecond)))
+				require.NotEqual(t, firstOwner, c.findOwner())
+				c.waitForLowest(1)
+				require.Equal(t, test.isExtended, time.Since(listedAt) > 7600*time.Millisecond, time.Since(listedAt))
+			})
 		})
 	}
 }
