@@ -163,6 +163,7 @@ The "11 faults" are five slow links of 400 ms, a crash, two pauses and three par
 | 302 | 6de6704 | 4 | 6 | 11 faults | 8,084 | 4.3 s | 0 |
 | 303 | 6de6704 | 4 | 12 | 11 faults | 8,171 | 4.8 s | 0 |
 | 310 | 6de6704 | 8 | 12 | All 20, and all other tests | 13,049 | 2.7 s; 3.0 s through the crash of all servers | 0 |
+| 311 | 14fc8da | 8 | 12 | All 20, and all other tests | 12,828 | 5.2 s | **1** |
 
 No other rule was violated. The causes below are inferred from the logs and the code.
 
@@ -173,6 +174,7 @@ No other rule was violated. The causes below are inferred from the logs and the 
 | Seed 303 on e971f91 | The pool was divided. A server's only worker left as the controller's links became slow, and it had none for 3.4 s. Without a delegate, it offers its jobs to nobody. |
 | Seed 306 | A draining server released all workers at once. One successor crashed, and the other took 3.6 s to reach the shard. The job waited without a worker. |
 | Seed 302 on 6b0c17a, one segment of 4 s | As in the first row. The slow leader delayed the source by 2.8 s, which left the job 0.9 s until the limit since the previous append. Since ff1814c that limit leaves it 2 s. |
+| Seed 311 on 14fc8da, one segment of 1 s | As in the second row, and **not fixed**. During a drain, the successor that was the controller and held seven workers crashed while the source was being saved. The shard's owner was the other successor. The gap was listed 1.1 s after the upload's response, and 0.1 s after the next one. Why the job had no result by then is unknown. |
 
 6b0c17a lets any server without workers offer its 160p30 jobs to another, which addresses the third and fourth rows. A seed does not fix the timing,
 and these gaps are rare, so one passing run does not prove that. For segments of 1 s, ff1814c counts that second from the end of the source's commit.
@@ -191,7 +193,11 @@ where less than 8 s is promised. They stayed within 7.5 s with a heartbeat of 20
 The changed tests only gain assertions. The packages' tests detected five of seven mutations, and missed these: no grace after the takeover from a slow owner,
 and a later result that waits a whole segment duration after a slow commit, instead of `minResultWait`.
 
-A requested drain now publishes no latency, so it never counts as slow. `TestOnlyASlowOwnersDrainExtendsTheDeadline` and `TestSlowCommitLeavesTimeForItsJobs` cover the regression and both mutations.
+A requested drain now publishes no latency, so it counts as slow only if the server also finds itself slow. `TestOnlyASlowOwnersDrainExtendsTheDeadline` and `TestSlowCommitLeavesTimeForItsJobs` cover the regression and both mutations.
+
+Another model made the run on 14fc8da, **which failed**, and read that commit and 92ab124. The changed tests are at least as strict as before; it ran no mutations.
+Judged from the code, **the regression remains during a rolling upgrade**: a server of release 0.2.0 still publishes its latency while it drains,
+so an upgraded successor takes its drain after one slow heartbeat for a failover.
 
 ## Rules that were changed
 
