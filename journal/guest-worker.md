@@ -60,13 +60,14 @@ Wall time still moved by -11 to +18% per pair, with the worker at under 0.1 core
 
 ## Later series
 
-Each has nine pairs with a default worker, on four CPUs of a busy 32 vCPU VM. The third was added because the second was so noisy; `docs/workers.md` pools those two.
+Each has nine pairs with a default worker, on four CPUs of a 32 vCPU VM that was busy except for the last. The third was added because the second was so noisy; together they give +4.9%.
 
 | Commit | Change of the job's total time | Single pairs | Worker's cores during a job of four processes |
 | --- | --- | --- | --- |
 | 49dc79e | -1.5% | -14 to +10% | 0.02 to 0.08 |
 | 473f83e | +0.5% | -26 to +36% | 0.01 to 0.14 |
 | 473f83e, again | +9.2% | -18 to +28% | 0.02 to 0.08 |
+| 539b452, idle machine | +0.2% (mean of the pairs) | -15 to +26% | 0.02 to 0.11 |
 
 The worker's CPU time cannot explain the third row: in its three pairs of +17 to +28% in another group, it used 1 to 2% of the CPUs. The job alone took from 10.4 to 16.7 s.
 The cause was not found. A physical machine that runs nothing else would settle it.

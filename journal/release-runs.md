@@ -104,3 +104,19 @@ All on one 32 vCPU AMD EPYC VM, one run each. The product code is that of c251c7
 | `TestFailuresOfTheDelegate` | c251c7f | Both cases with slow links **failed**; see [failover](failover.md#a-slow-delegate) |
 
 Not repeated: `zombies.yaml`, the `make bench-*` targets, and `make test-faults` on c251c7f.
+
+## Release 0.2.2
+
+All on one 32 vCPU AMD EPYC VM. The product code is that of 14fc8da. [The independent check](independent-check.md) lists the audits; the last one **failed** on one 160p30 gap in a segment of 1 s.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `make test-faults` | e971f91 | Passed |
+| `make test-faults SEED=2` | 6b0c17a | **Failed** with 4.1 s of stalls; see [failover](failover.md#when-the-delegate-also-leads-etcd) |
+| | 6de6704 | **Failed**: a status right after `server remove` still listed the server. The removal now waits for the view. |
+| | 14fc8da | Passed. Through a single failure, the slowest source took 3,191 ms. |
+| `make test-overload` | 14fc8da | Passed |
+| `server-faults.yaml`, `zombies.yaml` with and without `--scale 1.8` | 14fc8da | No violation, stall or 160p30 gap in one run each |
+| `make bench-peers` with 52 GB free | 14fc8da | Five of six runs of Sparecast were **invalid**, with 2 to 8 refused starts. With 71 GB free there was none, so disk space is the likely cause. SeaweedFS: 51.4, 49.2, 62.3 ms; the valid run, with TLS: 42.1. |
+| Its Sparecast runs alone | 14fc8da | 32.0 and 32.5 ms, far above the 20.9 of release 0.2.0 on another machine. Alternated here, 0.2.0 had 31.9 and 27.9, and 14fc8da had 32.5 and 24.4. |
+| `make bench-peers` with 71 GB free | 14fc8da | All nine runs valid; see the manual. Release 0.2.0 had 20.9 ms, and 44.1 with TLS, against 47.3 for SeaweedFS. |

@@ -23,7 +23,7 @@ const (
 	cpuTimePerSegment  = 5 * time.Millisecond
 	cpuTimePerMegabyte = 3 * time.Millisecond
 	// tlsFactor is what TLS multiplies the time per megabyte by. A source of 3 MB then costs 2.1
-	// times as much as without TLS, as measured in docs/performance.md.
+	// times as much as without TLS, about as measured in docs/performance.md.
 	tlsFactor      = 2.7
 	heapPerChannel = 256 << 10
 	// writeAmplification is two copies of the source and of a ladder of about the same size.
