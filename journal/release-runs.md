@@ -120,3 +120,6 @@ All on one 32 vCPU AMD EPYC VM. The product code is that of 14fc8da. [The indepe
 | `make bench-peers` with 52 GB free | 14fc8da | Five of six runs of Sparecast were **invalid**, with 2 to 8 refused starts. With 71 GB free there was none, so disk space is the likely cause. SeaweedFS: 51.4, 49.2, 62.3 ms; the valid run, with TLS: 42.1. |
 | Its Sparecast runs alone | 14fc8da | 32.0 and 32.5 ms, far above the 20.9 of release 0.2.0 on another machine. Alternated here, 0.2.0 had 31.9 and 27.9, and 14fc8da had 32.5 and 24.4. |
 | `make bench-peers` with 71 GB free | 14fc8da | All nine runs valid; see the manual. Release 0.2.0 had 20.9 ms, and 44.1 with TLS, against 47.3 for SeaweedFS. |
+| `make bench-latency` (three runs), `bench-origin` and `bench-edge` (two each) | 14fc8da | No violation; see the manual |
+
+Not repeated: everything on separate machines, the seven shedding scenarios on real servers, `churn.yaml`, the cost of stream ingest, the component benchmarks, and the whole of `make test-players`.
