@@ -106,7 +106,9 @@ func (d *Dispatcher) takeDelegation() (target cluster.Server, request *delegateR
 // without workers looks for a substitute that has some. The caller holds the mutex.
 func (d *Dispatcher) selectDelegationTarget(now time.Duration, view *cluster.View) cluster.Server {
 	delegateID := d.tracker.GetDelegate()
-	if delegateID == view.Self || now < d.delegation.localRunEndsAt && d.scheduler.GetLoad(now).WorkerCount > 0 {
+	// GetLoad scans all workers, and only a small pool has a delegate.
+	runsLocally := delegateID != 0 && now < d.delegation.localRunEndsAt && d.scheduler.GetLoad(now).WorkerCount > 0
+	if delegateID == view.Self || runsLocally {
 		return cluster.Server{}
 	}
 	delegate, _ := view.FindServer(delegateID)
