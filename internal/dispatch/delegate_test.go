@@ -13,10 +13,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/shedding"
 )
 
+func (s *testServer) setDelegate(delegate *testServer) {
+	s.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+}
+
 func TestDelegateRunsJobsOfServerWithoutWorkers(t *testing.T) {
 	c := startCluster(t)
 	c.startWorker("only", &testWorker{})
-	c.servers[1].ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: c.servers[0].identity.ID}})
+	c.servers[1].setDelegate(c.servers[0])
 	c.requireResult(c.addJob(c.servers[1]), "only")
 	c.waitUntil("the delegate credits its worker", func() bool { return c.servers[0].GetStatus().Load.Capacity > 0 })
 }
@@ -24,7 +28,7 @@ func TestDelegateRunsJobsOfServerWithoutWorkers(t *testing.T) {
 func TestJobsOfFailedDelegateAreRecalled(t *testing.T) {
 	c := startCluster(t)
 	owner, delegate := c.servers[0], c.servers[1]
-	owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	owner.setDelegate(delegate)
 	added := c.addJob(owner)
 	c.waitUntil("the delegate has the job", func() bool { return delegate.GetStatus().Load.QueuedJobCount == 1 })
 	c.startWorker("local", &testWorker{})
@@ -53,15 +57,12 @@ func TestMovesToFailedDelegateAreCancelled(t *testing.T) {
 }
 
 func TestLowestJobsFindAWorkerWithoutAController(t *testing.T) {
-	nameDelegate := func(owner, delegate *testServer) {
-		owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
-	}
 	faults := map[string]func(owner, other *testServer){
 		"no delegate":          func(_, other *testServer) { other.network.close() },
-		"unreachable delegate": func(owner, other *testServer) { other.network.close(); nameDelegate(owner, other) },
+		"unreachable delegate": func(owner, other *testServer) { other.network.close(); owner.setDelegate(other) },
 		"silent delegate": func(owner, other *testServer) {
 			owner.changeView(func(v *cluster.View) { v.Servers[2].Live = false })
-			nameDelegate(owner, other)
+			owner.setDelegate(other)
 		},
 	}
 	for name, injectFault := range faults {
@@ -89,7 +90,7 @@ func TestServerWithWorkersKeepsItsJobsAfterAFailedDelegation(t *testing.T) {
 	c.addJob(owner)
 	c.waitForEncodes(w, 1)
 	delegate.network.close()
-	owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	owner.setDelegate(delegate)
 	c.addJob(owner)
 	countDelegations := func() float64 { return owner.sumCounter(t, "sparecast_jobs_delegated_total") }
 	c.waitUntil("the job has been delegated", func() bool { return countDelegations() > 0 })
@@ -102,7 +103,7 @@ func TestDelegateIsRetriedAfterATransientFailure(t *testing.T) {
 	c := startCluster(t)
 	owner, delegate := c.servers[1], c.servers[2]
 	delegate.network.close()
-	owner.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	owner.setDelegate(delegate)
 	c.addJob(owner)
 	c.waitUntil("the call has been repeated", func() bool { return owner.sumCounter(t, "sparecast_jobs_delegated_total") > 1 })
 	delegate.network.open()

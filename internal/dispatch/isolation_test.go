@@ -12,7 +12,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/dispatch"
-	"github.com/pocket-arena/sparecast/internal/shedding"
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
@@ -45,7 +44,7 @@ func TestIsolatedDelegateGivesUpItsWorkers(t *testing.T) {
 	c.waitForEncodes(w, 1)
 
 	transport.blockedURLs.Store(c.servers[1].identity.PeerURL, true)
-	delegate.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	delegate.setDelegate(delegate)
 	c.waitUntil("the delegate has probed both servers six times", func() bool { return transport.otherCallCount.Load() >= 12 })
 	require.Equal(t, "server-0", w.GetServer(), "one slow server does not isolate the delegate")
 
@@ -59,7 +58,7 @@ func TestIsolatedDelegateGivesUpItsWorkers(t *testing.T) {
 	c.requireResult(added, "one")
 	require.EqualValues(t, 1, w.startedCount.Load())
 
-	delegate.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: c.servers[1].identity.ID}})
+	delegate.setDelegate(c.servers[1])
 	c.waitUntil("the former delegate asks for workers again", func() bool { return !delegate.BuildReport().Draining })
 	c.startWorker("two", &testWorker{})
 }
@@ -73,7 +72,7 @@ func TestDelegateWithOneOtherServerIsNeverIsolated(t *testing.T) {
 	delegate.changeView(func(view *cluster.View) { view.Servers[2].Draining = true })
 	transport.blockedURLs.Store(other.identity.PeerURL, true)
 	for _, server := range []*testServer{delegate, other} {
-		server.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: server.identity.ID}})
+		server.setDelegate(server)
 	}
 	c.waitUntil("the other server has probed ten times", func() bool { return transport.otherCallCount.Load() >= 20 })
 	require.False(t, delegate.BuildReport().Draining)
