@@ -34,6 +34,8 @@ const (
 	channelName = "arena"
 	streamKey   = "test-stream-key-0123456789"
 	waitTimeout = 30 * time.Second
+
+	ownerID cluster.ServerID = 5
 )
 
 // backendState is what ingest has told the rest of the server, and the faults that it will meet.
@@ -107,10 +109,11 @@ func (b *backend) Write(_ context.Context, request replica.WriteRequest) (object
 	if err == nil {
 		b.update(func(state *backendState) { b.objects[checksum], state.writeCount = body.Bytes(), state.writeCount+1 })
 	}
-	return object.Ref{Key: object.Key{Channel: request.Channel, Revision: request.Revision}, Size: body.Len(), Checksum: checksum}, err
+	key := object.Key{Channel: request.Channel, Revision: request.Revision}
+	return object.Ref{Key: key, Size: body.Len(), Checksum: checksum, Holders: [2]cluster.ServerID{1: request.Preferred}}, err
 }
 
-func (b *backend) GetOwner(channel.ID) cluster.ServerID { return 0 }
+func (b *backend) GetOwner(channel.ID) cluster.ServerID { return ownerID }
 
 func (b *backend) AppendSource(_ context.Context, source playlist.Source) (playlist.Receipt, error) {
 	b.mutex.Lock()

@@ -1,6 +1,8 @@
 package integration
 
 import (
+	"fmt"
+	"io"
 	"os/exec"
 	"path"
 	"slices"
@@ -30,48 +32,76 @@ func TestStreamLosesNoFrameWhenAnotherServerFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, localcluster.Options{})
-			streamKey := c.createChannel("finals")
-			owner := c.findOwner("finals")
-			receiver := c.findServer("can receive", func(server *localcluster.Server) bool { return (server == owner) == fault.isOnOwner })
-
-			// The test paces the stream through a pipe, so that segments arrive right after the fault.
-			publisher := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"),
-				strings.Fields("-v error -f flv -i - -c copy -f flv "+receiver.RTMPURL+"/live/"+streamKey)...)
-			pipe, err := publisher.StdinPipe()
-			require.NoError(t, err)
-			require.NoError(t, publisher.Start())
-			_, err = pipe.Write(input[:len(input)/3])
-			require.NoError(t, err)
-			paths := c.waitForSegments(receiver.URL, "finals", 1)
-			ref, err := object.ParseToken(strings.TrimSuffix(path.Base(paths[0]), ".ts"))
-			require.NoError(t, err)
-			secondHolder := c.findServer("has the second copy", func(server *localcluster.Server) bool {
-				return server != receiver && slices.Contains(ref.Holders[:], cluster.ComputeServerID(server.Name))
+			// A put that takes over 100 ms is hedged, which can leave the owner without a copy.
+			var stream pipedStream
+			channelCount := 0
+			c.waitUntil("a channel has its copies on the expected servers", func() bool {
+				channelCount++
+				stream = c.startPipedStream(fmt.Sprint("finals-", channelCount), fault.isOnOwner, input[:len(input)/3])
+				isExpected := (stream.secondHolder == stream.owner) == !fault.isOnOwner
+				if !isExpected {
+					stream.endInput(t, nil)
+				}
+				return isExpected
 			})
-			require.Equal(t, !fault.isOnOwner, secondHolder == owner)
 			if fault.isPause {
-				require.NoError(t, secondHolder.Pause())
+				require.NoError(t, stream.secondHolder.Pause())
 			} else {
-				secondHolder.Kill()
+				stream.secondHolder.Kill()
 			}
-			_, err = pipe.Write(input[len(input)/3:])
-			require.NoError(t, err)
-			require.NoError(t, pipe.Close())
-			require.NoError(t, publisher.Wait())
+			stream.endInput(t, input[len(input)/3:])
 
 			var text string
 			c.waitUntil("the playlist has ended", func() bool {
-				text = c.fetchURL(receiver.URL + getPlaylistPath("finals", media.SourceName)).body
+				text = c.fetchURL(stream.receiver.URL + getPlaylistPath(stream.channelName, media.SourceName)).body
 				return strings.Contains(text, "#EXT-X-ENDLIST")
 			})
 			require.NotContains(t, text, "#EXT-X-DISCONTINUITY\n")
 			var played []byte
-			for _, segmentPath := range c.waitForSegments(receiver.URL, "finals", 1) {
-				played = append(played, c.fetchURL(receiver.URL+segmentPath).body...)
+			for _, segmentPath := range c.waitForSegments(stream.receiver.URL, stream.channelName, 1) {
+				played = append(played, c.fetchURL(stream.receiver.URL+segmentPath).body...)
 			}
 			require.Equal(t, frameCount, mpegtstest.CountDecodedFrames(t, played))
 		})
 	}
+}
+
+// pipedStream is an RTMP broadcast that the test paces, so that segments arrive right after a fault.
+type pipedStream struct {
+	channelName                   string
+	owner, receiver, secondHolder *localcluster.Server // secondHolder refers to the first segment.
+	publisher                     *exec.Cmd
+	pipe                          io.WriteCloser
+}
+
+// startPipedStream creates a channel, publishes the beginning of an FLV file, and waits for the first segment.
+func (c *testCluster) startPipedStream(channelName string, isOnOwner bool, beginning []byte) pipedStream {
+	streamKey := c.createChannel(channelName)
+	s := pipedStream{channelName: channelName, owner: c.findOwner(channelName)}
+	s.receiver = c.findServer("can receive", func(server *localcluster.Server) bool { return (server == s.owner) == isOnOwner })
+	s.publisher = exec.CommandContext(c.t.Context(), testenv.RequireProgram(c.t, "ffmpeg"),
+		strings.Fields("-v error -f flv -i - -c copy -f flv "+s.receiver.RTMPURL+"/live/"+streamKey)...)
+	var err error
+	s.pipe, err = s.publisher.StdinPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, s.publisher.Start())
+	_, err = s.pipe.Write(beginning)
+	require.NoError(c.t, err)
+	paths := c.waitForSegments(s.receiver.URL, channelName, 1)
+	ref, err := object.ParseToken(strings.TrimSuffix(path.Base(paths[0]), ".ts"))
+	require.NoError(c.t, err)
+	s.secondHolder = c.findServer("has the second copy", func(server *localcluster.Server) bool {
+		return server != s.receiver && slices.Contains(ref.Holders[:], cluster.ComputeServerID(server.Name))
+	})
+	return s
+}
+
+// endInput publishes remainder and waits until the publisher has exited.
+func (s pipedStream) endInput(t *testing.T, remainder []byte) {
+	_, err := s.pipe.Write(remainder)
+	require.NoError(t, err)
+	require.NoError(t, s.pipe.Close())
+	require.NoError(t, s.publisher.Wait())
 }
 
 // findOwner returns the owner of a channel once every server has its share of the shards.
