@@ -59,6 +59,8 @@ func TestBatchesShrinkOnASlowDiskButNotForASlowSync(t *testing.T) {
 				var outcomes []<-chan error
 				for index := range objectCount {
 					outcomes = append(outcomes, startPut(t, s, newRef(uint64(100*round+index), 1, 100_000)))
+					// The writer blocks in the first put and finds all others queued. Otherwise it splits them anywhere.
+					synctest.Wait()
 				}
 				for _, outcome := range outcomes {
 					require.NoError(t, <-outcome)
