@@ -22,3 +22,6 @@ func (r *Replica) WaitUntilReplicated(ctx context.Context) error {
 		}
 	}
 }
+
+// CountLogEntries counts the copies in the local log. A repair that meets a write in progress adds a second one.
+func (r *Replica) CountLogEntries() int { return len(r.store.ListObjects()) }

@@ -132,7 +132,11 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	if ctx.Err() != nil {
 		return refs
 	}
-	slices.SortFunc(deficits, func(a, b placement) int { return cmp.Compare(b.ref.Revision, a.ref.Revision) })
+	slices.SortFunc(deficits, func(a, b placement) int {
+		return cmp.Or(cmp.Compare(b.ref.Revision, a.ref.Revision), cmp.Compare(a.ref.Nonce, b.ref.Nonce))
+	})
+	// refs has an object once for each time that it was written or reported.
+	deficits = slices.CompactFunc(deficits, func(a, b placement) bool { return a.ref.Key == b.ref.Key })
 	p.deficitCount.Store(int64(len(deficits)))
 	repaired := make([]bool, len(deficits))
 	var group errgroup.Group

@@ -66,6 +66,19 @@ func TestServerWithEmptyDiskIsRefilled(t *testing.T) {
 	requireNoBufferLeak(t, c)
 }
 
+// The log has a second entry for an object after corruption, and after a repair of a write in progress.
+func TestObjectWithTwoLogEntriesIsOneDeficit(t *testing.T) {
+	c := replicatest.Start(t, 2)
+	node, peer := c.Nodes[0], c.Nodes[1]
+	replaceCorruptCopy(t, node, generateData(0, 50_000))
+	peer.Stop()
+	node.Stop()
+	peer.UpdateServer(markDead)
+	node.Start()
+	require.Greater(t, node.CountLogEntries(), 1)
+	testenv.WaitUntil(t, waitTimeout, "one deficit is reported", func() bool { return node.GetStatus().UnderReplicated == 1 })
+}
+
 func TestDrainMovesEveryCopy(t *testing.T) {
 	c := replicatest.Start(t, 3)
 	objects := writeObjects(t, c)
@@ -112,18 +125,24 @@ func TestCopiesOnFailingDiskAreReplaced(t *testing.T) {
 	}
 }
 
-func TestCorruptCopyIsReplaced(t *testing.T) {
-	c := replicatest.Start(t, 2)
-	node, data := c.Nodes[0], generateData(0, 50_000)
+// replaceCorruptCopy writes data, corrupts node's copy, and reads it, which makes node write it again.
+func replaceCorruptCopy(t *testing.T, node *replicatest.Node, data []byte) object.Ref {
 	ref := writeObject(t, node, data, 0)
 	node.Stop()
 	node.Start()
-	require.Equal(t, 1, node.Disk.Corrupt(data[:16]))
+	require.Equal(t, node.CountLogEntries(), node.Disk.Corrupt(data[:16]))
 	requireContent(t, node, ref, data)
 	testenv.WaitUntil(t, waitTimeout, "the copy is written again", func() bool {
 		status := node.GetStatus()
 		return status.Corruptions == 1 && status.Objects == 1
 	})
+	return ref
+}
+
+func TestCorruptCopyIsReplaced(t *testing.T) {
+	c := replicatest.Start(t, 2)
+	node, data := c.Nodes[0], generateData(0, 50_000)
+	ref := replaceCorruptCopy(t, node, data)
 	c.Nodes[1].Stop()
 	node.Stop()
 	node.Start()

@@ -185,7 +185,8 @@ func (s *Store) HasObject(ref object.Ref) bool {
 	return file != nil
 }
 
-// ListObjects returns the unexpired objects in no particular order. It may include dropped copies.
+// ListObjects returns the unexpired objects in no particular order. It may include dropped copies,
+// and has an object once for each time that it was written.
 func (s *Store) ListObjects() []object.Ref {
 	s.mutex.Lock()
 	refCount, lists := len(s.index), make([][]entry, 0, len(s.files))
