@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -17,7 +18,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/vfs/vfstest"
 )
 
+// writeObjects stores 20 objects on the first two nodes. The others count as dead meanwhile, because
+// a slow put would be hedged to them.
 func writeObjects(t *testing.T, c *replicatest.Cluster) map[object.Ref][]byte {
+	for _, node := range c.Nodes[2:] {
+		node.UpdateServer(markDead)
+		defer node.UpdateServer(func(server *cluster.Server) { server.Live = true })
+	}
 	objects := map[object.Ref][]byte{}
 	for index := range 20 {
 		data := generateData(index, 1+index*5000)
@@ -86,7 +93,10 @@ func TestDrainMovesEveryCopy(t *testing.T) {
 	require.NoError(t, c.Nodes[0].WaitUntilReplicated(t.Context()))
 	require.Equal(t, len(objects), c.Nodes[1].GetStatus().Objects)
 	require.Equal(t, len(objects), c.Nodes[2].GetStatus().Objects)
-	require.NotContains(t, writeObject(t, c.Nodes[0], []byte("x"), 0).Holders, c.Nodes[0].ID)
+	hedgeCount := c.Nodes[0].GetStatus().Hedges
+	if ref := writeObject(t, c.Nodes[0], []byte("x"), 0); slices.Contains(ref.Holders[:], c.Nodes[0].ID) {
+		require.Greater(t, c.Nodes[0].GetStatus().Hedges, hedgeCount, "a draining server gets a copy only as a hedge")
+	}
 }
 
 func TestDrainingServerTakesACopyWhileAnotherHasFailed(t *testing.T) {
@@ -116,7 +126,8 @@ func TestCopiesOnFailingDiskAreReplaced(t *testing.T) {
 	c.Nodes[0].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
 	testenv.WaitUntil(t, waitTimeout, "the objects are copied to the third server", func() bool {
 		writeObject(t, c.Nodes[0], []byte("traffic"), 0)
-		return c.Nodes[0].GetStatus().Repairs >= int64(len(objects))
+		status := c.Nodes[0].GetStatus()
+		return status.Repairs >= int64(len(objects)) && status.UnderReplicated == 0
 	})
 	c.Nodes[0].Stop()
 	c.Nodes[1].Stop()
