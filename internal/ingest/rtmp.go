@@ -12,8 +12,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/socket"
 )
 
-// refusalTimeout bounds the delivery of an RTMP refusal.
-const refusalTimeout = 300 * time.Millisecond
+const (
+	// refusalTimeout bounds the delivery of an RTMP refusal.
+	refusalTimeout = 300 * time.Millisecond
+	// closeTimeout bounds the wait for a client that has ended its stream to close the connection.
+	closeTimeout = 5 * time.Second
+)
 
 // ServeRTMP serves RTMP, or RTMPS if listener yields *tls.Conn. When ctx ends it closes the listener
 // and its streams, without saving their tails (see ClosePublishers), and returns nil.
@@ -50,14 +54,17 @@ func (s *Service) serveRTMPConn(ctx context.Context, transport net.Conn, endHand
 			func() { _ = transport.SetDeadline(time.Now()) },
 		)
 	}
-	if err != nil {
-		_ = transport.SetDeadline(time.Now().Add(refusalTimeout))
-		if conn.Refuse(err) == nil {
-			discardInput(transport)
-		}
+	if err == nil { // The command that ends the stream need not be the client's last.
+		_ = transport.SetDeadline(time.Now().Add(closeTimeout))
+		discardInput(transport)
+		return
+	}
+	_ = transport.SetDeadline(time.Now().Add(refusalTimeout))
+	if conn.Refuse(err) == nil {
+		discardInput(transport)
 	}
 }
 
 // discardInput reads until an error. Closing a socket with unread data resets the connection, and
-// the client would lose the refusal.
+// the client would lose the refusal or fail in its last writes.
 func discardInput(transport net.Conn) { _, _ = io.Copy(io.Discard, transport) }

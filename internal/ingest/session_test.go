@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -76,6 +77,21 @@ func TestDeadConnectionNeverStartsABroadcast(t *testing.T) {
 	client.send(newStream(t, 1, 10))
 	client.drop()
 	require.Empty(t, server.waitForDisconnect(t, "connection closed").saved)
+}
+
+// FFmpeg sends deleteStream after FCUnpublish, and reports an error if the connection is closed by then.
+func TestRTMPClientCanWriteAfterTheEndOfItsStream(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	client, err := connectRTMP(t, server.rtmpAddress, streamKey)
+	require.NoError(t, err)
+	_, err = mpegts.NewDemuxer(&rtmpWriter{t: t, client: client}).Write(newStream(t, 1, 10))
+	require.NoError(t, err)
+	require.NoError(t, client.Write(&message.CommandAMF0{ChunkStreamID: 3, Name: "FCUnpublish", Arguments: []any{nil}}))
+	server.waitForDisconnect(t, cleanEnd)
+	for range 100 { // The first write to a closed socket succeeds.
+		require.NoError(t, client.Write(&message.CommandAMF0{ChunkStreamID: 3, Name: "deleteStream", Arguments: []any{nil, float64(1)}}))
+	}
 }
 
 func TestNewPublisherTakesOverFromAHalfOpenOne(t *testing.T) {
