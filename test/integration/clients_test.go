@@ -15,25 +15,73 @@ import (
 	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
-const frameRate = 30
+const (
+	frameRate = 30
+	// pauseRefusal is how a server answers the start of a broadcast for 2 s after it was paused or cut
+	// off, which a busy machine or disk can cause at any time. The refused request has no effect.
+	pauseRefusal = "server has been cut off or paused, and starts no broadcast yet"
+)
 
 func (c *testCluster) startFFmpeg(name, arguments string, more ...string) *localcluster.Process {
 	command := append([]string{testenv.RequireProgram(c.t, "ffmpeg")}, strings.Fields("-nostdin -loglevel warning "+arguments)...)
 	return c.startProcess(name, append(command, more...)...)
 }
 
-// startPublisher sends a live test pattern with sound, for as long as the output accepts it.
-func (c *testCluster) startPublisher(output ...string) *localcluster.Process {
-	return c.startFFmpeg("publisher", fmt.Sprintf("-re -f lavfi -i testsrc=size=320x180:rate=%d -re -f lavfi -i sine -pix_fmt yuv420p "+
-		"-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %d -c:a aac -b:a 32k", frameRate, 2*frameRate), output...)
+// startPublisher sends a live test pattern with sound, for as long as the output accepts it. It returns
+// once a server has accepted or refused the stream, and reconnects after a pauseRefusal.
+func (c *testCluster) startPublisher(readRefusal func(*localcluster.Process) string, output ...string) (publisher *localcluster.Process) {
+	c.t.Helper()
+	previousCount := c.countAcceptedStreams()
+	c.waitUntil("a server accepts or refuses the publisher", func() bool {
+		if publisher == nil {
+			publisher = c.startFFmpeg("publisher", fmt.Sprintf("-re -f lavfi -i testsrc=size=320x180:rate=%d -re -f lavfi -i sine -pix_fmt yuv420p "+
+				"-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %d -c:a aac -b:a 32k", frameRate, 2*frameRate), output...)
+		}
+		hasExited := !publisher.IsRunning()
+		if isAccepted := c.countAcceptedStreams() > previousCount; isAccepted || !hasExited {
+			return isAccepted
+		}
+		if strings.Contains(readRefusal(publisher), pauseRefusal) {
+			publisher = nil
+		}
+		return publisher != nil
+	})
+	return publisher
+}
+
+func (c *testCluster) countAcceptedStreams() (count int) {
+	for _, server := range c.GetServers() {
+		count += strings.Count(c.readFile(server.LogPath), `msg="publisher connected"`)
+	}
+	return count
 }
 
 func (c *testCluster) publishRTMP(baseURL, streamKey string) *localcluster.Process {
-	return c.startPublisher("-f", "flv", baseURL+"/live/"+streamKey)
+	c.t.Helper()
+	readLog := func(publisher *localcluster.Process) string { return c.readFile(publisher.LogPath) }
+	return c.startPublisher(readLog, "-f", "flv", baseURL+"/live/"+streamKey)
 }
 
 func (c *testCluster) publishHTTP(baseURL, channel, streamKey string) *localcluster.Process {
-	return c.startPublisher("-f", "mpegts", "-headers", "Authorization: Bearer "+streamKey+"\r\n", baseURL+"/v1/ingest/"+channel)
+	c.t.Helper()
+	readLastDisconnect := func(*localcluster.Process) (description string) { // FFmpeg does not read the response.
+		c.waitUntil("the refusal is recorded", func() bool {
+			description = c.fetchURL(baseURL+"/v1/channels/"+channel, "Authorization", "Bearer "+c.AdminToken).body
+			return strings.Contains(description, `"last_disconnect"`)
+		})
+		return description
+	}
+	return c.startPublisher(readLastDisconnect, "-f", "mpegts", "-headers", "Authorization: Bearer "+streamKey+"\r\n", baseURL+"/v1/ingest/"+channel)
+}
+
+// sendRequestWithToken repeats the request after a pauseRefusal, and returns any other response.
+func (c *testCluster) sendRequestWithToken(method, address, body, token string) (answer response) {
+	c.t.Helper()
+	c.waitUntil("the server starts broadcasts", func() bool {
+		answer = c.sendRequest(method, address, body, "Authorization", "Bearer "+token, "Content-Type", "application/octet-stream")
+		return !strings.Contains(answer.body, pauseRefusal)
+	})
+	return answer
 }
 
 // requireRefusal waits until a publisher has failed with the given text.
@@ -45,8 +93,8 @@ func (c *testCluster) requireRefusal(publisher *localcluster.Process, reason str
 
 // sendSegment sends the same bytes for the same index, so that only the channel can make URIs differ.
 func (c *testCluster) sendSegment(baseURL, channel, streamKey string, index int) response {
-	return c.sendRequest(http.MethodPut, fmt.Sprintf("%s/v1/ingest/%s/first/%d?duration=4&source=1080p60", baseURL, channel, index),
-		strings.Repeat(fmt.Sprint(index), 10_000), "Authorization", "Bearer "+streamKey, "Content-Type", "application/octet-stream")
+	return c.sendRequestWithToken(http.MethodPut, fmt.Sprintf("%s/v1/ingest/%s/first/%d?duration=4&source=1080p60", baseURL, channel, index),
+		strings.Repeat(fmt.Sprint(index), 10_000), streamKey)
 }
 
 // uploadSegment retries after status 503, as every publisher must.

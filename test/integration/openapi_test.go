@@ -142,7 +142,7 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 		if strings.HasPrefix(path, "/v1/ingest/") {
 			token = streamKey
 		}
-		received := c.sendRequest(method, baseURL+fillPath(target), body, "Authorization", "Bearer "+token, "Content-Type", "application/octet-stream")
+		received := c.sendRequestWithToken(method, baseURL+fillPath(target), body, token)
 		require.Equal(t, expectedStatus, received.status, "%s: %s", route, received.body)
 		document.requireResponse(t, method, path, received)
 		return received.body
