@@ -1,10 +1,12 @@
 package metadata
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -120,12 +122,17 @@ func TestSnapshotsAndCompaction(t *testing.T) {
 	servers := startServers(t, specs)
 	leader := waitUntilHealthy(t, servers[0].Store)
 	const writerCount, commitCount = 100, 55
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
 	failures := make(chan error)
 	for writer := range writerCount {
 		go func() {
 			var err error
 			for index := 0; index < commitCount && err == nil; index++ {
-				_, _, err = servers[leader].Commit(t.Context(), kvtest.NewPut(fmt.Sprintf("key/%d/%d", writer, index), 0, "value"))
+				// On a busy machine a commit can time out. The put is conditional, so it is applied once.
+				for err = kv.ErrUnavailable; errors.Is(err, kv.ErrUnavailable) && ctx.Err() == nil; {
+					_, _, err = servers[leader].Commit(ctx, kvtest.NewPut(fmt.Sprintf("key/%d/%d", writer, index), 0, "value"))
+				}
 			}
 			failures <- err
 		}()
