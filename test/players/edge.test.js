@@ -10,6 +10,8 @@ import {createCaseDirectory} from './harness/source.js';
 
 const playlistPath = '/hls/arena/source/filled.m3u8';
 const segmentPath = '/hls/arena/segments/token.ts';
+/** On 127.0.0.1, another program's listener can get the port of a dead origin and answer for it. */
+const originHost = '127.0.0.2';
 
 /** respond(request, originIndex) resolves to the body, or to {status}. */
 async function startMockEdge(t, respond) {
@@ -20,9 +22,9 @@ async function startMockEdge(t, respond) {
       const result = await respond(request, originIndex);
       const cacheRule = result.status ? 'no-store' : `max-age=${request.url.endsWith('.ts') ? 300 : 1}`;
       response.writeHead(result.status ?? 200, {'Cache-Control': cacheRule}).end(result.status ? '' : result);
-    }).listen(0, '127.0.0.1', () => resolve(origin));
+    }).listen(0, originHost, () => resolve(origin));
   })));
-  const edge = await startEdge(origins.map((origin) => `http://127.0.0.1:${origin.address().port}`), createCaseDirectory(`edge/${t.name.replace(/\W+/g, '-')}`));
+  const edge = await startEdge(origins.map((origin) => `http://${originHost}:${origin.address().port}`), createCaseDirectory(`edge/${t.name.replace(/\W+/g, '-')}`));
   t.after(async () => {
     await edge.stop();
     origins.forEach((origin) => origin.close());
