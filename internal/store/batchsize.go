@@ -7,6 +7,9 @@ const (
 	// A batch may take maxBatchTime, or fixedTimeFactor times as long as the smallest one.
 	maxBatchTime    = 40 * time.Millisecond
 	fixedTimeFactor = 3
+	// maxSizeFactor bounds the limit that a fast batch supports, as a multiple of its size. A rate limit or
+	// a drive's cache lets a small batch pass at once, which says nothing about a large one.
+	maxSizeFactor = 2
 )
 
 // batchSizer keeps batches short on a slow disk. The etcd member usually shares the disk, and each
@@ -37,6 +40,6 @@ func (s *batchSizer) addBatch(size int, duration time.Duration) {
 	case duration > allowedTime:
 		s.limit, s.isProbing = max(fittingSize, minBatchSize), true
 	default:
-		s.limit, s.fixedTime = max(fittingSize, s.limit), min(s.fixedTime, duration)
+		s.limit, s.fixedTime = max(min(fittingSize, maxSizeFactor*size), s.limit), min(s.fixedTime, duration)
 	}
 }

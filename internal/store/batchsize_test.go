@@ -71,3 +71,17 @@ func TestBatchesShrinkOnASlowDiskButNotForASlowSync(t *testing.T) {
 		})
 	}
 }
+
+// A rate limit, like a drive's cache, lets a small batch pass at once, and delays only the bytes beyond its burst.
+func TestBurstOfASlowDiskDoesNotRestoreLargeBatches(t *testing.T) {
+	const burstSize, bytesPerSecond = 1 << 20, 10e6
+	sizer := batchSizer{limit: maxBatchSize}
+	for index := range 100 {
+		size := sizer.getLimit()
+		duration := time.Millisecond + time.Duration(max(0, size-burstSize))*time.Second/bytesPerSecond
+		if index > 0 {
+			require.Less(t, duration, 200*time.Millisecond, "batch %d of %d bytes", index, size)
+		}
+		sizer.addBatch(size, duration)
+	}
+}
