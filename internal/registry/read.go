@@ -9,10 +9,6 @@ const (
 	readTimeout = 3 * time.Second
 	// minBarrierInterval bounds the load that wrong names and keys can put on the store.
 	minBarrierInterval = 5 * time.Millisecond
-	// maxStaleness is how long after a ban a lookup may still return the channel. It exceeds
-	// refreshInterval by more than an election.
-	maxStaleness    = 2 * time.Second
-	refreshInterval = 400 * time.Millisecond
 )
 
 // barrier is one linearizable read of the head, shared by the callers that arrived before it started.
@@ -60,10 +56,9 @@ func readCurrent[T any](ctx context.Context, r *Registry, read func() (T, error)
 	if shared.err != nil {
 		return result, shared.err
 	}
-	if err := r.mirror.waitForHead(ctx, shared.headRevision); err != nil {
+	if err := r.confirmHead(ctx, shared.headRevision, start); err != nil {
 		return result, err
 	}
-	r.confirmedAt.Store(&start) // Any such instant is true, so the order of concurrent stores does not matter.
 	r.mirror.mutex.RLock()
 	defer r.mirror.mutex.RUnlock()
 	return read()
@@ -77,16 +72,12 @@ func readOptimistically[T any](ctx context.Context, r *Registry, read func() (T,
 	return readCurrent(ctx, r, read)
 }
 
-// readRecent is readOptimistically, except that the result includes every write that completed more
-// than maxStaleness ago, also on a server that is cut off or has just been paused.
-func readRecent[T any](ctx context.Context, r *Registry, read func() (T, error)) (T, error) {
-	if confirmedAt := r.confirmedAt.Load(); confirmedAt == nil || time.Since(*confirmedAt) >= maxStaleness {
-		return readCurrent(ctx, r, read)
+// readRecent is readOptimistically, except that the result includes every write that completed
+// maxStaleness before the call, also on a server that is cut off or has just been paused. It starts no
+// read for that: one that is in progress ends sooner, and the wait delays the listing of a segment.
+func readRecent[T any](ctx context.Context, r *Registry, read func() (T, error)) (result T, err error) {
+	if err := r.waitForConfirmation(ctx, time.Now().Add(-maxStaleness)); err != nil {
+		return result, err
 	}
 	return readOptimistically(ctx, r, read)
-}
-
-// confirmMirror keeps readRecent from having to wait. A failure shows there.
-func (r *Registry) confirmMirror(ctx context.Context) {
-	_, _ = readCurrent(ctx, r, func() (struct{}, error) { return struct{}{}, nil })
 }

@@ -61,8 +61,7 @@ type Registry struct {
 	barrierMutex sync.Mutex
 	nextBarrier  *barrier      // Its read has not started.
 	hasBarrier   chan struct{} // Holds one element while nextBarrier is set.
-	// The mirror includes every write that completed before confirmedAt.
-	confirmedAt atomic.Pointer[time.Time]
+	confirmed    atomic.Pointer[confirmation]
 
 	liveIDs sync.Map // channel.ID.String() of each live channel.
 }
@@ -75,14 +74,16 @@ func New(options Options) (*Registry, error) {
 	if options.InitialAdminToken != "" && options.InitialAdminToken == options.InitialJoinToken {
 		return nil, errors.New("the initial admin token and the initial join token must differ")
 	}
-	return &Registry{
+	r := &Registry{
 		options:    options,
 		mirror:     newMirror(options.Logger),
 		statuses:   newStatusRecorder(),
 		writes:     make(chan *writeRequest, maxQueuedWriteCount),
 		loaded:     make(chan struct{}),
 		hasBarrier: make(chan struct{}, 1),
-	}, nil
+	}
+	r.confirmed.Store(&confirmation{replaced: make(chan struct{})})
+	return r, nil
 }
 
 // Run maintains the mirror and commits writes until ctx ends.
@@ -98,7 +99,7 @@ func (r *Registry) Run(ctx context.Context) {
 		})
 	})
 	group.Go(func() { r.runBarriers(ctx) })
-	group.Go(func() { runPeriodically(ctx, refreshInterval, r.confirmMirror) })
+	group.Go(func() { r.runConfirmations(ctx) })
 	group.Go(func() { r.runWrites(ctx) })
 	group.Go(func() { runPeriodically(ctx, statusFlushInterval, r.flushStatuses) })
 	group.Go(func() { runPeriodically(ctx, tombstoneLifetime/4, r.deleteExpiredTombstones) })
