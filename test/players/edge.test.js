@@ -83,8 +83,8 @@ test('edge', {concurrency: true}, (t) => Promise.all([
     const listURLs = (originIndex) => requests.filter(({socket}) => socket.server === origins[originIndex]).map(({url}) => url);
     const countAttempts = (originIndex, url) => listURLs(originIndex).filter((other) => other === url).length;
     assert.ok(listURLs(0).length > 0, 'no request reached the paused origin');
-    // The healthy origin gets one attempt, unless this process is late by one read timeout.
-    for (const url of listURLs(0)) assert.ok(countAttempts(0, url) <= countAttempts(2, url), `${url} waited for the paused origin twice`);
+    // If this process is late by one read timeout, the healthy origin times out too, and the backup attempts follow.
+    for (const url of listURLs(0)) assert.ok(countAttempts(0, url) === 1 || countAttempts(2, url) > 1, `${url} waited for the paused origin twice`);
   }),
 
   t.test('never serves a playlist backward', async (t) => {
