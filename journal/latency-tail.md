@@ -39,7 +39,7 @@ At 30,000 channels, 6 of 2.9 million listings were seen more than 1 s after the 
 | --- | --- | --- |
 | A reload that arrives after its commit was sent needs a read of etcd, and first waits for the read in progress | Two reads, each hedged after up to 500 ms | The shard's next commit confirms it too |
 | A call stream breaks although the owner is healthy | 500 ms before the retry | The first retry follows after 20 ms |
-| The ban check after the wait | Blocks only if the registry was not confirmed for 2 s | None |
+| The ban check after the wait | Blocks only if the registry was not confirmed for 2 s | None then. Reads of 1 s were enough for that; see [overload](overload.md#late-listings-at-the-onset) |
 | Waiters and commits | No lost wake-up: both hold the shard's lock | None |
 | Retransmissions on the one stream per peer | Unbounded | None |
 

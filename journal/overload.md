@@ -69,7 +69,42 @@ The servers' own hedges, the repair's pace and the drain rule were not measured 
   of three (slowest source 10.5, 5.5 and 6.2 s; 54, 3 and 10 gaps in 160p30). Pacing stays at 250 ms, and hedges are refused from 100 ms unless a server is failed or draining: two runs of two passed (4.0 and 4.8 s).
 
 One run on slow disks failed, in three ways. A server whose queue was the longest for a second drained itself, which is now prevented. The load tool timed two admitted
-broadcasts from attempts of a segment that it had dropped 36 s earlier, which is corrected. And in the first seconds four results were listed 1.1 to 2.4 s after their acceptance, which is open.
+broadcasts from attempts of a segment that it had dropped 36 s earlier, which is corrected. And in the first seconds four results were listed 1.1 to 2.4 s after their acceptance; the next section has the cause.
+
+## Late listings at the onset
+
+Two of nine runs on slow disks reported `result_delayed` as the limit began. A traced variant repeated only the onset: 22 s of load, the limit from 12 s, three clusters at a time on eight
+cores, while other load kept the rest of the machine busy. It logged every batch, commit and listing, and each slow etcd read, ban check and epoch confirmation.
+
+The first suspects were the playlist's wait for an earlier entry and the checker's model of it. Neither is involved: a worker hears "accepted" only after the commit that lists its entry. The checker
+was right, too. The entry was in the owner's playlist, and a blocking reload for it was held for up to 3 s more. There were two causes.
+
+1. **The batch limit forgot the slow disk.** The throttle lets a burst pass at once. A batch of 344 KB took under 1 ms, the sizer extrapolated that to 16 MB, and the next batch, of 6.9 MB, took 662 ms.
+   This repeated every few batches while a backlog lasted. etcd's syncs waited behind them, so its reads took 1 to 2.5 s. A fast batch now raises the limit to at most twice its size.
+2. **The ban check multiplied that latency.** The origin looks the channel up before and after a reload's wait, and a lookup waits if the registry's mirror was last confirmed 2 s ago. Confirmations
+   ran one after another, so that age reached twice the latency of a read. The lookup then waited for the read in progress, and for another. Confirmations now overlap, and a lookup takes the first that is recent enough.
+   In virtual time, with reads of 1.5 s, the longest lookup fell from 2.97 s to 0.
+
+The four builds ran in turns. Batches and reads are the median of each run's longest. The delay is from the acceptance to the first response with the entry, among 11,000 to 13,000 results per row;
+the checker allows a held request 1.5 s.
+
+| Limit | Change | Onsets | With `result_delayed` | Batch, ms | etcd read, ms | Delays over 0.5 s | Longest delay, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 11 MB/s | None | 13 | 0 | 831 | 1,251 | 20 | 1.10 |
+| | Ban check | 12 | 0 | 1,049 | 1,580 | 7 | 0.68 |
+| | Batch limit | 12 | 0 | 229 | 635 | 0 | 0.36 |
+| | Both | 12 | 0 | 233 | 573 | 0 | 0.29 |
+| 8 MB/s | None | 16 | 2 | 1,405 | 1,628 | 71 | 3.02 |
+| | Ban check | 16 | 2 | 1,237 | 1,437 | 28 | 2.91 |
+| | Batch limit | 16 | 0 | 322 | 928 | 0 | 0.26 |
+| | Both | 16 | 0 | 316 | 896 | 2 | 0.82 |
+
+The batch limit is the fix; the counts of violations are too small to show that, but the delays do. Three of the unchanged runs at 8 MB/s also had `source_late`, and no other run did.
+The ban check stays changed because etcd can be slow for other reasons. In 24 earlier runs of the unchanged build at 11 MB/s, three had `result_delayed`: two at about 7 s, before any limit, while the
+host took 20% of the cores, and one at 13 s, after a commit of 1.4 s that had also ended before the limit. In the two whose slowest reloads were waiting at the commit, the ban check took 0.8 to 1.7 s of the delay.
+
+Slower growth of the limit cost no measurable throughput: `BenchmarkFillAndOpen` with 3 MB objects on tmpfs gave 1,050, 1,398 and 1,654 MB/s before, and 1,377, 1,628 and 1,384 after. It was not run on a real disk.
+In the whole test, the slowest source at 11 MB/s fell from 3.4 to 1.4 s (one run each). The link case, which had three 160p30 gaps in the previous run and none in this one, does not depend on the batches.
 
 ## Memory
 
@@ -85,6 +120,7 @@ The load tool keeps up to 341 per server for 30 s after a burst, which would cov
 ## Open
 
 - The saturation limit probes blindly, so a lasting shortfall has a few missed deadlines every 20 s or so. It does not survive a change of controller.
-- etcd still waits behind each batch, and a probe counts a large object's transfer as fixed cost. That is the likely cause of the four late results.
+- etcd still waits behind each batch, and a probe counts a large object's transfer as fixed cost. With objects of 750 KB at 11 MB/s, that allows batches of about 230 ms.
+- A reload that arrives after its entry's commit was sent needs one more answer from etcd, to confirm the epoch. If etcd takes over 1.5 s, that listing is still late.
 - A publisher's backlog is saved before any higher rendition returns.
 - Nothing here ran on separate machines, with TLS, with RTMP publishers or with more than three servers.
