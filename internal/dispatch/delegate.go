@@ -108,10 +108,10 @@ func (d *Dispatcher) selectDelegationTarget(now time.Duration, view *cluster.Vie
 	delegateID := d.tracker.GetDelegate()
 	// GetLoad scans all workers, and only a small pool has a delegate.
 	runsLocally := delegateID != 0 && now < d.delegation.localRunEndsAt && d.scheduler.GetLoad(now).WorkerCount > 0
-	if delegateID == view.Self || runsLocally {
+	delegate, _ := view.FindServer(delegateID)
+	if delegateID == view.Self && delegate.IsEligible() || runsLocally {
 		return cluster.Server{}
 	}
-	delegate, _ := view.FindServer(delegateID)
 	if len(d.sessions) == 0 && delegateID == d.delegation.delegate {
 		current, _ := view.FindServer(d.delegation.server)
 		if current.IsEligible() && d.delegation.state != targetFailed {

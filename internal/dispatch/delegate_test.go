@@ -64,6 +64,11 @@ func TestLowestJobsFindAWorkerWithoutAController(t *testing.T) {
 			owner.changeView(func(v *cluster.View) { v.Servers[2].Live = false })
 			owner.setDelegate(other)
 		},
+		"owner is the delegate and drains": func(owner, other *testServer) {
+			other.network.close()
+			owner.changeView(func(v *cluster.View) { v.Servers[1].Draining = true })
+			owner.setDelegate(owner)
+		},
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
