@@ -33,19 +33,22 @@ func (w *Worker) setState(a *attempt, state workerproto.State) {
 
 // startEncodes gives the free slots to the oldest attempts. One whose input has not arrived keeps
 // its turn: the scheduler predicts this order, and a large job that overtook a small one would make
-// that miss its deadline.
+// that miss its deadline. Only a job of the lowest rendition overtakes it. That is short, and the input
+// of a job whose owner has failed arrives only after the takeover.
 func (w *Worker) startEncodes() {
-	freeSlots := w.slots
+	freeSlots, reservedSlots := w.slots, 0
 	for _, a := range w.attempts {
 		if a.state == workerproto.StateEncoding {
 			freeSlots--
 		}
 	}
 	for _, a := range w.attempts {
-		if freeSlots <= 0 || a.state != workerproto.StateWaiting {
-			continue
-		}
-		if freeSlots--; a.hasInput {
+		switch {
+		case freeSlots <= 0 || a.state != workerproto.StateWaiting:
+		case !a.hasInput:
+			reservedSlots++
+		case freeSlots > reservedSlots || a.grant.Job.Rendition == 0:
+			freeSlots--
 			a.state, a.encodeStart = workerproto.StateEncoding, time.Now()
 			close(a.slotGranted)
 		}

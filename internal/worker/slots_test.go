@@ -8,18 +8,22 @@ import (
 	"github.com/pocket-arena/sparecast/internal/workerproto"
 )
 
+func addWaitingAttempt(w *Worker, rendition int) *attempt {
+	a := &attempt{state: workerproto.StateWaiting, slotGranted: make(chan struct{}), cancel: func() {}}
+	a.grant.Job.Rendition = rendition
+	w.attempts = append(w.attempts, a)
+	return a
+}
+
 func TestSlotsAreGrantedInOrderOfAssignment(t *testing.T) {
 	w := &Worker{slots: 1}
-	for range 3 {
-		w.attempts = append(w.attempts, &attempt{state: workerproto.StateWaiting, slotGranted: make(chan struct{}), cancel: func() {}})
-	}
-	first, second, third := w.attempts[0], w.attempts[1], w.attempts[2]
+	first, second, third := addWaitingAttempt(w, 1), addWaitingAttempt(w, 1), addWaitingAttempt(w, 0)
 
-	second.hasInput, third.hasInput = true, true
+	second.hasInput = true
 	w.startEncodes()
 	require.Equal(t, workerproto.StateWaiting, second.state, "the first attempt keeps the slot while it fetches its input")
 
-	first.hasInput = true
+	first.hasInput, third.hasInput = true, true
 	w.startEncodes()
 	require.Equal(t, workerproto.StateEncoding, first.state)
 	require.Equal(t, workerproto.StateWaiting, second.state)
@@ -30,4 +34,20 @@ func TestSlotsAreGrantedInOrderOfAssignment(t *testing.T) {
 
 	w.setState(second, workerproto.StateFinished)
 	require.Equal(t, workerproto.StateEncoding, third.state, "a cancellation frees the slot")
+}
+
+func TestLowestRenditionUsesASlotThatWaitsForAnInput(t *testing.T) {
+	w := &Worker{slots: 1}
+	fetching, higher, lowest, nextLowest := addWaitingAttempt(w, 0), addWaitingAttempt(w, 1), addWaitingAttempt(w, 0), addWaitingAttempt(w, 0)
+
+	higher.hasInput, lowest.hasInput, nextLowest.hasInput = true, true, true
+	w.startEncodes()
+	require.Equal(t, workerproto.StateWaiting, higher.state)
+	require.Equal(t, workerproto.StateEncoding, lowest.state)
+	require.Equal(t, workerproto.StateWaiting, nextLowest.state, "the worker has one slot")
+
+	fetching.hasInput = true
+	w.setState(lowest, workerproto.StateUploading)
+	require.Equal(t, workerproto.StateEncoding, fetching.state, "the first attempt has kept its turn")
+	require.Equal(t, workerproto.StateWaiting, nextLowest.state)
 }
