@@ -17,6 +17,26 @@ func TestLaterResultIsNotDelayed(t *testing.T) {
 	require.Equal(t, "ok - - -", o.summarize(1))
 }
 
+func TestLaterResultWaitsOnlyForTheGraceAfterAFailure(t *testing.T) {
+	for name, test := range map[string]struct{ sinceSave, sinceFailure, expectedWait time.Duration }{
+		"grace ends first":    {4 * time.Second, 500 * time.Millisecond, 1500 * time.Millisecond},
+		"deadline ends first": {7 * time.Second, 0, 500 * time.Millisecond},
+		"grace has ended":     {4 * time.Second, failoverGrace, 0},
+	} {
+		o := newOwner(t)
+		o.save(o.newSource("a", 0), 1)
+		o.advance(test.sinceSave)
+		o.save(o.newSource("a", 1), 1)
+		o.failedAt = o.now - test.sinceFailure
+		require.NoError(t, o.deliver(1, 0))
+		deliveredAt := o.now
+		for o.summarize(1) != "ok - - -" {
+			o.advance(commitInterval)
+		}
+		require.Equal(t, test.expectedWait, o.now-deliveredAt, name)
+	}
+}
+
 func TestDeadlineFollowsThePreviousAppend(t *testing.T) {
 	for sourceInterval, expected := range map[time.Duration]time.Duration{4 * time.Second: 3500 * time.Millisecond, 6 * time.Second: 5750 * time.Millisecond} {
 		o := newOwner(t)

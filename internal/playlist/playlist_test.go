@@ -26,19 +26,19 @@ type owner struct {
 	*Channel
 	t             require.TestingT
 	follower      *Channel
-	now           time.Duration
+	now, failedAt time.Duration
 	revision      int64
 	commitLatency time.Duration // The test advances the clock by it.
 	onRecord      func(*Record)
 }
 
 func newOwner(t require.TestingT) *owner {
-	return &owner{Channel: NewChannel(testSettings, 1), follower: NewChannel(testSettings, 1), t: t, now: time.Hour}
+	return &owner{Channel: NewChannel(testSettings, 1), follower: NewChannel(testSettings, 1), t: t, now: time.Hour, failedAt: NoFailure}
 }
 
 func (o *owner) commit(records []Record) {
 	o.revision++
-	for _, record := range o.Propose(records, o.now) {
+	for _, record := range o.Propose(records, o.now, o.failedAt) {
 		commit := Commit{Revision: o.revision, SentAt: o.now, ConfirmedAt: o.now + o.commitLatency}
 		require.NoError(o.t, o.Apply(&record, commit))
 		var decoded Record

@@ -9,20 +9,24 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
+// NoFailure precedes every instant.
+const NoFailure = time.Duration(math.MinInt64)
+
 // GetWakeTime returns the earliest instant at which Propose can return a record, unless another
 // method is called first.
 func (c *Channel) GetWakeTime() time.Duration { return c.wakeAt }
 
 // Propose appends the records that are due: results, gaps and changes of the window and of the
-// broadcast. They follow the records of ProposeSource or ProposeClose in the log.
-func (c *Channel) Propose(records []Record, now time.Duration) []Record {
+// broadcast. They follow the records of ProposeSource or ProposeClose in the log. failedAt is when the
+// caller last learned of a server's failure, or NoFailure.
+func (c *Channel) Propose(records []Record, now, failedAt time.Duration) []Record {
 	if now < c.wakeAt {
 		return records
 	}
 	c.wakeAt = never
 	records = c.proposeTrim(records, now)
 	incomplete := c.segments[c.countCompleteSegments():]
-	c.decideGaps(incomplete, now)
+	c.decideGaps(incomplete, now, failedAt)
 	records = c.proposeEntries(records, incomplete)
 	if !c.hasRequestRecord {
 		records = c.proposeLifecycle(records, now)
@@ -34,7 +38,7 @@ func (c *Channel) Propose(records []Record, now time.Duration) []Record {
 // decideGaps closes the open entries that can wait no longer. It goes from the newest segment to the
 // oldest and from the highest rendition to the lowest, because an overdue entry also closes those
 // that its listing depends on: the earlier and the lower ones.
-func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
+func (c *Channel) decideGaps(segments []*segment, now, failedAt time.Duration) {
 	var hasLaterResult [media.MaxRenditionCount]bool
 	highestOverdue := -1
 	for index := len(segments) - 1; index >= 0; index-- {
@@ -56,7 +60,8 @@ func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
 			}
 			overdueAt := e.deadline
 			if hasLaterResult[rendition] {
-				overdueAt = min(overdueAt, max(usualLatency, s.listedAt+min(s.Info.Duration, minResultWait)))
+				// After a failure, the jobs of consecutive segments restart together and finish in any order.
+				overdueAt = min(overdueAt, max(usualLatency, s.listedAt+min(s.Info.Duration, minResultWait), failedAt+failoverGrace))
 			}
 			if now >= overdueAt {
 				highestOverdue = max(highestOverdue, rendition)

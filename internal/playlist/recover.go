@@ -7,7 +7,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/job"
 )
 
-// failoverGrace is the least time for which an owner waits for a result after a takeover or a slow commit,
+// failoverGrace is the least time for which an owner waits for a result after a failure or a slow commit,
 // unless the limit from the save comes first. Workers must reconnect, and deliver what they finished meanwhile.
 const failoverGrace = 2 * time.Second
 

@@ -137,3 +137,39 @@ func TestOnlyASlowOwnersDrainExtendsTheDeadline(t *testing.T) {
 		})
 	}
 }
+
+// The first segment has been saved for over its duration, and the results arrive in reverse order.
+func TestReorderedResultsAreListedOnlyAfterAnotherServersFailure(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault   func(c *testCluster, index int)
+		expectedError error
+	}{
+		"no fault": {func(*testCluster, int) {}, job.ErrClosed},
+		"crash":    {func(c *testCluster, index int) { c.getServer(index).stop() }, nil},
+		"quick restart": {func(c *testCluster, index int) {
+			c.getServer(index).stop()
+			c.startServer(index)
+		}, nil},
+		"graceful stop": {func(c *testCluster, index int) {
+			c.getServer(index).SetDraining(true)
+			time.AfterFunc(300*time.Millisecond, c.getServer(index).stop)
+		}, job.ErrClosed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTestCluster(t, 1, nil)
+				c.save(c.newSource(1, 0))
+				c.save(c.newSource(1, 1))
+				time.Sleep(3 * time.Second)
+				test.injectFault(c, (c.findOwner()+1)%len(c.servers))
+				time.Sleep(1600 * time.Millisecond)
+
+				laterOutcome := make(chan error)
+				go func() { laterOutcome <- c.deliverLowest(1) }()
+				time.Sleep(200 * time.Millisecond)
+				require.ErrorIs(t, c.deliverLowest(0), test.expectedError)
+				require.NoError(t, <-laterOutcome)
+			})
+		})
+	}
+}

@@ -30,7 +30,7 @@ type proposal struct {
 }
 
 // propose returns what the shard has to commit now, or nil.
-func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *proposal, isSnapshot bool) {
+func (m *Manager) propose(s *shard, now, failedAt time.Duration, allowsSnapshot bool) (p *proposal, isSnapshot bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isReleased {
@@ -40,7 +40,7 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 	hasNewFloor := m.raiseFloor(s, now)
 	created := m.proposeRequests(p)
 	for _, state := range s.channels {
-		p.records = state.log.Propose(p.records, now)
+		p.records = state.log.Propose(p.records, now, failedAt)
 	}
 	p.records = slices.DeleteFunc(p.records, func(r playlist.Record) bool { return s.channels[r.Channel].isDeleted })
 	for _, state := range s.channels {

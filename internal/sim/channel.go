@@ -102,7 +102,7 @@ func (c *simulatedChannel) runBatch() {
 			c.uploads = slices.Delete(c.uploads, 0, 1)
 		}
 	}
-	records = c.log.Propose(records, c.home.now)
+	records = c.log.Propose(records, c.home.now, playlist.NoFailure)
 	if len(records) == 0 {
 		c.requestNextBatch()
 		return
