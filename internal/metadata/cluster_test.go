@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,9 +86,17 @@ func startServer(t testing.TB, spec serverSpec, modifiers ...func(*Options)) *te
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, store.Start(expired), context.Canceled) // The member starts in the background.
-	server := &testServer{Store: store, stop: func() { store.Close(); _ = peers.Close() }}
+	server := &testServer{Store: store, stop: func() { store.Close(); stopListening(listener); _ = peers.Close() }}
 	t.Cleanup(server.stop)
 	return server
+}
+
+// stopListening frees the address at once. Close alone does not while a parallel test forks a child
+// process, which has a copy of the descriptor until its exec.
+func stopListening(listener net.Listener) {
+	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	}
 }
 
 func startServers(t testing.TB, specs []serverSpec, modifiers ...func(*Options)) (servers []*testServer) {
