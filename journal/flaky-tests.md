@@ -1,0 +1,51 @@
+# Flaky tests
+
+## Problem
+
+CI failed on a test that passes on an idle machine. Of 13 runs of `go test ./...` at 620ecd2 on 2 to 10 cores, some beside
+other load, 7 failed, in six different tests. The aim was to remove each race without making a test less strict.
+
+## Method
+
+All numbers are from one AMD EPYC VM with 32 cores and a shared virtual disk. Besides whole runs, the test binaries
+ran about 2,900 times in shuffled order, mostly with `GOMAXPROCS` 1, 2 or 8, in two ways:
+
+- **Shared cores:** 3 to 16 processes on 2 to 4 cores.
+- **Stalls:** the test and all its children got `SIGSTOP` at random, for up to 0.3 s or 0.7 s in the unit tests and up to 0.9 s in
+  `test/integration`. The first seconds of a run are mostly stalled.
+
+## Faults of the product
+
+| Test | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| `TestServerWithEmptyDiskIsRefilled` | A repair pass met a write in progress and sent the copy again. The log then had two entries, and the gauge counted 21 deficits for 20 objects. Every failure had 21 writes. | A pass counts and sends each object once. `TestObjectWithTwoLogEntriesIsOneDeficit` forces the case. | 7 of 640 failed | 0 of 640 |
+| `TestFFmpegPublishes` | The server closed the socket after `FCUnpublish`. FFmpeg writes more, and reported a broken pipe. | The server reads for up to 5 s, until the client closes. `TestRTMPClientCanWriteAfterTheEndOfItsStream` forces the case. | 19 of 20 forced; 2 of 6 on shared cores | 0 of 20 forced; 0 of 10 |
+
+## Faults of the tests
+
+| Test | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| `TestBatchesShrinkOnASlowDiskButNotForASlowSync` | `synctest` fixes time but not the order of goroutines. The writer split the 40 puts anywhere. | `synctest.Wait` after each put. The test still fails without the probe. | 31 of 150 | 0 of 750 |
+| `TestStreamLosesNoFrameWhenAnotherServerFails` | It required the second copy on the owner, but a put over 100 ms is hedged. | It starts channels until one has the placement that the fault needs. | 3 of the 13 whole runs | None in the runs below |
+| `TestCopiesOnFailingDiskAreReplaced` | After a hedge the third server had a copy, so fewer than 20 repairs were needed. | The third server counts as dead during the writes. | 8 of 13 with stalls | 0 of 48 |
+| `TestDrainMovesEveryCopy`, `TestCorruptCopyIsReplaced` | A hedge may go to a draining server, and an object may have two log entries. | They check the hedge counter and the number of entries. | Found by reading | |
+| Integration tests that publish | A server refuses new broadcasts for 2 s after a pause, as documented, and FFmpeg exited. | Publishers reconnect after this one refusal. | 6 of 8 with stalls | 0 of 26 for this cause |
+| `TestWebhooksSurviveSlowReceiverAndCrash` | Without workers an event waits 7.5 s for a gap, of the 10 s that the first request hangs. | Two workers; the same steps take 0.6 s. | 4 of 28 with stalls | 0 of 10 |
+| `TestSnapshotsAndCompaction` | One of 5,500 commits took over 3 s. | The conditional put is repeated. Every key is still required. | 1 of 5 on shared cores | Too few runs to tell |
+| `TestChangingMembers` | A restart could not bind its address. A child that a parallel test is forking holds a copy of the listener until its `exec`. | `shutdown` before `close`. | Once; 14,023 failed binds in a loop of 20,000 beside forks | 0 in that loop |
+| Edge: coalescing, paused origin | The mock origins share a process with the clients. If it is 1 s late, nginx repeats a request. | The tests count viewers, and allow backup attempts only after the healthy origin has timed out. Both still fail with a wrong configuration. | 6 of 6 with a forced delay of 1.2 s | 0 of 18 |
+| Edge: dead origin | A Go test beside it got the closed port and answered 404. | The origins listen on 127.0.0.2. | Once | |
+
+## Wrong guesses
+
+- Starting all eight edges before any edge test begins aligned their bursts of requests: 16 of 23 runs failed on shared cores, against 8 of 24.
+- The drain test waits for a longer playlist, which a sliding window need not give. It passed with a drain that was 9 s late, and is unchanged.
+
+## What remains
+
+Tests of real time limits fail on a machine that stops for long enough.
+
+- With stalls, 5 of 26 runs of `test/integration` failed behind HAProxy. Mostly it had marked every server down. Once workers fell back to
+  the servers' own addresses, and once `sparecast server drain` reported that a running server had stopped.
+- The edge tests failed 15 of 24 runs on 2 cores that also ran four Go test binaries, and none of 24 on 2 cores of their own. CI runs them alone.
+- `TestAcknowledgedPacketsReachALateReader` failed once in about 940 runs with stalls. The cause is unknown.
