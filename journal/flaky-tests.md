@@ -26,7 +26,7 @@ ran about 2,900 times in shuffled order, mostly with `GOMAXPROCS` 1, 2 or 8, in 
 | Test | Cause | Change | Before | After |
 | --- | --- | --- | --- | --- |
 | `TestBatchesShrinkOnASlowDiskButNotForASlowSync` | `synctest` fixes time but not the order of goroutines. The writer split the 40 puts anywhere. | `synctest.Wait` after each put. The test still fails without the probe. | 31 of 150 | 0 of 750 |
-| `TestStreamLosesNoFrameWhenAnotherServerFails` | It required the second copy on the owner, but a put over 100 ms is hedged. | It starts channels until one has the placement that the fault needs. | 3 of the 13 whole runs | None in the runs below |
+| `TestStreamLosesNoFrameWhenAnotherServerFails` | It required the second copy on the owner, but a put over 100 ms is hedged. | It starts channels until one has the placement that the fault needs. | 3 of the 13 whole runs | 0 of 22 |
 | `TestCopiesOnFailingDiskAreReplaced` | After a hedge the third server had a copy, so fewer than 20 repairs were needed. | The third server counts as dead during the writes. | 8 of 13 with stalls | 0 of 48 |
 | `TestDrainMovesEveryCopy`, `TestCorruptCopyIsReplaced` | A hedge may go to a draining server, and an object may have two log entries. | They check the hedge counter and the number of entries. | Found by reading | |
 | Integration tests that publish | A server refuses new broadcasts for 2 s after a pause, as documented, and FFmpeg exited. | Publishers reconnect after this one refusal. | 6 of 8 with stalls | 0 of 26 for this cause |
@@ -35,6 +35,11 @@ ran about 2,900 times in shuffled order, mostly with `GOMAXPROCS` 1, 2 or 8, in 
 | `TestChangingMembers` | A restart could not bind its address. A child that a parallel test is forking holds a copy of the listener until its `exec`. | `shutdown` before `close`. | Once; 14,023 failed binds in a loop of 20,000 beside forks | 0 in that loop |
 | Edge: coalescing, paused origin | The mock origins share a process with the clients. If it is 1 s late, nginx repeats a request. | The tests count viewers, and allow backup attempts only after the healthy origin has timed out. Both still fail with a wrong configuration. | 6 of 6 with a forced delay of 1.2 s | 0 of 18 |
 | Edge: dead origin | A Go test beside it got the closed port and answered 404. | The origins listen on 127.0.0.2. | Once | |
+
+## Result
+
+While and after these changes landed, `go test ./...` passed 5 of 5 runs on 2 cores, 7 of 7 on 4 and 9 of 10 on 8. The one
+failure was `TestChangingMembers`; 5 of the runs came after its fix.
 
 ## Wrong guesses
 
