@@ -200,7 +200,7 @@ The others were in the slow server's own channels, mostly decided by that server
 lengthen the append interval on saturated disks, so it was not built.
 
 With segments of 1 s, a job that the failure delays for a second is overtaken by the next segment's, and becomes a gap. Waiting for it would delay an accepted result, and an owner
-cannot tell in time that a failure excuses that. This stays.
+cannot tell in time that a failure excuses that. [That proved wrong](short-segments.md).
 
 ## Without spare CPU
 
