@@ -64,6 +64,13 @@ func runWithRouter(t *testing.T, test func(*testing.T, *Router, *testMembership)
 	})
 }
 
+// Ingest prefers this server for a segment's second copy.
+func TestGetOwnerReturnsTheShardsOwner(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router *Router, _ *testMembership) {
+		require.Equal(t, cluster.ServerID(1), router.GetOwner(1))
+	})
+}
+
 func TestRouteRepeatsOnlyRetryableErrors(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, router *Router, _ *testMembership) {
 		outcomes := []error{shard.ErrNotOwner, errUnreachable, context.DeadlineExceeded, playlist.ErrBroadcastClosed}

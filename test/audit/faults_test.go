@@ -23,6 +23,10 @@ import (
 
 const (
 	channelCount = 100
+	// The first mixedChannelCount channels have fixed patterns, and minBusyChannelCount of them are busy.
+	mixedChannelCount   = 4*int(patternCount) + 16
+	minBusyChannelCount = 4
+	maxBusyChannelCount = minBusyChannelCount + channelCount - mixedChannelCount
 	// settleTime lets a returned server take shards again, so that the next fault can hit it as an owner.
 	settleTime = 9 * time.Second
 )
@@ -88,7 +92,10 @@ func TestFaults(t *testing.T) {
 }
 
 // createChannels gives twelve channels each to conflicts and takeovers, and four to each other special pattern.
+// Further busy channels replace steady ones.
 func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) {
+	require.True(t, *busyChannelCount >= minBusyChannelCount && *busyChannelCount <= maxBusyChannelCount,
+		"-audit.busy-channels is %d, but must be from %d to %d", *busyChannelCount, minBusyChannelCount, maxBusyChannelCount)
 	shardCount := decodeJSON[clusterStatus](shared.cluster.sendAdmin(0, http.MethodGet, "/v1/status", "")).ShardCount
 	for index := range channelCount {
 		c := &channelClients{
@@ -96,10 +103,13 @@ func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) 
 			playlists: map[string]*playlist{}, segments: map[string]time.Duration{},
 			history: channelHistory{Name: fmt.Sprintf("channel-%d", index), Viewers: 1_000_000 / (index + 1), Ends: map[int]time.Duration{}},
 		}
-		if index < 4*int(patternCount) {
+		switch {
+		case index < 4*int(patternCount):
 			c.pattern = pattern(index) % patternCount
-		} else if index < 4*int(patternCount)+16 {
+		case index < mixedChannelCount:
 			c.pattern = []pattern{patternConflict, patternTakeover}[index%2]
+		case index < mixedChannelCount+*busyChannelCount-minBusyChannelCount:
+			c.pattern = patternBusy
 		}
 		body := fmt.Sprintf(`{"viewers": %d, "stream_key": %q}`, c.history.Viewers, c.streamKey)
 		result := shared.cluster.sendAdmin(index%3, http.MethodPut, "/v1/channels/"+c.history.Name, body)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,6 +93,29 @@ func TestLimitsClientThatStopsReading(t *testing.T) {
 		_, err = io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
 	}
 	assert.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+// The server waits for an RTMP client to close the connection after its stream, but not indefinitely.
+func TestLimitsRTMPClientThatStaysConnected(t *testing.T) {
+	c := startCluster(t)
+	key := c.createChannel(t, "a")
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer relay.Close()
+	upstream := c.dial(t, c.servers[0].Config.Listen.RTMP, false, "")
+	go func() { // Forwards everything except FFmpeg's close.
+		if publisher, err := relay.Accept(); err == nil {
+			defer publisher.Close()
+			go func() { _, _ = io.Copy(publisher, upstream) }()
+			_, _ = io.Copy(upstream, publisher)
+		}
+	}()
+	arguments := fmt.Sprintf("-v error -f lavfi -i testsrc=s=64x64:r=10:d=2 -c:v libx264 -pix_fmt yuv420p -f flv rtmp://%s/live/%s", relay.Addr(), key)
+	log, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...).CombinedOutput()
+	require.NoError(t, err, "%s", log)
+	assert.Equal(t, 20, c.countSourceFrames(t, "a"))
+	_, err = io.Copy(io.Discard, upstream)
+	assert.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the connection is open after 45 s")
 }
 
 func TestLimitsSize(t *testing.T) {

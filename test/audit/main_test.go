@@ -13,12 +13,13 @@ import (
 )
 
 var (
-	isEnabled       = flag.Bool("audit", false, "run the tests that start clusters")
-	seed            = flag.Uint64("audit.seed", 1, "seed of the order of the faults, their targets and the traffic")
-	faultNames      = flag.String("audit.faults", "", "comma-separated faults to inject (default: each one once)")
-	workerCount     = flag.Int("audit.workers", 12, "number of one-slot workers in TestFaults")
-	linkDelay       = flag.Duration("audit.link-delay", 400*time.Millisecond, "delay in each direction of the fault slow-link")
-	targetsDelegate = flag.Bool("audit.delegate", false, "inject each fault into the server with the most workers")
+	isEnabled        = flag.Bool("audit", false, "run the tests that start clusters")
+	seed             = flag.Uint64("audit.seed", 1, "seed of the order of the faults, their targets and the traffic")
+	faultNames       = flag.String("audit.faults", "", "comma-separated faults to inject (default: each one once)")
+	workerCount      = flag.Int("audit.workers", 12, "number of one-slot workers in TestFaults")
+	busyChannelCount = flag.Int("audit.busy-channels", minBusyChannelCount, "number of channels with segments of 1 s in TestFaults")
+	linkDelay        = flag.Duration("audit.link-delay", 400*time.Millisecond, "delay in each direction of the fault slow-link")
+	targetsDelegate  = flag.Bool("audit.delegate", false, "inject each fault into the server with the most workers")
 
 	binaryPath string
 )
