@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -96,6 +97,20 @@ func TestEveryServerReadsEverySizeAfterPowerLoss(t *testing.T) {
 			requireNoBufferLeak(t, c)
 		})
 	}
+}
+
+// A slow put is hedged to the third server, so the series may have to be repeated. By chance, one in 2^30 passes.
+func TestSecondCopyGoesToThePreferredServer(t *testing.T) {
+	c := replicatest.Start(t, 3)
+	testenv.WaitUntil(t, waitTimeout, "30 consecutive writes follow their preference", func() bool {
+		for index := range 30 {
+			preferred := c.Nodes[1+index%2].ID
+			if ref := writeObject(t, c.Nodes[0], []byte("x"), preferred); !slices.Contains(ref.Holders[:], preferred) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func TestLargestObject(t *testing.T) {

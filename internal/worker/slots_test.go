@@ -51,3 +51,14 @@ func TestLowestRenditionUsesASlotThatWaitsForAnInput(t *testing.T) {
 	require.Equal(t, workerproto.StateEncoding, fetching.state, "the first attempt has kept its turn")
 	require.Equal(t, workerproto.StateWaiting, nextLowest.state)
 }
+
+func TestAttemptWithoutInputReservesOneSlot(t *testing.T) {
+	w := &Worker{slots: 2}
+	addWaitingAttempt(w, 1)
+	second, third := addWaitingAttempt(w, 1), addWaitingAttempt(w, 1)
+
+	second.hasInput, third.hasInput = true, true
+	w.startEncodes()
+	require.Equal(t, workerproto.StateEncoding, second.state)
+	require.Equal(t, workerproto.StateWaiting, third.state)
+}
