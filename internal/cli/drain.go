@@ -45,7 +45,7 @@ func waitUntilDrained(ctx context.Context, client *admin.Client, name string, pr
 		}
 		index := slices.IndexFunc(status.Servers, func(server admin.ServerStatus) bool { return server.Name == name })
 		if index < 0 || !status.Servers[index].Live {
-			return admin.ServerStatus{}, fmt.Errorf("server %s stopped before it was drained", name)
+			return admin.ServerStatus{}, fmt.Errorf("server %s stopped or was silent before it was drained; repeat the command once it is live", name)
 		}
 		server := status.Servers[index]
 		if server.Draining && server.Error == "" && server.ShardCount+server.WorkerCount+server.PublisherCount+server.UnderReplicated == 0 {
