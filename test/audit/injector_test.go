@@ -100,6 +100,11 @@ func (i *injector) selectTarget(status clusterStatus) *localcluster.Server {
 
 // waitUntilRepaired uses the signals that the documents give an operator: /readyz and /v1/status.
 func (i *injector) waitUntilRepaired() (status clusterStatus) {
+	defer func() {
+		if i.t.Failed() {
+			i.t.Logf("the last status was %+v", status)
+		}
+	}()
 	waitUntil(i.t, time.Minute, "all servers are ready and have two copies of everything", func() bool {
 		for index, server := range i.cluster.servers {
 			_, result := i.sendTo(i.cluster.client, index, request{url: "/v1/status", token: i.cluster.AdminToken, timeout: 3 * time.Second})
