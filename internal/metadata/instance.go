@@ -97,7 +97,7 @@ func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) con
 }
 
 // startInstance starts etcd on directory, which must already hold the log of id.
-func startInstance(g *guard, options *Options, id memberID, directory string) (*instance, error) {
+func startInstance(g *guard, options *Options, polls *poller, id memberID, directory string) (*instance, error) {
 	var serverTLS *tls.Config
 	if options.TLS != nil {
 		var err error
@@ -126,7 +126,7 @@ func startInstance(g *guard, options *Options, id memberID, directory string) (*
 	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}))
-	peerHandler := peerSockets.monitorStreams(g.ctx, options, probes, etcdhttp.NewPeerHandler(g.logger, i.server))
+	peerHandler := peerSockets.monitorStreams(g.ctx, options, polls, probes, etcdhttp.NewPeerHandler(g.logger, i.server))
 	i.peers = &http.Server{
 		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { peerHandler.ServeHTTP(raftResponseWriter{w}, r) }),
 		ReadHeaderTimeout: rafthttp.ConnReadTimeout,

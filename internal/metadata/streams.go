@@ -4,7 +4,9 @@ package metadata
 // the interval between its retransmissions, so a stream stays silent after the heal for up to as long as
 // the partition lasted. The receiver does not redial, because etcd's read timeout is set on a dial
 // function that net/http ignores. Only a reset from the sender ends that wait, and a reset is sent once:
-// the sender must keep the socket until the receiver is reachable. See journal/failover.md.
+// the sender must keep the socket until the receiver is reachable. Behind a TCP proxy, the backoff may be
+// the proxy's, so the sender also resets a stream after its receiver's outage. It then sends each message
+// as a request until the receiver has redialled. See journal/failover.md.
 
 import (
 	"context"
@@ -26,8 +28,10 @@ const (
 	// minStalledBackoff is the number of consecutive retransmission timeouts after which the next
 	// retransmission is at least 0.8 s away.
 	minStalledBackoff = 2
-	probeDialTimeout  = 250 * time.Millisecond // A new dial is sooner than TCP's second SYN.
-	probeTimeout      = time.Second
+	// minOutage bounds the silence that an undetected backoff can add after a heal.
+	minOutage        = 2 * time.Second
+	probeDialTimeout = 250 * time.Millisecond // A new dial is sooner than TCP's second SYN.
+	probeTimeout     = time.Second
 )
 
 // peerListener accepts the connections of other members, and indexes the open ones by remote address.
@@ -84,24 +88,32 @@ func (c *peerConnection) isStalled() (isStalled bool) {
 	return isStalled
 }
 
-// monitorStream returns when ctx ends or the connection is closed. It resets the connection if
-// that is stalled although isReachable holds.
-func (c *peerConnection) monitorStream(ctx context.Context, isReachable func(context.Context) bool) (isReset bool) {
+// monitorStream returns when ctx ends or the connection is closed. Once isReachable holds, it resets a
+// connection that is stalled or whose receiver has been unreachable for minOutage. It calls isReachable
+// only while the connection is stalled or hasFailedPoll holds, and during an outage.
+func (c *peerConnection) monitorStream(ctx context.Context, hasFailedPoll func() bool, isReachable func(context.Context) bool) (isReset bool) {
 	defer c.socket.Close()
-	for ; ctx.Err() == nil; monotonic.Sleep(ctx, observeInterval) {
-		if !c.isStalled() {
-			if c.isClosed.Load() {
-				break
-			}
-		} else if isReachable(ctx) && c.isStalled() {
+	var outage time.Duration
+	for reachedAt := time.Now(); ctx.Err() == nil; monotonic.Sleep(ctx, observeInterval) {
+		isStalled := c.isStalled()
+		switch {
+		case !isStalled && c.isClosed.Load():
+			return false
+		case !isStalled && outage == 0 && !hasFailedPoll():
+			reachedAt = time.Now()
+		case !isReachable(ctx):
+			outage = time.Since(reachedAt)
+		case c.isStalled() || outage >= minOutage:
 			return c.socket.SetLinger(0) == nil
+		default:
+			reachedAt, outage = time.Now(), 0
 		}
 	}
 	return false
 }
 
 // monitorStreams wraps etcd's peer handler, and monitors each stream that a member opens until ctx ends.
-func (l *peerListener) monitorStreams(ctx context.Context, options *Options, probes http.RoundTripper, next http.Handler) http.Handler {
+func (l *peerListener) monitorStreams(ctx context.Context, options *Options, polls *poller, probes http.RoundTripper, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer next.ServeHTTP(w, r)
 		id, err := types.IDFromString(r.Header.Get("X-Server-From"))
@@ -112,7 +124,8 @@ func (l *peerListener) monitorStreams(ctx context.Context, options *Options, pro
 		for _, member := range options.Members {
 			if c := value.(*peerConnection); memberID(id).belongsTo(member.Name) && !c.isMonitored.Swap(true) {
 				go func() {
-					if c.monitorStream(ctx, func(ctx context.Context) bool { return probeMember(ctx, probes, member) }) {
+					hasFailedPoll := func() bool { return polls.getError(member.Name) != nil }
+					if c.monitorStream(ctx, hasFailedPoll, func(ctx context.Context) bool { return probeMember(ctx, probes, member) }) {
 						options.Logger.Info("reset a stalled Raft stream", "member", member.Name)
 					}
 				}()

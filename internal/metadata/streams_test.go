@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,25 +16,30 @@ import (
 	"github.com/pocket-arena/sparecast/internal/testenv"
 )
 
-// etcd closes a stream whose write has timed out. A close during the partition would not reach the receiver.
-func TestStalledStreamIsResetOnlyOnceItsReceiverIsReachable(t *testing.T) {
-	t.Parallel()
+func openStream(t *testing.T) (sender *peerConnection, receiver *net.TCPConn) {
 	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer socket.Close()
-	receiver, err := net.DialTCP("tcp", nil, socket.Addr().(*net.TCPAddr))
+	receiver, err = net.DialTCP("tcp", nil, socket.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
-	defer receiver.Close()
+	t.Cleanup(func() { _ = receiver.Close() })
 	accepted, err := (&peerListener{TCPListener: socket}).Accept()
 	require.NoError(t, err)
-	sender := accepted.(*peerConnection)
+	sender = accepted.(*peerConnection)
+	sender.isMonitored.Store(true)
+	return sender, receiver
+}
+
+// etcd closes a stream whose write has timed out. A close during the partition would not reach the receiver.
+func TestStalledStreamIsResetOnlyOnceItsReceiverIsReachable(t *testing.T) {
+	t.Parallel()
+	sender, receiver := openStream(t)
 	var isReachable atomic.Bool
 	var probeCount atomic.Int64
-	sender.isMonitored.Store(true)
-	go sender.monitorStream(t.Context(), func(context.Context) bool { probeCount.Add(1); return isReachable.Load() })
+	go sender.monitorStream(t.Context(), func() bool { return false }, func(context.Context) bool { probeCount.Add(1); return isReachable.Load() })
 
 	require.NoError(t, localcluster.SetPacketLoss(receiver, 1))
-	_, err = sender.Write([]byte("message"))
+	_, err := sender.Write([]byte("message"))
 	require.NoError(t, err)
 	testenv.WaitUntil(t, testTimeout, "the stream is stalled", sender.isStalled)
 	require.NoError(t, sender.Close())
@@ -45,6 +51,32 @@ func TestStalledStreamIsResetOnlyOnceItsReceiverIsReachable(t *testing.T) {
 	require.NoError(t, receiver.SetReadDeadline(time.Now().Add(testTimeout)))
 	_, err = io.ReadAll(receiver)
 	require.ErrorIs(t, err, syscall.ECONNRESET)
+}
+
+// The stream's own socket is never stalled, as when a proxy acknowledges its packets.
+func TestStreamIsResetAfterAnOutageOfItsReceiver(t *testing.T) {
+	for name, test := range map[string]struct {
+		pollFailure, outage time.Duration
+		isResetExpected     bool
+	}{
+		"long outage":             {10 * time.Second, 10 * time.Second, true},
+		"polls recover first":     {time.Second, 10 * time.Second, true},
+		"short outage":            {time.Second, time.Second, false},
+		"only the polls time out": {10 * time.Second, 0, false},
+	} {
+		sender, _ := openStream(t)
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			hasFailedPoll := func() bool { return time.Since(start) < test.pollFailure }
+			isReset := sender.monitorStream(ctx, hasFailedPoll, func(context.Context) bool { return time.Since(start) >= test.outage })
+			require.Equal(t, test.isResetExpected, isReset, name)
+			if isReset {
+				require.WithinRange(t, time.Now(), start.Add(test.outage), start.Add(test.outage+observeInterval), name)
+			}
+		})
+	}
 }
 
 // No acknowledgement ever reaches the streams that exist now, so only new ones can carry messages.

@@ -217,7 +217,7 @@ func (s *supervisor) logRecovery(log raftLog, stopped reports) {
 }
 
 func (s *supervisor) start(g *guard, id memberID, directory string, invitations map[string]invitation) (*instance, error) {
-	i, err := startInstance(g, s.options, id, directory)
+	i, err := startInstance(g, s.options, s.poller, id, directory)
 	if err != nil {
 		s.lockedDirectory = directory
 		return nil, err
