@@ -120,18 +120,19 @@ func (s *Scheduler) recordAcceptance(a *attempt) {
 }
 
 // recordLateAttempt learns from an attempt that is stopped for being too slow. Without it, a worker
-// that never finishes would keep its old speed.
+// that never finishes would keep its old speed. Concurrent attempts count once: their steps would
+// multiply, until even the lowest rendition looked infeasible.
 func (s *Scheduler) recordLateAttempt(a *attempt) {
 	w := a.worker
 	if a.isInherited || w.liveness != responsive {
 		return
 	}
-	if a.phase == encoding && a.recentExpected < a.recentElapsed {
-		w.evidence = 0
-		s.recordSpeed(w, s.getSpeed(w)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
-	}
 	if s.recordFailure(a) {
 		w.slotLimit = max(1, w.getUsableSlots()*3/4)
+		if a.phase == encoding && a.recentExpected < a.recentElapsed {
+			w.evidence = 0
+			s.recordSpeed(w, s.getSpeed(w)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
+		}
 	}
 	s.recordUnproductiveTime(a)
 }

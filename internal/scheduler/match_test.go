@@ -168,7 +168,7 @@ func TestConcurrentFailuresCountOnce(t *testing.T) {
 	require.Len(t, f.takeActions(), initialSlotLimit, "the worker is suspended")
 }
 
-func TestConcurrentLateAttemptsReduceTheSlotsOnce(t *testing.T) {
+func TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)
 	f.SetSlots(f.time, 1, initialSlotLimit)
@@ -181,6 +181,7 @@ func TestConcurrentLateAttemptsReduceTheSlotsOnce(t *testing.T) {
 	}
 	require.EqualValues(t, initialSlotLimit, f.GetCounters().AbortedAttempts)
 	require.Equal(t, initialSlotLimit*3/4, f.GetLoad(f.time).UsableSlotCount)
+	require.InEpsilon(t, minSpeedStep*unitSpeed, f.workersByID[1].speed, 0.01)
 }
 
 func TestRunningJobSurvivesAChangeOfOwner(t *testing.T) {
