@@ -110,6 +110,19 @@ and `/readyz` said repaired, another member (the leader, unless that was the par
 No member restarted. The test above then had no violation and a maximum of 2,437 ms. Its one-way drops show the status change by itself: the proxy still acknowledges the
 member's packets, so nothing is reset, and the status says `lagging` until the restart, 4.1 to 4.6 s after the heal.
 
+### A backoff inside a proxy
+
+That test later failed once, with 71 violations and a source of 9,345 ms. After the one-way drop the member replicated again within 1.7 s, so it did not restart, and the pause of the leader
+left the two followers without a quorum for its 9 s. The logs show that this member reset none of its own streams. I infer that its stream to the other follower was in backoff inside the proxy,
+where nobody sees it: followers exchange nothing until an election. A service mesh or a tunnel would hide it in the same way.
+
+A member now also resets a stream once its receiver answers again after 2 s of failed probes. It probes only while its polls of that member fail. The receiver may not hear of the reset, but the sender
+then posts each message on another connection.
+
+Sixteen clusters on eight cores each had a one-way drop of 14 s and then the pause. Neither build lost the quorum there, so these runs **do not reproduce the failure**; a unit test covers the reset.
+The time from the heal to "repaired" was 9.0 to 10.9 s before, and 1.0 to 4.9 s after. The first run shared its cores with other tests, so that comparison favours the change.
+One run of each build outlasted its load, and has no result.
+
 ## Changing the members under load
 
 - The documented steps to add or remove a member could not be followed: the configuration refused 2, 4 and 6 members. Only `init` refuses them now.
@@ -201,6 +214,22 @@ lengthen the append interval on saturated disks, so it was not built.
 
 With segments of 1 s, a job that the failure delays for a second is overtaken by the next segment's, and becomes a gap. Waiting for it would delay an accepted result, and an owner
 cannot tell in time that a failure excuses that. [That proved wrong](short-segments.md).
+
+### The speed that collapsed
+
+With the changes for short segments, the same 14 clusters had one gap in another server's channel in two runs of 126 faults. `make test-faults SEED=2` then failed with 5 such gaps after crashes and 1 with slow links, both in a pool of one worker.
+
+In the server's log the job had been assigned and never uploaded. I guessed at a stuck connection, a lost wake-up and the new overtaking, all wrongly. A log of the scheduler's own decisions showed that it had
+abandoned the job as infeasible: its estimate of the only worker's speed had fallen from 78 million pixels/s to as little as 1,024. Each late attempt divided that estimate by up to four, and the backlog after a failover
+made many of the worker's 96 attempts late together. Release 0.2.2 had made concurrent attempts count once for the slots and the suspension, and had missed the speed.
+
+| Build | Faults of 250 ms each way on the delegate of one worker | Gaps in another server's channel | Stalls |
+| --- | --- | --- | --- |
+| Before | 63 | 17 | 5.3 s |
+| Concurrent attempts count once | 126 | 0 | 0.1 s |
+
+Seven clusters with crashes had no gap before the change, so the 5 gaps after crashes, and the unexplained one above, are attributed to this cause without a trace.
+Successive groups of attempts still multiply: the lowest estimate at an abandonment was 5 million pixels/s. The slow server's own channels still have a few gaps, and a viewer of one can stall briefly.
 
 ## Without spare CPU
 
