@@ -201,7 +201,7 @@ so an upgraded successor takes its drain after one slow heartbeat for a failover
 
 ## The fifth check
 
-Another model, which had written none of the product, read the changes from 620ecd2 to 239311c. It added `-audit.busy-channels` and `TestLimitsRTMPClientThatStaysConnected`.
+Another model, which had written none of the product, read the changes from 620ecd2 to b836685. It added `-audit.busy-channels` and `TestLimitsRTMPClientThatStaysConnected`.
 A busy channel has segments of 1 s, but also their size and their polling viewers, so 34 of them are a much higher load.
 
 Each run was made once, with TLS and 12 workers, on the same VM and with data on tmpfs. The product's code is the same in 674e445 and 239311c. The "12 faults" are
@@ -215,9 +215,12 @@ five crashes and a pause of a successor, a crash, a crash while draining, an imm
 | 332 | 239311c, with a log of each start of the 2 s | 4 | 34 | 11 graceful restarts, two ended drains, loss of workers, crash | 17,811 | 2.6 s | **Failed**: 5 `restart-gap` on segments of 1 s, 24 `rendition-late`, 1 `freeze` of 8.4 s |
 | 331 | 239311c | 8 | 34 | 12 faults | 14,816 | 3.9 s | Passed, with no 160p30 gap in any channel |
 | 332 | 239311c | 8 | 34 | Seven graceful restarts, two ended drains | 3,729 | 0.6 s | Passed |
+| 332 | 620ecd2 | 4 | 34 | Four graceful restarts, one ended drain | 3,639 | 1.9 s | **Failed**: 2 `restart-gap` on segments of 1 s |
+| 333 | b836685 | 8 | 4 | All 20, and all other tests | 12,506 | 4.8 s | Passed |
 
 Four cores are too few for this load: with seed 332 the clients themselves stalled for 1.7 s. The first failure is probably repair's lower rate while writes take over 50 ms, which
-620ecd2 showed too. That is inferred; the audit now prints the last status. Seed 332 was not run on 620ecd2.
+620ecd2 showed too. That is inferred; the audit now prints the last status. Without spare CPU, a graceful restart can leave a 160p30 gap with segments of 1 s, before these changes and after them.
+The shorter run on 620ecd2 had no `rendition-late` or `freeze`, so it does not show whether those are new.
 The passing runs do not prove the fix, because [eight cores gave no gap before it either](short-segments.md#reproducing-it).
 
 **The wait of 2 s.** Promise 3 lets a server failure delay a listing, and the wait never passes the earlier entry's deadline. With seed 332 only the crash started it.
