@@ -28,7 +28,7 @@ const (
 	// minStalledBackoff is the number of consecutive retransmission timeouts after which the next
 	// retransmission is at least 0.8 s away.
 	minStalledBackoff = 2
-	// minOutage bounds the silence that an undetected backoff can add after a heal.
+	// minOutage counts from the first failed poll. A shorter outage leaves a backoff of a few seconds at most.
 	minOutage        = 2 * time.Second
 	probeDialTimeout = 250 * time.Millisecond // A new dial is sooner than TCP's second SYN.
 	probeTimeout     = time.Second
