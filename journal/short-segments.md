@@ -32,6 +32,7 @@ I first took the second cause for workers at idle priority on saturated cores. O
 | Substitute, 2 s | 3, 2 | 1, 2 | | |
 | Substitute, overtaking | 1, 0 | | 4, 6 | 0 |
 | All three | 0, 0 | | 0, 0 | 0 |
+| Release 0.2.3 | **1**, 0 | | | |
 
 The substitute alone gains nothing that these runs can show; its unit test times out without it. The last two rows of seeds 321 to 323 ran at the same time.
 With the 2 s alone, the remaining gaps came 0.8 to 1.4 s after the fault, before the owner knew of it.
@@ -45,6 +46,7 @@ With the 2 s alone, the remaining gaps came 0.8 to 1.4 s after the fault, before
 
 ## What remains
 
+The gap on the release came 0.7 s after a crash, before its detection. The job had already waited 1.3 s, for a worker and during a handover, and the audit's own clients stalled for up to 1 s in that run.
 In several runs without the 2 s, a job's fetch reached the server 1 s after its assignment. I infer that uploads for the failed owner held all eight of the worker's connections,
 which needs jobs far shorter than real ones. The 2 s covered every such case that I saw, but they begin only with the detection.
 The simulator models neither the overtaking nor the 2 s.
