@@ -123,3 +123,30 @@ All on one 32 vCPU AMD EPYC VM. The product code is that of 14fc8da. [The indepe
 | `make bench-latency` (three runs), `bench-origin` and `bench-edge` (two each) | 14fc8da | No violation; see the manual |
 
 Not repeated: everything on separate machines, the seven shedding scenarios on real servers, `churn.yaml`, the cost of stream ingest, the component benchmarks, and the whole of `make test-players`.
+
+## Release 0.2.3
+
+All on one 32 vCPU AMD EPYC VM. The product code is that of b836685, apart from one comment. CI had failed on 0.2.2; see [flaky tests](flaky-tests.md). [The independent check](independent-check.md) lists the audits.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `make test-faults SEED=2` | 239311c | **Failed** in three cases; see [the backoff inside a proxy](failover.md#a-backoff-inside-a-proxy) and [the speed that collapsed](failover.md#the-speed-that-collapsed) |
+| | b836685 | Passed, with 271 faults |
+| `make test-overload` | b836685 | Passed |
+| `server-faults.yaml`, `zombies.yaml` with and without `--scale 1.8` | b836685 | No violation, stall or 160p30 gap in one run each, with 3 to 8% of steal |
+| `make bench-peers`, `bench-latency` (three runs), `bench-origin` (two), the simulator's tables | b836685 | All valid; see the manual |
+| `BenchmarkFillAndOpen`, 1 kB objects, alternately | Both | 510, 549 and 584 MB/s for 0.2.2; 528, 556 and 541 for 0.2.3 |
+| `preempt-half` on real servers | b836685 | No violation or stall; `capacity_share` 0.9743 |
+| `preempt-most` on real servers, beside `.ci/run` | b836685 | No violation or 160p30 gap, `capacity_share` 0.9534, but **9.9 s of stalls**, where 0.2.1 had none. The cause is unknown. One repeat of each release, side by side, had none (0.9519, and 0.9549 for 0.2.2). |
+
+`make bench-edge` alternated between the releases after its first run had failed. A refused start invalidates a run.
+
+| Release | Steal, % | Refused starts | Other findings |
+| --- | --- | --- | --- |
+| 0.2.3 | 6.9, 10.6, 8.2, 3.3, 0.0, 0.6 | 246, 1,032, 587, 260, 1, 99 | Four `result_delayed` in the first run |
+| 0.2.2 | 9.2, 5.4, 2.3, 0.3, 0.2 | 361, 369, 0, 0, unknown | The last run ended at 110,000 requests/s on a playlist that ended before sequence 14, after one that ended before 15 |
+
+The refusals follow the steal, but 0.2.3 also had some without it, so **a regression in admission is not excluded**. The older playlist came through nginx, whose configuration is the same in both releases.
+Neither was investigated.
+
+Not repeated: everything on separate machines, the other five shedding scenarios on real servers, `churn.yaml`, the cost of stream ingest, most component benchmarks, and the whole of `make test-players`.
