@@ -6,7 +6,7 @@ linters:
     presets: [std-error-handling]
     rules:
       # forbidigo applies only to the state machines.
-      - {linters: [forbidigo], path-except: "^internal/(playlist|scheduler|segmenter|shedding)/"}
+      - {linters: [forbidigo], path-except: "/(playlist|scheduler|segmenter|shedding)/"}
       - {linters: [forbidigo], path: _test\.go$}
   settings:
     forbidigo:
@@ -18,17 +18,17 @@ linters:
     depguard:
       rules:
         state-machines:
-          files: ["**/internal/playlist/**", "**/internal/scheduler/**", "**/internal/segmenter/**", "**/internal/shedding/**", "!$test"]
+          files: ["**/internal/delivery/playlist/**", "**/internal/scheduling/scheduler/**", "**/internal/ingest/segmenter/**", "**/internal/scheduling/shedding/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/pocket-arena/sparecast/internal/channel
-            - github.com/pocket-arena/sparecast/internal/cluster
-            - github.com/pocket-arena/sparecast/internal/job
+            - github.com/pocket-arena/sparecast/internal/cluster$
+            - github.com/pocket-arena/sparecast/internal/scheduling/job
             - github.com/pocket-arena/sparecast/internal/media
-            - github.com/pocket-arena/sparecast/internal/mpegts$
-            - github.com/pocket-arena/sparecast/internal/object
-            - github.com/pocket-arena/sparecast/internal/scheduler
-            - github.com/pocket-arena/sparecast/internal/wire
+            - github.com/pocket-arena/sparecast/internal/protocols/mpegts$
+            - github.com/pocket-arena/sparecast/internal/storage/object
+            - github.com/pocket-arena/sparecast/internal/scheduling/scheduler
+            - github.com/pocket-arena/sparecast/internal/protocols/wire
           deny:
             - {pkg: net, desc: state machines use no network}
             - {pkg: os, desc: state machines use no files}
@@ -40,48 +40,33 @@ linters:
           deny:
             - {pkg: github.com/pocket-arena/sparecast/internal/cli, desc: only cmd imports the commands}
         product:
-          files:
-            - "**/internal/**"
-            - "!**/internal/bench/**"
-            - "!**/internal/checker/**"
-            - "!**/internal/cli/**"
-            - "!**/internal/demo/**"
-            - "!**/internal/report/**"
-            - "!**/internal/sim/**"
-            - "!$test"
+          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/tools/**", "!$test"]
           deny:
-            - {pkg: github.com/pocket-arena/sparecast/internal/bench, desc: the product does not import the load tool}
-            - {pkg: github.com/pocket-arena/sparecast/internal/checker, desc: the product does not import the checker}
-            - {pkg: github.com/pocket-arena/sparecast/internal/demo, desc: the product does not import the demo}
-            - {pkg: github.com/pocket-arena/sparecast/internal/history, desc: the product does not import the checker's input}
-            - {pkg: github.com/pocket-arena/sparecast/internal/localcluster, desc: the product does not start clusters}
-            - {pkg: github.com/pocket-arena/sparecast/internal/report, desc: the product does not import the tools' reports}
-            - {pkg: github.com/pocket-arena/sparecast/internal/scenario, desc: the product does not import the tools' scenarios}
-            - {pkg: github.com/pocket-arena/sparecast/internal/sim, desc: the product does not import the simulator}
+            - {pkg: github.com/pocket-arena/sparecast/internal/tools, desc: the product does not import the tools}
             - {pkg: github.com/pocket-arena/sparecast/internal/server, desc: adapters do not import roles}
             - {pkg: github.com/pocket-arena/sparecast/internal/worker$, desc: adapters do not import roles}
         configuration:
           files:
             - "**/internal/**"
             - "!**/internal/cli/**"
-            - "!**/internal/demo/**"
-            - "!**/internal/localcluster/**"
-            - "!**/internal/provision/**"
+            - "!**/internal/tools/demo/**"
+            - "!**/internal/tools/localcluster/**"
+            - "!**/internal/operations/provision/**"
             - "!**/internal/server/**"
             - "!$test"
           deny:
-            - {pkg: github.com/pocket-arena/sparecast/internal/config, desc: a package takes its own Options}
+            - {pkg: github.com/pocket-arena/sparecast/internal/operations/config, desc: a package takes its own Options}
         checker:
-          files: ["**/internal/checker/**", "**/internal/history/**", "!$test"]
+          files: ["**/internal/tools/checker/**", "**/internal/tools/history/**", "!$test"]
           allow:
             - $gostd
-            - github.com/pocket-arena/sparecast/internal/history
+            - github.com/pocket-arena/sparecast/internal/tools/history
         audit:
           files: ["**/test/audit/**"]
           list-mode: lax
           allow:
-            - github.com/pocket-arena/sparecast/internal/localcluster
-            - github.com/pocket-arena/sparecast/internal/testenv
+            - github.com/pocket-arena/sparecast/internal/tools/localcluster
+            - github.com/pocket-arena/sparecast/internal/tools/testenv
           deny:
             - {pkg: github.com/pocket-arena/sparecast/internal, desc: the audit is written from the documents}
 formatters:

@@ -43,8 +43,8 @@ test/players/node_modules: test/players/package-lock.json
 	touch $@
 
 update-hls: test/players/node_modules
-	cp test/players/node_modules/hls.js/dist/hls.light.min.js internal/watch/assets/
-	cp test/players/node_modules/hls.js/LICENSE internal/watch/assets/hls-license.txt
+	cp test/players/node_modules/hls.js/dist/hls.light.min.js internal/delivery/playerpage/assets/
+	cp test/players/node_modules/hls.js/LICENSE internal/delivery/playerpage/assets/hls-license.txt
 
 lint:
 	go vet ./...
@@ -57,8 +57,8 @@ test-faults-short:
 # One cluster runs on each core.
 test-faults: SEED = 1
 test-faults:
-	go test ./internal/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
-	go test ./internal/metadata -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
+	go test ./internal/cluster/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
+	go test ./internal/cluster/etcd -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
 	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)
 
 # Needs root, cgroup v1, tc, mkfs.ext4, 4 idle cores and 20 GB free in TMPDIR, which should be a tmpfs. It takes about 10 minutes.

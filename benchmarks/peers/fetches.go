@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/history"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
 // fetchLog checks a run of stream publishers, whose segments only the servers know. That is less than

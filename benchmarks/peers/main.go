@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/report"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 )
 
 const referenceSystem = "seaweedfs"

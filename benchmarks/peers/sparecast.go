@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"github.com/pocket-arena/sparecast/internal/report"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 )
 
 // scenarioFormat has the proportions of scenarios/steady.yaml, whose workers have one slot each.

@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/benchmarks/internal/cputime"
-	"github.com/pocket-arena/sparecast/internal/bench/audience"
-	"github.com/pocket-arena/sparecast/internal/bench/fleet"
-	"github.com/pocket-arena/sparecast/internal/bench/runclock"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/registry"
-	"github.com/pocket-arena/sparecast/internal/report"
-	"github.com/pocket-arena/sparecast/internal/scenario"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/audience"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/fleet"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
 // videoArguments make a stream of 6 Mbit/s in all, with a keyframe every 2 s.

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pocket-arena/sparecast/internal/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
 // mainConfigFormat takes the number of worker processes and the site.

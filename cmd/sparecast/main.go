@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/pocket-arena/sparecast/internal/cli"
-	"github.com/pocket-arena/sparecast/internal/wakeup"
+	"github.com/pocket-arena/sparecast/internal/platform/wakeup"
 )
 
 func init() {

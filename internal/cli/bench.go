@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/bench"
-	"github.com/pocket-arena/sparecast/internal/pki"
-	"github.com/pocket-arena/sparecast/internal/scenario"
+	"github.com/pocket-arena/sparecast/internal/cluster/pki"
+	"github.com/pocket-arena/sparecast/internal/tools/bench"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
 type benchFlags struct {

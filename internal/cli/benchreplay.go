@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/history"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
 func newBenchReplayCommand() *cobra.Command {

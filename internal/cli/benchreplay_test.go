@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/history"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
 func TestReplayPrintsEventsUpToATruncation(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 )
 
 // escapeText keeps control characters in text from publishers and workers away from the terminal.

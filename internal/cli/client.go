@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
 // addClientFlags declares the connection flags of an operator command, and returns the function that

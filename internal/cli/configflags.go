@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/config"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
 // addConfigFlags declares --config and the override flags, and returns the function that loads the

@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/pki"
+	"github.com/pocket-arena/sparecast/internal/cluster/pki"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
 // readCredential returns the secret in the file at path, which flag names, or else in variable.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/demo"
-	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/tools/demo"
 )
 
 func newDevCommand() *cobra.Command {

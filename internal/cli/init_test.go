@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/pki"
+	"github.com/pocket-arena/sparecast/internal/cluster/pki"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
 func TestInitWritesSelfContainedServerDirectories(t *testing.T) {

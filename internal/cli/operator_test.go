@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/admin/admintest"
-	"github.com/pocket-arena/sparecast/internal/registry"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/admin/admintest"
 )
 
 // executeLine runs a command line whose arguments hold no spaces, and returns its standard output.

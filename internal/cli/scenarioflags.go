@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/scenario"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
 // scenarioFlags are the flags that bench and sim share.

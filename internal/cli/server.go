@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/platform/wakeup"
 	"github.com/pocket-arena/sparecast/internal/server"
-	"github.com/pocket-arena/sparecast/internal/wakeup"
 )
 
 func newServerCommand() *cobra.Command {

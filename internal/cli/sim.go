@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/scenario"
-	"github.com/pocket-arena/sparecast/internal/sim"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
+	"github.com/pocket-arena/sparecast/internal/tools/sim"
 )
 
 func newSimCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pocket-arena/sparecast/internal/encoder"
-	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
-	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
-	"github.com/pocket-arena/sparecast/internal/host"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
 

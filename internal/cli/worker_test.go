@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
 

@@ -18,9 +18,9 @@ import (
 	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/mpegts"
-	"github.com/pocket-arena/sparecast/internal/publisher"
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/tools/publisher"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // streamClient publishes MPEG-TS data over one protocol. It ignores write errors, because tests read

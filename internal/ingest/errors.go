@@ -8,9 +8,9 @@ import (
 	"os"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/mpegts"
-	"github.com/pocket-arena/sparecast/internal/playlist"
-	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 var (

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/mpegts"
-	"github.com/pocket-arena/sparecast/internal/playlist"
-	"github.com/pocket-arena/sparecast/internal/replica"
-	"github.com/pocket-arena/sparecast/internal/segmenter"
-	"github.com/pocket-arena/sparecast/internal/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 const (

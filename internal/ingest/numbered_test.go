@@ -18,8 +18,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/replica/replicatest"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/storage/replica/replicatest"
 )
 
 const opaqueType = "application/octet-stream"

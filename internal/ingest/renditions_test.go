@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/encoder"
-	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
-	"github.com/pocket-arena/sparecast/internal/job"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/mpegts"
-	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 // renditionLadder gives the small inputs one rendition, at half rate from 50 fps on, and those that

@@ -7,9 +7,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/mpegts"
-	"github.com/pocket-arena/sparecast/internal/rtmp"
-	"github.com/pocket-arena/sparecast/internal/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/rtmp"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/monotonic"
-	"github.com/pocket-arena/sparecast/internal/object"
-	"github.com/pocket-arena/sparecast/internal/playlist"
-	"github.com/pocket-arena/sparecast/internal/replica"
-	"github.com/pocket-arena/sparecast/internal/segmenter"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
 func TestOwnerIsPreferredForTheSecondCopy(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/mpegts"
-	"github.com/pocket-arena/sparecast/internal/segmenter"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 const (

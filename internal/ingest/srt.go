@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/pocket-arena/sparecast/internal/mpegts"
-	"github.com/pocket-arena/sparecast/internal/srt"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
 
 // ServeSRT is ServeRTMP for SRT.

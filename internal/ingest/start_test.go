@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest"
-	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/playlist"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
 func TestFirstSegmentHasTheRevisionOfItsArrival(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // Warnings hold no measured value, so that the stored status changes rarely.

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 // findEndTicks returns the 33-bit DTS at which a channel's playlists end, for a new broadcast to

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/pocket-arena/sparecast/internal/wire"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 const (

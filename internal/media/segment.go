@@ -4,7 +4,7 @@ package media
 import (
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/wire"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 const (

@@ -3,9 +3,9 @@ package server
 import (
 	"context"
 
-	"github.com/pocket-arena/sparecast/internal/membership"
-	"github.com/pocket-arena/sparecast/internal/monotonic"
-	"github.com/pocket-arena/sparecast/internal/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/membership"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 var listClockSamples = peer.Method[struct{}, []membership.SampleAge]("/peer/v1/server/clock-samples")

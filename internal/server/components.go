@@ -8,23 +8,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/controller"
-	"github.com/pocket-arena/sparecast/internal/dispatch"
-	"github.com/pocket-arena/sparecast/internal/encoder"
-	"github.com/pocket-arena/sparecast/internal/encoder/ffmpeg"
-	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
-	"github.com/pocket-arena/sparecast/internal/membership"
-	"github.com/pocket-arena/sparecast/internal/metadata"
-	"github.com/pocket-arena/sparecast/internal/monotonic"
-	"github.com/pocket-arena/sparecast/internal/origin"
-	"github.com/pocket-arena/sparecast/internal/peer"
-	"github.com/pocket-arena/sparecast/internal/playlist"
-	"github.com/pocket-arena/sparecast/internal/registry"
-	"github.com/pocket-arena/sparecast/internal/replica"
-	"github.com/pocket-arena/sparecast/internal/routing"
-	"github.com/pocket-arena/sparecast/internal/shard"
-	"github.com/pocket-arena/sparecast/internal/webhook"
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
+	"github.com/pocket-arena/sparecast/internal/cluster/membership"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/cluster/routing"
+	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/delivery/origin"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/webhook"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
+	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 // build constructs the components, each after those that it uses. It starts none.
@@ -52,20 +52,20 @@ func (s *server) loadCredentials() (err error) {
 }
 
 func (s *server) buildMetadata() (err error) {
-	options := metadata.Options{
+	options := etcd.Options{
 		Name: s.config.Name, ClusterID: s.config.ClusterID, Directory: filepath.Join(s.config.DataDirectory, "metadata"),
 		PeerListenAddress: s.config.Listen.EtcdPeer, ClientListenAddress: s.config.Listen.EtcdClient,
 		PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
 	}
 	for _, member := range s.config.Members {
-		options.Members = append(options.Members, metadata.Member{
+		options.Members = append(options.Members, etcd.Member{
 			Name: member.Name, EtcdPeerURL: member.EtcdPeerURL, EtcdClientURL: member.EtcdClientURL, PeerURL: member.PeerURL,
 		})
 	}
 	if files := s.config.TLS; files.IsEnabled() {
-		options.TLS = &metadata.TLSFiles{CAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key}
+		options.TLS = &etcd.TLSFiles{CAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key}
 	}
-	if s.metadata, err = metadata.New(options); err != nil {
+	if s.metadata, err = etcd.New(options); err != nil {
 		return err
 	}
 	s.membership, err = membership.New(membership.Options{

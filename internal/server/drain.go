@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/httpapi"
-	"github.com/pocket-arena/sparecast/internal/membership"
-	"github.com/pocket-arena/sparecast/internal/metadata"
-	"github.com/pocket-arena/sparecast/internal/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
+	"github.com/pocket-arena/sparecast/internal/cluster/membership"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 const (
@@ -105,10 +105,10 @@ func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
 // serveRemoval forgets a stopped server, and gives up on its etcd member.
 func (s *server) serveRemoval(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("name")
-	isMember := slices.ContainsFunc(s.metadata.GetStatus().Members, func(m metadata.MemberStatus) bool { return m.Name == name })
+	isMember := slices.ContainsFunc(s.metadata.GetStatus().Members, func(m etcd.MemberStatus) bool { return m.Name == name })
 	err := s.membership.RemoveServer(r.Context(), name)
 	if isMember && (err == nil || errors.Is(err, membership.ErrUnknownServer)) {
-		if err = s.metadata.RemoveMember(r.Context(), name); errors.Is(err, metadata.ErrUnknownMember) {
+		if err = s.metadata.RemoveMember(r.Context(), name); errors.Is(err, etcd.ErrUnknownMember) {
 			err = nil
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/admission"
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/ingest"
-	"github.com/pocket-arena/sparecast/internal/srt"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
 
 const (

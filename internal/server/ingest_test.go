@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/kv/kvtest"
-	"github.com/pocket-arena/sparecast/internal/membership"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 )
 
 // The integration tests reconnect after the refusal that an unknown revision causes, so they would miss a spurious one.

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/http1"
-	"github.com/pocket-arena/sparecast/internal/peer"
-	"github.com/pocket-arena/sparecast/internal/socket"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/http1"
 )
 
 const (

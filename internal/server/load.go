@@ -9,12 +9,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/admission"
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/host"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/monotonic"
-	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/platform/host"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 // Estimates for a server that has not measured its channels yet. They are on the low side, because a

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/pocket-arena/sparecast/internal/admission"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 )
 
 // registerMetrics exports the state that belongs to no single component.

@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/dashboard"
-	"github.com/pocket-arena/sparecast/internal/httpapi"
-	"github.com/pocket-arena/sparecast/internal/watch"
+	"github.com/pocket-arena/sparecast/internal/delivery/playerpage"
+	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 // originSecretHeader carries the secret that a CDN presents to the viewer listener.
@@ -40,7 +40,7 @@ func (s *server) newPublicHandler() http.Handler {
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.origin.RegisterRoutes(router)
-	watch.RegisterRoutes(router)
+	playerpage.RegisterRoutes(router)
 	s.ingest.RegisterRoutes(router)
 	s.dispatcher.RegisterRoutes(router)
 	s.admin.RegisterRoutes(router)
@@ -64,7 +64,7 @@ func (s *server) newViewerHandler() http.Handler {
 func (s *server) newOriginHandler() http.Handler {
 	viewers := newMux()
 	s.origin.RegisterRoutes(viewers)
-	watch.RegisterRoutes(viewers)
+	playerpage.RegisterRoutes(viewers)
 	secret := []byte(s.secrets.OriginSecret)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if len(secret) > 0 && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), secret) != 1 {

@@ -12,23 +12,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/admission"
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/controller"
-	"github.com/pocket-arena/sparecast/internal/dashboard"
-	"github.com/pocket-arena/sparecast/internal/dispatch"
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
+	"github.com/pocket-arena/sparecast/internal/cluster/membership"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/cluster/routing"
+	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/delivery/origin"
 	"github.com/pocket-arena/sparecast/internal/ingest"
-	"github.com/pocket-arena/sparecast/internal/membership"
-	"github.com/pocket-arena/sparecast/internal/metadata"
-	"github.com/pocket-arena/sparecast/internal/monotonic"
-	"github.com/pocket-arena/sparecast/internal/origin"
-	"github.com/pocket-arena/sparecast/internal/peer"
-	"github.com/pocket-arena/sparecast/internal/registry"
-	"github.com/pocket-arena/sparecast/internal/replica"
-	"github.com/pocket-arena/sparecast/internal/routing"
-	"github.com/pocket-arena/sparecast/internal/shard"
-	"github.com/pocket-arena/sparecast/internal/webhook"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
+	"github.com/pocket-arena/sparecast/internal/operations/webhook"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
+	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 type server struct {
@@ -41,7 +41,7 @@ type server struct {
 	credentials peer.Credentials
 	peerClient  *http.Client
 
-	metadata   *metadata.Store
+	metadata   *etcd.Store
 	membership *membership.Tracker
 	registry   *registry.Registry
 	replica    *replica.Replica

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/kv"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 )
 
 const clusterSettingsKey = "v1/cluster-settings"

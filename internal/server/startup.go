@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/object"
-	"github.com/pocket-arena/sparecast/internal/replica"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 // startWaitTimeout exceeds a normal start. After it, an upload is refused for the lack of a quorum.

@@ -5,12 +5,12 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/httpapi"
-	"github.com/pocket-arena/sparecast/internal/peer"
-	"github.com/pocket-arena/sparecast/internal/playlist"
-	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 // serverReport is what one server contributes to the cluster's status.

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"fmt"
 
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/pki"
+	"github.com/pocket-arena/sparecast/internal/cluster/pki"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
 // tlsConfigs has a nil field for each kind of listener without TLS.

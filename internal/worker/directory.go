@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 // maxFallbackCount bounds the time that a worker behind a load balancer spends on unreachable URLs.

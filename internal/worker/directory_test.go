@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/encoder/synthetic"
-	"github.com/pocket-arena/sparecast/internal/httpapi"
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 var serverA, serverB, serverC = workerproto.Server{Name: "a", URL: "https://a"}, workerproto.Server{Name: "b", URL: "https://b"}, workerproto.Server{Name: "c", URL: "https://c"}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 // A server's silence is counted in heartbeat ticks rather than in time, so that a pause of the

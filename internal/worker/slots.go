@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/job"
-	"github.com/pocket-arena/sparecast/internal/notify"
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 // The methods of Worker in this file require its mutex.

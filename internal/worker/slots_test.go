@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 func addWaitingAttempt(w *Worker, rendition int) *attempt {

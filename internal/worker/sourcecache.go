@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/pocket-arena/sparecast/internal/object"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // sourceCache lets the jobs of one segment share a fetch. It holds the sources that attempts use,

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/httpapi"
-	"github.com/pocket-arena/sparecast/internal/object"
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/encoder"
-	"github.com/pocket-arena/sparecast/internal/notify"
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 // Worker encodes the jobs that servers assign to it.

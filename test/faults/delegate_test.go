@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
 // The pool has 96 slots in all.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/localcluster"
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // The faults apply to the object store and to etcd alike. They need the permission to trace a process.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cli"
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 var (

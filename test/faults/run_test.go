@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/bench"
-	"github.com/pocket-arena/sparecast/internal/history"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
-	"github.com/pocket-arena/sparecast/internal/report"
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/tools/bench"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 	"github.com/pocket-arena/sparecast/test/loadrun"
 )
 

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
-	"github.com/pocket-arena/sparecast/internal/testenv"
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 type balancer struct {

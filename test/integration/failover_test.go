@@ -13,11 +13,11 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/object"
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // A segment's copies are on the publisher's server and on the channel's owner, or on another server

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 const (

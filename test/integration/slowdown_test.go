@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/encoder"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
 var slowdownCPUs = flag.String("slowdown-cpus", "", "four otherwise idle CPUs, such as 4-7, on which TestHostSlowdown measures")

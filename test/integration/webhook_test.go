@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/admin"
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/config"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
 const webhookSecret = "webhook-secret-of-the-tests"

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/pocket-arena/sparecast/internal/encoder"
-	"github.com/pocket-arena/sparecast/internal/localcluster"
-	"github.com/pocket-arena/sparecast/internal/testenv"
-	"github.com/pocket-arena/sparecast/internal/workerproto"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 func TestIncompatibleWorkerSaysWhatToUpgrade(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // limitNetwork puts all traffic, also etcd's, through one link with a tail-drop queue of 50 ms.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cli"
-	"github.com/pocket-arena/sparecast/internal/testenv"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // isolationVariable is set in a test process that has its own namespaces.

@@ -1,0 +1,72 @@
+package etcd
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSelectRecoverySource(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	at := func(term, index uint64) report { return report{Last: position{Term: term, Index: index}} }
+	failed := report{Last: position{Term: 9, Index: 9}, HasFailed: true}
+	for name, test := range map[string]struct {
+		reports       []report
+		expected      string
+		expectedError string
+	}{
+		"first start":                {reports: []report{{}, {}, {}}, expected: "a"},
+		"term outranks index":        {reports: []report{at(2, 99), at(3, 10), at(3, 9)}, expected: "b"},
+		"tie":                        {reports: []report{{}, at(3, 10), at(3, 10)}, expected: "b"},
+		"failed minority is skipped": {reports: []report{failed, at(3, 9), at(3, 10)}, expected: "c"},
+		"failed member is needed":    {reports: []report{failed, {}, at(3, 10)}, expected: "a"},
+		"majority is not enough":     {reports: []report{at(1, 1), at(1, 1)}, expectedError: "unreachable"},
+		"running member":             {reports: []report{{}, {}, {State: StateRunning}}, expectedError: "is running"},
+		"different configuration":    {reports: []report{{}, {}, {MemberNames: names[1:]}}, expectedError: "configured with"},
+		"corrupt is not empty":       {reports: []report{{}, {IsUnreadable: true}, {}}, expectedError: "no member has a readable log"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all := reports{}
+			for index, r := range test.reports {
+				r.Name = names[index]
+				if r.State == "" {
+					r.State = StateStopped
+				}
+				if r.MemberNames == nil {
+					r.MemberNames = names
+				}
+				all[r.Name] = &r
+			}
+			source, err := all.selectRecoverySource(names)
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, test.expected, source.Name)
+		})
+	}
+}
+
+func TestInvitationIsValidForOneStop(t *testing.T) {
+	all := reports{"a": {Invitations: map[string]invitation{"b": {StopID: 1, ID: 7}}}}
+	require.Equal(t, memberID(7), all.findInvitation(&report{Name: "b", StopID: 1}))
+	require.Zero(t, all.findInvitation(&report{Name: "b", StopID: 2}))
+}
+
+func TestCanElectLeader(t *testing.T) {
+	voters := configuration{1: true, 2: true, 3: false}
+	running := func(id memberID) *report { return &report{State: StateRunning, ID: id, Configuration: voters} }
+	stopped := &report{State: StateStopped}
+	require.True(t, reports{"a": running(1), "b": running(2), "c": stopped}.canElectLeader())
+	require.False(t, reports{"a": running(1), "b": stopped, "c": running(3)}.canElectLeader(), "a learner does not count")
+	require.False(t, reports{"a": stopped, "b": {State: StateRunning, ID: 2}, "c": {State: StateRunning, ID: 3}}.canElectLeader(), "empty voters cannot win")
+}
+
+func TestLearnerWithStaleLeaderDoesNotBlockRecovery(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	all := reports{"a": {State: StateStopped}, "b": {State: StateStopped}, "c": {State: StateRunning, ID: 3, LeaderID: 1}}
+	require.True(t, all.isLeaderless(names))
+	delete(all, "a")
+	require.False(t, all.isLeaderless(names), "the unreachable member may be the leader")
+}

@@ -1,0 +1,86 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// guard confines a failure of etcd to one member. etcd reacts to a disk error by logging at the
+// fatal or panic level, which normally ends the process. The guard's logger instead ends only the
+// calling goroutine, before it can acknowledge anything, and cancels the guard's context.
+type guard struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	logger *zap.Logger
+}
+
+func newGuard(logger *slog.Logger) *guard {
+	g := &guard{}
+	g.ctx, g.cancel = context.WithCancelCause(context.Background())
+	g.logger = zap.New(slogCore{LevelEnabler: zap.ErrorLevel, logger: logger}, zap.WithFatalHook(g), zap.WithPanicHook(g))
+	return g
+}
+
+// OnWrite implements zapcore.CheckWriteHook.
+func (g *guard) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	g.cancel(fmt.Errorf("etcd: %s: %v", entry.Message, encodeFields(fields)))
+	runtime.Goexit()
+}
+
+// run calls into etcd. It returns early if the member fails, because the call may then never return.
+func (g *guard) run(call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- recoverPanic(call) }()
+	select {
+	case err := <-done:
+		return err
+	case <-g.ctx.Done():
+		return context.Cause(g.ctx)
+	}
+}
+
+// recoverPanic turns a panic into an error. etcd panics on corrupt files, and in a read that races
+// with the closing of its database.
+func recoverPanic(call func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("etcd panicked: %v", value)
+		}
+	}()
+	return call()
+}
+
+// slogCore forwards etcd's errors at the debug level. They are routine while members join and
+// leave, and those that matter reach the supervisor through the guard.
+type slogCore struct {
+	zapcore.LevelEnabler
+	logger *slog.Logger
+}
+
+func (c slogCore) With([]zapcore.Field) zapcore.Core { return c }
+func (c slogCore) Sync() error                       { return nil }
+
+func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if !c.Enabled(entry.Level) {
+		return checked
+	}
+	return checked.AddCore(entry, c)
+}
+
+func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	c.logger.Debug("etcd: "+entry.Message, "fields", encodeFields(fields))
+	return nil
+}
+
+func encodeFields(fields []zapcore.Field) map[string]any {
+	encoder := zapcore.NewMapObjectEncoder()
+	for _, field := range fields {
+		field.AddTo(encoder)
+	}
+	return encoder.Fields
+}

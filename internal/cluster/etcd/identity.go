@@ -1,0 +1,41 @@
+package etcd
+
+import (
+	"math/rand/v2"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+// memberID is a Raft identity. It is created with an empty log and never given to another, so no
+// voter can forget what it has acknowledged. The high half is the server's ID; the rest is random.
+type memberID uint64
+
+func newMemberID(name string) memberID {
+	return memberID(cluster.ComputeServerID(name))<<32 | memberID(rand.Uint32())
+}
+
+func (id memberID) belongsTo(name string) bool {
+	return cluster.ServerID(id>>32) == cluster.ComputeServerID(name)
+}
+
+// configuration maps each member of the Raft group to whether it votes.
+type configuration map[memberID]bool
+
+// findID returns the identity of the named server, or 0.
+func (c configuration) findID(name string) memberID {
+	for id := range c {
+		if id.belongsTo(name) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (c configuration) countVoters() (count int) {
+	for _, isVoter := range c {
+		if isVoter {
+			count++
+		}
+	}
+	return count
+}

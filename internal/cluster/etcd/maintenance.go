@@ -1,0 +1,102 @@
+package etcd
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+const (
+	observeInterval    = 100 * time.Millisecond
+	compactionInterval = 5 * time.Second
+	syncProbeInterval  = 500 * time.Millisecond
+	syncProbeCount     = 3 // A disk is slow only if this many consecutive probes are.
+)
+
+// observation is the state that etcd keeps behind locks. It is sampled in the background, so
+// reporting it never blocks on a slow or failed member.
+type observation struct {
+	configuration configuration
+	databaseSize  int64
+	revision      int64 // Applied.
+}
+
+func (i *instance) getConfiguration() configuration {
+	members := configuration{}
+	for _, member := range i.server.Cluster().Members() {
+		members[memberID(member.ID)] = !member.IsLearner
+	}
+	return members
+}
+
+func (i *instance) updateObservation() {
+	i.observation.Store(&observation{configuration: i.getConfiguration(), databaseSize: i.server.Backend().Size(), revision: i.server.KV().Rev()})
+}
+
+func (i *instance) isLeader() bool { return memberID(i.server.Lead()) == i.id }
+
+// confirmQuorum returns the revision once this member has applied every entry committed before the call.
+func (i *instance) confirmQuorum(ctx context.Context) (revision int64, err error) {
+	err = recoverPanic(func() error {
+		response, err := i.kv.Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+		revision = response.GetHeader().GetRevision()
+		return err
+	})
+	return revision, err
+}
+
+// startMaintenance starts the tasks that last as long as the instance.
+func (s *supervisor) startMaintenance(i *instance) {
+	go monotonic.Repeat(i.ctx, observeInterval, i.updateObservation)
+	go s.confirmReplication(i)
+	go s.compactHistory(i)
+	go s.probeDisk(i)
+	go monotonic.Repeat(i.ctx, resignationInterval, func() { s.resignIfSlow(i) })
+}
+
+// compactHistory retains one to two intervals of history. A watch that lags further takes a new snapshot.
+func (s *supervisor) compactHistory(i *instance) {
+	var previous, compacted int64
+	monotonic.Repeat(i.ctx, compactionInterval, func() {
+		if !i.isLeader() {
+			return
+		}
+		ctx, cancel := context.WithTimeout(i.ctx, compactionInterval)
+		defer cancel()
+		if previous > compacted {
+			// A failure, such as a newer compaction by another leader, is covered by the next call.
+			_, _ = i.server.Compact(ctx, &pb.CompactionRequest{Revision: previous})
+			compacted = previous
+		}
+		previous, _ = i.confirmQuorum(ctx)
+	})
+}
+
+// probeDisk measures the latency of a synchronous write beside the log.
+func (s *supervisor) probeDisk(i *instance) {
+	file, err := os.OpenFile(filepath.Join(i.directory, "probe"), os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o600)
+	if err != nil {
+		i.cancel(err)
+		return
+	}
+	defer file.Close()
+	latencies := make([]time.Duration, syncProbeCount)
+	monotonic.Repeat(i.ctx, syncProbeInterval, func() {
+		start := time.Now()
+		if _, err := file.WriteAt([]byte{0}, 0); err != nil {
+			i.cancel(err)
+		}
+		latency := time.Since(start)
+		if s.options.extraSyncLatency != nil {
+			latency += s.options.extraSyncLatency()
+		}
+		latencies = append(latencies[1:], latency)
+		s.syncLatency.Store(int64(slices.Min(latencies)))
+	})
+}

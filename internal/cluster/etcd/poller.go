@@ -1,0 +1,127 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+// poller keeps the latest report of every member.
+type poller struct {
+	options        *Options
+	getLocalReport func() *report // Nil on a server that is only a client.
+
+	mutex  sync.Mutex
+	latest reports
+	errors map[string]error
+	// roundTrips holds, for each other reachable member, the duration of the faster of its last two polls.
+	roundTrips map[string]time.Duration
+}
+
+// pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
+func (p *poller) pollMember(ctx context.Context, member Member, isReady func() bool) {
+	var previousRoundTrip time.Duration
+	for ctx.Err() == nil {
+		start := time.Now()
+		r, err := p.fetchReport(ctx, member, reportTimeout)
+		roundTrip := time.Since(start)
+		p.mutex.Lock()
+		if p.errors[member.Name] = err; err == nil {
+			p.latest[member.Name] = r
+			p.roundTrips[member.Name], previousRoundTrip = min(roundTrip, previousRoundTrip), roundTrip
+		} else {
+			delete(p.latest, member.Name)
+			delete(p.roundTrips, member.Name)
+		}
+		p.mutex.Unlock()
+		interval := fastPollInterval
+		// A slow poll is repeated soon, because every read in the cluster waits while a slow leader leads.
+		if isReady() && (err != nil || r.isReplicating() && roundTrip <= slowRoundTrip) {
+			interval = steadyPollInterval
+		}
+		monotonic.Sleep(ctx, interval)
+	}
+}
+
+func (p *poller) fetchReport(ctx context.Context, member Member, timeout time.Duration) (*report, error) {
+	if member.Name == p.options.Name {
+		return p.getLocalReport(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	r, err := getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, struct{}{})
+	switch {
+	case err != nil:
+		return nil, err
+	case r == nil || r.Name != member.Name || r.ClusterID != p.options.computeEtcdClusterID():
+		return nil, fmt.Errorf("the server at %s is not member %q of this cluster", member.PeerURL, member.Name)
+	case r.State == StateUnreachable:
+		return nil, fmt.Errorf("member %q has shut down", member.Name)
+	}
+	return r, nil
+}
+
+// fetchReports bypasses the cache. It omits the members that do not answer within timeout.
+func (p *poller) fetchReports(ctx context.Context, timeout time.Duration) reports {
+	results := make(chan *report)
+	for _, member := range p.options.Members {
+		go func() {
+			r, _ := p.fetchReport(ctx, member, timeout) // pollMember records the errors.
+			results <- r
+		}()
+	}
+	fresh := reports{}
+	for range p.options.Members {
+		if r := <-results; r != nil {
+			fresh[r.Name] = r
+		}
+	}
+	return fresh
+}
+
+func (p *poller) getReports() reports {
+	p.mutex.Lock()
+	latest := maps.Clone(p.latest)
+	p.mutex.Unlock()
+	if p.getLocalReport != nil {
+		latest[p.options.Name] = p.getLocalReport()
+	}
+	return latest
+}
+
+// getLeaderID returns the leader according to the local member, whose report is never stale, or else
+// according to the others. It returns 0 if there is none.
+func (p *poller) getLeaderID() memberID {
+	latest := p.getReports()
+	if local := latest[p.options.Name]; local != nil && local.IsCaughtUp {
+		return local.LeaderID
+	}
+	if leader := latest.findLeader(); leader != nil {
+		return leader.ID
+	}
+	return 0
+}
+
+// getQuorumRoundTrip returns the time in which a majority of the members, with this one, answers.
+func (p *poller) getQuorumRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	roundTrips, index := slices.Sorted(maps.Values(p.roundTrips)), len(p.options.Members)/2
+	roundTrips = slices.Insert(roundTrips, 0, 0) // This member's own answer.
+	if index >= len(roundTrips) {
+		return reportTimeout
+	}
+	return roundTrips[index]
+}
+
+// getError returns the reason why a member is unreachable.
+func (p *poller) getError(name string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.errors[name]
+}

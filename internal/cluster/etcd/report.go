@@ -1,0 +1,96 @@
+package etcd
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+)
+
+const (
+	getReportMethod = peer.Method[struct{}, *report]("/peer/v1/metadata/report")
+
+	reportTimeout      = time.Second
+	fastPollInterval   = 100 * time.Millisecond // While this server is not ready, or the member is slow.
+	steadyPollInterval = 500 * time.Millisecond
+)
+
+// State is what a member's etcd is doing.
+type State string
+
+// The states of a member.
+const (
+	StateUnreachable State = "unreachable"
+	StateStopped     State = "stopped"  // Waiting for a leader, or for all members.
+	StateStarting    State = "starting" // Reading its disk, or starting or stopping etcd.
+	StateRunning     State = "running"
+)
+
+// report is what a member tells the other servers about itself. It is immutable once published.
+type report struct {
+	Name        string   `json:"name"`
+	ClusterID   uint64   `json:"cluster_id"`
+	MemberNames []string `json:"member_names"`
+	State       State    `json:"state"`
+
+	// Set in StateStopped. StopID is random and changes with every stop, so two reports with the
+	// same StopID prove that the member did not run in between.
+	StopID       uint64   `json:"stop_id,omitempty"`
+	Term         uint64   `json:"term,omitempty"`
+	Last         position `json:"last,omitzero"`
+	IsUnreadable bool     `json:"is_unreadable,omitempty"` // A log on its disk is corrupt.
+	HasFailed    bool     `json:"has_failed,omitempty"`    // Its last run ended in a local error.
+
+	// Set in StateRunning.
+	ID            memberID              `json:"id,omitempty"`
+	LeaderID      memberID              `json:"leader_id,omitempty"`
+	Configuration configuration         `json:"configuration,omitempty"`
+	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"` // It has held every commit at some time, and votes.
+	IsLagging     bool                  `json:"is_lagging,omitempty"`   // It has caught up, but not confirmed that within maxConfirmationAge.
+	AppliedIndex  uint64                `json:"applied_index,omitempty"`
+	DatabaseSize  int64                 `json:"database_size,omitempty"`
+	CommitLatency time.Duration         `json:"commit_latency,omitempty"` // Expected, if this member were the leader.
+	Invitations   map[string]invitation `json:"invitations,omitempty"`    // By name, from the member that led a recovery.
+}
+
+// invitation assigns a new voter identity to a member. It is valid for one stop only, so the
+// identity is used at most once.
+type invitation struct {
+	StopID uint64   `json:"stop_id"`
+	ID     memberID `json:"id"`
+}
+
+// reports holds the reports of the reachable members by name.
+type reports map[string]*report
+
+func (r *report) isReplicating() bool { return r.IsCaughtUp && !r.IsLagging }
+
+// findLeader returns the report of a member that considers itself the leader, or nil. If an outdated
+// report makes that two, it prefers the one that has applied more.
+func (rs reports) findLeader() (leader *report) {
+	for _, r := range rs {
+		if r.ID != 0 && r.LeaderID == r.ID && (leader == nil || r.AppliedIndex > leader.AppliedIndex) {
+			leader = r
+		}
+	}
+	return leader
+}
+
+func (rs reports) countCaughtUp() (count int) {
+	for _, r := range rs {
+		if r.IsCaughtUp {
+			count++
+		}
+	}
+	return count
+}
+
+// hasMajorityBeyond reports whether a leader and a majority of memberCount have applied more than index.
+func (rs reports) hasMajorityBeyond(index uint64, memberCount int) bool {
+	count := 0
+	for _, r := range rs {
+		if r.IsCaughtUp && r.AppliedIndex > index {
+			count++
+		}
+	}
+	return count > memberCount/2 && rs.findLeader() != nil
+}

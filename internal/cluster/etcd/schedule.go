@@ -1,0 +1,95 @@
+package etcd
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	successesPerRetry, reservedRetryCount = 5, 200
+	// unbudgetedRetryDelay applies once every attempt of a call has failed and the retryBudget is spent.
+	unbudgetedRetryDelay = 300 * time.Millisecond
+	retryDelay           = 10 * time.Millisecond
+)
+
+// retryBudget limits the extra attempts of all calls to one per successesPerRetry successful calls. Its
+// reserve covers several elections. A group that is overloaded, or has no quorum, exhausts it.
+type retryBudget struct {
+	mutex sync.Mutex
+	debt  int // In successful calls.
+}
+
+func (b *retryBudget) recordSuccess() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.debt = max(b.debt-1, 0)
+}
+
+func (b *retryBudget) tryWithdraw() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.debt+successesPerRetry > reservedRetryCount*successesPerRetry {
+		return false
+	}
+	b.debt += successesPerRetry
+	return true
+}
+
+// attemptSchedule decides when one call starts its extra attempts. Each needs the retryBudget, except
+// for one per member after a new leader was elected, and for a delayed one when no attempt is pending.
+type attemptSchedule struct {
+	retries     *retryBudget
+	memberCount int
+	hedgeDelay  time.Duration
+	// transferTime is the extra time that a large message needs. backoff starts at it and doubles with
+	// each attempt under the same leader, or the copies of a slow message would crowd each other out.
+	transferTime, backoff time.Duration
+	backoffEnd            time.Time
+
+	leader                     memberID
+	startedCount, pendingCount int
+	exemptCount                int // Attempts that need no budget.
+	lastStart                  time.Time
+}
+
+// recordStart returns the index of the attempt.
+func (s *attemptSchedule) recordStart() int {
+	s.startedCount++
+	s.pendingCount++
+	s.lastStart = time.Now()
+	return s.startedCount - 1
+}
+
+// recordFailure reports whether the attempt was the newest, which is repeated after delay.
+func (s *attemptSchedule) recordFailure(index int) (delay time.Duration, isNewest bool) {
+	s.pendingCount--
+	if index != s.startedCount-1 {
+		return 0, false
+	}
+	s.backoff, s.backoffEnd = s.transferTime, time.Time{}
+	return min(retryDelay*time.Duration(1+s.startedCount/s.memberCount), s.hedgeDelay), true
+}
+
+// decideAttempt reports whether to start an attempt now, and the delay until the next decision.
+func (s *attemptSchedule) decideAttempt(leader memberID) (delay time.Duration, isAllowed bool) {
+	hasLeaderChanged := leader != s.leader
+	s.leader = leader
+	if hasLeaderChanged && leader != 0 {
+		s.exemptCount = s.memberCount
+	}
+	switch {
+	case !hasLeaderChanged && s.transferTime > 0 && time.Now().Before(s.backoffEnd):
+		return s.hedgeDelay, false
+	case s.exemptCount > 0:
+		s.exemptCount--
+	case !s.retries.tryWithdraw() && (s.pendingCount > 0 || time.Since(s.lastStart) < unbudgetedRetryDelay):
+		return minHedgeDelay, false
+	}
+	if hasLeaderChanged {
+		s.backoff = s.transferTime
+	} else {
+		s.backoff *= 2
+	}
+	s.backoffEnd = time.Now().Add(s.backoff)
+	return s.hedgeDelay, true
+}

@@ -1,0 +1,132 @@
+// Package etcd implements kv.Store on etcd, which some of the servers embed.
+//
+// A Store has two independent halves. The client (client.go, hedge.go, watch.go) runs on every server
+// and sends each call to whichever member answers. The supervisor (supervisor.go, decision.go) runs
+// this server's member, if it has one, and starts it only in ways that are safe with an old or empty disk.
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+// ErrUnknownMember is wrapped by RemoveMember if the group has no such member.
+var ErrUnknownMember = errors.New("no such member")
+
+// Store is a server's access to the cluster's metadata.
+type Store struct {
+	options    Options
+	poller     *poller
+	supervisor *supervisor // Nil on a server that is only a client.
+	endpoints  []*endpoint
+	metrics    *metrics
+	latency    latencyEstimate
+	retries    retryBudget
+	revision   atomic.Int64 // A recent revision that a call has returned.
+
+	ctx    context.Context // Ends with Close.
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+var _ kv.Store = (*Store)(nil)
+
+// New validates options. Serve the routes of RegisterPeerRoutes, then call Start.
+func New(options Options) (*Store, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	s := &Store{options: options}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.poller = &poller{options: &s.options, latest: reports{}, errors: map[string]error{}, roundTrips: map[string]time.Duration{}}
+	if _, isMember := options.findMember(options.Name); isMember {
+		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}
+		s.supervisor = &supervisor{options: &s.options, disk: directory, poller: s.poller}
+		s.supervisor.publishReport(report{State: StateStarting})
+		s.poller.getLocalReport = s.supervisor.getReport
+	}
+	for _, member := range options.Members {
+		e, err := s.newEndpoint(member)
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("connect to metadata member %q: %w", member.Name, err)
+		}
+		s.endpoints = append(s.endpoints, e)
+	}
+	s.metrics = newMetrics(s)
+	return s, nil
+}
+
+// RegisterPeerRoutes registers the routes on which the members coordinate their start.
+func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
+	if s.supervisor == nil {
+		return
+	}
+	getReportMethod.Handle(router, func(context.Context, struct{}) (*report, error) { return s.supervisor.getReport(), nil })
+	replaceMethod.Handle(router, s.supervisor.replaceMember)
+}
+
+// Start returns once the group has a leader, which may take until all members have started. This
+// server's member catches up in the background. ctx limits only the wait; call Close in any case.
+func (s *Store) Start(ctx context.Context) error {
+	if s.supervisor != nil {
+		if err := s.checkMemberSetup(); err != nil {
+			return err
+		}
+		s.tasks.Go(func() { s.supervisor.run(s.ctx) })
+	}
+	for _, member := range s.options.Members {
+		if member.Name != s.options.Name {
+			s.tasks.Go(func() { s.poller.pollMember(s.ctx, member, s.IsReady) })
+		}
+	}
+	logTicker := time.NewTicker(waitLogInterval)
+	defer logTicker.Stop()
+	for s.poller.getReports().findLeader() == nil {
+		select {
+		case <-logTicker.C:
+			s.options.Logger.Warn("waiting for a metadata leader", "members", s.GetStatus().describeMembers())
+		case <-time.After(decisionInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("wait for a metadata leader (%s): %w", s.GetStatus().describeMembers(), context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// checkMemberSetup detects the mistakes that only an operator can correct.
+func (s *Store) checkMemberSetup() error {
+	peers, clients, err := openListeners(&s.options)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(peers.Close(), clients.Close()); err != nil {
+		return err
+	}
+	if _, err := s.supervisor.disk.findNewestLog(); errors.Is(err, ErrForeignData) {
+		return err
+	}
+	if _, err := s.options.getTLSInfo().ServerConfig(); s.options.TLS != nil && err != nil {
+		return fmt.Errorf("load the TLS files: %w", err)
+	}
+	return nil
+}
+
+// Close hands over the leadership if this member has it, and stops the member. Later calls fail.
+func (s *Store) Close() {
+	s.cancel()
+	s.tasks.Wait()
+	for _, e := range s.endpoints {
+		_ = e.connection.Close() // Fails only if it is already closed.
+	}
+}

@@ -1,0 +1,257 @@
+package etcd
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
+)
+
+func TestSingleMemberConformsAndRestarts(t *testing.T) {
+	t.Parallel()
+	spec := createSpecs(t, 1)[0]
+	server := startServer(t, spec)
+	waitUntilHealthy(t, server.Store)
+	kvtest.RunConformanceTests(t, server)
+	_, _, err := server.Commit(t.Context(), kvtest.NewPut("large", 0, strings.Repeat("x", maxRequestSize)))
+	require.ErrorContains(t, err, "limit is")
+	expected, revision, err := server.List(t.Context(), "")
+	require.NoError(t, err)
+	server.stop()
+
+	options := spec.buildOptions()
+	options.ClusterID = "other"
+	foreign, err := New(options)
+	require.NoError(t, err)
+	require.ErrorIs(t, foreign.Start(t.Context()), ErrForeignData)
+	foreign.Close()
+
+	moved := createSpecs(t, 1)[0] // The same data behind other URLs.
+	moved.Directory = spec.Directory
+	server = startServer(t, moved)
+	waitUntilHealthy(t, server.Store)
+	actual, actualRevision, err := server.List(t.Context(), "")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.Equal(t, revision, actualRevision)
+}
+
+// createTLSFiles writes one self-signed certificate that is valid for every member.
+func createTLSFiles(t *testing.T, specs []serverSpec) *TLSFiles {
+	template := &x509.Certificate{
+		NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for index, spec := range specs {
+		for _, address := range []string{spec.EtcdPeerListenAddress, spec.EtcdClientListenAddress} {
+			host, _, _ := net.SplitHostPort(address)
+			template.IPAddresses = append(template.IPAddresses, net.ParseIP(host))
+		}
+		spec.Members[index].EtcdPeerURL = "https://" + spec.EtcdPeerListenAddress
+		spec.Members[index].EtcdClientURL = "https://" + spec.EtcdClientListenAddress
+	}
+	public, private, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	require.NoError(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	require.NoError(t, err)
+	writePEM := func(kind string, data []byte) string {
+		path := filepath.Join(t.TempDir(), "file.pem")
+		require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data}), 0o600))
+		return path
+	}
+	path := writePEM("CERTIFICATE", certificate)
+	return &TLSFiles{CAFile: path, CertFile: path, KeyFile: writePEM("PRIVATE KEY", key)}
+}
+
+func TestClientConformsOverMutualTLS(t *testing.T) {
+	t.Parallel()
+	specs := createSpecs(t, 3)
+	files := createTLSFiles(t, specs)
+	useTLS := func(o *Options) { o.TLS = files }
+	startServers(t, specs, useTLS)
+	client := startClient(t, specs[0].Members, useTLS)
+	waitUntilHealthy(t, client)
+	kvtest.RunConformanceTests(t, client)
+
+	anonymous := startClient(t, specs[0].Members, func(o *Options) { o.TLS = &TLSFiles{CAFile: files.CAFile} })
+	_, err := anonymous.endpoints[0].readRange(t.Context(), &pb.RangeRequest{Key: []byte("counter")})
+	require.Error(t, err)
+}
+
+func TestLeadershipLeavesSlowDisk(t *testing.T) {
+	t.Parallel()
+	var slowName atomic.Value
+	specs := createSpecs(t, 3)
+	servers := startServers(t, specs, func(o *Options) {
+		o.extraSyncLatency = func() time.Duration {
+			if slowName.Load() == o.Name {
+				return time.Minute
+			}
+			return 0
+		}
+	})
+	slow := waitUntilHealthy(t, servers[0].Store)
+	slowName.Store(specs[slow].Name)
+	testenv.WaitUntil(t, testTimeout, "another member leads", func() bool { return waitUntilHealthy(t, servers[0].Store) != slow })
+}
+
+// The log is longer than what the leader retains, so a rejoin needs a snapshot, and a recovery starts from one.
+func TestSnapshotsAndCompaction(t *testing.T) {
+	t.Parallel()
+	specs := createSpecs(t, 3)
+	servers := startServers(t, specs)
+	leader := waitUntilHealthy(t, servers[0].Store)
+	const writerCount, commitCount = 100, 55
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	failures := make(chan error)
+	for writer := range writerCount {
+		go func() {
+			var err error
+			for index := 0; index < commitCount && err == nil; index++ {
+				// On a busy machine a commit can time out. The put is conditional, so it is applied once.
+				for err = kv.ErrUnavailable; errors.Is(err, kv.ErrUnavailable) && ctx.Err() == nil; {
+					_, _, err = servers[leader].Commit(ctx, kvtest.NewPut(fmt.Sprintf("key/%d/%d", writer, index), 0, "value"))
+				}
+			}
+			failures <- err
+		}()
+	}
+	for range writerCount {
+		require.NoError(t, <-failures)
+	}
+	follower := (leader + 1) % 3
+	servers[follower].stop()
+	servers[follower] = startServer(t, specs[follower])
+	waitUntilHealthy(t, servers[follower].Store)
+	for _, server := range servers {
+		server.stop()
+	}
+	require.NoError(t, os.RemoveAll(specs[leader].Directory))
+	servers = startServers(t, specs)
+	waitUntilHealthy(t, servers[0].Store)
+	for index, server := range servers {
+		entries, _, err := server.List(t.Context(), "key/")
+		require.NoError(t, err)
+		require.Len(t, entries, writerCount*commitCount)
+		testenv.WaitUntil(t, testTimeout, "superseded directories are removed", func() bool {
+			directories, err := os.ReadDir(specs[index].Directory)
+			return err == nil && len(directories) == 1
+		})
+	}
+	testenv.WaitUntil(t, testTimeout, "the history is compacted", func() bool {
+		_, err := servers[0].endpoints[0].readRange(t.Context(), &pb.RangeRequest{Key: []byte("key/"), Revision: writerCount * commitCount})
+		return err != nil && strings.Contains(err.Error(), "compacted")
+	})
+	lagging := &watcher{store: servers[0].Store, prefix: "key/", revision: 2, stalledLimit: maxStalledCount}
+	require.ErrorIs(t, lagging.follow(t.Context(), servers[0].endpoints[0]), errCompacted)
+}
+
+func TestChangingMembers(t *testing.T) {
+	t.Parallel()
+	specs := createSpecs(t, 4)
+	allMembers := specs[0].Members
+	servers := make([]*testServer, len(specs))
+	restart := func(members []Member, index int) {
+		if servers[index] != nil {
+			servers[index].stop()
+		}
+		specs[index].Members = members
+		servers[index] = startServer(t, specs[index])
+	}
+	for index := range 3 {
+		restart(allMembers[:3], index)
+	}
+	waitUntilHealthy(t, servers[0].Store)
+	_, revision, err := servers[0].Commit(t.Context(), kvtest.NewPut("key", 0, "value"))
+	require.NoError(t, err)
+
+	// Replace member 2 by member 3, with a rolling restart.
+	require.ErrorContains(t, servers[0].RemoveMember(t.Context(), specs[2].Name), "remove metadata member")
+	for index := range 3 {
+		restart(allMembers, index)
+		testenv.WaitUntil(t, testTimeout, "the restarted member is ready", servers[index].IsReady)
+	}
+	restart(allMembers, 3)
+	waitUntilHealthy(t, servers[0].Store)
+	servers[2].stop()
+	testenv.WaitUntil(t, testTimeout, "member 2 is removed", func() bool {
+		_ = servers[0].RemoveMember(t.Context(), specs[2].Name) // Refused while member 2 appears to run.
+		status := servers[0].GetStatus()
+		return status.Leader != "" && !status.Members[2].IsVoter && status.Members[3].IsVoter
+	})
+
+	// Give up on a majority: only member 3 remains in the configuration.
+	servers[0].stop()
+	servers[1].stop()
+	restart(slices.Clone(allMembers[3:]), 3)
+	waitUntilHealthy(t, servers[3].Store)
+	entry, _, err := servers[3].Get(t.Context(), "key")
+	require.NoError(t, err)
+	require.Equal(t, kv.Entry{Key: "key", Value: []byte("value"), Revision: revision}, entry)
+}
+
+func TestOptionsAreValidated(t *testing.T) {
+	for expected, modify := range map[string]func(*Options){
+		"requires Name":           func(o *Options) { o.ClusterID = "" },
+		"expected https://":       func(o *Options) { o.TLS = &TLSFiles{} },
+		"expected http://":        func(o *Options) { o.Members[1].EtcdClientURL = "localhost:1" },
+		"have the same server ID": func(o *Options) { o.Members[1].Name = o.Name },
+		"requires Directory":      func(o *Options) { o.Directory = "" },
+	} {
+		options := createSpecs(t, 3)[0].buildOptions()
+		modify(&options)
+		_, err := New(options)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// BenchmarkCalls reports the latency of a member's calls, and the CPU time of all three members.
+func BenchmarkCalls(b *testing.B) {
+	specs := createSpecs(b, 3)
+	servers := startServers(b, specs)
+	leader := waitUntilHealthy(b, servers[0].Store)
+	var batch []kv.Transaction
+	for index := range 21 {
+		batch = append(batch, kv.Transaction{Puts: []kv.Entry{{Key: fmt.Sprintf("shard/%d", index), Value: make([]byte, 200)}}})
+	}
+	for _, caller := range []struct {
+		name  string
+		store *Store
+	}{{"Leader", servers[leader].Store}, {"Follower", servers[(leader+1)%3].Store}, {"Client", startClient(b, specs[0].Members)}} {
+		b.Run(caller.name+"Get", func(b *testing.B) {
+			measureCalls(b, func() error { _, _, err := caller.store.Get(b.Context(), "shard/0"); return err })
+		})
+		b.Run(caller.name+"Commit", func(b *testing.B) {
+			measureCalls(b, func() error { _, _, err := caller.store.Commit(b.Context(), batch...); return err })
+		})
+	}
+}
+
+func measureCalls(b *testing.B, call func() error) {
+	start := testenv.GetCPUTime(b)
+	for b.Loop() {
+		require.NoError(b, call())
+	}
+	b.ReportMetric(float64((testenv.GetCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
+}

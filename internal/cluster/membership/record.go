@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+const (
+	keyPrefix     = "servers/"
+	recordVersion = 1
+)
+
+// formatKey keys a record by ID, so that colliding names compete for the same key.
+func formatKey(name string) string { return keyPrefix + cluster.ComputeServerID(name).String() }
+
+// record is the value of a server's key. Every heartbeat rewrites it.
+type record struct {
+	server    cluster.Server // Live and Slow are not stored.
+	processID uint64         // Random; identifies the writes of one process.
+	hasLeft   bool
+	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount
+	// intervals ago. A server whose record is older than any horizon is silent.
+	horizon  int64
+	latency  time.Duration // Of the writer's recent heartbeats.
+	revision int64         // Revision of the entry; not stored.
+	// endsSilence is set by the watch on a process's first heartbeat after it was silent; not stored.
+	endsSilence bool
+}
+
+func (r *record) CodeFields(c *wire.Codec) {
+	wire.Bytes(c, &r.server.Name)
+	wire.Bytes(c, &r.server.Zone)
+	wire.Bytes(c, &r.server.PeerURL)
+	wire.Bytes(c, &r.server.PublicURL)
+	wire.Int(c, &r.server.StartRevision)
+	wire.Int(c, &r.server.RecoveryRevision)
+	wire.Bool(c, &r.server.Draining)
+	wire.Fixed(c, &r.processID)
+	wire.Bool(c, &r.hasLeft)
+	wire.Int(c, &r.horizon)
+	wire.Int(c, &r.latency)
+}
+
+// decodeRecord returns the zero record for an absent entry.
+func decodeRecord(entry kv.Entry) (record, error) {
+	r := record{revision: entry.Revision}
+	if entry.Revision == 0 {
+		return r, nil
+	}
+	if err := wire.Decode(entry.Value, recordVersion, &r); err != nil {
+		return r, fmt.Errorf("decode key %q: %w", entry.Key, err)
+	}
+	r.server.ID = cluster.ComputeServerID(r.server.Name)
+	if r.server.StartRevision == 0 { // The registering write cannot contain its own revision.
+		r.server.StartRevision = entry.Revision
+	}
+	return r, nil
+}

@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+const (
+	dialTimeout = time.Second
+	// pingInterval bounds how long calls stay on a connection whose packets are being dropped.
+	pingInterval = time.Second
+	// MaxStreams is the number of calls that may wait on one connection.
+	MaxStreams = 50_000
+)
+
+// Credentials authenticate the servers of one cluster to each other.
+type Credentials struct {
+	token string
+	tls   *tls.Config
+}
+
+// NewCredentials derives the peer token from the cluster secret. clientTLS is nil for plaintext.
+func NewCredentials(clusterSecret string, clientTLS *tls.Config) Credentials {
+	mac := hmac.New(sha256.New, []byte(clusterSecret))
+	mac.Write([]byte("sparecast peer token v1"))
+	return Credentials{token: hex.EncodeToString(mac.Sum(nil)), tls: clientTLS}
+}
+
+// NewCallClient returns a client that multiplexes small calls on one HTTP/2 connection per peer.
+func (c Credentials) NewCallClient() *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	transport := c.newTransport(&protocols)
+	transport.MaxConnsPerHost = 4
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: 2 * pingInterval}
+	return &http.Client{Transport: &authenticator{transport, "Bearer " + c.token}}
+}
+
+// NewDataClient returns a client that gives each transfer its own HTTP/1.1 connection.
+func (c Credentials) NewDataClient() *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Client{Transport: &authenticator{c.newTransport(&protocols), "Bearer " + c.token}}
+}
+
+func (c Credentials) newTransport(protocols *http.Protocols) *http.Transport {
+	return &http.Transport{
+		Protocols:           protocols,
+		DialContext:         (&socket.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}).DialContext,
+		TLSClientConfig:     c.tls.Clone(),
+		TLSHandshakeTimeout: 2 * dialTimeout,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     time.Minute,
+	}
+}
+
+type authenticator struct {
+	*http.Transport
+	authorization string
+}
+
+func (a *authenticator) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", a.authorization)
+	return a.Transport.RoundTrip(request)
+}
+
+// RequireToken refuses the requests of anyone who does not know the cluster secret.
+func (c Credentials) RequireToken(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !hmac.Equal([]byte(httpapi.GetBearerToken(r)), []byte(c.token)) {
+			httpapi.WriteError(w, http.StatusUnauthorized, errors.New("peer token is wrong: the servers have different cluster secrets"))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,175 @@
+package registry
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+)
+
+// channelRecord is a stored channel, or the tombstone of a deleted one.
+type channelRecord struct {
+	ID channel.ID `json:"id"`
+	ChannelSettings
+	DeletedAt time.Time `json:"deleted_at,omitzero"`
+}
+
+// ChannelSettings is what is stored about a channel, apart from its ID.
+type ChannelSettings struct {
+	Name     string `json:"name"`
+	Viewers  int    `json:"viewers"`
+	Priority int    `json:"priority"`
+	Disabled bool   `json:"disabled"`
+	KeyHash  string `json:"stream_key_sha256"`
+}
+
+func (c *channelRecord) exists() bool { return c != nil && c.DeletedAt.IsZero() }
+
+func (c *channelRecord) toChannel() channel.Channel {
+	return channel.Channel{ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Disabled: c.Disabled}
+}
+
+// toEnabledChannel also returns a disabled channel with its error, so that a refusal can be recorded.
+func (c *channelRecord) toEnabledChannel() (channel.Channel, error) {
+	switch {
+	case c == nil:
+		return channel.Channel{}, channel.ErrNotFound
+	case !c.exists():
+		return channel.Channel{}, channel.ErrGone
+	case c.Disabled:
+		return c.toChannel(), channel.ErrGone
+	}
+	return c.toChannel(), nil
+}
+
+// hashSecret is unsalted, because a stream key must be found without its channel's name.
+func hashSecret(secret string) string {
+	digest := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(digest[:])
+}
+
+// FindChannel returns an enabled channel. Otherwise the error is channel.ErrNotFound, or
+// channel.ErrGone if the channel is disabled or was deleted within tombstoneLifetime.
+func (r *Registry) FindChannel(ctx context.Context, name string) (channel.Channel, error) {
+	return readRecent(ctx, r, func() (channel.Channel, error) { return r.mirror.channels.get(name).toEnabledChannel() })
+}
+
+// AuthenticatePublisher is FindChannel for the holder of the channel's stream key. With
+// channel.ErrInvalidKey it also returns the channel, so that the refusal can be recorded.
+func (r *Registry) AuthenticatePublisher(ctx context.Context, channelName, streamKey string) (channel.Channel, error) {
+	keyHash := hashSecret(streamKey)
+	return readRecent(ctx, r, func() (channel.Channel, error) {
+		record := r.mirror.channels.get(channelName)
+		found, err := record.toEnabledChannel()
+		if err == nil && record.KeyHash != keyHash {
+			err = channel.ErrInvalidKey
+		}
+		return found, err
+	})
+}
+
+// FindChannelByKey returns the enabled channel with this stream key, channel.ErrGone or channel.ErrInvalidKey.
+func (r *Registry) FindChannelByKey(ctx context.Context, streamKey string) (channel.Channel, error) {
+	keyHash := hashSecret(streamKey)
+	return readRecent(ctx, r, func() (channel.Channel, error) {
+		if name := r.mirror.keyOwners.get(keyHash); name != nil {
+			if record := r.mirror.channels.get(*name); record.exists() && record.KeyHash == keyHash {
+				return record.toEnabledChannel()
+			}
+		}
+		return channel.Channel{}, channel.ErrInvalidKey
+	})
+}
+
+// GetChannel returns a channel, also a disabled one, from memory. The mirror may lag.
+func (r *Registry) GetChannel(id channel.ID) (channel.Channel, bool) {
+	if record := loadRecord[channelRecord](&r.mirror.channelsByID, id); record != nil {
+		return record.toChannel(), true
+	}
+	return channel.Channel{}, false
+}
+
+// IsDeleted reports, linearizably, whether no channel has this ID. IDs are never reused.
+func (r *Registry) IsDeleted(ctx context.Context, id channel.ID) (bool, error) {
+	return readCurrent(ctx, r, func() (bool, error) {
+		_, found := r.GetChannel(id)
+		return !found, nil
+	})
+}
+
+// ReadChannel returns the current settings of a channel, also a disabled one, or channel.ErrNotFound.
+func (r *Registry) ReadChannel(ctx context.Context, name string) (channel.Channel, error) {
+	return readCurrent(ctx, r, func() (channel.Channel, error) {
+		if record := r.mirror.channels.get(name); record.exists() {
+			return record.toChannel(), nil
+		}
+		return channel.Channel{}, channel.ErrNotFound
+	})
+}
+
+// ListChannels returns the current channels that isSelected accepts, sorted by name.
+func (r *Registry) ListChannels(ctx context.Context, isSelected func(channel.Channel) bool) ([]channel.Channel, error) {
+	channels, err := readCurrent(ctx, r, func() (selected []channel.Channel, _ error) {
+		for record := range r.mirror.channels.iterate() {
+			if record.exists() && isSelected(record.toChannel()) {
+				selected = append(selected, record.toChannel())
+			}
+		}
+		return selected, nil
+	})
+	slices.SortFunc(channels, func(a, b channel.Channel) int { return strings.Compare(a.Name, b.Name) })
+	return channels, err
+}
+
+// ChannelCounts summarizes the channels.
+type ChannelCounts struct {
+	Total    int `json:"total"`
+	Live     int `json:"live"`
+	Disabled int `json:"disabled"`
+}
+
+// CountChannels counts the channels in memory. It works without a quorum.
+func (r *Registry) CountChannels() (counts ChannelCounts) {
+	for record := range r.mirror.channels.iterate() {
+		if !record.exists() {
+			continue
+		}
+		counts.Total++
+		if record.Disabled {
+			counts.Disabled++
+		} else if r.IsLive(record.ID) {
+			counts.Live++
+		}
+	}
+	return counts
+}
+
+// IsLive reports, from memory, whether the channel is between its started and ended events.
+func (r *Registry) IsLive(id channel.ID) bool {
+	_, found := r.liveIDs.Load(id.String())
+	return found
+}
+
+func (r *Registry) applyLiveChange(change kv.Change) {
+	present := map[any]bool{}
+	for _, entry := range change.Entries {
+		id := strings.TrimPrefix(entry.Key, channel.LiveKeyPrefix)
+		if present[id] = true; entry.Revision == 0 {
+			r.liveIDs.Delete(id)
+		} else {
+			r.liveIDs.Store(id, nil)
+		}
+	}
+	if change.IsSnapshot {
+		for id := range r.liveIDs.Range {
+			if !present[id] {
+				r.liveIDs.Delete(id)
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package registry
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"log/slog"
+	"strings"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+)
+
+// table holds the immutable records under one key prefix, by the rest of their key.
+type table[Record any] struct {
+	prefix  string
+	records sync.Map
+	// onChange, if set, receives nil for an absent record.
+	onChange func(previous, current *Record)
+}
+
+func loadRecord[Record any](records *sync.Map, key any) *Record {
+	value, _ := records.Load(key)
+	record, _ := value.(*Record)
+	return record
+}
+
+func (t *table[Record]) get(name string) *Record { return loadRecord[Record](&t.records, name) }
+
+func (t *table[Record]) iterate() iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		t.records.Range(func(_, record any) bool { return yield(record.(*Record)) })
+	}
+}
+
+func (t *table[Record]) set(name string, record *Record) {
+	previous := t.get(name)
+	if record == nil {
+		t.records.Delete(name)
+	} else {
+		t.records.Store(name, record)
+	}
+	if t.onChange != nil {
+		t.onChange(previous, record)
+	}
+}
+
+// apply never removes a record that the change retains, so lookups continue during a snapshot.
+func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
+	present := map[string]bool{}
+	for _, entry := range change.Entries {
+		name, found := strings.CutPrefix(entry.Key, t.prefix)
+		if !found {
+			continue
+		}
+		present[name] = true
+		var record *Record
+		if entry.Revision != 0 {
+			if err := json.Unmarshal(entry.Value, &record); err != nil {
+				logger.Error("ignoring a malformed registry record", "prefix", t.prefix, "revision", entry.Revision, "error", err)
+				continue
+			}
+		}
+		t.set(name, record)
+	}
+	if change.IsSnapshot {
+		for name := range t.records.Range {
+			if !present[name.(string)] {
+				t.set(name.(string), nil)
+			}
+		}
+	}
+}
+
+// mirror is the local copy of settingsPrefix. Single records can be read at any time; a reader that
+// needs the state of one revision holds mutex.
+type mirror struct {
+	channels     table[channelRecord]
+	channelsByID sync.Map      // Without tombstones.
+	keyOwners    table[string] // Channel name by stream key hash.
+	receipts     table[string] // ID of the last commit by server name.
+	tokens       table[token]  // By hash.
+	pools        table[Pool]
+	logger       *slog.Logger
+
+	mutex         sync.RWMutex
+	revisions     map[string]int64 // By key; nil until the first snapshot.
+	changed       chan struct{}    // Closed and replaced after each change.
+	accessChanged chan struct{}    // Likewise, but only if a token or pool changed.
+}
+
+func newMirror(logger *slog.Logger) *mirror {
+	m := &mirror{logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
+	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
+	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
+	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
+	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *Pool) { broadcastSignal(&m.accessChanged) }
+	return m
+}
+
+func broadcastSignal(signal *chan struct{}) {
+	close(*signal)
+	*signal = make(chan struct{})
+}
+
+func (m *mirror) indexChannel(previous, current *channelRecord) {
+	if current.exists() {
+		m.channelsByID.Store(current.ID, current)
+	}
+	if previous.exists() {
+		m.channelsByID.CompareAndDelete(previous.ID, previous)
+	}
+}
+
+func (m *mirror) apply(change kv.Change) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.channels.apply(change, m.logger)
+	m.keyOwners.apply(change, m.logger)
+	m.receipts.apply(change, m.logger)
+	m.pools.apply(change, m.logger)
+	m.tokens.apply(change, m.logger)
+	if change.IsSnapshot {
+		m.revisions = map[string]int64{}
+	}
+	for _, entry := range change.Entries {
+		if m.revisions[entry.Key] = entry.Revision; entry.Revision == 0 {
+			delete(m.revisions, entry.Key)
+		}
+	}
+	broadcastSignal(&m.changed)
+}
+
+// waitForHead returns once the mirror includes the write that set the head at revision.
+func (m *mirror) waitForHead(ctx context.Context, revision int64) error {
+	for {
+		m.mutex.RLock()
+		isCurrent, changed := m.revisions != nil && m.revisions[headKey] >= revision, m.changed
+		m.mutex.RUnlock()
+		if isCurrent {
+			return nil
+		}
+		if err := waitForSignal(ctx, changed); err != nil {
+			return err
+		}
+	}
+}

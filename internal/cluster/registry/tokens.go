@@ -1,0 +1,200 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+// Token roles.
+const (
+	RoleAdmin = "admin"
+	RoleJoin  = "join"
+)
+
+const (
+	tokenIDLength        = 16
+	maxDescriptionLength = 200
+	seedRetryDelay       = 200 * time.Millisecond
+)
+
+// Token describes an admin token or a worker's join token, without its secret.
+type Token struct {
+	ID          string    `json:"id"` // A prefix of the hash.
+	Role        string    `json:"role"`
+	Pool        string    `json:"pool,omitempty"` // Only for RoleJoin.
+	Description string    `json:"description,omitempty"`
+	CreatedAt   time.Time `json:"created_at"`
+	ExpiresAt   time.Time `json:"expires_at,omitzero"` // Compared with each server's wall clock.
+	RevokedAt   time.Time `json:"revoked_at,omitzero"`
+}
+
+// token is never deleted, so that neither the configuration nor a backup can undo a revocation.
+type token struct {
+	Token
+	Hash string `json:"sha256"`
+}
+
+// IsValid reports whether the token is neither revoked nor expired.
+func (t Token) IsValid() bool {
+	return t.RevokedAt.IsZero() && (t.ExpiresAt.IsZero() || time.Now().Before(t.ExpiresAt))
+}
+
+func (t Token) validate() error {
+	switch {
+	case len(t.Description) > maxDescriptionLength:
+		return fmt.Errorf("%w: description has %d bytes, expected at most %d", ErrInvalidArgument, len(t.Description), maxDescriptionLength)
+	case t.Role == RoleJoin:
+		return validateName("pool", t.Pool)
+	case t.Role != RoleAdmin:
+		return fmt.Errorf("%w: role is %.80q, expected %s or %s", ErrInvalidArgument, t.Role, RoleAdmin, RoleJoin)
+	case t.Pool != "":
+		return fmt.Errorf("%w: pool is %.80q, but an admin token has no pool", ErrInvalidArgument, t.Pool)
+	}
+	return nil
+}
+
+// NewTokenSecret returns a token with 130 random bits.
+func NewTokenSecret(role string) string { return role + "_" + rand.Text() }
+
+// ComputeTokenID returns the Token.ID of a secret.
+func ComputeTokenID(secret string) string { return hashSecret(secret)[:tokenIDLength] }
+
+func newToken(properties Token, secret string) token {
+	properties.ID, properties.CreatedAt = ComputeTokenID(secret), time.Now().UTC().Truncate(time.Second)
+	return token{Token: properties, Hash: hashSecret(secret)}
+}
+
+// CreateToken stores a token with the Role, Pool, Description and ExpiresAt of properties, and
+// creates its pool if necessary. The secret cannot be read again.
+func (r *Registry) CreateToken(ctx context.Context, properties Token) (created Token, secret string, err error) {
+	if err := properties.validate(); err != nil {
+		return Token{}, "", err
+	}
+	secret = NewTokenSecret(properties.Role)
+	record := newToken(properties, secret)
+	created, err = commitWrite(ctx, r, 2, func(d *draft) (Token, error) {
+		d.putToken(record)
+		return record.Token, nil
+	})
+	return created, secret, err
+}
+
+func (d *draft) putToken(record token) {
+	d.tokens.putDrafted(d, record.Hash, record)
+	if record.Role == RoleJoin && d.pools.getDrafted(d, record.Pool) == nil {
+		d.pools.putDrafted(d, record.Pool, Pool{Name: record.Pool})
+	}
+}
+
+// RevokeToken revokes a token for good. It refuses to revoke the last admin token that never expires.
+func (r *Registry) RevokeToken(ctx context.Context, id string) error {
+	// A write's conditions cover only the keys that it read, not a token that the mirror lacks.
+	if _, err := r.ListTokens(ctx); err != nil {
+		return err
+	}
+	_, err := commitWrite(ctx, r, 1, func(d *draft) (any, error) {
+		var target *token
+		hasOtherAdmin := false
+		for mirrored := range d.tokens.iterate() {
+			if record := d.tokens.getDrafted(d, mirrored.Hash); record.ID == id {
+				target = record
+			} else if record.isPermanentAdmin() {
+				hasOtherAdmin = true
+			}
+		}
+		switch {
+		case target == nil:
+			// id is not quoted, because a user may have passed the secret.
+			return nil, fmt.Errorf("token ID %w", ErrNotFound)
+		case target.isPermanentAdmin() && !hasOtherAdmin:
+			return nil, fmt.Errorf("%w: token %s is the last admin token without expiry; create another first", ErrConflict, id)
+		case target.RevokedAt.IsZero():
+			revoked := *target
+			revoked.RevokedAt = time.Now().UTC().Truncate(time.Second)
+			d.putToken(revoked)
+		}
+		return nil, nil
+	})
+	return err
+}
+
+func (t Token) isPermanentAdmin() bool {
+	return t.Role == RoleAdmin && t.RevokedAt.IsZero() && t.ExpiresAt.IsZero()
+}
+
+// ListTokens returns all tokens, oldest first.
+func (r *Registry) ListTokens(ctx context.Context) ([]Token, error) {
+	return readCurrent(ctx, r, func() (tokens []Token, _ error) {
+		for _, record := range r.mirror.listTokens() {
+			tokens = append(tokens, record.Token)
+		}
+		return tokens, nil
+	})
+}
+
+func (m *mirror) listTokens() []*token {
+	return slices.SortedFunc(m.tokens.iterate(), func(a, b *token) int {
+		return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), strings.Compare(a.ID, b.ID))
+	})
+}
+
+// AuthenticateAdmin returns ErrInvalidToken unless secret is a valid admin token.
+func (r *Registry) AuthenticateAdmin(ctx context.Context, secret string) error {
+	_, err := r.authenticate(ctx, RoleAdmin, secret)
+	return err
+}
+
+// AuthenticateWorker returns the pool of a join token, ErrInvalidToken or ErrPoolDisabled.
+func (r *Registry) AuthenticateWorker(ctx context.Context, secret string) (pool string, err error) {
+	return r.authenticate(ctx, RoleJoin, secret)
+}
+
+func (r *Registry) authenticate(ctx context.Context, role, secret string) (pool string, err error) {
+	if secret == "" {
+		return "", ErrInvalidToken
+	}
+	hash := hashSecret(secret)
+	return readOptimistically(ctx, r, func() (string, error) {
+		record := r.mirror.tokens.get(hash)
+		switch {
+		case record == nil || record.Role != role || !record.IsValid():
+			return "", ErrInvalidToken
+		case role == RoleJoin && !r.IsPoolEnabled(record.Pool):
+			return "", fmt.Errorf("%w: %s", ErrPoolDisabled, record.Pool)
+		}
+		return record.Pool, nil
+	})
+}
+
+// seedTokens retries until the mirror is loaded and holds the initial tokens, or ctx ends.
+func (r *Registry) seedTokens(ctx context.Context) error {
+	initialTokens := map[string]Token{
+		r.options.InitialAdminToken: {Role: RoleAdmin, Description: "from the configuration"},
+		r.options.InitialJoinToken:  {Role: RoleJoin, Pool: DefaultPool, Description: "from the configuration"},
+	}
+	delete(initialTokens, "")
+	for {
+		_, err := commitWrite(ctx, r, 3, func(d *draft) (any, error) {
+			for secret, properties := range initialTokens {
+				if record := newToken(properties, secret); d.tokens.getDrafted(d, record.Hash) == nil {
+					d.putToken(record)
+				}
+			}
+			return nil, nil
+		})
+		if err == nil {
+			return nil
+		}
+		if !monotonic.Sleep(ctx, seedRetryDelay) {
+			return err
+		}
+		r.options.Logger.Warn("cannot load the registry; retrying", "error", err)
+	}
+}

@@ -1,0 +1,56 @@
+package registry
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+)
+
+func TestRotatedAdminTokenStaysRevokedAfterRestart(t *testing.T) {
+	runWithServers(t, func(t *testing.T, store *kvtest.Store, a, _ testServer) {
+		ctx, initialID := t.Context(), ComputeTokenID(testAdminToken)
+		_, _, err := a.CreateToken(ctx, Token{Role: RoleAdmin, ExpiresAt: time.Now().Add(time.Hour)})
+		require.NoError(t, err)
+		require.ErrorIs(t, a.RevokeToken(ctx, initialID), ErrConflict)
+		_, secret, err := a.CreateToken(ctx, Token{Role: RoleAdmin})
+		require.NoError(t, err)
+		require.NoError(t, a.RevokeToken(ctx, initialID))
+
+		restarted := startServer(t, store)
+		require.ErrorIs(t, restarted.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
+		require.NoError(t, restarted.AuthenticateAdmin(ctx, secret))
+	})
+}
+
+func TestTokenHasOneRole(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		require.ErrorIs(t, a.AuthenticateAdmin(t.Context(), testJoinToken), ErrInvalidToken)
+		require.ErrorIs(t, getError(a.AuthenticateWorker(t.Context(), testAdminToken)), ErrInvalidToken)
+	})
+}
+
+func TestJoinTokenFollowsItsPoolAndExpires(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, b testServer) {
+		ctx := t.Context()
+		_, secret, err := a.CreateToken(ctx, Token{Role: RoleJoin, Pool: "ci", ExpiresAt: time.Now().Add(time.Minute)})
+		require.NoError(t, err)
+		synctest.Wait()
+		changed := b.GetAccessChange()
+		require.NoError(t, getError(a.SetPoolDisabled(ctx, "ci", true)))
+		<-changed
+		require.False(t, b.IsPoolEnabled("ci"))
+		require.True(t, b.IsPoolEnabled(DefaultPool))
+		require.ErrorIs(t, getError(b.AuthenticateWorker(ctx, secret)), ErrPoolDisabled)
+
+		require.NoError(t, getError(a.SetPoolDisabled(ctx, "ci", false)))
+		pool, err := b.AuthenticateWorker(ctx, secret)
+		require.NoError(t, err)
+		require.Equal(t, "ci", pool)
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, getError(b.AuthenticateWorker(ctx, secret)), ErrInvalidToken)
+	})
+}

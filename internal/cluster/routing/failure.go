@@ -1,0 +1,51 @@
+package routing
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// sentinels are the errors that keep their identity between servers. The index is sent, so only append.
+var sentinels = []error{
+	nil,
+	shard.ErrNotOwner, context.DeadlineExceeded, job.ErrClosed, channel.ErrGone, shard.ErrOffline, shard.ErrSequenceTooLarge,
+	playlist.ErrBroadcastClosed, playlist.ErrIndexExpired, playlist.ErrRateExceeded, playlist.ErrStaleObject,
+	playlist.ErrKeyframeOverdue,
+	channel.ErrOverloaded,
+}
+
+// failure is an error on the wire.
+type failure struct {
+	Sentinel int
+	Message  string
+	Conflict *playlist.IndexConflictError `json:",omitempty"`
+}
+
+func newFailure(err error) *failure {
+	f := &failure{Message: err.Error()}
+	errors.As(err, &f.Conflict)
+	for index, sentinel := range sentinels {
+		if errors.Is(err, sentinel) {
+			f.Sentinel = index
+			break
+		}
+	}
+	return f
+}
+
+func (f *failure) Error() string { return f.Message }
+
+func (f *failure) Unwrap() error {
+	if f.Conflict != nil {
+		return f.Conflict
+	}
+	if f.Sentinel < 0 || f.Sentinel >= len(sentinels) {
+		return nil
+	}
+	return sentinels[f.Sentinel]
+}

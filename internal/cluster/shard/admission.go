@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+)
+
+// AdmitBroadcast decides whether a broadcast may start. A live channel is never refused: its
+// publisher is reconnecting, and adds no load.
+func (m *Manager) AdmitBroadcast(request admission.Request) error {
+	s, err := m.lockShard(request.Channel)
+	if err != nil {
+		return err
+	}
+	state := s.channels[request.Channel]
+	isLive := state != nil && state.log.IsLive()
+	s.mutex.Unlock()
+	if isLive || m.options.Admission == nil {
+		return nil
+	}
+	return m.options.Admission.Admit(m.options.Now(), request)
+}
+
+// ListLiveChannels returns the live channels of the owned shards.
+func (m *Manager) ListLiveChannels() (ids []channel.ID) {
+	for _, s := range m.listShards() {
+		s.mutex.Lock()
+		for id, state := range s.channels {
+			if state.log.IsLive() {
+				ids = append(ids, id)
+			}
+		}
+		s.mutex.Unlock()
+	}
+	return ids
+}

@@ -1,0 +1,131 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+const (
+	commitRetryDelay = 25 * time.Millisecond
+	// outageDuration is the commit time above which publishers cannot be blamed for their silence.
+	outageDuration = 2 * time.Second
+)
+
+func (m *Manager) runCommits(ctx context.Context) {
+	previousView, failedAt := &cluster.View{}, playlist.NoFailure
+	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
+		sentAt := m.options.Now()
+		if view, _ := m.options.Membership.GetView(); view != previousView {
+			if view.HasFailureSince(previousView) {
+				failedAt = sentAt
+			}
+			previousView = view
+		}
+		var proposals []*proposal
+		allowsSnapshot := true // One part per transaction keeps its size, and so everyone's latency, bounded.
+		for _, s := range m.listShards() {
+			if p, isSnapshot := m.propose(s, sentAt, failedAt, allowsSnapshot); p != nil {
+				proposals, allowsSnapshot = append(proposals, p), allowsSnapshot && !isSnapshot
+			}
+		}
+		if len(proposals) > 0 {
+			m.commit(ctx, proposals, sentAt)
+		}
+		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
+		view, _ := m.options.Membership.GetView()
+		if now := m.options.Now(); now-sentAt > outageDuration || !view.HasQuorum {
+			for _, s := range m.listShards() {
+				s.endOutage(now)
+			}
+		}
+	})
+}
+
+// commit repeats the same transactions until it knows their outcome. That is safe because each
+// compares the head that it rewrites, so at most one submission is ever applied.
+func (m *Manager) commit(ctx context.Context, proposals []*proposal, sentAt time.Duration) {
+	transactions := make([]kv.Transaction, len(proposals))
+	for index, p := range proposals {
+		transactions[index] = p.transaction
+	}
+	results, revision, err := m.options.Store.Commit(ctx, transactions...)
+	for attempt := 1; err != nil; attempt++ {
+		if ctx.Err() != nil {
+			return
+		}
+		if attempt == 1 {
+			m.options.Logger.Warn("commit failed; retrying", "error", err)
+		}
+		time.Sleep(commitRetryDelay)
+		results, revision, err = m.options.Store.Commit(ctx, transactions...)
+	}
+	confirmedAt := m.options.Now()
+	m.metrics.commitSeconds.Observe((confirmedAt - sentAt).Seconds())
+
+	for index, p := range proposals {
+		commit := playlist.Commit{Revision: revision, SentAt: sentAt, ConfirmedAt: confirmedAt}
+		if result := results[index]; !result.Succeeded {
+			owner, head := result.Actual[0], result.Actual[1]
+			if owner.Revision != p.shard.epoch {
+				m.release(p.shard, "commit was fenced")
+				continue
+			}
+			// Only this owner writes the head in this epoch, so an earlier submission was applied.
+			commit.Revision = head.Revision
+		}
+		if err := m.applyProposal(p, commit); err != nil {
+			m.options.Logger.Error("committed record is invalid", "shard", p.shard.index, "error", err)
+			m.release(p.shard, "committed record is invalid")
+		}
+	}
+}
+
+func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
+	s := p.shard
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isReleased {
+		return nil
+	}
+	s.headRevision, s.commitSentAt = commit.Revision, commit.SentAt
+	s.signalCommit()
+	for index := range p.records {
+		record := &p.records[index]
+		if err := s.applyRecord(record, commit); err != nil {
+			return err
+		}
+		m.metrics.countRecord(record)
+		switch record.Kind {
+		case playlist.KindSource:
+			s.addJobs(m.options.Dispatcher, s.channels[record.Channel].log.GetJobs(record.Sequence))
+		case playlist.KindEntry:
+			s.closeJob(m.options.Dispatcher, record.GetJobID())
+		case playlist.KindClose, playlist.KindTimeout:
+			m.options.Dispatcher.RemoveChannel(record.Channel)
+		case playlist.KindDelete:
+			m.options.Dispatcher.RemoveChannel(record.Channel)
+			for id := range s.openJobs {
+				if id.Channel == record.Channel {
+					s.closeJob(m.options.Dispatcher, id)
+				}
+			}
+		}
+	}
+	for _, r := range p.requests {
+		close(r.done)
+	}
+	return nil
+}
+
+func (s *shard) endOutage(now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, state := range s.channels {
+		state.log.EndOutage(now)
+	}
+}

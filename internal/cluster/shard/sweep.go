@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+const sweepInterval = time.Second
+
+// runSweeps ends the broadcasts of disabled channels and removes deleted channels from the logs.
+func (m *Manager) runSweeps(ctx context.Context) {
+	monotonic.Repeat(ctx, sweepInterval, func() {
+		for _, s := range m.listShards() {
+			for _, id := range m.sweepShard(s) {
+				// The mirror also lacks a channel that was created a moment ago.
+				if isDeleted, err := m.options.Registry.IsDeleted(ctx, id); err == nil && isDeleted {
+					s.markDeleted(id)
+				}
+			}
+		}
+	})
+}
+
+// sweepShard returns the channels that the registry's mirror does not have.
+func (m *Manager) sweepShard(s *shard) (missing []channel.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, state := range s.channels {
+		settings, isKnown := m.options.Registry.GetChannel(id)
+		if !isKnown {
+			missing = append(missing, id)
+		} else if settings.Disabled && state.log.IsLive() && len(s.requests) < maxWaitingRequests {
+			s.requests = append(s.requests, &request{channel: settings, closedBroadcast: state.log.GetBroadcast(), done: make(chan struct{})})
+		}
+	}
+	return missing
+}
+
+func (s *shard) markDeleted(id channel.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.channels[id]; state != nil {
+		state.isDeleted = true
+	}
+}

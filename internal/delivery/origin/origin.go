@@ -1,0 +1,180 @@
+// Package origin serves playlists and segments to viewers and their caches.
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// Header values are shared by all responses, so that setting them does not allocate.
+var (
+	anyOrigin      = []string{"*"}
+	shortLivedRule = []string{"max-age=1"}
+)
+
+// Registry finds channels by name.
+type Registry interface {
+	FindChannel(ctx context.Context, name string) (channel.Channel, error)
+}
+
+// Playlists reads playlists from their owners.
+type Playlists interface {
+	ReadPlaylist(ctx context.Context, query shard.Query) ([]byte, error)
+	WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error)
+}
+
+// Objects reads stored segments from any server that has them.
+type Objects interface {
+	Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error)
+}
+
+// Pacer delays requests while the server lacks CPU time.
+type Pacer interface {
+	Wait(ctx context.Context, responseSize int) error
+}
+
+// Options configure an Origin.
+type Options struct {
+	Ladder media.Ladder
+	// MasterListsGaps makes master.m3u8 the same as master-gaps.m3u8.
+	MasterListsGaps bool
+	// These limits keep what viewers hold away from publishers and workers. MaxSegmentBytes bounds
+	// the distinct segments that are being sent.
+	MaxConnections, MaxRequests, MaxSegmentBytes int
+
+	Registry   Registry
+	Playlists  Playlists
+	Objects    Objects
+	Pacer      Pacer
+	Membership cluster.Membership
+	Registerer prometheus.Registerer
+}
+
+// Origin handles the routes under /hls/.
+type Origin struct {
+	options      Options
+	connections  socket.Quota
+	requestCount atomic.Int64
+	transfers    transferSet
+	joins        chan struct{} // Semaphore.
+
+	playlistCount, segmentCount, segmentBytes prometheus.Counter
+	errorCounts                               *prometheus.CounterVec
+}
+
+// New returns an origin.
+func New(options Options) (*Origin, error) {
+	if options.Ladder.FindIndex(playlist.SegmentDirectory) >= 0 {
+		return nil, fmt.Errorf("ladder name %q is reserved for segment URIs", playlist.SegmentDirectory)
+	}
+	if min(options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes) < 1 {
+		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d and MaxSegmentBytes %d must be positive", options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes)
+	}
+	factory := promauto.With(options.Registerer)
+	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists and segments served."}, []string{"kind"})
+	return &Origin{
+		options:       options,
+		connections:   socket.Quota{Limit: int64(options.MaxConnections)},
+		transfers:     transferSet{maxBytes: options.MaxSegmentBytes, readerCount: map[object.Ref]int{}},
+		joins:         make(chan struct{}, maxConcurrentJoins),
+		playlistCount: responses.WithLabelValues("playlist"),
+		segmentCount:  responses.WithLabelValues("segment"),
+		segmentBytes:  factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments served."}),
+		errorCounts:   factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
+	}, nil
+}
+
+// RegisterRoutes adds the viewers' routes.
+func (o *Origin) RegisterRoutes(router httpapi.Router) {
+	router.HandleFunc("GET /hls/{channel}/master.m3u8", o.forChannel(o.serveMultivariant(o.options.MasterListsGaps)))
+	router.HandleFunc("GET /hls/{channel}/master-gaps.m3u8", o.forChannel(o.serveMultivariant(true)))
+	router.HandleFunc("GET /hls/{channel}/{rendition}/{playlist}", o.forChannel(o.serveMedia))
+	router.HandleFunc("GET /hls/{channel}/"+playlist.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))
+	router.HandleFunc("OPTIONS /hls/", servePreflight)
+}
+
+// channelHandler writes a response, or returns an error without having written one.
+type channelHandler func(w http.ResponseWriter, r *http.Request, target channel.Channel) error
+
+func (o *Origin) forChannel(handle channelHandler) func(http.ResponseWriter, *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Access-Control-Allow-Origin"] = anyOrigin
+		if err := o.serveWithinLimits(w, r, handle); err != nil {
+			o.writeError(w, err)
+		}
+	}
+}
+
+func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, handle channelHandler) error {
+	if !o.connections.Charge(r) {
+		w.Header().Set("Connection", "close")
+		return fmt.Errorf("server has its limit of %d viewer connections", o.options.MaxConnections)
+	}
+	defer o.requestCount.Add(-1)
+	if o.requestCount.Add(1) > int64(o.options.MaxRequests) {
+		return fmt.Errorf("server has its limit of %d viewer requests in progress", o.options.MaxRequests)
+	}
+	if err := o.options.Pacer.Wait(r.Context(), 0); err != nil {
+		return err
+	}
+	target, err := o.findChannel(r)
+	if err != nil {
+		return err
+	}
+	return handle(w, r, target)
+}
+
+func (o *Origin) findChannel(r *http.Request) (channel.Channel, error) {
+	// Without a quorum the registry's mirror may have missed a ban.
+	if view, _ := o.options.Membership.GetView(); !view.HasQuorum {
+		return channel.Channel{}, cluster.ErrNoQuorum
+	}
+	return o.options.Registry.FindChannel(r.Context(), r.PathValue("channel"))
+}
+
+func servePreflight(w http.ResponseWriter, _ *http.Request) {
+	header := w.Header()
+	header["Access-Control-Allow-Origin"] = anyOrigin
+	header.Set("Access-Control-Allow-Methods", "GET, HEAD")
+	header.Set("Access-Control-Allow-Headers", "*")
+	header.Set("Access-Control-Max-Age", "86400")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+var (
+	errNotFound       = errors.New("not found")
+	errInvalidRequest = errors.New("invalid request")
+)
+
+func (o *Origin) writeError(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	switch {
+	case errors.Is(err, shard.ErrOffline):
+		w.Header()["Cache-Control"] = shortLivedRule
+		status = http.StatusNotFound
+	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound):
+		status = http.StatusNotFound
+	case errors.Is(err, channel.ErrGone):
+		status = http.StatusGone
+	case errors.Is(err, errInvalidRequest), errors.Is(err, shard.ErrSequenceTooLarge):
+		status = http.StatusBadRequest
+	}
+	o.errorCounts.WithLabelValues(fmt.Sprint(status)).Inc()
+	httpapi.WriteError(w, status, err)
+}

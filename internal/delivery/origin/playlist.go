@@ -1,0 +1,122 @@
+package origin
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+var (
+	playlistType = []string{"application/vnd.apple.mpegurl"}
+	// playlistVary keeps the playlists for Chromium's native player apart in a shared cache.
+	playlistVary = []string{"Accept-Encoding"}
+)
+
+func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
+	view := playlist.ViewFilled
+	if listsGaps {
+		view = playlist.ViewGaps
+	}
+	return func(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+		text, err := o.options.Playlists.ReadPlaylist(r.Context(), shard.Query{Channel: target.ID, Rendition: shard.Multivariant, View: view})
+		if err != nil {
+			return err
+		}
+		if isForChromium(r, view) {
+			text = addStartVariant(text)
+		}
+		o.writePlaylist(w, text, shortLivedRule)
+		return nil
+	}
+}
+
+func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+	query, err := o.parseQuery(r, target.ID)
+	if err != nil {
+		return err
+	}
+	minSequence, err := parseMinSequence(r)
+	if err != nil {
+		return err
+	}
+	var text []byte
+	switch name := r.PathValue("playlist"); {
+	case name == alignedFileName || name == startFileName:
+		text, err = o.readAligned(r, query, name == startFileName)
+	case minSequence < 0 && isForChromium(r, query.View):
+		return o.serveChromiumMedia(w, r, query)
+	default:
+		text, err = o.readMedia(r, query, minSequence)
+	}
+	if err == nil {
+		o.writePlaylist(w, text, shortLivedRule)
+	}
+	return err
+}
+
+// readMedia returns a media playlist. Unless minSequence is -1, it waits for that entry.
+func (o *Origin) readMedia(r *http.Request, query shard.Query, minSequence int64) ([]byte, error) {
+	if minSequence < 0 {
+		text, err := o.options.Playlists.ReadPlaylist(r.Context(), query)
+		// Several players give up on an empty playlist, so viewers wait for a rendition's first entry.
+		if err != nil || query.View == playlist.ViewGaps || bytes.Contains(text, []byte("#EXTINF")) {
+			return text, err
+		}
+	}
+	text, err := o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
+	if err == nil {
+		_, err = o.findChannel(r) // The channel may have been banned during the wait.
+	}
+	return text, err
+}
+
+func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error) {
+	query := shard.Query{Channel: id, Rendition: playlist.SourceIndex}
+	if name := r.PathValue("rendition"); name != media.SourceName {
+		if query.Rendition = o.options.Ladder.FindIndex(name); query.Rendition < 0 {
+			return query, fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
+		}
+	}
+	switch name := r.PathValue("playlist"); name {
+	case playlist.ViewGaps.GetFileName():
+		query.View = playlist.ViewGaps
+	case playlist.ViewFilled.GetFileName(), alignedFileName, startFileName:
+		query.View = playlist.ViewFilled
+	default:
+		return query, fmt.Errorf("%w: playlist %.64q, expected index.m3u8 or filled.m3u8", errNotFound, name)
+	}
+	return query, nil
+}
+
+// parseMinSequence returns the _HLS_msn parameter of a blocking reload, or -1.
+func parseMinSequence(r *http.Request) (int64, error) {
+	if r.URL.RawQuery == "" {
+		return -1, nil
+	}
+	query := r.URL.Query()
+	values, isPresent := query["_HLS_msn"]
+	if !isPresent && query.Has("_HLS_part") {
+		return 0, fmt.Errorf("%w: _HLS_part requires _HLS_msn", errInvalidRequest)
+	} else if !isPresent {
+		return -1, nil
+	}
+	sequence, err := strconv.ParseUint(values[0], 10, 62)
+	if err != nil {
+		return 0, fmt.Errorf("%w: _HLS_msn is %.32q, expected a sequence number", errInvalidRequest, values[0])
+	}
+	return int64(sequence), nil
+}
+
+func (o *Origin) writePlaylist(w http.ResponseWriter, text []byte, cacheRule []string) {
+	header := w.Header()
+	header["Content-Type"], header["Cache-Control"], header["Vary"] = playlistType, cacheRule, playlistVary
+	header["Content-Length"] = []string{strconv.Itoa(len(text))}
+	_, _ = w.Write(text) // A failure means that the client has disconnected.
+	o.playlistCount.Inc()
+}

@@ -1,0 +1,35 @@
+// Package playerpage serves a page that plays a channel.
+//
+// assets/hls.light.min.js and assets/hls-license.txt are unmodified files of the npm package hls.js,
+// at the version in test/players/package.json. 'make update-hls' copies them.
+package playerpage
+
+import (
+	"embed"
+	"net/http"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+// contentSecurityPolicy allows blob: for the MediaSource and for hls.js's transmuxing worker.
+const contentSecurityPolicy = "default-src 'self'; media-src 'self' blob:; worker-src blob:; img-src data:; base-uri 'none'"
+
+//go:embed assets
+var assets embed.FS
+
+// RegisterRoutes adds /watch/{channel} and its assets. The page is the same for all channels, and
+// uses relative URLs, so that it works behind an edge cache and under a path prefix.
+func RegisterRoutes(router httpapi.Router) {
+	files := httpapi.NewAssets(assets, map[string]string{"Cache-Control": "max-age=300", "Content-Security-Policy": contentSecurityPolicy})
+	router.HandleFunc("GET /watch/{channel}", func(w http.ResponseWriter, r *http.Request) {
+		if err := channel.ValidateName("channel", r.PathValue("channel")); err != nil {
+			httpapi.WriteError(w, http.StatusNotFound, err)
+			return
+		}
+		files.ServeFile(w, r, "page.html")
+	})
+	router.HandleFunc("GET /watch/assets/{file}", func(w http.ResponseWriter, r *http.Request) {
+		files.ServeFile(w, r, r.PathValue("file"))
+	})
+}

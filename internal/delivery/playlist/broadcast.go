@@ -1,0 +1,147 @@
+package playlist
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+const (
+	ticksPerSecond = 90_000
+	tickModulus    = 1 << 33
+	// maxTimestampError is the largest difference from the expected start that is not a discontinuity.
+	maxTimestampError = ticksPerSecond / 2
+	// maxPrerollDuration bounds what a job decodes before a Dependent segment. It exceeds the keyframe
+	// interval that the segmenter accepts, and is below minWindowDuration, so the window holds it.
+	maxPrerollDuration = 4 * media.TargetDuration
+)
+
+// AdmitFunc returns how many of a new segment's outputs, from the lowest, get a job.
+type AdmitFunc func(outputs []media.Output) int
+
+// ProposeSource decides on an uploaded segment. For a new segment it calls admit and returns a
+// record, and the receipt is valid once that is committed; a retry gets a receipt only.
+// At most one call of ProposeSource or ProposeClose may precede each call of Propose.
+func (c *Channel) ProposeSource(source Source, admit AdmitFunc) (Receipt, []Record, error) {
+	var expectedIndex int64
+	isCurrent := source.Broadcast == c.broadcast.name
+	if isCurrent {
+		expectedIndex = c.broadcast.nextIndex
+	}
+	switch {
+	case c.isClosed(source.Broadcast):
+		return Receipt{}, nil, fmt.Errorf("broadcast %q: %w", source.Broadcast, ErrBroadcastClosed)
+	case source.Index > expectedIndex:
+		return Receipt{}, nil, &IndexConflictError{Index: source.Index, ExpectedIndex: expectedIndex}
+	case source.Index < expectedIndex:
+		receipt, err := c.findReceipt(&source)
+		return receipt, nil, err
+	case !isCurrent && source.Object.Revision < c.broadcast.firstRevision:
+		// This upload began before the current broadcast did, so it must not replace that.
+		return Receipt{}, nil, fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
+	case len(c.segments) >= maxWindowLength:
+		c.wakeAt = 0 // Propose trims the window when it can.
+		return Receipt{}, nil, fmt.Errorf("%w: limit is %d segments in %v", ErrRateExceeded, maxWindowLength, minListingDuration)
+	}
+
+	sequence := c.GetNextSequence()
+	source.Discontinuity = sequence > 0 && (source.Discontinuity || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
+	record := &sourceRecord{Source: source}
+	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
+		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
+	}
+	if outputs := c.fitLadder(&source.Info); len(outputs) > 0 {
+		record.outputCount, record.admittedCount = len(outputs), min(admit(outputs), len(outputs))
+	}
+	c.hasRequestRecord, c.wakeAt = true, 0
+	return Receipt{Sequence: sequence}, []Record{{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}}, nil
+}
+
+// fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent
+// segments, so a rendition of the source's own size stands in for it.
+func (c *Channel) fitLadder(info *media.SegmentInfo) []media.Output {
+	if info.Dependent || c.hasDependentSegment() {
+		return c.settings.Ladder.FitUpToSource(info.Format)
+	}
+	return c.settings.Ladder.Fit(info.Format)
+}
+
+func (c *Channel) findReceipt(source *Source) (Receipt, error) {
+	saved := c.findSegment(c.GetNextSequence() - (c.broadcast.nextIndex - source.Index))
+	switch {
+	case saved == nil:
+		return Receipt{}, fmt.Errorf("index %d: %w", source.Index, ErrIndexExpired)
+	case saved.Object.Checksum != source.Object.Checksum || saved.Object.Size != source.Object.Size:
+		return Receipt{}, &IndexConflictError{Index: source.Index, ExpectedIndex: c.broadcast.nextIndex}
+	}
+	return Receipt{Sequence: saved.sequence, IsDuplicate: saved.Object.Key != source.Object.Key}, nil
+}
+
+// ProposeClose ends the named broadcast for good. Ending the current broadcast again has no effect.
+func (c *Channel) ProposeClose(name string) ([]Record, error) {
+	switch {
+	case name != c.broadcast.name:
+		return nil, fmt.Errorf("broadcast %q is not the channel's current one: %w", name, ErrBroadcastClosed)
+	case c.isClosed(name):
+		return nil, nil
+	}
+	c.hasRequestRecord, c.wakeAt = true, 0
+	return []Record{{Kind: KindClose, Channel: c.id}}, nil
+}
+
+// proposeLifecycle announces a playable channel and ends a silent broadcast.
+func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record {
+	if c.isEnded {
+		return records
+	}
+	if now >= c.activeAt+c.settings.ReconnectWindow {
+		return append(records, Record{Kind: KindTimeout, Channel: c.id})
+	}
+	c.wakeAt = min(c.wakeAt, c.activeAt+c.settings.ReconnectWindow)
+	if count := c.countCompleteSegments(); !c.isAnnounced && count > 0 && c.segments[count-1].Broadcast == c.broadcast.name {
+		return append(records, Record{Kind: KindAnnounce, Channel: c.id})
+	}
+	return records
+}
+
+// EndOutage must follow a period in which the channel could not be served. Publishers get a new
+// reconnect window, and viewers get time to reload before the publishers' backlog slides the window.
+func (c *Channel) EndOutage(now time.Duration) {
+	c.activeAt, c.trimmableAt, c.wakeAt = now, now+reloadGrace, 0
+}
+
+func (c *Channel) isClosed(name string) bool {
+	return slices.Contains(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))
+}
+
+func (c *Channel) closeBroadcast() {
+	if name := c.broadcast.name; name != "" && !c.isClosed(name) {
+		c.closedBroadcasts = append(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))
+		c.limitClosedBroadcasts(maxClosedBroadcasts)
+	}
+}
+
+func (c *Channel) limitClosedBroadcasts(count int) {
+	c.closedBroadcasts = c.closedBroadcasts[max(0, len(c.closedBroadcasts)-count):]
+}
+
+func hasNewFormat(previous, next *media.SegmentInfo) bool {
+	format := next.Format
+	format.FrameRate = previous.FrameRate
+	return format != previous.Format || previous.Opaque != next.Opaque
+}
+
+func getEndTicks(info *media.SegmentInfo) int64 {
+	return (info.StartTicks + int64((info.Duration*ticksPerSecond+time.Second/2)/time.Second)) % tickModulus
+}
+
+func isDiscontinuous(previous, next *media.SegmentInfo) bool {
+	if hasNewFormat(previous, next) {
+		return true
+	}
+	distance := (next.StartTicks - getEndTicks(previous)) & (tickModulus - 1)
+	return !next.Opaque && min(distance, tickModulus-distance) > maxTimestampError
+}

@@ -1,0 +1,51 @@
+package playlist
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// Reasons for refusing a source segment.
+var (
+	ErrBroadcastClosed = errors.New("broadcast has ended or was replaced")
+	ErrIndexExpired    = errors.New("index has left the playlist window")
+	ErrRateExceeded    = errors.New("segments arrive faster than the playlist window allows")
+	ErrKeyframeOverdue = errors.New("no segment has started with an IDR keyframe")
+	// ErrStaleObject means that the upload began too long ago. Storing the bytes again resolves it.
+	ErrStaleObject = errors.New("upload is too old to be committed")
+)
+
+// IndexConflictError refuses a skipped index, or different bytes for a saved index.
+type IndexConflictError struct {
+	Index, ExpectedIndex int64
+}
+
+func (e *IndexConflictError) Error() string {
+	if e.Index < e.ExpectedIndex {
+		return fmt.Sprintf("index %d is already saved with different bytes; expected index %d", e.Index, e.ExpectedIndex)
+	}
+	return fmt.Sprintf("index %d skips a segment; expected index %d", e.Index, e.ExpectedIndex)
+}
+
+// Source is a source segment whose bytes are durable on two servers. Object.Channel is its channel.
+//
+// It follows a discontinuity if it starts a broadcast, if its format differs from the previous
+// segment's in anything but the frame rate, if its timestamps do not continue the previous
+// segment's, or if Discontinuity is set.
+type Source struct {
+	Broadcast     string
+	Index         int64 // Counts from 0 in each broadcast.
+	Object        object.Ref
+	Info          media.SegmentInfo
+	Discontinuity bool
+}
+
+// Receipt confirms that a source segment is saved.
+type Receipt struct {
+	Sequence int64
+	// IsDuplicate is set if an earlier upload, with another object key, saved the same bytes.
+	IsDuplicate bool
+}

@@ -1,0 +1,80 @@
+package ffmpeg
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+)
+
+// Defaults of Options.
+const (
+	DefaultProgram = "ffmpeg"
+	DefaultCodec   = "libx264"
+	DefaultPreset  = "veryfast"
+
+	defaultTimeout = 30 * time.Second
+	maxThreads     = 64
+)
+
+var presets = []string{"ultrafast", "superfast", "veryfast", "faster", "fast", "medium", "slow"}
+
+// ClusterOptions are what a server decides for all workers. They hold no free-form argument:
+// FFmpeg's arguments can read and write files, and a worker's machine belongs to someone else.
+type ClusterOptions struct {
+	// Preset is the x264 preset. Other codecs ignore it.
+	Preset string `json:"preset" yaml:"preset"`
+}
+
+// Validate checks that the preset is known or empty.
+func (o ClusterOptions) Validate() error {
+	if o.Preset != "" && !slices.Contains(presets, o.Preset) {
+		return fmt.Errorf("preset is %q, expected one of %v", o.Preset, presets)
+	}
+	return nil
+}
+
+// Options configure the encoder. All but ClusterOptions are decided on the worker's machine.
+type Options struct {
+	ClusterOptions
+	// Program is a path, or a name on PATH. FFmpeg 5.1 or later is needed.
+	Program string
+	// Codec is an H.264 encoder of FFmpeg, such as h264_nvenc.
+	Codec string
+	// Threads is the number of threads that decode, and that encode, one job. 0 selects 1.
+	Threads int
+	// InputArguments precede -i; OutputArguments follow the built-in output options and so override them.
+	InputArguments, OutputArguments []string
+	// Filter is appended to the video filters, for example format=nv12,hwupload.
+	Filter string
+	// KeepsPriority runs FFmpeg at the worker's CPU priority. By default it gets only idle cycles.
+	KeepsPriority bool
+	// Timeout limits one process. It is far above a job's deadline, at which the server cancels the job.
+	Timeout time.Duration
+}
+
+func (o *Options) applyDefaults() error {
+	o.Program, o.Codec, o.Preset = cmp.Or(o.Program, DefaultProgram), cmp.Or(o.Codec, DefaultCodec), cmp.Or(o.Preset, DefaultPreset)
+	o.Threads, o.Timeout = cmp.Or(o.Threads, 1), cmp.Or(o.Timeout, defaultTimeout)
+	if o.Threads < 1 || o.Threads > maxThreads {
+		return fmt.Errorf("threads is %d, expected 1 to %d", o.Threads, maxThreads)
+	}
+	if o.Timeout < 0 {
+		return fmt.Errorf("timeout is %v, expected a positive duration", o.Timeout)
+	}
+	return o.Validate()
+}
+
+// NewFromSettings is New with the ClusterOptions that a server sent.
+func NewFromSettings(settings encoder.Settings, options Options) (encoder.Encoder, error) {
+	if err := settings.DecodeOptions(encoder.KindFFmpeg, &options.ClusterOptions); err != nil {
+		return nil, err
+	}
+	e, err := New(options)
+	if err != nil {
+		return nil, err
+	}
+	return e, nil
+}

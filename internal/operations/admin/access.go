@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+)
+
+// PoolUpdate is the body of PUT /v1/pools/{pool}.
+type PoolUpdate struct {
+	Disabled *bool `json:"disabled"`
+}
+
+// PoolList is the response of GET /v1/pools.
+type PoolList struct {
+	Pools []registry.Pool `json:"pools"`
+}
+
+// TokenRequest is the body of POST /v1/tokens.
+type TokenRequest struct {
+	Role        string `json:"role"`
+	Pool        string `json:"pool,omitempty"`
+	Description string `json:"description,omitempty"`
+	ExpiresIn   string `json:"expires_in,omitempty"` // A duration such as 720h; empty for no expiry.
+}
+
+// CreatedToken is the response of POST /v1/tokens.
+type CreatedToken struct {
+	registry.Token
+	Secret string `json:"token"`
+}
+
+// TokenList is the response of GET /v1/tokens.
+type TokenList struct {
+	Tokens []registry.Token `json:"tokens"`
+}
+
+func (h *Handler) listPools(r *http.Request) (int, any, error) {
+	pools, err := h.registry.ListPools(r.Context())
+	return http.StatusOK, PoolList{pools}, err
+}
+
+func (h *Handler) putPool(r *http.Request) (int, any, error) {
+	update, err := decodeBody[PoolUpdate](r, maxBodySize)
+	if err != nil {
+		return 0, nil, err
+	}
+	if update.Disabled == nil {
+		return 0, nil, fmt.Errorf("%w: disabled is required", registry.ErrInvalidArgument)
+	}
+	pool, err := h.registry.SetPoolDisabled(r.Context(), r.PathValue("pool"), *update.Disabled)
+	if err == nil {
+		h.logChange(r, "pool updated", "pool", pool.Name, "disabled", pool.Disabled)
+	}
+	return http.StatusOK, pool, err
+}
+
+func (h *Handler) listTokens(r *http.Request) (int, any, error) {
+	tokens, err := h.registry.ListTokens(r.Context())
+	return http.StatusOK, TokenList{tokens}, err
+}
+
+func (h *Handler) createToken(r *http.Request) (int, any, error) {
+	request, err := decodeBody[TokenRequest](r, maxBodySize)
+	if err != nil {
+		return 0, nil, err
+	}
+	properties := registry.Token{Role: request.Role, Pool: request.Pool, Description: request.Description}
+	if request.ExpiresIn != "" {
+		lifetime, err := time.ParseDuration(request.ExpiresIn)
+		if err != nil || lifetime <= 0 {
+			return 0, nil, fmt.Errorf("%w: expires_in is %.80q, expected a positive duration such as 720h", registry.ErrInvalidArgument, request.ExpiresIn)
+		}
+		properties.ExpiresAt = time.Now().UTC().Add(lifetime)
+	}
+	token, secret, err := h.registry.CreateToken(r.Context(), properties)
+	if err == nil {
+		h.logChange(r, "token created", "token_id", token.ID, "role", token.Role, "pool", token.Pool)
+	}
+	return http.StatusCreated, CreatedToken{token, secret}, err
+}
+
+func (h *Handler) revokeToken(r *http.Request) (int, any, error) {
+	err := h.registry.RevokeToken(r.Context(), r.PathValue("id"))
+	if err == nil {
+		h.logChange(r, "token revoked", "token_id", r.PathValue("id"))
+	}
+	return http.StatusNoContent, nil, err
+}

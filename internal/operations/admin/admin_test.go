@@ -1,0 +1,207 @@
+package admin_test
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/admin/admintest"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
+)
+
+// sendRequest takes a request line such as "GET /v1/pools".
+func sendRequest(t *testing.T, server *admintest.Server, token, requestLine, body string) (int, string) {
+	method, path, _ := strings.Cut(requestLine, " ")
+	request, err := http.NewRequest(method, server.URL+path, strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	if len(data) > 0 {
+		require.Equal(t, "no-store", response.Header.Get("Cache-Control"), requestLine)
+	}
+	return response.StatusCode, string(data)
+}
+
+func newClient(t *testing.T, servers ...string) *admin.Client {
+	client, err := admin.NewClient(admin.ClientOptions{Servers: servers, Token: admintest.Token})
+	require.NoError(t, err)
+	return client
+}
+
+func TestResponses(t *testing.T) {
+	server := admintest.Start(t)
+	for _, step := range []struct {
+		request, body string
+		status        int
+		pattern       string
+	}{
+		{"PUT /v1/channels/a", `{"viewers": 120, "priority": 2}`, 201, `"viewers":120.*"stream_key":"live_\w{26}"`},
+		{"PUT /v1/channels/a", `{"viewers": 0}`, 200, `"viewers":0,"priority":2,"disabled":false,"live":false}`},
+		{"PUT /v1/channels/b", `{"stream_key": "my-own-key"}`, 201, `"stream_key":"my-own-key"`},
+		{"PUT /v1/channels/c", `{"stream_key": "my-own-key"}`, 409, `belongs to another channel`},
+		{"PUT /v1/channels/c", `{"stream_key": "with/a/slash"}`, 400, `stream_key must have`},
+		{"PUT /v1/channels/c", `{"stream_key": ""}`, 400, `stream_key must have`},
+		{"PUT /v1/channels/c", `{"viewers": -1}`, 400, `is -1`},
+		{"PUT /v1/channels/c", `{"viewers": "many"}`, 400, `viewers.* is a string, expected int`},
+		{"PUT /v1/channels/c", `{"viewer": 1}`, 400, `unknown field`},
+		{"PUT /v1/channels/c", `{"viewers": 1`, 400, `unexpected EOF`},
+		{"PUT /v1/channels/c", `{} {"disabled": true}`, 400, `data after`},
+		{"PUT /v1/channels/c", strings.Repeat(" ", 20_000), 413, `exceeds 16384 bytes`},
+		{"PUT /v1/channels/c%2Fd", ``, 400, `channel name`},
+		{"GET /v1/channels/c", ``, 404, `does not exist`},
+		{"POST /v1/channels/c/rotate-key", ``, 404, `does not exist`},
+		{"DELETE /v1/channels/c", ``, 404, `does not exist`},
+		{"PUT /v1/viewers", `{"viewers": {"a": 5, "b": -5}}`, 400, `is -5`},
+		{"GET /v1/channels/a", ``, 200, `"viewers":0.*"segments":\[\]}`},
+		{"PUT /v1/viewers", `{"viewers": {"a": 5, "c": 6}}`, 200, `{"updated":1,"unknown":\["c"\]}`},
+		{"DELETE /v1/channels/a", ``, 204, `^$`},
+		{"DELETE /v1/channels/a", ``, 204, `^$`},
+		{"GET /v1/channels/a", ``, 404, `does not exist`},
+		{"GET /v1/channels?live=yes", ``, 400, `expected true or false`},
+		{"GET /v1/channels?limit=0", ``, 400, `expected 1 to 1000`},
+		{"GET /v1/channels?liev=true", ``, 400, `unknown parameter`},
+		{"PUT /v1/pools/ci", `{"disabled": true}`, 404, `first join token`},
+		{"POST /v1/tokens", `{"role": "join"}`, 400, `pool name`},
+		{"POST /v1/tokens", `{"role": "join", "pool": "ci", "expires_in": "30d"}`, 400, `expires_in`},
+		{"POST /v1/tokens", `{"role": "join", "pool": "ci", "expires_in": "1h"}`, 201, `"expires_at".*"token":"join_`},
+		{"PUT /v1/pools/ci", `{}`, 400, `disabled is required`},
+		{"DELETE /v1/tokens/" + registry.ComputeTokenID(admintest.Token), ``, 409, `last admin token`},
+		{"POST /v1/restore", `{"version": 2}`, 400, `version is 2`},
+		{"POST /v1/restore?on_conflict=merge", `{"version": 1}`, 400, `on_conflict`},
+	} {
+		status, body := sendRequest(t, server, admintest.Token, step.request, step.body)
+		require.Equal(t, step.status, status, "%s %.80s: %s", step.request, step.body, body)
+		require.Regexp(t, step.pattern, body)
+	}
+	server.Store.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{DropRequest: true} })
+	status, _ := sendRequest(t, server, admintest.Token, "PUT /v1/channels/a", "")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+}
+
+type patternRecorder []string
+
+func (r *patternRecorder) HandleFunc(pattern string, _ func(http.ResponseWriter, *http.Request)) {
+	*r = append(*r, pattern)
+}
+
+func TestEveryRouteRequiresAnAdminToken(t *testing.T) {
+	server := admintest.Start(t)
+	_, joinToken, err := server.Registry.CreateToken(t.Context(), registry.Token{Role: registry.RoleJoin, Pool: "ci"})
+	require.NoError(t, err)
+	handler, err := admin.NewHandler(admin.Options{Registry: server.Registry, Describer: server, Logger: slog.Default()})
+	require.NoError(t, err)
+	var patterns patternRecorder
+	handler.RegisterRoutes(&patterns)
+	require.NotEmpty(t, patterns)
+	for _, pattern := range patterns {
+		for _, token := range []string{"", "wrong", joinToken} {
+			status, _ := sendRequest(t, server, token, pattern, "")
+			require.Equal(t, http.StatusUnauthorized, status, pattern)
+		}
+	}
+}
+
+func TestListPagesAndFilters(t *testing.T) {
+	server := admintest.Start(t)
+	client := newClient(t, server.URL)
+	for _, name := range []string{"news-3", "sport", "News-1", "news-2", "banned"} {
+		created, err := client.PutChannel(t.Context(), name, registry.ChannelUpdate{Disabled: new(name == "banned")})
+		require.NoError(t, err)
+		if name == "sport" || name == "banned" {
+			_, _, err = server.Store.Commit(t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: channel.LiveKeyPrefix + created.ID}}})
+			require.NoError(t, err)
+		}
+	}
+	listNames := func(query admin.ChannelQuery) (names string) {
+		for {
+			page, err := client.ListChannels(t.Context(), query)
+			require.NoError(t, err)
+			for _, c := range page.Channels {
+				names += c.Name + " "
+			}
+			if query.After = page.Next; page.Next == "" {
+				return names
+			}
+			names += "| "
+		}
+	}
+	require.Equal(t, "News-1 banned | news-2 news-3 | sport ", listNames(admin.ChannelQuery{Limit: 2}))
+	require.Equal(t, "News-1 news-2 news-3 ", listNames(admin.ChannelQuery{Search: "EWS", Limit: 3}))
+	testenv.WaitUntil(t, 10*time.Second, "only sport is live", func() bool { return listNames(admin.ChannelQuery{Live: new(true)}) == "sport " })
+}
+
+func TestChannelDetailSurvivesAnUnreachableOwner(t *testing.T) {
+	server := admintest.Start(t)
+	client := newClient(t, server.URL)
+	created, err := server.Registry.PutChannel(t.Context(), "a", registry.ChannelUpdate{})
+	require.NoError(t, err)
+	server.Description = playlist.Description{Segments: []playlist.SegmentDescription{{Sequence: 7}}}
+	server.Registry.RecordDisconnect(created.Channel.ID, "codec is HEVC")
+	var detail admin.ChannelDetail
+	testenv.WaitUntil(t, 10*time.Second, "the disconnect is stored", func() bool {
+		detail, err = client.GetChannel(t.Context(), "a")
+		return err == nil && detail.LastDisconnect != nil
+	})
+	require.Equal(t, server.Description.Segments, detail.Segments)
+
+	server.Description, server.DescriptionErr = playlist.Description{}, errors.New("no owner")
+	detail, err = client.GetChannel(t.Context(), "a")
+	require.NoError(t, err)
+	require.Equal(t, "no owner", detail.SegmentsError)
+	require.Equal(t, "codec is HEVC", detail.LastDisconnect.Reason)
+}
+
+func TestClientRemembersTheServerThatAnswered(t *testing.T) {
+	var requestCount atomic.Int64
+	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		http.Error(w, "no backend", http.StatusBadGateway)
+	}))
+	defer failing.Close()
+	client := newClient(t, failing.URL, admintest.Start(t).URL+"/")
+	_, err := client.ListPools(t.Context())
+	require.NoError(t, err)
+	_, err = client.GetChannel(t.Context(), "missing")
+	require.Equal(t, &httpapi.ResponseError{Status: 404, Message: channel.ErrNotFound.Error()}, err)
+	require.Equal(t, int64(1), requestCount.Load())
+
+	_, err = newClient(t, failing.URL).ListPools(t.Context())
+	require.ErrorContains(t, err, "no backend")
+}
+
+func TestListSortsByViewers(t *testing.T) {
+	client := newClient(t, admintest.Start(t).URL)
+	for name, viewers := range map[string]int{"a": 0, "b": 70, "c": 9, "d": 9, "e": 9, "f": 800, "g": 0} {
+		_, err := client.PutChannel(t.Context(), name, registry.ChannelUpdate{Viewers: &viewers})
+		require.NoError(t, err)
+	}
+	names := ""
+	for query := (admin.ChannelQuery{SortsByViewers: true, Limit: 3}); names == "" || query.After != ""; names += "|" {
+		page, err := client.ListChannels(t.Context(), query)
+		require.NoError(t, err)
+		for _, c := range page.Channels {
+			names += c.Name
+		}
+		query.After = page.Next
+	}
+	require.Equal(t, "fbc|dea|g|", names)
+}

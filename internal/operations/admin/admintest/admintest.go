@@ -1,0 +1,56 @@
+// Package admintest serves the admin API on an in-memory metadata store.
+package admintest
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+)
+
+// Token is the admin token of every Server.
+const Token = "admin-token-for-tests"
+
+// Server is a running admin API.
+type Server struct {
+	URL      string
+	Registry *registry.Registry
+	Store    *kvtest.Client
+	// Description and DescriptionErr are the answer of every channel's owner.
+	Description    playlist.Description
+	DescriptionErr error
+}
+
+// DescribeChannel implements admin.Describer.
+func (s *Server) DescribeChannel(context.Context, channel.ID) (playlist.Description, error) {
+	return s.Description, s.DescriptionErr
+}
+
+// Start returns a server that runs until the test ends.
+func Start(t *testing.T) *Server {
+	s, logger := &Server{Store: kvtest.NewStore().NewClient()}, slog.New(slog.DiscardHandler)
+	var err error
+	s.Registry, err = registry.New(registry.Options{ServerName: "test", Store: s.Store, Logger: logger, InitialAdminToken: Token})
+	require.NoError(t, err)
+	var group sync.WaitGroup
+	group.Go(func() { s.Registry.Run(t.Context()) })
+	t.Cleanup(group.Wait)
+	handler, err := admin.NewHandler(admin.Options{Registry: s.Registry, Describer: s, Logger: logger})
+	require.NoError(t, err)
+	mux := http.NewServeMux()
+	handler.RegisterRoutes(mux)
+	listener := httptest.NewServer(mux)
+	t.Cleanup(listener.Close)
+	s.URL = listener.URL
+	return s
+}

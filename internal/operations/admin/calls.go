@@ -1,0 +1,103 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+)
+
+func getChannelPath(name string) string { return "/v1/channels/" + url.PathEscape(name) }
+
+// PutChannel creates or updates a channel. If the response to the creating attempt is lost, the
+// retry returns no StreamKey; a caller that must have the key sets update.StreamKey.
+func (c *Client) PutChannel(ctx context.Context, name string, update registry.ChannelUpdate) (Channel, error) {
+	return callAPI[Channel](ctx, c, request{method: http.MethodPut, path: getChannelPath(name), body: update})
+}
+
+// GetChannel returns a channel with its input status and recent segments.
+func (c *Client) GetChannel(ctx context.Context, name string) (ChannelDetail, error) {
+	return callAPI[ChannelDetail](ctx, c, request{method: http.MethodGet, path: getChannelPath(name)})
+}
+
+// DeleteChannel deletes a channel.
+func (c *Client) DeleteChannel(ctx context.Context, name string) error {
+	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: getChannelPath(name)})
+	return err
+}
+
+// RotateStreamKey replaces a channel's stream key.
+func (c *Client) RotateStreamKey(ctx context.Context, name string) (Channel, error) {
+	return callAPI[Channel](ctx, c, request{method: http.MethodPost, path: getChannelPath(name) + "/rotate-key"})
+}
+
+// ListChannels returns one page of channels.
+func (c *Client) ListChannels(ctx context.Context, query ChannelQuery) (ChannelPage, error) {
+	return callAPI[ChannelPage](ctx, c, request{method: http.MethodGet, path: "/v1/channels?" + query.encode()})
+}
+
+// UpdateViewers sets the viewer counts of many channels.
+func (c *Client) UpdateViewers(ctx context.Context, viewersByName map[string]int) (ViewerUpdateResult, error) {
+	return callAPI[ViewerUpdateResult](ctx, c, request{http.MethodPut, "/v1/viewers", ViewerUpdate{viewersByName}, bulkTimeout})
+}
+
+// ListPools returns the worker pools.
+func (c *Client) ListPools(ctx context.Context) (PoolList, error) {
+	return callAPI[PoolList](ctx, c, request{method: http.MethodGet, path: "/v1/pools"})
+}
+
+// SetPoolDisabled disables or enables a pool.
+func (c *Client) SetPoolDisabled(ctx context.Context, name string, isDisabled bool) (registry.Pool, error) {
+	return callAPI[registry.Pool](ctx, c, request{method: http.MethodPut, path: "/v1/pools/" + url.PathEscape(name), body: PoolUpdate{&isDisabled}})
+}
+
+// ListTokens returns the tokens without their secrets.
+func (c *Client) ListTokens(ctx context.Context) (TokenList, error) {
+	return callAPI[TokenList](ctx, c, request{method: http.MethodGet, path: "/v1/tokens"})
+}
+
+// CreateToken creates an admin or join token.
+func (c *Client) CreateToken(ctx context.Context, token TokenRequest) (CreatedToken, error) {
+	return callAPI[CreatedToken](ctx, c, request{method: http.MethodPost, path: "/v1/tokens", body: token})
+}
+
+// RevokeToken revokes a token by its ID.
+func (c *Client) RevokeToken(ctx context.Context, id string) error {
+	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(id)})
+	return err
+}
+
+// CreateBackup returns an encoded registry.Backup, so that a client of another version drops no field.
+func (c *Client) CreateBackup(ctx context.Context) (json.RawMessage, error) {
+	return callAPI[json.RawMessage](ctx, c, request{method: http.MethodGet, path: "/v1/backup"})
+}
+
+// RestoreBackup restores the result of CreateBackup.
+func (c *Client) RestoreBackup(ctx context.Context, backup []byte, policy registry.ConflictPolicy) (registry.RestoreResult, error) {
+	return callAPI[registry.RestoreResult](ctx, c, request{http.MethodPost, "/v1/restore?on_conflict=" + url.QueryEscape(string(policy)), backup, bulkTimeout})
+}
+
+// GetStatus returns the cluster's status.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return callAPI[Status](ctx, c, request{method: http.MethodGet, path: "/v1/status"})
+}
+
+// DrainServer makes a server hand over its work.
+func (c *Client) DrainServer(ctx context.Context, name string) error {
+	_, err := callAPI[any](ctx, c, request{method: http.MethodPost, path: "/v1/servers/" + url.PathEscape(name) + "/drain"})
+	return err
+}
+
+// ResumeServer ends a server's drain.
+func (c *Client) ResumeServer(ctx context.Context, name string) error {
+	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: "/v1/servers/" + url.PathEscape(name) + "/drain"})
+	return err
+}
+
+// RemoveServer removes a server from the cluster for good.
+func (c *Client) RemoveServer(ctx context.Context, name string) error {
+	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: "/v1/servers/" + url.PathEscape(name), timeout: bulkTimeout})
+	return err
+}

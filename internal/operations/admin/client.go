@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+const (
+	// roundCount is how often each server is tried. The timeout doubles with each round.
+	roundCount     = 3
+	roundDelay     = 300 * time.Millisecond
+	defaultTimeout = 4 * time.Second
+	bulkTimeout    = time.Minute
+)
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	Servers    []string // Base URLs.
+	Token      string
+	HTTPClient *http.Client // Defaults to http.DefaultClient.
+}
+
+// Client calls the admin API, and tries the next server after a timeout, a connection error or a
+// 5xx status. It is safe for concurrent use.
+type Client struct {
+	options        ClientOptions
+	preferredIndex atomic.Int64 // The server that last answered.
+}
+
+// NewClient validates options. It sends nothing.
+func NewClient(options ClientOptions) (*Client, error) {
+	if err := httpapi.ValidateServers(options.Servers); err != nil {
+		return nil, err
+	}
+	if options.Token == "" {
+		return nil, errors.New("admin client option Token is required")
+	}
+	options.HTTPClient = httpapi.DisableRedirects(options.HTTPClient)
+	return &Client{options: options}, nil
+}
+
+type request struct {
+	method, path string
+	body         any           // A []byte is sent unchanged.
+	timeout      time.Duration // Of the first attempt.
+}
+
+// callAPI returns a refusal as an *httpapi.ResponseError.
+func callAPI[Response any](ctx context.Context, c *Client, r request) (response Response, err error) {
+	body, isEncoded := r.body.([]byte)
+	if !isEncoded && r.body != nil {
+		if body, err = json.Marshal(r.body); err != nil {
+			return response, fmt.Errorf("encode request: %w", err)
+		}
+	}
+	servers, firstIndex := c.options.Servers, int(c.preferredIndex.Load())
+	errs := make([]error, len(servers))
+	for round := range roundCount {
+		for offset := range servers {
+			index := (firstIndex + offset) % len(servers)
+			data, err := c.sendAttempt(ctx, r.method, strings.TrimSuffix(servers[index], "/")+r.path, body, cmp.Or(r.timeout, defaultTimeout)<<round)
+			if status := httpapi.GetErrorStatus(err); err == nil || (status != 0 && status < http.StatusInternalServerError) {
+				c.preferredIndex.Store(int64(index))
+				if len(data) > 0 {
+					err = json.Unmarshal(data, &response)
+				}
+				return response, err
+			}
+			errs[index] = fmt.Errorf("%s: %w", servers[index], err)
+		}
+		if !monotonic.Sleep(ctx, roundDelay) {
+			return response, ctx.Err()
+		}
+	}
+	return response, fmt.Errorf("no server completed the request:\n%w", errors.Join(errs...))
+}
+
+func (c *Client) sendAttempt(ctx context.Context, method, requestURL string, body []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, method, requestURL, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
+	httpRequest.Header.Set("Content-Type", "application/json")
+	response, err := c.options.HTTPClient.Do(httpRequest)
+	if err != nil {
+		return nil, errors.Unwrap(err) // The *url.Error only repeats the URL.
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return nil, httpapi.ReadError(response)
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,164 @@
+// Package admin is the HTTP API through which the site and the operators control a cluster, and its client.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+// Limits of request bodies, in bytes.
+const (
+	maxBodySize     = 16 << 10
+	maxBulkBodySize = 128 << 20
+)
+
+// responseTimeout bounds a request from its headers to the end of its response. A restore needs
+// longer than the listener allows by default.
+const responseTimeout = 5 * time.Minute
+
+var errBodyTimeout = errors.New("request body arrived too slowly")
+
+// Describer asks a channel's owner for its recent segments.
+type Describer interface {
+	DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error)
+}
+
+// Options configures a Handler.
+type Options struct {
+	Registry  *registry.Registry
+	Describer Describer
+	Logger    *slog.Logger
+}
+
+// Handler serves the admin routes that the registry backs.
+type Handler struct {
+	registry  *registry.Registry
+	describer Describer
+	logger    *slog.Logger
+}
+
+// NewHandler validates options.
+func NewHandler(options Options) (*Handler, error) {
+	if options.Registry == nil || options.Describer == nil || options.Logger == nil {
+		return nil, errors.New("admin options Registry, Describer and Logger are required")
+	}
+	return &Handler{options.Registry, options.Describer, options.Logger}, nil
+}
+
+// route returns the status and the JSON body of a success.
+type route func(r *http.Request) (status int, body any, err error)
+
+// RegisterRoutes registers the routes, each behind RequireAdmin.
+func (h *Handler) RegisterRoutes(router httpapi.Router) {
+	for pattern, serve := range map[string]route{
+		"GET /v1/channels":                       h.listChannels,
+		"PUT /v1/channels/{channel}":             h.putChannel,
+		"GET /v1/channels/{channel}":             h.getChannel,
+		"DELETE /v1/channels/{channel}":          h.deleteChannel,
+		"POST /v1/channels/{channel}/rotate-key": h.rotateKey,
+		"PUT /v1/viewers":                        h.updateViewers,
+		"GET /v1/pools":                          h.listPools,
+		"PUT /v1/pools/{pool}":                   h.putPool,
+		"GET /v1/tokens":                         h.listTokens,
+		"POST /v1/tokens":                        h.createToken,
+		"DELETE /v1/tokens/{id}":                 h.revokeToken,
+		"GET /v1/backup":                         h.createBackup,
+		"POST /v1/restore":                       h.restoreBackup,
+	} {
+		router.HandleFunc(pattern, h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
+			switch status, body, err := serve(r); {
+			case err != nil:
+				writeError(w, err)
+			case status == http.StatusNoContent:
+				w.WriteHeader(status)
+			default:
+				httpapi.WriteJSON(w, status, body)
+			}
+		}))
+	}
+}
+
+// RequireAdmin calls next only for a request with a valid admin token. A valid token is accepted without a quorum.
+func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := h.registry.AuthenticateAdmin(r.Context(), httpapi.GetBearerToken(r)); errors.Is(err, registry.ErrInvalidToken) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			httpapi.WriteError(w, http.StatusUnauthorized, fmt.Errorf("admin %w", err))
+		} else if err != nil {
+			writeError(w, err)
+		} else {
+			next(w, r)
+		}
+	}
+}
+
+// logChange records an administrative change with the ID of the token that made it.
+func (h *Handler) logChange(r *http.Request, message string, attributes ...any) {
+	h.logger.Info(message, append(attributes, "admin_token_id", registry.ComputeTokenID(httpapi.GetBearerToken(r)))...)
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	if tooLarge, found := errors.AsType[*http.MaxBytesError](err); found {
+		status, err = http.StatusRequestEntityTooLarge, fmt.Errorf("request body exceeds %d bytes", tooLarge.Limit)
+	}
+	switch {
+	case errors.Is(err, errBodyTimeout):
+		status = http.StatusRequestTimeout
+	case errors.Is(err, registry.ErrInvalidArgument):
+		status = http.StatusBadRequest
+	case errors.Is(err, registry.ErrNotFound), errors.Is(err, channel.ErrNotFound):
+		status = http.StatusNotFound
+	case errors.Is(err, registry.ErrConflict):
+		status = http.StatusConflict
+	}
+	httpapi.WriteError(w, status, err)
+}
+
+// decodeBody reads one JSON value and rejects unknown fields. An empty body equals {}.
+func decodeBody[T any](r *http.Request, maxSize int64) (body T, err error) {
+	if r.ContentLength > maxSize {
+		return body, &http.MaxBytesError{Limit: maxSize}
+	}
+	data, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxSize))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return body, errBodyTimeout
+	} else if err != nil {
+		return body, err
+	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&body); err != nil && !errors.Is(err, io.EOF) {
+		return body, fmt.Errorf("%w: JSON body: %s", registry.ErrInvalidArgument, describeJSONError(data, err))
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return body, fmt.Errorf("%w: body has data after its JSON value", registry.ErrInvalidArgument)
+	}
+	return body, nil
+}
+
+func describeJSONError(data []byte, err error) string {
+	getLine := func(offset int64) int { return 1 + bytes.Count(data[:min(offset, int64(len(data)))], []byte("\n")) }
+	if mismatch, found := errors.AsType[*json.UnmarshalTypeError](err); found {
+		return fmt.Sprintf("line %d: field %q is a %s, expected %s", getLine(mismatch.Offset), mismatch.Field, mismatch.Value, mismatch.Type.Kind())
+	}
+	if syntax, found := errors.AsType[*json.SyntaxError](err); found {
+		return fmt.Sprintf("line %d: %v", getLine(syntax.Offset), err)
+	}
+	return err.Error()
+}

@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+)
+
+// Values of ServerStatus.EtcdRole.
+const (
+	EtcdLeader   = "leader"
+	EtcdFollower = "follower"
+	EtcdLearner  = "learner"
+	EtcdLagging  = "lagging" // A voter that is unreachable, stopped or not replicating.
+	EtcdClient   = "client"
+)
+
+// Status is the response of GET /v1/status: the cluster as one server sees it.
+type Status struct {
+	ClusterID  string                 `json:"cluster_id"`
+	Server     string                 `json:"server"` // The server that answered.
+	Controller string                 `json:"controller"`
+	Encoder    string                 `json:"encoder"`
+	HasQuorum  bool                   `json:"has_quorum"`
+	ShardCount int                    `json:"shard_count"`
+	Servers    []ServerStatus         `json:"servers"`
+	Channels   registry.ChannelCounts `json:"channels"`
+	// Capacity is what the workers can encode, Demand what the full ladder of every live channel
+	// needs, and Admitted the part of Demand that is not shed, in cost-weighted pixels per second.
+	Capacity   float64           `json:"capacity"`
+	Demand     float64           `json:"demand"`
+	Admitted   float64           `json:"admitted"`
+	CutLine    CutLine           `json:"cut_line"`
+	Renditions []RenditionStatus `json:"renditions"` // Lowest first.
+	Pools      []PoolStatus      `json:"pools"`
+}
+
+// ServerStatus describes one registered server.
+type ServerStatus struct {
+	Name        string `json:"name"`
+	Zone        string `json:"zone,omitempty"`
+	URL         string `json:"url"`
+	Live        bool   `json:"live"`
+	Draining    bool   `json:"draining"`
+	EtcdRole    string `json:"etcd_role,omitempty"`
+	ShardCount  int    `json:"shard_count"`
+	Shards      []int  `json:"shards,omitempty"` // Indexes of the owned shards.
+	WorkerCount int    `json:"worker_count"`
+	// PublisherCount counts the connected streams (RTMP, SRT and continuous MPEG-TS).
+	PublisherCount int `json:"publisher_count"`
+	// UnderReplicated counts the server's objects that lack two copies on servers that are not draining.
+	UnderReplicated int  `json:"under_replicated"`
+	DiskFailing     bool `json:"disk_failing"`
+	// Renditions counts the entries that this server has listed since it started.
+	Renditions []RenditionStatus `json:"renditions,omitempty"`
+	// Error says why the server's own figures are missing.
+	Error string `json:"error,omitempty"`
+}
+
+// CutLine is the boundary of shedding. Every rendition above Rendition is shed on all channels.
+type CutLine struct {
+	Rendition string  `json:"rendition,omitempty"` // Empty if nothing is shed.
+	ShedShare float64 `json:"shed_share"`          // The fraction of channels on which Rendition is shed.
+	// Priority and Viewers are those of the highest-ranked channels on which Rendition is shed.
+	// They have no meaning if ShedShare is 0 or 1.
+	Priority int `json:"priority"`
+	Viewers  int `json:"viewers"`
+}
+
+// RenditionStatus counts playlist entries, summed over the running servers since each started.
+type RenditionStatus struct {
+	Name        string `json:"name"`
+	Published   int64  `json:"published"`
+	Shed        int64  `json:"shed"`
+	Missed      int64  `json:"missed"`
+	InputErrors int64  `json:"input_errors"` // Gaps whose source no encoder could process.
+}
+
+// Add adds the counts of other.
+func (r *RenditionStatus) Add(other RenditionStatus) {
+	r.Published += other.Published
+	r.Shed += other.Shed
+	r.Missed += other.Missed
+	r.InputErrors += other.InputErrors
+}
+
+// PoolStatus describes one worker pool.
+type PoolStatus struct {
+	registry.Pool
+	WorkerCount int     `json:"worker_count"`
+	SlotCount   int     `json:"slot_count"`
+	Capacity    float64 `json:"capacity"`
+}
+
+// CountWorkers returns the number of attached workers.
+func (s Status) CountWorkers() (workerCount int) {
+	for _, server := range s.Servers {
+		workerCount += server.WorkerCount
+	}
+	return workerCount
+}
+
+// DescribeLoad relates the demand to the capacity, for an operator.
+func (s Status) DescribeLoad() string {
+	if s.Capacity <= 0 {
+		return "no measured capacity"
+	}
+	return fmt.Sprintf("demand %.0f%% of capacity", 100*s.Demand/s.Capacity)
+}
+
+// DescribeCutLine says what is shed, for an operator.
+func (s Status) DescribeCutLine() string {
+	line := s.CutLine
+	index := slices.IndexFunc(s.Renditions, func(rendition RenditionStatus) bool { return rendition.Name == line.Rendition })
+	if index < 0 {
+		return "nothing"
+	}
+	description := fmt.Sprintf("%s on %.0f%% of channels", line.Rendition, 100*line.ShedShare)
+	for _, higher := range s.Renditions[index+1:] {
+		description += ", " + higher.Name + " on all"
+	}
+	return description
+}

@@ -1,0 +1,148 @@
+package provision
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/pki"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+)
+
+// clusterFiles is the top level of the output directory. The paths in template are as written.
+type clusterFiles struct {
+	template config.Config
+	files    map[string][]byte
+}
+
+// listSharedFiles returns the files that every server's directory gets a copy of. A file that the
+// template names by any other path is left to the operator.
+func listSharedFiles(template config.Config) []string {
+	secrets := template.Secrets
+	return slices.DeleteFunc(
+		[]string{template.TLS.CA, secrets.ClusterSecretFile, secrets.AdminTokenFile, secrets.JoinTokenFile, secrets.WebhookSecretFile},
+		func(name string) bool {
+			return !slices.Contains([]string{caCertificateName, clusterSecretName, adminTokenName, joinTokenName, webhookSecretName}, name)
+		})
+}
+
+func createTemplate(options Options, servers []serverLocation) (config.Config, error) {
+	t := config.NewDefault()
+	t.ClusterID, t.ShardCount, t.Encoder.Kind = strings.ToLower(rand.Text()[:16]), options.ShardCount, options.Encoder
+	t.Secrets = config.SecretFiles{ClusterSecretFile: clusterSecretName, AdminTokenFile: adminTokenName, JoinTokenFile: joinTokenName, WebhookSecretFile: webhookSecretName}
+	if t.AllowPlaintext = options.AllowPlaintext; !t.AllowPlaintext {
+		t.TLS = config.TLS{CA: caCertificateName, Certificate: certificateName, Key: keyName}
+	}
+	memberCount := cmp.Or(options.MemberCount, config.GetDefaultMemberCount(len(servers)))
+	if memberCount < 1 || memberCount > len(servers) {
+		return t, fmt.Errorf("--members is %d, expected 1 to the server count %d", memberCount, len(servers))
+	}
+	if memberCount%2 == 0 { // A server accepts an even count, which a change of the members passes through.
+		return t, fmt.Errorf("members has %d entries, which tolerate no more failures than %d; pass an odd --members", memberCount, memberCount-1)
+	}
+	for _, s := range servers[:memberCount] {
+		t.Members = append(t.Members, config.Member{
+			Name: s.name, PeerURL: s.getURL(t, config.PeerPortOffset), EtcdClientURL: s.getURL(t, config.EtcdClientPortOffset), EtcdPeerURL: s.getURL(t, config.EtcdPeerPortOffset),
+		})
+	}
+	for _, assignment := range options.Overrides {
+		if key, _, _ := strings.Cut(assignment, "="); perServerKeyPattern.MatchString(key) {
+			return t, fmt.Errorf("--set %s: init derives that key for each server; edit the server's %s afterwards", key, serverConfigName)
+		}
+		if err := t.Set(assignment); err != nil {
+			return t, err
+		}
+	}
+	return t, nil
+}
+
+var perServerKeyPattern = regexp.MustCompile(`^(name|zone|data_directory|advertise\..*|listen\.(http|rtmps?|srt|peer|etcd_.*))$`)
+
+func createClusterFiles(options Options, servers []serverLocation) (c clusterFiles, err error) {
+	if options.Encoder == "" {
+		return c, errors.New("--encoder is required: ffmpeg makes playable video, and synthetic only burns CPU for tests")
+	}
+	if c.template, err = createTemplate(options, servers); err != nil {
+		return c, err
+	}
+	c.files = map[string][]byte{
+		adminTokenName:    []byte(registry.NewTokenSecret(registry.RoleAdmin) + "\n"),
+		joinTokenName:     []byte(registry.NewTokenSecret(registry.RoleJoin) + "\n"),
+		clusterSecretName: []byte(rand.Text() + "\n"),
+		webhookSecretName: []byte(rand.Text() + "\n"),
+	}
+	if c.template.TLS.IsEnabled() {
+		authority, err := pki.CreateAuthority(c.template.ClusterID)
+		if err != nil {
+			return c, err
+		}
+		c.files[caCertificateName], c.files[caKeyName] = authority.Certificate, authority.Key
+	}
+	client := config.Client{Servers: listPublicURLs(c.template, servers), AdminTokenFile: adminTokenName, CAFile: c.template.TLS.CA, AllowPlaintext: options.AllowPlaintext}
+	if c.files[clientFileName], err = client.Render(); err != nil {
+		return c, err
+	}
+	c.files[templateName], err = c.template.Render()
+	return c, err
+}
+
+func loadClusterFiles(directory string) (c clusterFiles, err error) {
+	if c.template, err = config.ReadFile(filepath.Join(directory, templateName)); err != nil {
+		return c, fmt.Errorf("--add needs the --output-dir of an earlier init: %w", err)
+	}
+	names := listSharedFiles(c.template)
+	if c.template.TLS.IsEnabled() {
+		names = append(names, caKeyName)
+	}
+	c.files = map[string][]byte{}
+	for _, name := range names {
+		if c.files[name], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
+			return c, err
+		}
+	}
+	return c, nil
+}
+
+func (c clusterFiles) buildServerConfig(server serverLocation, options Options) config.Config {
+	configuration, listener := c.template, server
+	if !config.IsLoopback(server.Host) {
+		listener.Host = "0.0.0.0"
+	} else if server.Host == "localhost" {
+		listener.Host = "127.0.0.1"
+	}
+	configuration.Name, configuration.Zone = server.name, options.Zones[server.name]
+	configuration.DataDirectory = path.Join(options.DataDirectory, server.name)
+	configuration.Listen = listener.BuildListen(c.template.TLS.IsEnabled())
+	configuration.Listen.Viewer = c.template.Listen.Viewer
+	configuration.Advertise = config.Advertise{PublicURL: server.getURL(c.template, config.HTTPPortOffset), PeerURL: server.getURL(c.template, config.PeerPortOffset)}
+	return configuration
+}
+
+func (c clusterFiles) createServerFiles(server serverLocation, options Options) (files map[string][]byte, err error) {
+	configuration := c.buildServerConfig(server, options)
+	if err := configuration.Validate(); err != nil {
+		return nil, err
+	}
+	files = map[string][]byte{}
+	for _, name := range listSharedFiles(c.template) {
+		files[name] = c.files[name]
+	}
+	if c.template.TLS.IsEnabled() {
+		authority := pki.KeyPair{Certificate: c.files[caCertificateName], Key: c.files[caKeyName]}
+		issued, err := pki.IssueServer(authority, server.name, append([]string{server.Host, "localhost", "127.0.0.1"}, options.ExtraHosts...))
+		if err != nil {
+			return nil, err
+		}
+		files[certificateName], files[keyName] = issued.Certificate, issued.Key
+	}
+	files[serverConfigName], err = configuration.Render()
+	return files, err
+}

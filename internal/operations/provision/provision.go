@@ -1,0 +1,85 @@
+// Package provision writes the configurations, certificates and secrets of a cluster, for 'sparecast init'.
+package provision
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+)
+
+// Options describes a cluster, or the servers to add to one. Errors name the flags of init.
+type Options struct {
+	Directory     string            // Receives the files.
+	Servers       []string          // NAME=HOST or NAME=HOST:PORT, where PORT is the base port.
+	Zones         map[string]string // By server name.
+	ExtraHosts    []string          // Further hosts in each certificate.
+	DataDirectory string            // On the servers.
+	// IsAddition takes the fields below from the cluster in Directory.
+	IsAddition bool
+
+	Encoder        string
+	MemberCount    int // 0 selects config.GetDefaultMemberCount.
+	ShardCount     int
+	Overrides      []string // See config.Config.Set.
+	AllowPlaintext bool
+}
+
+// WriteCluster writes the files, and tells the operator on output what to do with them. It replaces
+// no file, and writes none if an option is invalid.
+func WriteCluster(output io.Writer, options Options) error {
+	servers, err := parseServers(options)
+	if err != nil {
+		return err
+	}
+	var cluster clusterFiles
+	newFiles := map[string][]byte{}
+	if options.IsAddition {
+		cluster, err = loadClusterFiles(options.Directory)
+	} else if cluster, err = createClusterFiles(options, servers); err == nil {
+		maps.Copy(newFiles, cluster.files)
+	}
+	if err != nil {
+		return err
+	}
+	for _, server := range servers {
+		serverFiles, err := cluster.createServerFiles(server, options)
+		if err != nil {
+			return fmt.Errorf("server %s: %w", server.name, err)
+		}
+		for name, data := range serverFiles {
+			newFiles[filepath.Join(server.name, name)] = data
+		}
+	}
+	if err := createFiles(options.Directory, newFiles); err != nil {
+		return err
+	}
+	printNextSteps(output, options, cluster.template, servers)
+	return nil
+}
+
+func printNextSteps(w io.Writer, options Options, template config.Config, servers []serverLocation) {
+	fmt.Fprintf(w, "Wrote the files of cluster %s to %s. Keep that directory private: it holds the cluster's secrets.\n\n", template.ClusterID, options.Directory)
+	fmt.Fprintln(w, "1. Copy each server's directory to /etc/sparecast on its machine:")
+	for _, server := range servers {
+		fmt.Fprintf(w, "     %s -> %s (ports %d-%d)\n", filepath.Join(options.Directory, server.name), server.Host, server.BasePort, server.BasePort+config.PortsPerServer-1)
+	}
+	fmt.Fprintf(w, "   and start it there:\n     sparecast server --config /etc/sparecast/%s\n", serverConfigName)
+	fmt.Fprintf(w, "2. Check the cluster:\n     export SPARECAST_CLIENT=%s\n     sparecast status\n", filepath.Join(options.Directory, clientFileName))
+	if options.IsAddition {
+		return
+	}
+	workerFiles, securityFlag := joinTokenName+" and "+caCertificateName, "--ca-file "+caCertificateName
+	if !template.TLS.IsEnabled() {
+		workerFiles, securityFlag = joinTokenName, "--allow-plaintext"
+	}
+	fmt.Fprintf(w, "3. Copy %s to each borrowed machine, and start a worker:\n     sparecast worker --server %s --join-token-file %s %s\n",
+		workerFiles, strings.Join(listPublicURLs(template, servers), ","), joinTokenName, securityFlag)
+	fmt.Fprintf(w, "4. Create a channel, and publish to rtmp://%s/live/STREAM_KEY:\n     sparecast channel create NAME\n", servers[0].GetAddress(config.RTMPPortOffset))
+	if len(template.Members) < 3 {
+		fmt.Fprintln(w, "\nWarning: this cluster has one etcd member, and stops when that server fails. Use three servers or more.")
+	}
+}

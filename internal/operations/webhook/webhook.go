@@ -1,0 +1,97 @@
+// Package webhook delivers the events that shard owners commit, at least once and in order per channel.
+//
+// The controller delivers. An event is deleted only after the receiver has accepted it, so the next
+// controller continues where a failed one stopped.
+package webhook
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+// Options configures a Sender.
+type Options struct {
+	URL    string
+	Secret string
+	// MaxAge is how long one controller tries to deliver an event before it discards it.
+	MaxAge     time.Duration
+	Store      kv.Store
+	Membership cluster.Membership
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	Transport  http.RoundTripper // Optional.
+}
+
+// Sender delivers events while its server is the controller.
+type Sender struct {
+	options  Options
+	client   *http.Client
+	attempts *prometheus.CounterVec
+	expired  prometheus.Counter
+	backlog  prometheus.Gauge
+}
+
+// New returns a sender. Call Run to start it.
+func New(options Options) (*Sender, error) {
+	// The URL is never quoted, because it may hold a credential.
+	if parsed, err := url.Parse(options.URL); err != nil || parsed.Host == "" {
+		return nil, errors.New("webhook option URL must be an absolute URL")
+	}
+	if options.Secret == "" || options.Store == nil || options.Membership == nil || options.Logger == nil {
+		return nil, errors.New("webhook options Secret, Store, Membership and Logger are required")
+	}
+	if options.MaxAge <= 0 {
+		return nil, fmt.Errorf("webhook option MaxAge is %v, expected a positive duration", options.MaxAge)
+	}
+	if options.Transport == nil {
+		options.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: time.Minute}
+	}
+	metrics := promauto.With(options.Registerer)
+	return &Sender{
+		options:  options,
+		client:   httpapi.DisableRedirects(&http.Client{Transport: options.Transport, Timeout: requestTimeout}),
+		attempts: metrics.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_webhook_attempts_total", Help: "Webhook requests, by result."}, []string{"result"}),
+		expired:  metrics.NewCounter(prometheus.CounterOpts{Name: "sparecast_webhook_discarded_total", Help: "Events discarded without delivery."}),
+		backlog:  metrics.NewGauge(prometheus.GaugeOpts{Name: "sparecast_webhook_backlog", Help: "Undelivered events; 0 except on the controller."}),
+	}, nil
+}
+
+// Run delivers events until ctx ends.
+func (s *Sender) Run(ctx context.Context) {
+	for s.waitForRole(ctx, true) {
+		termContext, endTerm := context.WithCancel(ctx)
+		go func() {
+			s.waitForRole(termContext, false)
+			endTerm()
+		}()
+		newOutbox(s).run(termContext)
+		s.backlog.Set(0)
+	}
+}
+
+// waitForRole returns true once this server is, or is not, the controller; false if ctx ends.
+func (s *Sender) waitForRole(ctx context.Context, isController bool) bool {
+	for ctx.Err() == nil {
+		view, changed := s.options.Membership.GetView()
+		if controller, found := view.FindController(); isController == (found && controller.ID == view.Self && view.HasQuorum) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}

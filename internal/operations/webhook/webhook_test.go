@@ -1,0 +1,159 @@
+package webhook
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+)
+
+const testSecret, testURL = "webhook-secret-for-tests", "http://receiver.test/hook"
+
+// fixture is a cluster of two servers and their receiver.
+type fixture struct {
+	t     *testing.T
+	store *kvtest.Store
+
+	mutex       sync.Mutex
+	controller  cluster.ServerID
+	viewChanged chan struct{}
+	statusByID  map[string]int // 0 is 200; -1 never answers.
+	accepted    []string
+	attemptIDs  []string
+}
+
+type membership struct {
+	*fixture
+	self cluster.ServerID
+}
+
+func (m membership) GetView() (*cluster.View, <-chan struct{}) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &cluster.View{Self: m.self, HasQuorum: true, Servers: []cluster.Server{{ID: m.controller, Live: true}}}, m.viewChanged
+}
+
+func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(request.Body)
+	id := request.Header.Get(IDHeader)
+	assert.Equal(f.t, testURL, request.URL.String())
+	assert.Contains(f.t, string(body), id)
+	assert.Equal(f.t, ComputeSignature(testSecret, id, fmt.Sprint(time.Now().Unix()), body), request.Header.Get(SignatureHeader))
+	f.mutex.Lock()
+	status := f.statusByID[id]
+	if f.attemptIDs = append(f.attemptIDs, id); status == 0 {
+		status, f.accepted = http.StatusOK, append(f.accepted, id)
+	}
+	f.mutex.Unlock()
+	if status < 0 {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return &http.Response{StatusCode: status, Body: http.NoBody, Header: http.Header{"Location": {"/other"}}}, err
+}
+
+func runWithFixture(t *testing.T, statusByID map[string]int, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, store: kvtest.NewStore(), viewChanged: make(chan struct{}), statusByID: statusByID}
+		var group sync.WaitGroup
+		t.Cleanup(group.Wait)
+		for _, id := range []cluster.ServerID{1, 2} {
+			sender, err := New(Options{
+				URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: f.store.NewClient(),
+				Membership: membership{f, id}, Logger: slog.New(slog.DiscardHandler), Transport: f,
+			})
+			require.NoError(t, err)
+			group.Go(func() { sender.Run(t.Context()) })
+		}
+		test(t, f)
+	})
+}
+
+func (f *fixture) setController(id cluster.ServerID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	close(f.viewChanged)
+	f.controller, f.viewChanged = id, make(chan struct{})
+}
+
+func (f *fixture) acceptAll() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	clear(f.statusByID)
+}
+
+func (f *fixture) commitEvents(channelName string, ids ...string) {
+	for _, id := range ids {
+		value, err := json.Marshal(channel.Event{ID: id, Channel: channelName})
+		require.NoError(f.t, err)
+		_, _, err = f.store.NewClient().Commit(f.t.Context(), kv.Transaction{Puts: []kv.Entry{{Key: channel.EventKeyPrefix + id, Value: value}}})
+		require.NoError(f.t, err)
+	}
+}
+
+func (f *fixture) requireAfter(duration time.Duration, expectedStoredCount int, expectedAccepted ...string) {
+	f.t.Helper()
+	time.Sleep(duration)
+	entries, _, err := f.store.NewClient().List(f.t.Context(), channel.EventKeyPrefix)
+	require.NoError(f.t, err)
+	require.Len(f.t, entries, expectedStoredCount)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	require.Equal(f.t, expectedAccepted, slices.Clone(f.accepted))
+}
+
+func TestSignatureMatchesOpenSSL(t *testing.T) {
+	// printf 'id.1700000000.{}' | openssl dgst -sha256 -hmac secret
+	require.Equal(t, "v1=1817a60734e06caa151062b272ac98dfad792db7496e114b135a1093ecd9fa5a", ComputeSignature("secret", "id", "1700000000", []byte("{}")))
+}
+
+func TestFailingEventBlocksOnlyItsChannel(t *testing.T) {
+	for _, status := range []int{-1, http.StatusTemporaryRedirect, http.StatusNotFound, http.StatusInternalServerError} {
+		runWithFixture(t, map[string]int{"a1": status}, func(t *testing.T, f *fixture) {
+			f.setController(1)
+			f.commitEvents("a", "a1", "a2")
+			f.commitEvents("b", "b1", "b2")
+			f.requireAfter(time.Millisecond, 2, "b1", "b2")
+			f.requireAfter(10*time.Minute, 2, "b1", "b2")
+			f.acceptAll()
+			f.requireAfter(2*time.Minute, 0, "b1", "b2", "a1", "a2")
+			require.Less(t, len(f.attemptIDs), 35, "retries must back off")
+		})
+	}
+}
+
+func TestNextControllerContinuesInCommitOrder(t *testing.T) {
+	runWithFixture(t, map[string]int{"z2": -1}, func(_ *testing.T, f *fixture) {
+		f.commitEvents("a", "z1", "z2", "a1") // The channel was recreated with a lower ID.
+		f.requireAfter(time.Minute, 3)
+		f.setController(1)
+		f.requireAfter(time.Second, 2, "z1")
+		f.acceptAll()
+		f.setController(2)
+		f.requireAfter(time.Minute, 0, "z1", "z2", "a1")
+	})
+}
+
+func TestEventIsDiscardedAfterMaxAge(t *testing.T) {
+	runWithFixture(t, map[string]int{"a1": http.StatusBadRequest}, func(_ *testing.T, f *fixture) {
+		f.setController(1)
+		f.commitEvents("a", "a1")
+		f.requireAfter(59*time.Minute, 1)
+		f.commitEvents("a", "a2")
+		f.requireAfter(3*time.Minute, 0, "a2")
+	})
+}

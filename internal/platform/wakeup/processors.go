@@ -1,0 +1,98 @@
+// Package wakeup limits how often the Go runtime wakes threads. A server's work comes in thousands
+// of short events per second, and on a virtual machine a wake-up costs more CPU time than most of
+// them (journal/server-cpu.md).
+package wakeup
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+const (
+	sampleInterval = 200 * time.Millisecond
+	// historyLength is the number of samples for which a peak keeps its processors.
+	historyLength = 50
+	// One processor never wakes another, which saves a fifth of a lightly loaded server's CPU time. It is
+	// enough below both limits. The wait also shows a processor that is held by disk calls, or whose
+	// thread gets too little of a shared core.
+	maxSingleBusyCores = 0.6
+	maxSingleWait      = 5 * time.Millisecond
+	// A single processor that uses saturatedCores counts as two, so that a burst does not take a sample longer.
+	saturatedCores = 0.9
+	// headroom is the number of processors per busy core. A saturated process therefore at least
+	// doubles its processors with each sample.
+	headroom = 2.5
+)
+
+// ScaleProcessors makes GOMAXPROCS follow the CPU usage until ctx ends, because the runtime wakes an
+// idle processor for nearly every goroutine that becomes runnable. The value at the call is the upper
+// limit. The environment variable GOMAXPROCS turns the scaling off.
+func ScaleProcessors(ctx context.Context) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	s := scaler{limit: runtime.GOMAXPROCS(0)}
+	defer runtime.GOMAXPROCS(s.limit)
+	var waits waitMeter
+	previousTime, previousUsage := time.Now(), readCPUTime()
+	monotonic.Repeat(ctx, sampleInterval, func() {
+		now, usage := time.Now(), readCPUTime()
+		runtime.GOMAXPROCS(s.addSample(float64(usage-previousUsage)/float64(now.Sub(previousTime)), waits.measureMeanWait()))
+		previousTime, previousUsage = now, usage
+	})
+}
+
+type scaler struct {
+	limit       int
+	counts      [historyLength]int
+	sampleCount int
+}
+
+// addSample returns the number of processors to use.
+func (s *scaler) addSample(busyCores float64, meanWait time.Duration) int {
+	if busyCores >= saturatedCores && slices.Max(s.counts[:]) == 1 {
+		busyCores *= 2
+	}
+	count := 1
+	if busyCores >= maxSingleBusyCores || meanWait >= maxSingleWait {
+		count = max(2, int(math.Ceil(headroom*busyCores)))
+	}
+	s.counts[s.sampleCount%historyLength] = count
+	s.sampleCount++
+	return min(s.limit, slices.Max(s.counts[:]))
+}
+
+// waitMeter measures how long runnable goroutines wait for a processor.
+type waitMeter struct {
+	samples        [1]metrics.Sample
+	count, seconds float64 // Totals at the previous call.
+}
+
+// measureMeanWait returns the mean since the previous call, rounded down to the histogram's buckets.
+func (m *waitMeter) measureMeanWait() time.Duration {
+	m.samples[0].Name = "/sched/latencies:seconds"
+	metrics.Read(m.samples[:])
+	histogram := m.samples[0].Value.Float64Histogram()
+	var count, seconds float64
+	for index, bucketCount := range histogram.Counts {
+		count += float64(bucketCount)
+		seconds += float64(bucketCount) * max(0, histogram.Buckets[index])
+	}
+	mean := (seconds - m.seconds) / max(1, count-m.count)
+	m.count, m.seconds = count, seconds
+	return time.Duration(mean * float64(time.Second))
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

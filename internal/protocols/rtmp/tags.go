@@ -1,0 +1,275 @@
+package rtmp
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/bluenviron/gortmplib/pkg/amf0"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// Values of FLV tag headers (FLV specification 10.1, annex E.4, and Enhanced RTMP v2).
+const (
+	videoCodecH263     = 2
+	videoCodecH264     = 7
+	videoEnhancedFlag  = 0x80
+	videoFrameCommand  = 5
+	audioCodecMP3      = 2
+	audioCodecEnhanced = 9
+	audioCodecAAC      = 10
+
+	packetSequenceStart      = 0
+	packetCodedFrames        = 1
+	packetCodedFramesX       = 3 // Enhanced video without a composition time.
+	packetVideoMultitrack    = 6
+	packetAudioMultitrack    = 5
+	packetModifier           = 7 // ModEx.
+	enhancedHeaderSize       = 5
+	ticksPerMillisecond      = mpegts.TicksPerSecond / 1000
+	compositionTimeFieldSize = 3
+)
+
+var (
+	videoCodecNames = map[byte]string{videoCodecH263: "Sorenson H.263 (flv1)", 3: "Screen Video", 4: "VP6", 5: "VP6", 6: "Screen Video 2", 9: "MPEG-4 Part 2", 12: "HEVC", 13: "AV1"}
+	audioCodecNames = map[byte]string{
+		0: "PCM", 1: "ADPCM", audioCodecMP3: "MP3", 3: "PCM", 4: "Nellymoser", 5: "Nellymoser", 6: "Nellymoser",
+		7: "G.711", 8: "G.711", audioCodecAAC: "AAC", 11: "Speex", 14: "MP3",
+	}
+	fourCCNames = map[string]string{
+		"hvc1": "HEVC", "av01": "AV1", "vp08": "VP8", "vp09": "VP9", "vvc1": "VVC",
+		"Opus": "Opus", "fLaC": "FLAC", "ac-3": "AC-3", "ec-3": "E-AC-3", ".mp3": "MP3",
+	}
+	startCode = []byte{0, 0, 0, 1}
+
+	errMultitrack = errors.New("multitrack RTMP is not supported; send one H.264 and one AAC track")
+)
+
+// tagReader turns the bodies of audio and video messages into frames.
+type tagReader struct {
+	writer     mpegts.FrameWriter
+	lengthSize int // Of a NAL unit's length prefix; 0 before the sequence header.
+	adts       *mpegts.ADTSWrapper
+	time       int64  // Unwrapped milliseconds of the latest frame.
+	buffer     []byte // Reused memory.
+}
+
+// unwrapTime returns a timestamp in ticks. Encoders wrap at 2^32 ms, at 2^31 ms (FFmpeg) or, lacking
+// extended timestamps, at 2^24 ms. Taking each step modulo 2^24 unwraps all three.
+func (r *tagReader) unwrapTime(timestamp uint32) int64 {
+	r.time += (int64(timestamp) - r.time) << 40 >> 40
+	return r.time * ticksPerMillisecond
+}
+
+func (r *tagReader) readTag(m message) error {
+	switch m.messageType {
+	case typeVideo:
+		return r.readVideo(m)
+	case typeAudio:
+		return r.readAudio(m)
+	case typeDataAMF0:
+		return checkMetadata(m.body)
+	}
+	return nil
+}
+
+// readAggregate reads a sequence of FLV tags, whose timestamps are shifted so that the first equals
+// the aggregate's (RTMP specification 1.0, section 7.1.6).
+func (r *tagReader) readAggregate(m message) error {
+	const headerSize, backPointerSize = 11, 4
+	var offset uint32
+	for rest := m.body; len(rest) > 0; {
+		if len(rest) < headerSize || len(rest) < headerSize+int(parseUint24(rest[1:])) {
+			return fmt.Errorf("RTMP aggregate message of %d bytes ends inside a tag", len(m.body))
+		}
+		end, timestamp := headerSize+int(parseUint24(rest[1:])), parseUint24(rest[4:])|uint32(rest[7])<<24
+		if len(rest) == len(m.body) {
+			offset = m.timestamp - timestamp
+		}
+		if err := r.readTag(message{messageType: rest[0], timestamp: timestamp + offset, body: rest[headerSize:end]}); err != nil {
+			return err
+		}
+		rest = rest[min(len(rest), end+backPointerSize):]
+	}
+	return nil
+}
+
+func (r *tagReader) readVideo(m message) error {
+	body := m.body
+	if len(body) < 2 || body[0]>>4&7 == videoFrameCommand {
+		return nil
+	}
+	codec, packetType, payload := body[0]&0x0f, body[1], body[2:]
+	hasCompositionTime := true
+	if body[0]&videoEnhancedFlag != 0 {
+		var err error
+		if packetType, payload, err = parseEnhancedHeader(body, "avc1", packetVideoMultitrack); err != nil {
+			return err
+		}
+		hasCompositionTime = packetType == packetCodedFrames
+	} else if codec != videoCodecH264 {
+		return &mpegts.UnsupportedCodecError{Codec: cmp.Or(videoCodecNames[codec], fmt.Sprint("with FLV ID ", codec))}
+	}
+	var compositionTime int64
+	if hasCompositionTime {
+		if len(payload) < compositionTimeFieldSize {
+			return fmt.Errorf("RTMP video message has only %d bytes", len(body))
+		}
+		compositionTime, payload = int64(parseUint24(payload))<<40>>40, payload[compositionTimeFieldSize:]
+	}
+	switch packetType {
+	case packetSequenceStart:
+		return r.readVideoConfiguration(payload)
+	case packetCodedFrames, packetCodedFramesX:
+		if r.lengthSize == 0 {
+			return errors.New("H.264 frame arrived before the AVC sequence header")
+		}
+		r.buffer = r.buffer[:0]
+		for len(payload) > 0 {
+			var err error
+			if payload, err = r.appendNALUnit(payload, r.lengthSize); err != nil {
+				return err
+			}
+		}
+		dts := r.unwrapTime(m.timestamp)
+		return r.writer.WriteVideo(mpegts.Frame{
+			PTS: dts + compositionTime*ticksPerMillisecond, DTS: dts, Data: r.buffer, IsKeyframe: mpegts.IsKeyframe(r.buffer),
+		})
+	}
+	return nil
+}
+
+func parseEnhancedHeader(body []byte, expectedFourCC string, multitrackType byte) (packetType byte, payload []byte, err error) {
+	for body[0]&0x0f == packetModifier {
+		if body = skipModifier(body[1:]); len(body) == 0 {
+			return 0, nil, errors.New("enhanced RTMP message ends inside a ModEx field")
+		}
+	}
+	if packetType = body[0] & 0x0f; packetType == multitrackType {
+		return 0, nil, errMultitrack
+	}
+	if len(body) < enhancedHeaderSize {
+		return 0, nil, fmt.Errorf("enhanced RTMP message has only %d bytes", len(body))
+	}
+	if fourCC := body[1:enhancedHeaderSize]; string(fourCC) != expectedFourCC {
+		name := cmp.Or(fourCCNames[string(fourCC)], fmt.Sprintf("%+q", fourCC))
+		return 0, nil, &mpegts.UnsupportedCodecError{Codec: name, IsAudio: expectedFourCC == "mp4a"}
+	}
+	return packetType, body[enhancedHeaderSize:], nil
+}
+
+// skipModifier returns what follows the size and data of a ModEx field, which starts with the next
+// packet type. The only defined modifier refines a timestamp by less than a millisecond.
+func skipModifier(field []byte) []byte {
+	const extendedSize = 0xff
+	switch {
+	case len(field) < 3:
+		return nil
+	case field[0] == extendedSize:
+		return field[min(len(field), 3+int(binary.BigEndian.Uint16(field[1:]))+1):]
+	}
+	return field[min(len(field), 1+int(field[0])+1):]
+}
+
+// readVideoConfiguration passes on the parameter sets of an AVCDecoderConfigurationRecord
+// (ISO/IEC 14496-15, 5.3.3.1) as an access unit without a picture.
+func (r *tagReader) readVideoConfiguration(record []byte) error {
+	const lengthSizeOffset = 4
+	if len(record) == 0 {
+		return nil // FFmpeg sends an empty record first if it copies a stream with in-band parameter sets.
+	}
+	if len(record) <= lengthSizeOffset {
+		return fmt.Errorf("AVC sequence header has only %d bytes", len(record))
+	}
+	r.lengthSize, r.buffer = int(record[lengthSizeOffset]&3)+1, r.buffer[:0]
+	rest := record[lengthSizeOffset+1:]
+	for _, countMask := range []byte{0x1f, 0xff} { // The SPS list, then the PPS list.
+		if len(rest) == 0 {
+			return fmt.Errorf("AVC sequence header of %d bytes is truncated", len(record))
+		}
+		count := rest[0] & countMask
+		rest = rest[1:]
+		for range count {
+			var err error
+			if rest, err = r.appendNALUnit(rest, 2); err != nil {
+				return err
+			}
+		}
+	}
+	return r.writer.WriteVideo(mpegts.Frame{Data: r.buffer})
+}
+
+// appendNALUnit appends the first length-prefixed NAL unit of data to the buffer in Annex B format.
+func (r *tagReader) appendNALUnit(data []byte, lengthSize int) (rest []byte, err error) {
+	var field [4]byte
+	data = data[copy(field[len(field)-lengthSize:], data):]
+	length := binary.BigEndian.Uint32(field[:])
+	if uint64(length) > uint64(len(data)) {
+		return nil, fmt.Errorf("H.264 NAL unit declares %d bytes, but its RTMP message has %d left", length, len(data))
+	}
+	if len(r.buffer)+int(length) > mpegts.MaxFrameSize {
+		return nil, fmt.Errorf("frame has more than %d bytes", mpegts.MaxFrameSize)
+	}
+	if length > 0 {
+		r.buffer = append(append(r.buffer, startCode...), data[:length]...)
+	}
+	return data[length:], nil
+}
+
+func (r *tagReader) readAudio(m message) (err error) {
+	if len(m.body) < 2 {
+		return nil
+	}
+	codec, packetType, payload := m.body[0]>>4, m.body[1], m.body[2:]
+	if codec == audioCodecEnhanced {
+		if packetType, payload, err = parseEnhancedHeader(m.body, "mp4a", packetAudioMultitrack); err != nil {
+			return err
+		}
+	} else if codec != audioCodecAAC {
+		return &mpegts.UnsupportedCodecError{Codec: getAudioCodecName(codec), IsAudio: true}
+	}
+	switch {
+	case len(payload) == 0:
+		return nil
+	case packetType == packetSequenceStart:
+		r.adts, err = mpegts.NewADTSWrapper(payload)
+		return err
+	case packetType != packetCodedFrames:
+		return nil
+	case r.adts == nil:
+		return errors.New("AAC frame arrived before the AAC sequence header")
+	}
+	if r.buffer, err = r.adts.AppendFrame(r.buffer[:0], payload); err != nil {
+		return err
+	}
+	pts := r.unwrapTime(m.timestamp)
+	return r.writer.WriteAudio(mpegts.Frame{PTS: pts, DTS: pts, Data: r.buffer})
+}
+
+func getAudioCodecName(codec byte) string {
+	return cmp.Or(audioCodecNames[codec], fmt.Sprint("with FLV ID ", codec))
+}
+
+// checkMetadata refuses a stream whose onMetaData describes audio and no video. It also names both
+// codecs of FFmpeg's FLV defaults, where the first tag would reveal only one. Metadata is optional.
+func checkMetadata(body []byte) error {
+	for _, value := range parseValues(body) {
+		properties, _ := value.(amf0.Object)
+		if array, isArray := value.(amf0.ECMAArray); isArray {
+			properties = amf0.Object(array)
+		}
+		audioCodec, hasAudio := properties.GetFloat64("audiocodecid")
+		videoCodec, hasVideoCodec := properties.Get("videocodecid")
+		_, hasWidth := properties.Get("width")
+		if hasAudio && !hasVideoCodec && !hasWidth {
+			return &mpegts.NoVideoError{AudioCodec: getAudioCodecName(byte(audioCodec))}
+		}
+		if videoCodec == float64(videoCodecH263) && audioCodec == audioCodecMP3 {
+			return fmt.Errorf("%w; %w", &mpegts.UnsupportedCodecError{Codec: videoCodecNames[videoCodecH263]},
+				&mpegts.UnsupportedCodecError{Codec: audioCodecNames[audioCodecMP3], IsAudio: true})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package workerproto
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"hash"
+	"slices"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+const (
+	capabilityVersion = 1
+	signatureSize     = 16
+	minSecretSize     = 16
+)
+
+// ErrInvalidCapability is wrapped if a capability is malformed or was not signed by this cluster.
+var ErrInvalidCapability = errors.New("job capability is missing, malformed or not signed by this cluster")
+
+// Identity names one worker process on every server. Only Pool is authenticated.
+type Identity struct {
+	Pool, Name string
+	Instance   uint64
+}
+
+// Grant is the content of a capability: permission for one worker to read the inputs of one job and
+// to write its result. It holds no expiry time, because no clock is shared; servers honour it only
+// while the job is open.
+type Grant struct {
+	Job     job.ID
+	Source  object.Ref
+	Preroll []object.Ref
+	Info    media.SegmentInfo
+	Output  media.Output
+	Holder  Identity
+}
+
+// CodeFields implements wire.Message.
+func (g *Grant) CodeFields(c *wire.Codec) {
+	g.Job.CodeFields(c)
+	g.Source.CodeFields(c)
+	wire.Slice(c, &g.Preroll, (*object.Ref).CodeFields)
+	g.Info.CodeFields(c)
+	g.Output.CodeFields(c)
+	wire.Bytes(c, &g.Holder.Pool)
+	wire.Bytes(c, &g.Holder.Name)
+	wire.Fixed(c, &g.Holder.Instance)
+}
+
+// ListInputs returns the preroll segments, oldest first, followed by the source.
+func (g *Grant) ListInputs() []object.Ref { return append(slices.Clip(g.Preroll), g.Source) }
+
+// Describe returns what an encoder or a validator needs to know about the job.
+func (g *Grant) Describe() encoder.Description {
+	return encoder.Description{SourceChecksum: g.Source.Checksum, SourceSize: g.Source.Size, Info: g.Info, Output: g.Output}
+}
+
+// ParseCapability reads a capability without verifying it. Workers use it; servers use Signer.Verify.
+func ParseCapability(capability string) (Grant, error) {
+	var grant Grant
+	payload, _, err := splitCapability(capability)
+	if err == nil {
+		err = wire.Decode(payload, capabilityVersion, &grant)
+	}
+	return grant, err
+}
+
+// Signer makes and verifies capabilities: URL-safe grants with a truncated HMAC-SHA-256. It is safe for concurrent use.
+type Signer struct {
+	hashes sync.Pool
+}
+
+// NewSigner derives a key from the cluster secret.
+func NewSigner(secret []byte) (*Signer, error) {
+	if len(secret) < minSecretSize {
+		return nil, fmt.Errorf("cluster secret has %d bytes, expected at least %d", len(secret), minSecretSize)
+	}
+	derivation := hmac.New(sha256.New, secret)
+	derivation.Write([]byte("sparecast job capability"))
+	key := derivation.Sum(nil)
+	return &Signer{hashes: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}, nil
+}
+
+// Sign returns the capability for grant.
+func (s *Signer) Sign(grant *Grant) string {
+	payload := wire.Append(make([]byte, 0, 256), capabilityVersion, grant)
+	return base64.RawURLEncoding.EncodeToString(s.appendSignature(payload, payload))
+}
+
+// Verify checks the capability's signature, and only then decodes it.
+func (s *Signer) Verify(capability string) (*Grant, error) {
+	payload, signature, err := splitCapability(capability)
+	if err != nil {
+		return nil, err
+	}
+	if !hmac.Equal(signature, s.appendSignature(nil, payload)) {
+		return nil, ErrInvalidCapability
+	}
+	var grant Grant
+	return &grant, wire.Decode(payload, capabilityVersion, &grant)
+}
+
+func (s *Signer) appendSignature(buffer, payload []byte) []byte {
+	mac := s.hashes.Get().(hash.Hash)
+	defer s.hashes.Put(mac)
+	mac.Reset()
+	mac.Write(payload)
+	return mac.Sum(buffer)[:len(buffer)+signatureSize]
+}
+
+func splitCapability(capability string) (payload, signature []byte, err error) {
+	data, err := base64.RawURLEncoding.Strict().DecodeString(capability)
+	if err != nil || len(data) <= signatureSize {
+		return nil, nil, ErrInvalidCapability
+	}
+	return data[:len(data)-signatureSize], data[len(data)-signatureSize:], nil
+}

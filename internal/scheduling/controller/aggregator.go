@@ -1,0 +1,67 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
+)
+
+// maxReportGap is the time without any report after which the state is discarded. The server has
+// then been paused or without a quorum, and another may have moved the line meanwhile.
+const maxReportGap = 8 * shedding.ReportInterval
+
+var errNotController = errors.New("server is not the controller, or has no metadata quorum")
+
+// aggregator is the receiving side, which has state only while this server is the controller.
+type aggregator struct {
+	membership cluster.Membership
+
+	mutex          sync.Mutex // Guards the fields below.
+	shedder        *shedding.Controller
+	lastReportTime time.Duration
+	servers        map[cluster.ServerID]dispatch.Status
+}
+
+func (a *aggregator) handleReport(_ context.Context, request reportRequest) (response reportResponse, err error) {
+	view, _ := a.membership.GetView()
+	elected, _ := view.FindController()
+	if elected.ID != view.Self || !view.HasQuorum {
+		return response, errNotController
+	}
+
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now := monotonic.Now()
+	if a.shedder == nil || now-a.lastReportTime > maxReportGap {
+		if a.shedder, err = shedding.NewController(shedding.Options{}); err != nil {
+			return response, err
+		}
+		a.servers = make(map[cluster.ServerID]dispatch.Status)
+	}
+	a.lastReportTime = now
+	response.Directive = a.shedder.HandleReport(now, request.Report)
+	if request.Status != nil {
+		a.servers[request.Report.Server] = *request.Status
+		maps.DeleteFunc(a.servers, func(id cluster.ServerID, _ dispatch.Status) bool {
+			server, _ := view.FindServer(id)
+			return !server.Live
+		})
+		response.Status = buildStatus(view, a.shedder.GetStatus(), a.servers)
+		response.Status.Controller = elected.Name
+	}
+	return response, nil
+}
+
+// resign discards the state, so that a later term starts from the lines that the servers report.
+func (a *aggregator) resign() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.shedder, a.servers = nil, nil
+}

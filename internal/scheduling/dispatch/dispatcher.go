@@ -1,0 +1,210 @@
+// Package dispatch is a server's side of the worker protocol. It feeds the jobs of the owned shards
+// and the heartbeats of the attached workers to the scheduler, and carries out its actions.
+//
+// Lock order: a shard's lock, then Dispatcher.mutex, then session.mutex. Nothing that can block,
+// whether a socket or the JobOwner, is called under either lock of this package.
+package dispatch
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
+)
+
+// Dispatcher schedules one server's jobs on the workers that are attached to it.
+type Dispatcher struct {
+	options Options
+	logger  *slog.Logger
+	signer  *workerproto.Signer
+	metrics *metrics
+	owner   JobOwner
+	poller  *socket.Poller // Has the control streams.
+
+	mutex     sync.Mutex // Guards all fields below. Read the clock after locking, so that it never decreases.
+	scheduler *scheduler.Scheduler
+	tracker   *shedding.Tracker
+	// openJobs holds the jobs between AddJob and CloseJob. The value is the worker whose stored
+	// result is being committed, or 0.
+	openJobs           map[job.ID]scheduler.WorkerID
+	sessions           map[scheduler.WorkerID]*session
+	sessionsByIdentity map[workerproto.Identity]*session
+	lastWorkerID       scheduler.WorkerID
+	transferCounts     map[transferKey]int
+	quarantine         quarantine
+	delegation         delegation
+	isolation          isolation
+	isStopped          bool
+}
+
+// New validates the options and returns a dispatcher.
+func New(options Options) (*Dispatcher, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	signer, err := workerproto.NewSigner(options.Secret)
+	if err != nil {
+		return nil, err
+	}
+	jobScheduler, err := scheduler.New(scheduler.Options{HeartbeatInterval: workerproto.HeartbeatInterval})
+	if err != nil {
+		return nil, err
+	}
+	poller, err := socket.NewPoller()
+	if err != nil {
+		return nil, err
+	}
+	d := &Dispatcher{
+		poller:             poller,
+		options:            options,
+		logger:             options.Logger,
+		signer:             signer,
+		scheduler:          jobScheduler,
+		tracker:            shedding.NewTracker(),
+		openJobs:           make(map[job.ID]scheduler.WorkerID),
+		sessions:           make(map[scheduler.WorkerID]*session),
+		sessionsByIdentity: make(map[workerproto.Identity]*session),
+		transferCounts:     make(map[transferKey]int),
+		quarantine:         quarantine{localEndTimes: make(map[WorkerName]time.Duration)},
+	}
+	d.metrics = newMetrics(d)
+	return d, nil
+}
+
+// SetJobOwner must be called before Run and before any route is served. It is no option because the
+// shard owner is itself constructed from the dispatcher.
+func (d *Dispatcher) SetJobOwner(owner JobOwner) { d.owner = owner }
+
+// RegisterRoutes registers the routes that workers call.
+func (d *Dispatcher) RegisterRoutes(router httpapi.Router) {
+	router.HandleFunc("GET "+workerproto.SessionPath, d.serveSession)
+	router.HandleFunc("GET "+workerproto.InputPath+"{index}", d.serveInput)
+	router.HandleFunc("PUT "+workerproto.ResultPath, d.serveResult)
+}
+
+// Run schedules until ctx is cancelled, and then ends all sessions.
+func (d *Dispatcher) Run(ctx context.Context) {
+	var routines sync.WaitGroup
+	defer routines.Wait()
+	routines.Go(func() { d.superviseSessions(ctx) })
+	routines.Go(func() { d.monitorIsolation(ctx) })
+
+	// Matching once per tick, not once per event, bounds its cost and lets one message carry
+	// several jobs. The scheduler assigns ahead, so no slot waits for a tick.
+	ticker := time.NewTicker(scheduler.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			d.poller.Poll() // Heartbeats have no effect between ticks, so they need no wake-ups of their own.
+			for _, id := range d.runScheduler() {
+				routines.Go(func() { d.rejectInput(ctx, id) })
+			}
+			if target, request := d.takeDelegation(); request != nil {
+				routines.Go(func() { d.sendDelegation(ctx, target, *request) })
+			}
+		case <-ctx.Done():
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.isStopped = true
+			d.releaseAllWorkers()
+			return
+		}
+	}
+}
+
+// Admit counts a new source segment as demand, and returns how many of its outputs, lowest first,
+// are not shed.
+func (d *Dispatcher) Admit(settings channel.Channel, info media.SegmentInfo, outputs []media.Output) int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.tracker.Admit(monotonic.Now(), settings, info, outputs)
+}
+
+// RemoveChannel stops counting the demand of a channel whose broadcast has ended. Otherwise that
+// happens only after the channel has been silent for some segments.
+func (d *Dispatcher) RemoveChannel(id channel.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.tracker.RemoveChannel(id)
+}
+
+// ReleaseChannel counts the demand of a channel whose shard has moved only until its next segment is due.
+func (d *Dispatcher) ReleaseChannel(id channel.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.tracker.ReleaseChannel(id)
+}
+
+// AddJob queues a job, unless it is open already.
+func (d *Dispatcher) AddJob(newJob job.Job) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if _, isOpen := d.openJobs[newJob.ID]; !isOpen {
+		d.openJobs[newJob.ID] = 0
+		d.scheduler.AddJob(monotonic.Now(), newJob)
+	}
+}
+
+// CloseJob drops a job that is decided or past its deadline, and cancels its attempts.
+func (d *Dispatcher) CloseJob(id job.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// The owner closes a job before JobOwner.AcceptResult returns, so this is where a worker is credited.
+	if deliveringWorker := d.openJobs[id]; deliveringWorker != 0 {
+		d.scheduler.AcceptResult(monotonic.Now(), deliveringWorker, id)
+	} else {
+		d.scheduler.CloseJob(monotonic.Now(), id)
+	}
+	delete(d.openJobs, id)
+}
+
+// runScheduler advances the scheduler and returns the jobs whose input it has rejected.
+func (d *Dispatcher) runScheduler() (rejected []job.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := monotonic.Now()
+	d.scheduler.Tick(now)
+	actions := d.scheduler.TakeActions(now)
+	for _, action := range actions {
+		s := d.sessions[action.Worker]
+		switch {
+		case action.Kind == scheduler.ActionRejectInput:
+			rejected = append(rejected, action.Job.ID)
+		case s == nil:
+		case action.Kind == scheduler.ActionAssign:
+			s.queueAssignment(action.Job)
+		case action.Kind == scheduler.ActionCancel:
+			s.queueCancellation(action.Job.ID)
+		case action.Kind == scheduler.ActionRelease:
+			view, _ := d.options.Membership.GetView()
+			target, _ := view.FindServer(action.Server)
+			d.moveWorker(s, target, endReasonMoved)
+		}
+	}
+	for _, action := range actions {
+		// A silent worker's messages stay queued until it is heard again, or its session ends.
+		if s := d.sessions[action.Worker]; s != nil && now-s.lastHeard < silenceThreshold {
+			s.startFlush()
+		}
+	}
+	return rejected
+}
+
+func (d *Dispatcher) rejectInput(ctx context.Context, id job.ID) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if err := d.owner.RejectInput(ctx, id); err != nil {
+		d.logger.Debug("input rejection was not recorded; the job's deadline decides it", "job", id, "error", err)
+	}
+}

@@ -1,0 +1,124 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+)
+
+// heartbeatBurst lets the heartbeats that queued during a stall of the server pass at once.
+const heartbeatBurst = 100
+
+// runSession serves a control stream until it fails or is closed.
+func (d *Dispatcher) runSession(s *session, welcome *workerproto.Welcome) {
+	defer s.stream.Close()
+	var heartbeat workerproto.Heartbeat
+	timeout := time.AfterFunc(sessionTimeout, s.stream.Close)
+	err := s.stream.Send(welcome)
+	if err == nil {
+		err = s.stream.Receive(&heartbeat)
+	}
+	if timeout.Stop(); err != nil || !d.addSession(s, &heartbeat) {
+		return
+	}
+
+	limiter := rate.NewLimiter(rate.Every(workerproto.MinHeartbeatInterval/2), heartbeatBurst)
+	for err == nil {
+		d.recordHeartbeat(s, &heartbeat)
+		// Replying on this goroutine saves a wake-up, and delays only this worker.
+		if s.claimFlush(heartbeat.RequestsReply) {
+			s.flushOutbox()
+		}
+		if !limiter.Allow() {
+			_ = limiter.Wait(context.Background()) // Fails only with a context that can end.
+		}
+		heartbeat = workerproto.Heartbeat{}
+		err = s.stream.Receive(&heartbeat)
+	}
+
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if errors.Is(err, wire.ErrMalformed) {
+		d.quarantineWorker(s.identity, err)
+	}
+	d.removeSession(s, endReasonDisconnected)
+}
+
+// addSession registers the worker that its first heartbeat describes, unless no session may start.
+func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if previous := d.sessionsByIdentity[s.identity]; previous != nil {
+		d.closeSession(previous, endReasonDisconnected)
+	}
+	if d.checkSessionStart() != nil {
+		return false
+	}
+	d.lastWorkerID++
+	s.id, s.slots, s.lastHeard = d.lastWorkerID, heartbeat.Slots, monotonic.Now()
+	d.sessions[s.id], d.sessionsByIdentity[s.identity] = s, s
+	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Running: appendProgress(nil, heartbeat)}
+	for _, attempt := range heartbeat.Attempts {
+		hello.Held = append(hello.Held, attempt.Job)
+	}
+	d.scheduler.AddWorker(s.lastHeard, hello)
+	return true
+}
+
+// recordHeartbeat turns the differences from the previous heartbeat into scheduler events.
+func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbeat) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.sessions[s.id] != s {
+		return
+	}
+	now := monotonic.Now()
+	s.lastHeard = now
+	if heartbeat.Slots != s.slots {
+		s.slots = heartbeat.Slots
+		d.scheduler.SetSlots(now, s.id, s.slots)
+	}
+	previousCount := len(s.encodedJobs)
+	for _, attempt := range heartbeat.Attempts {
+		if attempt.EncodeTime > 0 {
+			if !slices.Contains(s.encodedJobs[:previousCount], attempt.Job) {
+				d.scheduler.FinishEncode(now, s.id, attempt.Job, attempt.EncodeTime)
+			}
+			s.encodedJobs = append(s.encodedJobs, attempt.Job)
+		}
+		switch attempt.State {
+		case workerproto.StateFailed:
+			d.scheduler.FailAttempt(now, s.id, attempt.Job, scheduler.FailureWorker)
+		case workerproto.StateInvalidInput:
+			d.scheduler.FailAttempt(now, s.id, attempt.Job, scheduler.FailureInput)
+		case workerproto.StateFinished:
+			// The scheduler still holds a finished attempt only if another server had assigned it.
+			d.scheduler.ReturnJob(now, s.id, attempt.Job)
+		}
+	}
+	s.encodedJobs = slices.Delete(s.encodedJobs, 0, previousCount)
+	s.progress = appendProgress(s.progress[:0], heartbeat)
+	d.scheduler.RecordHeartbeat(now, s.id, s.progress)
+	if heartbeat.GracePeriod > 0 && !s.isLeaving {
+		s.isLeaving = true
+		d.scheduler.NotifyPreemption(now, s.id, heartbeat.GracePeriod)
+	}
+}
+
+// appendProgress appends the attempts that occupy a slot or wait for one.
+func appendProgress(progress []scheduler.Progress, heartbeat *workerproto.Heartbeat) []scheduler.Progress {
+	for _, attempt := range heartbeat.Attempts {
+		if attempt.State < workerproto.StateUploading {
+			progress = append(progress, scheduler.Progress{Job: attempt.Job, Fraction: float64(attempt.Progress) / workerproto.ProgressScale})
+		}
+	}
+	return progress
+}

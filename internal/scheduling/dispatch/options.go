@@ -1,0 +1,79 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
+)
+
+const defaultMaxWorkers = 10_000
+
+// Pools decides which workers may join.
+type Pools interface {
+	// AuthenticateWorker returns the pool of a join token. Errors other than
+	// registry.ErrInvalidToken and registry.ErrPoolDisabled are temporary.
+	AuthenticateWorker(ctx context.Context, token string) (pool string, err error)
+	IsPoolEnabled(pool string) bool
+}
+
+// Objects is the replicated store.
+type Objects interface {
+	Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error)
+	Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error)
+}
+
+// JobOwner reaches the current owner of a job's shard, on any server. Its errors wrap job.ErrClosed
+// if the job is decided or past its deadline.
+type JobOwner interface {
+	CheckJob(ctx context.Context, id job.ID) error
+	AcceptResult(ctx context.Context, result job.Result) error
+	RejectInput(ctx context.Context, id job.ID) error
+}
+
+// Options configure a Dispatcher.
+type Options struct {
+	// Secret signs job capabilities. It is the same on all servers, and has at least 16 bytes.
+	Secret     []byte
+	Encoder    encoder.Settings
+	Validate   encoder.Validator // For Encoder.Kind.
+	Membership cluster.Membership
+	Pools      Pools
+	Objects    Objects
+	PeerClient *http.Client
+
+	// The remaining fields are optional.
+
+	// IsOverloaded reports whether this server must give up the jobs of all but the lowest rendition.
+	IsOverloaded func() bool
+	MaxWorkers   int // Sessions on this server; 0 selects 10,000.
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+func (o *Options) applyDefaults() error {
+	switch {
+	case o.Validate == nil || o.Membership == nil || o.Pools == nil || o.Objects == nil || o.PeerClient == nil:
+		return errors.New("options Validate, Membership, Pools, Objects and PeerClient are required")
+	case o.Encoder.Kind == "":
+		return errors.New("option Encoder.Kind is empty")
+	case o.MaxWorkers < 0:
+		return fmt.Errorf("option MaxWorkers is %d, expected at least 0", o.MaxWorkers)
+	case o.MaxWorkers == 0:
+		o.MaxWorkers = defaultMaxWorkers
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	return nil
+}

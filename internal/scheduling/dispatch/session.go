@@ -1,0 +1,108 @@
+package dispatch
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+)
+
+// session is the control stream of one worker. It has one goroutine, which reads; another exists
+// only while queued messages are being written.
+type session struct {
+	identity  workerproto.Identity
+	joinToken string
+	stream    *workerproto.Stream
+	signer    *workerproto.Signer
+
+	// Dispatcher.mutex guards these fields.
+	id        scheduler.WorkerID
+	lastHeard time.Duration
+	slots     int
+	isLeaving bool
+	// encodedJobs are the attempts of the previous heartbeat whose encode had finished.
+	encodedJobs []job.ID
+	progress    []scheduler.Progress // Reused for each heartbeat.
+
+	mutex      sync.Mutex // Guards the fields below.
+	outbox     outbox
+	isFlushing bool
+}
+
+// outbox is the next Update. The scheduler bounds it, because it assigns only a few jobs per slot.
+type outbox struct {
+	isDue         bool
+	cancellations []job.ID
+	grants        []workerproto.Grant
+	moveTo        workerproto.Server
+}
+
+func (s *session) queueAssignment(assigned *job.Job) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outbox.isDue = true
+	s.outbox.grants = append(s.outbox.grants, workerproto.Grant{
+		Job: assigned.ID, Source: assigned.Source, Preroll: assigned.Preroll,
+		Info: assigned.Info, Output: assigned.Output, Holder: s.identity,
+	})
+}
+
+// queueCancellation also withdraws an unsent assignment, because a worker applies cancellations first.
+func (s *session) queueCancellation(id job.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outbox.isDue = true
+	s.outbox.grants = slices.DeleteFunc(s.outbox.grants, func(g workerproto.Grant) bool { return g.Job == id })
+	s.outbox.cancellations = append(s.outbox.cancellations, id)
+}
+
+func (s *session) queueMove(target workerproto.Server) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outbox.isDue, s.outbox.moveTo = true, target
+}
+
+// startFlush sends the outbox without blocking the caller.
+func (s *session) startFlush() {
+	if s.claimFlush(false) {
+		go s.flushOutbox()
+	}
+}
+
+// claimFlush reports whether a message is due and the caller must call flushOutbox. With
+// needsReply, a message is due even if the outbox is empty.
+func (s *session) claimFlush(needsReply bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outbox.isDue = s.outbox.isDue || needsReply
+	if !s.outbox.isDue || s.isFlushing {
+		return false
+	}
+	s.isFlushing = true
+	return true
+}
+
+// flushOutbox sends until the outbox is empty. A worker that stops reading is disconnected.
+func (s *session) flushOutbox() {
+	for {
+		s.mutex.Lock()
+		next := s.outbox
+		s.outbox, s.isFlushing = outbox{}, next.isDue
+		s.mutex.Unlock()
+		if !next.isDue {
+			return
+		}
+		update := workerproto.Update{Cancellations: next.cancellations, MoveTo: next.moveTo}
+		for index := range next.grants {
+			update.Assignments = append(update.Assignments, s.signer.Sign(&next.grants[index]))
+		}
+		timeout := time.AfterFunc(sessionTimeout, s.stream.Close)
+		err := s.stream.Send(&update)
+		if timeout.Stop(); err != nil {
+			s.stream.Close()
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
+)
+
+// Status describes one server's workers and queue.
+type Status struct {
+	// SessionCount includes the workers that Load leaves out: silent, leaving, or without a slot.
+	SessionCount int                    `json:"session_count"`
+	Load         scheduler.Load         `json:"load"`
+	Pools        []scheduler.PoolStatus `json:"pools"`
+	Line         shedding.Line          `json:"line"`
+	// Quarantined lists the workers that this server has quarantined.
+	Quarantined []WorkerName `json:"quarantined,omitempty"`
+}
+
+// GetStatus returns the current status. Its cost is linear in the number of workers.
+func (d *Dispatcher) GetStatus() Status {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return Status{
+		SessionCount: len(d.sessions),
+		Load:         d.scheduler.GetLoad(monotonic.Now()),
+		Pools:        d.scheduler.GetPools(),
+		Line:         d.tracker.GetLine(),
+		Quarantined:  slices.Collect(maps.Keys(d.quarantine.localEndTimes)),
+	}
+}
+
+// BuildReport returns the server's report to the controller. It must be called every
+// shedding.ReportInterval even without a controller, because it also sheds locally.
+func (d *Dispatcher) BuildReport() shedding.Report {
+	view, _ := d.options.Membership.GetView()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := monotonic.Now()
+	report := d.tracker.BuildReport(now, view.Self, d.scheduler.GetLoad(now))
+	report.Draining = checkAvailability(view) != nil || now < d.isolation.holdEndsAt
+	return report
+}
+
+// ApplyDirective adopts the controller's cut line and starts its worker moves.
+func (d *Dispatcher) ApplyDirective(directive shedding.Directive) {
+	view, _ := d.options.Membership.GetView()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := monotonic.Now()
+	d.tracker.ApplyDirective(directive)
+	for _, move := range directive.Moves {
+		if target, _ := view.FindServer(move.To); target.IsEligible() {
+			d.scheduler.ReleaseWorkers(now, move.To, move.Capacity)
+		}
+	}
+}

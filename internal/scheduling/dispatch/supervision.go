@@ -1,0 +1,135 @@
+package dispatch
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+)
+
+const (
+	// silenceThreshold is the silence after which nothing more is written to a worker.
+	silenceThreshold = 3 * workerproto.HeartbeatInterval
+	// sessionTimeout is the silence after which a session ends. Its leases have expired long before;
+	// until then the worker can resume with its measured speed.
+	sessionTimeout = 10 * time.Second
+	// supervisionInterval bounds the time for which a revoked or expired token keeps its sessions.
+	supervisionInterval = 500 * time.Millisecond
+)
+
+// endReason is the label of sparecast_worker_sessions_ended_total.
+type endReason string
+
+const (
+	endReasonDisconnected endReason = "disconnected"
+	endReasonSilent       endReason = "silent"
+	endReasonMoved        endReason = "moved"
+	endReasonReleased     endReason = "released"
+	endReasonRevoked      endReason = "revoked"
+	endReasonQuarantined  endReason = "quarantined"
+)
+
+// superviseSessions ends the sessions that must not continue.
+func (d *Dispatcher) superviseSessions(ctx context.Context) {
+	ticker := time.NewTicker(supervisionInterval)
+	defer ticker.Stop()
+	for {
+		view, viewChanged := d.options.Membership.GetView()
+		if checkAvailability(view) != nil {
+			d.mutex.Lock()
+			d.releaseAllWorkers()
+			d.mutex.Unlock()
+		}
+		select {
+		case <-ticker.C:
+			d.closeUnauthorizedSessions(ctx, d.closeStaleSessions())
+		case <-viewChanged:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// closeStaleSessions ends silent and quarantined sessions, and returns the join tokens of the others.
+func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := monotonic.Now()
+	d.quarantine.removeExpired(now)
+	tokens := make(map[string]struct{})
+	for _, s := range d.sessions {
+		switch {
+		case now-s.lastHeard > sessionTimeout:
+			d.closeSession(s, endReasonSilent)
+		case d.quarantine.checkWorker(s.identity) != nil:
+			d.closeSession(s, endReasonQuarantined)
+		default:
+			tokens[s.joinToken] = struct{}{}
+		}
+	}
+	return tokens
+}
+
+func (d *Dispatcher) closeUnauthorizedSessions(ctx context.Context, tokens map[string]struct{}) {
+	for token := range tokens {
+		_, status, _ := d.authenticateWorker(ctx, token)
+		if status != http.StatusUnauthorized && status != http.StatusForbidden {
+			continue
+		}
+		d.mutex.Lock()
+		for _, s := range d.sessions {
+			if s.joinToken == token {
+				d.closeSession(s, endReasonRevoked)
+			}
+		}
+		d.mutex.Unlock()
+	}
+}
+
+// The methods below require the mutex.
+
+// releaseAllWorkers spreads the workers over the other servers. Without a quorum the view is
+// outdated, so each worker chooses for itself.
+func (d *Dispatcher) releaseAllWorkers() {
+	view, _ := d.options.Membership.GetView()
+	others := view.ListEligible(view.Self)
+	for _, s := range d.sessions {
+		var target cluster.Server
+		if view.HasQuorum && len(others) > 0 {
+			target = others[len(d.sessions)%len(others)]
+		}
+		d.moveWorker(s, target, endReasonReleased)
+	}
+}
+
+// moveWorker tells a worker to join target, or any other server if target is zero. The worker
+// closes the stream; closing it here could reset the connection before the message is read.
+func (d *Dispatcher) moveWorker(s *session, target cluster.Server, reason endReason) {
+	if target.Name == "" {
+		d.closeSession(s, reason)
+		return
+	}
+	d.removeSession(s, reason)
+	s.queueMove(describeServer(target))
+	s.startFlush()
+	time.AfterFunc(sessionTimeout, s.stream.Close)
+}
+
+func (d *Dispatcher) closeSession(s *session, reason endReason) {
+	d.removeSession(s, reason)
+	go s.stream.Close() // Closing a TLS connection writes to it.
+}
+
+// removeSession takes the worker from the scheduler, which retries its jobs. It may be repeated.
+func (d *Dispatcher) removeSession(s *session, reason endReason) {
+	if d.sessions[s.id] != s {
+		return
+	}
+	delete(d.sessions, s.id)
+	delete(d.sessionsByIdentity, s.identity)
+	d.scheduler.RemoveWorker(monotonic.Now(), s.id)
+	d.metrics.endedSessions.WithLabelValues(string(reason)).Inc()
+}

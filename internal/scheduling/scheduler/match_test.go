@@ -1,0 +1,246 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+const timeout = 7500 * time.Millisecond
+
+func TestNewRejectsInvalidOptions(t *testing.T) {
+	_, err := New(Options{HeartbeatInterval: time.Second, LeaseDuration: time.Second})
+	require.ErrorContains(t, err, "lease duration 1s")
+	_, err = New(Options{Tuning: &Tuning{PriorityWait: -1}})
+	require.ErrorContains(t, err, "negative")
+}
+
+func TestWaitingJobsRunByRenditionThenDeadline(t *testing.T) {
+	f := newFixture(t)
+	high := f.addJob(2, time.Millisecond, 5*time.Second)
+	late := f.addJob(1, time.Millisecond, 7*time.Second)
+	early := f.addJob(1, time.Millisecond, 6*time.Second)
+	lowest := f.addJob(0, time.Millisecond, timeout)
+	f.advance(f.tuning.PriorityWait)
+	f.addWorker(1, 4)
+	require.Equal(t, []step{{ActionAssign, 1, lowest}, {ActionAssign, 1, early}, {ActionAssign, 1, late}, {ActionAssign, 1, high}},
+		summarizeActions(f.takeActions()))
+}
+
+func TestFirstAttemptTakesSlowestComfortableWorkerAndRetryTakesFastest(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(0.6, 1, 1.2, 1.4)
+	id := f.addJob(3, 4*time.Second, timeout)
+	f.requireAssignment(f.takeActions(), 2, id)
+	f.RemoveWorker(f.time, 2)
+	f.requireAssignment(f.takeActions(), 4, id)
+}
+
+func TestInfeasibleJobIsAbandonedWithoutBlockingOthers(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.addJob(3, 4*time.Second, 3*time.Second)
+	feasible := f.addJob(3, 4*time.Second, timeout)
+	f.requireAssignment(f.advance(100*time.Millisecond), 1, feasible)
+	require.InDelta(t, 4*unitSpeed, f.GetLoad(f.time).AbandonedWork, 1)
+}
+
+func TestNextJobIsAssignedJustBeforeTheSlotIsFree(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	first, second := f.addJob(1, 200*time.Millisecond, timeout), f.addJob(1, time.Second, timeout)
+	f.requireAssignment(f.advance(150*time.Millisecond), 1, first)
+	f.requireAssignment(f.advance(40*time.Millisecond), 1, second)
+}
+
+func TestJobsOfOneSegmentShareAWorker(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1, 1, 1)
+	j := f.newJob(0, 200*time.Millisecond, timeout)
+	f.AddJob(f.time, j)
+	j.ID.Rendition = 1
+	f.AddJob(f.time, j)
+	actions := f.takeActions()
+	require.Len(t, actions, 2)
+	require.Equal(t, actions[0].Worker, actions[1].Worker)
+}
+
+func TestAffinityDoesNotOvertakeAWaitingLowerRendition(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	j := f.newJob(0, 800*time.Millisecond, timeout)
+	f.AddJob(f.time, j)
+	f.requireAssignment(f.takeActions(), 1, j.ID)
+	lower := f.addJob(1, 100*time.Millisecond, timeout)
+	require.Empty(t, f.advance(200*time.Millisecond))
+	j.ID.Rendition = 2
+	f.AddJob(f.time, j)
+	require.Equal(t, lower, f.advance(600 * time.Millisecond)[0].Job.ID)
+}
+
+func TestResultsThatWaitForTheirCommitDoNotBlockTheWorker(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	for range 2 * maxAssignmentsPerSlot {
+		id := f.addJob(0, TickInterval, timeout)
+		f.requireAssignment(f.advance(TickInterval), 1, id)
+		f.FinishEncode(f.time, 1, id, TickInterval)
+		f.RecordDelivery(f.time, 1, id)
+	}
+}
+
+func TestLowestRenditionPreemptsBeforeItsDeadline(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	large := f.addJob(3, 6*time.Second, timeout)
+	f.requireAssignment(f.takeActions(), 1, large)
+	small := f.addJob(0, 100*time.Millisecond, 3*time.Second)
+	delete(f.heartbeats, 1)
+	var actions []Action
+	for len(actions) == 0 && f.time < time.Minute {
+		f.RecordHeartbeat(f.time, 1, []Progress{{large, (f.time - f.workers[0].lastAssignedAt).Seconds() / 6}})
+		actions = f.advance(100 * time.Millisecond)
+	}
+	require.Equal(t, []step{{ActionCancel, 1, large}, {ActionAssign, 1, small}}, summarizeActions(actions))
+}
+
+func TestBurstingChannelYieldsToOthers(t *testing.T) {
+	f := newFixture(t)
+	burst := f.newJob(1, time.Millisecond, 5*time.Second)
+	for burst.ID.Sequence = range 20 {
+		f.AddJob(f.time, burst)
+	}
+	other := f.addJob(3, time.Millisecond, timeout)
+	f.advance(time.Second)
+	f.addWorker(1, 4)
+	actions := f.takeActions()
+	require.Len(t, actions, 4)
+	require.Equal(t, other, actions[3].Job.ID, "three segments are within the allowance")
+	require.Zero(t, f.GetLoad(f.time).Backlog, "a burst must not cause shedding")
+}
+
+func TestInputErrorsRejectTheJobWithoutPenalty(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1, 1, 1, 1)
+	capacity := f.GetLoad(f.time).Capacity
+	for range 5 {
+		id := f.addJob(1, time.Second, timeout)
+		workers := map[WorkerID]bool{}
+		for range maxInputFailureCount {
+			worker := f.takeActions()[0].Worker
+			workers[worker] = true
+			f.advance(50 * time.Millisecond)
+			f.FailAttempt(f.time, worker, id, FailureInput)
+		}
+		require.Len(t, workers, maxInputFailureCount)
+		require.Equal(t, []step{{kind: ActionRejectInput, job: id}}, summarizeActions(f.takeActions()))
+	}
+	require.InDelta(t, capacity, f.GetLoad(f.time).Capacity, 1)
+}
+
+func TestWorkerThatKeepsFailingIsSuspended(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	id := f.addJob(0, time.Second, timeout)
+	for range toleratedFailureCount + 1 {
+		f.requireAssignment(f.takeActions(), 1, id)
+		f.FailAttempt(f.time, 1, id, FailureWorker)
+	}
+	require.Empty(t, f.advance(minSuspension-TickInterval))
+	f.requireAssignment(f.advance(DefaultHeartbeatInterval), 1, id)
+}
+
+func TestConcurrentFailuresCountOnce(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, initialSlotLimit)
+	for range initialSlotLimit {
+		f.addJob(0, time.Second, timeout)
+	}
+	assignments := f.advance(TickInterval)
+	require.Len(t, assignments, initialSlotLimit)
+	f.advance(TickInterval)
+	for _, assignment := range assignments {
+		f.FailAttempt(f.time, 1, assignment.Job.ID, FailureWorker)
+	}
+	require.Len(t, f.takeActions(), initialSlotLimit, "the worker is suspended")
+}
+
+func TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.SetSlots(f.time, 1, initialSlotLimit)
+	for range initialSlotLimit {
+		f.heartbeats[1] = append(f.heartbeats[1], Progress{Job: f.addJob(0, 4*time.Second, 5*time.Second), Fraction: 0.01})
+	}
+	require.Len(t, f.takeActions(), initialSlotLimit)
+	for f.GetCounters().AbortedAttempts == 0 && f.time < time.Minute {
+		f.advance(TickInterval)
+	}
+	require.EqualValues(t, initialSlotLimit, f.GetCounters().AbortedAttempts)
+	require.Equal(t, initialSlotLimit*3/4, f.GetLoad(f.time).UsableSlotCount)
+	require.InEpsilon(t, minSpeedStep*unitSpeed, f.workersByID[1].speed, 0.01)
+}
+
+func TestRunningJobSurvivesAChangeOfOwner(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	j := f.newJob(3, 4*time.Second, timeout)
+	f.AddWorker(f.time, Worker{ID: 2, Slots: 1, Running: []Progress{{j.ID, 0.5}}})
+	f.AddJob(f.time, j)
+	require.Empty(t, f.takeActions(), "the idle worker must not repeat the job")
+	f.RemoveWorker(f.time, 2)
+	f.requireAssignment(f.takeActions(), 1, j.ID)
+}
+
+func TestAnotherServersJobOccupiesItsSlot(t *testing.T) {
+	f := newFixture(t)
+	foreign := job.ID{Channel: 99}
+	f.AddWorker(f.time, Worker{ID: 1, Slots: 1, Running: []Progress{{foreign, 0.5}}})
+	id := f.addJob(0, time.Second, timeout)
+	require.Empty(t, f.takeActions())
+	f.FinishEncode(f.time, 1, foreign, time.Second)
+	f.requireAssignment(f.takeActions(), 1, id)
+}
+
+func TestReleasedWorkerDrainsFirst(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	id := f.addJob(1, time.Second, timeout)
+	f.requireAssignment(f.takeActions(), 1, id)
+	f.ReleaseWorkers(f.time, 7, unitSpeed)
+	f.addJob(1, time.Second, timeout)
+	require.Empty(t, f.advance(time.Second))
+	f.deliverResult(1, id, time.Second)
+	require.Equal(t, []Action{{Kind: ActionRelease, Worker: 1, Server: 7}}, f.advance(2*sweepInterval))
+	load := f.GetLoad(f.time)
+	require.Zero(t, load.Capacity)
+	require.InEpsilon(t, unitSpeed, load.Outgoing[7], 0.01)
+}
+
+func TestWorkerWhoseReleaseIsCancelledGetsJobsAgain(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.ReleaseWorkers(f.time, 7, unitSpeed)
+	id := f.addJob(1, time.Second, timeout)
+	f.CancelReleases(f.time, 8)
+	require.Empty(t, f.takeActions())
+	f.CancelReleases(f.time, 7)
+	f.requireAssignment(f.takeActions(), 1, id)
+	require.Empty(t, f.GetLoad(f.time).Outgoing)
+}
+
+func TestIdleWorkerCorrectsAPessimisticEstimate(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	id := f.addJob(0, 20*time.Second, 7*time.Second)
+	require.Empty(t, f.takeActions(), "the job looks infeasible")
+	f.requireAssignment(f.advance(sweepInterval), 1, id)
+	f.heartbeats[1] = []Progress{{id, 0.01}}
+	require.Empty(t, f.advance(2*time.Second), "a slow start does not abort it")
+	f.deliverResult(1, id, 2*time.Second)
+	next := f.addJob(0, 20*time.Second, 7*time.Second)
+	f.requireAssignment(f.takeActions(), 1, next)
+}

@@ -1,0 +1,205 @@
+package scheduler
+
+import (
+	"container/heap"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// WorkerID names one connection of a worker. It is never 0 and never reused.
+type WorkerID uint64
+
+// Worker is what a worker states when it connects.
+type Worker struct {
+	ID    WorkerID
+	Pool  string
+	Slots int
+	// Running lists the jobs that the worker received from an earlier server and is still encoding.
+	Running []Progress
+	// Held lists all jobs that it has from an earlier server, including those that it is uploading.
+	Held []job.ID
+}
+
+// Progress says how far one encode is.
+type Progress struct {
+	Job      job.ID
+	Fraction float64 // In [0, 1].
+}
+
+const (
+	// initialSlotLimit is the number of slots that a worker may use before it has delivered results.
+	initialSlotLimit = 4
+	// assignAheadMargin is added to a worker's transfer time to absorb prediction errors.
+	assignAheadMargin = 40 * time.Millisecond
+	// staleSpeedAge is the idle time after which a worker is measured again.
+	staleSpeedAge = 10 * time.Second
+	// maxAssignmentsPerSlot bounds the jobs that one worker has not delivered, uploads included.
+	maxAssignmentsPerSlot = 8
+)
+
+type worker struct {
+	id    WorkerID
+	pool  string
+	slots int // As claimed.
+	// slotLimit grows with accepted results and shrinks with late ones, like a congestion window,
+	// so a false slot count captures few jobs.
+	slotLimit      int
+	attempts       []*attempt // In order of assignment.
+	deliveredCount int        // Of attempts.
+	// attemptStorage backs attempts for most workers, which saves a cache miss per heartbeat.
+	attemptStorage [4]*attempt
+	// heldJobs is Worker.Held. If one of them is assigned here too, its result may arrive at once.
+	heldJobs []job.ID
+
+	lease
+	trust
+	speedEstimate
+	meter capacityMeter
+	// fetchTime is the delay from an assignment to the start of its encode, as seen by the server.
+	fetchTime time.Duration
+	// uploadTimes are the delays from the end of an encode to the delivery of its result.
+	uploadTimes [media.MaxRenditionCount]time.Duration
+
+	failureCount   int           // Consecutive.
+	failedAt       time.Duration // Of the last one counted.
+	suspendedUntil time.Duration
+	isLeaving      bool
+	stopAt         time.Duration // Of a worker that is leaving.
+	isRemoved      bool
+	destination    cluster.ServerID // Set while the worker drains in order to move.
+
+	lastAssignedAt time.Duration
+	freeAt         time.Duration // When the next slot is predicted to be free.
+	availableAt    time.Duration // When to check next whether a job should be assigned.
+
+	// A worker is in at most one of Scheduler.available and Scheduler.busy.
+	indexElement *list.Element
+	indexBucket  int
+	heapIndex    int
+	listIndex    int
+}
+
+func (w *worker) getUsableSlots() int { return min(w.slots, w.slotLimit) }
+
+// hasRoom does not count the results that wait for their commit, or the commit interval would limit
+// the rate of short jobs.
+func (w *worker) hasRoom() bool {
+	return len(w.attempts)-w.deliveredCount < maxAssignmentsPerSlot*w.getUsableSlots()
+}
+
+func (w *worker) isSpeedStale(now time.Duration) bool {
+	return len(w.attempts) == 0 && now-w.lastAssignedAt > staleSpeedAge
+}
+
+// isUsable reports whether the worker counts as capacity of this server.
+func (w *worker) isUsable(now time.Duration) bool {
+	return w.liveness != expired && !w.isLeaving && !w.isRemoved && w.destination == 0 && now >= w.suspendedUntil && w.slots > 0
+}
+
+func (w *worker) findAttempt(id job.ID) *attempt {
+	for _, a := range w.attempts {
+		if a.id == id {
+			return a
+		}
+	}
+	return nil
+}
+
+// AddWorker attaches a worker. Its running jobs occupy slots, and count as attempts if those jobs
+// are open here or are added later.
+func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
+	s.RemoveWorker(now, hello.ID)
+	w := &worker{
+		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
+		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), heldJobs: hello.Held,
+	}
+	w.attempts = w.attemptStorage[:0]
+	s.workersByID[w.id] = w
+	s.workers = append(s.workers, w)
+	for _, progress := range hello.Running[:min(len(hello.Running), w.slots)] {
+		s.inheritAttempt(w, progress)
+	}
+	s.updateWorker(w)
+}
+
+// RemoveWorker detaches a worker whose connection has ended, and queues its jobs again.
+func (s *Scheduler) RemoveWorker(now time.Duration, id WorkerID) {
+	s.advanceClock(now)
+	if w := s.workersByID[id]; w != nil {
+		s.removeWorker(w)
+	}
+}
+
+func (s *Scheduler) removeWorker(w *worker) {
+	w.isRemoved = true
+	for len(w.attempts) > 0 {
+		s.endAttempt(w.attempts[0])
+	}
+	s.updateWorker(w)
+	delete(s.workersByID, w.id)
+	if w.isLeaving {
+		s.leaving = slices.DeleteFunc(s.leaving, func(other *worker) bool { return other == w })
+	}
+	last := len(s.workers) - 1
+	s.workers[w.listIndex], s.workers[last].listIndex = s.workers[last], w.listIndex
+	s.workers = slices.Delete(s.workers, last, last+1)
+}
+
+// SetSlots changes a worker's slot count; 0 pauses it. Jobs that already have a slot keep it.
+func (s *Scheduler) SetSlots(now time.Duration, id WorkerID, slots int) {
+	if w := s.renewLease(now, id); w != nil {
+		w.slots = min(max(slots, 0), MaxSlotCount)
+		s.cancelAttempts(w, func(a *attempt) bool { return a.phase == waiting })
+	}
+}
+
+// updateWorker predicts the worker's attempts again, and files it as available, busy or neither.
+// Every change to a worker or its attempts ends with a call to it.
+func (s *Scheduler) updateWorker(w *worker) {
+	s.predictAttempts(w)
+	s.indexWorker(w)
+}
+
+func (s *Scheduler) indexWorker(w *worker) {
+	acceptsJobs := w.isUsable(s.now) && w.liveness == responsive && w.hasRoom()
+	availableAt := w.freeAt
+	if s.tuning.AssignAhead && w.isMeasured() {
+		availableAt -= w.fetchTime + assignAheadMargin
+		// One transfer per slot at a time, or short jobs would queue up on a slow link.
+		if index := len(w.attempts) - max(1, w.getUsableSlots()); index >= 0 {
+			availableAt = max(availableAt, min(w.freeAt, w.attempts[index].assignedAt+w.fetchTime))
+		}
+	}
+	isAvailable := acceptsJobs && availableAt <= s.now
+
+	switch isBusy := acceptsJobs && !isAvailable; {
+	case isBusy && w.heapIndex < 0:
+		w.availableAt = availableAt
+		heap.Push(&s.busy, w)
+	case isBusy:
+		// An early wake-up is harmless, so most heartbeats leave the heap alone.
+		if availableAt < w.availableAt-TickInterval || w.availableAt <= s.now {
+			w.availableAt = availableAt
+			heap.Fix(&s.busy, w.heapIndex)
+		}
+	case w.heapIndex >= 0:
+		heap.Remove(&s.busy, w.heapIndex)
+	}
+
+	bucket := w.bucket
+	if w.isSpeedStale(s.now) {
+		bucket = probeBucket
+	}
+	if !isAvailable || bucket != w.indexBucket {
+		s.available.removeWorker(w)
+	}
+	if isAvailable && w.indexElement == nil {
+		s.available.insertWorker(w, bucket)
+		s.needsMatch = true
+	}
+}

@@ -1,0 +1,54 @@
+package shedding
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+)
+
+// ReportInterval is the period at which every server builds and sends a Report.
+const ReportInterval = 250 * time.Millisecond
+
+// Report is one server's message to the controller. Its size does not depend on the number of
+// channels. It is complete, so a new controller needs nothing from its predecessor.
+type Report struct {
+	Server cluster.ServerID `json:"server"`
+	// Draining is set by the caller to have the server's workers moved away.
+	Draining bool `json:"draining,omitempty"`
+	// IsSaturated is set by the caller while the server's writes stand in a queue.
+	IsSaturated bool           `json:"saturated,omitempty"`
+	Load        scheduler.Load `json:"load"`
+	// Line is the line in force on the server.
+	Line         Line     `json:"line"`
+	Delegate     Delegate `json:"delegate,omitzero"` // In force on the server.
+	ChannelCount int      `json:"channel_count"`
+	// Demand is the work per second of the full ladder, and Admitted the part that Line admits.
+	Demand   float64       `json:"demand"`
+	Admitted float64       `json:"admitted"`
+	Groups   []DemandGroup `json:"groups"` // Sorted by rank.
+}
+
+// Directive is the controller's answer to a Report.
+type Directive struct {
+	Line     Line     `json:"line"`
+	Moves    []Move   `json:"moves,omitempty"`
+	Delegate Delegate `json:"delegate,omitzero"`
+	// IsSaturated is set while the servers, rather than the workers, limit the admitted work.
+	IsSaturated bool `json:"saturated,omitempty"`
+}
+
+// Delegate names the server that has all workers of a small pool, and schedules the jobs of all
+// servers. In the zero value, each server schedules its own.
+type Delegate struct {
+	Server cluster.ServerID `json:"server"`
+	// Costs are the delegate's Load.Costs, which give demand the same unit as capacity.
+	Costs [media.MaxRenditionCount]float64 `json:"costs"`
+}
+
+// Move asks the reporting server to release workers to another server.
+type Move struct {
+	To       cluster.ServerID `json:"to"`
+	Capacity float64          `json:"capacity"`
+}

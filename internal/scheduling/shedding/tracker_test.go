@@ -1,0 +1,108 @@
+package shedding
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+)
+
+// One channel's renditions need 2, 9, 16 and 73 units of work per second.
+const channelWork = 100
+
+var (
+	testInfo    = media.SegmentInfo{Duration: media.TargetDuration, FrameCount: 4}
+	testOutputs = []media.Output{
+		{Width: 2, Height: 1, FrameDivisor: 1}, {Width: 9, Height: 1, FrameDivisor: 1},
+		{Width: 16, Height: 1, FrameDivisor: 1}, {Width: 73, Height: 1, FrameDivisor: 1},
+	}
+)
+
+func newLoad(capacity, backlog float64) scheduler.Load {
+	return scheduler.Load{Capacity: capacity, Backlog: backlog, WorkerCount: 1000, UsableSlotCount: 1000, Costs: [media.MaxRenditionCount]float64{1, 1, 1, 1}}
+}
+
+func admitChannel(tracker *Tracker, now time.Duration, id, viewers int) int {
+	return tracker.Admit(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testInfo, testOutputs)
+}
+
+func TestPriorityOutranksViewers(t *testing.T) {
+	tracker := NewTracker()
+	tracker.ApplyDirective(Directive{Line: Line{Rendition: 2, Rank: Rank{Viewers: 100}}})
+	require.Equal(t, 2, admitChannel(tracker, 0, 1, 99))
+	require.Equal(t, 3, admitChannel(tracker, 0, 2, 101))
+	require.Equal(t, 3, tracker.Admit(0, channel.Channel{ID: 3, Priority: 1}, testInfo, testOutputs))
+	require.Equal(t, 2, tracker.Admit(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testInfo, testOutputs))
+	require.Equal(t, 1, tracker.Admit(0, channel.Channel{ID: 5, Priority: 1}, testInfo, testOutputs[:1]))
+}
+
+func TestViewerChangesDoNotFlapAChannel(t *testing.T) {
+	tracker := NewTracker()
+	tracker.ApplyDirective(Directive{Line: Line{Rendition: 3, Rank: Rank{Viewers: 100}}})
+	for index := range 20 {
+		require.Equal(t, 3, admitChannel(tracker, time.Duration(index)*4*time.Second, 1, 92+index%2*16))
+	}
+	require.Equal(t, 4, admitChannel(tracker, 80*time.Second, 1, 500), "a large change applies at once")
+	require.Equal(t, 4, admitChannel(tracker, 84*time.Second, 1, 5))
+	require.Equal(t, 3, admitChannel(tracker, 80*time.Second+rankHold, 1, 5))
+}
+
+func TestDemandIgnoresBurstsAndEndsWithTheChannel(t *testing.T) {
+	tracker := NewTracker()
+	for range 50 {
+		admitChannel(tracker, 0, 1, 0)
+	}
+	admitChannel(tracker, 0, 2, 0)
+	require.InDelta(t, 2*channelWork, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand, 0.01)
+	tracker.RemoveChannel(2 << 32)
+	require.InDelta(t, channelWork, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand, 0.01)
+	require.Zero(t, tracker.BuildReport(demandTimeout+1, 1, newLoad(0, 0)).Demand)
+}
+
+func TestMovedChannelCountsUntilItsNextSegment(t *testing.T) {
+	tracker := NewTracker()
+	admitChannel(tracker, 0, 1, 0)
+	tracker.ReleaseChannel(1 << 32)
+	require.InDelta(t, channelWork, tracker.BuildReport(testInfo.Duration, 1, newLoad(0, 0)).Demand, 0.01)
+	require.Zero(t, tracker.BuildReport(testInfo.Duration+1, 1, newLoad(0, 0)).Demand)
+}
+
+func TestMoveDoesNotReviveAnEndedChannel(t *testing.T) {
+	tracker := NewTracker()
+	admitChannel(tracker, 0, 1, 0)
+	tracker.RemoveChannel(1 << 32)
+	tracker.ReleaseChannel(1 << 32)
+	require.Zero(t, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand)
+}
+
+func TestReportIsSmallAndSurvivesJSON(t *testing.T) {
+	tracker := NewTracker()
+	for id := range 10_000 {
+		admitChannel(tracker, 0, id, id)
+	}
+	report := tracker.BuildReport(0, 1, newLoad(1, 0))
+	data, err := json.Marshal(report)
+	require.NoError(t, err)
+	require.Less(t, len(data), 8<<10)
+	var decoded Report
+	require.NoError(t, json.Unmarshal(data, &decoded))
+	require.Equal(t, report, decoded)
+}
+
+func TestLocalSheddingStaysWithinOneRendition(t *testing.T) {
+	tracker := NewTracker()
+	for now := time.Duration(0); now < 3*controllerTimeout; now += ReportInterval {
+		admittedCount := admitChannel(tracker, now, 1, 0)
+		if now <= controllerTimeout {
+			require.Equal(t, 4, admittedCount)
+		} else {
+			require.Equal(t, 3, admittedCount)
+		}
+		tracker.BuildReport(now, 1, newLoad(1, 1000))
+	}
+}

@@ -1,0 +1,70 @@
+// Package object identifies the immutable byte strings that servers store.
+package object
+
+import (
+	"encoding/base64"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+const tokenVersion = 1
+
+// Key names an object for all time.
+type Key struct {
+	Channel channel.ID
+	// Revision is the newest metadata revision that the writer knew when the write began. An object
+	// may be deleted once Revision is below the watermark of its channel's shard.
+	Revision int64
+	Nonce    uint64 // Random.
+}
+
+// CodeFields implements wire.Message.
+func (k *Key) CodeFields(c *wire.Codec) {
+	wire.Fixed(c, &k.Channel)
+	wire.Int(c, &k.Revision)
+	wire.Fixed(c, &k.Nonce)
+}
+
+// Ref is everything needed to find and verify an object.
+type Ref struct {
+	Key
+	Size     int
+	Checksum uint64 // See ComputeChecksum.
+	// Holders stored the object durably when it was written. Repair may add copies elsewhere.
+	Holders [2]cluster.ServerID
+}
+
+// CodeFields implements wire.Message.
+func (r *Ref) CodeFields(c *wire.Codec) {
+	wire.Int(c, &r.Holders[0])
+	wire.Int(c, &r.Holders[1])
+	r.Key.CodeFields(c)
+	wire.Int(c, &r.Size)
+	wire.Fixed(c, &r.Checksum)
+}
+
+// ComputeChecksum returns the 64-bit XXH3 hash of data.
+func ComputeChecksum(data []byte) uint64 { return xxh3.Hash(data) }
+
+// AppendToken appends the URL-safe text form of the reference.
+func (r *Ref) AppendToken(buffer []byte) []byte {
+	return base64.RawURLEncoding.AppendEncode(buffer, wire.Append(make([]byte, 0, 64), tokenVersion, r))
+}
+
+// ParseToken is the inverse of AppendToken.
+func ParseToken(token string) (Ref, error) {
+	var ref Ref
+	data, err := base64.RawURLEncoding.Strict().DecodeString(token)
+	if err == nil {
+		err = wire.Decode(data, tokenVersion, &ref)
+	}
+	if err != nil {
+		return Ref{}, fmt.Errorf("object token %.80q: %w", token, err)
+	}
+	return ref, nil
+}

@@ -1,0 +1,172 @@
+// Package replica keeps every object on two servers. It confirms a write only when two disks have
+// it, reads from whichever copy answers, and restores lost copies.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/store"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs"
+)
+
+// Defaults and limits of Options.
+const (
+	DefaultMaxMemoryBytes       = 768 << 20
+	MinMemoryBytes              = 2 * media.MaxSegmentSize
+	DefaultRepairBytesPerSecond = 128 << 20
+)
+
+// Options configures a Replica.
+type Options struct {
+	// Directory is the path of the local store. It is created and locked.
+	Directory string
+	// Disk, if set, is used instead of Directory.
+	Disk vfs.Directory
+	// MaxDiskBytes bounds the local store; 0 means the filesystem's capacity.
+	MaxDiskBytes int64
+	// MaxMemoryBytes bounds the bytes of uploads, reads and cached objects together; 0 means the default.
+	MaxMemoryBytes int64
+	// RepairBytesPerSecond bounds the copies that this server sends for repair; 0 means the default.
+	RepairBytesPerSecond int64
+	Membership           cluster.Membership
+	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
+	Client *http.Client
+	// GetRevision returns the newest known metadata revision.
+	GetRevision func() int64
+	Logger      *slog.Logger          // Optional.
+	Registerer  prometheus.Registerer // Optional.
+}
+
+// Status is a snapshot of the replica's counters.
+type Status struct {
+	store.Status
+	// UnderReplicated counts the local objects that are not confirmed to have two copies on eligible servers.
+	UnderReplicated int
+	// MemoryBytes is the buffer memory in use, without objects that are only cached.
+	MemoryBytes int64
+	Hedges      int64 // Additional requests sent because of a slow server.
+	Repairs     int64 // Copies restored by this server.
+	// Replications counts the ended writes that received their whole body. ReplicationTime sums what
+	// they took from then, and what those in progress have taken so far.
+	Replications    int64
+	ReplicationTime time.Duration
+}
+
+// Replica is one server's part of the replicated store.
+type Replica struct {
+	options Options
+	pool    *buffer.Pool
+	store   *store.Store
+	repair  *repairer
+
+	ctx        context.Context // Ends with Close.
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	targets       atomic.Pointer[targetSet]
+	targetsMutex  sync.Mutex // Serializes the replacement of targets.
+	fetchesMutex  sync.Mutex
+	fetches       map[object.Ref]*sharedFetch
+	diskReadSlots chan struct{}
+	searchSlots   chan struct{}
+	// suspectHedges limits hedges to servers that are slow themselves, which under overload are all.
+	suspectHedges *rate.Limiter
+	hedgeCount    atomic.Int64
+	hedging       hedgePolicy
+	replications  latencyMeter
+	gate          *writeGate
+}
+
+func (o *Options) validate() error {
+	switch {
+	case o.Directory == "" && o.Disk == nil:
+		return errors.New("option Directory is empty")
+	case o.Membership == nil || o.Client == nil || o.GetRevision == nil:
+		return errors.New("options Membership, Client and GetRevision must not be nil")
+	case o.Client.Timeout != 0:
+		return fmt.Errorf("option Client.Timeout is %v, expected 0", o.Client.Timeout)
+	case o.MaxMemoryBytes < MinMemoryBytes:
+		return fmt.Errorf("option MaxMemoryBytes is %d, expected at least %d", o.MaxMemoryBytes, MinMemoryBytes)
+	case o.RepairBytesPerSecond < 0:
+		return fmt.Errorf("option RepairBytesPerSecond is %d, expected at least 0", o.RepairBytesPerSecond)
+	}
+	return nil
+}
+
+// Open recovers the local store and starts repair.
+func Open(options Options) (*Replica, error) {
+	options.MaxMemoryBytes = cmp.Or(options.MaxMemoryBytes, DefaultMaxMemoryBytes)
+	options.RepairBytesPerSecond = cmp.Or(options.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	pool, err := buffer.NewPool(options.MaxMemoryBytes)
+	if err == nil && options.Disk == nil {
+		options.Disk, err = vfs.OpenDirectory(options.Directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	local, err := store.Open(store.Options{
+		Directory: options.Disk, Pool: pool, MaxDiskBytes: options.MaxDiskBytes,
+		MaxQueuedBytes: options.MaxMemoryBytes / 2, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open object store %q: %w", options.Directory, err)
+	}
+	r := &Replica{
+		options: options, pool: pool, store: local, fetches: map[object.Ref]*sharedFetch{},
+		diskReadSlots: make(chan struct{}, maxDiskReads), searchSlots: make(chan struct{}, maxSearches),
+		suspectHedges: rate.NewLimiter(10, 20), gate: newWriteGate(),
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.targets.Store(&targetSet{})
+	r.repair = newRepairer(r)
+	if options.Registerer != nil {
+		if err := options.Registerer.Register(collector{r}); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+	}
+	r.background.Go(r.repair.run)
+	return r, nil
+}
+
+// Close ends repair and all peer streams, completes the queued disk writes and unlocks the directory.
+func (r *Replica) Close() error {
+	r.cancel()
+	r.background.Wait()
+	return r.store.Close()
+}
+
+// SetWatermarks allows the deletion of every object whose Key.Revision is below the element for its
+// channel's shard. Such objects can no longer be read or written.
+func (r *Replica) SetWatermarks(watermarks []int64) { r.store.SetWatermarks(watermarks) }
+
+// GetStatus returns the current counters.
+func (r *Replica) GetStatus() Status {
+	replicationCount, replicationTime := r.replications.getTotals()
+	return Status{
+		Status: r.store.GetStatus(), UnderReplicated: int(r.repair.deficitCount.Load()),
+		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
+		Replications: replicationCount, ReplicationTime: replicationTime,
+	}
+}
+
+// MeasureAvailableBytes returns how much the local store can grow.
+func (r *Replica) MeasureAvailableBytes() (int64, error) { return r.store.MeasureAvailableBytes() }

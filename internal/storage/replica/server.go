@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/store"
+)
+
+const (
+	streamPath      = "/peer/v1/objects/"
+	upgradeProtocol = "sparecast-objects/1"
+	// maxDiskReads bounds the threads that a stalled disk can block.
+	maxDiskReads = 512
+)
+
+// RegisterPeerRoutes registers the route that other servers call. It needs http.Hijacker.
+func (r *Replica) RegisterPeerRoutes(router httpapi.Router) {
+	router.HandleFunc("GET "+streamPath+"{server}", r.handleUpgrade)
+}
+
+func (r *Replica) handleUpgrade(w http.ResponseWriter, request *http.Request) {
+	// Without this check, a reused address could count as two servers.
+	if view, _ := r.options.Membership.GetView(); request.PathValue("server") != view.Self.String() {
+		httpapi.WriteError(w, http.StatusMisdirectedRequest, fmt.Errorf("server ID is %.16q, expected %s", request.PathValue("server"), view.Self))
+		return
+	}
+	if protocol := request.Header.Get("Upgrade"); protocol != upgradeProtocol {
+		httpapi.WriteError(w, http.StatusUpgradeRequired, fmt.Errorf("header Upgrade is %.40q, expected %q", protocol, upgradeProtocol))
+		return
+	}
+	// The client sends nothing before the response, so the hijacked reader is empty.
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		httpapi.WriteError(w, http.StatusInternalServerError, err)
+		return
+	}
+	defer conn.Close()
+	if err = conn.SetDeadline(time.Time{}); err == nil {
+		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeProtocol+"\r\n\r\n")
+	}
+	if err == nil {
+		err = r.serveStream(conn)
+	}
+	r.options.Logger.Debug("object stream ended", "remote_address", request.RemoteAddr, "error", err)
+}
+
+func (r *Replica) serveStream(conn net.Conn) error {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	responses := newSender()
+	defer responses.close()
+	go func() {
+		_ = responses.run(ctx, conn) // The receiver reports the closed connection.
+		cancel()
+	}()
+	var request frame
+	for requests := newReceiver(conn, r.pool); ; {
+		payloadErr, err := requests.receiveFrame(&request)
+		if err != nil {
+			return err
+		} else if payloadErr != nil {
+			responses.sendFrame(newResponse(request.callID, payloadErr))
+			continue
+		}
+		r.handleRequest(&request, responses)
+		request.releasePayload()
+	}
+}
+
+// handleRequest never waits for the disk, which would delay the requests behind it.
+func (r *Replica) handleRequest(request *frame, responses *sender) {
+	callID, ref := request.callID, request.ref
+	switch {
+	case request.kind == kindPut && request.payload != nil:
+		r.pool.AddToCache(ref, request.payload)
+		r.store.Put(ref, request.payload, func(err error) { responses.sendFrame(newResponse(callID, err)) })
+	case request.kind == kindGet:
+		r.getLocally(ref, func(content *buffer.Buffer, err error) {
+			response := newResponse(callID, err)
+			if err == nil {
+				response.ref, response.payload = ref, content
+			}
+			responses.sendFrame(response)
+		})
+	case request.kind == kindQuery && request.payload != nil:
+		var refs refList
+		response := newResponse(callID, wire.Decode(request.payload.Bytes(), frameVersion, &refs))
+		if response.kind == kindSuccess {
+			response.payload = buffer.Wrap(r.queryLocally(refs))
+		}
+		responses.sendFrame(response)
+	default:
+		responses.sendFrame(newResponse(callID, fmt.Errorf("request kind %d with %d payload bytes is not supported", request.kind, request.payloadSize)))
+	}
+}
+
+func newResponse(callID uint64, err error) frame {
+	switch {
+	case err == nil:
+		return frame{kind: kindSuccess, callID: callID}
+	case errors.Is(err, ErrNotFound) || errors.Is(err, store.ErrExpired):
+		return frame{kind: kindNotFound, callID: callID}
+	}
+	return frame{kind: kindFailure, callID: callID, payload: buffer.Wrap([]byte(err.Error()))}
+}
+
+// getLocally passes the object from memory or disk to done, which owns the reference. It does not wait.
+func (r *Replica) getLocally(ref object.Ref, done func(*buffer.Buffer, error)) {
+	if content := r.pool.FindCached(ref); content != nil {
+		done(content, nil)
+		return
+	}
+	if !r.store.HasObject(ref) {
+		done(nil, ErrNotFound)
+		return
+	}
+	select {
+	case r.diskReadSlots <- struct{}{}:
+	default:
+		done(nil, store.ErrBusy)
+		return
+	}
+	go func() {
+		content, err := r.store.Get(ref)
+		<-r.diskReadSlots
+		switch {
+		case err == nil:
+			r.pool.AddToCache(ref, content)
+		case errors.Is(err, store.ErrNotFound):
+			err = ErrNotFound
+		case errors.Is(err, store.ErrCorrupt):
+			r.options.Logger.Error("dropped a corrupt copy", "channel", ref.Channel.String(), "error", err)
+			r.repair.reportLoss(ref)
+		}
+		done(content, err)
+	}()
+}
+
+// queryLocally does not count the copies on a failing disk, so that repair replaces them.
+func (r *Replica) queryLocally(refs []object.Ref) []byte {
+	present := make([]byte, len(refs))
+	if r.store.GetStatus().Failing {
+		return present
+	}
+	for index, ref := range refs {
+		if r.store.HasObject(ref) {
+			present[index] = 1
+		}
+	}
+	return present
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// spareLifetime is how long an empty file waits for reuse before it is removed. Files expire in
+// bursts, and overwriting a file is cheaper than filling a new one.
+const spareLifetime = 20 * time.Second
+
+const unreadableRetryInterval = 10 * time.Second
+
+// SetWatermarks allows the deletion of every object whose Key.Revision is below the element for its
+// channel's shard. No other event deletes an intact object.
+func (s *Store) SetWatermarks(watermarks []int64) {
+	watermarks = slices.Clone(watermarks)
+	s.watermarks.Store(&watermarks)
+	notify.Send(s.expiryDue)
+}
+
+// IsExpired reports whether key is below its watermark.
+func (s *Store) IsExpired(key object.Key) bool {
+	watermarks := *s.watermarks.Load()
+	return len(watermarks) > 0 && key.Revision < watermarks[key.Channel.GetShard(len(watermarks))]
+}
+
+func (s *Store) runExpiry() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for retriedAt := (time.Time{}); ; {
+		select {
+		case <-s.closing:
+			return
+		case <-s.expiryDue:
+		case <-ticker.C:
+			if time.Since(retriedAt) > unreadableRetryInterval {
+				s.retryUnreadableFiles()
+				retriedAt = time.Now()
+			}
+		}
+		s.mutex.Lock()
+		files := slices.Collect(maps.Values(s.files))
+		s.mutex.Unlock()
+		for _, file := range files {
+			s.expireEntries(file)
+		}
+		for spare := s.takeSurplusSpare(); spare != nil; spare = s.takeSurplusSpare() {
+			s.removeFile(spare)
+		}
+	}
+}
+
+// expireEntries removes file's expired entries from the index, up to the first live one, and makes
+// the file a spare once it has neither entries nor users.
+func (s *Store) expireEntries(file *logFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; file.expiredCount < len(file.entries); file.expiredCount++ {
+		e := &file.entries[file.expiredCount]
+		if !s.IsExpired(e.Key) {
+			return
+		}
+		if at, found := s.index[e.Nonce]; found && at == (location{file.id.sequence, file.expiredCount}) {
+			delete(s.index, e.Nonce)
+		}
+	}
+	if file.userCount == 0 {
+		delete(s.files, file.id.sequence)
+		file.entries, file.spareSince = nil, time.Now()
+		s.spares = append(s.spares, file)
+	}
+}
+
+func (s *Store) takeSurplusSpare() *logFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.spares) == 0 || time.Since(s.spares[0].spareSince) < spareLifetime {
+		return nil
+	}
+	spare := s.spares[0]
+	s.spares = s.spares[1:]
+	return spare
+}

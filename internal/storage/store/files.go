@@ -1,0 +1,140 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
+)
+
+// computeReservedSpace returns the bytes of a filesystem that are left for the metadata database.
+func computeReservedSpace(totalBytes int64) int64 { return min(2<<30, totalBytes/20) }
+
+// MeasureAvailableBytes returns how much the log files can grow before writes fail with ErrFull.
+func (s *Store) MeasureAvailableBytes() (int64, error) {
+	available, total, err := s.options.Directory.GetSpace()
+	available -= computeReservedSpace(total)
+	if limit := s.options.MaxDiskBytes; limit > 0 {
+		available = min(available, limit-s.GetStatus().DiskBytes)
+	}
+	return max(0, available), err
+}
+
+// startFile makes a recycled or new file the target of writes. The name is durable before the first
+// write, because the headers are valid only under that name.
+func (w *writer) startFile() error {
+	s := w.store
+	w.sequence++
+	file, err := s.acquireFile(fileID{w.sequence, rand.Uint64()})
+	if errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	} else if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	file.userCount = 1
+	s.files[file.id.sequence] = file
+	s.mutex.Unlock()
+	w.file, w.offset = file, pageSize
+	return s.options.Directory.Sync()
+}
+
+func (s *Store) acquireFile(id fileID) (*logFile, error) {
+	s.mutex.Lock()
+	diskBytes := s.status.DiskBytes
+	if len(s.spares) == 0 {
+		s.mutex.Unlock()
+		return s.createFile(id, diskBytes)
+	}
+	// Taking the newest spare lets the surplus ones reach spareLifetime.
+	spare := s.spares[len(s.spares)-1]
+	s.spares = s.spares[:len(s.spares)-1]
+	s.mutex.Unlock()
+	if err := s.options.Directory.Rename(spare.id.String(), id.String()); err != nil {
+		s.removeFile(spare)
+		return nil, fmt.Errorf("recycle file %s: %w", spare.id, err)
+	}
+	return &logFile{File: spare.File, id: id}, nil
+}
+
+func (s *Store) createFile(id fileID, diskBytes int64) (*logFile, error) {
+	directory, size := s.options.Directory, int64(s.options.FileSize)
+	if limit := s.options.MaxDiskBytes; limit > 0 && diskBytes+size > limit {
+		return nil, fmt.Errorf("%w: %d bytes are in use, and the limit is %d", ErrFull, diskBytes, limit)
+	}
+	available, total, err := directory.GetSpace()
+	if err != nil {
+		return nil, err
+	}
+	if reserve := computeReservedSpace(total); available-size < reserve {
+		return nil, fmt.Errorf("%w: the filesystem has %d bytes available, of which %d are reserved", ErrFull, available, reserve)
+	}
+	handle, err := directory.OpenFile(id.String())
+	if err != nil {
+		return nil, err
+	}
+	file := &logFile{File: handle, id: id}
+	s.mutex.Lock()
+	s.status.DiskBytes += size
+	s.mutex.Unlock()
+	if err := file.Allocate(size); err != nil {
+		s.removeFile(file)
+		return nil, fmt.Errorf("allocate %d bytes for file %s: %w", size, id, err)
+	}
+	return file, nil
+}
+
+// removeFile deletes a file that is in neither s.files nor s.spares. If the disk refuses, the file
+// becomes a spare, so that a disk that works again has lost no space.
+func (s *Store) removeFile(file *logFile) {
+	err := s.options.Directory.Remove(file.id.String())
+	removed := err == nil || errors.Is(err, fs.ErrNotExist)
+	if removed {
+		_ = file.Close() // Its content is no longer needed.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if removed {
+		s.status.DiskBytes -= int64(s.options.FileSize)
+	} else {
+		file.spareSince = time.Now()
+		s.spares = append(s.spares, file)
+	}
+}
+
+// sealFile ends the writes to the current file, if any. Its summary is written in the background.
+func (w *writer) sealFile() {
+	s, file, offset := w.store, w.file, w.offset
+	if w.file = nil; file == nil {
+		return
+	}
+	s.background.Go(func() {
+		if len(file.entries) > 0 {
+			s.writeSummary(file, offset)
+		}
+		s.releaseFile(file)
+		notify.Send(s.expiryDue)
+	})
+}
+
+// writeSummary lets the next Open skip the scan of a file whose entries are all durable. A failed or
+// torn write only costs that scan.
+func (s *Store) writeSummary(file *logFile, offset int) {
+	size := buffer.AlignUp(getMaxHeaderSize(len(file.entries)))
+	memory, err := buffer.MapMemory(pageSize + size)
+	if err == nil {
+		defer buffer.UnmapMemory(memory)
+		locator, summary := memory[:pageSize], memory[pageSize:]
+		encodeHeader(locator, file.id, 0, &header{summaryOffset: offset, summarySize: size})
+		encodeHeader(summary, file.id, offset, &header{entries: file.entries})
+		err = errors.Join(file.WriteVectorAt([][]byte{summary}, int64(offset)), file.WriteVectorAt([][]byte{locator}, 0), file.Sync())
+	}
+	if err != nil {
+		s.options.Logger.Warn("writing a log file's summary failed", "file", file.id.String(), "error", err)
+	}
+}

@@ -1,0 +1,257 @@
+// Package store keeps write-once objects on one server's disk, in log files that are recycled whole.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs"
+)
+
+// Errors that callers distinguish with errors.Is.
+var (
+	ErrNotFound = errors.New("object is not stored")
+	ErrExpired  = errors.New("object's revision is below its watermark")
+	ErrCorrupt  = errors.New("stored copy is corrupt")
+	ErrFull     = errors.New("disk is full")
+	ErrBusy     = errors.New("disk queue is full")
+	ErrClosed   = errors.New("store is closed")
+)
+
+// DefaultFileSize is the default of Options.FileSize.
+const DefaultFileSize = 64 << 20
+
+// Options configures a Store.
+type Options struct {
+	// Directory is closed by Store.Close, or by Open if it fails.
+	Directory vfs.Directory
+	Pool      *buffer.Pool
+	// FileSize is the unit in which space is allocated and freed, and bounds the size of an object.
+	FileSize int
+	// MaxDiskBytes is at least 2*FileSize, or 0 for the filesystem's capacity.
+	MaxDiskBytes int64
+	// MaxQueuedBytes bounds the buffer memory that waits for the disk.
+	MaxQueuedBytes int64
+	Logger         *slog.Logger
+}
+
+// Status is a snapshot of a store's counters.
+type Status struct {
+	Objects      int
+	DiskBytes    int64
+	Writes       int64 // Objects made durable since Open.
+	WrittenBytes int64
+	Corruptions  int64 // Copies dropped since Open.
+	// Failing is set while writes have failed for a few seconds, for another reason than a full disk.
+	// The stored objects are then at risk.
+	Failing bool
+}
+
+// logFile's mutable fields are guarded by Store.mutex.
+type logFile struct {
+	vfs.File
+	id      fileID
+	entries []entry // Durable; append-only.
+	// expiredCount entries at the start of entries are below their watermarks and out of the index.
+	expiredCount int
+	userCount    int // Readers, and the writer until the file is sealed.
+	spareSince   time.Time
+}
+
+// location has no pointer, so the garbage collector does not scan the index.
+type location struct {
+	sequence   uint64
+	entryIndex int
+}
+
+// Store is safe for concurrent use. No disk access happens under its mutex.
+type Store struct {
+	options    Options
+	watermarks atomic.Pointer[[]int64]
+	writeReady chan struct{}
+	expiryDue  chan struct{}
+	closing    chan struct{}
+	background sync.WaitGroup
+	unreadable []fileID // After Open, used only by runExpiry.
+
+	mutex sync.Mutex
+	// index is keyed by Key.Nonce, which is random; the entry has the whole key.
+	index       map[uint64]location
+	files       map[uint64]*logFile // By sequence number.
+	spares      []*logFile          // Files without live objects, oldest first.
+	queue       []*putRequest
+	queuedBytes int64
+	closed      bool
+	status      Status
+}
+
+// Open recovers the objects in options.Directory.
+func Open(options Options) (*Store, error) {
+	options.FileSize = cmp.Or(options.FileSize, DefaultFileSize)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Directory == nil {
+		return nil, errors.New("option Directory is nil")
+	}
+	s := &Store{
+		options: options, files: map[uint64]*logFile{},
+		writeReady: make(chan struct{}, 1), expiryDue: make(chan struct{}, 1), closing: make(chan struct{}),
+	}
+	s.watermarks.Store(new([]int64))
+	w, err := s.prepareWriter()
+	if err != nil {
+		return nil, errors.Join(err, s.closeFiles())
+	}
+	s.background.Go(w.run)
+	s.background.Go(s.runExpiry)
+	return s, nil
+}
+
+func (s *Store) prepareWriter() (*writer, error) {
+	switch o := s.options; {
+	case o.Pool == nil:
+		return nil, errors.New("option Pool is nil")
+	case o.FileSize < 16*pageSize || o.FileSize%pageSize != 0:
+		return nil, fmt.Errorf("option FileSize is %d, expected a multiple of %d and at least %d", o.FileSize, pageSize, 16*pageSize)
+	case o.MaxDiskBytes != 0 && o.MaxDiskBytes < 2*int64(o.FileSize):
+		return nil, fmt.Errorf("option MaxDiskBytes is %d, expected 0 or at least %d", o.MaxDiskBytes, 2*o.FileSize)
+	case o.MaxQueuedBytes <= 0:
+		return nil, fmt.Errorf("option MaxQueuedBytes is %d, expected a positive value", o.MaxQueuedBytes)
+	}
+	sequence, err := s.recoverFiles()
+	if err != nil {
+		return nil, err
+	}
+	staging, err := buffer.MapMemory(stagingSize)
+	return &writer{store: s, sequence: sequence, staging: staging, sizer: batchSizer{limit: maxBatchSize}}, err
+}
+
+// Close completes the queued writes and the reads in progress, and releases the directory.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.closed
+	s.closed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	close(s.closing)
+	s.background.Wait()
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() (err error) {
+	for _, file := range s.files {
+		err = errors.Join(err, file.Close())
+	}
+	for _, file := range s.spares {
+		err = errors.Join(err, file.Close())
+	}
+	return errors.Join(err, s.options.Directory.Close())
+}
+
+// GetStatus returns the current counters.
+func (s *Store) GetStatus() Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := s.status
+	status.Objects = len(s.index)
+	return status
+}
+
+// findEntry requires s.mutex. It ignores ref.Holders, and returns a nil file if ref is not stored.
+func (s *Store) findEntry(ref object.Ref) (*logFile, entry) {
+	if at, found := s.index[ref.Nonce]; found {
+		file := s.files[at.sequence]
+		if e := file.entries[at.entryIndex]; e.Key == ref.Key && e.Size == ref.Size && e.Checksum == ref.Checksum {
+			return file, e
+		}
+	}
+	return nil, entry{}
+}
+
+// HasObject reports whether ref is durable here.
+func (s *Store) HasObject(ref object.Ref) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file, _ := s.findEntry(ref)
+	return file != nil
+}
+
+// ListObjects returns the unexpired objects in no particular order. It may include dropped copies,
+// and has an object once for each time that it was written.
+func (s *Store) ListObjects() []object.Ref {
+	s.mutex.Lock()
+	refCount, lists := len(s.index), make([][]entry, 0, len(s.files))
+	for _, file := range s.files {
+		lists = append(lists, file.entries[file.expiredCount:])
+	}
+	s.mutex.Unlock()
+	refs := make([]object.Ref, 0, refCount)
+	for _, entries := range lists {
+		for _, e := range entries {
+			refs = append(refs, e.Ref)
+		}
+	}
+	return slices.DeleteFunc(refs, func(ref object.Ref) bool { return s.IsExpired(ref.Key) })
+}
+
+// Get reads an object from disk and verifies it. A corrupt copy is dropped, so that Put can replace it.
+func (s *Store) Get(ref object.Ref) (*buffer.Buffer, error) {
+	s.mutex.Lock()
+	file, e := s.findEntry(ref)
+	if s.closed {
+		s.mutex.Unlock()
+		return nil, ErrClosed
+	} else if file == nil {
+		s.mutex.Unlock()
+		return nil, ErrNotFound
+	}
+	file.userCount++
+	s.background.Add(1)
+	s.mutex.Unlock()
+	defer s.background.Done()
+	defer s.releaseFile(file)
+
+	padding := e.offset % pageSize
+	content, err := s.options.Pool.Allocate(padding+e.Size, buffer.ForRead)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.ReadAt(content.GetPages(), int64(e.offset-padding)); err != nil {
+		content.Release()
+		return nil, fmt.Errorf("read file %s at offset %d: %w", file.id, e.offset, err)
+	}
+	if padding > 0 {
+		copy(content.Bytes(), content.Bytes()[padding:])
+		content.Truncate(e.Size)
+	}
+	if object.ComputeChecksum(content.Bytes()) != e.Checksum {
+		content.Release()
+		s.dropEntry(file, e)
+		return nil, fmt.Errorf("%w: file %s, offset %d", ErrCorrupt, file.id, e.offset)
+	}
+	return content, nil
+}
+
+func (s *Store) dropEntry(file *logFile, e entry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if currentFile, current := s.findEntry(e.Ref); currentFile == file && current == e {
+		delete(s.index, e.Nonce)
+		s.status.Corruptions++
+	}
+}
+
+func (s *Store) releaseFile(file *logFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file.userCount--
+}

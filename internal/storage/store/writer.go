@@ -1,0 +1,223 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs"
+)
+
+const (
+	// commitInterval is the least time between the starts of two commits, unless maxBatchSize bytes
+	// wait. A commit has a fixed CPU cost, which larger batches share (journal/server-cpu.md).
+	commitInterval = 20 * time.Millisecond
+	stagingSize    = 2 << 20
+	// failureBackoff is how long writes fail without a disk access after one has failed.
+	failureBackoff = 200 * time.Millisecond
+	// failingThreshold is how long writes fail before Status.Failing is set.
+	failingThreshold = 2 * time.Second
+)
+
+type putRequest struct {
+	ref     object.Ref
+	content *buffer.Buffer
+	done    func(error)
+}
+
+// Put stores content, which is pooled and has been verified against ref, and does not wait. It calls
+// done exactly once, with nil only if the object is durable. done must not block.
+func (s *Store) Put(ref object.Ref, content *buffer.Buffer, done func(error)) {
+	if queued, err := s.enqueue(&putRequest{ref, content, done}); queued {
+		notify.Send(s.writeReady)
+	} else {
+		done(err)
+	}
+}
+
+func (s *Store) enqueue(request *putRequest) (queued bool, err error) {
+	ref := request.ref
+	if limit := s.options.FileSize - 4*pageSize; ref.Size > limit || ref.Size != len(request.content.Bytes()) {
+		return false, fmt.Errorf("ref.Size is %d, expected the content's length %d and at most %d", ref.Size, len(request.content.Bytes()), limit)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, nonceUsed := s.index[ref.Nonce]
+	switch file, _ := s.findEntry(ref); {
+	case s.closed:
+		return false, ErrClosed
+	case s.IsExpired(ref.Key):
+		return false, ErrExpired
+	case file != nil && !s.status.Failing:
+		return false, nil
+	case file == nil && nonceUsed:
+		return false, fmt.Errorf("nonce %016x belongs to another object", ref.Nonce)
+	case s.queuedBytes >= s.options.MaxQueuedBytes:
+		return false, ErrBusy
+	}
+	request.content.Retain()
+	s.queue = append(s.queue, request)
+	s.queuedBytes += int64(buffer.AlignUp(ref.Size))
+	return true, nil
+}
+
+// writer is the state of the one goroutine that appends to the log. A page that holds a confirmed
+// object is never written again before its file is recycled, so a torn write cannot damage it.
+type writer struct {
+	store                   *Store
+	sequence                uint64   // The highest in use.
+	file                    *logFile // nil before the first write and after a failure.
+	offset                  int      // The end of file's last batch.
+	sizer                   batchSizer
+	failure                 error
+	firstFailedAt, failedAt time.Time // Of the current series of failures.
+
+	staging []byte // A batch's header and packed objects.
+	entries []entry
+	vector  [][]byte
+}
+
+func (w *writer) run() {
+	s := w.store
+	defer buffer.UnmapMemory(w.staging)
+	defer w.sealFile()
+	var requests []*putRequest
+	for closed := false; !closed; {
+		select {
+		case <-s.writeReady:
+		case <-s.closing:
+		}
+		start := time.Now()
+		s.mutex.Lock()
+		requests, s.queue, closed = s.queue, requests[:0], s.closed
+		isBacklogged := s.queuedBytes >= maxBatchSize
+		s.mutex.Unlock()
+		for remaining := requests; len(remaining) > 0; {
+			count, err := w.commitBatch(remaining)
+			w.completeRequests(remaining[:count], err)
+			remaining = remaining[count:]
+		}
+		clear(requests)
+		if len(requests) > 0 && !isBacklogged {
+			time.Sleep(commitInterval - time.Since(start))
+		}
+	}
+}
+
+// commitBatch writes the first count requests, or fails them.
+func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
+	if w.failure != nil && time.Since(w.failedAt) < failureBackoff {
+		return len(requests), w.failure
+	}
+	if w.file == nil || w.countFittingRequests(requests[:1]) == 0 {
+		w.sealFile()
+		err = w.startFile()
+	}
+	if err == nil {
+		count = w.countFittingRequests(requests)
+		err = w.writeBatch(requests[:count])
+	}
+	if w.recordOutcome(err); err != nil {
+		w.sealFile() // The next attempt uses another file, in case only this one is damaged.
+		return len(requests), err
+	}
+	return count, nil
+}
+
+func (w *writer) recordOutcome(err error) {
+	s := w.store
+	switch {
+	case err == nil && w.failure == nil:
+		return
+	case err == nil:
+		s.options.Logger.Info("disk writes succeed again")
+	case w.failure == nil:
+		s.options.Logger.Error("disk writes fail", "error", err)
+		w.firstFailedAt = time.Now()
+	}
+	w.failure, w.failedAt = err, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.Failing = err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, syscall.ENOSPC) && time.Since(w.firstFailedAt) > failingThreshold
+}
+
+// countFittingRequests returns how many requests form a batch that leaves room for the summary.
+func (w *writer) countFittingRequests(requests []*putRequest) int {
+	packedSize, alignedSize, vectorLength := 0, 0, 1
+	for index, request := range requests {
+		if request.ref.Size < packingLimit {
+			packedSize += request.ref.Size
+		} else {
+			alignedSize += buffer.AlignUp(request.ref.Size)
+			vectorLength++
+		}
+		stagedSize := buffer.AlignUp(getMaxHeaderSize(index+1) + packedSize)
+		summarySize := buffer.AlignUp(getMaxHeaderSize(len(w.file.entries) + index + 1))
+		if stagedSize > stagingSize || vectorLength > vfs.MaxVectorLength || index > 0 && packedSize+alignedSize > w.sizer.getLimit() ||
+			w.offset+stagedSize+alignedSize+summarySize > w.store.options.FileSize {
+			return index
+		}
+	}
+	return len(requests)
+}
+
+func (w *writer) writeBatch(requests []*putRequest) error {
+	w.entries, w.vector = w.entries[:0], append(w.vector[:0], nil)
+	size := getMaxHeaderSize(len(requests))
+	clear(w.staging[:size])
+	for _, request := range requests {
+		if request.ref.Size < packingLimit {
+			w.entries = append(w.entries, entry{request.ref, w.offset + size})
+			size += copy(w.staging[size:], request.content.Bytes())
+		}
+	}
+	clear(w.staging[size:buffer.AlignUp(size)])
+	size = buffer.AlignUp(size)
+	w.vector[0] = w.staging[:size]
+	for _, request := range requests {
+		if request.ref.Size >= packingLimit {
+			w.entries = append(w.entries, entry{request.ref, w.offset + size})
+			w.vector = append(w.vector, request.content.GetPages())
+			size += buffer.AlignUp(request.ref.Size)
+		}
+	}
+	encodeHeader(w.staging, w.file.id, w.offset, &header{entries: w.entries})
+	start := time.Now()
+	err := w.file.WriteVectorAt(w.vector, int64(w.offset))
+	if err == nil {
+		err = w.file.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("write file %s at offset %d: %w", w.file.id, w.offset, err)
+	}
+	w.offset += size
+	w.sizer.addBatch(size, time.Since(start))
+
+	s := w.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range w.entries {
+		s.index[e.Nonce] = location{w.file.id.sequence, len(w.file.entries)}
+		w.file.entries = append(w.file.entries, e)
+		s.status.Writes++
+		s.status.WrittenBytes += int64(e.Size)
+	}
+	return nil
+}
+
+func (w *writer) completeRequests(requests []*putRequest, err error) {
+	s := w.store
+	s.mutex.Lock()
+	for _, request := range requests {
+		s.queuedBytes -= int64(buffer.AlignUp(request.ref.Size))
+	}
+	s.mutex.Unlock()
+	for _, request := range requests {
+		request.content.Release()
+		request.done(err)
+	}
+}

@@ -1,0 +1,83 @@
+// Package audience reads what a cluster publishes, and records every response. Observers follow
+// each playlist and fetch each object, as a CDN does; viewers model the buffer of a player.
+package audience
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+)
+
+const (
+	// MaxTransferConnections bounds the HTTP/1.1 connections to all servers together.
+	MaxTransferConnections = 1024
+	// ChannelsPerConnection keeps the blocked requests of one HTTP/2 connection below the usual
+	// limit of 250 streams, even if a single server has to take them all.
+	ChannelsPerConnection = 40
+)
+
+// Options configures an Audience.
+type Options struct {
+	Servers   []string // Base URLs.
+	TLSConfig *tls.Config
+	Clock     *runclock.Clock
+	Recorder  history.Recorder
+}
+
+// Audience holds the connections that all observers and viewers of a process share.
+type Audience struct {
+	options Options
+	servers []*server
+	// transfers carries all requests that do not block. It uses HTTP/1.1, as an edge cache does.
+	transfers *http.Transport
+	// reloads holds the HTTP/2 transports for blocking reloads; new observers use the last.
+	reloads       []*http.Transport
+	observerCount int
+}
+
+// New returns an Audience. It sends nothing until ProbeServers, an observer or a viewer runs.
+func New(options Options) (*Audience, error) {
+	if len(options.Servers) == 0 || options.Clock == nil || options.Recorder == nil {
+		return nil, errors.New("audience needs Servers, a Clock and a Recorder")
+	}
+	a := &Audience{options: options}
+	for _, url := range options.Servers {
+		a.servers = append(a.servers, newServer(url))
+	}
+	a.transfers = a.newTransport(max(8, MaxTransferConnections/len(a.servers)), false)
+	return a, nil
+}
+
+// Close closes the connections. All observers and viewers must have returned.
+func (a *Audience) Close() {
+	for _, transport := range append(a.reloads, a.transfers) {
+		transport.CloseIdleConnections()
+	}
+}
+
+func (a *Audience) newTransport(connectionsPerServer int, isMultiplexed bool) *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(!isMultiplexed)
+	protocols.SetHTTP2(isMultiplexed)
+	protocols.SetUnencryptedHTTP2(isMultiplexed)
+	return &http.Transport{
+		Protocols:           &protocols,
+		TLSClientConfig:     a.options.TLSConfig.Clone(),
+		TLSHandshakeTimeout: transferTimeout,
+		DisableCompression:  true,
+		MaxConnsPerHost:     connectionsPerServer,
+		MaxIdleConnsPerHost: connectionsPerServer,
+		IdleConnTimeout:     30 * time.Second,
+		ReadBufferSize:      16 << 10,
+	}
+}
+
+// sleep returns false if ctx ends within delay.
+func (a *Audience) sleep(ctx context.Context, delay time.Duration) bool {
+	return a.options.Clock.SleepUntil(ctx, a.options.Clock.Now()+delay)
+}

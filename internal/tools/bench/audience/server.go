@@ -1,0 +1,140 @@
+package audience
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+// A blocked reload cannot tell a paused server from a playlist that has not advanced. Probes can:
+// they move such requests to another server within probeInterval + probeTimeout.
+const (
+	probeInterval = 200 * time.Millisecond
+	probeTimeout  = 600 * time.Millisecond
+)
+
+type server struct {
+	url     string
+	isReady atomic.Bool
+	// successTime is the monotonic time of the latest response with status 200.
+	successTime atomic.Int64
+	// generation is the parent of the requests that are in progress.
+	generation atomic.Pointer[generation]
+}
+
+type generation struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newServer(url string) *server {
+	s := &server{url: url}
+	s.isReady.Store(true)
+	s.abandonRequests()
+	return s
+}
+
+func (s *server) abandonRequests() {
+	ctx, cancel := context.WithCancel(context.Background())
+	if previous := s.generation.Swap(&generation{ctx, cancel}); previous != nil {
+		previous.cancel()
+	}
+}
+
+// ProbeServers tracks which servers are ready, until ctx ends.
+func (a *Audience) ProbeServers(ctx context.Context) {
+	transport := a.newTransport(0, false)
+	defer transport.CloseIdleConnections()
+	var probes sync.WaitGroup
+	for _, s := range a.servers {
+		probes.Go(func() { a.probeServer(ctx, s, transport) })
+	}
+	probes.Wait()
+}
+
+func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.Transport) {
+	probe := request{transport: transport, server: s, path: "/readyz", timeout: probeTimeout, isPinned: true}
+	for a.sleep(ctx, probeInterval) {
+		status := probe.send(ctx, discardBody)
+		isReady := status == http.StatusOK
+		// A server that still answers other requests is slow, not paused. Abandoning those requests
+		// would replace them with new connections and retries, and overload the other servers too.
+		if status == 0 && monotonic.Now()-time.Duration(s.successTime.Load()) < probeTimeout/2 {
+			continue
+		}
+		s.isReady.Store(isReady)
+		if !isReady && slices.ContainsFunc(a.servers, func(other *server) bool { return other.isReady.Load() }) {
+			s.abandonRequests()
+		}
+	}
+}
+
+// selectServer returns a random server. It prefers one that is ready, and then one other than previous.
+func (a *Audience) selectServer(previous *server) *server {
+	for _, index := range rand.Perm(len(a.servers)) {
+		if s := a.servers[index]; s != previous && s.isReady.Load() {
+			return s
+		}
+	}
+	if previous != nil && previous.isReady.Load() {
+		return previous
+	}
+	return a.selectAnyServer(previous)
+}
+
+// selectAnyServer returns a random server other than previous, if there is one, ready or not.
+func (a *Audience) selectAnyServer(previous *server) *server {
+	index := rand.IntN(len(a.servers))
+	if a.servers[index] == previous && len(a.servers) > 1 {
+		index = (index + 1 + rand.IntN(len(a.servers)-1)) % len(a.servers)
+	}
+	return a.servers[index]
+}
+
+// request is one GET.
+type request struct {
+	transport *http.Transport
+	server    *server
+	path      string // With the query.
+	timeout   time.Duration
+	isPinned  bool // It continues when its server fails a probe.
+}
+
+// send passes the body of a 200 response to readBody. It returns 0 without a complete response.
+func (r request) send(ctx context.Context, readBody func(io.Reader) error) (status int) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	if !r.isPinned {
+		defer context.AfterFunc(r.server.generation.Load().ctx, cancel)()
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, r.server.url+r.path, nil)
+	if err != nil {
+		return 0
+	}
+	response, err := r.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		readBody = discardBody
+	} else {
+		r.server.successTime.Store(int64(monotonic.Now()))
+	}
+	if readBody(response.Body) != nil {
+		return 0
+	}
+	return response.StatusCode
+}
+
+func discardBody(body io.Reader) error {
+	_, err := io.Copy(io.Discard, body)
+	return err
+}

@@ -1,0 +1,119 @@
+package audience
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+)
+
+const (
+	// StartSegmentCount is how far behind the live edge a viewer starts.
+	StartSegmentCount = 3
+	// usableLinkShare is the part of its link that a viewer's variant may need.
+	usableLinkShare = 0.8
+	// startTimeout is how long a viewer may wait for its first segment before that counts as a stall.
+	startTimeout = 20 * time.Second
+)
+
+// Viewer describes one modelled player.
+type Viewer struct {
+	Channel  string
+	LinkRate float64 // Bits per second, scaled as the payloads are.
+	Weight   float64 // The number of viewers that it represents.
+}
+
+// player is the state of a Viewer that is watching.
+type player struct {
+	Viewer
+	audience     *Audience
+	isPlaying    bool
+	nextSequence int64         // Of the next segment to download.
+	bufferEnd    time.Duration // When the buffer will be empty.
+}
+
+// Watch plays a channel until ctx ends, and records each stall.
+func (a *Audience) Watch(ctx context.Context, viewer Viewer) {
+	clock := a.options.Clock
+	p := &player{Viewer: viewer, audience: a, bufferEnd: clock.Now() + startTimeout}
+	defer p.recordStall()
+	selected, isFound := p.loadVariant(ctx)
+	if !isFound {
+		return
+	}
+	event := history.PlaylistResponse{Channel: viewer.Channel, Rendition: selected.rendition, IsFilled: selected.isFilled}
+	r := request{transport: a.transfers, timeout: transferTimeout}
+	for reloadTime := time.Duration(0); clock.SleepUntil(ctx, reloadTime); {
+		loadTime := clock.Now()
+		r.server = a.selectServer(r.server)
+		playlist, status := a.fetchPlaylist(ctx, r, event)
+		// RFC 8216, 6.3.4: reload after a target duration, or half of one if nothing has changed.
+		switch {
+		case status != http.StatusOK:
+			reloadTime = loadTime + retryDelay
+		case p.playEntries(ctx, playlist, selected.rendition):
+			reloadTime = loadTime + media.TargetDuration
+		default:
+			reloadTime = loadTime + media.TargetDuration/2
+		}
+	}
+}
+
+// loadVariant retries until it has read master.m3u8 or ctx ends.
+func (p *player) loadVariant(ctx context.Context) (variant, bool) {
+	a := p.audience
+	r := request{transport: a.transfers, path: "/hls/" + p.Channel + "/master.m3u8", timeout: transferTimeout}
+	for {
+		r.server = a.selectServer(r.server)
+		if text, status := fetchText(ctx, r); status == http.StatusOK {
+			if selected, isFound := selectVariant(string(text), usableLinkShare*p.LinkRate); isFound {
+				return selected, true
+			}
+		}
+		if !a.sleep(ctx, time.Second) {
+			return variant{}, false
+		}
+	}
+}
+
+// playEntries downloads the entries that are new to the player, and reports whether there were any.
+func (p *player) playEntries(ctx context.Context, playlist mediaPlaylist, rendition string) bool {
+	if !p.isPlaying {
+		if len(playlist.entries) < StartSegmentCount {
+			return false
+		}
+		p.nextSequence = playlist.getNextSequence() - StartSegmentCount
+	}
+	a := p.audience
+	entries := playlist.listFrom(p.nextSequence)
+	for _, e := range entries {
+		start := a.options.Clock.Now()
+		fetch := a.fetchObject(ctx, p.Channel, e.resolvePath(p.Channel, rendition), a.selectServer(nil))
+		if fetch.Status != http.StatusOK { // The player skips it, and its buffer drains.
+			continue
+		}
+		// The download is real, but completes no sooner than the link allows.
+		linkTime := time.Duration(float64(fetch.Size) * 8 / p.LinkRate * float64(time.Second))
+		if !a.options.Clock.SleepUntil(ctx, start+linkTime) {
+			break
+		}
+		p.recordStall()
+		if !p.isPlaying {
+			p.isPlaying, p.bufferEnd = true, a.options.Clock.Now()
+		}
+		p.bufferEnd += e.duration
+	}
+	p.nextSequence = max(p.nextSequence, playlist.getNextSequence())
+	return len(entries) > 0
+}
+
+// recordStall records the time since the buffer became empty, if it is.
+func (p *player) recordStall() {
+	options := &p.audience.options
+	if now := options.Clock.Now(); now > p.bufferEnd {
+		options.Recorder.Record(history.ViewerStall{Channel: p.Channel, Start: p.bufferEnd, End: now, Weight: p.Weight})
+		p.bufferEnd = now
+	}
+}

@@ -1,0 +1,116 @@
+package broadcaster
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/publisher"
+)
+
+// minSegmentSize keeps the segments of a run distinct at any payload scale.
+const minSegmentSize = 64
+
+// segmentBuffers makes memory follow the uploads in progress instead of the number of channels.
+var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// segmentSender uploads opaque, numbered segments over HTTP.
+type segmentSender struct {
+	options        *Options
+	channel        Channel
+	publisher      *publisher.Publisher
+	source         publisher.SyntheticSource
+	abandonSegment context.CancelCauseFunc
+	upload         history.Upload // The fields that all attempts of the current segment share.
+	// failedStarts holds the failed attempts of index 0 until it is known whether that segment is dropped.
+	failedStarts []history.Upload
+}
+
+func newSegmentSender(options *Options, channel Channel, broadcast string, network *link.Link) (*segmentSender, error) {
+	planned := channel.Planned
+	s := &segmentSender{
+		options: options,
+		channel: channel,
+		source: publisher.SyntheticSource{
+			Source:      planned.Source,
+			SegmentSize: max(minSegmentSize, int(planned.Bitrate/8*media.TargetDuration.Seconds()*options.PayloadScale)),
+			Seed:        xxh3.HashString(channel.Name + "/" + broadcast),
+		},
+		upload: history.Upload{Channel: channel.Name, Broadcast: broadcast, Duration: media.TargetDuration},
+	}
+	for _, output := range planned.Outputs {
+		s.upload.Pixels = append(s.upload.Pixels, output.CountPixels(planned.GetFrameCount()))
+	}
+	var err error
+	s.publisher, err = publisher.New(publisher.Options{
+		Servers: options.Servers, FirstServerIndex: planned.Index,
+		Channel: channel.Name, StreamKey: channel.StreamKey, Broadcast: broadcast, OnAttempt: s.recordAttempt,
+		// A transport with its own dialer uses HTTP/1.1.
+		HTTPClient: &http.Client{Transport: &http.Transport{
+			DialContext: network.DialContext, TLSClientConfig: options.TLSConfig.Clone(), DisableCompression: true, MaxIdleConns: 1,
+			ExpectContinueTimeout: time.Second,
+		}},
+	})
+	return s, err
+}
+
+// sendSegment drops a segment that is refused for overload; the broadcast then starts with a later one.
+func (s *segmentSender) sendSegment(ctx context.Context) error {
+	index := s.publisher.GetNextIndex()
+	ctx, s.abandonSegment = context.WithCancelCause(ctx)
+	defer s.abandonSegment(nil)
+	buffer := segmentBuffers.Get().(*[]byte)
+	defer segmentBuffers.Put(buffer)
+	segment := s.source.GenerateSegment(*buffer, index)
+	*buffer = segment.Data
+	s.upload.Index, s.upload.Hash, s.upload.Size = index, xxh3.Hash(segment.Data), len(segment.Data)
+	_, err := s.publisher.Publish(ctx, segment)
+	if errors.Is(context.Cause(ctx), channel.ErrOverloaded) {
+		// The later segment has the same index and bytes, so the checker would time it from these attempts.
+		s.failedStarts = nil
+		return nil
+	}
+	s.recordFailedStarts()
+	return err
+}
+
+func (s *segmentSender) endBroadcast(ctx context.Context) error { return s.publisher.End(ctx) }
+
+func (s *segmentSender) recordAttempt(attempt publisher.Attempt) {
+	if attempt.Method != http.MethodPut {
+		return
+	}
+	if errors.Is(attempt.Err, channel.ErrOverloaded) {
+		s.options.OnOverload()
+		s.abandonSegment(attempt.Err)
+		return
+	}
+	clock, upload := s.options.Clock, s.upload
+	upload.Server, upload.Status, upload.Sequence = attempt.Server, attempt.Status, attempt.Sequence
+	upload.Start, upload.BodyEnd, upload.End = clock.Convert(attempt.StartTime), clock.Convert(attempt.UploadEndTime), clock.Convert(attempt.EndTime)
+	if attempt.Err != nil && upload.IsAcknowledged() { // The response was cut off before the sequence number.
+		upload.Status = 0
+	}
+	if upload.Index == 0 && !upload.IsAcknowledged() {
+		s.failedStarts = append(s.failedStarts, upload)
+	} else {
+		s.recordFailedStarts()
+		s.options.Recorder.Record(upload)
+	}
+	s.channel.OnFirstAttempt()
+}
+
+func (s *segmentSender) recordFailedStarts() {
+	for _, upload := range s.failedStarts {
+		s.options.Recorder.Record(upload)
+	}
+	s.failedStarts = nil
+}

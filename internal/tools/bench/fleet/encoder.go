@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"context"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
+)
+
+const (
+	progressInterval = 125 * time.Millisecond
+	// zombiePauseDuration is the shortest pause that outlasts the deadline of every job.
+	zombiePauseDuration = 8 * time.Second
+	// zombieLeadTime is how long before the end of such a pause its encodes complete.
+	zombieLeadTime = 200 * time.Millisecond
+)
+
+// timerEncoder takes as long as the plan says, without using the CPU.
+type timerEncoder struct {
+	plan   *scenario.Plan
+	worker *scenario.Worker
+	clock  *runclock.Clock
+}
+
+// Encode implements encoder.Encoder. Each worker salts its results, so that two results of one job
+// are both valid but differ, and an overwrite changes the published bytes.
+func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([]byte, error) {
+	start, pixelCount := e.clock.Now(), request.Output.CountPixels(request.Info.FrameCount)
+	end := e.computeEnd(start, pixelCount)
+	ticker, timer := time.NewTicker(progressInterval), time.NewTimer(end-start)
+	defer ticker.Stop()
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timer.C:
+			return synthetic.Generate(request.Description, uint64(e.worker.Index)+1), nil
+		case <-ticker.C:
+			request.ReportProgress(e.plan.CountEncodedPixels(e.worker, start, e.clock.Now()) / float64(pixelCount))
+		}
+	}
+}
+
+// computeEnd follows the plan, except that an encode that a long pause interrupts completes just
+// before the pause ends. The result is too late either way, but this way the worker uploads it
+// before a server can cancel the job, which is the worst case for the servers.
+func (e *timerEncoder) computeEnd(start time.Duration, pixelCount int64) time.Duration {
+	end := e.plan.GetEncodeEnd(e.worker, start, pixelCount)
+	for _, change := range e.worker.Changes {
+		if change.IsPause() && change.End-change.Start >= zombiePauseDuration && start < change.End && end > change.Start {
+			return change.End - zombieLeadTime
+		}
+	}
+	return end
+}

@@ -1,0 +1,97 @@
+package part
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/host"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/audience"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/broadcaster"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/fleet"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
+)
+
+// prepareLoad starts every actor, each of which waits for the clock, and connects the initial workers.
+func (p *Part) prepareLoad() (err error) {
+	options, assignment := &p.options, &p.assignment
+	p.broadcaster, err = broadcaster.New(broadcaster.Options{
+		Plan: p.plan, PayloadScale: assignment.PayloadScale,
+		Servers: options.Servers, TLSConfig: options.TLSConfig, Clock: p.clock, Recorder: p.recorder, OnOverload: p.health.countOverload,
+	})
+	if err != nil {
+		return err
+	}
+	p.audience, err = audience.New(audience.Options{
+		Servers: options.Servers, TLSConfig: options.TLSConfig, Clock: p.clock, Recorder: p.recorder,
+	})
+	if err != nil {
+		return err
+	}
+	var workers []*scenario.Worker
+	for index := assignment.Index; index < len(p.plan.Workers) && !assignment.ExternalWorkers; index += assignment.Count {
+		workers = append(workers, &p.plan.Workers[index])
+	}
+	p.fleet, err = fleet.New(fleet.Options{
+		Plan: p.plan, Workers: workers, NamePrefix: assignment.NamePrefix, PayloadScale: assignment.PayloadScale,
+		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig, Clock: p.clock,
+		OnAssignment: p.activity.addAssignment, OnUpload: p.activity.addUpload, OnError: p.health.addError,
+	})
+	if err != nil {
+		return err
+	}
+	machine, err := host.Open()
+	if err != nil {
+		return err
+	}
+
+	p.load.Go(func() { p.health.measureSteal(p.ctx, p.clock, machine) })
+	p.load.Go(func() { p.health.measureLag(p.ctx, p.clock) })
+	p.load.Go(func() { p.audience.ProbeServers(p.ctx) })
+	p.load.Go(p.updateViewerCounts)
+	for _, c := range p.channels {
+		var renditions []string
+		for _, rendition := range p.plan.Ladder[:len(c.planned.Outputs)] {
+			renditions = append(renditions, rendition.Name)
+		}
+		c.observer = p.audience.NewObserver(c.name, renditions)
+		p.load.Go(func() { p.runChannel(c) })
+	}
+	return p.fleet.Start(p.ctx)
+}
+
+func (p *Part) runChannel(c *liveChannel) {
+	broadcasts := c.planned.Broadcasts
+	if !p.clock.SleepUntil(p.ctx, broadcasts[0].Start) {
+		return
+	}
+	for _, viewer := range p.plan.SampleViewers(c.planned.Rank, p.assignment.ViewerSample) {
+		p.load.Go(func() { p.runViewer(c, viewer) })
+	}
+	observeCtx, stopObserving := context.WithCancel(p.ctx)
+	defer stopObserving()
+	err := p.broadcaster.Publish(p.ctx, broadcaster.Channel{
+		Planned: c.planned, Name: c.name, StreamKey: c.streamKey,
+		OnFirstAttempt: func() { p.load.Go(func() { c.observer.Run(observeCtx) }) },
+	})
+	if err != nil {
+		p.health.addError(err)
+	}
+	p.clock.SleepUntil(p.ctx, p.clock.Now()+TailDuration)
+}
+
+// runViewer watches each of the channel's broadcasts while the viewer is present.
+func (p *Part) runViewer(c *liveChannel, viewer scenario.Viewer) {
+	for _, broadcast := range c.planned.Broadcasts {
+		// A random phase keeps the viewers of a channel from reloading in step with its publisher.
+		playableTime := broadcast.FirstSegment + (audience.StartSegmentCount-1)*media.TargetDuration
+		start, end := max(viewer.Start, playableTime)+rand.N(media.TargetDuration), min(viewer.End, broadcast.End, p.plan.Duration)
+		if start < end && p.clock.SleepUntil(p.ctx, start) {
+			ctx, cancel := p.clock.WithDeadline(p.ctx, end)
+			p.audience.Watch(ctx, audience.Viewer{
+				Channel: c.name, LinkRate: viewer.LinkRate * p.assignment.PayloadScale, Weight: 1 / p.assignment.ViewerSample,
+			})
+			cancel()
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package bench_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cli"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/tools/bench"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
+)
+
+func TestMain(m *testing.M) { testenv.RunTestsOrMain(m, cli.Main) }
+
+const scenarioText = `
+duration: 10s
+load: 0.3
+channels: [{name: streams, count: 6, phase: aligned}]
+workers: [{name: runners, count: 12, round_trip: 10ms}]
+viewers: {count: 5}
+events:
+  - {at: 500ms, action: pause, target: runners, fraction: 0.25, duration: 12s}
+  - {at: 5s, action: kill, target: job_server}
+`
+
+// runBench returns the report of scenarioText, in two parts, once it has checked what every run must show.
+func runBench(t *testing.T, arguments ...string) *bench.Result {
+	directory := t.TempDir()
+	scenarioPath, reportPath := filepath.Join(directory, "scenario.yaml"), filepath.Join(directory, "report.json")
+	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenarioText), 0o600))
+	command := cli.NewRootCommand()
+	command.SetOut(t.Output())
+	command.SetErr(t.Output())
+	command.SetArgs(append([]string{"bench", scenarioPath, "--report", reportPath, "--payload-scale", "0.01", "--parts", "2"}, arguments...))
+	require.NoError(t, command.ExecuteContext(t.Context()))
+
+	data, err := os.ReadFile(reportPath)
+	require.NoError(t, err)
+	var result bench.Result
+	require.NoError(t, json.Unmarshal(data, &result))
+	require.Equal(t, 2, result.LoadTool.PartCount)
+	require.EqualValues(t, 6*3, result.Coverage.SegmentCount)
+	require.Greater(t, result.Coverage.ObjectCount, result.Coverage.SegmentCount)
+	require.Positive(t, result.Coverage.ResultCount)
+	require.Positive(t, result.StorageWritesPerSecond)
+	require.Positive(t, result.ServerCPUMsPerSegment)
+	require.Len(t, result.Faults, 1)
+	return &result
+}
+
+func TestRunOnALocalCluster(t *testing.T) {
+	t.Parallel()
+	result := runBench(t, "--data-dir", t.TempDir())
+	require.Equal(t, "kill", result.Faults[0].Action)
+}
+
+func TestRunOnARunningClusterWithTLS(t *testing.T) {
+	t.Parallel()
+	binary, err := os.Executable()
+	require.NoError(t, err)
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binary, Directory: t.TempDir(), TLS: true})
+	require.NoError(t, err)
+	defer cluster.Close()
+	var servers, killCases []string
+	for _, server := range cluster.GetServers() {
+		servers = append(servers, server.Name+"="+server.URL)
+		killCases = append(killCases, fmt.Sprintf("%s) kill -9 %d;;", server.Name, server.GetPID()))
+	}
+	result := runBench(t, "--server", strings.Join(servers, ","), "--ca-file", cluster.CAFile, "--join-token-file", cluster.JoinTokenFile,
+		"--admin-token-file", cluster.GetServers()[0].Config.Secrets.AdminTokenFile,
+		"--fault-command", "case $SPARECAST_FAULT_SERVER in "+strings.Join(killCases, " ")+" esac")
+
+	for _, server := range cluster.GetServers() {
+		require.Equal(t, server.URL != result.Faults[0].Server, server.IsRunning(), server.Name)
+	}
+	page, err := cluster.Admin.ListChannels(t.Context(), admin.ChannelQuery{})
+	require.NoError(t, err)
+	require.Empty(t, page.Channels)
+}

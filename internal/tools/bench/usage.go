@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/tools/report"
+)
+
+const (
+	scrapeTimeout = 900 * time.Millisecond
+	// serverSamplePeriod is the spacing of the samples that the report keeps.
+	serverSamplePeriod = 10 * time.Second
+
+	metricStartTime     = "process_start_time_seconds"
+	metricCPUSeconds    = "process_cpu_seconds_total"
+	metricRSSBytes      = "process_resident_memory_bytes"
+	metricDescriptors   = "process_open_fds"
+	metricGoroutines    = "go_goroutines"
+	metricStorageWrites = "sparecast_store_writes_total"
+)
+
+// ServerSample shows whether a server's resources stay level. A value that could not be read is 0.
+type ServerSample struct {
+	Second      int     `json:"second"`
+	Server      string  `json:"server"`
+	CPUSeconds  float64 `json:"cpu_seconds"` // Since the start of the run, across restarts.
+	RSSMB       float64 `json:"rss_mb"`
+	Descriptors int     `json:"descriptors"`
+	Goroutines  int     `json:"goroutines"`
+}
+
+// counter sums the increases of a value that restarts from 0 with its process.
+type counter struct {
+	total, last, startTime float64
+	hasValue               bool
+}
+
+// update returns the increase since the previous value. startTime identifies the process.
+func (c *counter) update(value, startTime float64) (increase float64) {
+	switch {
+	case !c.hasValue:
+	case startTime != c.startTime || value < c.last:
+		increase = value
+	default:
+		increase = value - c.last
+	}
+	*c = counter{total: c.total + increase, last: value, startTime: startTime, hasValue: true}
+	return increase
+}
+
+// usageMeter sums what the servers consume.
+type usageMeter struct {
+	mutex   sync.Mutex
+	usage   report.ServerUsage
+	samples []ServerSample
+}
+
+// measureUsage reads each server once a second until the end of the plan. A crash loses the
+// consumption since the last reading.
+func (r *run) measureUsage(ctx context.Context) {
+	usage := &r.meter.usage
+	usage.From, usage.To = report.WarmUp, r.options.Plan.Duration-report.CoolDown
+	if usage.To <= usage.From {
+		usage.From, usage.To = 0, r.options.Plan.Duration
+	}
+	client := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: r.options.TLSConfig.Clone(), DisableCompression: true}}
+	defer client.CloseIdleConnections()
+	var readers sync.WaitGroup
+	for index, server := range r.selector.servers {
+		readers.Go(func() {
+			var cpu, writes counter
+			for at := time.Duration(0); at <= r.options.Plan.Duration && r.clock.SleepUntil(ctx, at); at += time.Second {
+				process, hasProcess := readProcess(r.options.Cluster.GetProcessID(index))
+				metrics, err := scrapeMetrics(ctx, client, server.URL)
+				if !hasProcess {
+					process = metrics
+				}
+				var cpuSeconds, writeCount float64
+				if value, isRead := process[metricCPUSeconds]; isRead {
+					cpuSeconds = cpu.update(value, process[metricStartTime])
+				}
+				if err == nil {
+					writeCount = writes.update(metrics[metricStorageWrites], metrics[metricStartTime])
+				}
+				r.meter.addReading(at, cpuSeconds, writeCount, ServerSample{
+					Second: int(at / time.Second), Server: server.Name, CPUSeconds: cpu.total, RSSMB: process[metricRSSBytes] / 1e6,
+					Descriptors: int(metrics[metricDescriptors]), Goroutines: int(metrics[metricGoroutines]),
+				})
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func (m *usageMeter) addReading(at time.Duration, cpuSeconds, writeCount float64, sample ServerSample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if at > m.usage.From && at <= m.usage.To {
+		m.usage.CPUTime += time.Duration(cpuSeconds * float64(time.Second))
+		m.usage.StorageWriteCount += int64(writeCount)
+	}
+	m.usage.MaxRSSBytes = max(m.usage.MaxRSSBytes, int64(sample.RSSMB*1e6))
+	if at%serverSamplePeriod == 0 {
+		m.samples = append(m.samples, sample)
+	}
+}

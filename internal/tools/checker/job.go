@@ -1,0 +1,118 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+)
+
+// jobKey names one rendition of one segment.
+type jobKey struct {
+	channel       string
+	sequence      int64
+	playlistIndex int
+}
+
+// workerEvent is a history.JobStart, or with isResult a history.ResultUpload.
+type workerEvent struct {
+	isResult   bool
+	hash       uint64
+	start, end time.Duration
+	status     int
+}
+
+func (e workerEvent) isAccepted() bool { return e.status/100 == 2 }
+func (e workerEvent) isRefused() bool  { return e.status/100 == 4 }
+
+// jobEntry is what viewers saw of a job.
+type jobEntry struct {
+	jobKey
+	listing
+	savedBy time.Duration
+	// unblockedBy is when the previous entry was listed, or had to become a gap to make way.
+	unblockedBy time.Duration
+	isRead      bool
+	hash        uint64
+}
+
+func (c *Checker) addWorkerEvent(key jobKey, event workerEvent) {
+	c.updateChannel(key.channel, event.end, func(ch *channel) {
+		if event.isResult {
+			ch.stripe.coverage.ResultCount++
+		}
+		if key.sequence >= ch.settledBelow {
+			e := &ch.ensureSegment(key.sequence, event.end).entries[key.playlistIndex]
+			e.workerEvents = append(e.workerEvents, event)
+		} else {
+			ch.checkLateWorkerEvent(key, event)
+		}
+	})
+}
+
+// checkLateWorkerEvent tests an event for a segment that is already settled.
+func (ch *channel) checkLateWorkerEvent(key jobKey, event workerEvent) {
+	if s := ch.segments[key.sequence]; s != nil && s.upload != nil {
+		ch.checkWorkerEvent(ch.buildJobEntry(s, key.playlistIndex), event)
+	} else if later := ch.previous; later != nil && later.sequence >= key.sequence {
+		ch.checkWorkerEvent(jobEntry{jobKey: key, savedBy: later.getSavedBy()}, event)
+	}
+}
+
+func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
+	e := &s.entries[index]
+	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy()}
+	job.unblockedBy = job.savedBy + s.upload.duration
+	if previous := ch.segments[s.sequence-1]; previous != nil && previous.upload != nil {
+		job.unblockedBy = previous.getSavedBy() + previous.upload.duration
+		if before := &previous.entries[index]; before.state != history.Unobserved {
+			job.unblockedBy = min(job.unblockedBy, before.listedAt)
+		}
+	} else if s.sequence == 0 {
+		job.unblockedBy = 0
+	}
+	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published {
+		job.isRead, job.hash = o.isRead, o.hash
+	}
+	return job
+}
+
+// checkJob compares what workers saw of a job with what viewers saw.
+func (ch *channel) checkJob(job jobEntry, events []workerEvent) {
+	startCount := 0
+	for _, event := range events {
+		ch.checkWorkerEvent(job, event)
+		if !event.isResult {
+			startCount++
+		}
+	}
+	// Attempts may produce equal bytes, so a refusal proves nothing while another attempt has not reported.
+	if !job.isRead || startCount == 0 || len(events) < 2*startCount {
+		return
+	}
+	hasListedBytes := func(e workerEvent) bool { return e.isResult && e.hash == job.hash }
+	mayBeListed := func(e workerEvent) bool { return e.isAccepted() || (hasListedBytes(e) && !e.isRefused()) }
+	if refused := slices.IndexFunc(events, hasListedBytes); refused >= 0 && !slices.ContainsFunc(events, mayBeListed) {
+		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, job.listedAt,
+			"the object has hash %x, whose upload from %v was refused with %d", job.hash, events[refused].start, events[refused].status)
+	}
+}
+
+func (ch *channel) checkWorkerEvent(job jobEntry, event workerEvent) {
+	switch {
+	case job.state == history.Shed:
+		ch.reportViolation(gapReason, job.playlistIndex, job.sequence, event.start, "the entry is shed, but a worker had its job at %v", event.start)
+	case !event.isAccepted():
+	case event.start > job.savedBy+promiseLimit:
+		ch.reportViolation(resultLate, job.playlistIndex, job.sequence, event.end, "a result sent at %v was accepted; the source was saved by %v", event.start, job.savedBy)
+	case job.state == history.Missed || job.state == history.Input:
+		ch.reportViolation(resultLost, job.playlistIndex, job.sequence, job.listedAt, "a result was accepted by %v, but the entry is a gap (%v)", event.end, job.state)
+	case job.isRead && job.hash != event.hash:
+		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, event.end, "a result with hash %x was accepted by %v, but the object has hash %x", event.hash, event.end, job.hash)
+	default:
+		limit := ch.checker.faults.getFaults().computeListingLimit(max(event.end, job.unblockedBy))
+		if absentAt, _ := job.findLateness(limit); absentAt > 0 {
+			ch.reportViolation(resultDelayed, job.playlistIndex, job.sequence, absentAt, "a result was accepted by %v and due by %v, but not listed at %v", event.end, limit, absentAt)
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package checker
+
+import (
+	"hash/maphash"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+)
+
+const (
+	minWindowLength = 6
+	// keptPathCount published paths of a channel are tested for reuse: 54 minutes of the default ladder.
+	keptPathCount = 4096
+	// maxPollingBreak is the longest time without a pending request that counts as continuous polling.
+	maxPollingBreak = time.Second
+	// offlineDelay is the least time after its last source segment at which a channel may be offline.
+	offlineDelay = 12 * time.Second
+)
+
+// playlistState summarizes the responses for one playlist, in both views and from all servers.
+type playlistState struct {
+	targetSeconds int64
+	// The largest first and next sequence numbers, and the earliest end of a response with each.
+	firstSequence, nextSequence int64
+	firstSeenAt, nextSeenAt     time.Duration
+	// endSeenAt is the earliest end of a response with nextSequence and EXT-X-ENDLIST, or 0.
+	endSeenAt   time.Duration
+	nextAbsence absence // Applies to every entry from nextSequence on.
+	polledUntil time.Duration
+}
+
+func (ch *channel) addResponse(index int, response *history.PlaylistResponse) {
+	ch.stripe.coverage.PlaylistCount++
+	if !response.IsCached {
+		ch.addUnavailability(index, response)
+	}
+	if response.Status == 404 && !response.IsCached {
+		ch.checkNotFound(index, response)
+	}
+	if response.Status != 200 {
+		return
+	}
+	p, parsed := &ch.playlists[index], &ch.stripe.parsed
+	if err := parsed.parse(response.Body, response.IsFilled); err != nil {
+		ch.reportViolation(playlistSyntax, index, p.nextSequence, response.End, "response of %s: %v", response.Server, err)
+		return
+	}
+	if p.targetSeconds != 0 && p.targetSeconds != parsed.targetSeconds {
+		ch.reportViolation(targetDuration, index, parsed.firstSequence, response.End,
+			"%s has target duration %d, earlier responses had %d", response.Server, parsed.targetSeconds, p.targetSeconds)
+	}
+	p.targetSeconds = parsed.targetSeconds
+	for offset := range parsed.entries {
+		ch.addEntry(index, parsed.firstSequence+int64(offset), &parsed.entries[offset], response)
+	}
+	ch.addWindowLength(parsed, response)
+	ch.checkEndTag(index, parsed, response)
+	if !response.IsCached {
+		ch.checkRecency(index, parsed, response)
+	}
+	ch.advancePlaylist(index, parsed, response)
+}
+
+// addUnavailability notes that a healthy server refused or held a request. A slow failure is thus
+// evidence of a late entry just as a response without the entry is.
+func (ch *channel) addUnavailability(index int, response *history.PlaylistResponse) {
+	p := &ch.playlists[index]
+	if response.IsBlocking && response.BlockingSequence > p.nextSequence {
+		return
+	}
+	if p.polledUntil == 0 || response.Start > p.polledUntil+maxPollingBreak {
+		p.nextAbsence.polledFrom = response.Start
+	}
+	p.polledUntil = max(p.polledUntil, response.End)
+	if response.Status == 200 && !response.IsBlocking {
+		return // The body is exact evidence, however slowly it was delivered.
+	}
+	at := response.End - deliveryAllowance
+	if response.Status != 200 {
+		at = max(at, response.Start)
+	}
+	if at >= response.Start && ch.checker.faults.getFaults().isHealthy(response.Server, response.Start, response.End) {
+		p.nextAbsence.unavailableAt = max(p.nextAbsence.unavailableAt, at)
+	}
+}
+
+// isLive reports whether the channel was certainly online from start to end.
+func (ch *channel) isLive(start, end time.Duration) bool {
+	return ch.findUpload(func(u *upload) bool {
+		if !u.hasSequence || end >= u.firstStart+offlineDelay || ch.segments[u.sequence] == nil {
+			return false
+		}
+		source := &ch.segments[u.sequence].entries[sourceIndex]
+		return source.state != history.Unobserved && source.listedAt <= start
+	}) != nil
+}
+
+func (ch *channel) checkNotFound(index int, response *history.PlaylistResponse) {
+	if ch.isLive(response.Start, response.End) {
+		ch.reportViolation(playlistAbsent, index, ch.playlists[sourceIndex].nextSequence-1, response.End,
+			"%s answered 404 to a request from %v, while the channel was live", response.Server, response.Start)
+	}
+}
+
+func (ch *channel) addEntry(index int, sequence int64, parsed *parsedEntry, response *history.PlaylistResponse) {
+	s := ch.ensureSegment(sequence, response.End)
+	if s == nil {
+		return
+	}
+	e, uriHash := &s.entries[index], maphash.Bytes(ch.checker.seed, parsed.uri)
+	switch {
+	case e.state == history.Unobserved:
+		e.state, e.listedAt, e.uriHash = parsed.state, response.End, uriHash
+		e.duration, e.discontinuitySequence = parsed.duration, parsed.discontinuitySequence
+		if p := &ch.playlists[index]; sequence >= p.nextSequence {
+			e.absence = p.nextAbsence
+		}
+		ch.checkNewEntry(index, s, string(parsed.uri))
+	case e.state != parsed.state || e.uriHash != uriHash || e.duration != parsed.duration || e.discontinuitySequence != parsed.discontinuitySequence:
+		ch.reportViolation(entryChanged, index, sequence, response.End,
+			"%s lists it as %v, duration %v, discontinuity sequence %d, URI %s (changed: %t); at %v it was %v, %v, %d",
+			response.Server, parsed.state, parsed.duration, parsed.discontinuitySequence, parsed.uri, e.uriHash != uriHash,
+			e.listedAt, e.state, e.duration, e.discontinuitySequence)
+		return
+	case response.End < e.listedAt:
+		e.listedAt = response.End
+	default:
+		return
+	}
+	if e.absentAt > e.listedAt {
+		ch.reportViolation(playlistStale, index, sequence, e.absentAt,
+			"%s listed the entry by %v, but a request from %v did not get it", response.Server, e.listedAt, e.absentAt)
+	}
+}
+
+func (ch *channel) checkNewEntry(index int, s *segment, uri string) {
+	e := &s.entries[index]
+	if target := ch.playlists[index].targetSeconds; int64(e.duration.Round(time.Second)/time.Second) > target {
+		ch.reportViolation(targetDuration, index, s.sequence, e.listedAt, "duration %v exceeds the target duration %d", e.duration, target)
+	}
+	prefix := "/hls/" + ch.name + "/"
+	resolved := path.Join(prefix, ch.checker.playlistNames[index], uri)
+	if !strings.HasPrefix(resolved, prefix) || uri[0] == '/' || strings.Contains(uri, "://") {
+		ch.reportViolation(playlistSyntax, index, s.sequence, e.listedAt, "URI %s is not a relative reference below %s", uri, prefix)
+	}
+	e.pathHash = maphash.String(ch.checker.seed, resolved)
+	if e.state != history.Published {
+		return
+	}
+	if slices.Contains(ch.pathHashes, e.pathHash) {
+		ch.reportViolation(uriReused, index, s.sequence, e.listedAt, "another entry was published as %s", resolved)
+	}
+	if len(ch.pathHashes) < keptPathCount {
+		ch.pathHashes = append(ch.pathHashes, 0)
+	}
+	ch.pathHashes[ch.pathCount%keptPathCount] = e.pathHash
+	ch.pathCount++
+}
+
+// checkRecency tests that the response is not older than one that ended before its request began.
+func (ch *channel) checkRecency(index int, parsed *parsedPlaylist, response *history.PlaylistResponse) {
+	p, next := &ch.playlists[index], parsed.getNextSequence()
+	if next < p.nextSequence {
+		listedAt := p.nextSeenAt
+		for sequence, s := range ch.segments {
+			if e := &s.entries[index]; sequence >= next && e.state != history.Unobserved {
+				e.absentAt = max(e.absentAt, response.Start)
+				listedAt = min(listedAt, e.listedAt)
+			}
+		}
+		if listedAt < response.Start {
+			ch.reportViolation(playlistStale, index, next, response.End,
+				"%s answered a request from %v without the entry, which was listed by %v", response.Server, response.Start, listedAt)
+			return
+		}
+	}
+	if parsed.firstSequence < p.firstSequence && p.firstSeenAt < response.Start {
+		ch.reportViolation(playlistStale, index, parsed.firstSequence, response.End,
+			"%s answered a request from %v with the entry, but the window began at %d by %v", response.Server, response.Start, p.firstSequence, p.firstSeenAt)
+	}
+	// A new broadcast removes the tag from a rendition's playlist before it appends to it.
+	if index == sourceIndex && next == p.nextSequence && !parsed.isEnded && p.endSeenAt != 0 && p.endSeenAt < response.Start {
+		ch.reportViolation(playlistStale, index, next, response.End,
+			"%s answered a request from %v without EXT-X-ENDLIST, which was listed by %v", response.Server, response.Start, p.endSeenAt)
+	}
+}
+
+func (ch *channel) advancePlaylist(index int, parsed *parsedPlaylist, response *history.PlaylistResponse) {
+	p, next := &ch.playlists[index], parsed.getNextSequence()
+	if parsed.firstSequence > p.nextSequence {
+		for sequence, s := range ch.segments {
+			if sequence >= p.nextSequence && sequence < parsed.firstSequence {
+				s.entries[index].absence = p.nextAbsence
+			}
+		}
+	}
+	if parsed.firstSequence > p.firstSequence || (parsed.firstSequence == p.firstSequence && response.End < p.firstSeenAt) {
+		p.firstSequence, p.firstSeenAt = parsed.firstSequence, response.End
+	}
+	if next > p.nextSequence {
+		p.nextSequence, p.nextSeenAt, p.endSeenAt = next, response.End, 0
+	}
+	if parsed.isEnded && next == p.nextSequence && (p.endSeenAt == 0 || response.End < p.endSeenAt) {
+		p.endSeenAt = response.End
+	}
+	if !response.IsCached {
+		p.nextAbsence.absentAt = max(p.nextAbsence.absentAt, response.Start)
+	}
+}
+
+func (ch *channel) addWindowLength(parsed *parsedPlaylist, response *history.PlaylistResponse) {
+	if len(parsed.entries) == 0 || len(parsed.entries) >= minWindowLength || parsed.firstSequence == 0 {
+		return
+	}
+	if s := ch.segments[parsed.firstSequence]; s != nil && s.shortWindowAt == 0 && ch.isLive(response.End, response.End) {
+		s.shortWindowAt = response.End
+		if s.sequence < ch.settledBelow && s.upload != nil {
+			ch.checkWindow(s)
+		}
+	}
+}
+
+// checkWindow allows a short window only from the start of a broadcast.
+func (ch *channel) checkWindow(s *segment) {
+	if s.shortWindowAt != 0 && s.upload.index != 0 {
+		ch.reportViolation(windowShort, sourceIndex, s.sequence, s.shortWindowAt,
+			"a playlist has fewer than %d entries and starts inside a broadcast, at %s", minWindowLength, s.describeUpload())
+	}
+}
+
+// checkEntriesMatch tests that the renditions of a segment are interchangeable with its source.
+func (ch *channel) checkEntriesMatch(s *segment) {
+	source := &s.entries[sourceIndex]
+	for index := range s.entries {
+		if e := &s.entries[index]; e.state != history.Unobserved && source.state != history.Unobserved &&
+			(e.duration != source.duration || e.discontinuitySequence != source.discontinuitySequence) {
+			ch.reportViolation(entryMismatch, index, s.sequence, e.listedAt, "duration %v and discontinuity sequence %d differ from the source's, %v and %d",
+				e.duration, e.discontinuitySequence, source.duration, source.discontinuitySequence)
+		}
+	}
+}
+
+// checkEndTag tests that EXT-X-ENDLIST follows the end of a broadcast or the silence of its publisher.
+func (ch *channel) checkEndTag(index int, parsed *parsedPlaylist, response *history.PlaylistResponse) {
+	s := ch.segments[parsed.getNextSequence()-1]
+	if parsed.isEnded && s != nil && s.upload != nil && !slices.Contains(ch.endedBroadcasts, s.upload.broadcast) &&
+		response.End < s.upload.firstStart+s.upload.duration {
+		ch.reportViolation(playlistAbsent, index, s.sequence, response.End,
+			"%s ended the playlist, but the broadcast continued after its upload from %v", response.Server, s.upload.firstStart)
+	}
+}

@@ -1,0 +1,85 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// StreamSource is a Source that cuts MPEG-TS as a server would.
+type StreamSource struct {
+	reader    io.Reader
+	rewind    func() error
+	segmenter *segmenter.Segmenter
+	demuxer   *mpegts.Demuxer
+	buffer    []byte
+	ready     []Segment
+	endError  error // io.EOF or a failure, returned once ready is empty.
+}
+
+// NewStreamSource returns a source that reads reader to its end. If rewind is not nil, it is called
+// there and reading starts again, after a discontinuity. The timestamps continue those in the
+// channel's playlists, which the source asks for with ctx before its first segment.
+func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewind func() error) (*StreamSource, error) {
+	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
+	var err error
+	source.segmenter, err = segmenter.New(segmenter.Options{
+		FindStartTicks: func() (int64, bool) { return p.findStartTicks(ctx) },
+		OnSegment: func(segment segmenter.Segment) error {
+			source.ready = append(source.ready, Segment{
+				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
+			})
+			return nil
+		},
+	})
+	source.demuxer = mpegts.NewDemuxer(source.segmenter)
+	return source, err
+}
+
+// findStartTicks ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
+func (p *Publisher) findStartTicks(ctx context.Context) (ticks int64, exists bool) {
+	attempt, err := p.sendUntilAnswered(ctx, request{method: http.MethodGet, path: "/v1/ingest/" + p.options.Channel})
+	if err != nil || attempt.endTicks == nil {
+		return 0, false
+	}
+	return *attempt.endTicks, true
+}
+
+// ReadSegment implements Source.
+func (s *StreamSource) ReadSegment() (Segment, error) {
+	for len(s.ready) == 0 && s.endError == nil {
+		s.endError = s.readMore()
+	}
+	if len(s.ready) == 0 {
+		return Segment{}, s.endError
+	}
+	segment := s.ready[0]
+	s.ready = s.ready[1:]
+	return segment, nil
+}
+
+func (s *StreamSource) readMore() error {
+	count, readErr := s.reader.Read(s.buffer)
+	if _, err := s.demuxer.Write(s.buffer[:count]); err != nil {
+		return err
+	}
+	if !errors.Is(readErr, io.EOF) {
+		return readErr
+	}
+	// A recording that was interrupted ends inside a packet; its complete frames are still usable.
+	if err := s.demuxer.Flush(); err != nil && !errors.Is(err, mpegts.ErrTruncated) {
+		return err
+	}
+	if err := s.segmenter.Flush(); err != nil {
+		return err
+	}
+	if s.rewind == nil {
+		return io.EOF
+	}
+	s.demuxer = mpegts.NewDemuxer(s.segmenter)
+	return s.rewind()
+}

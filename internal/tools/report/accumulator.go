@@ -1,0 +1,166 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+)
+
+// onTimeTolerance is how much later than its duration after the previous segment a source segment
+// may be saved and still be on time.
+const onTimeTolerance = time.Second
+
+// ownerFailureWindow is how long before or after the failure of its owner a segment may be saved
+// and still be affected: the time for which its jobs are open.
+const ownerFailureWindow = 8 * time.Second
+
+// Options configures an Accumulator.
+type Options struct {
+	RenditionNames []string      // The ladder, lowest first.
+	Duration       time.Duration // Length of the run.
+}
+
+// Accumulator sums outcomes and events. It is safe for concurrent use.
+type Accumulator struct {
+	mutex           sync.Mutex
+	totals          *Totals
+	latestByChannel map[string]*history.SegmentOutcome
+	ownerFailures   map[string][]time.Duration // By channel.
+}
+
+// NewAccumulator returns an empty Accumulator.
+func NewAccumulator(options Options) (*Accumulator, error) {
+	if len(options.RenditionNames) == 0 || options.Duration <= 0 {
+		return nil, fmt.Errorf("report needs RenditionNames and a positive Duration, got %v and %v", options.RenditionNames, options.Duration)
+	}
+	return &Accumulator{
+		totals:          newTotals(options.RenditionNames, options.Duration),
+		latestByChannel: map[string]*history.SegmentOutcome{},
+		ownerFailures:   map[string][]time.Duration{},
+	}, nil
+}
+
+// Record implements history.Recorder. It counts upload attempts, stalls and faults.
+func (a *Accumulator) Record(event history.Event) {
+	switch event := event.(type) {
+	case history.Upload:
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.totals.UploadAttemptCount++
+		if !event.IsAcknowledged() {
+			a.totals.FailedUploadCounts[event.Status]++
+		}
+	case history.ViewerStall:
+		if event.Weight == 0 {
+			event.Weight = 1
+		}
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.totals.StallSeconds += event.Weight * (event.End - event.Start).Seconds()
+	case history.ServerFault:
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.totals.Faults = append(a.totals.Faults, event)
+	}
+}
+
+// AddOwnerFailure records that the server that owns a channel fails at the given time.
+func (a *Accumulator) AddOwnerFailure(channel string, at time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.ownerFailures[channel] = append(a.ownerFailures[channel], at)
+}
+
+func (a *Accumulator) hasLowestGapWithoutOwnerFailure(outcome *history.SegmentOutcome) bool {
+	isConcurrent := func(at time.Duration) bool { return (outcome.SavedAt - at).Abs() <= ownerFailureWindow }
+	return len(outcome.Entries) > 0 && (outcome.Entries[0].State == history.Missed || outcome.Entries[0].State == history.Shed) &&
+		!slices.ContainsFunc(a.ownerFailures[outcome.Channel], isConcurrent)
+}
+
+// AddOutcome adds one source segment. The segments of a channel are added in sequence order. It
+// does not retain outcome.Entries.
+func (a *Accumulator) AddOutcome(outcome history.SegmentOutcome) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previous := a.latestByChannel[outcome.Channel]
+	if previous == nil {
+		previous = &history.SegmentOutcome{}
+		a.latestByChannel[outcome.Channel] = previous
+	} else if previous.Sequence+1 == outcome.Sequence {
+		a.totals.addAppendIntervals(previous, &outcome)
+	}
+	a.totals.addLatencies(&outcome)
+	if index := int(outcome.SavedAt / time.Second); index >= 0 && index < len(a.totals.Seconds) {
+		a.totals.Seconds[index].addOutcome(previous, &outcome)
+		if a.hasLowestGapWithoutOwnerFailure(&outcome) {
+			a.totals.LowestGapCount++
+		}
+	}
+	outcome.Entries = append(previous.Entries[:0], outcome.Entries...)
+	*previous = outcome
+}
+
+// GetTotals returns the sums. The Accumulator must not be used afterwards.
+func (a *Accumulator) GetTotals() *Totals {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.totals
+}
+
+func (t *Totals) addLatencies(outcome *history.SegmentOutcome) {
+	if outcome.ListedAt > 0 {
+		t.SourcePublish.add(outcome.ListedAt - outcome.UploadedAt)
+	}
+	for index, entry := range outcome.Entries {
+		if entry.State != history.Published {
+			continue
+		}
+		t.RenditionPublish[index].add(entry.ListedAt - outcome.SavedAt)
+		if entry.ResultAt > 0 {
+			t.ResultListing.add(entry.ListedAt - entry.ResultAt)
+		}
+	}
+}
+
+func (t *Totals) addAppendIntervals(previous, outcome *history.SegmentOutcome) {
+	if outcome.SavedAt-previous.SavedAt > outcome.Duration+onTimeTolerance {
+		return
+	}
+	addInterval := func(from, to time.Duration) {
+		if from > 0 {
+			t.MaxAppendInterval = max(t.MaxAppendInterval, to-from)
+		}
+	}
+	addInterval(previous.ListedAt, outcome.ListedAt)
+	for index := range min(len(previous.Entries), len(outcome.Entries)) {
+		addInterval(previous.Entries[index].ListedAt, outcome.Entries[index].ListedAt)
+	}
+}
+
+func (s *SecondTotals) addOutcome(previous, outcome *history.SegmentOutcome) {
+	s.SegmentCount++
+	s.MaxSourcePublish = max(s.MaxSourcePublish, outcome.ListedAt-outcome.UploadedAt)
+	for index, entry := range outcome.Entries {
+		s.Renditions[index].addState(entry.State)
+		if entry.State == history.Unobserved {
+			continue
+		}
+		s.PlaylistSeconds += outcome.Duration.Seconds()
+		if isPublished(entry) {
+			s.PublishedPixels += float64(entry.Pixels)
+		}
+		if index < len(previous.Entries) && previous.Entries[index].State != history.Unobserved &&
+			isPublished(previous.Entries[index]) != isPublished(entry) {
+			s.TransitionCount++
+		}
+	}
+	lowestMissed := slices.IndexFunc(outcome.Entries, func(entry history.EntryOutcome) bool { return entry.State == history.Missed })
+	if lowestMissed >= 0 && slices.ContainsFunc(outcome.Entries[lowestMissed:], isPublished) {
+		s.InversionCount++
+	}
+}
+
+func isPublished(entry history.EntryOutcome) bool { return entry.State == history.Published }

@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
+)
+
+// simulatedChannel is a publisher together with the owner's state of its channel.
+type simulatedChannel struct {
+	member
+	*scenario.Channel
+	sim *simulation
+	id  channel.ID
+	log *playlist.Channel
+
+	uploads      []playlist.Source // Stored, and waiting for their commit.
+	isCommitting bool
+	batchAt      time.Duration // The earliest scheduled batch.
+	deliveries   []delivery    // Accepted results that wait for their commit.
+	// outcomes holds the segments that have unlisted entries, oldest first.
+	outcomes []history.SegmentOutcome
+}
+
+type delivery struct {
+	id         job.ID
+	connection *connection
+}
+
+func (s *simulation) scheduleChannel(spec *scenario.Channel) {
+	c := &simulatedChannel{Channel: spec, sim: s, id: channel.ID(s.barrier.random.Uint64() | 1<<8), batchAt: scenario.Never}
+	c.home = c.getOwner().partition
+	c.log = playlist.NewChannel(&s.playlistSettings, c.id)
+	s.channels, s.channelsByID[c.id] = append(s.channels, c), c
+	info := media.SegmentInfo{Format: spec.Format, Duration: media.TargetDuration, FrameCount: spec.GetFrameCount(), Opaque: true}
+	ref := object.Ref{Key: object.Key{Channel: c.id}, Size: int(spec.Bitrate * info.Duration.Seconds() / 8)}
+	for index, broadcast := range spec.Broadcasts {
+		uploads := slices.Collect(s.plan.ListUploads(spec, index))
+		c.scheduleUploads(playlist.Source{Broadcast: strconv.Itoa(index), Object: ref, Info: info}, uploads)
+		if broadcast.Exit == scenario.ExitNotice && broadcast.End < s.plan.Duration {
+			c.scheduleEvent(broadcast.End, func() { c.getOwner().tracker.RemoveChannel(c.id) })
+		}
+	}
+}
+
+// scheduleUploads schedules each upload when its predecessor has arrived.
+func (c *simulatedChannel) scheduleUploads(source playlist.Source, uploads []scenario.Upload) {
+	if len(uploads) == 0 {
+		return
+	}
+	c.scheduleEvent(uploads[0].At+c.sim.model.StoreTime, func() {
+		source.Index = uploads[0].Index
+		c.uploads = append(c.uploads, source)
+		c.requestBatch(c.home.now)
+		c.scheduleUploads(source, uploads[1:])
+	})
+}
+
+func (c *simulatedChannel) getOwner() *server { return c.sim.owners[c.id.GetShard(shardCount)] }
+
+// requestBatch schedules runBatch for the owner's first transaction after the given instant.
+func (c *simulatedChannel) requestBatch(after time.Duration) {
+	if after >= scenario.Never {
+		return
+	}
+	interval, phase := c.sim.model.CommitInterval, c.getOwner().commitPhase
+	at := (max(after, c.home.now) - phase + interval).Truncate(interval) + phase
+	if at < c.batchAt {
+		c.batchAt = at
+		c.scheduleEvent(at, c.runBatch)
+	}
+}
+
+func (c *simulatedChannel) runBatch() {
+	s, owner := c.sim, c.getOwner()
+	if c.home.now < c.batchAt {
+		return
+	}
+	c.batchAt = scenario.Never
+	if c.isCommitting || !owner.isRunning {
+		return // The end of the commit, or the takeover, requests the next batch.
+	}
+	var records []playlist.Record
+	if len(c.uploads) > 0 {
+		source := c.uploads[0]
+		_, proposed, err := c.log.ProposeSource(source, func(outputs []media.Output) int {
+			admittedCount := owner.admitSegment(c, source.Info, outputs)
+			outputCount := len(outputs)
+			c.home.deferToBarrier(func() { s.shedOrder.recordAdmission(s.barrier.now, admittedCount, outputCount) })
+			return admittedCount
+		})
+		if records = proposed; err == nil { // A refused upload is retried.
+			c.uploads = slices.Delete(c.uploads, 0, 1)
+		}
+	}
+	records = c.log.Propose(records, c.home.now, playlist.NoFailure)
+	if len(records) == 0 {
+		c.requestNextBatch()
+		return
+	}
+	c.isCommitting = true
+	sentAt := c.home.now
+	c.scheduleEvent(c.home.now+c.home.drawServiceTime(s.model.CommitTime), func() {
+		c.isCommitting = false
+		for index := range records {
+			// The revision doubles as the instant of the commit, for a successor.
+			c.applyRecord(&records[index], playlist.Commit{Revision: int64(sentAt), SentAt: sentAt, ConfirmedAt: c.home.now})
+		}
+		c.requestNextBatch()
+	})
+}
+
+func (c *simulatedChannel) requestNextBatch() {
+	if len(c.uploads) > 0 {
+		c.requestBatch(c.home.now)
+	} else {
+		c.requestBatch(c.log.GetWakeTime())
+	}
+}
+
+func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.Commit) {
+	s := c.sim
+	if err := c.log.Apply(record, commit); err != nil {
+		c.home.deferToBarrier(func() { s.recordError(fmt.Errorf("apply a record of channel %s: %w", c.Name, err)) })
+		return
+	}
+	switch record.Kind {
+	case playlist.KindSource:
+		outcome := history.SegmentOutcome{
+			Channel: c.Name, Sequence: record.Sequence, Duration: media.TargetDuration,
+			UploadedAt: commit.SentAt, SavedAt: c.home.now, ListedAt: c.home.now, Entries: make([]history.EntryOutcome, len(c.Outputs)),
+		}
+		for rendition, output := range c.Outputs {
+			outcome.Entries[rendition].Pixels = int64(float64(output.CountPixels(c.GetFrameCount())) * s.costFactors[rendition])
+		}
+		c.outcomes = append(c.outcomes, outcome)
+		c.addJobs(c.log.GetJobs(record.Sequence))
+	case playlist.KindEntry:
+		c.closeJob(record.GetJobID())
+		c.recordEntry(record)
+	}
+}
+
+// closeJob credits the worker whose result has been committed, and ends all other attempts.
+func (c *simulatedChannel) closeJob(id job.ID) {
+	if index := slices.IndexFunc(c.deliveries, func(d delivery) bool { return d.id == id }); index >= 0 {
+		sender := c.deliveries[index].connection
+		c.deliveries = slices.Delete(c.deliveries, index, index+1)
+		creditWorker := func() { sender.server.usePolicy().AcceptResult(sender.server.now, sender.id, id) }
+		if sender.server.partition == c.home {
+			creditWorker()
+		} else {
+			c.home.deferToBarrier(creditWorker)
+		}
+	}
+	c.getOwner().usePolicy().CloseJob(c.home.now, id)
+}
+
+func (c *simulatedChannel) addJobs(jobs []job.Job) {
+	for _, j := range jobs {
+		c.getOwner().usePolicy().AddJob(c.home.now, j)
+	}
+}
+
+var stateByGapReason = [...]history.State{
+	playlist.NoGap: history.Published, playlist.GapDeadline: history.Missed, playlist.GapShed: history.Shed, playlist.GapInput: history.Input,
+}
+
+func (c *simulatedChannel) recordEntry(record *playlist.Record) {
+	if record.Rendition >= len(c.Outputs) {
+		return
+	}
+	entry := &c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition]
+	entry.State, entry.ListedAt = stateByGapReason[record.GetGapReason()], c.home.now
+	for _, entry := range c.outcomes[0].Entries {
+		if entry.State == history.Unobserved {
+			return
+		}
+	}
+	c.sim.accumulator.AddOutcome(c.outcomes[0])
+	c.outcomes = slices.Delete(c.outcomes, 0, 1)
+}
+
+// recoverJobs gives the open jobs to the channel's new owner.
+func (c *simulatedChannel) recoverJobs(isHandover bool) {
+	c.home = c.getOwner().partition
+	recoverLog := c.log.Recover
+	if isHandover {
+		recoverLog = c.log.RecoverAfterHandover
+	}
+	c.addJobs(recoverLog(c.home.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
+	c.requestBatch(c.home.now)
+}
+
+// acceptResult reports whether the owner accepts a stored result.
+func (c *simulatedChannel) acceptResult(id job.ID, sender *connection) bool {
+	ref := object.Ref{Key: object.Key{Channel: c.id, Nonce: c.home.random.Uint64()}}
+	if c.log.AcceptResult(job.Result{ID: id, Object: ref}, c.home.now) != nil {
+		return false
+	}
+	c.deliveries = append(c.deliveries, delivery{id, sender})
+	c.requestBatch(c.home.now)
+	return true
+}

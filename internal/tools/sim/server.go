@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
+)
+
+// policy is the part of scheduler.Scheduler that the baselines implement too.
+type policy interface {
+	AddWorker(now time.Duration, worker scheduler.Worker)
+	RemoveWorker(now time.Duration, id scheduler.WorkerID)
+	RecordHeartbeat(now time.Duration, id scheduler.WorkerID, running []scheduler.Progress)
+	NotifyPreemption(now time.Duration, id scheduler.WorkerID, grace time.Duration)
+	FinishEncode(now time.Duration, workerID scheduler.WorkerID, id job.ID, encodeTime time.Duration)
+	RecordDelivery(now time.Duration, workerID scheduler.WorkerID, id job.ID)
+	AcceptResult(now time.Duration, workerID scheduler.WorkerID, id job.ID)
+	ReturnJob(now time.Duration, workerID scheduler.WorkerID, id job.ID)
+	AddJob(now time.Duration, j job.Job)
+	CloseJob(now time.Duration, id job.ID)
+	Tick(now time.Duration)
+	TakeActions(now time.Duration) []scheduler.Action
+}
+
+// server is one process of an owned server. A restart replaces it with another of the same ID.
+type server struct {
+	*partition
+	sim       *simulation
+	id        cluster.ServerID
+	startedAt time.Duration
+	// commitPhase is the offset of the transactions, which all of the server's shards share.
+	commitPhase time.Duration
+	isRunning   bool
+	hasEvents   bool
+	delegate    *server // Has received the delegated jobs.
+
+	// Exactly one of scheduler and baseline is set, and policy is that one.
+	policy     policy
+	scheduler  *scheduler.Scheduler
+	baseline   *baseline
+	tracker    *shedding.Tracker
+	controller *shedding.Controller
+}
+
+func (s *simulation) startServer(id cluster.ServerID) *server {
+	v := &server{partition: s.partitions[id-1], sim: s, id: id, startedAt: s.barrier.now, isRunning: true, tracker: shedding.NewTracker()}
+	v.commitPhase = v.drawOffset(s.model.CommitInterval).Truncate(resolution)
+	if s.Policy != PolicySparecast {
+		v.baseline = newBaseline(s.Policy, s.Parameters.Baseline, s.plan.SlotPixelRate)
+		v.policy = v.baseline
+		return v
+	}
+	var err error
+	v.scheduler, err = scheduler.New(scheduler.Options{Tuning: &s.Parameters.Scheduler})
+	s.recordError(err)
+	v.controller, err = shedding.NewController(shedding.Options{Tuning: &s.Parameters.Shedding})
+	s.recordError(err)
+	v.policy = v.scheduler
+	v.scheduleAt(v.now+v.drawOffset(shedding.ReportInterval), v.sendReport)
+	return v
+}
+
+// usePolicy returns the policy, and has its actions taken at the end of the current step.
+func (v *server) usePolicy() policy {
+	v.hasEvents = true
+	return v.policy
+}
+
+func (v *server) runUntil(end time.Duration) {
+	for ; v.now < end; v.advanceStep() {
+		v.runStep()
+		v.runPolicy()
+		v.runStep()
+	}
+}
+
+func (v *server) runPolicy() {
+	s := v.sim
+	if v.now%scheduler.TickInterval == 0 && v.isRunning {
+		v.usePolicy().Tick(v.now)
+	}
+	if !v.hasEvents || !v.isRunning {
+		return
+	}
+	v.hasEvents = false
+	for _, action := range v.policy.TakeActions(v.now) {
+		switch action.Kind {
+		case scheduler.ActionAssign:
+			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.startJob(action.Job) })
+		case scheduler.ActionCancel:
+			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.cancelJob(action.Job.ID) })
+		case scheduler.ActionRelease:
+			s.getConnection(action.Worker).sendToWorker(func(w *worker) {
+				v.deferToBarrier(func() { w.connect(s.servers[action.Server-1]) })
+			})
+		}
+	}
+	if v.delegate == nil {
+		return
+	}
+	if delegate, jobs := v.delegate, v.scheduler.DelegateJobs(v.now); len(jobs) > 0 {
+		v.deferToBarrier(func() {
+			for _, j := range jobs {
+				delegate.usePolicy().AddJob(v.now, j)
+			}
+		})
+	}
+}
+
+// updateDelegate runs at a barrier.
+func (v *server) updateDelegate() {
+	var delegate *server
+	if id := v.tracker.GetDelegate(); id != 0 && id != v.id && v.sim.servers[id-1].isRunning {
+		delegate = v.sim.servers[id-1]
+	}
+	if delegate != v.delegate {
+		if v.delegate != nil {
+			v.scheduler.CancelReleases(v.now, v.delegate.id)
+		}
+		v.delegate = delegate
+		v.scheduler.RecallJobs(v.now)
+	}
+}
+
+func (v *server) admitSegment(c *simulatedChannel, info media.SegmentInfo, outputs []media.Output) int {
+	s := v.sim
+	if v.baseline != nil {
+		return v.baseline.admitSegment(float64(c.Rank)/float64(s.plan.RankCount+1), info, outputs)
+	}
+	return v.tracker.Admit(v.now, channel.Channel{ID: c.id, Viewers: s.plan.CountViewers(c.Rank, v.now)}, info, outputs)
+}
+
+func (v *server) sendReport() {
+	s := v.sim
+	if !v.isRunning {
+		return
+	}
+	v.scheduleAt(v.now+shedding.ReportInterval, v.sendReport)
+	report := v.tracker.BuildReport(v.now, v.id, v.scheduler.GetLoad(v.now))
+	v.deferToBarrier(func() {
+		defer v.updateDelegate()
+		if !s.controllerServer.isRunning {
+			return
+		}
+		directive := s.controllerServer.controller.HandleReport(v.now, report)
+		v.tracker.ApplyDirective(directive)
+		for _, move := range directive.Moves {
+			v.scheduler.ReleaseWorkers(v.now, move.To, move.Capacity)
+		}
+	})
+}

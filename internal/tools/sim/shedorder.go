@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+)
+
+const (
+	shedOrderInterval = 500 * time.Millisecond
+	// shedOrderTolerance is how long channels may disagree after a change in what is shed.
+	shedOrderTolerance = 2 * time.Second
+)
+
+// shedOrderCheck tests the shed order across channels, the one promise that depends on the policy.
+type shedOrderCheck struct {
+	intervals []admissionSummary
+}
+
+// admissionSummary describes the segments of one shedOrderInterval by ladder index.
+type admissionSummary struct {
+	lowestShed, highestAdmitted int
+}
+
+func (c *shedOrderCheck) recordAdmission(now time.Duration, admittedCount, outputCount int) {
+	for len(c.intervals) <= int(now/shedOrderInterval) {
+		c.intervals = append(c.intervals, admissionSummary{lowestShed: media.MaxRenditionCount})
+	}
+	summary := &c.intervals[now/shedOrderInterval]
+	summary.highestAdmitted = max(summary.highestAdmitted, admittedCount-1)
+	if admittedCount < outputCount {
+		summary.lowestShed = min(summary.lowestShed, admittedCount)
+	}
+}
+
+func (c *shedOrderCheck) buildVerdict(ladder media.Ladder) history.Verdict {
+	const kind = "cross-channel-order"
+	verdict := history.Verdict{KindCounts: map[string]int64{}}
+	var disagreement time.Duration
+	for index, summary := range c.intervals {
+		if summary.highestAdmitted <= summary.lowestShed {
+			disagreement = 0
+		} else if disagreement += shedOrderInterval; disagreement == shedOrderTolerance+shedOrderInterval {
+			verdict.KindCounts[kind]++
+			verdict.Violations = append(verdict.Violations, history.Violation{
+				Promise: "shed-order", Kind: kind, Rendition: ladder[summary.lowestShed].Name,
+				TimeSeconds: (time.Duration(index) * shedOrderInterval).Seconds(),
+				Evidence:    fmt.Sprintf("shed for more than %v while other channels had %s", shedOrderTolerance, ladder[summary.highestAdmitted].Name),
+			})
+		}
+	}
+	return verdict
+}
