@@ -130,7 +130,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.controller.Run)
 	s.runTask(s.shards.Run)
 	s.runTask(func(ctx context.Context) {
-		s.shards.PublishWatermarks(ctx, s.config.Retention, s.replica.SetWatermarks)
+		s.shards.PublishFloors(ctx, s.config.Retention, s.replica.SetFloors)
 	})
 	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.collectStatus) })
 	if s.webhooks != nil {

@@ -122,11 +122,11 @@ func TestRunningJobSurvivesTakeover(t *testing.T) {
 	})
 }
 
-func TestWatermarkSparesListedObjectsAndRefusesExpiredUploads(t *testing.T) {
+func TestFloorSparesListedObjectsAndRefusesExpiredUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 1, nil)
-		var watermark atomic.Int64
-		go c.getServer(0).PublishWatermarks(t.Context(), time.Second, func(watermarks []int64) { watermark.Store(watermarks[1]) })
+		var floor atomic.Int64
+		go c.getServer(0).PublishFloors(t.Context(), time.Second, func(floors []int64) { floor.Store(floors[1]) })
 		pausedUpload := c.newSource(1, 30)
 		var revisions []int64
 		for index := range int64(30) {
@@ -135,14 +135,14 @@ func TestWatermarkSparesListedObjectsAndRefusesExpiredUploads(t *testing.T) {
 			revisions = append(revisions, source.Object.Revision)
 			time.Sleep(4 * time.Second)
 			// The window holds at least 6 segments, and the grace period covers 9 more.
-			require.LessOrEqual(t, watermark.Load(), revisions[max(0, index-15)])
+			require.LessOrEqual(t, floor.Load(), revisions[max(0, index-15)])
 		}
-		require.Greater(t, watermark.Load(), revisions[5])
+		require.Greater(t, floor.Load(), revisions[5])
 		_, err := c.getServer(c.findOwner()).AppendSource(t.Context(), pausedUpload)
 		require.ErrorIs(t, err, playlist.ErrStaleObject)
 
 		time.Sleep(2 * time.Minute)
-		require.Greater(t, watermark.Load(), revisions[29], "a silent broadcast expires")
+		require.Greater(t, floor.Load(), revisions[29], "a silent broadcast expires")
 	})
 }
 

@@ -163,7 +163,7 @@ func (s *Scheduler) FinishEncode(now time.Duration, workerID WorkerID, id job.ID
 	}
 	a.encodeTime = min(max(encodeTime, time.Microsecond), max(s.now-a.assignedAt, time.Microsecond))
 	s.checkEncode(a, a.encodeTime)
-	if !a.isInherited && !a.worker.isDistrusted {
+	if !a.isInherited && !a.worker.isPenalized {
 		s.recordEncode(a, a.encodeTime)
 	}
 	a.phase, a.endsAt = uploading, s.now

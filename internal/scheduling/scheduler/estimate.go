@@ -108,11 +108,11 @@ func (s *Scheduler) recordAcceptance(a *attempt) {
 		s.recordSpeed(w, s.getWork(a.task)/seconds, seconds)
 	}
 	s.recordProvenSpeed(a)
-	if len(w.attempts) >= w.slotLimit && !w.isDistrusted && w.isSpeedCredible() {
+	if len(w.attempts) >= w.slotLimit && !w.isPenalized && w.isSpeedCredible() {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
 	}
-	if w.isDistrusted {
-		s.reviewDistrust(a)
+	if w.isPenalized {
+		s.reviewPenalty(a)
 	}
 	if speed := w.getSlotSpeed(); speed > 0 {
 		s.model.learnTypicalSpeed(speed)

@@ -31,7 +31,7 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 	// Those that drain first move first, so that the destination gets them soon. Those with a
 	// contradiction move last, because the destination would believe their claims again.
 	slices.SortStableFunc(candidates, func(a, b *worker) int {
-		return cmp.Or(cmp.Compare(a.distrustDuration, b.distrustDuration), cmp.Compare(s.estimateDrain(a), s.estimateDrain(b)))
+		return cmp.Or(cmp.Compare(a.penaltyDuration, b.penaltyDuration), cmp.Compare(s.estimateDrain(a), s.estimateDrain(b)))
 	})
 	for _, w := range candidates {
 		// A worker of twice the remainder would only reverse the imbalance, and be moved back.

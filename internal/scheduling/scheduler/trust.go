@@ -9,22 +9,22 @@ const (
 	// maxClaimedTransferTime bounds the learned time of a transfer in that prediction. Otherwise an
 	// encode time that is reported too short would pass as a slow link.
 	maxClaimedTransferTime = 250 * time.Millisecond
-	// The shortest distrust grows fourfold with each repetition within trustMemory.
-	minDistrustDuration = 2 * time.Second
-	trustMemory         = 10 * time.Minute
+	// The shortest penalty grows fourfold with each repetition within trustMemory.
+	minPenaltyDuration = 2 * time.Second
+	trustMemory        = 10 * time.Minute
 	// lateUploadMemory is the time within which a second late upload is a contradiction. A single
 	// one is more likely a stall of the servers.
 	lateUploadMemory = 30 * time.Second
 )
 
 // trust says whether a worker's reported speed and slots agree with its deliveries. False claims
-// would attract jobs that then miss their deadlines. A distrusted worker keeps working, with fewer
+// would attract jobs that then miss their deadlines. A penalized worker keeps working, with fewer
 // slots, and only capacityMeter describes it.
 type trust struct {
-	isDistrusted     bool
-	contradictedAt   time.Duration
-	distrustDuration time.Duration
-	lateUploadAt     time.Duration
+	isPenalized     bool
+	contradictedAt  time.Duration
+	penaltyDuration time.Duration
+	lateUploadAt    time.Duration
 }
 
 // estimateClaimedEnd returns when a job's encode ends if the worker's claims are true.
@@ -61,21 +61,21 @@ func (s *Scheduler) recordContradiction(a *attempt) {
 		return
 	}
 	if s.now-w.contradictedAt > trustMemory {
-		w.distrustDuration = 0
+		w.penaltyDuration = 0
 	}
 	s.counters.Contradictions++
-	w.isDistrusted, w.contradictedAt = true, s.now
-	w.distrustDuration = min(max(4*w.distrustDuration, minDistrustDuration), trustMemory/2)
+	w.isPenalized, w.contradictedAt = true, s.now
+	w.penaltyDuration = min(max(4*w.penaltyDuration, minPenaltyDuration), trustMemory/2)
 	w.slotLimit = max(1, w.getUsableSlots()/2)
 	s.replaceEstimates(w, min(w.speed, w.meter.deliveredSpeed))
 }
 
-// reviewDistrust is called for a distrusted worker's accepted result. Trust returns once a reported
+// reviewPenalty is called for a penalized worker's accepted result. Trust returns once a reported
 // encode time accounts for most of the time that the server has measured.
-func (s *Scheduler) reviewDistrust(a *attempt) {
+func (s *Scheduler) reviewPenalty(a *attempt) {
 	w := a.worker
 	s.replaceEstimates(w, w.meter.deliveredSpeed)
-	w.isDistrusted = s.now < w.contradictedAt+w.distrustDuration || a.encodeTime < (s.now-a.assignedAt)*2/3
+	w.isPenalized = s.now < w.contradictedAt+w.penaltyDuration || a.encodeTime < (s.now-a.assignedAt)*2/3
 }
 
 // replaceEstimates takes a speed that includes the transfers.

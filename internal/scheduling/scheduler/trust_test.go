@@ -30,9 +30,9 @@ func TestFalseSpeedIsReplacedUntilReportsAreTrue(t *testing.T) {
 	}
 	require.EqualValues(t, 1, f.GetCounters().Contradictions)
 	require.InEpsilon(t, unitSpeed, f.workers[0].speed, 0.1)
-	require.True(t, f.workers[0].isDistrusted)
+	require.True(t, f.workers[0].isPenalized)
 	f.runJob(2*time.Second, 2*time.Second)
-	require.False(t, f.workers[0].isDistrusted)
+	require.False(t, f.workers[0].isPenalized)
 }
 
 func TestOnlyRepeatedLateUploadsAreAContradiction(t *testing.T) {

@@ -73,9 +73,9 @@ type serverState struct {
 	incoming float64
 	// abandonedWork and missedWork have accumulated since the last decision.
 	abandonedWork, missedWork float64
-	// surcharge is the extra share of capacity that the server needs for its work; see updateSurcharges.
-	surcharge float64
-	moves     []Move // To be sent with the next directive.
+	// demandWeight is the extra share of capacity that the server needs for its work; see updateDemandWeights.
+	demandWeight float64
+	moves        []Move // To be sent with the next directive.
 	// nextStarvationMoveAt is when the workers that planStarvationMoves sent to this server should have arrived.
 	nextStarvationMoveAt time.Duration
 }
@@ -173,7 +173,7 @@ func (c *Controller) decide(now time.Duration) {
 		}
 		return hasFailed
 	})
-	c.updateSurcharges(elapsed)
+	c.updateDemandWeights(elapsed)
 	total := c.sumReports()
 	// Until every server has reported, a delegate's workers look like a large pool. The delegate and the
 	// moves do not wait for failoverHold, because some server may have no worker.

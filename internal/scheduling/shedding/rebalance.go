@@ -23,12 +23,12 @@ const (
 	ampleSupplyRatio = 1.5
 	// maxStarvationShare is the largest part of a server's workers that goes to one server without workers.
 	maxStarvationShare = 0.4
-	// surchargeGain is the surcharge per second of its admitted work that a server has missed.
-	surchargeGain = 1.0
-	maxSurcharge  = 0.3
-	// maxSurchargeRate is the fastest increase per second.
-	maxSurchargeRate = 0.02
-	surchargeMemory  = time.Minute
+	// demandWeightGain is the demand weight per second of its admitted work that a server has missed.
+	demandWeightGain = 1.0
+	maxDemandWeight  = 0.3
+	// maxDemandWeightRate is the fastest increase per second.
+	maxDemandWeightRate = 0.02
+	demandWeightMemory  = time.Minute
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to
@@ -48,7 +48,7 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		if server.Draining {
 			return 0
 		}
-		return max(minNeed, server.Admitted*(1+server.surcharge)+server.Load.Backlog/backlogHorizon.Seconds())
+		return max(minNeed, server.Admitted*(1+server.demandWeight)+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	var totalNeed, totalSupply float64
 	for _, server := range c.servers {
@@ -97,19 +97,19 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	}
 }
 
-// updateSurcharges shifts workers to a server that misses deadlines while others do not. Its slow disk
+// updateDemandWeights shifts workers to a server that misses deadlines while others do not. Its slow disk
 // or processor makes transfers slow, so it gets less from the same workers. Otherwise the budget's
 // feedback would shed on all servers until that one has relief.
-func (c *Controller) updateSurcharges(elapsed time.Duration) {
-	lowest := maxSurcharge
+func (c *Controller) updateDemandWeights(elapsed time.Duration) {
+	lowest := maxDemandWeight
 	for _, server := range c.servers {
 		if server.Admitted > 0 {
-			server.surcharge += min(surchargeGain*server.missedWork/server.Admitted, maxSurchargeRate*elapsed.Seconds())
+			server.demandWeight += min(demandWeightGain*server.missedWork/server.Admitted, maxDemandWeightRate*elapsed.Seconds())
 		}
-		lowest = min(lowest, server.surcharge)
+		lowest = min(lowest, server.demandWeight)
 	}
 	for _, server := range c.servers {
-		server.surcharge = min(server.surcharge-lowest, maxSurcharge) * math.Exp(-elapsed.Seconds()/surchargeMemory.Seconds())
+		server.demandWeight = min(server.demandWeight-lowest, maxDemandWeight) * math.Exp(-elapsed.Seconds()/demandWeightMemory.Seconds())
 	}
 }
 

@@ -18,7 +18,7 @@ const tokenVersion = 1
 type Key struct {
 	Channel channel.ID
 	// Revision is the newest metadata revision that the writer knew when the write began. An object
-	// may be deleted once Revision is below the watermark of its channel's shard.
+	// may be deleted once Revision is below the floor of its channel's shard.
 	Revision int64
 	Nonce    uint64 // Random.
 }

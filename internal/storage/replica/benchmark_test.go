@@ -53,9 +53,9 @@ func runSets(b *testing.B, c *replicatest.Cluster, setCount, setsPerSecond, size
 	for setIndex := range setCount {
 		time.Sleep(time.Until(start.Add(time.Duration(setIndex) * time.Second / time.Duration(setsPerSecond))))
 		if setIndex%(setsPerSecond/2) == 0 {
-			watermark := c.Revision.Add(1) - 2
+			floor := c.Revision.Add(1) - 2
 			for _, node := range c.Nodes {
-				node.SetWatermarks([]int64{watermark})
+				node.SetFloors([]int64{floor})
 			}
 		}
 		group.Go(func() {

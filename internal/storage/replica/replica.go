@@ -154,9 +154,9 @@ func (r *Replica) Close() error {
 	return r.store.Close()
 }
 
-// SetWatermarks allows the deletion of every object whose Key.Revision is below the element for its
+// SetFloors allows the deletion of every object whose Key.Revision is below the element for its
 // channel's shard. Such objects can no longer be read or written.
-func (r *Replica) SetWatermarks(watermarks []int64) { r.store.SetWatermarks(watermarks) }
+func (r *Replica) SetFloors(floors []int64) { r.store.SetFloors(floors) }
 
 // GetStatus returns the current counters.
 func (r *Replica) GetStatus() Status {

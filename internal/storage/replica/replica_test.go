@@ -221,7 +221,7 @@ func TestReadDistinguishesAbsentFromUnreachable(t *testing.T) {
 	require.NotErrorIs(t, err, replica.ErrNotFound)
 	requireContent(t, c.Nodes[2], ref, []byte("content"))
 
-	c.Nodes[2].SetWatermarks([]int64{ref.Revision + 1})
+	c.Nodes[2].SetFloors([]int64{ref.Revision + 1})
 	_, err = c.Nodes[2].Read(t.Context(), ref)
 	require.ErrorIs(t, err, replica.ErrNotFound)
 }

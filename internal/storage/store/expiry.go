@@ -15,18 +15,18 @@ const spareLifetime = 20 * time.Second
 
 const unreadableRetryInterval = 10 * time.Second
 
-// SetWatermarks allows the deletion of every object whose Key.Revision is below the element for its
+// SetFloors allows the deletion of every object whose Key.Revision is below the element for its
 // channel's shard. No other event deletes an intact object.
-func (s *Store) SetWatermarks(watermarks []int64) {
-	watermarks = slices.Clone(watermarks)
-	s.watermarks.Store(&watermarks)
+func (s *Store) SetFloors(floors []int64) {
+	floors = slices.Clone(floors)
+	s.floors.Store(&floors)
 	notify.Send(s.expiryDue)
 }
 
-// IsExpired reports whether key is below its watermark.
+// IsExpired reports whether key is below its floor.
 func (s *Store) IsExpired(key object.Key) bool {
-	watermarks := *s.watermarks.Load()
-	return len(watermarks) > 0 && key.Revision < watermarks[key.Channel.GetShard(len(watermarks))]
+	floors := *s.floors.Load()
+	return len(floors) > 0 && key.Revision < floors[key.Channel.GetShard(len(floors))]
 }
 
 func (s *Store) runExpiry() {

@@ -19,7 +19,7 @@ import (
 // Errors that callers distinguish with errors.Is.
 var (
 	ErrNotFound = errors.New("object is not stored")
-	ErrExpired  = errors.New("object's revision is below its watermark")
+	ErrExpired  = errors.New("object's revision is below its floor")
 	ErrCorrupt  = errors.New("stored copy is corrupt")
 	ErrFull     = errors.New("disk is full")
 	ErrBusy     = errors.New("disk queue is full")
@@ -60,7 +60,7 @@ type logFile struct {
 	vfs.File
 	id      fileID
 	entries []entry // Durable; append-only.
-	// expiredCount entries at the start of entries are below their watermarks and out of the index.
+	// expiredCount entries at the start of entries are below their floors and out of the index.
 	expiredCount int
 	userCount    int // Readers, and the writer until the file is sealed.
 	spareSince   time.Time
@@ -75,7 +75,7 @@ type location struct {
 // Store is safe for concurrent use. No disk access happens under its mutex.
 type Store struct {
 	options    Options
-	watermarks atomic.Pointer[[]int64]
+	floors     atomic.Pointer[[]int64]
 	writeReady chan struct{}
 	expiryDue  chan struct{}
 	closing    chan struct{}
@@ -104,7 +104,7 @@ func Open(options Options) (*Store, error) {
 		options: options, files: map[uint64]*logFile{},
 		writeReady: make(chan struct{}, 1), expiryDue: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
-	s.watermarks.Store(new([]int64))
+	s.floors.Store(new([]int64))
 	w, err := s.prepareWriter()
 	if err != nil {
 		return nil, errors.Join(err, s.closeFiles())

@@ -73,7 +73,7 @@ func TestConfirmedObjectsSurviveFaultAtAnyOperation(t *testing.T) {
 	for seed := range uint64(25) {
 		synctest.Test(t, func(t *testing.T) {
 			random, disk := rand.New(rand.NewPCG(seed, 0)), vfstest.NewDisk(seed)
-			confirmed, nonce, watermark := map[object.Ref]bool{}, uint64(0), int64(0)
+			confirmed, nonce, floor := map[object.Ref]bool{}, uint64(0), int64(0)
 			for round := range 8 {
 				fault := []func() error{
 					func() error { disk.LosePower(); return nil },
@@ -104,8 +104,8 @@ func TestConfirmedObjectsSurviveFaultAtAnyOperation(t *testing.T) {
 							confirmed[ref] = true
 						}
 					}
-					watermark = int64(nonce) - 40
-					s.SetWatermarks([]int64{watermark})
+					floor = int64(nonce) - 40
+					s.SetFloors([]int64{floor})
 				}
 				disk.Crash()
 				require.NoError(t, s.Close())
@@ -116,7 +116,7 @@ func TestConfirmedObjectsSurviveFaultAtAnyOperation(t *testing.T) {
 				disk.LosePower()
 				s = openStore(t, disk.Mount(), 0)
 				for ref := range confirmed {
-					if ref.Revision >= watermark {
+					if ref.Revision >= floor {
 						requireStored(t, s, ref)
 					}
 				}
@@ -142,10 +142,10 @@ func TestRecycledFileDoesNotRevealOldObjects(t *testing.T) {
 			stored = append(stored, ref)
 		}
 		requireStored(t, s, stored...)
-		s.SetWatermarks([]int64{2, 1}) // Channel 1 is in shard 1.
+		s.SetFloors([]int64{2, 1}) // Channel 1 is in shard 1.
 		time.Sleep(time.Second)
 		require.ErrorIs(t, <-startPut(t, s, newRef(1000, 2, 10)), ErrFull)
-		s.SetWatermarks([]int64{1, 2})
+		s.SetFloors([]int64{1, 2})
 		time.Sleep(time.Second)
 		require.ErrorIs(t, <-startPut(t, s, stored[0]), ErrExpired)
 		fresh := newRef(1000, 2, 10)
@@ -246,7 +246,7 @@ func TestRealDirectory(t *testing.T) {
 	for nonce := range uint64(40) {
 		refs = append(refs, newRef(nonce, int64(nonce), 1+int(nonce*nonce*7919%150_000)))
 		require.NoError(t, <-startPut(t, s, refs[nonce]))
-		s.SetWatermarks([]int64{int64(nonce) - 9})
+		s.SetFloors([]int64{int64(nonce) - 9})
 	}
 	testenv.WaitUntil(t, 10*time.Second, "old objects have left the index", func() bool { return s.GetStatus().Objects == 10 })
 	require.NoError(t, s.Close())

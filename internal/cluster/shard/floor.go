@@ -8,34 +8,34 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
-const watermarkInterval = 2 * time.Second
+const floorPublicationInterval = 2 * time.Second
 
-// PublishWatermarks tells the local store, until ctx ends, below which Key.Revision it may delete
-// each shard's objects. A watermark never exceeds the shard's committed floor, which is what keeps
+// PublishFloors tells the local store, until ctx ends, below which Key.Revision it may delete
+// each shard's objects. A published floor never exceeds the shard's committed floor, which is what keeps
 // listed objects. The local clock only delays it: by the time that HLS grants a segment after it
 // has left the playlist, and until objects have reached the age retention.
-func (m *Manager) PublishWatermarks(ctx context.Context, retention time.Duration, publish func(watermarks []int64)) {
+func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, publish func(floors []int64)) {
 	type observation struct {
 		at     time.Duration
 		floors []int64
 	}
 	var observations []observation
-	monotonic.Repeat(ctx, watermarkInterval, func() {
+	monotonic.Repeat(ctx, floorPublicationInterval, func() {
 		if floors, err := m.readFloors(ctx); err == nil {
 			observations = append(observations, observation{m.options.Now(), floors})
 		} else if ctx.Err() == nil {
 			m.options.Logger.Warn("reading the shards' floors failed", "error", err)
 		}
-		var watermarks []int64
+		var deletionFloors []int64
 		for len(observations) > 0 && m.options.Now()-observations[0].at >= playlist.RemovalGrace {
-			watermarks, observations = observations[0].floors, observations[1:]
+			deletionFloors, observations = observations[0].floors, observations[1:]
 		}
-		if watermarks != nil {
+		if deletionFloors != nil {
 			limit := m.options.Membership.GetRevisionAt(retention)
-			for index := range watermarks {
-				watermarks[index] = min(watermarks[index], limit)
+			for index := range deletionFloors {
+				deletionFloors[index] = min(deletionFloors[index], limit)
 			}
-			publish(watermarks)
+			publish(deletionFloors)
 		}
 	})
 }
