@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
@@ -26,13 +27,20 @@ const (
 type Credentials struct {
 	token string
 	tls   *tls.Config
+	dial  func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // NewCredentials derives the peer token from the cluster secret. clientTLS is nil for plaintext.
 func NewCredentials(clusterSecret string, clientTLS *tls.Config) Credentials {
 	mac := hmac.New(sha256.New, []byte(clusterSecret))
 	mac.Write([]byte("sparecast peer token v1"))
-	return Credentials{token: hex.EncodeToString(mac.Sum(nil)), tls: clientTLS}
+	return Credentials{token: hex.EncodeToString(mac.Sum(nil)), tls: clientTLS, dial: new(socket.Dialer).DialContext}
+}
+
+// WithDialer returns credentials whose clients open their connections with dial.
+func (c Credentials) WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Credentials {
+	c.dial = dial
+	return c
 }
 
 // NewCallClient returns a client that multiplexes small calls on one HTTP/2 connection per peer.
@@ -55,8 +63,12 @@ func (c Credentials) NewDataClient() *http.Client {
 
 func (c Credentials) newTransport(protocols *http.Protocols) *http.Transport {
 	return &http.Transport{
-		Protocols:           protocols,
-		DialContext:         (&socket.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}).DialContext,
+		Protocols: protocols,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			return c.dial(ctx, network, address)
+		},
 		TLSClientConfig:     c.tls.Clone(),
 		TLSHandshakeTimeout: 2 * dialTimeout,
 		DisableCompression:  true,

@@ -87,6 +87,8 @@ type Options struct {
 	PartCommand []string
 	// ListenAddress, if set, is where PartCount parts connect that are started elsewhere.
 	ListenAddress string
+	// PartConnection, if set, leads to the only part, which runs in this process. The servers' usage is then not measured.
+	PartConnection io.ReadWriteCloser
 
 	// RunFaults, if set, injects faults that a scenario cannot express. It starts at time 0, and must
 	// call record before each injection and after each reversal. An empty server URL means all servers.
@@ -99,7 +101,7 @@ type Options struct {
 
 func (o *Options) validate() error {
 	switch {
-	case o.Cluster == nil || o.Output == nil || (o.ListenAddress == "" && len(o.PartCommand) == 0):
+	case o.Cluster == nil || o.Output == nil || (o.ListenAddress == "" && len(o.PartCommand) == 0 && o.PartConnection == nil):
 		return errors.New("bench options Cluster, Output, and PartCommand or ListenAddress are required")
 	case o.PartCount < 0 || (o.PartCount == 0 && o.ListenAddress != ""):
 		return fmt.Errorf("part count is %d, expected the number of parts that will connect", o.PartCount)

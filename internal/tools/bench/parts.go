@@ -17,6 +17,10 @@ import (
 // connectParts waits for count parts. Unless they are remote, it starts them as child processes.
 // The returned function disconnects the parts, which ends them, and waits for the children.
 func (r *run) connectParts(ctx context.Context, count int) (disconnect func(), err error) {
+	if connection := r.options.PartConnection; connection != nil {
+		r.parts = []*rpc.Client{rpc.NewClient(connection)}
+		return func() { _ = connection.Close() }, nil
+	}
 	address := r.options.ListenAddress
 	if address == "" {
 		address = "127.0.0.1:0"

@@ -61,6 +61,9 @@ type usageMeter struct {
 // measureUsage reads each server once a second until the end of the plan. A crash loses the
 // consumption since the last reading.
 func (r *run) measureUsage(ctx context.Context) {
+	if r.options.PartConnection != nil {
+		return
+	}
 	usage := &r.meter.usage
 	usage.From, usage.To = report.WarmUp, r.options.Plan.Duration-report.CoolDown
 	if usage.To <= usage.From {

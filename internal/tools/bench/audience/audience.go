@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
@@ -25,6 +26,7 @@ const (
 type Options struct {
 	Servers   []string // Base URLs.
 	TLSConfig *tls.Config
+	Dial      link.DialFunc // Optional.
 	Clock     *runclock.Clock
 	Recorder  history.Recorder
 }
@@ -67,6 +69,7 @@ func (a *Audience) newTransport(connectionsPerServer int, isMultiplexed bool) *h
 	protocols.SetUnencryptedHTTP2(isMultiplexed)
 	return &http.Transport{
 		Protocols:           &protocols,
+		DialContext:         a.options.Dial,
 		TLSClientConfig:     a.options.TLSConfig.Clone(),
 		TLSHandshakeTimeout: transferTimeout,
 		DisableCompression:  true,

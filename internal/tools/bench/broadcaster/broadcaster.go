@@ -21,6 +21,7 @@ type Options struct {
 	PayloadScale float64
 	Servers      []string
 	TLSConfig    *tls.Config
+	Dial         link.DialFunc // Optional.
 	Clock        *runclock.Clock
 	Recorder     history.Recorder
 	// OnOverload is called for each attempt to start a broadcast that the cluster had no capacity for.
@@ -65,7 +66,7 @@ func (b *Broadcaster) Publish(ctx context.Context, channel Channel) error {
 
 func (b *Broadcaster) publishBroadcast(parent context.Context, channel Channel, index int) error {
 	clock, plan, broadcast := b.options.Clock, b.options.Plan, channel.Planned.Broadcasts[index]
-	name, network := fmt.Sprintf("broadcast-%d", index), link.New(link.Options{})
+	name, network := fmt.Sprintf("broadcast-%d", index), link.New(link.Options{Dial: b.options.Dial})
 	s, err := newSegmentSender(&b.options, channel, name, network)
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ type Options struct {
 	Servers      []string
 	JoinToken    string
 	TLSConfig    *tls.Config
+	Dial         link.DialFunc // Optional.
 	Clock        *runclock.Clock
 
 	// The callbacks are called concurrently, and must not block.
@@ -99,7 +100,7 @@ func (f *Fleet) Wait() { f.routines.Wait() }
 
 func (f *Fleet) runWorker(ctx context.Context, planned *scenario.Worker, onJoin func()) error {
 	options := &f.options
-	network := link.New(link.Options{Rate: planned.LinkRate * options.PayloadScale, RoundTrip: planned.RoundTrip})
+	network := link.New(link.Options{Rate: planned.LinkRate * options.PayloadScale, RoundTrip: planned.RoundTrip, Dial: options.Dial})
 	w, err := worker.New(worker.Options{
 		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig,
 		Name: options.NamePrefix + planned.Name, Slots: planned.Slots, DialContext: network.DialContext,

@@ -6,10 +6,15 @@ import (
 	"time"
 )
 
+type resettableConn interface {
+	net.Conn
+	SetLinger(seconds int) error
+}
+
 // conn is a connection whose traffic passes through a link.
 type conn struct {
 	net.Conn // The socket, or a delay line in front of it.
-	socket   *net.TCPConn
+	socket   resettableConn
 	link     *Link
 
 	closeOnce      sync.Once

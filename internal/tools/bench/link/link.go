@@ -21,11 +21,16 @@ var ErrDown = errors.New("link is down")
 type Options struct {
 	Rate      float64 // Bits per second in each direction, shared by all connections.
 	RoundTrip time.Duration
+	Dial      DialFunc // Nil selects TCP.
 }
+
+// DialFunc opens a connection that has the method SetLinger of *net.TCPConn.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Link dials the connections of one machine. It is safe for concurrent use.
 type Link struct {
 	roundTrip        time.Duration
+	dial             DialFunc
 	sender, receiver pacer
 	down             chan struct{} // Closed by Silence and Reset.
 
@@ -37,7 +42,10 @@ type Link struct {
 
 // New returns a link that is up.
 func New(options Options) *Link {
-	l := &Link{roundTrip: options.RoundTrip, down: make(chan struct{}), conns: map[*conn]struct{}{}}
+	l := &Link{roundTrip: options.RoundTrip, dial: options.Dial, down: make(chan struct{}), conns: map[*conn]struct{}{}}
+	if l.dial == nil {
+		l.dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
 	l.sender.bytesPerSecond, l.receiver.bytesPerSecond = options.Rate/8, options.Rate/8
 	return l
 }
@@ -48,11 +56,11 @@ func (l *Link) DialContext(ctx context.Context, network, address string) (net.Co
 		return nil, err
 	}
 	time.Sleep(l.roundTrip) // The TCP handshake.
-	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+	socket, err := l.dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: socket, socket: socket.(*net.TCPConn), link: l, closed: make(chan struct{})}
+	c := &conn{Conn: socket, socket: socket.(resettableConn), link: l, closed: make(chan struct{})}
 	if l.roundTrip > 0 {
 		c.Conn = newDelayedConn(socket, l.roundTrip/2)
 	}

@@ -34,7 +34,7 @@ type liveChannel struct {
 
 // callAdmin gives call an admin client whose connections are closed afterwards.
 func (p *Part) callAdmin(call func(*admin.Client) error) error {
-	transport := &http.Transport{TLSClientConfig: p.options.TLSConfig.Clone(), MaxIdleConnsPerHost: adminConcurrency}
+	transport := &http.Transport{DialContext: p.options.Dial, TLSClientConfig: p.options.TLSConfig.Clone(), MaxIdleConnsPerHost: adminConcurrency}
 	defer transport.CloseIdleConnections()
 	client, err := admin.NewClient(admin.ClientOptions{Servers: p.options.Servers, Token: p.options.AdminToken, HTTPClient: &http.Client{Transport: transport}})
 	if err != nil {

@@ -17,13 +17,13 @@ func (p *Part) prepareLoad() (err error) {
 	options, assignment := &p.options, &p.assignment
 	p.broadcaster, err = broadcaster.New(broadcaster.Options{
 		Plan: p.plan, PayloadScale: assignment.PayloadScale,
-		Servers: options.Servers, TLSConfig: options.TLSConfig, Clock: p.clock, Recorder: p.recorder, OnOverload: p.health.countOverload,
+		Servers: options.Servers, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock, Recorder: p.recorder, OnOverload: p.health.countOverload,
 	})
 	if err != nil {
 		return err
 	}
 	p.audience, err = audience.New(audience.Options{
-		Servers: options.Servers, TLSConfig: options.TLSConfig, Clock: p.clock, Recorder: p.recorder,
+		Servers: options.Servers, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock, Recorder: p.recorder,
 	})
 	if err != nil {
 		return err
@@ -34,7 +34,7 @@ func (p *Part) prepareLoad() (err error) {
 	}
 	p.fleet, err = fleet.New(fleet.Options{
 		Plan: p.plan, Workers: workers, NamePrefix: assignment.NamePrefix, PayloadScale: assignment.PayloadScale,
-		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig, Clock: p.clock,
+		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock,
 		OnAssignment: p.activity.addAssignment, OnUpload: p.activity.addUpload, OnError: p.health.addError,
 	})
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/bench/audience"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/broadcaster"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/fleet"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
 	"github.com/pocket-arena/sparecast/internal/tools/checker"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -29,6 +30,7 @@ type Options struct {
 	Servers               []string // Base URLs.
 	AdminToken, JoinToken string
 	TLSConfig             *tls.Config
+	Dial                  link.DialFunc // Optional.
 	// HistoryDirectory, if set, receives the part's history file.
 	HistoryDirectory string
 }
