@@ -719,6 +719,7 @@ components:
         controller: {type: string}
         encoder: {type: string, enum: [ffmpeg, synthetic]}
         has_quorum: {type: boolean}
+        format_version: {type: integer, description: The format version that the servers write. It rises once all of them have been upgraded.}
         shard_count: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
         channels:

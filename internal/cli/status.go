@@ -22,7 +22,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printStatus(w io.Writer, status admin.Status) {
-	fmt.Fprintf(w, "Cluster\t%s, %s encoder, as seen by %s\n", status.ClusterID, status.Encoder, status.Server)
+	fmt.Fprintf(w, "Cluster\t%s, %s encoder, format version %d, as seen by %s\n", status.ClusterID, status.Encoder, status.FormatVersion, status.Server)
 	if !status.HasQuorum {
 		fmt.Fprintf(w, "Quorum\tLOST: %s cannot reach etcd, so the rest may be outdated\n", status.Server)
 	}

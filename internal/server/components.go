@@ -122,7 +122,7 @@ func (s *server) buildScheduling() (err error) {
 func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{
 		ShardCount: s.config.ShardCount, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
-		Settings: playlist.Settings{Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow},
+		Settings: playlist.Settings{Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow, Format: &s.format},
 		Store:    s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,
 		Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
 	})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/playerpage"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // originSecretHeader carries the secret that a CDN presents to the viewer listener.
@@ -27,6 +29,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.dispatcher.RegisterPeerRoutes(mux)
 	getServerReport.Handle(mux, s.buildReport)
 	listClockSamples.Handle(mux, s.listClockSamples)
+	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
 	setDraining.Handle(mux, s.setDraining)
 	return mux
 }

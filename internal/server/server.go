@@ -26,6 +26,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
@@ -42,6 +43,7 @@ type server struct {
 	peerClient  *http.Client
 
 	metadata   *etcd.Store
+	format     wire.Format
 	membership *membership.Tracker
 	registry   *registry.Registry
 	replica    *replica.Replica
@@ -111,6 +113,7 @@ func (s *server) start(ctx context.Context) error {
 		return err
 	}
 	if s.config.MetadataOnly { // Without a registration it gets no work, and its routes answer 503.
+		s.runTask(s.upgradeFormat)
 		s.logger.Info("server started with only its etcd member")
 		return nil
 	}
@@ -124,6 +127,7 @@ func (s *server) start(ctx context.Context) error {
 		return fmt.Errorf("register the server: %w", err)
 	}
 	s.copyClockHistory(ctx)
+	s.runTask(s.upgradeFormat)
 	s.runTask(s.pauses.Run)
 	s.runTask(s.measureLoad)
 	s.runTask(s.dispatcher.Run)

@@ -12,10 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-const (
-	callsPath      = "/peer/v1/shard/calls"
-	messageVersion = 1
-)
+const callsPath = "/peer/v1/shard/calls"
 
 // The first byte of a reply says what follows.
 const (
@@ -46,9 +43,9 @@ func (p *procedure[Request, Response]) register(procedures peer.Procedures, mana
 		}
 		response, err := p.serve(ctx, manager, request)
 		if err != nil {
-			return appendMessage([]byte{replyFailure}, newFailure(err))
+			return appendMessage([]byte{replyFailure}, manager.GetFormatVersion(), newFailure(err))
 		}
-		return appendMessage([]byte{replyResponse}, &response)
+		return appendMessage([]byte{replyResponse}, manager.GetFormatVersion(), &response)
 	}
 }
 
@@ -58,7 +55,7 @@ func (p *procedure[Request, Response]) call(ctx context.Context, r *Router, requ
 			response, err = p.serve(ctx, r.manager, request)
 			return err
 		}
-		body, err := appendMessage(nil, &request)
+		body, err := appendMessage(nil, r.manager.GetFormatVersion(), &request)
 		if err != nil {
 			return err
 		}
@@ -87,9 +84,9 @@ func decodeReply(reply []byte, response any) error {
 }
 
 // appendMessage uses the binary format for the frequent messages, which have one, and JSON for the others.
-func appendMessage(buffer []byte, message any) ([]byte, error) {
+func appendMessage(buffer []byte, version byte, message any) ([]byte, error) {
 	if binary, isBinary := message.(wire.Message); isBinary {
-		return wire.Append(buffer, messageVersion, binary), nil
+		return wire.Append(buffer, version, binary), nil
 	}
 	text, err := json.Marshal(message)
 	return append(buffer, text...), err
@@ -97,7 +94,7 @@ func appendMessage(buffer []byte, message any) ([]byte, error) {
 
 func decodeMessage(data []byte, message any) error {
 	if binary, isBinary := message.(wire.Message); isBinary {
-		return wire.Decode(data, messageVersion, binary)
+		return wire.Decode(data, wire.LatestVersion, binary)
 	}
 	return json.Unmarshal(data, message)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // echoRemotely passes value through the owner's side of a procedure that returns it and failure.
@@ -22,7 +23,7 @@ func echoRemotely[T any](t *testing.T, value T, failure error) (response T, err 
 	}
 	procedures := peer.Procedures{}
 	echo.register(procedures, newManager(t, &testMembership{}))
-	body, err := appendMessage(nil, &value)
+	body, err := appendMessage(nil, wire.LatestVersion, &value)
 	require.NoError(t, err)
 	reply, err := procedures["echo"](t.Context(), body)
 	require.NoError(t, err)

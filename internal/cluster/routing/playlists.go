@@ -18,7 +18,6 @@ import (
 
 const (
 	readPlaylistsPath = "/peer/v1/shard/read-playlists"
-	readBatchVersion  = 1
 	maxReadBatchSize  = 4 << 20
 	readBatchTimeout  = 2 * time.Second
 	// maxReadBatchWait keeps a read from waiting for two round trips to a slow owner.
@@ -126,9 +125,9 @@ func (r *Router) getReader(peerURL string) *playlistReader {
 func (r *Router) fetchReadBatch(peerURL string, queries readQueries) (results readResults, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout)
 	defer cancel()
-	body, err := peer.Post(ctx, r.client, peerURL+readPlaylistsPath, wire.Append(nil, readBatchVersion, &queries))
+	body, err := peer.Post(ctx, r.client, peerURL+readPlaylistsPath, wire.Append(nil, r.manager.GetFormatVersion(), &queries))
 	if err == nil {
-		err = wire.Decode(body, readBatchVersion, &results)
+		err = wire.Decode(body, wire.LatestVersion, &results)
 	}
 	if err == nil && len(results) != len(queries) {
 		err = fmt.Errorf("response has %d playlists, expected %d", len(results), len(queries))
@@ -140,7 +139,7 @@ func (r *Router) serveReadBatch(w http.ResponseWriter, request *http.Request) {
 	var queries readQueries
 	body, err := io.ReadAll(http.MaxBytesReader(w, request.Body, maxReadBatchSize))
 	if err == nil {
-		err = wire.Decode(body, readBatchVersion, &queries)
+		err = wire.Decode(body, wire.LatestVersion, &queries)
 	}
 	if err != nil {
 		httpapi.WriteError(w, http.StatusBadRequest, err)
@@ -160,5 +159,5 @@ func (r *Router) serveReadBatch(w http.ResponseWriter, request *http.Request) {
 		size += len(results[index].text) + 8
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(wire.Append(make([]byte, 0, size), readBatchVersion, &results)) // The caller retries after a failure.
+	_, _ = w.Write(wire.Append(make([]byte, 0, size), r.manager.GetFormatVersion(), &results)) // The caller retries after a failure.
 }

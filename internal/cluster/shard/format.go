@@ -12,9 +12,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-// formatVersion is the first byte of every value under the prefixes below.
-const formatVersion = 1
-
 const (
 	// ownerPrefix + index holds an ownerRecord. The key's revision is the shard's epoch.
 	ownerPrefix = "v1/shards/owner/"
@@ -40,11 +37,14 @@ func decodeEntry(entry kv.Entry, prefix string, shardCount int, message wire.Mes
 	if err != nil || index < 0 || index >= shardCount {
 		return 0, fmt.Errorf("key %q names no shard below shard_count %d", entry.Key, shardCount)
 	}
-	if err := wire.Decode(entry.Value, formatVersion, message); err != nil {
+	if err := wire.Decode(entry.Value, wire.LatestVersion, message); err != nil {
 		return 0, fmt.Errorf("key %q: %w", entry.Key, err)
 	}
 	return index, nil
 }
+
+// GetFormatVersion returns the version in which this server writes values and sends messages to other servers.
+func (m *Manager) GetFormatVersion() byte { return m.options.Settings.Format.GetVersion() }
 
 // ownerRecord names one run of one server.
 type ownerRecord struct {

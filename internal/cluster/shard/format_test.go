@@ -38,7 +38,7 @@ func readStoredShard(t *testing.T) (stored storedShard) {
 func TestLogOfVersion1YieldsTheSamePlaylists(t *testing.T) {
 	stored := readStoredShard(t)
 	s := &shard{index: 1, channels: map[channel.ID]*channelState{}}
-	require.NoError(t, wire.Decode(stored.Values[formatKey(headPrefix, 1)], formatVersion, &s.head))
+	require.NoError(t, wire.Decode(stored.Values[formatKey(headPrefix, 1)], wire.LatestVersion, &s.head))
 	require.Equal(t, headRecord{nextPosition: 508, floor: 1465}, s.head)
 	var entries []kv.Entry
 	for index, key := range slices.Sorted(maps.Keys(stored.Values)) {
@@ -71,7 +71,7 @@ func TestValuesOfVersion1AreEncodedUnchanged(t *testing.T) {
 		case formatKey(ownerPrefix, 1):
 			message = new(ownerRecord)
 		}
-		require.NoError(t, wire.Decode(value, formatVersion, message), key)
-		require.Equal(t, value, wire.Append(nil, formatVersion, message), key)
+		require.NoError(t, wire.Decode(value, wire.LatestVersion, message), key)
+		require.Equal(t, value, wire.Append(nil, 1, message), key)
 	}
 }

@@ -284,7 +284,7 @@ func TestSuccessorReadsASnapshotInParts(t *testing.T) {
 		entries, _, err := c.store.NewClient().List(t.Context(), formatLogPrefix(1))
 		require.NoError(t, err)
 		first := logBatch{settings: &owner.options.Settings}
-		require.NoError(t, wire.Decode(entries[0].Value, formatVersion, &first))
+		require.NoError(t, wire.Decode(entries[0].Value, wire.LatestVersion, &first))
 		require.Len(t, first.channels, maxSnapshotPart)
 
 		readAll := func() (texts []string) {

@@ -98,7 +98,7 @@ func buildOwnerRecord(view *cluster.View) ownerRecord {
 // log. The claim comes first, so the log can no longer grow while it is read.
 func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes []int, epochs []int64) error {
 	self, startedAt := buildOwnerRecord(view), m.options.Now()
-	value := wire.Append(nil, formatVersion, &self)
+	value := wire.Append(nil, m.GetFormatVersion(), &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
 	previousOwners := *m.directory.owners.Load()
 	endClaims := make([]context.CancelFunc, len(indexes))

@@ -63,12 +63,12 @@ func (m *Manager) propose(s *shard, now, failedAt time.Duration, allowsSnapshot 
 		if isSnapshot = allowsSnapshot && s.needsSnapshotPart(); isSnapshot {
 			logged.channels = append(logged.channels, s.proposeSnapshotPart(now)...)
 		}
-		value := wire.Append(make([]byte, 0, 128*len(p.records)), formatVersion, &logged)
+		value := wire.Append(make([]byte, 0, 128*len(p.records)), m.GetFormatVersion(), &logged)
 		p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: formatLogKey(s.index, position), Value: value})
 		m.proposeEvents(p)
 		s.head.nextPosition++
 	}
-	p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: formatKey(headPrefix, s.index), Value: wire.Append(nil, formatVersion, &s.head)})
+	p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: formatKey(headPrefix, s.index), Value: wire.Append(nil, m.GetFormatVersion(), &s.head)})
 	return p, isSnapshot
 }
 

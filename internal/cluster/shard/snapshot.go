@@ -74,9 +74,10 @@ func (s *shard) replayLog(entries []kv.Entry, settings *playlist.Settings) error
 			return fmt.Errorf("log has key %q, expected %q", entry.Key, expectedKey)
 		}
 		logged := logBatch{settings: settings}
-		if err := wire.Decode(entry.Value, formatVersion, &logged); err != nil {
+		if err := wire.Decode(entry.Value, wire.LatestVersion, &logged); err != nil {
 			return fmt.Errorf("key %q: %w", entry.Key, err)
 		}
+		settings.Format.Raise(entry.Value[0]) // A snapshot in a lower version would drop fields that are listed.
 		for _, state := range logged.channels {
 			if s.channels[state.id] == nil {
 				s.channels[state.id] = state

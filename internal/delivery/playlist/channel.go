@@ -33,6 +33,8 @@ type Settings struct {
 	Ladder media.Ladder
 	// ReconnectWindow is how long a silent broadcast stays live.
 	ReconnectWindow time.Duration
+	// Format says which fields a commit stores. A record must leave the others zero, or a successor would replay a different log.
+	Format *wire.Format
 }
 
 // Channel is the log of one channel: a window of source segments, each with one entry per rendition.

@@ -23,33 +23,37 @@ type Message interface {
 // it leaves all further fields unchanged.
 type Codec struct {
 	data     []byte
+	version  byte
 	decoding bool
 	err      error
 }
 
 // Append appends the format version and the message to buffer.
 func Append(buffer []byte, version byte, message Message) []byte {
-	c := Codec{data: append(buffer, version)}
+	c := Codec{data: append(buffer, version), version: version}
 	message.CodeFields(&c)
 	return c.data
 }
 
-// Decode fills message from data, which must have the given format version and no trailing bytes.
+// Decode fills message from data, which must have a format version from 1 to maxVersion and no trailing bytes.
 // The message does not alias data.
-func Decode(data []byte, version byte, message Message) error {
+func Decode(data []byte, maxVersion byte, message Message) error {
 	if len(data) == 0 {
 		return fmt.Errorf("%w: length is 0", ErrMalformed)
 	}
-	if data[0] != version {
-		return fmt.Errorf("%w: format version is %d, expected %d", ErrMalformed, data[0], version)
+	if data[0] == 0 || data[0] > maxVersion {
+		return fmt.Errorf("%w: format version is %d, expected 1 to %d", ErrMalformed, data[0], maxVersion)
 	}
-	c := Codec{data: data[1:], decoding: true}
+	c := Codec{data: data[1:], version: data[0], decoding: true}
 	message.CodeFields(&c)
 	if c.err == nil && len(c.data) > 0 {
 		c.Fail("%d trailing bytes", len(c.data))
 	}
 	return c.err
 }
+
+// Version returns the format version of the message. A field that a version added is coded only from that version on.
+func (c *Codec) Version() byte { return c.version }
 
 // IsDecoding reports whether the codec reads fields.
 func (c *Codec) IsDecoding() bool { return c.decoding }

@@ -20,7 +20,9 @@ func (s *sample) CodeFields(c *Codec) {
 	Int(c, &s.signed)
 	Fixed(c, &s.hash)
 	Float(c, &s.rate)
-	Bool(c, &s.flag)
+	if c.Version() >= 2 {
+		Bool(c, &s.flag)
+	}
 	Slice(c, &s.names, func(name *string, c *Codec) { Bytes(c, name) })
 }
 
@@ -32,11 +34,24 @@ func TestDecodeAcceptsOnlyTheWholeMessage(t *testing.T) {
 	require.NoError(t, Decode(data, 3, &decoded))
 	require.Equal(t, example, decoded)
 
-	require.ErrorContains(t, Decode(data, 4, new(sample)), "format version is 3, expected 4")
+	require.ErrorContains(t, Decode(data, 2, new(sample)), "format version is 3, expected 1 to 2")
 	require.ErrorContains(t, Decode(append(data, 0), 3, new(sample)), "1 trailing bytes")
 	for length := range len(data) {
 		require.ErrorIs(t, Decode(data[:length], 3, new(sample)), ErrMalformed, "length %d", length)
 	}
+}
+
+func TestOlderVersionLacksTheNewerFields(t *testing.T) {
+	var format Format
+	var decoded sample
+	require.NoError(t, Decode(Append(nil, format.GetVersion(), &example), LatestVersion, &decoded))
+	require.False(t, decoded.flag)
+	require.Equal(t, example.names, decoded.names)
+
+	format.Raise(2)
+	format.Raise(1)
+	require.NoError(t, Decode(Append(nil, format.GetVersion(), &example), LatestVersion, &decoded))
+	require.Equal(t, example, decoded)
 }
 
 func FuzzDecode(f *testing.F) {
