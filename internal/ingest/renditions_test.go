@@ -76,8 +76,11 @@ func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte 
 	transcoder, err := getEncoder()
 	require.NoError(t, err)
 	description := encoder.Description{SourceChecksum: j.Source.Checksum, Info: j.Info, Output: j.Output}
-	result, err := transcoder.Encode(t.Context(), encoder.Request{Description: description, Preroll: preroll, Source: source, ReportProgress: func(float64) {}})
+	request := encoder.NewRequest(description)
+	request.Preroll, request.Source = preroll, source
+	results, err := transcoder.Encode(t.Context(), request)
 	require.NoError(t, err)
+	result := results[0]
 
 	inspection, err := mpegts.Inspect(result, j.Info.Duration)
 	require.NoError(t, err)

@@ -76,6 +76,8 @@ type Output struct {
 	Width, Height int // Even.
 	FrameDivisor  int // One source frame in FrameDivisor is encoded.
 	Bitrate       int // Video bits per second.
+	// IsEconomy selects the encoder's cheaper settings, which need more bitrate for the same quality.
+	IsEconomy bool
 }
 
 // CodeFields implements wire.Message.
@@ -84,6 +86,9 @@ func (o *Output) CodeFields(c *wire.Codec) {
 	wire.Int(c, &o.Height)
 	wire.Int(c, &o.FrameDivisor)
 	wire.Int(c, &o.Bitrate)
+	if c.Version() >= 2 {
+		wire.Bool(c, &o.IsEconomy)
+	}
 }
 
 // CountPixels returns the number of output pixels for a source segment of frameCount frames.

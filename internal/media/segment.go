@@ -46,6 +46,8 @@ type SegmentInfo struct {
 	Dependent bool `json:"dependent,omitempty"`
 	// Opaque is set if the bytes are not MPEG-TS. Only the synthetic encoder accepts them.
 	Opaque bool `json:"opaque,omitempty"`
+	// Keyframes tells where a time slice can start without decoding earlier frames.
+	Keyframes Keyframes `json:"-"`
 }
 
 // CodeFields implements wire.Message.
@@ -56,4 +58,7 @@ func (s *SegmentInfo) CodeFields(c *wire.Codec) {
 	wire.Int(c, &s.StartTicks)
 	wire.Bool(c, &s.Dependent)
 	wire.Bool(c, &s.Opaque)
+	if c.Version() >= 2 {
+		s.Keyframes.CodeFields(c)
+	}
 }

@@ -94,14 +94,16 @@ func (w *Worker) encodeJob(ctx context.Context, a *attempt, jobEncoder encoder.E
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	return jobEncoder.Encode(ctx, encoder.Request{
-		Description: a.grant.Describe(),
-		Preroll:     inputs[:len(inputs)-1],
-		Source:      inputs[len(inputs)-1],
-		ReportProgress: func(fraction float64) {
-			a.progress.Store(min(uint32(max(fraction, 0)*workerproto.ProgressScale), workerproto.ProgressScale))
-		},
-	})
+	request := encoder.NewRequest(a.grant.Describe())
+	request.Preroll, request.Source = inputs[:len(inputs)-1], inputs[len(inputs)-1]
+	request.ReportProgress = func(fraction float64) {
+		a.progress.Store(min(uint32(max(fraction, 0)*workerproto.ProgressScale), workerproto.ProgressScale))
+	}
+	results, err := jobEncoder.Encode(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
 }
 
 func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {

@@ -37,18 +37,27 @@ func (s Settings) DecodeOptions(expectedKind string, target any) error {
 	return nil
 }
 
-// Description identifies the output of one job.
+// Description identifies the result of one job, or the part of it that one time slice yields.
 type Description struct {
 	SourceChecksum uint64 // See object.ComputeChecksum.
 	SourceSize     int
 	Info           media.SegmentInfo
 	Output         media.Output
+	Slice          media.Slice
 }
 
-// Request is the input of one encode. Its byte slices are shared between jobs: an encoder must not
-// modify them, or use them after Encode has returned.
+// Request is the input of one encode: a bundle of outputs that share one decode of the same slice.
+// Its byte slices are shared between jobs: an encoder must not modify them, or use them after Encode
+// has returned.
 type Request struct {
-	Description
+	SourceChecksum uint64
+	SourceSize     int
+	Info           media.SegmentInfo
+	Outputs        []media.Output // At least one, lowest first.
+	Slice          media.Slice
+	// Threads is the number of cores that the call may use. With 0 or 1 it starts no extra thread.
+	Threads int
+
 	// Preroll holds the earlier source segments, oldest first, that are decoded but not encoded.
 	Preroll [][]byte
 	Source  []byte
@@ -57,15 +66,48 @@ type Request struct {
 	ReportProgress func(fraction float64)
 }
 
-// Encoder turns a source segment into one rendition. It is safe for concurrent use.
+// NewRequest returns a single-threaded request for one description. The caller adds the input bytes.
+func NewRequest(description Description) Request {
+	return Request{
+		SourceChecksum: description.SourceChecksum, SourceSize: description.SourceSize, Info: description.Info,
+		Outputs: []media.Output{description.Output}, Slice: description.Slice, Threads: 1, ReportProgress: func(float64) {},
+	}
+}
+
+// Describe returns the description of the result for Outputs[outputIndex].
+func (r *Request) Describe(outputIndex int) Description {
+	return Description{SourceChecksum: r.SourceChecksum, SourceSize: r.SourceSize, Info: r.Info, Output: r.Outputs[outputIndex], Slice: r.Slice}
+}
+
+// Encoder turns a source segment into renditions. It is safe for concurrent use.
 type Encoder interface {
-	// Encode returns 1 to media.MaxSegmentSize bytes. It returns promptly once ctx is cancelled.
-	Encode(ctx context.Context, request Request) ([]byte, error)
+	// Encode returns 1 to media.MaxSegmentSize bytes for each output: a rendition segment, or a
+	// part for a Joiner if request.Slice is not whole. It returns promptly once ctx is cancelled.
+	Encode(ctx context.Context, request Request) ([][]byte, error)
 }
 
 // Factory creates the encoder for a cluster's settings, or explains why this machine cannot run it.
 type Factory func(Settings) (Encoder, error)
 
 // Validator checks on a server, without decoding video, that result is complete and belongs to the
-// described job.
+// described job and slice.
 type Validator func(description Description, result []byte) error
+
+// Joiner makes a rendition segment on a server, without decoding video, from the parts of all
+// slices of one division, in order. It validates each part, ignores description.Slice, and returns a
+// result that the kind's Validator accepts for the whole segment.
+type Joiner func(description Description, parts [][]byte) ([]byte, error)
+
+// ValidateParts checks that parts are the slices of one division of the described job, in order.
+func ValidateParts(description Description, parts [][]byte, validate Validator) error {
+	if len(parts) < 2 || len(parts) > media.MaxSliceCount {
+		return fmt.Errorf("part count is %d, expected 2 to %d", len(parts), media.MaxSliceCount)
+	}
+	for index, part := range parts {
+		description.Slice = media.Slice{Index: index, Count: len(parts)}
+		if err := validate(description, part); err != nil {
+			return fmt.Errorf("part %d of %d: %w", index, len(parts), err)
+		}
+	}
+	return nil
+}

@@ -18,13 +18,13 @@ func BenchmarkEncode(b *testing.B) {
 		b.Run(ladder[index].Name, func(b *testing.B) {
 			for b.Loop() {
 				var err error
-				result, err = e.Encode(b.Context(), request)
+				result, err = e.encodeOutput(b.Context(), request)
 				require.NoError(b, err)
 			}
 		})
 		b.Run(ladder[index].Name+"/validate", func(b *testing.B) {
 			for b.Loop() {
-				require.NoError(b, Validate(request.Description, result))
+				require.NoError(b, Validate(request.Describe(0), result))
 			}
 		})
 	}

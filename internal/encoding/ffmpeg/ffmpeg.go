@@ -42,7 +42,26 @@ func New(options Options) (*Encoder, error) {
 }
 
 // Encode implements encoder.Encoder.
-func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([]byte, error) {
+func (e *Encoder) Encode(ctx context.Context, request encoder.Request) (results [][]byte, err error) {
+	if !request.Slice.IsWhole() {
+		return nil, fmt.Errorf("slice %+v: %w", request.Slice, errors.ErrUnsupported)
+	}
+	for _, output := range request.Outputs {
+		single := request
+		single.Outputs = []media.Output{output}
+		result, err := e.encodeOutput(ctx, single)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+// Join implements encoder.Joiner.
+func Join(encoder.Description, [][]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func (e *Encoder) encodeOutput(ctx context.Context, request encoder.Request) ([]byte, error) {
 	timeline, err := newTimeline(request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
@@ -60,15 +79,15 @@ func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([]byte, 
 
 func (e *Encoder) transcode(ctx context.Context, request encoder.Request, timeline *timeline) ([]byte, error) {
 	exchange := newExchange(timeline, request.ReportProgress)
-	if err := runProcess(ctx, &e.options, buildArguments(&e.options, request.Description, timeline), exchange, exchange); err != nil {
+	if err := runProcess(ctx, &e.options, buildArguments(&e.options, request.Describe(0), timeline), exchange, exchange); err != nil {
 		return nil, err
 	}
 	frames, err := exchange.finishOutput()
 	if err != nil {
 		return nil, err
 	}
-	result := appendTrailer(mpegts.Mux(nil, timeline.buildRendition(frames)), request.Description)
-	if err := Validate(request.Description, result); err != nil {
+	result := appendTrailer(mpegts.Mux(nil, timeline.buildRendition(frames)), request.Describe(0))
+	if err := Validate(request.Describe(0), result); err != nil {
 		return nil, err
 	}
 	return result, nil
@@ -80,7 +99,7 @@ func (e *Encoder) checkInstallation(ctx context.Context) error {
 		return fmt.Errorf("probe the built-in sample: %w", err)
 	}
 	request := encoder.Request{
-		Description:    encoder.Description{Info: info, Output: media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000}},
+		Info: info, Outputs: []media.Output{{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000}},
 		Source:         sample,
 		ReportProgress: func(float64) {},
 	}

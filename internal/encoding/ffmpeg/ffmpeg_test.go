@@ -80,8 +80,8 @@ func buildRequest(t testing.TB, segments [][]byte, index int, output media.Outpu
 	info, err := mpegts.Probe(segments[index])
 	require.NoError(t, err)
 	return encoder.Request{
-		Description: encoder.Description{SourceChecksum: object.ComputeChecksum(segments[index]), Info: info, Output: output},
-		Preroll:     segments[:index], Source: segments[index], ReportProgress: func(float64) {},
+		SourceChecksum: object.ComputeChecksum(segments[index]), Info: info, Outputs: []media.Output{output},
+		Preroll: segments[:index], Source: segments[index], ReportProgress: func(float64) {},
 	}
 }
 
@@ -121,10 +121,10 @@ func TestRenditionsAreInterchangeableWithSource(t *testing.T) {
 			firstNumber := 0
 			for index := range segments {
 				request := buildRequest(t, segments, index, media.Output{FrameDivisor: test.divisor, Bitrate: 200_000})
-				request.Output.Width, request.Output.Height = request.Info.Width/2, request.Info.Height/2
+				request.Outputs[0].Width, request.Outputs[0].Height = request.Info.Width/2, request.Info.Height/2
 				var progress float64
 				request.ReportProgress = func(fraction float64) { progress = fraction }
-				result, err := e.Encode(t.Context(), request)
+				result, err := e.encodeOutput(t.Context(), request)
 				require.NoError(t, err)
 				require.InDelta(t, 1, progress, 1e-9)
 				requireSameTransport(t, request, result)
@@ -158,12 +158,12 @@ func requireSameTransport(t *testing.T, request encoder.Request, result []byte) 
 	}
 	slices.Sort(timestamps)
 	for index, frame := range rendition.Video {
-		require.Equal(t, timestamps[index*request.Output.FrameDivisor], frame.PTS)
-		require.Equal(t, source.Video[index*request.Output.FrameDivisor].DTS, frame.DTS)
+		require.Equal(t, timestamps[index*request.Outputs[0].FrameDivisor], frame.PTS)
+		require.Equal(t, source.Video[index*request.Outputs[0].FrameDivisor].DTS, frame.DTS)
 	}
 	info, err := mpegts.Probe(result)
 	require.NoError(t, err)
-	require.Equal(t, request.Output.FormatVideoCodec(request.Info.FrameRate), info.VideoCodec)
+	require.Equal(t, request.Outputs[0].FormatVideoCodec(request.Info.FrameRate), info.VideoCodec)
 }
 
 func buildNoiseRequest(t *testing.T) encoder.Request {
@@ -175,7 +175,7 @@ func buildNoiseRequest(t *testing.T) encoder.Request {
 func TestNoiseStaysBelowAdvertisedBandwidth(t *testing.T) {
 	t.Parallel()
 	request := buildNoiseRequest(t)
-	result, err := newEncoder(t).Encode(t.Context(), request)
+	result, err := newEncoder(t).encodeOutput(t.Context(), request)
 	require.NoError(t, err)
 	bitrate := float64(8*len(result)) / request.Info.Duration.Seconds()
 	require.Greater(t, bitrate, 200_000.0)
@@ -185,11 +185,11 @@ func TestNoiseStaysBelowAdvertisedBandwidth(t *testing.T) {
 func TestValidateRefusesOtherResults(t *testing.T) {
 	t.Parallel()
 	request := buildNoiseRequest(t)
-	result, err := newEncoder(t).Encode(t.Context(), request)
+	result, err := newEncoder(t).encodeOutput(t.Context(), request)
 	require.NoError(t, err)
-	require.NoError(t, Validate(request.Description, result))
+	require.NoError(t, Validate(request.Describe(0), result))
 	for _, damaged := range [][]byte{nil, result[:100], result[:len(result)-mpegts.PacketSize], result[mpegts.PacketSize:], request.Source} {
-		require.ErrorContains(t, Validate(request.Description, damaged), "truncated")
+		require.ErrorContains(t, Validate(request.Describe(0), damaged), "truncated")
 	}
 	for message, change := range map[string]func(*encoder.Description){
 		"another job": func(d *encoder.Description) { d.SourceChecksum++ },
@@ -198,7 +198,7 @@ func TestValidateRefusesOtherResults(t *testing.T) {
 		"frames":      func(d *encoder.Description) { d.Output.FrameDivisor = 2 },
 		"audio codec": func(d *encoder.Description) { d.Info.AudioCodec = "mp4a.40.2" },
 	} {
-		description := request.Description
+		description := request.Describe(0)
 		change(&description)
 		require.ErrorContains(t, Validate(description, result), message)
 	}
@@ -217,21 +217,21 @@ func TestDamagedSource(t *testing.T) {
 				}
 			}
 		}
-		return buildRequest(t, [][]byte{mpegts.Mux(nil, stream)}, 0, request.Output)
+		return buildRequest(t, [][]byte{mpegts.Mux(nil, stream)}, 0, request.Outputs[0])
 	}
 	for _, start := range []int{50, 117} {
-		_, err := e.Encode(t.Context(), damageFrames(start, start+3))
+		_, err := e.encodeOutput(t.Context(), damageFrames(start, start+3))
 		require.NoError(t, err, "a few damaged frames are concealed")
 	}
-	_, err := e.Encode(t.Context(), damageFrames(0, 120))
+	_, err := e.encodeOutput(t.Context(), damageFrames(0, 120))
 	require.ErrorIs(t, err, encoder.ErrInput)
 
-	withoutPreroll := buildRequest(t, cutStream(t, request.Source, 60)[1:], 0, request.Output)
-	_, err = e.Encode(t.Context(), withoutPreroll)
+	withoutPreroll := buildRequest(t, cutStream(t, request.Source, 60)[1:], 0, request.Outputs[0])
+	_, err = e.encodeOutput(t.Context(), withoutPreroll)
 	require.ErrorIs(t, err, encoder.ErrInput)
 
 	request.Source = []byte("not a transport stream")
-	_, err = e.Encode(t.Context(), request)
+	_, err = e.encodeOutput(t.Context(), request)
 	require.ErrorIs(t, err, encoder.ErrInput)
 }
 
@@ -282,12 +282,12 @@ func TestMachineFaultsAreNotInputErrors(t *testing.T) {
 		"token=;":         `echo "token=$SPARECAST_JOIN_TOKEN;" >&2; exit 1`,
 	} {
 		e, request := replaceProgram(t, Options{KeepsPriority: true}, script)
-		_, err := e.Encode(t.Context(), request)
+		_, err := e.encodeOutput(t.Context(), request)
 		require.ErrorContains(t, err, message)
 		require.NotErrorIs(t, err, encoder.ErrInput)
 	}
 	e, request := replaceProgram(t, Options{Timeout: 50 * time.Millisecond}, "exec sleep 60")
-	_, err := e.Encode(t.Context(), request)
+	_, err := e.encodeOutput(t.Context(), request)
 	require.ErrorContains(t, err, "timeout")
 	require.NotErrorIs(t, err, encoder.ErrInput)
 }
@@ -306,7 +306,7 @@ func TestCancellationKillsProcess(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var isCancelled atomic.Bool
 	go func() {
-		_, err := e.Encode(ctx, request)
+		_, err := e.encodeOutput(ctx, request)
 		isCancelled.Store(err != nil && strings.Contains(err.Error(), context.Canceled.Error()))
 	}()
 	var pid int

@@ -34,7 +34,7 @@ func newTimeline(request encoder.Request) (*timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	prerollCount, divisor := len(frames), request.Output.FrameDivisor
+	prerollCount, divisor := len(frames), request.Outputs[0].FrameDivisor
 	frames = append(frames, source.Video...)
 	t := &timeline{
 		source: source, divisor: divisor, outputCount: countOutputFrames(len(source.Video), divisor),

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -23,12 +24,16 @@ import (
 //	28      4     size of the result in bytes
 //	32      8     salt
 //	size-8  8     XXH3-64 of all preceding bytes
+//
+// A part has the same header, its frames' share of the padding, the indexes of its first frame and
+// of the frame after its last (4 bytes each), and its own trailer.
 const (
-	magic         = "SPSY"
-	formatVersion = 1
-	saltOffset    = 32
-	headerSize    = 40
-	trailerSize   = 8
+	magic          = "SPSY"
+	formatVersion  = 1
+	saltOffset     = 32
+	headerSize     = 40
+	trailerSize    = 8
+	frameRangeSize = 8
 
 	// referenceBitrate is the source bitrate at which a result has its rendition's nominal bitrate.
 	referenceBitrate = 6_000_000
@@ -43,29 +48,60 @@ func computeSize(description encoder.Description) int {
 	return int(min(max(size, headerSize+trailerSize), media.MaxSegmentSize))
 }
 
-// Generate returns the result for a job without spending the encoder's computation. The encoder
-// uses salt 0; each other salt gives different bytes that are equally valid.
-func Generate(description encoder.Description, salt uint64) []byte {
-	size := computeSize(description)
-	result := binary.LittleEndian.AppendUint64(appendJobHeader(make([]byte, 0, size), description), salt)
+// findPaddingRange returns the range of the whole result's padding that belongs to a range of frames.
+func findPaddingRange(description encoder.Description, frames encoder.FrameRange) (start, end int) {
+	size, frameCount := computeSize(description)-headerSize-trailerSize, description.Info.FrameCount
+	if frames.Count() == frameCount {
+		return 0, size
+	}
+	return size * frames.Start / frameCount, size * frames.End / frameCount
+}
 
-	padding := result[headerSize : size-trailerSize]
-	random := rand.NewPCG(object.ComputeChecksum(result), salt)
+// Generate returns the result or part for a description without spending the encoder's computation.
+// The encoder uses salt 0; each other salt gives different bytes that are equally valid.
+func Generate(description encoder.Description, salt uint64) []byte {
+	start, end := findPaddingRange(description, encoder.FindSliceFrames(description.Info, description.Slice))
+	result := make([]byte, 0, headerSize+end-start+frameRangeSize+trailerSize)
+	result = binary.LittleEndian.AppendUint64(appendJobHeader(result, description), salt)
+	result = appendFrameRange(appendPadding(result, description, start, end), description)
+	return appendChecksum(result)
+}
+
+// appendPadding appends bytes start to end of the padding, which depends on neither salt nor slice.
+func appendPadding(buffer []byte, description encoder.Description, start, end int) []byte {
+	unsaltedHeader := binary.LittleEndian.AppendUint64(appendJobHeader(make([]byte, 0, headerSize), description), 0)
+	random := rand.NewPCG(object.ComputeChecksum(unsaltedHeader), 0)
 	var period [paddingPeriod]byte
-	for offset := 0; offset < min(paddingPeriod, len(padding)); offset += 8 {
+	for offset := 0; offset < min(paddingPeriod, end); offset += 8 {
 		binary.LittleEndian.PutUint64(period[offset:], random.Uint64())
 	}
-	for filled := copy(padding, period[:]); filled < len(padding); {
+	buffer = slices.Grow(buffer, end-start)
+	padding := buffer[len(buffer) : len(buffer)+end-start]
+	filled := copy(padding, period[start%paddingPeriod:])
+	for filled += copy(padding[filled:], period[:start%paddingPeriod]); filled < len(padding); {
 		filled += copy(padding[filled:], padding[:filled])
 	}
+	return buffer[:len(buffer)+len(padding)]
+}
 
-	result = result[:size-trailerSize]
+// appendFrameRange appends the field that only a part has.
+func appendFrameRange(buffer []byte, description encoder.Description) []byte {
+	if description.Slice.IsWhole() {
+		return buffer
+	}
+	frames := encoder.FindSliceFrames(description.Info, description.Slice)
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(frames.Start)), uint32(frames.End))
+}
+
+func appendChecksum(result []byte) []byte {
 	return binary.LittleEndian.AppendUint64(result, object.ComputeChecksum(result))
 }
 
 // Validate implements encoder.Validator.
 func Validate(description encoder.Description, result []byte) error {
-	size := computeSize(description)
+	start, end := findPaddingRange(description, encoder.FindSliceFrames(description.Info, description.Slice))
+	frameRange := appendFrameRange(nil, description)
+	size := headerSize + end - start + len(frameRange) + trailerSize
 	if len(result) != size {
 		return fmt.Errorf("result has %d bytes, expected %d", len(result), size)
 	}
@@ -73,11 +109,26 @@ func Validate(description encoder.Description, result []byte) error {
 	if !bytes.HasPrefix(result, expectedHeader) {
 		return fmt.Errorf("result header is %x, expected %x for this source and rendition", result[:saltOffset], expectedHeader)
 	}
+	if !bytes.HasSuffix(result[:size-trailerSize], frameRange) {
+		return fmt.Errorf("result lacks the frame range %x of slice %+v", frameRange, description.Slice)
+	}
 	embedded := binary.LittleEndian.Uint64(result[size-trailerSize:])
 	if computed := object.ComputeChecksum(result[:size-trailerSize]); computed != embedded {
 		return fmt.Errorf("result has checksum %016x, but embeds %016x", computed, embedded)
 	}
 	return nil
+}
+
+// Join implements encoder.Joiner. The result has the salt of the first part.
+func Join(description encoder.Description, parts [][]byte) ([]byte, error) {
+	if err := encoder.ValidateParts(description, parts, Validate); err != nil {
+		return nil, err
+	}
+	result := append(make([]byte, 0, computeSize(description)), parts[0][:headerSize]...)
+	for _, part := range parts {
+		result = append(result, part[headerSize:len(part)-frameRangeSize-trailerSize]...)
+	}
+	return appendChecksum(result), nil
 }
 
 // appendJobHeader appends the header fields that precede the salt.

@@ -6,6 +6,10 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 )
@@ -13,6 +17,7 @@ import (
 const (
 	defaultRoundsPerPixel = 1
 	maxRoundsPerPixel     = 1000
+	maxDecodeCost         = 10
 	// roundsPerCheck is the computation between two checks for cancellation: about 2 ms.
 	roundsPerCheck = 1 << 20
 )
@@ -22,11 +27,14 @@ type Options struct {
 	// RoundsPerPixel is the number of dependent multiply-and-shift rounds, about 5 CPU cycles
 	// each, per output pixel. 0 selects 1.
 	RoundsPerPixel int `json:"rounds_per_pixel" yaml:"rounds_per_pixel"`
+	// DecodeCost is the computation per decoded source pixel, relative to that per output pixel.
+	DecodeCost float64 `json:"decode_cost,omitempty" yaml:"decode_cost"`
 }
 
 // Encoder implements encoder.Encoder.
 type Encoder struct {
 	roundsPerPixel int64
+	decodeCost     float64
 	roundsPerCall  int64
 	computeRounds  func(ctx context.Context, roundCount int64) error
 }
@@ -36,7 +44,11 @@ func New(options Options) (*Encoder, error) {
 	if options.RoundsPerPixel < 0 || options.RoundsPerPixel > maxRoundsPerPixel {
 		return nil, fmt.Errorf("rounds_per_pixel is %d, expected 0 to %d", options.RoundsPerPixel, maxRoundsPerPixel)
 	}
+	if !(options.DecodeCost >= 0 && options.DecodeCost <= maxDecodeCost) {
+		return nil, fmt.Errorf("decode_cost is %v, expected 0 to %d", options.DecodeCost, maxDecodeCost)
+	}
 	return &Encoder{
+		decodeCost:     options.DecodeCost,
 		roundsPerPixel: int64(max(options.RoundsPerPixel, defaultRoundsPerPixel)), roundsPerCall: roundsPerCheck,
 		computeRounds: func(ctx context.Context, roundCount int64) error {
 			runtime.KeepAlive(mixState(1, roundCount)) // No result depends on the computation.
@@ -59,17 +71,46 @@ func parseSettings(settings encoder.Settings) (*Encoder, error) {
 }
 
 // Encode implements encoder.Encoder.
-func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([]byte, error) {
-	totalRounds := request.Output.CountPixels(request.Info.FrameCount) * e.roundsPerPixel
-	for completed := int64(0); completed < totalRounds; {
-		roundCount := min(e.roundsPerCall, totalRounds-completed)
-		if err := e.computeRounds(ctx, roundCount); err != nil {
-			return nil, err
-		}
-		completed += roundCount
-		request.ReportProgress(float64(completed) / float64(totalRounds))
+func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
+	totalRounds := CountWork(request.Info, request.Outputs, request.Slice, e.decodeCost) * e.roundsPerPixel
+	threadCount := int64(max(request.Threads, 1))
+	roundsPerCall := min(e.roundsPerCall, totalRounds/threadCount+1)
+	var (
+		claimed   atomic.Int64
+		mutex     sync.Mutex
+		completed int64
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	for range threadCount {
+		group.Go(func() error {
+			for {
+				roundCount := min(roundsPerCall, totalRounds+roundsPerCall-claimed.Add(roundsPerCall))
+				if roundCount <= 0 {
+					return nil
+				}
+				if err := e.computeRounds(ctx, roundCount); err != nil {
+					return err
+				}
+				mutex.Lock()
+				completed += roundCount
+				request.ReportProgress(float64(completed) / float64(totalRounds))
+				mutex.Unlock()
+			}
+		})
 	}
-	return Generate(request.Description, 0), nil
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return GenerateAll(request, 0), nil
+}
+
+// GenerateAll calls Generate for each output of a request.
+func GenerateAll(request encoder.Request, salt uint64) [][]byte {
+	results := make([][]byte, len(request.Outputs))
+	for index := range results {
+		results[index] = Generate(request.Describe(index), salt)
+	}
+	return results
 }
 
 // mixState runs a chain in which each round depends on the previous one, so that neither the

@@ -30,9 +30,11 @@ func TestEncodeIsDeterministicAndReportsProgress(t *testing.T) {
 	require.NoError(t, err)
 	description := describeRendition(0, 30_000)
 	var fractions []float64
-	result, err := e.Encode(t.Context(), encoder.Request{Description: description, ReportProgress: func(f float64) { fractions = append(fractions, f) }})
+	request := encoder.NewRequest(description)
+	request.ReportProgress = func(f float64) { fractions = append(fractions, f) }
+	results, err := e.Encode(t.Context(), request)
 	require.NoError(t, err)
-	require.Equal(t, Generate(description, 0), result)
+	require.Equal(t, [][]byte{Generate(description, 0)}, results)
 	require.Len(t, fractions, 2*284*160*120/roundsPerCheck+1)
 	require.True(t, slices.IsSorted(fractions))
 	require.EqualValues(t, 1, fractions[len(fractions)-1])
@@ -43,7 +45,9 @@ func TestEncodeStopsWhenCancelled(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err = e.Encode(ctx, encoder.Request{Description: describeRendition(3, 1), ReportProgress: func(float64) { cancel() }})
+	request := encoder.NewRequest(describeRendition(3, 1))
+	request.ReportProgress = func(float64) { cancel() }
+	_, err = e.Encode(ctx, request)
 	require.ErrorIs(t, err, context.Canceled)
 }
 
@@ -66,11 +70,58 @@ func TestValidateDetectsAnyChange(t *testing.T) {
 	require.ErrorContains(t, Validate(description, result), "header")
 }
 
+func TestJoinedBytesDoNotDependOnDivision(t *testing.T) {
+	e, err := New(Options{DecodeCost: 0.001})
+	require.NoError(t, err)
+	for _, sourceSize := range []int{1, 30_000, 3_000_000} {
+		whole := describeRendition(0, sourceSize)
+		for count := 2; count <= media.MaxSliceCount; count++ {
+			var parts, saltedParts [][]byte
+			for index := range count {
+				request := encoder.NewRequest(whole)
+				request.Slice, request.Threads = media.Slice{Index: index, Count: count}, 1+index%3
+				results, err := e.Encode(t.Context(), request)
+				require.NoError(t, err)
+				require.Error(t, Validate(whole, results[0]))
+				parts, saltedParts = append(parts, results[0]), append(saltedParts, Generate(request.Describe(0), uint64(index+1)))
+			}
+			joined, err := Join(whole, parts)
+			require.NoError(t, err)
+			require.Equal(t, Generate(whole, 0), joined)
+			joined, err = Join(whole, saltedParts)
+			require.NoError(t, err)
+			require.Equal(t, Generate(whole, 1), joined)
+
+			_, err = Join(whole, parts[1:])
+			require.Error(t, err)
+			slices.Reverse(parts)
+			_, err = Join(whole, parts)
+			require.ErrorContains(t, err, "part 0")
+		}
+	}
+}
+
+func TestWorkCountsOneDecodePerCall(t *testing.T) {
+	info := describeRendition(0, 1).Info
+	outputs := media.NewDefaultLadder().Fit(info.Format)[:2]
+	const encodeWork, decodeWork = (284*160 + 640*360) * 120, 1920 * 1080 * 240 / 4
+	require.EqualValues(t, encodeWork, CountWork(info, outputs, media.Slice{}, 0))
+	require.EqualValues(t, encodeWork+decodeWork, CountWork(info, outputs, media.Slice{}, 0.25))
+	secondHalf := media.Slice{Index: 1, Count: 2}
+	require.EqualValues(t, encodeWork/2+decodeWork, CountWork(info, outputs, secondHalf, 0.25))
+	info.Keyframes[0] = 120
+	require.EqualValues(t, encodeWork/2+decodeWork/2, CountWork(info, outputs, secondHalf, 0.25))
+
+	request := encoder.Request{Info: info, Outputs: outputs, Slice: secondHalf, Threads: 2}
+	require.InDelta(t, (encodeWork/2*1.1)/2+sliceStartWork, ModelWorkPerThread(request, 0), 1)
+}
+
 func TestInvalidSettingsAreRefused(t *testing.T) {
 	for _, settings := range []encoder.Settings{
 		{Kind: encoder.KindFFmpeg},
 		{Kind: encoder.KindSynthetic, Options: "{"},
 		{Kind: encoder.KindSynthetic, Options: `{"rounds_per_pixel": -1}`},
+		{Kind: encoder.KindSynthetic, Options: `{"decode_cost": -1}`},
 	} {
 		_, err := NewFromSettings(settings)
 		require.Error(t, err, settings)
@@ -80,7 +131,7 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 func BenchmarkEncode720p60(b *testing.B) {
 	e, err := New(Options{})
 	require.NoError(b, err)
-	request := encoder.Request{Description: describeRendition(3, 3_000_000), ReportProgress: func(float64) {}}
+	request := encoder.NewRequest(describeRendition(3, 3_000_000))
 	for b.Loop() {
 		_, err := e.Encode(b.Context(), request)
 		require.NoError(b, err)

@@ -31,6 +31,8 @@ encoder:
   synthetic:
     # Computation per output pixel; one round takes about 5 CPU cycles.
     rounds_per_pixel: 1
+    # Computation per decoded source pixel, relative to an output pixel. Outputs of one encode share it.
+    decode_cost: 0
 
 # Transcoded renditions, lowest first. Size and frame rate are upper bounds; bitrate is in bit/s.
 ladder:

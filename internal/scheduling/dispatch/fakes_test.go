@@ -97,7 +97,7 @@ type testWorker struct {
 	uploads []worker.Upload
 }
 
-func (w *testWorker) Encode(ctx context.Context, request encoder.Request) ([]byte, error) {
+func (w *testWorker) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
 	w.lastRequest.Store(&request)
 	w.runningCount.Add(1)
 	defer w.runningCount.Add(-1)
@@ -106,7 +106,7 @@ func (w *testWorker) Encode(ctx context.Context, request encoder.Request) ([]byt
 	if err := w.encodes.wait(ctx); err != nil {
 		return nil, err
 	}
-	return synthetic.Generate(request.Description, w.salt), w.encodeError
+	return synthetic.GenerateAll(request, w.salt), w.encodeError
 }
 
 func (w *testWorker) listUploads() []worker.Upload {

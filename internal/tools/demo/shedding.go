@@ -36,7 +36,7 @@ func calibrateLoad(ctx context.Context, options Options) (int, error) {
 	start := time.Now()
 	for _, output := range media.NewDefaultLadder().Fit(media.Format{Width: 1920, Height: 1080, FrameRate: 60}) {
 		description := encoder.Description{SourceSize: segmentSize, Info: media.SegmentInfo{Duration: media.TargetDuration, FrameCount: frameCount}, Output: output}
-		if _, err := probe.Encode(ctx, encoder.Request{Description: description, ReportProgress: func(float64) {}}); err != nil {
+		if _, err := probe.Encode(ctx, encoder.NewRequest(description)); err != nil {
 			return 0, fmt.Errorf("measure the synthetic encoder: %w", err)
 		}
 	}

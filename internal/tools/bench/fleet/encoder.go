@@ -23,12 +23,14 @@ type timerEncoder struct {
 	plan   *scenario.Plan
 	worker *scenario.Worker
 	clock  *runclock.Clock
+	// decodeCost is synthetic.Options.DecodeCost.
+	decodeCost float64
 }
 
 // Encode implements encoder.Encoder. Each worker salts its results, so that two results of one job
 // are both valid but differ, and an overwrite changes the published bytes.
-func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([]byte, error) {
-	start, pixelCount := e.clock.Now(), request.Output.CountPixels(request.Info.FrameCount)
+func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
+	start, pixelCount := e.clock.Now(), synthetic.ModelWorkPerThread(request, e.decodeCost)
 	end := e.computeEnd(start, pixelCount)
 	ticker, timer := time.NewTicker(progressInterval), time.NewTimer(end-start)
 	defer ticker.Stop()
@@ -38,7 +40,7 @@ func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([]b
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:
-			return synthetic.Generate(request.Description, uint64(e.worker.Index)+1), nil
+			return synthetic.GenerateAll(request, uint64(e.worker.Index)+1), nil
 		case <-ticker.C:
 			request.ReportProgress(e.plan.CountEncodedPixels(e.worker, start, e.clock.Now()) / float64(pixelCount))
 		}

@@ -37,10 +37,11 @@ func TestTimerEncoderFollowsThePlanAndSaltsItsResults(t *testing.T) {
 			}
 			e.clock.Start()
 			progressByTime := map[time.Duration]float64{}
-			result, err := e.Encode(t.Context(), encoder.Request{
-				Description: description, ReportProgress: func(fraction float64) { progressByTime[e.clock.Now()] = fraction },
-			})
+			request := encoder.NewRequest(description)
+			request.ReportProgress = func(fraction float64) { progressByTime[e.clock.Now()] = fraction }
+			outputs, err := e.Encode(t.Context(), request)
 			require.NoError(t, err)
+			result := outputs[0]
 			require.Equal(t, test.expected, e.clock.Now())
 			require.InDelta(t, 0.5+test.factor/4, progressByTime[1500*time.Millisecond], 1e-9)
 			require.NoError(t, synthetic.Validate(description, result))
