@@ -93,21 +93,29 @@ type Factory func(Settings) (Encoder, error)
 // described job and slice.
 type Validator func(description Description, result []byte) error
 
-// Joiner makes a rendition segment on a server, without decoding video, from the parts of all
-// slices of one division, in order. It validates each part, ignores description.Slice, and returns a
-// result that the kind's Validator accepts for the whole segment.
+// Joiner makes a rendition segment on a server, without decoding video, from the results of slices
+// that tile the segment, in order. It validates each, ignores description.Slice, and returns a result
+// that the kind's Validator accepts for the whole segment.
 type Joiner func(description Description, parts [][]byte) ([]byte, error)
 
-// ValidateParts checks that parts are the slices of one division of the described job, in order.
-func ValidateParts(description Description, parts [][]byte, validate Validator) error {
-	if len(parts) < 2 || len(parts) > media.MaxSliceCount {
-		return fmt.Errorf("part count is %d, expected 2 to %d", len(parts), media.MaxSliceCount)
-	}
+// InputSelector returns the subslice of source that a worker needs as Request.Source for a slice.
+type InputSelector func(info media.SegmentInfo, source []byte, slice media.Slice) []byte
+
+// ValidateParts checks the arguments of a Joiner. readSlice returns the slice that a part names.
+func ValidateParts(description Description, parts [][]byte, readSlice func(part []byte) media.Slice, validate Validator) error {
+	end := 0
 	for index, part := range parts {
-		description.Slice = media.Slice{Index: index, Count: len(parts)}
-		if err := validate(description, part); err != nil {
-			return fmt.Errorf("part %d of %d: %w", index, len(parts), err)
+		description.Slice = readSlice(part)
+		if slice := description.Slice; slice.Validate() != nil || slice.IsWhole() || slice.Start != end {
+			return fmt.Errorf("part %d has slice %+v, expected a partial slice with start %d", index, slice, end)
 		}
+		if err := validate(description, part); err != nil {
+			return fmt.Errorf("part %d: %w", index, err)
+		}
+		end = description.Slice.End
+	}
+	if end != media.PartCount {
+		return fmt.Errorf("last slice has end %d, expected %d", end, media.PartCount)
 	}
 	return nil
 }

@@ -58,6 +58,9 @@ func (e *Encoder) Encode(ctx context.Context, request encoder.Request) (results 
 	return results, nil
 }
 
+// SelectInput implements encoder.InputSelector.
+func SelectInput(_ media.SegmentInfo, source []byte, _ media.Slice) []byte { return source }
+
 // Join implements encoder.Joiner.
 func Join(encoder.Description, [][]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
 

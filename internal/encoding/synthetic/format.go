@@ -25,15 +25,15 @@ import (
 //	32      8     salt
 //	size-8  8     XXH3-64 of all preceding bytes
 //
-// A part has the same header, its frames' share of the padding, the indexes of its first frame and
-// of the frame after its last (4 bytes each), and its own trailer.
+// A part has the same header, its frames' share of the padding, its slice's Start and End (1 byte
+// each), and its own trailer.
 const (
-	magic          = "SPSY"
-	formatVersion  = 1
-	saltOffset     = 32
-	headerSize     = 40
-	trailerSize    = 8
-	frameRangeSize = 8
+	magic         = "SPSY"
+	formatVersion = 1
+	saltOffset    = 32
+	headerSize    = 40
+	trailerSize   = 8
+	sliceSize     = 2
 
 	// referenceBitrate is the source bitrate at which a result has its rendition's nominal bitrate.
 	referenceBitrate = 6_000_000
@@ -49,7 +49,7 @@ func computeSize(description encoder.Description) int {
 }
 
 // findPaddingRange returns the range of the whole result's padding that belongs to a range of frames.
-func findPaddingRange(description encoder.Description, frames encoder.FrameRange) (start, end int) {
+func findPaddingRange(description encoder.Description, frames media.FrameRange) (start, end int) {
 	size, frameCount := computeSize(description)-headerSize-trailerSize, description.Info.FrameCount
 	if frames.Count() == frameCount {
 		return 0, size
@@ -60,10 +60,10 @@ func findPaddingRange(description encoder.Description, frames encoder.FrameRange
 // Generate returns the result or part for a description without spending the encoder's computation.
 // The encoder uses salt 0; each other salt gives different bytes that are equally valid.
 func Generate(description encoder.Description, salt uint64) []byte {
-	start, end := findPaddingRange(description, encoder.FindSliceFrames(description.Info, description.Slice))
-	result := make([]byte, 0, headerSize+end-start+frameRangeSize+trailerSize)
+	start, end := findPaddingRange(description, description.Info.FindFrames(description.Slice))
+	result := make([]byte, 0, headerSize+end-start+sliceSize+trailerSize)
 	result = binary.LittleEndian.AppendUint64(appendJobHeader(result, description), salt)
-	result = appendFrameRange(appendPadding(result, description, start, end), description)
+	result = appendSlice(appendPadding(result, description, start, end), description)
 	return appendChecksum(result)
 }
 
@@ -84,13 +84,20 @@ func appendPadding(buffer []byte, description encoder.Description, start, end in
 	return buffer[:len(buffer)+len(padding)]
 }
 
-// appendFrameRange appends the field that only a part has.
-func appendFrameRange(buffer []byte, description encoder.Description) []byte {
+// appendSlice appends the field that only a part has.
+func appendSlice(buffer []byte, description encoder.Description) []byte {
 	if description.Slice.IsWhole() {
 		return buffer
 	}
-	frames := encoder.FindSliceFrames(description.Info, description.Slice)
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(frames.Start)), uint32(frames.End))
+	return append(buffer, byte(description.Slice.Start), byte(description.Slice.End))
+}
+
+func readSlice(part []byte) media.Slice {
+	if len(part) < sliceSize+trailerSize {
+		return media.Slice{}
+	}
+	field := part[len(part)-sliceSize-trailerSize:]
+	return media.Slice{Start: int(field[0]), End: int(field[1])}
 }
 
 func appendChecksum(result []byte) []byte {
@@ -99,9 +106,9 @@ func appendChecksum(result []byte) []byte {
 
 // Validate implements encoder.Validator.
 func Validate(description encoder.Description, result []byte) error {
-	start, end := findPaddingRange(description, encoder.FindSliceFrames(description.Info, description.Slice))
-	frameRange := appendFrameRange(nil, description)
-	size := headerSize + end - start + len(frameRange) + trailerSize
+	start, end := findPaddingRange(description, description.Info.FindFrames(description.Slice))
+	slice := appendSlice(nil, description)
+	size := headerSize + end - start + len(slice) + trailerSize
 	if len(result) != size {
 		return fmt.Errorf("result has %d bytes, expected %d", len(result), size)
 	}
@@ -109,8 +116,8 @@ func Validate(description encoder.Description, result []byte) error {
 	if !bytes.HasPrefix(result, expectedHeader) {
 		return fmt.Errorf("result header is %x, expected %x for this source and rendition", result[:saltOffset], expectedHeader)
 	}
-	if !bytes.HasSuffix(result[:size-trailerSize], frameRange) {
-		return fmt.Errorf("result lacks the frame range %x of slice %+v", frameRange, description.Slice)
+	if !bytes.HasSuffix(result[:size-trailerSize], slice) {
+		return fmt.Errorf("result has slice %+v, expected %+v", readSlice(result), description.Slice)
 	}
 	embedded := binary.LittleEndian.Uint64(result[size-trailerSize:])
 	if computed := object.ComputeChecksum(result[:size-trailerSize]); computed != embedded {
@@ -121,14 +128,23 @@ func Validate(description encoder.Description, result []byte) error {
 
 // Join implements encoder.Joiner. The result has the salt of the first part.
 func Join(description encoder.Description, parts [][]byte) ([]byte, error) {
-	if err := encoder.ValidateParts(description, parts, Validate); err != nil {
+	if err := encoder.ValidateParts(description, parts, readSlice, Validate); err != nil {
 		return nil, err
 	}
 	result := append(make([]byte, 0, computeSize(description)), parts[0][:headerSize]...)
 	for _, part := range parts {
-		result = append(result, part[headerSize:len(part)-frameRangeSize-trailerSize]...)
+		result = append(result, part[headerSize:len(part)-sliceSize-trailerSize]...)
 	}
 	return appendChecksum(result), nil
+}
+
+// SelectInput implements encoder.InputSelector. It assumes that all frames have the same size.
+func SelectInput(info media.SegmentInfo, source []byte, slice media.Slice) []byte {
+	frames := info.FindDecodedFrames(slice)
+	if slice.IsWhole() || frames.Count() == 0 {
+		return source
+	}
+	return source[len(source)*max(frames.Start, 0)/info.FrameCount : (len(source)*frames.End+info.FrameCount-1)/info.FrameCount]
 }
 
 // appendJobHeader appends the header fields that precede the salt.

@@ -75,11 +75,11 @@ func TestJoinedBytesDoNotDependOnDivision(t *testing.T) {
 	require.NoError(t, err)
 	for _, sourceSize := range []int{1, 30_000, 3_000_000} {
 		whole := describeRendition(0, sourceSize)
-		for count := 2; count <= media.MaxSliceCount; count++ {
+		for count := 2; count <= media.PartCount; count++ {
 			var parts, saltedParts [][]byte
 			for index := range count {
 				request := encoder.NewRequest(whole)
-				request.Slice, request.Threads = media.Slice{Index: index, Count: count}, 1+index%3
+				request.Slice, request.Threads = media.Slice{Start: index * media.PartCount / count, End: (index + 1) * media.PartCount / count}, 1+index%3
 				results, err := e.Encode(t.Context(), request)
 				require.NoError(t, err)
 				require.Error(t, Validate(whole, results[0]))
@@ -92,8 +92,8 @@ func TestJoinedBytesDoNotDependOnDivision(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, Generate(whole, 1), joined)
 
-			_, err = Join(whole, parts[1:])
-			require.Error(t, err)
+			_, err = Join(whole, parts[:count-1])
+			require.ErrorContains(t, err, "last slice")
 			slices.Reverse(parts)
 			_, err = Join(whole, parts)
 			require.ErrorContains(t, err, "part 0")
@@ -107,10 +107,12 @@ func TestWorkCountsOneDecodePerCall(t *testing.T) {
 	const encodeWork, decodeWork = (284*160 + 640*360) * 120, 1920 * 1080 * 240 / 4
 	require.EqualValues(t, encodeWork, CountWork(info, outputs, media.Slice{}, 0))
 	require.EqualValues(t, encodeWork+decodeWork, CountWork(info, outputs, media.Slice{}, 0.25))
-	secondHalf := media.Slice{Index: 1, Count: 2}
+	secondHalf := media.Slice{Start: 4, End: 8}
 	require.EqualValues(t, encodeWork/2+decodeWork, CountWork(info, outputs, secondHalf, 0.25))
 	info.Keyframes[0] = 120
 	require.EqualValues(t, encodeWork/2+decodeWork/2, CountWork(info, outputs, secondHalf, 0.25))
+	require.Equal(t, "cd", string(SelectInput(info, []byte("abcd"), secondHalf)))
+	require.Equal(t, "ab", string(SelectInput(info, []byte("abcd"), media.Slice{Start: 2, End: 4})))
 
 	request := encoder.Request{Info: info, Outputs: outputs, Slice: secondHalf, Threads: 2}
 	require.InDelta(t, (encodeWork/2*1.1)/2+sliceStartWork, ModelWorkPerThread(request, 0), 1)

@@ -17,9 +17,9 @@ const (
 // for each source pixel from the previous keyframe to the slice's end.
 func CountWork(info media.SegmentInfo, outputs []media.Output, slice media.Slice, decodeCost float64) int64 {
 	sourcePixels := float64(info.Width) * float64(info.Height) * float64(info.FrameCount)
-	work, frames := int64(decodeCost*sourcePixels*encoder.ComputeDecodeShare(info, slice)), encoder.FindSliceFrames(info, slice)
+	work, frames := int64(decodeCost*sourcePixels*info.ComputeDecodeShare(slice)), info.FindFrames(slice)
 	for _, output := range outputs {
-		work += int64(output.Width) * int64(output.Height) * int64(frames.Divide(output.FrameDivisor).Count())
+		work += int64(output.Width) * int64(output.Height) * int64(output.SelectFrames(frames).Count())
 	}
 	return work
 }
