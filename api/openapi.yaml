@@ -63,7 +63,8 @@ paths:
               type: object
               properties:
                 viewers: {type: integer, minimum: 0}
-                priority: {type: integer, description: A higher value is shed later.}
+                priority: {type: integer, description: A higher value loses each rendition later.}
+                protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition.}
                 disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
                 stream_key: {type: string, description: Generated if absent at creation.}
       responses:
@@ -589,12 +590,13 @@ components:
         sequence: {type: integer, description: The segment's sequence number in every playlist.}
     Channel:
       type: object
-      required: [name, id, viewers, priority, disabled, live]
+      required: [name, id, viewers, priority, protected, disabled, live]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         id: {type: string, description: Random; a recreated channel has another.}
         viewers: {type: integer}
         priority: {type: integer}
+        protected: {type: boolean}
         disabled: {type: boolean}
         live: {type: boolean}
         stream_key: {type: string, description: Only in the response to the request that set it.}
@@ -684,6 +686,7 @@ components:
               name: {$ref: "#/components/schemas/Name"}
               viewers: {type: integer}
               priority: {type: integer}
+              protected: {type: boolean}
               disabled: {type: boolean}
               stream_key_sha256: {type: string}
         pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
@@ -734,8 +737,12 @@ components:
         admitted: {$ref: "#/components/schemas/Work", description: The part of the demand that is not shed.}
         cut_line:
           type: object
-          required: [shed_share, priority, viewers]
+          required: [description, protected, protected_channel_count, economy_channel_count, shed_share, priority, viewers]
           properties:
+            description: {type: string, description: What is shed on which channels.}
+            protected: {type: boolean, description: "If true, the unprotected channels have only their lowest rendition, and the fields below describe the protected ones. Otherwise they describe the unprotected ones."}
+            protected_channel_count: {type: integer, description: Live protected channels.}
+            economy_channel_count: {type: integer, description: Live channels that are encoded with economy settings.}
             rendition: {type: string, description: All higher renditions are shed on every channel. Absent if nothing is shed.}
             shed_share: {type: number, description: The part of that rendition's demand that is shed.}
             priority: {type: integer, description: Of the highest-ranked channels that lose it; no meaning if `shed_share` is 0 or 1.}

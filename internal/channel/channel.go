@@ -52,7 +52,9 @@ type Channel struct {
 	Name     string
 	Viewers  int
 	Priority int // A higher value is shed later.
-	Disabled bool
+	// Protected channels are shed only after every other channel has lost all but its lowest rendition.
+	Protected bool
+	Disabled  bool
 }
 
 // InputStatus is what ingest last observed about a channel's publisher.

@@ -46,9 +46,13 @@ func newChannelPutCommand(verb, summary string, putChannel putChannelFunction) *
 	command := &cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)}
 	flags := command.Flags()
 	viewers := flags.Int("viewers", 0, "viewer count; among equal priorities, channels with fewer viewers are shed first")
-	priority := flags.Int("priority", 0, "channels with a higher priority are shed later")
+	priority := flags.Int("priority", 0, "channels with a higher priority lose each rendition later")
+	isProtected := flags.Bool("protected", false, "shed this channel only after all others have only their lowest rendition; --protected=false ends that")
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
 		var update registry.ChannelUpdate
+		if flags.Changed("protected") {
+			update.Protected = isProtected
+		}
 		if flags.Changed("viewers") {
 			update.Viewers = viewers
 		}

@@ -32,14 +32,15 @@ func describeChannelState(channel admin.Channel) string {
 }
 
 func printChannelList(w io.Writer, page admin.ChannelPage) {
-	fmt.Fprintln(w, "CHANNEL\tSTATE\tVIEWERS\tPRIORITY")
+	fmt.Fprintln(w, "CHANNEL\tSTATE\tVIEWERS\tPRIORITY\tPROTECTED")
 	for _, channel := range page.Channels {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority)
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%t\n", channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority, channel.Protected)
 	}
 }
 
 func printChannel(w io.Writer, channel admin.Channel) {
-	fmt.Fprintf(w, "Channel\t%s\nState\t%s\nViewers\t%d\nPriority\t%d\n", channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority)
+	fmt.Fprintf(w, "Channel\t%s\nState\t%s\nViewers\t%d\nPriority\t%d\nProtected\t%t\n",
+		channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority, channel.Protected)
 	if channel.StreamKey != "" {
 		fmt.Fprintf(w, "Stream key\t%s (shown only now)\n", channel.StreamKey)
 	}

@@ -79,6 +79,7 @@ func (s *server) buildMetadata() (err error) {
 	}
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, InitialAdminToken: s.secrets.AdminToken, InitialJoinToken: s.secrets.JoinToken,
+		Format: &s.format,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
 			return len(view.Servers)
@@ -107,6 +108,9 @@ func (s *server) buildScheduling() (err error) {
 		PeerClient: s.peerClient,
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Validate: validators[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
+		HasEconomy: func() bool {
+			return s.config.Encoder.Kind == encoder.KindFFmpeg && s.config.Encoder.Economy && s.format.GetVersion() >= 2
+		},
 		IsOverloaded: s.admission.IsOverloaded, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

@@ -51,12 +51,14 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		Capacity:      load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
-	if load.Line.IsShedding() {
-		status.CutLine = admin.CutLine{
-			Rendition: s.config.Ladder.GetName(load.Line.Rendition), ShedShare: load.ShedShare,
-			Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
-		}
+	status.CutLine = admin.CutLine{
+		IsProtected: load.Line.Rank.IsProtected, Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
+		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount,
 	}
+	if load.Line.Rendition > 0 {
+		status.CutLine.Rendition, status.CutLine.ShedShare = s.config.Ladder.GetName(load.Line.Rendition), load.ShedShare
+	}
+	status.CutLine.Description = status.DescribeCutLine()
 	for _, pool := range s.registry.GetPools() {
 		poolStatus := admin.PoolStatus{Pool: pool}
 		for _, usage := range load.Pools {

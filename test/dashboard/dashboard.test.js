@@ -78,7 +78,7 @@ test('explains the loss and the return of renditions', async () => {
   manifest.workers.forEach(({pid}) => sendSignal(pid, 'SIGSTOP'));
   try {
     await waitForText('#notices', 'No workers.');
-    await waitForText('#cut-line', '720p60, 480p30, and 360p30 are shed on all channels');
+    await waitForText('#cut-line', '720p60, 480p30, 360p30 on all channels');
     await waitForText('#channels tr', /demo-1.*720p60.* shed: too few workers.*160p30 missed: no worker delivered/);
     await page.getByRole('link', {name: 'demo-1'}).click();
     await waitForText('dialog tr', /160p30\s*missed: .*source/);
@@ -89,7 +89,7 @@ test('explains the loss and the return of renditions', async () => {
   } finally {
     manifest.workers.forEach(({pid}) => sendSignal(pid, 'SIGCONT'));
   }
-  await waitForText('#cut-line', 'Nothing is shed');
+  await waitForText('#cut-line', 'Shed: nothing');
   await waitForText('#channels tr', /demo-1.*Full ladder/);
 });
 

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// BackupVersion is the format version of Backup.
-const BackupVersion = 1
+// BackupVersion is the latest format version of Backup. Version 2 added protected channels.
+const BackupVersion = 2
 
 // Backup is the registry at one revision. It holds hashes instead of secrets, and no channel IDs,
 // so a restored channel shares no URI with the original.
@@ -43,7 +43,7 @@ type RestoreResult struct {
 // CreateBackup returns the current registry.
 func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
-		backup := Backup{BackupVersion, time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
+		backup := Backup{int(r.options.Format.GetVersion()), time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
 				backup.Channels = append(backup.Channels, record.ChannelSettings)
@@ -58,8 +58,8 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 func (b Backup) validate() error {
-	if b.Version != BackupVersion {
-		return fmt.Errorf("%w: backup version is %d, expected %d", ErrInvalidArgument, b.Version, BackupVersion)
+	if b.Version < 1 || b.Version > BackupVersion {
+		return fmt.Errorf("%w: backup version is %d, expected 1 to %d", ErrInvalidArgument, b.Version, BackupVersion)
 	}
 	seen := map[string]bool{}
 	isRepeated := func(value string) bool {
@@ -107,6 +107,9 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPo
 	// Tokens come last, because the backup may revoke the caller's token.
 	var steps []func(*restoration)
 	for _, settings := range backup.Channels {
+		if err := r.checkProtectionIsStorable(settings.Name); settings.Protected && err != nil {
+			return RestoreResult{}, err
+		}
 		steps = append(steps, func(s *restoration) { s.restoreChannel(settings) })
 	}
 	for _, pool := range backup.Pools {

@@ -32,6 +32,7 @@ func NewStreamKey() string { return "live_" + rand.Text() }
 type ChannelUpdate struct {
 	Viewers   *int    `json:"viewers,omitempty"`
 	Priority  *int    `json:"priority,omitempty"`
+	Protected *bool   `json:"protected,omitempty"`
 	Disabled  *bool   `json:"disabled,omitempty"`
 	StreamKey *string `json:"stream_key,omitempty"`
 }
@@ -76,7 +77,20 @@ func writeChannel[T any](ctx context.Context, r *Registry, name string, mutate f
 
 // PutChannel creates or updates a channel.
 func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUpdate) (PutResult, error) {
+	if update.Protected != nil && *update.Protected {
+		if err := r.checkProtectionIsStorable(name); err != nil {
+			return PutResult{}, err
+		}
+	}
 	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) { return d.updateChannel(name, update) })
+}
+
+// checkProtectionIsStorable fails while an older server may exist, which would drop the setting with its next write.
+func (r *Registry) checkProtectionIsStorable(name string) error {
+	if version := r.options.Format.GetVersion(); version < 2 {
+		return fmt.Errorf("%w: channel %.80q can be protected once all servers are upgraded; the format version is %d, expected 2", ErrConflict, name, version)
+	}
+	return nil
 }
 
 // RotateStreamKey replaces the stream key of an existing channel with a random one.
@@ -146,6 +160,7 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	}
 	assignIfSet(&settings.Viewers, update.Viewers)
 	assignIfSet(&settings.Priority, update.Priority)
+	assignIfSet(&settings.Protected, update.Protected)
 	assignIfSet(&settings.Disabled, update.Disabled)
 	if update.StreamKey != nil {
 		result.StreamKey, settings.KeyHash = *update.StreamKey, hashSecret(*update.StreamKey)

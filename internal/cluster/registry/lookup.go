@@ -21,17 +21,18 @@ type channelRecord struct {
 
 // ChannelSettings is what is stored about a channel, apart from its ID.
 type ChannelSettings struct {
-	Name     string `json:"name"`
-	Viewers  int    `json:"viewers"`
-	Priority int    `json:"priority"`
-	Disabled bool   `json:"disabled"`
-	KeyHash  string `json:"stream_key_sha256"`
+	Name      string `json:"name"`
+	Viewers   int    `json:"viewers"`
+	Priority  int    `json:"priority"`
+	Protected bool   `json:"protected,omitempty"`
+	Disabled  bool   `json:"disabled"`
+	KeyHash   string `json:"stream_key_sha256"`
 }
 
 func (c *channelRecord) exists() bool { return c != nil && c.DeletedAt.IsZero() }
 
 func (c *channelRecord) toChannel() channel.Channel {
-	return channel.Channel{ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Disabled: c.Disabled}
+	return channel.Channel{ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled}
 }
 
 // toEnabledChannel also returns a disabled channel with its error, so that a refusal can be recorded.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // Metadata keys. Values are JSON; the leading v1 is their format version.
@@ -48,6 +49,8 @@ type Options struct {
 	InitialAdminToken, InitialJoinToken string
 	// CountServers, if set, returns the number of servers that share the rate of status writes.
 	CountServers func() int
+	// Format is the cluster's format version; nil means the latest.
+	Format *wire.Format
 }
 
 // Registry is one server's access to the registry. It is safe for concurrent use while Run runs.

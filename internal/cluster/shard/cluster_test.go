@@ -153,7 +153,9 @@ func (c *testCluster) IsDeleted(_ context.Context, id channel.ID) (bool, error) 
 	return !isKnown, nil
 }
 
-func (c *testCluster) Admit(channel.Channel, media.SegmentInfo, []media.Output) int { return 3 }
+func (c *testCluster) Admit(channel.Channel, media.SegmentInfo, []media.Output) job.Selection {
+	return job.Selection{Count: 3}
+}
 
 func (c *testCluster) AddJob(newJob job.Job) {
 	if c.onJob != nil {

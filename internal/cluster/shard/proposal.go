@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 const (
@@ -109,7 +110,7 @@ func (m *Manager) proposeRequests(p *proposal) (created []*channelState) {
 		case r.source.Object.Revision < s.head.floor:
 			r.err = playlist.ErrStaleObject
 		default:
-			r.receipt, records, r.err = state.log.ProposeSource(*r.source, func(outputs []media.Output) int {
+			r.receipt, records, r.err = state.log.ProposeSource(*r.source, func(outputs []media.Output) job.Selection {
 				return m.options.Dispatcher.Admit(r.channel, r.source.Info, outputs)
 			})
 		}

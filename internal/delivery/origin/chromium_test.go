@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -43,7 +44,7 @@ func (l liveLog) saveSegment(broadcast string, index int64) {
 	_, records, err := l.ProposeSource(playlist.Source{
 		Broadcast: broadcast, Index: index, Object: object.Ref{Key: object.Key{Channel: 1, Nonce: uint64(l.GetNextSequence())}, Size: 1000}, Discontinuity: index%2 == 1,
 		Info: media.SegmentInfo{Format: media.Format{Width: 854, Height: 480, FrameRate: 30}, Duration: media.TargetDuration, FrameCount: 120, Opaque: true},
-	}, func(outputs []media.Output) int { return len(outputs) })
+	}, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
 	l.applyRecords(records, err)
 }
 

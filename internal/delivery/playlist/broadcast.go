@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -19,8 +20,8 @@ const (
 	maxPrerollDuration = 4 * media.TargetDuration
 )
 
-// AdmitFunc returns how many of a new segment's outputs, from the lowest, get a job.
-type AdmitFunc func(outputs []media.Output) int
+// AdmitFunc decides on the jobs of a new segment.
+type AdmitFunc func(outputs []media.Output) job.Selection
 
 // ProposeSource decides on an uploaded segment. For a new segment it calls admit and returns a
 // record, and the receipt is valid once that is committed; a retry gets a receipt only.
@@ -54,7 +55,11 @@ func (c *Channel) ProposeSource(source Source, admit AdmitFunc) (Receipt, []Reco
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
 	if outputs := c.fitLadder(&source.Info); len(outputs) > 0 {
-		record.outputCount, record.admittedCount = len(outputs), min(admit(outputs), len(outputs))
+		selection := admit(outputs)
+		record.outputCount, record.admittedCount = len(outputs), min(selection.Count, len(outputs))
+		if c.settings.Format.GetVersion() >= 2 {
+			record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
+		}
 	}
 	c.hasRequestRecord, c.wakeAt = true, 0
 	return Receipt{Sequence: sequence}, []Record{{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}}, nil

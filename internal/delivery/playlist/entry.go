@@ -123,9 +123,10 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 	jobs := make([]job.Job, 0, s.admittedCount)
 	for rendition, output := range outputs[:min(s.admittedCount, len(outputs))] {
 		if e := &s.entries[rendition]; e.state == open {
+			output.IsEconomy = s.isEconomy
 			jobs = append(jobs, job.Job{
 				ID:     job.ID{Channel: c.id, Sequence: sequence, Rendition: rendition},
-				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, Deadline: e.deadline,
+				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, IsProtected: s.isProtected, Deadline: e.deadline,
 			})
 		}
 	}

@@ -69,7 +69,7 @@ func (o *owner) newSource(broadcast string, index int64) Source {
 }
 
 func (o *owner) upload(source Source, admittedCount int) (Receipt, error) {
-	receipt, records, err := o.ProposeSource(source, func([]media.Output) int { return admittedCount })
+	receipt, records, err := o.ProposeSource(source, func([]media.Output) job.Selection { return job.Selection{Count: admittedCount} })
 	o.commit(records)
 	return receipt, err
 }
@@ -261,7 +261,7 @@ func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
 
 func TestWindowCountsFromTheEndOfASlowCommit(t *testing.T) {
 	o := newOwner(t)
-	_, records, err := o.ProposeSource(o.newSource("a", 0), func([]media.Output) int { return 1 })
+	_, records, err := o.ProposeSource(o.newSource("a", 0), func([]media.Output) job.Selection { return job.Selection{Count: 1} })
 	require.NoError(t, err)
 	require.NoError(t, o.Apply(&records[0], Commit{SentAt: o.now - 25*time.Second, ConfirmedAt: o.now}))
 	require.NoError(t, o.follower.Apply(&records[0], Commit{}))

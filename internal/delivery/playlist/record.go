@@ -40,6 +40,8 @@ type sourceRecord struct {
 	Source
 	outputCount   int // The renditions below this index apply to the source's format.
 	admittedCount int // The renditions below this index have a job; the other outputs are shed.
+	// isEconomy and isProtected are those of the job.Selection.
+	isEconomy, isProtected bool
 }
 
 // CodeFields implements wire.Message.
@@ -73,6 +75,10 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 	wire.Bool(codec, &s.Discontinuity)
 	wire.Int(codec, &s.outputCount)
 	wire.Int(codec, &s.admittedCount)
+	if codec.Version() >= 2 {
+		wire.Bool(codec, &s.isEconomy)
+		wire.Bool(codec, &s.isProtected)
+	}
 }
 
 // GetJobID returns the entry that a KindEntry record decides.

@@ -26,12 +26,13 @@ const (
 
 // Channel is a channel's settings and whether it is playable.
 type Channel struct {
-	Name     string `json:"name"`
-	ID       string `json:"id"`
-	Viewers  int    `json:"viewers"`
-	Priority int    `json:"priority"`
-	Disabled bool   `json:"disabled"`
-	Live     bool   `json:"live"`
+	Name      string `json:"name"`
+	ID        string `json:"id"`
+	Viewers   int    `json:"viewers"`
+	Priority  int    `json:"priority"`
+	Protected bool   `json:"protected"`
+	Disabled  bool   `json:"disabled"`
+	Live      bool   `json:"live"`
 	// StreamKey is present only in the response to the request that set it.
 	StreamKey string `json:"stream_key,omitempty"`
 }
@@ -78,7 +79,7 @@ type ViewerUpdateResult struct {
 func (h *Handler) isLive(c channel.Channel) bool { return !c.Disabled && h.registry.IsLive(c.ID) }
 
 func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
-	return Channel{c.Name, c.ID.String(), c.Viewers, c.Priority, c.Disabled, h.isLive(c), streamKey}
+	return Channel{c.Name, c.ID.String(), c.Viewers, c.Priority, c.Protected, c.Disabled, h.isLive(c), streamKey}
 }
 
 func (h *Handler) putChannel(r *http.Request) (int, any, error) {
@@ -93,8 +94,9 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 	status := http.StatusOK
 	if result.IsCreated {
 		status = http.StatusCreated
-	} else if update.Disabled != nil || update.StreamKey != nil {
-		h.logChange(r, "channel updated", "channel", result.Channel.Name, "disabled", result.Channel.Disabled, "has_new_key", update.StreamKey != nil)
+	} else if update.Disabled != nil || update.Protected != nil || update.StreamKey != nil {
+		h.logChange(r, "channel updated", "channel", result.Channel.Name, "disabled", result.Channel.Disabled,
+			"protected", result.Channel.Protected, "has_new_key", update.StreamKey != nil)
 	}
 	return status, h.convertChannel(result.Channel, result.StreamKey), nil
 }

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 )
@@ -60,12 +62,20 @@ type ServerStatus struct {
 	Error string `json:"error,omitempty"`
 }
 
-// CutLine is the boundary of shedding. Every rendition above Rendition is shed on all channels.
+// CutLine is the boundary of shedding. It runs through the unprotected channels or, if IsProtected is
+// set, through the protected ones. On all of those channels, every rendition above Rendition is shed.
 type CutLine struct {
-	Rendition string  `json:"rendition,omitempty"` // Empty if nothing is shed.
-	ShedShare float64 `json:"shed_share"`          // The fraction of channels on which Rendition is shed.
-	// Priority and Viewers are those of the highest-ranked channels on which Rendition is shed.
-	// They have no meaning if ShedShare is 0 or 1.
+	// Description says for an operator what the other fields mean.
+	Description string `json:"description"`
+	// IsProtected implies that the unprotected channels have only their lowest rendition.
+	IsProtected           bool `json:"protected"`
+	ProtectedChannelCount int  `json:"protected_channel_count"` // Live ones.
+	// EconomyChannelCount counts the live channels that are encoded with the cheaper settings.
+	EconomyChannelCount int     `json:"economy_channel_count"`
+	Rendition           string  `json:"rendition,omitempty"` // Empty if nothing is shed.
+	ShedShare           float64 `json:"shed_share"`          // The fraction of channels on which Rendition is shed.
+	// Priority and Viewers are those of the highest-ranked channels on which Rendition is shed or, without
+	// a Rendition, that have economy settings. They have no meaning if that applies to all channels or none.
 	Priority int `json:"priority"`
 	Viewers  int `json:"viewers"`
 }
@@ -114,13 +124,32 @@ func (s Status) DescribeLoad() string {
 // DescribeCutLine says what is shed, for an operator.
 func (s Status) DescribeCutLine() string {
 	line := s.CutLine
-	index := slices.IndexFunc(s.Renditions, func(rendition RenditionStatus) bool { return rendition.Name == line.Rendition })
-	if index < 0 {
-		return "nothing"
+	class := "channels"
+	var parts []string
+	if line.IsProtected && len(s.Renditions) > 0 {
+		class, parts = "protected channels", append(parts, "all but "+s.Renditions[0].Name+" on unprotected channels")
+	} else if line.ProtectedChannelCount > 0 {
+		class = "unprotected channels"
 	}
-	description := fmt.Sprintf("%s on %.0f%% of channels", line.Rendition, 100*line.ShedShare)
-	for _, higher := range s.Renditions[index+1:] {
-		description += ", " + higher.Name + " on all"
+	if index := slices.IndexFunc(s.Renditions, func(rendition RenditionStatus) bool { return rendition.Name == line.Rendition }); index >= 0 {
+		var names []string
+		for _, higher := range slices.Backward(s.Renditions[index+1:]) {
+			names = append(names, higher.Name)
+		}
+		if line.ShedShare >= 1 {
+			names = append(names, line.Rendition)
+		}
+		if len(names) > 0 {
+			parts = append(parts, strings.Join(names, ", ")+" on all "+class)
+		}
+		if line.ShedShare < 1 {
+			parts = append(parts, fmt.Sprintf("%s on %.0f%% of %s: those below priority %d, and those at priority %[4]d with about %d viewers or fewer",
+				line.Rendition, 100*line.ShedShare, class, line.Priority, line.Viewers))
+		}
+	}
+	description := cmp.Or(strings.Join(parts, "; "), "nothing")
+	if line.EconomyChannelCount > 0 {
+		description += fmt.Sprintf("; economy settings on %d of %d live channels", line.EconomyChannelCount, max(s.Channels.Live, line.EconomyChannelCount))
 	}
 	return description
 }

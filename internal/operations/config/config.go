@@ -48,6 +48,7 @@ type Config struct {
 // Encoder selects what workers run.
 type Encoder struct {
 	Kind      string                `yaml:"kind"`
+	Economy   bool                  `yaml:"economy"`
 	FFmpeg    ffmpeg.ClusterOptions `yaml:"ffmpeg"`
 	Synthetic synthetic.Options     `yaml:"synthetic"`
 }
@@ -152,7 +153,7 @@ func NewDefault() Config {
 		Version:         Version,
 		DataDirectory:   "data",
 		ShardCount:      64,
-		Encoder:         Encoder{FFmpeg: ffmpeg.ClusterOptions{Preset: ffmpeg.DefaultPreset}, Synthetic: synthetic.Options{RoundsPerPixel: 1}},
+		Encoder:         Encoder{Economy: true, FFmpeg: ffmpeg.ClusterOptions{Preset: ffmpeg.DefaultPreset}, Synthetic: synthetic.Options{RoundsPerPixel: 1}},
 		Ladder:          media.NewDefaultLadder(),
 		Retention:       2 * time.Minute,
 		ReconnectWindow: 30 * time.Second,

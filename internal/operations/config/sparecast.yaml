@@ -24,6 +24,8 @@ shard_count: 64
 encoder:
   # Required: ffmpeg makes playable video; synthetic only burns CPU, for tests.
   kind: ""
+  # With ffmpeg: when workers run short, use cheaper settings before shedding any rendition.
+  economy: true
   # The codec and other arguments depend on the machine: see 'sparecast worker --help'.
   ffmpeg:
     # x264 preset, from ultrafast to slow. A slower one gives a better picture for more CPU.

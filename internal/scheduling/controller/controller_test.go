@@ -43,7 +43,7 @@ func (s *testServer) BuildReport() shedding.Report {
 	defer s.mutex.Unlock()
 	s.reportCount++
 	admitted := 400.0
-	if s.line.IsShedding() {
+	if s.line.IsActive() {
 		admitted = 100 * float64(s.line.Rendition)
 	}
 	return shedding.Report{
@@ -117,7 +117,7 @@ func TestEveryServerCachesClusterStatus(t *testing.T) {
 		require.Equal(t, 9, status.BusySlotCount)
 		require.Equal(t, "server-2", status.Servers[2].Name)
 		require.Equal(t, []scheduler.PoolStatus{{Name: "runners", WorkerCount: 6, SlotCount: 1200, Capacity: 3000}}, status.Pools)
-		require.False(t, status.Line.IsShedding())
+		require.False(t, status.Line.IsActive())
 	}
 }
 

@@ -19,6 +19,8 @@ func (c *Controller) registerMetrics() {
 		func(s Status) float64 { return s.Admitted })
 	addGauge("sparecast_cluster_cut_line_rendition", "Ladder index that the cut line runs through; 0 if nothing is shed.",
 		func(s Status) float64 { return float64(s.Line.Rendition) })
+	addGauge("sparecast_cluster_economy_channels", "Live channels that are encoded with economy settings.",
+		func(s Status) float64 { return float64(s.EconomyChannelCount) })
 	addGauge("sparecast_cluster_workers", "Usable workers on all servers.",
 		func(s Status) float64 { return float64(s.WorkerCount) })
 	addGauge("sparecast_cluster_status_age_seconds", "Time since this server last received the status from the controller.",

@@ -22,11 +22,13 @@ type Status struct {
 	Demand     float64       `json:"demand"`   // Of the full ladder.
 	Admitted   float64       `json:"admitted"` // The part of Demand that Line does not shed.
 
-	ChannelCount   int `json:"channel_count"`
-	WorkerCount    int `json:"worker_count"`
-	SlotCount      int `json:"slot_count"`
-	BusySlotCount  int `json:"busy_slot_count"`
-	QueuedJobCount int `json:"queued_job_count"`
+	ChannelCount          int `json:"channel_count"`
+	ProtectedChannelCount int `json:"protected_channel_count"`
+	EconomyChannelCount   int `json:"economy_channel_count"`
+	WorkerCount           int `json:"worker_count"`
+	SlotCount             int `json:"slot_count"`
+	BusySlotCount         int `json:"busy_slot_count"`
+	QueuedJobCount        int `json:"queued_job_count"`
 
 	Servers     []ServerStatus         `json:"servers"` // Sorted by name.
 	Pools       []scheduler.PoolStatus `json:"pools"`   // Sorted by name.
@@ -46,6 +48,7 @@ func buildStatus(view *cluster.View, totals shedding.Status, servers map[cluster
 	status := &Status{
 		Line: totals.Line, ShedShare: totals.ShedShare, Capacity: totals.Capacity, Demand: totals.Demand, Admitted: totals.Admitted,
 		ChannelCount: totals.ChannelCount, WorkerCount: totals.WorkerCount, SlotCount: totals.SlotCount,
+		ProtectedChannelCount: totals.ProtectedChannelCount, EconomyChannelCount: totals.EconomyChannelCount,
 		Pools: []scheduler.PoolStatus{},
 	}
 	for _, reported := range totals.Servers {

@@ -123,9 +123,8 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	}
 }
 
-// Admit counts a new source segment as demand, and returns how many of its outputs, lowest first,
-// are not shed.
-func (d *Dispatcher) Admit(settings channel.Channel, info media.SegmentInfo, outputs []media.Output) int {
+// Admit counts a new source segment as demand, and decides on its jobs.
+func (d *Dispatcher) Admit(settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.tracker.Admit(monotonic.Now(), settings, info, outputs)

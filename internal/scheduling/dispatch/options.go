@@ -54,6 +54,8 @@ type Options struct {
 
 	// The remaining fields are optional.
 
+	// HasEconomy reports whether channels may be switched to the encoder's economy settings.
+	HasEconomy func() bool
 	// IsOverloaded reports whether this server must give up the jobs of all but the lowest rendition.
 	IsOverloaded func() bool
 	MaxWorkers   int // Sessions on this server; 0 selects 10,000.

@@ -40,6 +40,8 @@ type Job struct {
 	Preroll []object.Ref
 	Info    media.SegmentInfo
 	Output  media.Output
+	// IsProtected jobs yield only to jobs of the lowest rendition.
+	IsProtected bool
 	// Deadline is the instant on the owner's monotonic clock by which the result must be stored and accepted.
 	Deadline time.Duration
 }

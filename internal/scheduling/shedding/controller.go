@@ -123,7 +123,7 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 		c.startupEndsAt, c.holdUntil, c.decidedAt = now+startupHold, now+startupHold, now
 	}
 	server := c.recordReport(now, report)
-	if !c.hasDecided && report.Line.shedsMoreThan(c.line) {
+	if !c.hasDecided && report.Line.isBeyond(c.line) {
 		c.line = report.Line
 	}
 	if now-c.decidedAt >= ReportInterval/2 {
@@ -186,11 +186,11 @@ func (c *Controller) decide(now time.Duration) {
 	}
 	c.saturation.update(now, elapsed, c.servers, total)
 	if now >= c.holdUntil {
-		if !c.hasDecided && c.line.IsShedding() {
+		if !c.hasDecided && c.line.IsActive() {
 			c.budget.inheritLimit(now, total)
 		}
 		c.hasDecided = true
-		c.moveLine(now, total, c.saturation.limitBudget(c.budget.computeBudget(now, elapsed, total, c.line.IsShedding())))
+		c.moveLine(now, total, c.saturation.limitBudget(c.budget.computeBudget(now, elapsed, total, c.line.IsActive())))
 	} else if c.saturation.isActive { // Saturation also delays reports, and would prolong the hold for ever.
 		c.moveLine(now, total, c.saturation.limitBudget(budgetRange{target: total.admitted, shedAbove: math.Inf(1)}))
 	}
@@ -253,7 +253,7 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 	if !hasRoom {
 		c.budgetUsedAt = now
 	}
-	mayRestore := hasRoom && c.line.IsShedding() && total.isLineApplied && now >= max(c.nextRestoreAt, c.budgetUsedAt+budget.restoreDelay)
+	mayRestore := hasRoom && c.line.IsActive() && total.isLineApplied && now >= max(c.nextRestoreAt, c.budgetUsedAt+budget.restoreDelay)
 	if !mustShed && !mayRestore {
 		return
 	}
@@ -263,7 +263,7 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 	}
 	slices.SortStableFunc(groups, func(a, b DemandGroup) int { return a.Rank.Compare(b.Rank) })
 	line := findLine(groups, budget.target)
-	if line == c.line || line.shedsMoreThan(c.line) != mustShed {
+	if line == c.line || line.isBeyond(c.line) != mustShed {
 		return
 	}
 	if c.line = line; !mustShed {

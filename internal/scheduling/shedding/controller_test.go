@@ -41,7 +41,7 @@ func newTestCluster(t *testing.T, serverCount, channelsPerServer int) *testClust
 	}
 	c.setCapacity(1.25)
 	c.advance(10 * time.Second)
-	require.False(t, c.controller.line.IsShedding())
+	require.False(t, c.controller.line.IsActive())
 	return c
 }
 
@@ -104,7 +104,7 @@ func TestLineFollowsALossAndItsEndOnSixtyServers(t *testing.T) {
 	c.advance(21 * time.Second)
 	c.setCapacity(1.25)
 	c.advance(1500 * time.Millisecond)
-	require.False(t, c.controller.line.IsShedding())
+	require.False(t, c.controller.line.IsActive())
 }
 
 func TestLowestRenditionIsNeverShed(t *testing.T) {
@@ -130,7 +130,7 @@ func TestOscillatingCapacityDoesNotFlapTheLine(t *testing.T) {
 	}
 	require.LessOrEqual(t, c.lineMoves, 1)
 	c.advance(25 * time.Second)
-	require.False(t, c.controller.line.IsShedding())
+	require.False(t, c.controller.line.IsActive())
 }
 
 func TestNoisyCapacityOfThreeWorkersDoesNotFlapTheLine(t *testing.T) {
@@ -232,7 +232,7 @@ func TestLineHoldsWhileADrainingServersWorkersReconnect(t *testing.T) {
 
 		c.servers[0].backlog, c.servers[1].backlog = c.servers[0].capacity, c.servers[1].capacity
 		c.advance(2 * time.Second)
-		require.True(t, c.controller.line.IsShedding(), "the workers have not returned, so the hold must end")
+		require.True(t, c.controller.line.IsActive(), "the workers have not returned, so the hold must end")
 	}
 }
 
@@ -308,5 +308,5 @@ func TestReversedRestoreIsNotRepeatedAtOnce(t *testing.T) {
 	c.advance(reversalHold / 2)
 	require.Less(t, c.getAdmittedShare(), 0.35)
 	c.advance(reversalHold)
-	require.False(t, c.controller.line.IsShedding())
+	require.False(t, c.controller.line.IsActive())
 }

@@ -24,7 +24,10 @@ type Report struct {
 	Line         Line     `json:"line"`
 	Delegate     Delegate `json:"delegate,omitzero"` // In force on the server.
 	ChannelCount int      `json:"channel_count"`
-	// Demand is the work per second of the full ladder, and Admitted the part that Line admits.
+	// ProtectedChannelCount and EconomyChannelCount are parts of ChannelCount.
+	ProtectedChannelCount int `json:"protected_channel_count,omitempty"`
+	EconomyChannelCount   int `json:"economy_channel_count,omitempty"`
+	// Demand is the work per second of the full ladder at full effort, and Admitted the part that Line admits.
 	Demand   float64       `json:"demand"`
 	Admitted float64       `json:"admitted"`
 	Groups   []DemandGroup `json:"groups"` // Sorted by rank.

@@ -12,7 +12,7 @@ func TestLineFollowsSaturatedServersButNotOne(t *testing.T) {
 	c := newTestCluster(t, 3, channelCount)
 	c.servers[0].maxWork = carriedShare * channelWork * channelCount
 	c.advance(10 * time.Second)
-	require.False(t, c.controller.line.IsShedding())
+	require.False(t, c.controller.line.IsActive())
 
 	c.servers[1].maxWork = c.servers[0].maxWork
 	c.advance(3 * time.Second)
@@ -24,7 +24,7 @@ func TestLineFollowsSaturatedServersButNotOne(t *testing.T) {
 
 	c.servers[1].maxWork = 0
 	c.advance(saturationHold + saturationRecovery)
-	require.False(t, c.controller.line.IsShedding())
+	require.False(t, c.controller.line.IsActive())
 	require.False(t, c.controller.saturation.isActive)
 }
 
@@ -34,7 +34,7 @@ func TestSaturationShedsWhileAFailedServerHoldsTheLine(t *testing.T) {
 	c.advance(serverTimeout + ReportInterval)
 	c.servers[0].maxWork = 1
 	c.advance(time.Second)
-	require.False(t, c.controller.line.IsShedding())
+	require.False(t, c.controller.line.IsActive())
 	c.servers[1].maxWork = 1
 	c.advance(time.Second)
 	require.Less(t, c.getAdmittedShare(), 0.7)

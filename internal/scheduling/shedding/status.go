@@ -5,16 +5,18 @@ import "github.com/pocket-arena/sparecast/internal/cluster"
 // Status is the controller's view of the cluster. Capacity and demand are work per second.
 type Status struct {
 	Line Line `json:"line"`
-	// ShedShare is the part of the demand for Line.Rendition that is shed.
-	ShedShare    float64        `json:"shed_share"`
-	Capacity     float64        `json:"capacity"`
-	Demand       float64        `json:"demand"`
-	Admitted     float64        `json:"admitted"`
-	Backlog      float64        `json:"backlog"`
-	ChannelCount int            `json:"channel_count"`
-	WorkerCount  int            `json:"worker_count"`
-	SlotCount    int            `json:"slot_count"`
-	Servers      []ServerStatus `json:"servers"`
+	// ShedShare is the part of the demand for Line.Rendition that is shed, within the line's class.
+	ShedShare             float64        `json:"shed_share"`
+	ProtectedChannelCount int            `json:"protected_channel_count"`
+	EconomyChannelCount   int            `json:"economy_channel_count"`
+	Capacity              float64        `json:"capacity"`
+	Demand                float64        `json:"demand"`
+	Admitted              float64        `json:"admitted"`
+	Backlog               float64        `json:"backlog"`
+	ChannelCount          int            `json:"channel_count"`
+	WorkerCount           int            `json:"worker_count"`
+	SlotCount             int            `json:"slot_count"`
+	Servers               []ServerStatus `json:"servers"`
 }
 
 // ServerStatus is one server's part of a Status.
@@ -41,6 +43,8 @@ func (c *Controller) GetStatus() Status {
 		status.Admitted += server.Admitted
 		status.Backlog += server.Load.Backlog
 		status.ChannelCount += server.ChannelCount
+		status.ProtectedChannelCount += server.ProtectedChannelCount
+		status.EconomyChannelCount += server.EconomyChannelCount
 		status.WorkerCount += server.Load.WorkerCount
 		status.SlotCount += server.Load.SlotCount
 	}
@@ -51,9 +55,9 @@ func (c *Controller) computeShedShare() float64 {
 	var shed, demand float64
 	for _, server := range c.servers {
 		for _, group := range server.Groups {
-			if rendition := c.line.Rendition; rendition < len(group.Work) {
+			if rendition := c.line.Rendition; rendition < len(group.Work) && group.Rank.IsProtected == c.line.Rank.IsProtected {
 				demand += float64(group.Work[rendition])
-				if c.line.countAdmitted(group.Rank, len(group.Work)) == rendition {
+				if c.line.selectJobs(group.Rank, len(group.Work)).Count == rendition {
 					shed += float64(group.Work[rendition])
 				}
 			}

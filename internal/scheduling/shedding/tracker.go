@@ -8,11 +8,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
 const (
-	// maxGroupCount bounds the size of a report. The line's error is a fraction of one group.
+	// maxGroupCount bounds the groups of one class in a report. The line's error is a fraction of one group.
 	maxGroupCount = 64
 	// demandTimeout is the silence after which a channel no longer counts as demand.
 	demandTimeout = media.MaxSegmentDuration * 3 / 2
@@ -32,8 +33,9 @@ type channelDemand struct {
 	rankedAt time.Duration
 	// nextSegmentAt is when the next segment is due, and expiresAt when the channel stops counting.
 	nextSegmentAt, expiresAt time.Duration
-	// pixelRates are per second of media time, so a burst of segments does not inflate them.
-	pixelRates []float64
+	// info and outputs are those of the latest segment, so a burst of segments does not inflate the demand.
+	info    media.SegmentInfo
+	outputs []media.Output
 }
 
 // Tracker applies the cut line on one server and measures its demand. It is not safe for concurrent use.
@@ -42,6 +44,7 @@ type Tracker struct {
 	channels     []*channelDemand // Sorted by rank in BuildReport.
 	line         Line
 	delegate     Delegate
+	hasEconomy   bool
 	// unansweredCount is the number of reports since the last directive.
 	unansweredCount int
 }
@@ -49,15 +52,17 @@ type Tracker struct {
 // NewTracker returns a tracker that sheds nothing.
 func NewTracker() *Tracker { return &Tracker{channelsByID: map[channel.ID]*channelDemand{}} }
 
+// SetEconomyAvailable says whether the encoder has economy settings. Without them, the order has no such step.
+func (t *Tracker) SetEconomyAvailable(hasEconomy bool) { t.hasEconomy = hasEconomy }
+
 // GetLine returns the line in force.
 func (t *Tracker) GetLine() Line { return t.line }
 
 // GetDelegate returns the server that schedules all jobs, or 0 if each server schedules its own.
 func (t *Tracker) GetDelegate() cluster.ServerID { return t.delegate.Server }
 
-// Admit records a new source segment, and returns how many of its outputs, from the lowest, get jobs.
-// That is at least one, unless there are no outputs.
-func (t *Tracker) Admit(now time.Duration, settings channel.Channel, info media.SegmentInfo, outputs []media.Output) int {
+// Admit records a new source segment, and decides on its jobs. It admits at least one, unless there are no outputs.
+func (t *Tracker) Admit(now time.Duration, settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
 	viewers := min(max(settings.Viewers, 0), math.MaxInt32)
 	c := t.channelsByID[settings.ID]
 	if c == nil {
@@ -67,16 +72,18 @@ func (t *Tracker) Admit(now time.Duration, settings channel.Channel, info media.
 		t.channels = append(t.channels, c)
 	}
 	c.nextSegmentAt, c.expiresAt = now+info.Duration, now+demandTimeout
-	c.rank.Priority = min(max(settings.Priority, math.MinInt32), math.MaxInt32)
+	c.rank.IsProtected, c.rank.Priority = settings.Protected, min(max(settings.Priority, math.MinInt32), math.MaxInt32)
 	if now-c.rankedAt >= rankHold && float64(max(viewers, c.rank.Viewers)) > rankChangeFactor*float64(min(viewers, c.rank.Viewers)) {
 		c.rank.Viewers, c.rankedAt = viewers, now
 	}
-	c.pixelRates = c.pixelRates[:0]
-	for _, output := range outputs {
-		// The lower bound keeps a segment of a few frames from claiming an absurd rate.
-		c.pixelRates = append(c.pixelRates, float64(output.CountPixels(info.FrameCount))/max(info.Duration.Seconds(), 0.5))
-	}
-	return t.line.countAdmitted(c.rank, len(outputs))
+	c.info, c.outputs = info, append(c.outputs[:0], outputs...)
+	return t.applyLine(c)
+}
+
+func (t *Tracker) applyLine(c *channelDemand) job.Selection {
+	selection := t.line.selectJobs(c.rank, len(c.outputs))
+	selection.IsEconomy = selection.IsEconomy && t.hasEconomy
+	return selection
 }
 
 // RemoveChannel stops counting a channel whose broadcast has ended.
@@ -115,30 +122,60 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load sch
 		load.Costs = t.delegate.Costs
 	}
 	report := Report{Server: self, Load: load, Line: t.line, Delegate: t.delegate, ChannelCount: len(t.channels)}
-	report.Groups = make([]DemandGroup, min(len(t.channels), maxGroupCount))
-	for index := range report.Groups {
-		members := t.channels[index*len(t.channels)/len(report.Groups) : (index+1)*len(t.channels)/len(report.Groups)]
-		group := &report.Groups[index]
-		group.Rank = members[len(members)/2].rank
-		for _, c := range members {
-			admittedCount := t.line.countAdmitted(c.rank, len(c.pixelRates))
-			for rendition, pixelRate := range c.pixelRates {
-				work := pixelRate * load.Costs[rendition]
-				if rendition == len(group.Work) {
-					group.Work = append(group.Work, 0)
-				}
-				group.Work[rendition] += float32(work)
-				report.Demand += work
-				if rendition < admittedCount {
-					report.Admitted += work
-				}
-			}
+	protectedStart, _ := slices.BinarySearchFunc(t.channels, Rank{IsProtected: true}, func(c *channelDemand, r Rank) int { return compareProtection(c.rank, r) })
+	report.ProtectedChannelCount = len(t.channels) - protectedStart
+	for _, class := range [][]*channelDemand{t.channels[:protectedStart], t.channels[protectedStart:]} {
+		groupCount := min(len(class), maxGroupCount)
+		for index := range groupCount {
+			t.addGroup(&report, class[index*len(class)/groupCount:(index+1)*len(class)/groupCount])
 		}
 	}
 	if t.unansweredCount++; t.unansweredCount > int(controllerTimeout/ReportInterval) {
 		t.shedLocally(&report)
 	}
 	return report
+}
+
+func (t *Tracker) addGroup(report *Report, members []*channelDemand) {
+	group := DemandGroup{Rank: members[len(members)/2].rank}
+	var buffer [media.MaxRenditionCount]float64
+	for _, c := range members {
+		selection := t.applyLine(c)
+		addWork := func(sums []float32, isEconomy bool) []float32 {
+			work := c.estimateWork(buffer[:0], &report.Load, isEconomy)
+			sums = append(sums, make([]float32, max(0, len(work)-len(sums)))...)
+			for rendition, value := range work {
+				sums[rendition] += float32(value)
+			}
+			if !isEconomy {
+				report.Demand += sumWork(work)
+			}
+			if isEconomy == selection.IsEconomy {
+				report.Admitted += sumWork(work[:selection.Count])
+			}
+			return sums
+		}
+		if group.Work = addWork(group.Work, false); t.hasEconomy {
+			group.EconomyWork = addWork(group.EconomyWork, true)
+		}
+		if selection.IsEconomy {
+			report.EconomyChannelCount++
+		}
+	}
+	report.Groups = append(report.Groups, group)
+}
+
+// estimateWork appends the work per second that each rendition adds to the lower ones.
+func (c *channelDemand) estimateWork(work []float64, load *scheduler.Load, isEconomy bool) []float64 {
+	for rendition, output := range c.outputs {
+		cost := load.Costs[rendition]
+		if isEconomy {
+			cost *= 0.65
+		}
+		// The lower bound keeps a segment of a few frames from claiming an absurd rate.
+		work = append(work, cost*float64(output.CountPixels(c.info.FrameCount))/max(c.info.Duration.Seconds(), 0.5))
+	}
+	return work
 }
 
 // shedLocally advances the line of an overloaded server that has no controller. The line stays
@@ -149,17 +186,17 @@ func (t *Tracker) shedLocally(report *Report) {
 	if report.Admitted <= capacity || report.Load.Backlog <= capacity*minBacklog.Seconds() {
 		return
 	}
-	limit := Line{Rendition: t.line.Rendition, Rank: topRank}
-	if !t.line.IsShedding() {
+	limit := Line{Rendition: t.line.Rendition, Rank: getTopRank(t.line.Rank.IsProtected)}
+	if limit.Rendition == 0 {
 		for _, group := range report.Groups {
 			limit.Rendition = max(limit.Rendition, len(group.Work)-1)
 		}
 	}
 	line := findLine(report.Groups, localUtilization*capacity)
-	if line.shedsMoreThan(limit) {
+	if line.isBeyond(limit) {
 		line = limit
 	}
-	if line.shedsMoreThan(t.line) {
+	if line.isBeyond(t.line) {
 		t.line = line
 	}
 }

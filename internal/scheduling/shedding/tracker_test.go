@@ -28,7 +28,7 @@ func newLoad(capacity, backlog float64) scheduler.Load {
 }
 
 func admitChannel(tracker *Tracker, now time.Duration, id, viewers int) int {
-	return tracker.Admit(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testInfo, testOutputs)
+	return tracker.Admit(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testInfo, testOutputs).Count
 }
 
 func TestPriorityOutranksViewers(t *testing.T) {
@@ -36,9 +36,9 @@ func TestPriorityOutranksViewers(t *testing.T) {
 	tracker.ApplyDirective(Directive{Line: Line{Rendition: 2, Rank: Rank{Viewers: 100}}})
 	require.Equal(t, 2, admitChannel(tracker, 0, 1, 99))
 	require.Equal(t, 3, admitChannel(tracker, 0, 2, 101))
-	require.Equal(t, 3, tracker.Admit(0, channel.Channel{ID: 3, Priority: 1}, testInfo, testOutputs))
-	require.Equal(t, 2, tracker.Admit(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testInfo, testOutputs))
-	require.Equal(t, 1, tracker.Admit(0, channel.Channel{ID: 5, Priority: 1}, testInfo, testOutputs[:1]))
+	require.Equal(t, 3, tracker.Admit(0, channel.Channel{ID: 3, Priority: 1}, testInfo, testOutputs).Count)
+	require.Equal(t, 2, tracker.Admit(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testInfo, testOutputs).Count)
+	require.Equal(t, 1, tracker.Admit(0, channel.Channel{ID: 5, Priority: 1}, testInfo, testOutputs[:1]).Count)
 }
 
 func TestViewerChangesDoNotFlapAChannel(t *testing.T) {

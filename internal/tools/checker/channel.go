@@ -102,7 +102,7 @@ func newChannel(c *Checker, s *stripe, name string) *channel {
 		playlists: make([]playlistState, len(c.playlistNames)),
 		segments:  map[int64]*segment{},
 		objects:   map[uint64]*object{},
-		shedRuns:  make([]shedRun, len(c.options.Ladder)-1),
+		shedRuns:  make([]shedRun, len(c.shedding.steps)),
 	}
 }
 

@@ -76,7 +76,8 @@ func New(options Options) (*Checker, error) {
 	for index := range c.stripes {
 		c.stripes[index].channels = map[string]*channel{}
 	}
-	c.shedding.boundaries = newBoundaries(len(options.Ladder))
+	c.shedding.steps = listBoundarySteps(len(options.Ladder))
+	c.shedding.boundaries = newBoundaries(len(c.shedding.steps))
 	return c, nil
 }
 

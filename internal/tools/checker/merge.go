@@ -9,7 +9,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
-const partVersion = 1
+const partVersion = 2
 
 // Part is the result of one Checker. It can be sent as JSON.
 type Part struct {
@@ -26,17 +26,18 @@ func Merge(parts ...*Part) (history.Verdict, error) {
 		return history.Verdict{}, errors.New("merge needs at least 1 checker part, got 0")
 	}
 	names := parts[0].PlaylistNames
+	steps := listBoundarySteps(len(names) - 1)
 	for index, part := range parts {
-		if part.Version != partVersion || len(names) < 2 || !slices.Equal(part.PlaylistNames, names) || len(part.Boundaries) != len(names)-2 {
+		if part.Version != partVersion || len(names) < 2 || !slices.Equal(part.PlaylistNames, names) || len(part.Boundaries) != len(steps) {
 			return history.Verdict{}, fmt.Errorf("checker part %d has version %d and playlists %v, expected %d and %v", index, part.Version, part.PlaylistNames, partVersion, names)
 		}
 	}
 	var violations violationLog
-	for index, boundary := range newBoundaries(len(names) - 1) {
+	for index, boundary := range newBoundaries(len(steps)) {
 		for _, part := range parts {
 			boundary.merge(part.Boundaries[index])
 		}
-		boundary.check(&violations, names[index+1], names[index+2])
+		boundary.check(&violations, names, steps[index])
 	}
 	verdicts := []history.Verdict{{
 		Violations: violations.violations, KindCounts: violations.kindCounts, Coverage: history.Coverage{ViolationCount: violations.count()},

@@ -38,6 +38,7 @@ type modelSegment struct {
 	hash          uint64
 	savedAt       time.Duration
 	pixels        []int64
+	isProtected   bool
 	entries       [4]modelEntry
 }
 
@@ -117,7 +118,7 @@ func (m *model) recordEvents() []history.Event {
 func (m *model) recordSegment(name string, sequence int64, s *modelSegment, add func(time.Duration, history.Event)) {
 	start, end := s.savedAt-m.drawDelay(), s.savedAt+m.drawDelay()
 	add(end, history.Upload{
-		Channel: name, Broadcast: s.broadcast, Index: s.index, Hash: s.hash, Size: 100, Duration: 4 * second, Pixels: s.pixels,
+		Channel: name, Broadcast: s.broadcast, Index: s.index, Hash: s.hash, Size: 100, Duration: 4 * second, Pixels: s.pixels, IsProtected: s.isProtected,
 		Server: "a", Start: start, BodyEnd: start, End: end, Status: 201, Sequence: sequence,
 	})
 	for index, e := range s.entries {

@@ -9,9 +9,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
-// The order across channels is tested at each boundary between two adjacent renditions. A segment
-// is below the boundary if its lower rendition was shed, and above it if its higher rendition got
-// a job. Segments on both sides conflict, which a change excuses for 2 s before and 2 s after it.
+// The order across channels is tested at each boundary between two adjacent steps of the shed order.
+// A segment is below the boundary if it shows that the later step was taken, and above it if it shows
+// that the earlier one was not. Segments on both sides conflict, which a change excuses for 2 s before and 2 s after it.
 const (
 	bucketLength = 500 * time.Millisecond
 	// maxMixedDuration is how long both sides may occur in every bucket.
@@ -45,11 +45,48 @@ type Side struct {
 	Runs map[int64]Witness
 }
 
-// Boundary lies between two adjacent renditions.
+// step is the shedding of one rendition on one class of channels.
+type step struct {
+	playlistIndex int
+	isProtected   bool
+}
+
+// lowestIndex is the playlist index of the lowest rendition, whose step is the last one for both classes.
+const lowestIndex = 1
+
+// getPosition is higher for an earlier step.
+func (s step) getPosition() int {
+	if s.isProtected || s.playlistIndex <= lowestIndex {
+		return s.playlistIndex
+	}
+	return 1<<16 + s.playlistIndex
+}
+
+func (s step) describe(playlistNames []string) string {
+	if s.isProtected {
+		return playlistNames[s.playlistIndex] + " (protected)"
+	}
+	return playlistNames[s.playlistIndex]
+}
+
+// listBoundarySteps returns the later step of each boundary, which is every step but the first.
+func listBoundarySteps(renditionCount int) (steps []step) {
+	for index := lowestIndex; index <= renditionCount; index++ {
+		if index < renditionCount {
+			steps = append(steps, step{playlistIndex: index})
+		}
+		if index > lowestIndex {
+			steps = append(steps, step{playlistIndex: index, isProtected: true})
+		}
+	}
+	return steps
+}
+
+// Boundary lies between two adjacent steps.
 type Boundary [sideCount]Side
 
-func newBoundaries(renditionCount int) []Boundary {
-	boundaries := make([]Boundary, renditionCount-1)
+func newBoundaries(count int) []Boundary {
+	boundaries := make([]Boundary, count)
 	for index := range boundaries {
 		for side := range sideCount {
 			boundaries[index][side] = Side{Segments: map[int64]Witness{}, Runs: map[int64]Witness{}}
@@ -60,7 +97,8 @@ func newBoundaries(renditionCount int) []Boundary {
 
 type shedLog struct {
 	mutex      sync.Mutex
-	boundaries []Boundary // Element i lies above rendition i.
+	steps      []step     // Constant.
+	boundaries []Boundary // Element i lies before steps[i].
 }
 
 // shedRun is a channel's current run at one boundary.
@@ -103,11 +141,12 @@ func (ch *channel) addShedObservation(s *segment) {
 	log := &ch.checker.shedding
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	for index := range log.boundaries {
-		side, lowerIndex := sideBelow, index+1
-		if highestKept > lowerIndex {
+	keptPosition, shedPosition := step{highestKept, s.upload.isProtected}.getPosition(), step{lowestShed, s.upload.isProtected}.getPosition()
+	for index, later := range log.steps {
+		side := sideBelow
+		if keptPosition > later.getPosition() {
 			side = sideAbove
-		} else if lowestShed > lowerIndex {
+		} else if lowestShed == len(s.entries) || shedPosition > later.getPosition() {
 			continue
 		}
 		evidence, run := log.boundaries[index][side], &ch.shedRuns[index]
@@ -137,8 +176,9 @@ func (b Boundary) merge(other Boundary) {
 	}
 }
 
-// check reports each period in which the lower rendition was shed while the higher one was not.
-func (b Boundary) check(violations *violationLog, lowerName, higherName string) {
+// check reports each period in which the later step was taken while an earlier one was not.
+func (b Boundary) check(violations *violationLog, playlistNames []string, later step) {
+	lowerName := playlistNames[later.playlistIndex]
 	var lastBucket int64
 	for _, side := range b {
 		lastBucket = slices.Max(slices.AppendSeq(slices.AppendSeq([]int64{lastBucket}, maps.Keys(side.Segments)), maps.Keys(side.Runs)))
@@ -156,8 +196,8 @@ func (b Boundary) check(violations *violationLog, lowerName, higherName string) 
 		below, above := longestRuns[sideBelow], longestRuns[sideAbove]
 		if until := min(below.SavedAfter, above.SavedAfter); until-end > maxRunOverlap && start >= reportedUntil {
 			violations.add(shedChannels, location{below.Channel, lowerName, below.Sequence}, end,
-				"from %v to %v every segment of the channel had %s shed, and every segment of %s had a job for %s or higher",
-				end, until, lowerName, above.Channel, higherName)
+				"from %v to %v every segment of the channel had %s shed, and every segment of %s had a job that must be shed before that",
+				end, until, later.describe(playlistNames), above.Channel)
 			reportedUntil = until
 		}
 		below, hasBelow := b[sideBelow].Segments[bucket]
@@ -167,8 +207,8 @@ func (b Boundary) check(violations *violationLog, lowerName, higherName string) 
 			mixedFrom = end + bucketLength
 		} else if start-mixedFrom >= maxMixedDuration && start >= reportedUntil {
 			violations.add(shedChannels, location{below.Channel, lowerName, below.Sequence}, start,
-				"from %v to %v, in every %v, one segment had %s shed and another a job for %s or higher, last %s #%d",
-				mixedFrom, start, bucketLength, lowerName, higherName, above.Channel, above.Sequence)
+				"from %v to %v, in every %v, one segment had %s shed and another a job that must be shed before that, last %s #%d",
+				mixedFrom, start, bucketLength, later.describe(playlistNames), above.Channel, above.Sequence)
 			reportedUntil = start + maxRunOverlap
 		}
 	}

@@ -12,12 +12,13 @@ const keptBroadcastCount = 16
 
 // upload combines all attempts with the same broadcast, index and bytes.
 type upload struct {
-	broadcast string
-	index     int64
-	hash      uint64
-	size      int
-	duration  time.Duration
-	pixels    []int64
+	broadcast   string
+	index       int64
+	hash        uint64
+	size        int
+	duration    time.Duration
+	pixels      []int64
+	isProtected bool
 
 	firstStart     time.Duration // Start of the first attempt. The save is later.
 	uploadedAt     time.Duration // End of the first attempt's body, or of the attempt if it sent less.
@@ -43,7 +44,7 @@ func (ch *channel) addUpload(attempt *history.Upload) {
 	if u == nil {
 		u = &upload{
 			broadcast: attempt.Broadcast, index: attempt.Index, hash: attempt.Hash, size: attempt.Size,
-			duration: attempt.Duration, pixels: attempt.Pixels, firstStart: endOfRun,
+			duration: attempt.Duration, pixels: attempt.Pixels, isProtected: attempt.IsProtected, firstStart: endOfRun,
 		}
 		ch.uploads = append(ch.uploads, u)
 	}

@@ -43,12 +43,13 @@ type Upload struct {
 	Duration           time.Duration // Media duration.
 	// Pixels holds the output pixels of each rendition that applies to this source, lowest first.
 	// It is never modified, so uploads may share it.
-	Pixels     []int64
-	Server     string
-	Start, End time.Duration
-	BodyEnd    time.Duration // When the last byte was handed to the transport; 0 if it never was.
-	Status     int
-	Sequence   int64 // Valid if Status is 200 or 201.
+	Pixels      []int64
+	IsProtected bool // The channel was protected throughout the run.
+	Server      string
+	Start, End  time.Duration
+	BodyEnd     time.Duration // When the last byte was handed to the transport; 0 if it never was.
+	Status      int
+	Sequence    int64 // Valid if Status is 200 or 201.
 }
 
 // IsAcknowledged reports whether the server confirmed the save.

@@ -120,7 +120,7 @@ func (p *Plan) expandChannels(s *Scenario) (initialDemand float64, err error) {
 		for index, m := range members.members {
 			c := Channel{
 				Name: fmt.Sprintf("%s-%d", group.Name, index), Group: group.Name, Rank: firstRank + m.position,
-				Source: group.Source, Format: format, Outputs: outputs,
+				Source: group.Source, Format: format, Outputs: outputs, IsProtected: group.Protected,
 				Bitrate: group.BitrateMbps.draw(members.random) * 1e6, Jitter: time.Duration(group.Jitter),
 			}
 			if m.position >= members.initialCount {

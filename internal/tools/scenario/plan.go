@@ -39,15 +39,16 @@ type Plan struct {
 
 // Channel is one identity that publishes. A replacement is another Channel with the same Rank.
 type Channel struct {
-	Index   int // In Plan.Channels.
-	Name    string
-	Group   string
-	Rank    int    // 1 is the most popular.
-	Source  string // Name of Format, such as 1080p60.
-	Format  media.Format
-	Outputs []media.Output // The renditions that it demands: a prefix of the ladder.
-	Bitrate float64        // Source bits per second.
-	Jitter  time.Duration  // Mean delay of an upload.
+	Index       int // In Plan.Channels.
+	Name        string
+	Group       string
+	Rank        int    // 1 is the most popular.
+	Source      string // Name of Format, such as 1080p60.
+	Format      media.Format
+	Outputs     []media.Output // The renditions that it demands: a prefix of the ladder.
+	Bitrate     float64        // Source bits per second.
+	Jitter      time.Duration  // Mean delay of an upload.
+	IsProtected bool
 	// Broadcasts has at least one element; each restart adds one.
 	Broadcasts []Broadcast
 	Pauses     []Interval

@@ -76,6 +76,7 @@ type ChannelGroup struct {
 	BitrateMbps Range    `yaml:"bitrate_mbps"`
 	Phase       string   `yaml:"phase"`
 	Jitter      Duration `yaml:"jitter"`
+	Protected   bool     `yaml:"protected"`
 }
 
 // WorkerPool describes workers that are drawn from the same distributions.

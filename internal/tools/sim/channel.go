@@ -92,11 +92,11 @@ func (c *simulatedChannel) runBatch() {
 	var records []playlist.Record
 	if len(c.uploads) > 0 {
 		source := c.uploads[0]
-		_, proposed, err := c.log.ProposeSource(source, func(outputs []media.Output) int {
-			admittedCount := owner.admitSegment(c, source.Info, outputs)
+		_, proposed, err := c.log.ProposeSource(source, func(outputs []media.Output) job.Selection {
+			selection := owner.admitSegment(c, source.Info, outputs)
 			outputCount := len(outputs)
-			c.home.deferToBarrier(func() { s.shedOrder.recordAdmission(s.barrier.now, admittedCount, outputCount) })
-			return admittedCount
+			c.home.deferToBarrier(func() { s.shedOrder.recordAdmission(s.barrier.now, selection, outputCount) })
+			return selection
 		})
 		if records = proposed; err == nil { // A refused upload is retried.
 			c.uploads = slices.Delete(c.uploads, 0, 1)

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
@@ -19,19 +21,28 @@ type shedOrderCheck struct {
 	intervals []admissionSummary
 }
 
-// admissionSummary describes the segments of one shedOrderInterval by ladder index.
+// admissionSummary describes the segments of one shedOrderInterval by position; see getPosition.
 type admissionSummary struct {
 	lowestShed, highestAdmitted int
 }
 
-func (c *shedOrderCheck) recordAdmission(now time.Duration, admittedCount, outputCount int) {
+// getPosition numbers the renditions that can be shed, in reverse shed order, from 1: the protected
+// channels' from the second lowest up, then the other channels'. The lowest rendition has position 0.
+func getPosition(rendition int, isProtected bool) int {
+	if isProtected || rendition == 0 {
+		return rendition
+	}
+	return media.MaxRenditionCount + rendition
+}
+
+func (c *shedOrderCheck) recordAdmission(now time.Duration, selection job.Selection, outputCount int) {
 	for len(c.intervals) <= int(now/shedOrderInterval) {
-		c.intervals = append(c.intervals, admissionSummary{lowestShed: media.MaxRenditionCount})
+		c.intervals = append(c.intervals, admissionSummary{lowestShed: math.MaxInt})
 	}
 	summary := &c.intervals[now/shedOrderInterval]
-	summary.highestAdmitted = max(summary.highestAdmitted, admittedCount-1)
-	if admittedCount < outputCount {
-		summary.lowestShed = min(summary.lowestShed, admittedCount)
+	summary.highestAdmitted = max(summary.highestAdmitted, getPosition(selection.Count-1, selection.IsProtected))
+	if selection.Count < outputCount {
+		summary.lowestShed = min(summary.lowestShed, getPosition(selection.Count, selection.IsProtected))
 	}
 }
 
@@ -45,9 +56,9 @@ func (c *shedOrderCheck) buildVerdict(ladder media.Ladder) history.Verdict {
 		} else if disagreement += shedOrderInterval; disagreement == shedOrderTolerance+shedOrderInterval {
 			verdict.KindCounts[kind]++
 			verdict.Violations = append(verdict.Violations, history.Violation{
-				Promise: "shed-order", Kind: kind, Rendition: ladder[summary.lowestShed].Name,
+				Promise: "shed-order", Kind: kind, Rendition: ladder[summary.lowestShed%media.MaxRenditionCount].Name,
 				TimeSeconds: (time.Duration(index) * shedOrderInterval).Seconds(),
-				Evidence:    fmt.Sprintf("shed for more than %v while other channels had %s", shedOrderTolerance, ladder[summary.highestAdmitted].Name),
+				Evidence:    fmt.Sprintf("shed for more than %v while other channels had %s", shedOrderTolerance, ladder[summary.highestAdmitted%media.MaxRenditionCount].Name),
 			})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
@@ -141,8 +142,8 @@ func TestShedOrderCheckToleratesOnlyBriefDisagreement(t *testing.T) {
 	var check shedOrderCheck
 	for now := time.Duration(0); now <= shedOrderTolerance; now += shedOrderInterval {
 		require.Empty(t, check.buildVerdict(ladder).Violations)
-		check.recordAdmission(now, 2, 4)
-		check.recordAdmission(now, 4, 4)
+		check.recordAdmission(now, job.Selection{Count: 2}, 4)
+		check.recordAdmission(now, job.Selection{Count: 4}, 4)
 	}
 	require.Len(t, check.buildVerdict(ladder).Violations, 1)
 }

@@ -5,7 +5,8 @@
  * @typedef {{name: string, zone?: string, live: boolean, draining: boolean, etcd_role?: string, shard_count: number,
  *   worker_count: number, publisher_count: number, under_replicated: number, disk_failing: boolean, error?: string}} Server
  * @typedef {{name: string, disabled: boolean, worker_count: number, slot_count: number, capacity: number}} Pool
- * @typedef {{rendition?: string, shed_share: number, priority: number, viewers: number}} CutLine
+ * @typedef {{description: string, protected: boolean, protected_channel_count: number, economy_channel_count: number,
+ *   rendition?: string, shed_share: number, priority: number, viewers: number}} CutLine
  * @typedef {{cluster_id: string, server: string, controller: string, encoder: string, has_quorum: boolean, shard_count: number,
  *   servers: Server[], channels: {total: number, live: number}, capacity: number, demand: number, admitted: number,
  *   cut_line: CutLine, renditions: RenditionCounts[], pools: Pool[]}} Status

@@ -28,19 +28,7 @@ export function countRecentEntries({ samples }, rendition) {
 export const countWorkers = (status) => status.servers.reduce((sum, server) => sum + server.worker_count, 0);
 
 /** @param {Status} status */
-export function describeCutLine({ cut_line: line, renditions }) {
-  if (!line.rendition) {
-    return "Nothing is shed: every live channel gets the full ladder.";
-  }
-  const names = renditions.map(({ name }) => name);
-  const isPartial = line.shed_share < 1;
-  const shedEverywhere = names.slice(names.indexOf(line.rendition) + Number(isPartial)).reverse();
-  const rank = `about ${formatQuantity(line.viewers, "viewer")} or fewer`;
-  return [
-    shedEverywhere.length > 0 && `${formatList(shedEverywhere)} ${shedEverywhere.length > 1 ? "are" : "is"} shed on all channels.`,
-    isPartial && `${line.rendition} is shed on channels with ${rank}${line.priority ? ` at priority ${line.priority}, and on those of lower priority` : ""}.`,
-  ].filter(Boolean).join(" ");
-}
+export const describeCutLine = (status) => `Shed: ${status.cut_line.description}.`;
 
 /** @type {(status: Status) => Notice[]} */
 function diagnoseServers(status) {

@@ -44,7 +44,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 			SegmentSize: max(minSegmentSize, int(planned.Bitrate/8*media.TargetDuration.Seconds()*options.PayloadScale)),
 			Seed:        xxh3.HashString(channel.Name + "/" + broadcast),
 		},
-		upload: history.Upload{Channel: channel.Name, Broadcast: broadcast, Duration: media.TargetDuration},
+		upload: history.Upload{Channel: channel.Name, Broadcast: broadcast, Duration: media.TargetDuration, IsProtected: planned.IsProtected},
 	}
 	for _, output := range planned.Outputs {
 		s.upload.Pixels = append(s.upload.Pixels, output.CountPixels(planned.GetFrameCount()))

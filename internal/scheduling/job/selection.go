@@ -1,0 +1,12 @@
+package job
+
+// Selection is the cut line's decision about one source segment. It is committed with the source, so
+// that every later owner creates the same jobs.
+type Selection struct {
+	// Count is the number of outputs, from the lowest, that get a job. The others are shed.
+	Count int
+	// IsEconomy selects the encoder's cheaper settings for all of those jobs.
+	IsEconomy bool
+	// IsProtected is set for a protected channel; see Job.IsProtected.
+	IsProtected bool
+}

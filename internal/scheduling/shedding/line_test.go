@@ -1,0 +1,105 @@
+package shedding
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+func TestStepsFollowThePlannedOrder(t *testing.T) {
+	newGroup := func(rank Rank) DemandGroup {
+		return DemandGroup{Rank: rank, Work: []float32{4, 10, 20}, EconomyWork: []float32{3, 6, 12}}
+	}
+	// The protected channel has the lowest priority and the fewest viewers.
+	groups := []DemandGroup{newGroup(Rank{Viewers: 5}), newGroup(Rank{Priority: 1}), newGroup(Rank{IsProtected: true, Priority: -1})}
+	var actual []string
+	for budget := 102.0; budget >= 0; budget-- {
+		state := ""
+		for _, group := range groups {
+			selection := findLine(groups, budget).selectJobs(group.Rank, 3)
+			state += string(rune('0'+selection.Count)) + map[bool]string{false: "F", true: "E"}[selection.IsEconomy]
+		}
+		actual = append(actual, state)
+	}
+	require.Equal(t, []string{
+		"3F3F3F", "3E3F3F", "3E3E3F", "2E3E3F", "2E2E3F", "1E2E3F", "1E1E3F", "1E1E3E", "1E1E2E", "1E1E1E",
+	}, slices.Compact(actual))
+}
+
+func TestLineAdmitsAtMostTheBudgetAndOnlyAdvances(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		hasEconomy := rapid.Bool().Draw(t, "hasEconomy")
+		groups := make([]DemandGroup, rapid.IntRange(0, 8).Draw(t, "groupCount"))
+		for index := range groups {
+			group := &groups[index]
+			group.Rank = Rank{IsProtected: rapid.Bool().Draw(t, "isProtected"), Priority: rapid.IntRange(-1, 1).Draw(t, "priority"), TieBreak: uint32(index)}
+			renditionCount := rapid.IntRange(1, 4).Draw(t, "renditionCount")
+			if group.Work = []float32{2, 8, 16, 72}[:renditionCount]; hasEconomy {
+				group.EconomyWork = []float32{1, 5, 10, 45}[:renditionCount]
+			}
+		}
+		slices.SortFunc(groups, func(a, b DemandGroup) int { return a.Rank.Compare(b.Rank) })
+		budget := rapid.Float64Range(0, 800).Draw(t, "budget")
+		line := findLine(groups, budget)
+		require.False(t, line.isBeyond(findLine(groups, budget-10)))
+		require.False(t, line.IsEconomy && !hasEconomy)
+		var admitted, minimum float64
+		for _, group := range groups {
+			selection, work := line.selectJobs(group.Rank, len(group.Work)), group.Work
+			if selection.IsEconomy {
+				work = group.getCheapestWork()
+			}
+			admitted, minimum = admitted+sumWork(work[:selection.Count]), minimum+float64(group.getCheapestWork()[0])
+		}
+		require.LessOrEqual(t, admitted, math.Max(budget, minimum))
+	})
+}
+
+func TestEconomyPrecedesSheddingOnlyIfTheEncoderHasIt(t *testing.T) {
+	for _, hasEconomy := range []bool{false, true} {
+		c := newTestCluster(t, 3, 50)
+		for _, server := range c.servers {
+			server.SetEconomyAvailable(hasEconomy)
+		}
+		c.setCapacity(0.85)
+		c.advance(10 * time.Second)
+		c.lineMoves = 0
+		c.advance(time.Minute)
+		require.Zero(t, c.lineMoves)
+		status, tracker := c.controller.GetStatus(), c.servers[0].Tracker
+		require.InDelta(t, 0.84, c.getAdmittedShare(), 0.01)
+		require.Equal(t, hasEconomy, status.Line.IsEconomy)
+		require.Equal(t, hasEconomy, status.EconomyChannelCount > 0)
+		expected := map[bool]job.Selection{false: {Count: 3}, true: {Count: 4, IsEconomy: true}}[hasEconomy]
+		require.Equal(t, expected, tracker.Admit(c.now, channel.Channel{ID: 1}, testInfo, testOutputs))
+		require.Equal(t, job.Selection{Count: 4}, tracker.Admit(c.now, channel.Channel{ID: 2, Viewers: 1000}, testInfo, testOutputs))
+	}
+}
+
+func TestProtectedChannelKeepsItsLadderUntilTheOthersHaveOnlyTheLowest(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	admitProtected := func() job.Selection {
+		return c.servers[0].Admit(c.now, channel.Channel{ID: 7, Protected: true}, testInfo, testOutputs)
+	}
+	// The lowest renditions need 2% of the demand, and the protected channel 0.33%.
+	for _, step := range []struct {
+		share         float64
+		expectedCount int
+	}{{0.03, 4}, {0.015, 1}} {
+		c.setCapacity(step.share)
+		for range 8 {
+			admitProtected()
+			c.advance(4 * time.Second)
+		}
+		require.Equal(t, job.Selection{Count: step.expectedCount, IsProtected: true}, admitProtected())
+		require.Equal(t, 1, admitChannel(c.servers[0].Tracker, c.now, 0, 0))
+		require.Equal(t, 1, c.controller.GetStatus().ProtectedChannelCount)
+	}
+}
