@@ -44,7 +44,7 @@ func (s *server) loadCredentials() (err error) {
 	if s.tls, err = loadTLS(s.config.TLS); err != nil {
 		return err
 	}
-	s.credentials = peer.NewCredentials(s.secrets.ClusterSecret, s.tls.peer)
+	s.credentials = peer.NewCredentials(s.secrets.ClusterSecret, s.tls.peer).WithDialer(s.environment.DialContext)
 	s.peerClient = s.credentials.NewCallClient()
 	s.metrics = prometheus.NewRegistry()
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -65,7 +65,7 @@ func (s *server) buildMetadata() (err error) {
 	if files := s.config.TLS; files.IsEnabled() {
 		options.TLS = &etcd.TLSFiles{CAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key}
 	}
-	if s.metadata, err = etcd.New(options); err != nil {
+	if s.metadata, err = s.environment.OpenMetadata(options); err != nil {
 		return err
 	}
 	s.membership, err = membership.New(membership.Options{
@@ -89,8 +89,13 @@ func (s *server) buildMetadata() (err error) {
 }
 
 func (s *server) buildStorage() (err error) {
+	directory := filepath.Join(s.config.DataDirectory, "objects")
+	disk, err := s.environment.OpenDirectory(directory)
+	if err != nil {
+		return fmt.Errorf("open the object store: %w", err)
+	}
 	s.replica, err = replica.Open(replica.Options{
-		Directory:    filepath.Join(s.config.DataDirectory, "objects"),
+		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: int64(s.config.Storage.MemoryLimit),
 		Membership: s.membership, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
 		Logger: s.logger, Registerer: s.metrics,

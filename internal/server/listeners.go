@@ -69,7 +69,7 @@ func (s *server) openListener(name, address string) (net.Listener, error) {
 	if name == "viewer" {
 		limit = s.capacity.viewerConnections
 	}
-	listener, err := socket.Listen(address, limit)
+	listener, err := s.environment.Listen(address, limit)
 	if err != nil {
 		return nil, fmt.Errorf("listen.%s: %w", name, err)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
-	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -43,7 +42,6 @@ const (
 
 // capacity is what the machine and the configuration allow this server.
 type capacity struct {
-	machine   *host.Host
 	heapBytes int64
 	diskBytes atomic.Int64 // Follows the filesystem's other users.
 	// connections bounds each listener, and viewerConnections the viewers on all of them.
@@ -52,12 +50,9 @@ type capacity struct {
 
 func (s *server) buildAdmission() (err error) {
 	c, limits := &s.capacity, s.config.Limits
-	if c.machine, err = host.Open(); err != nil {
-		return err
-	}
 	memory := int64(limits.Memory)
 	if memory == 0 {
-		memory = int64(defaultMemoryShare * float64(c.machine.ReadMemoryLimit()))
+		memory = int64(defaultMemoryShare * float64(s.environment.Machine.ReadMemoryLimit()))
 	}
 	c.heapBytes = max(config.MinHeapSize, memory-int64(s.config.Storage.MemoryLimit))
 	debug.SetMemoryLimit(min(c.heapBytes, debug.SetMemoryLimit(-1))) // GOMEMLIMIT may be lower.
@@ -68,7 +63,7 @@ func (s *server) buildAdmission() (err error) {
 	}
 	c.connections = min(limits.Connections, int(c.heapBytes/heapPerConnection))
 	c.viewerConnections = max(1, int(min(descriptors.Cur/3, uint64(c.connections/2))))
-	s.pacer = admission.NewPacer(c.machine.GetCores())
+	s.pacer = admission.NewPacer(s.environment.Machine.GetCores())
 	s.admission, err = admission.NewController(admission.Options{
 		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,
 		EstimateUsage: func(segmentSize int) admission.Usage {
@@ -92,7 +87,7 @@ func estimateCPUSeconds(size float64, usesTLS bool) float64 {
 // computeUsage counts the disk space that writeRate, in bytes per second, will fill, not what it has filled.
 func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usage {
 	usage := admission.Usage{
-		admission.CPU:        cores / s.capacity.machine.GetCores(),
+		admission.CPU:        cores / s.environment.Machine.GetCores(),
 		admission.HeapMemory: heapBytes / float64(s.capacity.heapBytes),
 	}
 	if diskBytes := s.capacity.diskBytes.Load(); diskBytes > 0 {
@@ -106,7 +101,8 @@ func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usa
 
 // measureLoad feeds admission and pacing until ctx ends.
 func (s *server) measureLoad(ctx context.Context) {
-	meter, previous, previousTime := s.capacity.machine.NewMeter(), s.replica.GetStatus(), monotonic.Now()
+	s.environment.Machine.Measure(admission.SampleInterval) // Discards the CPU time of the start.
+	previous, previousTime := s.replica.GetStatus(), monotonic.Now()
 	for {
 		if available, err := s.replica.MeasureAvailableBytes(); err == nil {
 			s.capacity.diskBytes.Store(previous.DiskBytes + available)
@@ -116,7 +112,7 @@ func (s *server) measureLoad(ctx context.Context) {
 		}
 		storage, now := s.replica.GetStatus(), monotonic.Now()
 		elapsed := now - previousTime
-		ownCores, busyShare := meter.Measure(elapsed)
+		ownCores, busyShare := s.environment.Machine.Measure(elapsed)
 		ownCores = max(0, ownCores-s.pacer.AddSample(elapsed, busyShare))
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
 		usage := s.computeUsage(ownCores, readLiveHeap(), writeRate)

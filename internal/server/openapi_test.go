@@ -36,7 +36,9 @@ func listRegisteredRoutes(t *testing.T) (routes routeRecorder) {
 	require.NoError(t, os.WriteFile(configuration.Secrets.ClusterSecretFile, []byte(strings.Repeat("s", 32)), 0o600))
 
 	// The server is built but not started, so it opens no socket.
-	s := &server{config: configuration, logger: slog.New(slog.DiscardHandler)}
+	environment, err := openEnvironment()
+	require.NoError(t, err)
+	s := &server{environment: environment, config: configuration, logger: slog.New(slog.DiscardHandler)}
 	s.lifetime, s.abort = context.WithCancelCause(t.Context())
 	defer s.close()
 	require.NoError(t, s.build())

@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
@@ -33,16 +32,17 @@ import (
 )
 
 type server struct {
-	config  config.Config
-	secrets config.Secrets
-	tls     tlsConfigs
-	logger  *slog.Logger
-	metrics *prometheus.Registry
+	environment Environment
+	config      config.Config
+	secrets     config.Secrets
+	tls         tlsConfigs
+	logger      *slog.Logger
+	metrics     *prometheus.Registry
 
 	credentials peer.Credentials
 	peerClient  *http.Client
 
-	metadata   *etcd.Store
+	metadata   Metadata
 	format     wire.Format
 	membership *membership.Tracker
 	registry   *registry.Registry
@@ -76,7 +76,16 @@ type server struct {
 
 // Run runs a server until ctx ends, and then hands its work over to the others.
 func Run(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
-	s := &server{config: configuration, logger: logger.With("server", configuration.Name), startEnded: make(chan struct{})}
+	environment, err := openEnvironment()
+	if err != nil {
+		return err
+	}
+	return environment.Run(ctx, configuration, logger)
+}
+
+// Run is the function Run in another environment than this machine.
+func (e Environment) Run(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
+	s := &server{environment: e, config: configuration, logger: logger.With("server", configuration.Name), startEnded: make(chan struct{})}
 	s.lifetime, s.abort = context.WithCancelCause(context.Background())
 	defer s.close()
 	if err := s.build(); err != nil {

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/host"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs"
+)
+
+// Environment is everything outside the process that a server uses. Package test/virtual replaces
+// it to run whole servers in virtual time, so no component may reach a socket or a file by another way.
+type Environment struct {
+	Listen        func(address string, maxConnections int) (net.Listener, error)
+	DialContext   func(ctx context.Context, network, address string) (net.Conn, error)
+	OpenDirectory func(path string) (vfs.Directory, error)
+	OpenMetadata  func(etcd.Options) (Metadata, error)
+	Machine       Machine
+}
+
+// Metadata is the part of *etcd.Store that a server uses.
+type Metadata interface {
+	kv.Store
+	Start(ctx context.Context) error
+	Close()
+	RegisterPeerRoutes(router httpapi.Router)
+	GetStatus() etcd.Status
+	IsReady() bool
+	HasStalledMember() bool
+	HasResignedForSlowLinks() bool
+	RemoveMember(ctx context.Context, name string) error
+}
+
+// Machine reports the cores and the memory that a server may use; see package host.
+type Machine interface {
+	GetCores() float64
+	ReadMemoryLimit() int64
+	Measure(elapsed time.Duration) (ownCores, busyShare float64)
+}
+
+func openEnvironment() (Environment, error) {
+	machine, err := host.Open()
+	if err != nil {
+		return Environment{}, err
+	}
+	return Environment{
+		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
+		OpenMetadata: func(options etcd.Options) (Metadata, error) {
+			store, err := etcd.New(options)
+			if err != nil {
+				return nil, err
+			}
+			return store, nil
+		},
+		Machine: struct {
+			*host.Host
+			*host.Meter
+		}{machine, machine.NewMeter()},
+	}, nil
+}
