@@ -85,7 +85,7 @@ func TestResponses(t *testing.T) {
 		{"POST /v1/tokens", `{"role": "join", "pool": "ci", "expires_in": "1h"}`, 201, `"expires_at".*"token":"join_`},
 		{"PUT /v1/pools/ci", `{}`, 400, `disabled is required`},
 		{"DELETE /v1/tokens/" + registry.ComputeTokenID(admintest.Token), ``, 409, `last admin token`},
-		{"POST /v1/restore", `{"version": 2}`, 400, `version is 2`},
+		{"POST /v1/restore", `{"version": 3}`, 400, `version is 3`},
 		{"POST /v1/restore?on_conflict=merge", `{"version": 1}`, 400, `on_conflict`},
 	} {
 		status, body := sendRequest(t, server, admintest.Token, step.request, step.body)
