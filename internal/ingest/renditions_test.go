@@ -33,7 +33,7 @@ func checkRenditions(t *testing.T, server *testServer) *playlist.Channel {
 	log, segments := playlist.NewChannel(&playlist.Settings{Ladder: renditionLadder}, 1), server.getSegments()
 	results := make([][][]byte, len(renditionLadder))
 	for index, source := range server.getState().saved {
-		receipt, records, err := log.ProposeSource(source, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
+		receipt, records, err := log.ProposeSource(source, 0, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
 		require.NoError(t, err)
 		require.NoError(t, log.Apply(&records[0], playlist.Commit{}))
 		requireVariant(t, log, media.SourceName, segments[index])

@@ -98,7 +98,8 @@ func (o Output) CountPixels(frameCount int) int64 {
 
 // Fit returns the outputs for a source. They correspond to a prefix of the ladder, which ends
 // before the first rendition whose pixel rate would not be below the source's, or that would
-// repeat the previous output. The aspect ratio is kept, and nothing is upscaled.
+// repeat the previous output. Nothing is upscaled, and the aspect ratio is kept unless a side would
+// fall below MinDimension.
 func (l Ladder) Fit(source Format) []Output {
 	outputs, reachesSource := l.fit(source)
 	if reachesSource {
@@ -138,7 +139,7 @@ func (l Ladder) fit(source Format) (outputs []Output, reachesSource bool) {
 }
 
 func scaleDimension(length int, scale float64) int {
-	return max(2, min(length&^1, 2*int(math.Round(float64(length)*scale/2))))
+	return max(MinDimension, min(length&^1, 2*int(math.Round(float64(length)*scale/2))))
 }
 
 func endsWithSameVideo(outputs []Output, output Output) bool {

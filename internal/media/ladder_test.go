@@ -40,3 +40,13 @@ func TestValidate(t *testing.T) {
 		require.ErrorContains(t, ladder.Validate(), expected)
 	}
 }
+
+func TestNarrowSourceKeepsTheMinimumDimension(t *testing.T) {
+	for _, source := range []Format{{Width: 16, Height: 8192, FrameRate: 30}, {Width: 8192, Height: 17, FrameRate: 30}} {
+		outputs := NewDefaultLadder().Fit(source)
+		require.Len(t, outputs, 4)
+		for _, output := range outputs {
+			require.Equal(t, MinDimension, min(output.Width, output.Height))
+		}
+	}
+}

@@ -14,6 +14,12 @@ const (
 	MaxSegmentDuration = 4499 * time.Millisecond
 	// MaxSegmentSize is the largest source or rendition segment, in bytes.
 	MaxSegmentSize = 32 << 20
+	// MaxBitrate is the highest setting of a publisher's encoder, in bits per second.
+	MaxBitrate = 50_000_000
+	// MaxSegmentBitrate adds a fifth for audio, the container and the error of the encoder's rate control.
+	MaxSegmentBitrate = MaxBitrate * 6 / 5
+	// MinDimension is the shortest side of a source or rendition picture.
+	MinDimension = 16
 )
 
 // Format holds the properties of a source that change only at a discontinuity.

@@ -104,14 +104,15 @@ func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
 		case playlist.KindSource:
 			s.addJobs(m.options.Dispatcher, s.channels[record.Channel].log.GetJobs(record.Sequence))
 		case playlist.KindEntry:
-			s.closeJob(m.options.Dispatcher, record.GetJobID())
+			s.closeJob(m.options.Dispatcher, record.GetJobID(), commit.ConfirmedAt)
 		case playlist.KindClose, playlist.KindTimeout:
 			m.options.Dispatcher.RemoveChannel(record.Channel)
 		case playlist.KindDelete:
 			m.options.Dispatcher.RemoveChannel(record.Channel)
 			for id := range s.openJobs {
 				if id.Channel == record.Channel {
-					s.closeJob(m.options.Dispatcher, id)
+					delete(s.openJobs, id)
+					m.options.Dispatcher.CloseJob(id)
 				}
 			}
 		}

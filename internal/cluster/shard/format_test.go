@@ -57,7 +57,7 @@ func TestLogOfVersion1YieldsTheSamePlaylists(t *testing.T) {
 	}
 	require.Equal(t, stored.Playlists, playlists)
 
-	_, _, err := s.channels[1].log.ProposeSource(playlist.Source{Broadcast: "broadcast"}, nil)
+	_, _, err := s.channels[1].log.ProposeSource(playlist.Source{Broadcast: "broadcast"}, 0, nil)
 	require.ErrorIs(t, err, playlist.ErrBroadcastClosed, "only the snapshot has this replaced broadcast")
 }
 

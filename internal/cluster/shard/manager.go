@@ -168,8 +168,8 @@ func (m *Manager) release(s *shard, reason string) {
 		m.options.Dispatcher.ReleaseChannel(id)
 	}
 	var lastDeadline time.Duration
-	for _, deadline := range s.openJobs {
-		lastDeadline = max(lastDeadline, deadline)
+	for _, open := range s.openJobs {
+		lastDeadline = max(lastDeadline, open.deadline)
 	}
 	time.AfterFunc(lastDeadline-m.options.Now(), func() {
 		for id := range s.openJobs {

@@ -159,7 +159,7 @@ func (m *Manager) WaitForClaim(ctx context.Context, id channel.ID) {
 func (m *Manager) loadShard(ctx context.Context, index int, epoch int64, isHandover bool) error {
 	s := &shard{
 		index: index, epoch: epoch, released: make(chan struct{}),
-		channels: map[channel.ID]*channelState{}, openJobs: map[job.ID]time.Duration{},
+		channels: map[channel.ID]*channelState{}, openJobs: map[job.ID]openJob{},
 	}
 	head, _, err := m.options.Store.Get(ctx, formatKey(headPrefix, index))
 	if s.headRevision = head.Revision; err == nil && head.Revision != 0 {

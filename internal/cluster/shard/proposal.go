@@ -39,7 +39,7 @@ func (m *Manager) propose(s *shard, now, failedAt time.Duration, allowsSnapshot 
 	}
 	p = &proposal{shard: s}
 	hasNewFloor := m.raiseFloor(s, now)
-	created := m.proposeRequests(p)
+	created := m.proposeRequests(p, now)
 	for _, state := range s.channels {
 		p.records = state.log.Propose(p.records, now, failedAt)
 	}
@@ -90,7 +90,7 @@ func (m *Manager) raiseFloor(s *shard, now time.Duration) bool {
 }
 
 // proposeRequests decides on the first waiting request of each channel, and returns the new channels.
-func (m *Manager) proposeRequests(p *proposal) (created []*channelState) {
+func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*channelState) {
 	s := p.shard
 	hasRecord := map[channel.ID]bool{}
 	s.requests = slices.DeleteFunc(s.requests, func(r *request) bool {
@@ -110,7 +110,7 @@ func (m *Manager) proposeRequests(p *proposal) (created []*channelState) {
 		case r.source.Object.Revision < s.head.floor:
 			r.err = playlist.ErrStaleObject
 		default:
-			r.receipt, records, r.err = state.log.ProposeSource(*r.source, func(outputs []media.Output) job.Selection {
+			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, func(outputs []media.Output) job.Selection {
 				return m.options.Dispatcher.Admit(r.channel, r.source.Info, outputs)
 			})
 		}

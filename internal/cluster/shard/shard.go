@@ -21,7 +21,7 @@ type shard struct {
 	isReleased bool
 	channels   map[channel.ID]*channelState
 	requests   []*request
-	openJobs   map[job.ID]time.Duration // Deadlines of the jobs that the dispatcher has.
+	openJobs   map[job.ID]openJob
 
 	head         headRecord // Includes the batch in flight.
 	headRevision int64
@@ -39,6 +39,7 @@ type channelState struct {
 	log  *playlist.Channel
 	// changed, by ladder index + 1, is closed when that playlist changes. It is nil without waiters.
 	changed   [media.MaxRenditionCount + 1]chan struct{}
+	jobQueues [media.MaxRenditionCount]jobQueue
 	isDeleted bool // The registry has confirmed it; the log has not yet.
 }
 
@@ -87,18 +88,4 @@ func (s *shard) applyRecord(record *playlist.Record, commit playlist.Commit) err
 	}
 	state.notifyWaiters(record)
 	return nil
-}
-
-func (s *shard) addJobs(dispatcher Dispatcher, jobs []job.Job) {
-	for _, newJob := range jobs {
-		s.openJobs[newJob.ID] = newJob.Deadline
-		dispatcher.AddJob(newJob)
-	}
-}
-
-func (s *shard) closeJob(dispatcher Dispatcher, id job.ID) {
-	if _, isOpen := s.openJobs[id]; isOpen {
-		delete(s.openJobs, id)
-		dispatcher.CloseJob(id)
-	}
 }

@@ -44,7 +44,7 @@ func (l liveLog) saveSegment(broadcast string, index int64) {
 	_, records, err := l.ProposeSource(playlist.Source{
 		Broadcast: broadcast, Index: index, Object: object.Ref{Key: object.Key{Channel: 1, Nonce: uint64(l.GetNextSequence())}, Size: 1000}, Discontinuity: index%2 == 1,
 		Info: media.SegmentInfo{Format: media.Format{Width: 854, Height: 480, FrameRate: 30}, Duration: media.TargetDuration, FrameCount: 120, Opaque: true},
-	}, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
+	}, 0, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
 	l.applyRecords(records, err)
 }
 

@@ -26,7 +26,7 @@ type AdmitFunc func(outputs []media.Output) job.Selection
 // ProposeSource decides on an uploaded segment. For a new segment it calls admit and returns a
 // record, and the receipt is valid once that is committed; a retry gets a receipt only.
 // At most one call of ProposeSource or ProposeClose may precede each call of Propose.
-func (c *Channel) ProposeSource(source Source, admit AdmitFunc) (Receipt, []Record, error) {
+func (c *Channel) ProposeSource(source Source, now time.Duration, admit AdmitFunc) (Receipt, []Record, error) {
 	var expectedIndex int64
 	isCurrent := source.Broadcast == c.broadcast.name
 	if isCurrent {
@@ -43,9 +43,10 @@ func (c *Channel) ProposeSource(source Source, admit AdmitFunc) (Receipt, []Reco
 	case !isCurrent && source.Object.Revision < c.broadcast.firstRevision:
 		// This upload began before the current broadcast did, so it must not replace that.
 		return Receipt{}, nil, fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
-	case len(c.segments) >= maxWindowLength:
-		c.wakeAt = 0 // Propose trims the window when it can.
-		return Receipt{}, nil, fmt.Errorf("%w: limit is %d segments in %v", ErrRateExceeded, maxWindowLength, minListingDuration)
+	}
+	isAhead, err := c.checkRate(&source, now)
+	if err != nil {
+		return Receipt{}, nil, err
 	}
 
 	sequence := c.GetNextSequence()
@@ -62,7 +63,7 @@ func (c *Channel) ProposeSource(source Source, admit AdmitFunc) (Receipt, []Reco
 		}
 	}
 	c.hasRequestRecord, c.wakeAt = true, 0
-	return Receipt{Sequence: sequence}, []Record{{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}}, nil
+	return Receipt{Sequence: sequence, IsAhead: isAhead}, []Record{{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}}, nil
 }
 
 // fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent

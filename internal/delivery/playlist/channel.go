@@ -54,6 +54,8 @@ type Channel struct {
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
 	wakeAt   time.Duration
+	// mediaClock is when a real-time publisher would have sent the newest segment.
+	mediaClock time.Duration
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.

@@ -66,7 +66,7 @@ func TestReplacedBroadcastStaysClosedThroughAReconnectLoop(t *testing.T) {
 	o := newOwner(t)
 	for index := range 200 {
 		o.save(o.newSource(fmt.Sprint("b", index), 0), 0)
-		o.advance(time.Second / 4)
+		o.advance(4 * time.Second)
 	}
 	_, err := o.upload(o.newSource("b0", 0), 0)
 	require.ErrorIs(t, err, ErrBroadcastClosed)

@@ -69,7 +69,7 @@ func (o *owner) newSource(broadcast string, index int64) Source {
 }
 
 func (o *owner) upload(source Source, admittedCount int) (Receipt, error) {
-	receipt, records, err := o.ProposeSource(source, func([]media.Output) job.Selection { return job.Selection{Count: admittedCount} })
+	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output) job.Selection { return job.Selection{Count: admittedCount} })
 	o.commit(records)
 	return receipt, err
 }
@@ -235,15 +235,15 @@ func TestSilentBroadcastEndsAndMayResume(t *testing.T) {
 func TestBurstIsLimitedAndStaysListed(t *testing.T) {
 	o := newOwner(t)
 	for index := range int64(maxWindowLength) {
-		o.save(o.newSource("a", index), 1)
+		o.save(o.newShortSource(index), 1)
 	}
 	o.advance(minListingDuration - time.Second)
-	_, err := o.upload(o.newSource("a", maxWindowLength), 1)
+	_, err := o.upload(o.newShortSource(maxWindowLength), 1)
 	require.ErrorIs(t, err, ErrRateExceeded)
 	require.Zero(t, o.GetPosition(0).FirstSequence)
 	o.advance(time.Second)
-	_, _ = o.upload(o.newSource("a", maxWindowLength), 1) // This refusal trims the window.
-	o.save(o.newSource("a", maxWindowLength), 1)
+	_, _ = o.upload(o.newShortSource(maxWindowLength), 1) // This refusal trims the window.
+	o.save(o.newShortSource(maxWindowLength), 1)
 }
 
 func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
@@ -261,7 +261,7 @@ func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
 
 func TestWindowCountsFromTheEndOfASlowCommit(t *testing.T) {
 	o := newOwner(t)
-	_, records, err := o.ProposeSource(o.newSource("a", 0), func([]media.Output) job.Selection { return job.Selection{Count: 1} })
+	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output) job.Selection { return job.Selection{Count: 1} })
 	require.NoError(t, err)
 	require.NoError(t, o.Apply(&records[0], Commit{SentAt: o.now - 25*time.Second, ConfirmedAt: o.now}))
 	require.NoError(t, o.follower.Apply(&records[0], Commit{}))

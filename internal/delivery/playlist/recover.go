@@ -28,6 +28,7 @@ func (c *Channel) RecoverAfterHandover(now time.Duration, findInstant FindInstan
 
 func (c *Channel) recoverDeadlines(now time.Duration, findInstant FindInstantFunc, grace time.Duration) []job.Job {
 	c.EndOutage(now)
+	c.mediaClock = now - maxBacklog // It is not stored, and the outage may have been long.
 	var jobs []job.Job
 	var previous, datedPrevious *segment
 	for _, s := range c.segments {

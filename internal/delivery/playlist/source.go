@@ -12,7 +12,7 @@ import (
 var (
 	ErrBroadcastClosed = errors.New("broadcast has ended or was replaced")
 	ErrIndexExpired    = errors.New("index has left the playlist window")
-	ErrRateExceeded    = errors.New("segments arrive faster than the playlist window allows")
+	ErrRateExceeded    = errors.New("segments arrive too fast")
 	ErrKeyframeOverdue = errors.New("no segment has started with an IDR keyframe")
 	// ErrStaleObject means that the upload began too long ago. Storing the bytes again resolves it.
 	ErrStaleObject = errors.New("upload is too old to be committed")
@@ -48,4 +48,6 @@ type Receipt struct {
 	Sequence int64
 	// IsDuplicate is set if an earlier upload, with another object key, saved the same bytes.
 	IsDuplicate bool
+	// IsAhead is set if the channel sends faster than real time, and is or will be paced.
+	IsAhead bool `json:",omitempty"`
 }

@@ -33,7 +33,7 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 		return records
 	}
 	complete := c.segments[:c.countCompleteSegments()]
-	removalCount := countExpiredSegments(complete, now)
+	removalCount := max(countExpiredSegments(complete, now), c.countOutdatedSegments(complete, now))
 	if removalCount > 0 {
 		removalCount -= len(c.findListedPreroll(complete[removalCount]))
 	}
@@ -48,6 +48,17 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 		return records
 	}
 	return append(records, Record{Kind: KindTrim, Channel: c.id, Sequence: c.firstSequence + int64(removalCount)})
+}
+
+// countOutdatedSegments bounds the age of the window of a publisher that is slower than real time,
+// since the oldest listed object keeps those of the whole shard on disk. A real-time publisher stays
+// below the bound even if it is silent for the ReconnectWindow. The newest segment always remains.
+func (c *Channel) countOutdatedSegments(segments []*segment, now time.Duration) (count int) {
+	maxAge := c.settings.ReconnectWindow + 2*minListingDuration
+	for count < len(segments)-1 && now >= max(segments[count].listedAt, c.trimmableAt)+maxAge {
+		count++
+	}
+	return count
 }
 
 func countExpiredSegments(segments []*segment, now time.Duration) int {

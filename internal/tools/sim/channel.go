@@ -92,7 +92,7 @@ func (c *simulatedChannel) runBatch() {
 	var records []playlist.Record
 	if len(c.uploads) > 0 {
 		source := c.uploads[0]
-		_, proposed, err := c.log.ProposeSource(source, func(outputs []media.Output) job.Selection {
+		_, proposed, err := c.log.ProposeSource(source, c.home.now, func(outputs []media.Output) job.Selection {
 			selection := owner.admitSegment(c, source.Info, outputs)
 			outputCount := len(outputs)
 			c.home.deferToBarrier(func() { s.shedOrder.recordAdmission(s.barrier.now, selection, outputCount) })
