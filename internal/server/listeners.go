@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
@@ -107,12 +106,12 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 		}
 		return err
 	})
-	stop := sync.OnceFunc(func() {
+	stop := func() {
 		shutdownCtx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		_ = httpServer.Shutdown(shutdownCtx) // Close ends the requests that remain.
 		_ = httpServer.Close()
-	})
+	}
 	if name == "http" {
 		s.stopPublicListener = stop
 	}

@@ -135,3 +135,15 @@ func (d *Disk) Corrupt(pattern []byte) (pageCount int) {
 	}
 	return pageCount
 }
+
+// Clone returns another disk with the synced content of this one.
+func (d *Disk) Clone() *Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clone := NewDisk(d.random.Uint64())
+	for name, node := range d.durableNames {
+		clone.names[name] = &inode{size: node.size, durable: maps.Clone(node.durable), unsynced: map[int64][]byte{}}
+	}
+	clone.durableNames = maps.Clone(clone.names)
+	return clone
+}

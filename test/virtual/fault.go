@@ -1,0 +1,123 @@
+package virtual
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
+	"github.com/pocket-arena/sparecast/test/virtual/network"
+)
+
+// Fault is a failure of one machine.
+type Fault struct {
+	Name   string
+	Inject func(c *Cluster, s *Server) (revert func())
+}
+
+// Faults of a process.
+var (
+	Crash     = Fault{"crash", func(_ *Cluster, s *Server) func() { s.Kill(); return s.Start }}
+	PowerLoss = Fault{"power loss", func(_ *Cluster, s *Server) func() { s.LosePower(); return s.Start }}
+	Restart   = Fault{"restart", func(_ *Cluster, s *Server) func() { s.Stop(); return s.Start }}
+	// Pause holds the process's input and output. Its timers still fire, which a real pause only postpones.
+	Pause = Fault{"pause", func(_ *Cluster, s *Server) func() {
+		s.Process.SetPaused(true)
+		return func() { s.Process.SetPaused(false) }
+	}}
+	Drain = Fault{"drain", func(c *Cluster, s *Server) func() {
+		require.NoError(c.t, c.Admin.DrainServer(c.t.Context(), s.Name))
+		return func() { require.NoError(c.t, c.Admin.ResumeServer(c.t.Context(), s.Name)) }
+	}}
+)
+
+// Faults of a disk.
+var (
+	EmptyDisk = Fault{"empty disk", func(c *Cluster, s *Server) func() {
+		s.LosePower()
+		s.Disk = vfstest.NewDisk(c.Random.Uint64())
+		return s.Start
+	}}
+	// OldDisk lets the server run on, and then restarts it with the disk of the fault's beginning.
+	OldDisk = Fault{"old disk", func(_ *Cluster, s *Server) func() {
+		old := s.Disk.Clone()
+		return func() {
+			s.Kill()
+			s.Disk = old
+			s.Start()
+		}
+	}}
+	FullDisk    = newDiskErrorFault("full disk", syscall.ENOSPC)
+	FailingDisk = newDiskErrorFault("failing disk", syscall.EIO)
+	SlowDisk    = NewSlowDisk(300 * time.Millisecond)
+	StalledDisk = NewSlowDisk(10 * time.Second)
+	// DamagedDisk flips a bit in about every 64 KiB. The restart empties the cache.
+	DamagedDisk = Fault{"damaged disk", func(c *Cluster, s *Server) func() {
+		s.Kill()
+		s.Disk.Corrupt([]byte{byte(1 + c.Random.IntN(255)), byte(1 + c.Random.IntN(255))})
+		return s.Start
+	}}
+)
+
+// Faults of a link. Those named for peers spare the server's clients.
+var (
+	Partition         = newLinkFault("partition", false, blocked, blocked)
+	InboundPartition  = newLinkFault("inbound partition", false, blocked, network.Rule{})
+	OutboundPartition = newLinkFault("outbound partition", false, network.Rule{}, blocked)
+	PeerPartition     = newLinkFault("partition from peers", true, blocked, blocked)
+	OneWayToPeers     = newLinkFault("one-way partition from peers", true, network.Rule{}, blocked)
+	Delay             = newLinkFault("300 ms of delay", false, network.Rule{}, network.Rule{Delay: 300 * time.Millisecond})
+	PeerDelay         = newLinkFault("700 ms of delay to and from peers", true, distant, distant)
+	PacketLoss        = newLinkFault("15% loss", false, network.Rule{}, network.Rule{LossShare: 0.15})
+
+	blocked = network.Rule{LossShare: 1}
+	distant = network.Rule{Delay: 700 * time.Millisecond}
+)
+
+// NewSlowLink limits a server's link to rate bits per second in each direction.
+func NewSlowLink(rate float64) Fault {
+	return Fault{fmt.Sprintf("link of %.3g Mbit/s", rate/1e6), func(_ *Cluster, s *Server) func() {
+		s.Host.SetRate(rate)
+		return func() { s.Host.SetRate(0) }
+	}}
+}
+
+// NewSlowDisk makes each sync take latency.
+func NewSlowDisk(latency time.Duration) Fault {
+	return Fault{fmt.Sprintf("syncs of %v", latency), func(_ *Cluster, s *Server) func() {
+		s.SetSyncLatency(latency)
+		return func() { s.SetSyncLatency(0) }
+	}}
+}
+
+func newDiskErrorFault(name string, err error) Fault {
+	return Fault{name, func(_ *Cluster, s *Server) func() {
+		s.SetDiskError(err)
+		return func() { s.SetDiskError(nil) }
+	}}
+}
+
+func newLinkFault(name string, sparesClients bool, inbound, outbound network.Rule) Fault {
+	return Fault{name, func(c *Cluster, s *Server) func() {
+		others := []*network.Host{nil}
+		if sparesClients {
+			others = nil
+			for _, other := range c.Servers {
+				others = append(others, other.Host)
+			}
+		}
+		var removals []func()
+		for _, other := range others {
+			in, out := inbound, outbound
+			in.From, in.To, out.From, out.To = other, s.Host, s.Host, other
+			removals = append(removals, c.Network.AddRule(in), c.Network.AddRule(out))
+		}
+		return func() {
+			for _, remove := range removals {
+				remove()
+			}
+		}
+	}}
+}

@@ -1,0 +1,134 @@
+package virtual
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/tools/bench"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/part"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
+)
+
+// warmUp lets every channel save its first segments, and the scheduler learn the workers' speeds.
+const warmUp = 12 * time.Second
+
+// Load describes publishers, workers and viewers. The workers cover the demand with room to spare.
+type Load struct {
+	Duration       time.Duration
+	ChannelCount   int     // Default: 12.
+	WorkerCount    int     // Default: enough for one job each.
+	SlotsPerWorker int     // Default: 1.
+	PayloadScale   float64 // Default: 0.001.
+	// Scenario, if set, is a scenario file that replaces the fields above, except PayloadScale.
+	Scenario string
+}
+
+func (l Load) formatScenario(seed uint64) string {
+	channelCount := cmp.Or(l.ChannelCount, 12)
+	return cmp.Or(l.Scenario, fmt.Sprintf(`
+duration: %v
+seed: %d
+load: 0.6
+channels: [{name: streams, count: %d}]
+workers: [{name: runners, count: %d, slots: %d, speed: [0.6, 1.4]}]
+viewers: {count: %[3]d, link_mbps: [2, 30]}
+`, l.Duration, seed, channelCount, cmp.Or(l.WorkerCount, 3*channelCount), cmp.Or(l.SlotsPerWorker, 1)))
+}
+
+// Run is a load on a cluster.
+type Run struct {
+	*Cluster
+	StartTime, EndTime time.Time // Of the scenario.
+
+	recordFault func(history.ServerFault) error
+	done        chan struct{} // Closed once result or err is set.
+	result      *bench.Result
+	err         error
+}
+
+// StartLoad returns once the load is warm. The log's times count from the start of the load.
+func (c *Cluster) StartLoad(load Load) *Run {
+	text := []byte(load.formatScenario(c.seed))
+	parsed, err := scenario.Parse(text)
+	require.NoError(c.t, err)
+	plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Ladder: c.Servers[0].Config.Ladder})
+	require.NoError(c.t, err)
+
+	r, started := &Run{Cluster: c, done: make(chan struct{})}, make(chan struct{})
+	coordinatorEnd, partEnd := net.Pipe()
+	var servers []bench.Server
+	for _, s := range c.Servers {
+		servers = append(servers, bench.Server{Name: s.Name, URL: s.URL})
+	}
+	c.tasks.Go(func() {
+		// The coordinator receives every error of the part.
+		_ = part.Serve(c.t.Context(), partEnd, part.Options{Servers: c.ListURLs(), AdminToken: adminToken, JoinToken: joinToken, Dial: c.Clients.DialContext})
+	})
+	c.tasks.Go(func() {
+		defer close(r.done)
+		r.result, r.err = bench.Run(c.t.Context(), bench.Options{
+			Load: bench.Load{
+				ScenarioName: c.t.Name(), ScenarioText: text, Plan: plan, PayloadScale: cmp.Or(load.PayloadScale, 0.001), ViewerSample: new(1.0),
+			},
+			Cluster: &bench.RemoteCluster{Servers: servers}, PartCount: 1, PartConnection: coordinatorEnd, Output: io.Discard,
+			RunFaults: func(_ context.Context, record func(history.ServerFault) error) error {
+				r.recordFault, r.StartTime, r.EndTime = record, time.Now(), time.Now().Add(plan.Duration)
+				c.logOrigin.Store(&r.StartTime)
+				close(started)
+				return nil
+			},
+		})
+	})
+	select {
+	case <-started:
+	case <-r.done:
+		require.NoError(c.t, r.err)
+	}
+	time.Sleep(warmUp)
+	return r
+}
+
+// RecordFault tells the checker about a fault of the server at serverURL, or of all if that is empty.
+func (r *Run) RecordFault(serverURL, action string) (recordRecovery func()) {
+	require.NoError(r.t, r.recordFault(history.ServerFault{Server: serverURL, Action: action}))
+	r.Logger.Warn("FAULT", "action", action, "server", serverURL)
+	return func() {
+		r.Logger.Warn("REVERTED", "action", action, "server", serverURL)
+		require.NoError(r.t, r.recordFault(history.ServerFault{Server: serverURL, Action: action, IsRecovery: true}))
+	}
+}
+
+// RunFault holds a fault for duration, and waits until the cluster has repaired its effects.
+func (r *Run) RunFault(fault Fault, s *Server, duration time.Duration) {
+	r.t.Helper()
+	recordRecovery := r.RecordFault(s.URL, fault.Name)
+	revert := fault.Inject(r.Cluster, s)
+	time.Sleep(duration)
+	revert()
+	recordRecovery()
+	r.WaitUntilRepaired()
+}
+
+// WaitForResult returns at the end of the load.
+func (r *Run) WaitForResult() *bench.Result {
+	<-r.done
+	require.NoError(r.t, r.err)
+	return r.result
+}
+
+// RequirePromises finishes a run in which one server failed at a time.
+func (r *Run) RequirePromises() *bench.Result {
+	r.t.Helper()
+	result := r.WaitForResult()
+	require.NoError(r.t, result.Err())
+	require.Zero(r.t, result.LowestGapCount, "gaps in the lowest rendition of channels whose owner did not fail")
+	require.Zero(r.t, result.StallSeconds, "seconds for which viewers stalled")
+	return result
+}

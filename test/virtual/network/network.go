@@ -1,0 +1,131 @@
+// Package network simulates TCP between named hosts, for use inside a testing/synctest bubble.
+//
+// It models what makes partial failures slow: a lost packet delays everything behind it on its
+// connection, retransmissions back off and so outlast a partition, and a slow link has one bounded
+// queue for all connections. It has no congestion window, and a write never blocks.
+package network
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A packet takes baseDelay and a random part of as much again, which varies the order of events.
+	baseDelay = 500 * time.Microsecond
+	// maxQueueDelay is the capacity of a rate-limited link's queue, which drops what exceeds it.
+	maxQueueDelay = 300 * time.Millisecond
+	maxPacketSize = 16 << 10
+	headerSize    = 64
+	// The timeouts are those of Linux.
+	minRetransmissionTimeout = 200 * time.Millisecond
+	maxRetransmissionTimeout = 2 * time.Minute
+	synTimeout               = time.Second
+)
+
+// Rule impairs the packets from one host to another. A nil host matches every host.
+type Rule struct {
+	From, To  *Host
+	Delay     time.Duration
+	LossShare float64 // 1 is a partition.
+}
+
+// Network is a set of hosts. One mutex guards all of its hosts, processes and connections.
+type Network struct {
+	mutex     sync.Mutex
+	random    *rand.Rand
+	hosts     map[string]*Host
+	listeners map[string]*listener // By HOST:PORT.
+	rules     []*Rule
+}
+
+// New returns a network without hosts. The seed decides delays and losses.
+func New(seed uint64) *Network {
+	return &Network{random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*Host{}, listeners: map[string]*listener{}}
+}
+
+// AddRule applies rule, on top of the others, until remove is called.
+func (n *Network) AddRule(rule Rule) (remove func()) {
+	n.update(func() { n.rules = append(n.rules, &rule) })
+	return func() {
+		n.update(func() { n.rules = slices.DeleteFunc(n.rules, func(other *Rule) bool { return other == &rule }) })
+	}
+}
+
+func (n *Network) update(modify func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	modify()
+}
+
+// Host is a machine with one link.
+type Host struct {
+	network           *Network
+	name              string
+	isPoweredOff      bool
+	bytesPerSecond    float64   // 0 is unlimited.
+	outbound, inbound time.Time // When each queue will be empty.
+}
+
+// AddHost adds a host that dialers reach by name.
+func (n *Network) AddHost(name string) *Host {
+	host := &Host{network: n, name: name}
+	n.update(func() { n.hosts[name] = host })
+	return host
+}
+
+// SetRate limits each direction of the host's link, in bits per second; 0 removes the limit.
+func (h *Host) SetRate(rate float64) { h.network.update(func() { h.bytesPerSecond = rate / 8 }) }
+
+// enqueue returns when a packet that joins a queue of the link at instant at has passed it.
+func (h *Host) enqueue(emptyAt *time.Time, at time.Time, size int) (passedAt time.Time, ok bool) {
+	if h.bytesPerSecond == 0 {
+		return at, true
+	}
+	passedAt = at.Add(max(0, emptyAt.Sub(at)) + time.Duration(float64(size+headerSize)/h.bytesPerSecond*float64(time.Second)))
+	if emptyAt.After(at) && passedAt.Sub(at) > maxQueueDelay {
+		return at, false
+	}
+	*emptyAt = passedAt
+	return passedAt, true
+}
+
+// getPath combines the rules from one host to another.
+func (n *Network) getPath(from, to *Host) (delay time.Duration, deliveryShare float64) {
+	if from == to {
+		return 0, 1
+	}
+	delay, deliveryShare = baseDelay, 1
+	if from.isPoweredOff || to.isPoweredOff {
+		deliveryShare = 0
+	}
+	for _, rule := range n.rules {
+		if (rule.From == nil || rule.From == from) && (rule.To == nil || rule.To == to) {
+			delay, deliveryShare = delay+rule.Delay, deliveryShare*(1-rule.LossShare)
+		}
+	}
+	return delay, deliveryShare
+}
+
+func (n *Network) getRoundTrip(from, to *Host) (roundTrip time.Duration, isConnected bool) {
+	outboundDelay, outboundShare := n.getPath(from, to)
+	inboundDelay, inboundShare := n.getPath(to, from)
+	return outboundDelay + inboundDelay, outboundShare > 0 && inboundShare > 0
+}
+
+// transmit sends one packet now, and returns the instant of its arrival unless it is lost.
+func (n *Network) transmit(from, to *Host, size int) (arrival time.Time, ok bool) {
+	if from == to {
+		return time.Now(), true
+	}
+	delay, deliveryShare := n.getPath(from, to)
+	if n.random.Float64() >= deliveryShare {
+		return arrival, false
+	}
+	if arrival, ok = from.enqueue(&from.outbound, time.Now(), size); ok {
+		arrival, ok = to.enqueue(&to.inbound, arrival, size)
+	}
+	return arrival.Add(delay + time.Duration(n.random.Int64N(int64(baseDelay)))), ok
+}

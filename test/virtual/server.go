@@ -1,0 +1,121 @@
+package virtual
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/server"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs"
+	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
+	"github.com/pocket-arena/sparecast/test/virtual/network"
+)
+
+// normalSyncLatency is that of a healthy disk.
+const normalSyncLatency = time.Millisecond
+
+// Server is one simulated machine, and the latest server process on it. Only the test's goroutine may call its methods.
+type Server struct {
+	Name, URL string
+	Config    config.Config
+	Host      *network.Host
+	Process   *network.Process
+	Disk      *vfstest.Disk // Start mounts it.
+
+	cluster     *Cluster
+	syncLatency atomic.Int64
+	diskError   atomic.Pointer[error]
+	stop        context.CancelFunc
+	stopped     chan struct{}
+}
+
+// Start starts a new process, and does not wait for it.
+func (s *Server) Start() {
+	process, disk := s.Host.StartProcess(), s.Disk.Mount()
+	s.Disk.SetHook(s.impairDisk)
+	environment := server.Environment{
+		Listen:        func(address string, _ int) (net.Listener, error) { return process.Listen(address) },
+		DialContext:   process.DialContext,
+		OpenDirectory: func(string) (vfs.Directory, error) { return disk, nil },
+		OpenMetadata: func(etcd.Options) (server.Metadata, error) {
+			return s.cluster.group.connect(s.Name, process, s.getSyncLatency), nil
+		},
+		Machine: idleMachine{},
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	stopped, configuration := make(chan struct{}), s.Config
+	s.Process, s.stop, s.stopped = process, stop, stopped
+	s.cluster.tasks.Go(func() {
+		defer close(stopped)
+		defer process.Kill()
+		logger := slog.New(processLog{s.cluster.Logger.Handler(), process})
+		if err := environment.Run(ctx, configuration, logger); ctx.Err() == nil {
+			s.cluster.t.Errorf("%s exited by itself: %v", s.Name, err)
+		}
+	})
+}
+
+// Stop stops the process gracefully, and waits for that.
+func (s *Server) Stop() {
+	s.stop()
+	<-s.stopped
+}
+
+// Kill crashes the process. Its goroutines end later, but none of their input or output succeeds.
+func (s *Server) Kill() {
+	s.stop()
+	s.Process.Kill()
+	s.Disk.Crash()
+}
+
+// LosePower silences the machine until Start, and loses a part of the unsynced writes.
+func (s *Server) LosePower() {
+	s.stop()
+	s.Process.PowerOff()
+	s.Disk.LosePower()
+}
+
+// SetSyncLatency sets the duration of each sync, of the object store and of the etcd member.
+func (s *Server) SetSyncLatency(latency time.Duration) { s.syncLatency.Store(int64(latency)) }
+
+// SetDiskError makes every write to the object store fail with err, unless that is nil.
+func (s *Server) SetDiskError(err error) { s.diskError.Store(&err) }
+
+func (s *Server) getSyncLatency() time.Duration {
+	return max(normalSyncLatency, time.Duration(s.syncLatency.Load()))
+}
+
+func (s *Server) impairDisk(operation vfstest.Operation) error {
+	if operation == vfstest.Sync {
+		time.Sleep(s.getSyncLatency())
+	}
+	if err := s.diskError.Load(); err != nil && (operation == vfstest.Write || operation == vfstest.Allocate) {
+		return *err
+	}
+	return nil
+}
+
+// idleMachine has room for any load, because computation takes no virtual time.
+type idleMachine struct{}
+
+func (idleMachine) GetCores() float64                                   { return 64 }
+func (idleMachine) ReadMemoryLimit() int64                              { return 1 << 40 }
+func (idleMachine) Measure(time.Duration) (ownCores, busyShare float64) { return 0, 0 }
+
+// processLog drops what a paused or killed process logs.
+type processLog struct {
+	slog.Handler
+	process *network.Process
+}
+
+func (l processLog) Enabled(ctx context.Context, level slog.Level) bool {
+	return l.Handler.Enabled(ctx, level) && l.process.IsRunning()
+}
+
+func (l processLog) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return processLog{l.Handler.WithAttrs(attributes), l.process}
+}
