@@ -628,6 +628,13 @@ components:
         frame_rate: {type: number}
         video_codec: {type: string, description: RFC 6381 name.}
         audio_codec: {type: string, description: RFC 6381 name; absent without audio.}
+        audio_sample_rate: {type: integer, description: Hz.}
+        audio_channels: {type: integer}
+        interlaced: {type: boolean, description: Two fields count as one frame in frame_rate.}
+        full_range: {type: boolean}
+        color_primaries: {type: integer, description: ITU-T H.273 code point; absent if untagged.}
+        color_transfer: {type: integer, description: ITU-T H.273 code point; absent if untagged.}
+        color_matrix: {type: integer, description: ITU-T H.273 code point or 255 for RGB; absent if untagged.}
         bitrate: {type: integer, description: Bits per second.}
         keyframe_interval_seconds: {type: number}
         warnings: {type: array, items: {type: string}}

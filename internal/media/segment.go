@@ -22,24 +22,6 @@ const (
 	MinDimension = 16
 )
 
-// Format holds the properties of a source that change only at a discontinuity.
-type Format struct {
-	Width      int     `json:"width"`
-	Height     int     `json:"height"`
-	FrameRate  float64 `json:"frame_rate"`            // Nominal frames per second.
-	VideoCodec string  `json:"video_codec"`           // RFC 6381 name, such as avc1.64002a.
-	AudioCodec string  `json:"audio_codec,omitempty"` // RFC 6381 name; empty without audio.
-}
-
-// CodeFields implements wire.Message.
-func (f *Format) CodeFields(c *wire.Codec) {
-	wire.Int(c, &f.Width)
-	wire.Int(c, &f.Height)
-	wire.Float(c, &f.FrameRate)
-	wire.Bytes(c, &f.VideoCodec)
-	wire.Bytes(c, &f.AudioCodec)
-}
-
 // SegmentInfo describes one source segment.
 type SegmentInfo struct {
 	Format
@@ -47,13 +29,30 @@ type SegmentInfo struct {
 	FrameCount int           `json:"frame_count"`
 	// StartTicks is the first video DTS on the 33-bit, 90 kHz MPEG-TS clock; 0 for an opaque segment.
 	StartTicks int64 `json:"start_ticks"`
-	// Dependent is set if the segment starts inside a GOP, so that decoding needs the previous
-	// segments back to one that is not dependent.
+	// Dependent is set if the segment does not start with an IDR picture, so that decoding needs the
+	// previous segments back to one for which IsDecodingStart holds.
 	Dependent bool `json:"dependent,omitempty"`
 	// Opaque is set if the bytes are not MPEG-TS. Only the synthetic encoder accepts them.
 	Opaque bool `json:"opaque,omitempty"`
 	// Keyframes tells where a time slice can start without decoding earlier frames.
 	Keyframes Keyframes `json:"-"`
+	// Recovers is set on a Dependent segment that starts at a recovery point and outlasts the recovery.
+	Recovers bool `json:"recovers,omitempty"`
+	// EndsInGOP is set if the next segment is known to be Dependent.
+	EndsInGOP bool `json:"ends_in_gop,omitempty"`
+	// VideoSize is the number of H.264 bytes, or 0 if it is unknown.
+	VideoSize int `json:"video_size,omitempty"`
+}
+
+// IsDecodingStart reports whether later segments can be decoded without the segments before this one.
+func (s *SegmentInfo) IsDecodingStart() bool { return !s.Dependent || s.Recovers }
+
+// LimitToVersion clears the fields that CodeFields omits at a format version.
+func (s *SegmentInfo) LimitToVersion(version byte) {
+	if version < 2 {
+		s.Format = Format{Width: s.Width, Height: s.Height, FrameRate: s.FrameRate, VideoCodec: s.VideoCodec, AudioCodec: s.AudioCodec}
+		s.Recovers, s.EndsInGOP, s.VideoSize, s.Keyframes = false, false, 0, Keyframes{}
+	}
 }
 
 // CodeFields implements wire.Message.
@@ -65,6 +64,9 @@ func (s *SegmentInfo) CodeFields(c *wire.Codec) {
 	wire.Bool(c, &s.Dependent)
 	wire.Bool(c, &s.Opaque)
 	if c.Version() >= 2 {
+		wire.Bool(c, &s.Recovers)
+		wire.Bool(c, &s.EndsInGOP)
+		wire.Int(c, &s.VideoSize)
 		s.Keyframes.CodeFields(c)
 	}
 }

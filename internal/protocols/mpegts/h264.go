@@ -56,23 +56,35 @@ func IsKeyframe(accessUnit []byte) bool {
 	return false
 }
 
-// ParseSPS returns the size and VideoCodec of a sequence parameter set, and its FrameRate if it
-// declares a plausible one.
-func ParseSPS(unit []byte) (media.Format, error) {
+// parseSPS returns a sequence parameter set and the video fields of its format. FrameRate is 0 unless
+// the SPS declares a plausible one.
+func parseSPS(unit []byte) (*h264.SPS, media.Format, error) {
 	var sps h264.SPS
 	if err := sps.Unmarshal(unit); err != nil {
-		return media.Format{}, fmt.Errorf("invalid H.264 sequence parameter set: %w", err)
+		return nil, media.Format{}, fmt.Errorf("invalid H.264 sequence parameter set: %w", err)
 	}
 	width, height := sps.Width(), sps.Height()
 	if min(width, height) < minDimension || max(width, height) > maxDimension || width*height > maxPixelCount {
-		return media.Format{}, fmt.Errorf("video size %dx%d is outside the limits: %d to %d per side, %d pixels",
+		return nil, media.Format{}, fmt.Errorf("video size %dx%d is outside the limits: %d to %d per side, %d pixels",
 			width, height, minDimension, maxDimension, maxPixelCount)
 	}
-	format := media.Format{Width: width, Height: height, VideoCodec: fmt.Sprintf("avc1.%x", unit[1:4])}
+	format := media.Format{Width: width, Height: height, VideoCodec: fmt.Sprintf("avc1.%x", unit[1:4]), Interlaced: !sps.FrameMbsOnlyFlag}
 	if rate := sps.FPS(); rate >= 1 && rate <= MaxFrameRate {
 		format.FrameRate = rate
 	}
-	return format, nil
+	if vui := sps.VUI; vui != nil {
+		format.FullRange = vui.VideoFullRangeFlag
+		if vui.ColourDescriptionPresentFlag {
+			format.SetColor(vui.ColourPrimaries, vui.TransferCharacteristics, vui.MatrixCoefficients)
+		}
+	}
+	return &sps, format, nil
+}
+
+// ParseSPS returns the video fields of a sequence parameter set's format.
+func ParseSPS(unit []byte) (media.Format, error) {
+	_, format, err := parseSPS(unit)
+	return format, err
 }
 
 // HasPlayableProfile reports whether a media.Format's VideoCodec has the profile Baseline, Main or
