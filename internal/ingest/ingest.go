@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -25,7 +26,7 @@ import (
 // Defaults of Options.
 const (
 	defaultMaxConnections = 10_000
-	defaultMaxBitrate     = 50_000_000
+	defaultUploadBytes    = 8 * media.MaxSegmentSize
 	defaultIdleTimeout    = 10 * time.Second
 )
 
@@ -77,7 +78,9 @@ type Options struct {
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.
 	MaxConnections int
-	// MaxBitrate is the limit for one segment, in bits per second.
+	// MaxReservedBytes bounds the store's buffers that incomplete uploads hold, and MaxSpooledBytes their heap.
+	MaxReservedBytes, MaxSpooledBytes int
+	// MaxBitrate is the highest setting of a publisher's encoder, in bits per second.
 	MaxBitrate int
 	// IdleTimeout disconnects a stream that delivers no frame for this long.
 	IdleTimeout time.Duration
@@ -91,6 +94,8 @@ type Service struct {
 	metrics *metrics
 	// handshakeSlots has one element for each RTMP or SRT connection that is not a session yet.
 	handshakeSlots chan struct{}
+	quotas         uploadQuotas
+	receiver       receiver
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -107,7 +112,9 @@ func New(options Options) (*Service, error) {
 			options.MaxConnections, options.MaxBitrate, options.IdleTimeout)
 	}
 	options.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
-	options.MaxBitrate = cmp.Or(options.MaxBitrate, defaultMaxBitrate)
+	options.MaxBitrate = cmp.Or(options.MaxBitrate, media.MaxBitrate)
+	options.MaxReservedBytes = cmp.Or(options.MaxReservedBytes, defaultUploadBytes)
+	options.MaxSpooledBytes = cmp.Or(options.MaxSpooledBytes, defaultUploadBytes)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.GetArrivalRevision == nil {
@@ -117,6 +124,8 @@ func New(options Options) (*Service, error) {
 		options:        options,
 		metrics:        newMetrics(options.Registerer),
 		handshakeSlots: make(chan struct{}, options.MaxConnections),
+		quotas:         uploadQuotas{channels: map[channel.ID]*uploadQuota{}},
+		receiver:       receiver{maxReservedBytes: options.MaxReservedBytes, maxSpooledBytes: options.MaxSpooledBytes},
 		sessions:       map[*session]struct{}{},
 		newest:         map[channel.ID]*session{},
 	}, nil
@@ -157,13 +166,13 @@ func (s *Service) ClosePublishers(ctx context.Context) error {
 func (s *Service) recordRefusal(target channel.Channel, protocol string, err error) {
 	status := getHTTPStatus(err)
 	s.metrics.countRefusal(protocol, status)
-	// Anybody can cause an unauthenticated refusal, and a server failure causes one per channel.
+	// Anybody can cause an unauthenticated refusal, and a retryable one comes in large numbers.
 	level, isAbandoned := slog.LevelWarn, isAbandonedUpload(err)
-	if target.ID == 0 || status == http.StatusUnauthorized || status == http.StatusServiceUnavailable || isAbandoned {
+	if target.ID == 0 || status == http.StatusUnauthorized || isRetryable(err) || isAbandoned {
 		level = slog.LevelDebug
 	}
 	s.options.Logger.Log(context.Background(), level, "publisher refused", "channel", target.Name, "protocol", protocol, "error", err)
-	if target.ID != 0 && !isAbandoned && (hasType[*statusError](err) || !isRetryable(err)) {
+	if target.ID != 0 && !isAbandoned && (hasType[*statusError](err) || status != http.StatusServiceUnavailable) {
 		s.options.Registry.RecordDisconnect(target.ID, err.Error())
 	}
 }

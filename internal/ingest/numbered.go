@@ -37,6 +37,7 @@ var opaqueSourcePattern = regexp.MustCompile(`^([0-9]{2,4})p([0-9]{1,3}(?:\.[0-9
 type upload struct {
 	source                          playlist.Source // Info is complete only for an opaque segment.
 	exactDuration, keyframeInterval time.Duration
+	receiveTime                     time.Time // Of the body's last byte.
 }
 
 func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher) error {
@@ -47,41 +48,31 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges() {
 		return errCongested
 	}
-	var revision int64
+	request := replica.WriteRequest{Channel: p.channel.ID, Preferred: s.options.Router.GetOwner(p.channel.ID)}
 	if u.source.Index == 0 {
-		revision = p.arrivalRevision
+		request.Revision = p.arrivalRevision
 		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), p, false, int(r.ContentLength)); err != nil {
 			return err
 		}
 	}
-	if err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout)); err != nil {
-		return err
-	}
 	// A complete upload is saved even if its client has left, as FFmpeg's muxers do.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), uploadTimeout+commitTimeout)
 	defer cancel()
-	body := socket.NewBodyReader(r)
-	defer body.Close()
-	var receiveTime time.Time
-	u.source.Object, err = s.options.Objects.Write(ctx, replica.WriteRequest{
-		Channel: p.channel.ID, Revision: revision, Body: bodyReader{body}, Size: int(r.ContentLength), Preferred: s.options.Router.GetOwner(p.channel.ID),
-		Validate: func(data []byte, _ uint64) error {
-			receiveTime = time.Now()
-			return newInputError(s.inspectUpload(&u, data))
-		},
-	})
-	if err != nil {
+	if err := s.storeUpload(ctx, w, r, &u, request); err != nil {
 		return err
 	}
 	receipt, err := s.options.Router.AppendSource(ctx, u.source)
+	if receipt.IsDuplicate || err != nil && getHTTPStatus(err) != http.StatusServiceUnavailable {
+		s.quotas.recordWaste(p.channel.ID, u.source.Object.Size)
+	}
 	if err != nil {
 		return err
 	}
 	status := http.StatusOK
 	if !receipt.IsDuplicate {
 		status = http.StatusCreated
-		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, receiveTime)
-		s.options.Registry.RecordInput(p.channel.ID, s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval))
+		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, u.receiveTime)
+		s.options.Registry.RecordInput(p.channel.ID, s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval, receipt))
 	}
 	httpapi.WriteJSON(w, status, struct {
 		Sequence int64 `json:"sequence"`
@@ -89,10 +80,37 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	return nil
 }
 
+// storeUpload completes request with the body, and u with the stored object.
+func (s *Service) storeUpload(ctx context.Context, w http.ResponseWriter, r *http.Request, u *upload, request replica.WriteRequest) error {
+	if err := s.quotas.beginUpload(request.Channel); err != nil {
+		return err
+	}
+	defer s.quotas.endUpload(request.Channel)
+	controller := http.NewResponseController(w)
+	if err := controller.SetReadDeadline(time.Now().Add(uploadTimeout)); err != nil {
+		return err
+	}
+	reader := socket.NewBodyReader(r)
+	defer reader.Close()
+	body, err := s.receiver.receiveBody(bodyReader{reader}, int(r.ContentLength), func() { _ = controller.SetReadDeadline(time.Now()) })
+	if err != nil {
+		return err
+	}
+	defer body.release()
+	request.Body, request.Size = body.reader, body.size
+	request.Validate = func(data []byte, _ uint64) error {
+		body.release()
+		u.receiveTime = time.Now()
+		return newInputError(s.inspectUpload(u, data))
+	}
+	u.source.Object, err = s.options.Objects.Write(ctx, request)
+	return err
+}
+
 // inspectUpload validates an MPEG-TS body and completes u from it.
 func (s *Service) inspectUpload(u *upload, data []byte) error {
 	if u.source.Info.Opaque {
-		return s.checkBitrate(len(data), u.source.Info.Duration)
+		return s.checkLimits(len(data), u.source.Info)
 	}
 	inspection, err := mpegts.Inspect(data, u.exactDuration)
 	if err != nil {
@@ -102,7 +120,7 @@ func (s *Service) inspectUpload(u *upload, data []byte) error {
 		return fmt.Errorf("segment %d starts the broadcast or follows a discontinuity, so it must start with a keyframe", u.source.Index)
 	}
 	u.source.Info, u.keyframeInterval = inspection.Info, max(u.keyframeInterval, inspection.KeyframeInterval)
-	return s.checkBitrate(len(data), inspection.Info.Duration)
+	return s.checkLimits(len(data), inspection.Info)
 }
 
 func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
@@ -155,7 +173,7 @@ func parseSeconds(query url.Values, name string, limit time.Duration) (time.Dura
 
 // parseOpaqueInfo describes a 16:9 source from parameters such as duration=4&source=1080p60.
 func parseOpaqueInfo(query url.Values) (media.SegmentInfo, error) {
-	const minHeight, maxHeight = 16, 2160
+	const minHeight, maxHeight = media.MinDimension, 2160
 	duration, err := parseSeconds(query, "duration", media.MaxSegmentDuration)
 	if err != nil {
 		return media.SegmentInfo{}, err

@@ -39,13 +39,16 @@ func (s *session) enqueueSegment(segment segmenter.Segment) error {
 	s.cutCount++
 	s.isBlocked.Store(true)
 	defer s.isBlocked.Store(false)
-	select {
-	case s.queue <- queuedSegment{segment, time.Now()}:
-		return nil
-	case <-s.saveContext.Done():
+	cutTime := time.Now()
+	if s.queueSpace.Acquire(s.saveContext, getQueueWeight(len(segment.Data))) != nil {
 		return context.Cause(s.saveContext)
 	}
+	s.queue <- queuedSegment{segment, cutTime}
+	return nil
 }
+
+// getQueueWeight lets one semaphore bound both the bytes and the length of the queue.
+func getQueueWeight(size int) int64 { return int64(max(size, maxQueuedBytes/queueLength)) }
 
 // saveSegments saves the queue in order until it is closed. The first failure aborts the session.
 func (s *session) saveSegments() {
@@ -53,19 +56,21 @@ func (s *session) saveSegments() {
 	var warnings []string // A warning lasts for the session.
 	for segment := range s.queue {
 		size := len(segment.Data)
-		err := service.checkBitrate(size, segment.Info.Duration)
+		var receipt playlist.Receipt
+		err := service.checkLimits(size, segment.Info)
 		if err == nil {
-			err = s.saveSegment(segment.Segment)
+			receipt, err = s.saveSegment(segment.Segment)
 		}
 		if err != nil {
 			s.abort(err)
 			return
 		}
 		segmentBuffers.Put(&segment.Data)
+		s.queueSpace.Release(getQueueWeight(size))
 		s.savedCount.Add(1)
 		service.metrics.countSegment(s.protocol, size, segment.cutTime)
 
-		status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval)
+		status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval, receipt)
 		if segment.DroppedAudioFrameCount > maxUnreportedAudioDrops {
 			status.Warnings = append(status.Warnings, warningDroppedAudio)
 		}
@@ -76,10 +81,10 @@ func (s *session) saveSegments() {
 }
 
 // saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
-func (s *session) saveSegment(segment segmenter.Segment) error {
+func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Receipt, err error) {
 	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
 	isStale := false
-	return s.retryUntilFinal(func() (err error) {
+	err = s.retryUntilFinal(func() (err error) {
 		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) {
 			return errReplaced // Index 0 would take the channel back.
 		}
@@ -95,10 +100,11 @@ func (s *session) saveSegment(segment segmenter.Segment) error {
 				return err
 			}
 		}
-		_, err = s.service.options.Router.AppendSource(ctx, source)
+		receipt, err = s.service.options.Router.AppendSource(ctx, source)
 		isStale = errors.Is(err, playlist.ErrStaleObject)
 		return err
 	})
+	return receipt, err
 }
 
 func (s *session) storeSegment(ctx context.Context, index int64, data []byte) (object.Ref, error) {

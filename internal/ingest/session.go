@@ -12,16 +12,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 const (
 	// checkInterval is the period of a session's authentication and idle checks.
 	checkInterval = 500 * time.Millisecond
-	// queueLength segments may wait for a failover before the socket is no longer read.
-	queueLength = 8
+	// queueLength segments, of maxQueuedBytes in all, may wait for a failover or for the owner's pacing
+	// before the socket is no longer read.
+	queueLength    = 8
+	maxQueuedBytes = 2 * media.MaxSegmentSize
 
 	reasonCleanEnd = "publisher ended the broadcast"
 )
@@ -42,6 +47,7 @@ type session struct {
 
 	segmenter  *segmenter.Segmenter
 	queue      chan queuedSegment
+	queueSpace *semaphore.Weighted
 	cutCount   int64
 	savedCount atomic.Int64
 	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
@@ -58,7 +64,7 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol, stream
 	opened := &session{
 		publisher: p, service: s, protocol: protocol, streamKey: streamKey,
 		broadcast: protocol + "-" + strings.ToLower(rand.Text()),
-		queue:     make(chan queuedSegment, queueLength), done: make(chan struct{}),
+		queue:     make(chan queuedSegment, queueLength), queueSpace: semaphore.NewWeighted(maxQueuedBytes), done: make(chan struct{}),
 	}
 	var err error
 	if opened.segmenter, err = segmenter.New(segmenter.Options{

@@ -1,0 +1,33 @@
+package ingest
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// minRateInterval is the least time over which a rate is measured, because a shorter segment may be
+// little more than a keyframe. The owner's pacing bounds the bitrate of a series of such segments.
+const minRateInterval = time.Second
+
+// checkLimits refuses a segment of size bytes whose bitrate or frame rate is too high.
+func (s *Service) checkLimits(size int, info media.SegmentInfo) error {
+	interval := max(info.Duration, minRateInterval)
+	bitrate, limit := float64(computeBitrate(size, interval)), float64(s.options.MaxBitrate)
+	if bitrate > limit*media.MaxSegmentBitrate/media.MaxBitrate {
+		return newStatusError(http.StatusRequestEntityTooLarge, "bitrate is %.1f Mbit/s; the limit is %.1f Mbit/s",
+			float64(computeBitrate(size, info.Duration))/1e6, limit/1e6)
+	}
+	// The 1% covers timestamps in milliseconds and an estimated duration.
+	if float64(info.FrameCount) > 1.01*mpegts.MaxFrameRate*interval.Seconds() {
+		return newStatusError(http.StatusBadRequest, "frame rate is %.0f fps; the limit is %d fps",
+			float64(info.FrameCount)/info.Duration.Seconds(), mpegts.MaxFrameRate)
+	}
+	return nil
+}
+
+func computeBitrate(size int, duration time.Duration) int {
+	return int(8 * float64(size) / duration.Seconds())
+}
