@@ -47,6 +47,7 @@ type backendState struct {
 	writeCount  int
 
 	authenticationError error
+	isAhead             bool
 	appendErrors        []error // Each fails one AppendSource.
 }
 
@@ -138,7 +139,7 @@ func (b *backend) AppendSource(_ context.Context, source playlist.Source) (playl
 		return playlist.Receipt{}, &playlist.IndexConflictError{Index: source.Index, ExpectedIndex: expectedIndex}
 	}
 	state.saved = append(state.saved, source)
-	return playlist.Receipt{Sequence: int64(len(state.saved) - 1)}, nil
+	return playlist.Receipt{Sequence: int64(len(state.saved) - 1), IsAhead: state.isAhead}, nil
 }
 
 func (b *backend) DescribeChannel(context.Context, channel.ID) (playlist.Description, error) {

@@ -74,7 +74,7 @@ func (q *uploadQuotas) recordWaste(id channel.ID, size int) {
 
 func (q *uploadQuotas) getQuota(id channel.ID) *uploadQuota {
 	if q.channels[id] == nil {
-		q.channels[id] = new(uploadQuota)
+		q.channels[id] = &uploadQuota{wastedUntil: monotonic.Now()}
 	}
 	return q.channels[id]
 }

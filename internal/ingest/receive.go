@@ -108,7 +108,7 @@ func (r *receiver) readChunks(s *spool, body io.Reader) (buffers net.Buffers, si
 	switch {
 	case size > media.MaxSegmentSize:
 		return nil, 0, fmt.Errorf("%w: expected at most %d bytes", replica.ErrTooLarge, media.MaxSegmentSize)
-	case err != io.EOF: //nolint:errorlint // A reader returns io.EOF itself.
+	case err != io.EOF:
 		return nil, 0, fmt.Errorf("%w after %d bytes: %w", replica.ErrTruncated, size, err)
 	}
 	return buffers, size, nil

@@ -96,7 +96,7 @@ func (s *server) buildStorage() (err error) {
 	}
 	s.replica, err = replica.Open(replica.Options{
 		Directory: directory, Disk: disk,
-		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: int64(s.config.Storage.MemoryLimit),
+		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
 		Membership: s.membership, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
 		Logger: s.logger, Registerer: s.metrics,
 	})
@@ -147,7 +147,7 @@ func (s *server) buildHandlers() (err error) {
 	s.origin, err = origin.New(origin.Options{
 		Ladder: s.config.Ladder, MasterListsGaps: s.config.MasterListsGaps, Pacer: s.pacer,
 		MaxConnections: s.capacity.viewerConnections, MaxRequests: int(s.capacity.heapBytes / heapPerViewerRequest),
-		MaxSegmentBytes: int(s.config.Storage.MemoryLimit / 4),
+		MaxSegmentBytes: int(s.capacity.bufferBytes / 4),
 		Registry:        s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
 	})
 	if err != nil {

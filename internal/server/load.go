@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -42,19 +43,20 @@ const (
 
 // capacity is what the machine and the configuration allow this server.
 type capacity struct {
-	heapBytes int64
-	diskBytes atomic.Int64 // Follows the filesystem's other users.
+	bufferBytes, heapBytes int64
+	diskBytes              atomic.Int64 // Follows the filesystem's other users.
 	// connections bounds each listener, and viewerConnections the viewers on all of them.
 	connections, viewerConnections int
 }
 
 func (s *server) buildAdmission() (err error) {
 	c, limits := &s.capacity, s.config.Limits
-	memory := int64(limits.Memory)
-	if memory == 0 {
-		memory = int64(defaultMemoryShare * float64(s.environment.Machine.ReadMemoryLimit()))
+	if c.bufferBytes, c.heapBytes, err = divideMemory(&s.config, s.environment.Machine.ReadMemoryLimit()); err != nil {
+		return err
 	}
-	c.heapBytes = max(config.MinHeapSize, memory-int64(s.config.Storage.MemoryLimit))
+	if c.bufferBytes < int64(s.config.Storage.MemoryLimit) {
+		s.logger.Warn("storage.memory_limit is reduced to fit the machine or cgroup", "bytes", c.bufferBytes)
+	}
 	debug.SetMemoryLimit(min(c.heapBytes, debug.SetMemoryLimit(-1))) // GOMEMLIMIT may be lower.
 
 	var descriptors syscall.Rlimit
@@ -73,6 +75,21 @@ func (s *server) buildAdmission() (err error) {
 		},
 	})
 	return err
+}
+
+// divideMemory splits the server's memory between the store's buffers and the Go heap.
+// storage.memory_limit is an upper bound, so that its default suits a small machine too.
+func divideMemory(configuration *config.Config, machineBytes int64) (bufferBytes, heapBytes int64, err error) {
+	memory := cmp.Or(int64(configuration.Limits.Memory), int64(defaultMemoryShare*float64(machineBytes)))
+	bufferBytes = min(int64(configuration.Storage.MemoryLimit), memory-config.MinHeapSize)
+	switch {
+	case memory > machineBytes:
+		return 0, 0, fmt.Errorf("limits.memory is %d MiB, but the machine or cgroup has only %d MiB", memory>>20, machineBytes>>20)
+	case bufferBytes < replica.MinMemoryBytes:
+		return 0, 0, fmt.Errorf("the machine or cgroup has %d MiB of memory; a server needs at least %.0f MiB",
+			machineBytes>>20, (config.MinHeapSize+replica.MinMemoryBytes)>>20/defaultMemoryShare)
+	}
+	return bufferBytes, memory - bufferBytes, nil
 }
 
 // estimateCPUSeconds returns the cost of a source segment of size bytes, with its renditions.
@@ -113,16 +130,16 @@ func (s *server) measureLoad(ctx context.Context) {
 		storage, now := s.replica.GetStatus(), monotonic.Now()
 		elapsed := now - previousTime
 		ownCores, busyShare := s.environment.Machine.Measure(elapsed)
-		ownCores = max(0, ownCores-s.pacer.AddSample(elapsed, busyShare))
+		viewerCPU := s.pacer.AddSample(elapsed, busyShare) / s.environment.Machine.GetCores()
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
 		usage := s.computeUsage(ownCores, readLiveHeap(), writeRate)
-		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.config.Storage.MemoryLimit)
+		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.capacity.bufferBytes)
 		usage[admission.WriteLatency] = admission.ComputeLatencyShare(computeWriteLatency(previous, storage))
 		if s.controller.IsClusterSaturated() {
 			usage[admission.Bandwidth] = 1
 		}
 		view, _ := s.membership.GetView()
-		s.admission.AddSample(now, admission.Sample{Usage: usage, Channels: s.shards.ListLiveChannels(), ServerCount: len(view.ListEligible(0))})
+		s.admission.AddSample(now, admission.Sample{Usage: usage, ViewerCPU: viewerCPU, Channels: s.shards.ListLiveChannels(), ServerCount: len(view.ListEligible(0))})
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 )
 
@@ -22,15 +21,15 @@ func (m *Manager) AdmitBroadcast(request admission.Request) error {
 }
 
 // ListLiveChannels returns the live channels of the owned shards.
-func (m *Manager) ListLiveChannels() (ids []channel.ID) {
+func (m *Manager) ListLiveChannels() (channels []admission.LiveChannel) {
 	for _, s := range m.listShards() {
 		s.mutex.Lock()
 		for id, state := range s.channels {
 			if state.log.IsLive() {
-				ids = append(ids, id)
+				channels = append(channels, admission.LiveChannel{ID: id, SegmentSize: state.log.GetSegmentSize()})
 			}
 		}
 		s.mutex.Unlock()
 	}
-	return ids
+	return channels
 }

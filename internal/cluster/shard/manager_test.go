@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
@@ -330,6 +331,6 @@ func TestSlowCommitIsAnOutageOfIdleShardsToo(t *testing.T) {
 		_, err := owner.AppendSource(t.Context(), c.newSource(ids[1], 0))
 		require.NoError(t, err)
 		time.Sleep(time.Second)
-		require.Contains(t, owner.ListLiveChannels(), ids[0], "its publisher could not have saved a segment")
+		require.Contains(t, owner.ListLiveChannels(), admission.LiveChannel{ID: ids[0], SegmentSize: 1000}, "its publisher could not have saved a segment")
 	})
 }

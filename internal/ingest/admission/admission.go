@@ -15,10 +15,6 @@ import (
 const (
 	// SampleInterval is the expected time between calls of Controller.AddSample and Pacer.AddSample.
 	SampleInterval = 250 * time.Millisecond
-	// windowLength samples cover one segment of every channel.
-	windowLength = 16
-	// lagLength is the number of samples by which the cost of a channel's jobs follows its start.
-	lagLength = 2
 	// reservationTimeout is how long an admitted broadcast counts as load without having a segment.
 	reservationTimeout = 20 * time.Second
 	// priorityRange is the largest share by which a priority raises or lowers the limit.
@@ -45,25 +41,38 @@ type Request struct {
 	IngestRefusal string `json:",omitempty"`
 }
 
-// Sample is the state of this server during the last SampleInterval.
-type Sample struct {
-	Usage       Usage
-	Channels    []channel.ID // Live, in the owned shards.
-	ServerCount int          // Eligible servers.
+// LiveChannel is a live channel of the owned shards.
+type LiveChannel struct {
+	ID          channel.ID
+	SegmentSize int // Bytes of source per media.TargetDuration.
 }
 
-// Controller admits the channels of the shards that this server owns. Measurements lag behind
-// admissions, so it adds the expected usage of every channel that they do not show yet.
+// Sample is the state of this server during the last SampleInterval.
+type Sample struct {
+	Usage Usage
+	// ViewerCPU is an upper bound on the viewers' part of Usage[CPU], which pacing can take back.
+	ViewerCPU   float64
+	Channels    []LiveChannel
+	ServerCount int // Eligible servers.
+}
+
+// Controller admits the channels of the shards that this server owns. A channel counts from its
+// admission, so a flood cannot outrun the measurements.
 type Controller struct {
 	options Options
 
-	mutex  sync.Mutex
-	window [lagLength + windowLength]Sample // Newest last.
-	// usage and channelCount summarize window. idleUsage is the latest usage without channels.
-	usage, idleUsage Usage
-	channelCount     float64
-	latest           Sample
-	reservations     map[channel.ID]time.Duration // Expiry times.
+	mutex        sync.Mutex
+	model        usageModel
+	reservations map[channel.ID]reservation
+	// liveEstimate sums the estimates of the live channels; totalEstimate adds the reservations.
+	liveEstimate, totalEstimate Usage
+	liveCount, serverCount      int
+}
+
+// reservation is an admitted channel that is not live yet.
+type reservation struct {
+	estimate  Usage
+	expiresAt time.Duration
 }
 
 // NewController returns a controller for an idle server.
@@ -71,23 +80,24 @@ func NewController(options Options) (*Controller, error) {
 	if options.MaxChannels < 1 || !(options.MaxUtilization >= 0 && options.MaxUtilization <= 1) || options.EstimateUsage == nil {
 		return nil, fmt.Errorf("MaxChannels is %d and MaxUtilization %v; expected at least 1, 0 to 1, and an EstimateUsage", options.MaxChannels, options.MaxUtilization)
 	}
-	return &Controller{options: options, reservations: map[channel.ID]time.Duration{}}, nil
+	return &Controller{options: options, reservations: map[channel.ID]reservation{}}, nil
 }
 
 // AddSample records a measurement.
 func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, id := range sample.Channels {
-		delete(c.reservations, id)
+	c.liveEstimate, c.liveCount, c.serverCount = Usage{}, len(sample.Channels), sample.ServerCount
+	for _, live := range sample.Channels {
+		delete(c.reservations, live.ID)
+		c.liveEstimate.add(c.options.EstimateUsage(live.SegmentSize), 1)
 	}
-	maps.DeleteFunc(c.reservations, func(_ channel.ID, expiry time.Duration) bool { return now > expiry })
-	copy(c.window[:], c.window[1:])
-	c.latest, c.window[len(c.window)-1] = sample, sample
-	c.usage, c.channelCount = summarizeWindow(&c.window)
-	if c.channelCount == 0 && len(sample.Channels) == 0 {
-		c.idleUsage = c.usage
+	maps.DeleteFunc(c.reservations, func(_ channel.ID, r reservation) bool { return now > r.expiresAt })
+	c.totalEstimate = c.liveEstimate
+	for _, r := range c.reservations {
+		c.totalEstimate.add(r.estimate, 1)
 	}
+	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU})
 }
 
 // Admit reserves room for a channel, or returns an error that wraps channel.ErrOverloaded.
@@ -100,22 +110,15 @@ func (c *Controller) Admit(now time.Duration, request Request) error {
 	if request.IngestRefusal != "" {
 		return fmt.Errorf("%w: %s", channel.ErrOverloaded, request.IngestRefusal)
 	}
-	count := len(c.latest.Channels) + len(c.reservations) + 1
-	if count > c.options.MaxChannels {
+	if c.liveCount+len(c.reservations) >= c.options.MaxChannels {
 		return fmt.Errorf("%w: the channel's server has reached limits.channels, %d", channel.ErrOverloaded, c.options.MaxChannels)
 	}
-	usage, estimate := c.usage, c.options.EstimateUsage(request.SegmentSize)
-	// The cost per channel is a mean over the measured channels and the estimates of the others. The
-	// measurement alone would charge all of them with the fixed costs of the first few.
-	unmeasuredCount := max(1, float64(count)-c.channelCount)
-	for resource := range firstQueueResource {
-		measured := max(0, c.usage[resource]-c.idleUsage[resource])
-		usage[resource] += unmeasuredCount * (measured + unmeasuredCount*estimate[resource]) / (c.channelCount + unmeasuredCount)
-	}
-	if excess := c.describeExcess(usage, request.Priority); excess != "" {
+	estimate, total := c.options.EstimateUsage(request.SegmentSize), c.totalEstimate
+	total.add(estimate, 1)
+	if excess := c.describeExcess(c.model.predictUsage(total), request.Priority); excess != "" {
 		return fmt.Errorf("%w: the channel's server would use %s", channel.ErrOverloaded, excess)
 	}
-	c.reservations[request.Channel] = now + reservationTimeout
+	c.reservations[request.Channel], c.totalEstimate = reservation{estimate, now + reservationTimeout}, total
 	return nil
 }
 
@@ -123,22 +126,22 @@ func (c *Controller) Admit(now time.Duration, request Request) error {
 func (c *Controller) GetIngestRefusal(priority int) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if excess := c.describeExcess(c.usage, priority); excess != "" {
+	if excess := c.describeExcess(c.model.predictUsage(c.liveEstimate), priority); excess != "" {
 		return "the receiving server uses " + excess
 	}
 	return ""
 }
 
-// GetUsage returns the usage of the last few seconds.
+// GetUsage returns the usage that admission attributes to the live channels.
 func (c *Controller) GetUsage() Usage {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.usage
+	return c.model.predictUsage(c.liveEstimate)
 }
 
 func (c *Controller) describeExcess(usage Usage, priority int) string {
 	// Fewer than three servers survive no loss, but need room for bursts all the same.
-	serverCount := float64(max(3, c.latest.ServerCount))
+	serverCount := float64(max(3, c.serverCount))
 	limit := c.options.MaxUtilization * (serverCount - 1) / serverCount
 	// The factor rises strictly with the priority, so a lower one is always refused first.
 	limit *= 1 + priorityRange*float64(priority)/(math.Abs(float64(priority))+1)

@@ -13,9 +13,10 @@ import (
 // model is one of four servers, so that priority 0 may use 0.8 * 3/4 = 60% of a resource.
 type model struct {
 	*Controller
-	now    time.Duration
-	lastID channel.ID
-	live   []channel.ID
+	now       time.Duration
+	lastID    channel.ID
+	live      []LiveChannel
+	viewerCPU float64
 }
 
 func newModel(t *testing.T, maxChannels int, maxUtilization float64) *model {
@@ -31,7 +32,7 @@ func newModel(t *testing.T, maxChannels int, maxUtilization float64) *model {
 func (m *model) advance(duration time.Duration, usage Usage) {
 	for range duration / SampleInterval {
 		m.now += SampleInterval
-		m.AddSample(m.now, Sample{Usage: usage, Channels: m.live, ServerCount: 4})
+		m.AddSample(m.now, Sample{Usage: usage, ViewerCPU: m.viewerCPU, Channels: m.live, ServerCount: 4})
 	}
 }
 
@@ -44,7 +45,7 @@ func (m *model) admitUntilRefused(request Request, becomeLive bool) (int, error)
 			return count, err
 		}
 		if becomeLive {
-			m.live = append(m.live, m.lastID)
+			m.live = append(m.live, LiveChannel{m.lastID, request.SegmentSize})
 		}
 	}
 }
@@ -68,6 +69,51 @@ func TestMeasurementsReplaceTheEstimate(t *testing.T) {
 		require.LessOrEqual(t, len(m.live), 1500)
 	}
 	require.Greater(t, len(m.live), 1480)
+}
+
+// startChannels admits count channels during one segment, with the CPU usage that getCPU returns.
+func (m *model) startChannels(t *testing.T, count int, getCPU func() float64) {
+	for range windowLength {
+		for range count / windowLength {
+			m.lastID++
+			require.NoError(t, m.Admit(m.now, Request{Channel: m.lastID, IngestRefusal: m.GetIngestRefusal(0)}))
+			m.live = append(m.live, LiveChannel{ID: m.lastID})
+		}
+		m.advance(SampleInterval, Usage{CPU: getCPU()})
+	}
+}
+
+func TestOneTimeCostsOfAMassStartRefuseNothing(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	m.advance(time.Minute, Usage{CPU: 0.05})
+	m.advance(3*time.Second, Usage{CPU: 0.9}) // Workers connect.
+	m.startChannels(t, 480, func() float64 { return 1 })
+}
+
+func TestViewersOfOfflineChannelsRefuseNothing(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	m.viewerCPU = 0.9
+	m.advance(time.Minute, Usage{CPU: 0.85})
+	m.startChannels(t, 480, func() float64 { return 0.85 })
+	m.advance(time.Minute, Usage{CPU: 0.85})
+	require.NotEmpty(t, m.GetIngestRefusal(0), "viewers do not hide the usual cost of the channels")
+}
+
+func TestStandingExcessOverTheEstimatesIsRefused(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	m.startChannels(t, 64, func() float64 { return 0.01 * float64(len(m.live)) })
+	m.advance(12*time.Second, Usage{CPU: 0.64})
+	require.Contains(t, m.GetIngestRefusal(0), "64% of its cpu")
+	require.ErrorIs(t, m.Admit(m.now, Request{Channel: 1000}), channel.ErrOverloaded)
+}
+
+func TestStallDoesNotAdmitMoreChannels(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	_, _ = m.admitUntilRefused(Request{}, true)
+	m.advance(time.Minute, Usage{CPU: 0.6})
+	m.advance(6*time.Second, Usage{})
+	count, _ := m.admitUntilRefused(Request{}, true)
+	require.LessOrEqual(t, count, 1)
 }
 
 func TestLowestPriorityIsRefusedFirst(t *testing.T) {

@@ -38,6 +38,6 @@ func (c *Controller) IsOverloaded() bool {
 func (c *Controller) hasLatencyAbove(threshold, duration time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	samples, share := c.window[len(c.window)-int(duration/SampleInterval):], ComputeLatencyShare(threshold)
-	return !slices.ContainsFunc(samples, func(s Sample) bool { return s.Usage[WriteLatency] <= share })
+	samples, share := c.model.window[windowLength-int(duration/SampleInterval):], ComputeLatencyShare(threshold)
+	return !slices.ContainsFunc(samples, func(m measurement) bool { return m.usage[WriteLatency] <= share })
 }

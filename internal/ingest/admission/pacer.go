@@ -13,6 +13,8 @@ const (
 	bytesPerToken = 64 << 10
 	tokenTime     = 40 * time.Microsecond
 	maxBurst      = 256
+	// maxRequestTime is the CPU time of a request that shares its forwarding and its read of etcd with no other.
+	maxRequestTime = 200 * time.Microsecond
 	// guaranteedShare of the cores is never denied to viewers. It covers a CDN that reads everything once.
 	guaranteedShare = 0.2
 	// Pacing starts when the machine is saturatedShare busy, and aims at targetShare.
@@ -24,10 +26,10 @@ const (
 // ingest is on time only if there is idle CPU time. A refusal would not free any: it costs as much
 // as a playlist, and the client asks again at once.
 type Pacer struct {
-	minRate    float64
-	tokenCount atomic.Int64                 // Since the last sample.
-	limiter    atomic.Pointer[rate.Limiter] // Nil unless requests are paced.
-	link       linkPacer
+	minRate                  float64
+	requestCount, tokenCount atomic.Int64                 // Since the last sample.
+	limiter                  atomic.Pointer[rate.Limiter] // Nil unless requests are paced.
+	link                     linkPacer
 }
 
 // NewPacer returns a pacer for a machine with the given number of cores.
@@ -35,7 +37,7 @@ func NewPacer(cores float64) *Pacer {
 	return &Pacer{minRate: guaranteedShare * cores / tokenTime.Seconds(), link: linkPacer{semaphore: make(chan struct{}, 1)}}
 }
 
-// Wait returns when a request for size bytes may proceed.
+// Wait returns when a request may proceed: with size 0 at its start, and again to send size bytes.
 func (p *Pacer) Wait(ctx context.Context, size int) error {
 	if err := p.link.waitForBytes(ctx, size); err != nil {
 		return err
@@ -47,15 +49,18 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 		}
 	}
 	p.tokenCount.Add(int64(tokens))
+	if size == 0 {
+		p.requestCount.Add(1)
+	}
 	return nil
 }
 
 // IsActive reports whether requests are being delayed.
 func (p *Pacer) IsActive() bool { return p.limiter.Load() != nil || p.link.limiter.Load() != nil }
 
-// AddSample adapts the rate to the busy share of the machine's cores. It returns the estimated cores
-// that viewers used above their guaranteed share, which pacing can take back for new broadcasts.
-func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (reclaimableCores float64) {
+// AddSample adapts the rate to the busy share of the machine's cores. It returns an upper
+// bound on the cores that viewers used.
+func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (viewerCores float64) {
 	tokenRate := float64(p.tokenCount.Swap(0)) / elapsed.Seconds()
 	factor := min(maxGrowthFactor, targetShare/busyShare)
 	switch limiter := p.limiter.Load(); {
@@ -68,5 +73,6 @@ func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (reclaimable
 	default:
 		limiter.SetLimit(rate.Limit(max(p.minRate, float64(limiter.Limit())*factor)))
 	}
-	return max(0, tokenRate-p.minRate) * tokenTime.Seconds()
+	requestRate := float64(p.requestCount.Swap(0)) / elapsed.Seconds()
+	return tokenRate*tokenTime.Seconds() + requestRate*(maxRequestTime-tokenTime).Seconds()
 }

@@ -26,19 +26,8 @@ func (r Resource) String() string {
 // Usage holds the used share of each resource.
 type Usage [ResourceCount]float64
 
-// summarizeWindow takes means, and for a queue the minimum: only one that never drains is overload.
-func summarizeWindow(window *[lagLength + windowLength]Sample) (usage Usage, channelCount float64) {
-	copy(usage[firstQueueResource:], window[lagLength].Usage[firstQueueResource:])
-	for index, sample := range window[lagLength:] {
-		channelCount += float64(len(window[index].Channels)) / windowLength
-		for resource := range ResourceCount {
-			if resource < firstQueueResource {
-				usage[resource] += sample.Usage[resource] / windowLength
-			} else {
-				usage[resource] = min(usage[resource], sample.Usage[resource])
-			}
-		}
+func (u *Usage) add(other Usage, factor float64) {
+	for resource, share := range other {
+		u[resource] += factor * share
 	}
-	usage[Bandwidth] = window[len(window)-1].Usage[Bandwidth]
-	return usage, channelCount
 }

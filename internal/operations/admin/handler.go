@@ -149,7 +149,26 @@ func decodeBody[T any](r *http.Request, maxSize int64) (body T, err error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return body, fmt.Errorf("%w: body has data after its JSON value", registry.ErrInvalidArgument)
 	}
-	return body, nil
+	if _, isBackup := any(body).(registry.Backup); isBackup {
+		return body, nil // Its empty lists may be null, and the registry validates each element.
+	}
+	return body, rejectNull(data)
+}
+
+// rejectNull checks valid JSON. encoding/json would take a null for 0, or for an absent field.
+func rejectNull(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	for {
+		if token, err := decoder.Token(); err != nil {
+			return nil //nolint:nilerr // The data has ended.
+		} else if token == nil {
+			const contextSize = 60
+			end := decoder.InputOffset()
+			return fmt.Errorf("%w: JSON body has null at the end of %q; send a value or omit the field",
+				registry.ErrInvalidArgument, data[max(0, end-contextSize):end])
+		}
+	}
 }
 
 func describeJSONError(data []byte, err error) string {

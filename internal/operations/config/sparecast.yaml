@@ -82,7 +82,7 @@ advertise:
   peer_url: ""
 
 storage:
-  # Memory for segment bytes.
+  # Memory for segment bytes. A machine or cgroup too small for it and 256MiB of heap gets less.
   memory_limit: 1GiB
   # Disk space for segments. New writes are refused above it. 0 leaves only the filesystem's limit.
   disk_limit: 0

@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"math"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+const (
+	// windowLength samples cover one segment of every channel.
+	windowLength = int(media.TargetDuration / SampleInterval)
+	// historyLength windows, one per sample, must agree on an error of the estimates before it counts.
+	historyLength = 2 * windowLength
+	// usualExcess is the share by which channels exceed their CPU estimates on an ordinary machine.
+	usualExcess = 0.5
+)
+
+// usageModel predicts a server's usage from the estimates of its channels, corrected by measurements.
+//
+// A measurement alone cannot decide. It lags behind a flood, and it includes costs that pass or yield:
+// the handshakes of a mass start, or viewers who poll for offline channels. So only the standing error
+// of the estimates counts, and of a queue only the standing length.
+type usageModel struct {
+	window  [windowLength]measurement // Newest last.
+	history [historyLength]windowMean
+}
+
+type measurement struct {
+	usage     Usage
+	estimate  Usage // Sum over the live channels.
+	viewerCPU float64
+}
+
+type windowMean struct {
+	estimate Usage
+	excess   Usage // Measured less estimated usage.
+}
+
+func (m *usageModel) addMeasurement(newest measurement) {
+	const weight = 1 / float64(windowLength)
+	copy(m.window[:], m.window[1:])
+	m.window[windowLength-1] = newest
+	var mean windowMean
+	var viewerCPU float64
+	for _, sample := range m.window {
+		mean.estimate.add(sample.estimate, weight)
+		mean.excess.add(sample.usage, weight)
+		viewerCPU += weight * sample.viewerCPU
+	}
+	mean.excess.add(mean.estimate, -1)
+	// viewerCPU is an upper bound, so it must not hide the excess that channels usually have.
+	mean.excess[CPU] = max(mean.excess[CPU]-viewerCPU, min(mean.excess[CPU], usualExcess*mean.estimate[CPU]))
+	copy(m.history[:], m.history[1:])
+	m.history[historyLength-1] = mean
+}
+
+// predictUsage returns the usage with channels whose estimates sum to estimate.
+func (m *usageModel) predictUsage(estimate Usage) (usage Usage) {
+	for resource := range firstQueueResource {
+		lowest, highest := math.Inf(1), math.Inf(-1)
+		for index := range m.history {
+			mean := &m.history[index]
+			excess := extrapolateExcess(mean.excess[resource], mean.estimate[resource], estimate[resource])
+			lowest, highest = min(lowest, excess), max(highest, excess)
+		}
+		usage[resource] = max(0, estimate[resource]+max(lowest, min(highest, 0))) // The excess nearest to 0.
+	}
+	for resource := firstQueueResource; resource < Bandwidth; resource++ {
+		usage[resource] = math.Inf(1)
+		for index := range m.window {
+			usage[resource] = min(usage[resource], m.window[index].usage[resource])
+		}
+	}
+	usage[Bandwidth] = m.window[windowLength-1].usage[Bandwidth]
+	return usage
+}
+
+// extrapolateExcess scales the excess of the measured channels to all, given the sums of their estimates.
+// It extends to at most as many channels again, because a few say little about a flood.
+func extrapolateExcess(excess, measured, total float64) float64 {
+	added := min(total-measured, measured)
+	switch {
+	case added <= 0:
+		return excess
+	case excess < 0:
+		return excess * (1 + added/measured)
+	}
+	return excess * (1 + added/total) // It includes the server's fixed costs, which do not grow.
+}
