@@ -58,7 +58,14 @@ func (p *repairer) takeLosses() (losses []object.Ref) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	losses, p.losses = p.losses, nil
+	p.deficitCount.Add(int64(len(losses)))
 	return losses
+}
+
+func (p *repairer) countDeficits() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.losses) + int(p.deficitCount.Load())
 }
 
 // run starts again whenever the quorum, the set of eligible processes or the state of the local disk changes.
@@ -184,8 +191,12 @@ func (p *repairer) waitForBudget(ctx context.Context, cost int) error {
 	if p.replica.hedging.arePutsSlow() {
 		cost *= slowRepairCost
 	}
-	for ; cost > 0; cost -= repairBurst {
-		if err := p.limiter.WaitN(ctx, min(cost, repairBurst)); err != nil {
+	return waitForTokens(ctx, p.limiter, cost)
+}
+
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error {
+	for ; count > 0; count -= repairBurst {
+		if err := limiter.WaitN(ctx, min(count, repairBurst)); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,8 @@ type Options struct {
 	MaxDiskBytes int64
 	// MaxMemoryBytes bounds the bytes of uploads, reads and cached objects together; 0 means the default.
 	MaxMemoryBytes int64
-	// RepairBytesPerSecond bounds the copies that this server sends for repair; 0 means the default.
+	// RepairBytesPerSecond bounds the copies that this server sends for repair, and those that it reads
+	// back for verification; 0 means the default.
 	RepairBytesPerSecond int64
 	Membership           cluster.Membership
 	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
@@ -55,7 +56,8 @@ type Options struct {
 // Status is a snapshot of the replica's counters.
 type Status struct {
 	store.Status
-	// UnderReplicated counts the local objects that are not confirmed to have two copies on eligible servers.
+	// UnderReplicated counts the local objects that are not confirmed to have two copies on eligible
+	// servers, or whose local copy waits for its verification.
 	UnderReplicated int
 	// MemoryBytes is the buffer memory in use, without objects that are only cached.
 	MemoryBytes int64
@@ -73,6 +75,7 @@ type Replica struct {
 	pool    *buffer.Pool
 	store   *store.Store
 	repair  *repairer
+	scrub   *scrubber
 
 	ctx        context.Context // Ends with Close.
 	cancel     context.CancelFunc
@@ -137,13 +140,14 @@ func Open(options Options) (*Replica, error) {
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.targets.Store(&targetSet{})
-	r.repair = newRepairer(r)
+	r.repair, r.scrub = newRepairer(r), newScrubber(r)
 	if options.Registerer != nil {
 		if err := options.Registerer.Register(collector{r}); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
 	}
 	r.background.Go(r.repair.run)
+	r.background.Go(r.scrub.run)
 	return r, nil
 }
 
@@ -161,8 +165,11 @@ func (r *Replica) SetFloors(floors []int64) { r.store.SetFloors(floors) }
 // GetStatus returns the current counters.
 func (r *Replica) GetStatus() Status {
 	replicationCount, replicationTime := r.replications.getTotals()
+	// The scrubber reports a loss before it counts the copy as done, so it is read first.
+	local := r.store.GetStatus()
+	unverifiedCount := r.scrub.countUnverified(local.Objects)
 	return Status{
-		Status: r.store.GetStatus(), UnderReplicated: int(r.repair.deficitCount.Load()),
+		Status: local, UnderReplicated: max(unverifiedCount, r.repair.countDeficits()),
 		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
 		Replications: replicationCount, ReplicationTime: replicationTime,
 	}

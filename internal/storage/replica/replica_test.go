@@ -232,6 +232,7 @@ func TestReadsShareOneFetchAndHedgeAroundStalledDisk(t *testing.T) {
 	ref := writeObject(t, node, data, 0)
 	node.Stop()
 	node.Start()
+	waitUntilRepaired(t, node, 0)
 	var readCount atomic.Int64
 	node.Disk.SetHook(func(operation vfstest.Operation) error {
 		if operation == vfstest.Read {

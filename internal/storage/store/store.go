@@ -18,12 +18,13 @@ import (
 
 // Errors that callers distinguish with errors.Is.
 var (
-	ErrNotFound = errors.New("object is not stored")
-	ErrExpired  = errors.New("object's revision is below its floor")
-	ErrCorrupt  = errors.New("stored copy is corrupt")
-	ErrFull     = errors.New("disk is full")
-	ErrBusy     = errors.New("disk queue is full")
-	ErrClosed   = errors.New("store is closed")
+	ErrNotFound   = errors.New("object is not stored")
+	ErrExpired    = errors.New("object's revision is below its floor")
+	ErrCorrupt    = errors.New("stored copy is corrupt")
+	ErrUnreadable = errors.New("stored copy is unreadable")
+	ErrFull       = errors.New("disk is full")
+	ErrBusy       = errors.New("disk queue is full")
+	ErrClosed     = errors.New("store is closed")
 )
 
 // DefaultFileSize is the default of Options.FileSize.
@@ -241,13 +242,16 @@ func (s *Store) Get(ref object.Ref) (*buffer.Buffer, error) {
 	return content, nil
 }
 
-func (s *Store) dropEntry(file *logFile, e entry) {
+// dropEntry reports whether e was the current copy of its object.
+func (s *Store) dropEntry(file *logFile, e entry) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if currentFile, current := s.findEntry(e.Ref); currentFile == file && current == e {
-		delete(s.index, e.Nonce)
-		s.status.Corruptions++
+	if currentFile, current := s.findEntry(e.Ref); currentFile != file || current != e {
+		return false
 	}
+	delete(s.index, e.Nonce)
+	s.status.Corruptions++
+	return true
 }
 
 func (s *Store) releaseFile(file *logFile) {
