@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -32,17 +33,16 @@ func startEdge(o options, originAddresses []string) (address string, stop func()
 	if err != nil {
 		return "", nil, err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
+	address, addressErr := findFreeAddress()
+	updaterAddress, err := findFreeAddress()
+	if err = errors.Join(addressErr, err); err != nil {
 		return "", nil, err
 	}
-	address = listener.Addr().String()
-	listener.Close()
 	directory, err := os.MkdirTemp(o.cacheDirectory, "sparecast-edge-")
 	if err != nil {
 		return "", nil, err
 	}
-	replacements := []string{"listen 8080", "listen " + address, "/var/lib/nginx", directory, "/var/log/nginx", directory}
+	replacements := []string{"listen 8080", "listen " + address, "127.0.0.1:8079", updaterAddress, "/var/lib/nginx", directory, "/var/log/nginx", directory}
 	for index, origin := range originAddresses {
 		replacements = append(replacements, fmt.Sprint("127.0.0.1:", 8201+index), origin)
 	}
@@ -65,4 +65,12 @@ func startEdge(o options, originAddresses []string) (address string, stop func()
 		_ = command.Wait()
 		os.RemoveAll(directory)
 	}, nil
+}
+
+func findFreeAddress() (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), listener.Close()
 }

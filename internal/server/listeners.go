@@ -12,7 +12,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
-	"github.com/pocket-arena/sparecast/internal/protocols/http1"
 )
 
 const (
@@ -39,7 +38,7 @@ func (s *server) listen() error {
 	return errors.Join(
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
 		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, setDeadlines(s.newPublicHandler())),
-		s.serveHTTP("viewer", addresses.Viewer, nil, maxClientStreams, setDeadlines(s.newViewerHandler())),
+		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, setDeadlines(s.newViewerHandler())),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
 		s.serveSRT(addresses.SRT),
@@ -80,23 +79,25 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 	if listener == nil {
 		return err
 	}
-	if name == "viewer" && tlsConfig == nil {
-		listener = http1.NewListener(listener, http1.Options{
-			PathPrefix: "/hls/", Handler: s.newOriginHandler(), FirstRequestTimeout: headerTimeout, Timeout: idleTimeout, Logger: s.logger,
-		})
+	if tlsConfig != nil {
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	}
+	if tlsConfig != nil && name == "viewer" { // newViewerHandler decides who may use plaintext.
+		listener = socket.NewOptionalTLSListener(listener, tlsConfig, headerTimeout)
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	httpServer := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig.Clone(), Protocols: &protocols, ConnContext: socket.AddConnToContext,
+		Handler: handler, TLSConfig: tlsConfig, Protocols: &protocols, ConnContext: socket.AddConnToContext,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: idleTimeout},
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),
 	}
 	s.runFallibleTask(func(context.Context) (err error) {
-		if tlsConfig != nil {
+		if tlsConfig != nil && name != "viewer" {
 			err = httpServer.ServeTLS(listener, "", "")
 		} else {
 			err = httpServer.Serve(listener)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -60,22 +61,30 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 func (s *server) newViewerHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.registerProbes(mux)
-	mux.Handle("/", s.newOriginHandler())
-	return mux
-}
-
-func (s *server) newOriginHandler() http.Handler {
 	viewers := newMux()
 	s.origin.RegisterRoutes(viewers)
 	playerpage.RegisterRoutes(viewers)
 	secret := []byte(s.secrets.OriginSecret)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if len(secret) > 0 && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), secret) != 1 {
+	requiresTLS := len(secret) > 0 && s.config.TLS.IsEnabled() && !s.config.AllowPlaintext
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case requiresTLS && isPlaintextFromNetwork(r):
+			httpapi.WriteError(w, http.StatusForbidden, fmt.Errorf("header %s must not cross a network in plaintext; use https://, or set allow_plaintext", originSecretHeader))
+		case len(secret) > 0 && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), secret) != 1:
 			httpapi.WriteError(w, http.StatusForbidden, fmt.Errorf("header %s is missing or wrong", originSecretHeader))
-			return
+		default:
+			viewers.ServeHTTP(w, r)
 		}
-		viewers.ServeHTTP(w, r)
 	})
+	return mux
+}
+
+func isPlaintextFromNetwork(r *http.Request) bool {
+	if r.TLS != nil {
+		return false
+	}
+	address, err := netip.ParseAddrPort(r.RemoteAddr)
+	return err != nil || !address.Addr().IsLoopback()
 }
 
 // newMux returns a router whose own errors are JSON too.

@@ -20,7 +20,7 @@ import (
 
 type balancer struct {
 	*localcluster.Process
-	url, rtmpURL, viewerAddress string
+	url, rtmpURL, viewerURL string
 }
 
 // startBalancer runs the shipped HAProxy configuration, and makes c.Admin and c.runCommand use it.
@@ -41,7 +41,7 @@ func (c *testCluster) startBalancer() balancer {
 		}
 	}
 	command = append(command, testenv.RequireProgram(c.t, "haproxy"), "-dW", "-n", "1000", "-f", "../../deploy/haproxy/haproxy.cfg")
-	b := balancer{c.startProcess("haproxy", command...), configuration.TLS.GetScheme() + "://" + httpAddress, "rtmp://" + rtmpAddress, viewerAddress}
+	b := balancer{c.startProcess("haproxy", command...), configuration.TLS.GetScheme() + "://" + httpAddress, "rtmp://" + rtmpAddress, configuration.TLS.GetScheme() + "://" + viewerAddress}
 	c.waitUntil("HAProxy forwards requests", func() bool { return c.fetchURL(b.url+"/readyz").status == http.StatusOK })
 
 	clientFile, err := config.Client{Servers: []string{b.url}, AdminTokenFile: configuration.Secrets.AdminTokenFile, CAFile: c.CAFile}.Render()
@@ -99,7 +99,7 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 	for _, path := range []string{"/metrics", "/metrics?name=up", "/%6detrics", "//metrics", "/v1/../metrics"} {
 		require.Equal(t, http.StatusNotFound, c.fetchURL(b.url+path).status, path)
 	}
-	require.Equal(t, http.StatusForbidden, c.fetchURL("http://"+b.viewerAddress+"/v1/status").status, "the viewer listener answers")
+	require.Equal(t, http.StatusForbidden, c.fetchURL(b.viewerURL+"/v1/status").status, "the viewer listener answers")
 	for _, server := range c.GetServers() {
 		status := c.fetchURL(b.url+"/v1/status", "Authorization", "Bearer "+c.AdminToken, workerproto.ServerHeader, server.Name)
 		require.Contains(t, status.body, fmt.Sprintf(`"server":%q`, server.Name))

@@ -17,15 +17,20 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-// startEdge runs the shipped nginx configuration, with only its addresses, paths and secret replaced.
+// startEdge runs the shipped nginx configuration, with only its addresses, paths and secret replaced,
+// and with TLS to the origins if the cluster has it.
 func (c *testCluster) startEdge() (url string) {
 	address := c.reserveAddress()
 	replacements := []string{
-		"listen 8080", "listen " + address, "replace-with-the-origin-secret", originSecret,
+		"listen 8080", "listen " + address, "127.0.0.1:8079", c.reserveAddress(), "replace-with-the-origin-secret", originSecret,
 		"/var/lib/nginx/", c.directory + "/", "/var/log/nginx/", c.directory + "/",
 	}
 	for index, server := range c.GetServers() {
 		replacements = append(replacements, fmt.Sprintf("127.0.0.1:820%d", index+1), server.Config.Listen.Viewer)
+	}
+	if c.CAFile != "" {
+		replacements = append(replacements, "http://sparecast_origins", "https://sparecast_origins",
+			"# TLS: proxy_ssl", "proxy_ssl", "CA_FILE", c.CAFile, "NAME_IN_CERTIFICATES", "localhost")
 	}
 	site := c.readFile("../../deploy/nginx/sparecast.conf")
 	for index := 0; index < len(replacements); index += 2 {

@@ -42,14 +42,14 @@ const neverRespond = () => new Promise(() => {});
 
 test('edge', {concurrency: true}, (t) => Promise.all([
   t.test('coalesces requests and sends the secret', async (t) => {
-    const {requests, getText} = await startMockEdge(t, async ({url}) => sleepSeconds(0.3).then(() => url.split('?')[0]));
+    const {origins, requests, getText} = await startMockEdge(t, async ({url}) => sleepSeconds(0.3).then(() => url.split('?')[0]));
     assert.deepEqual(new Set(await runConcurrently(50, (index) => getText(`${segmentPath}?viewer=${index}`))), new Set([segmentPath]));
-    // nginx repeats a request if this process is late by one read timeout, so the origins count viewers.
-    const countViewers = () => new Set(requests.map(({url}) => url)).size;
-    assert.equal(countViewers(), 1);
+    // nginx repeats a request on another origin if this process is late by one read timeout.
+    const countRequests = (path) => Math.max(...[0, 1, 2].map((index) => requests.filter(({url, socket}) => url === path && socket.server === origins[index]).length));
+    assert.equal(countRequests(segmentPath), 1);
     assert.equal(requests[0].headers['sparecast-origin-secret'], originSecret);
     await runConcurrently(50, (index) => getText(`${playlistPath}?viewer=${index}`));
-    assert.ok(countViewers() <= 4, `origins got the requests of ${countViewers()} viewers`);
+    assert.equal(countRequests(playlistPath), 1);
     assert.equal(await getText('/v1/status'), 404);
   }),
 

@@ -54,7 +54,9 @@ func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target chann
 	default:
 		text, err = o.readMedia(r, query, minSequence)
 	}
-	if err == nil {
+	if err == nil && minSequence >= 0 && r.Header.Get("If-None-Match") == "*" {
+		w.WriteHeader(http.StatusNotModified) // The nginx edge only waits here, and then updates its cache.
+	} else if err == nil {
 		o.writePlaylist(w, text, shortLivedRule)
 	}
 	return err

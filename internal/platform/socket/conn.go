@@ -4,7 +4,6 @@ package socket
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -59,8 +58,8 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 
 // findConn returns the *Conn that conn is or encrypts, or nil.
 func findConn(conn net.Conn) *Conn {
-	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
-		conn = encrypted.NetConn()
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return findConn(wrapper.NetConn())
 	}
 	c, _ := conn.(*Conn)
 	return c
@@ -88,13 +87,6 @@ func (c *Conn) Read(buffer []byte) (count int, err error) {
 		c.input, c.unread = nil, nil
 	}
 	return count, err
-}
-
-// Unread makes the following reads return data first. data must be the end of what the last read
-// returned, on a connection that has never read ahead.
-func (c *Conn) Unread(data []byte) {
-	c.input = stagingBuffers.Get().(*[stagingSize]byte)
-	c.unread = c.input[:copy(c.input[:], data)]
 }
 
 func (c *Conn) readSocket(buffer []byte) (int, error) {

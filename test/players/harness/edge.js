@@ -14,6 +14,7 @@ export async function startEdge(originURLs, logDirectory) {
   const site = readFileSync(join(repositoryDirectory, 'deploy/nginx/sparecast.conf'), 'utf8')
     .replace(/127\.0\.0\.1:820(\d)/g, (_, number) => new URL(originURLs[number - 1]).host)
     .replace('listen 8080', `listen ${address}`)
+    .replaceAll('127.0.0.1:8079', `127.0.0.1:${await findFreePort()}`)
     .replace('replace-with-the-origin-secret', originSecret)
     .replaceAll('/var/lib/nginx', directory)
     .replaceAll('/var/log/nginx', logDirectory);
