@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -153,8 +154,10 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 	case !s.options.AllowOpaque:
 		err = newStatusError(http.StatusUnsupportedMediaType, "application/octet-stream is accepted only with the synthetic encoder; send video/mp2t")
 	default:
-		u.source.Info, err = parseOpaqueInfo(query)
-		u.keyframeInterval = u.source.Info.Duration
+		if u.keyframeInterval, err = parseSeconds(query, "keyframe_interval", media.MaxSegmentDuration); err == nil {
+			u.keyframeInterval = cmp.Or(u.keyframeInterval, opaqueKeyframeInterval)
+			u.source.Info, err = parseOpaqueInfo(query, u.keyframeInterval)
+		}
 	}
 	return u, err
 }
@@ -171,8 +174,11 @@ func parseSeconds(query url.Values, name string, limit time.Duration) (time.Dura
 	return time.Duration(math.Round(seconds * float64(time.Second))), nil
 }
 
+// opaqueKeyframeInterval is the default of an opaque segment, and of most publishers.
+const opaqueKeyframeInterval = 2 * time.Second
+
 // parseOpaqueInfo describes a 16:9 source from parameters such as duration=4&source=1080p60.
-func parseOpaqueInfo(query url.Values) (media.SegmentInfo, error) {
+func parseOpaqueInfo(query url.Values, keyframeInterval time.Duration) (media.SegmentInfo, error) {
 	const minHeight, maxHeight = media.MinDimension, 2160
 	duration, err := parseSeconds(query, "duration", media.MaxSegmentDuration)
 	if err != nil {
@@ -188,11 +194,14 @@ func parseOpaqueInfo(query url.Values) (media.SegmentInfo, error) {
 	if height < minHeight || height > maxHeight || frameRate < 1 || frameRate > mpegts.MaxFrameRate {
 		return media.SegmentInfo{}, fmt.Errorf("parameter source %q must have %d to %d lines and 1 to %d frames per second", match[0], minHeight, maxHeight, mpegts.MaxFrameRate)
 	}
+	frameCount := max(1, int(math.Round(duration.Seconds()*frameRate)))
+	gopLength := max(1, int(math.Round(keyframeInterval.Seconds()*frameRate)))
 	return media.SegmentInfo{
+		Keyframes: media.SelectKeyframes(frameCount, func(index int) bool { return index%gopLength == 0 }),
 		Format: media.Format{
 			Width: (height * 16 / 9) &^ 1, Height: height, FrameRate: frameRate,
 			VideoCodec: opaqueVideoCodec, AudioCodec: mpegts.DefaultAudioCodec,
 		},
-		Duration: duration, FrameCount: max(1, int(math.Round(duration.Seconds()*frameRate))), Opaque: true,
+		Duration: duration, FrameCount: frameCount, Opaque: true,
 	}, nil
 }

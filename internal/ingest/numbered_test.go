@@ -74,7 +74,7 @@ func TestOpaqueSegments(t *testing.T) {
 	require.Equal(t, `201 {"sequence":0}`, server.request(t, "PUT", path, streamKey, opaqueType, []byte("bytes")))
 	require.Equal(t, media.SegmentInfo{
 		Format:   media.Format{Width: 1920, Height: 1080, FrameRate: 60, VideoCodec: "avc1.64002a", AudioCodec: "mp4a.40.2"},
-		Duration: 4 * time.Second, FrameCount: 240, Opaque: true,
+		Duration: 4 * time.Second, FrameCount: 240, Opaque: true, Keyframes: media.Keyframes{120},
 	}, server.getState().saved[0].Info)
 }
 

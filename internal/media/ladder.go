@@ -76,6 +76,8 @@ type Output struct {
 	Width, Height int // Even.
 	FrameDivisor  int // One source frame in FrameDivisor is encoded.
 	Bitrate       int // Video bits per second.
+	// IsFieldRate makes a frame of each field of an interlaced source. FrameDivisor is then 1.
+	IsFieldRate bool
 	// IsEconomy selects the encoder's cheaper settings, which need more bitrate for the same quality.
 	IsEconomy bool
 }
@@ -88,18 +90,27 @@ func (o *Output) CodeFields(c *wire.Codec) {
 	wire.Int(c, &o.Bitrate)
 	if c.Version() >= 2 {
 		wire.Bool(c, &o.IsEconomy)
+		wire.Bool(c, &o.IsFieldRate)
 	}
 }
 
 // CountPixels returns the number of output pixels for a source segment of frameCount frames.
 func (o Output) CountPixels(frameCount int) int64 {
-	return int64(o.Width) * int64(o.Height) * int64((frameCount+o.FrameDivisor-1)/o.FrameDivisor)
+	return int64(o.Width) * int64(o.Height) * int64(o.SelectFrames(FrameRange{End: frameCount}).Count())
+}
+
+// GetFrameRate returns the output's frames per second.
+func (o Output) GetFrameRate(sourceFrameRate float64) float64 {
+	if o.IsFieldRate {
+		return 2 * sourceFrameRate
+	}
+	return sourceFrameRate / float64(o.FrameDivisor)
 }
 
 // Fit returns the outputs for a source. They correspond to a prefix of the ladder, which ends
 // before the first rendition whose pixel rate would not be below the source's, or that would
 // repeat the previous output. Nothing is upscaled, and the aspect ratio is kept unless a side would
-// fall below MinDimension.
+// fall below MinDimension. An interlaced source also gets an output of its own size, which is progressive.
 func (l Ladder) Fit(source Format) []Output {
 	outputs, reachesSource := l.fit(source)
 	if reachesSource {
@@ -126,12 +137,13 @@ func (l Ladder) fit(source Format) (outputs []Output, reachesSource bool) {
 			Width:        scaleDimension(source.Width, scale),
 			Height:       scaleDimension(source.Height, scale),
 			FrameDivisor: max(1, int(math.Ceil(source.FrameRate/(r.FrameRate*frameRateTolerance)))),
+			IsFieldRate:  source.Interlaced && 2*source.FrameRate <= r.FrameRate*frameRateTolerance,
 			Bitrate:      r.Bitrate,
 		}
 		if scale == 1 && endsWithSameVideo(outputs, output) {
 			break
 		}
-		if outputs = append(outputs, output); scale == 1 && output.FrameDivisor == 1 {
+		if outputs = append(outputs, output); scale == 1 && output.FrameDivisor == 1 && !source.Interlaced {
 			return outputs, true
 		}
 	}
@@ -147,5 +159,5 @@ func endsWithSameVideo(outputs []Output, output Output) bool {
 		return false
 	}
 	last := outputs[len(outputs)-1]
-	return last.Width == output.Width && last.Height == output.Height && last.FrameDivisor == output.FrameDivisor
+	return last.Width == output.Width && last.Height == output.Height && last.GetFrameRate(1) == output.GetFrameRate(1)
 }

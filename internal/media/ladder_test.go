@@ -50,3 +50,18 @@ func TestNarrowSourceKeepsTheMinimumDimension(t *testing.T) {
 		}
 	}
 }
+
+func TestInterlacedSourceGetsAFieldRateOutput(t *testing.T) {
+	for source, expected := range map[Format][]float64{
+		{Width: 1920, Height: 1080, FrameRate: 30, Interlaced: true}: {30, 30, 30, 60},
+		{Width: 720, Height: 576, FrameRate: 25, Interlaced: true}:   {25, 25, 25, 50},
+		{Width: 720, Height: 480, FrameRate: 30, Interlaced: true}:   {30, 30, 30, 60},
+	} {
+		var frameRates []float64
+		for _, output := range NewDefaultLadder().Fit(source) {
+			frameRates = append(frameRates, output.GetFrameRate(source.FrameRate))
+			require.EqualValues(t, float64(output.Width*output.Height)*output.GetFrameRate(source.FrameRate), output.CountPixels(int(source.FrameRate)))
+		}
+		require.Equal(t, expected, frameRates)
+	}
+}

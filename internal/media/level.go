@@ -15,7 +15,7 @@ var h264Levels = []struct{ id, macroblockRate, frameMacroblocks int }{
 // FindLevel returns the H.264 level_idc that an encoder signals for the output.
 func (o Output) FindLevel(sourceFrameRate float64) int {
 	macroblocks := ((o.Width + 15) / 16) * ((o.Height + 15) / 16)
-	rate := int(float64(macroblocks) * sourceFrameRate / float64(o.FrameDivisor))
+	rate := int(float64(macroblocks) * o.GetFrameRate(sourceFrameRate))
 	for _, level := range h264Levels {
 		if rate <= level.macroblockRate && macroblocks <= level.frameMacroblocks {
 			return level.id

@@ -45,6 +45,9 @@ func (r FrameRange) Count() int { return r.End - r.Start }
 
 // SelectFrames maps a range of a segment's frames to the range of the output's frames.
 func (o Output) SelectFrames(source FrameRange) FrameRange {
+	if o.IsFieldRate {
+		return FrameRange{Start: 2 * source.Start, End: 2 * source.End}
+	}
 	return FrameRange{Start: (source.Start + o.FrameDivisor - 1) / o.FrameDivisor, End: (source.End + o.FrameDivisor - 1) / o.FrameDivisor}
 }
 

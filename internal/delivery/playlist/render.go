@@ -116,7 +116,7 @@ func (c *Channel) RenderMultivariant(view View) []byte {
 		appendVariant(media.SourceName, info.Format, c.broadcast.peakBitrates[0])
 	}
 	for rendition, output := range slices.Backward(outputs) {
-		format := media.Format{Width: output.Width, Height: output.Height, FrameRate: info.FrameRate / float64(output.FrameDivisor)}
+		format := media.Format{Width: output.Width, Height: output.Height, FrameRate: output.GetFrameRate(info.FrameRate)}
 		bandwidth := c.broadcast.peakBitrates[rendition+1]
 		if !info.Opaque {
 			format.VideoCodec, format.AudioCodec = output.FormatVideoCodec(info.FrameRate), info.AudioCodec
