@@ -424,10 +424,22 @@ paths:
     delete:
       operationId: removeServer
       tags: [cluster]
-      summary: Forget a stopped server and its etcd member
+      summary: Forget a stopped server
       responses:
         "204": {description: The server is removed.}
         "409": {$ref: "#/components/responses/Error", description: The server is running.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/metadata/recover:
+    post:
+      operationId: recoverMetadata
+      tags: [cluster]
+      summary: Resume without an unreachable etcd member that may hold the last commits
+      description: Commits that only an unreachable member holds are lost. A server that has started without a quorum accepts the admin tokens that it knew when it last ran.
+      parameters:
+        - {name: accept_data_loss, in: query, required: true, schema: {type: boolean, enum: [true]}}
+      responses:
+        "204": {description: The metadata store has a leader.}
+        "409": {$ref: "#/components/responses/Error", description: "The members need no operator, or fewer than a majority are reachable."}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
@@ -729,6 +741,23 @@ components:
         controller: {type: string}
         encoder: {type: string, enum: [ffmpeg, synthetic]}
         has_quorum: {type: boolean}
+        metadata:
+          type: object
+          description: The etcd members. Current even without a quorum.
+          required: [members, needs_operator]
+          properties:
+            problem: {type: string, description: What the members wait for while they have no leader.}
+            needs_operator: {type: boolean, description: Only the return of a member or `recoverMetadata` ends the wait.}
+            members:
+              type: array
+              items:
+                type: object
+                required: [name, state, role]
+                properties:
+                  name: {type: string}
+                  state: {type: string, enum: [unreachable, stopped, starting, running]}
+                  role: {type: string, enum: [leader, follower, learner, lagging]}
+                  error: {type: string}
         format_version: {type: integer, description: The format version that the servers write. It rises once all of them have been upgraded.}
         shard_count: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
@@ -781,5 +810,6 @@ components:
         publisher_count: {type: integer, description: Connected continuous streams.}
         under_replicated: {type: integer, description: Objects that lack two copies on servers that are not draining.}
         disk_failing: {type: boolean}
+        failed_shards: {type: object, additionalProperties: {type: string}, description: "By index, why the server cannot load or commit a shard that it owns."}
         renditions: {$ref: "#/components/schemas/RenditionCounts", description: Since the server started.}
         error: {type: string, description: Why the server's own figures are missing.}

@@ -23,6 +23,10 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "Shards have no owner, so their channels are stopped."}
+      - alert: SparecastShardsFailed
+        expr: sum by (job) (max_over_time(sparecast_shards_failed[1m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A server cannot load or commit a shard, so its channels are stopped."}
 
       # Append-only: a playlist lists only stored bytes, and they never change.
       - alert: SparecastCopiesMissing
@@ -120,6 +124,15 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: The server reaches no majority of the etcd members.}
+      - alert: SparecastRecoveryNeedsOperator
+        expr: max by (job) (sparecast_metadata_needs_operator) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The cluster waits for an unreachable etcd member, which may hold the last commits."}
+      - alert: SparecastMetadataDamaged
+        expr: sparecast_metadata_damage_total > 0 unless sparecast_metadata_damage_total == sparecast_metadata_damage_total offset 15m
+        labels: {severity: warning}
+        annotations: {summary: The server's copy of the metadata was damaged.}
       - alert: SparecastQuorumAtRisk
         expr: max by (job) (sparecast_metadata_caught_up_members) < max by (job) (sparecast_metadata_configured_members)
         for: 5m
@@ -129,7 +142,7 @@ groups:
         expr: max by (job) (sparecast_metadata_database_bytes) > 4 * 2 ^ 30
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: The etcd database uses more than half of its 8 GiB quota.}
+        annotations: {summary: The etcd database uses more than half of its 8 GiB limit.}
       - alert: SparecastDiskFailing
         expr: sparecast_store_disk_failing == 1
         for: 1m

@@ -258,7 +258,7 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {job: sparecast-bad, severity: warning}
-            exp_annotations: {summary: The etcd database uses more than half of its 8 GiB quota.}
+            exp_annotations: {summary: The etcd database uses more than half of its 8 GiB limit.}
 
   - interval: 1m
     input_series:
@@ -307,3 +307,36 @@ tests:
         exp_alerts:
           - exp_labels: {job: sparecast-bad, severity: critical}
             exp_annotations: {summary: Events were discarded without delivery.}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_shards_failed{job="sparecast-good",instance="a"}', values: 0+0x40}
+      - {series: 'sparecast_shards_failed{job="sparecast-bad",instance="a"}', values: 1+0x40}
+    alert_rule_test:
+      - alertname: SparecastShardsFailed
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: critical}
+            exp_annotations: {summary: "A server cannot load or commit a shard, so its channels are stopped."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_metadata_needs_operator{job="sparecast-good",instance="a"}', values: 0+0x40}
+      - {series: 'sparecast_metadata_needs_operator{job="sparecast-bad",instance="a"}', values: 1+0x40}
+    alert_rule_test:
+      - alertname: SparecastRecoveryNeedsOperator
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: critical}
+            exp_annotations: {summary: "The cluster waits for an unreachable etcd member, which may hold the last commits."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_metadata_damage_total{job="sparecast-good",instance="a"}', values: 1+0x40}
+      - {series: 'sparecast_metadata_damage_total{job="sparecast-bad",instance="a"}', values: _x35 1+0x5}
+    alert_rule_test:
+      - alertname: SparecastMetadataDamaged
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, instance: a, severity: warning}
+            exp_annotations: {summary: "The server's copy of the metadata was damaged."}

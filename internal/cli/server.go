@@ -30,8 +30,9 @@ func newServerCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newDrainCommand(),
+		newRecoverCommand(),
 		newServerActionCommand("resume", "End a server's drain", "takes work again", (*admin.Client).ResumeServer),
-		newServerActionCommand("remove", "Forget a stopped server and its etcd member for good", "is removed", (*admin.Client).RemoveServer),
+		newServerActionCommand("remove", "Forget a stopped server for good", "is removed", (*admin.Client).RemoveServer),
 	)
 	return command
 }

@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +29,7 @@ func printStatus(w io.Writer, status admin.Status) {
 	if !status.HasQuorum {
 		fmt.Fprintf(w, "Quorum\tLOST: %s cannot reach etcd, so the rest may be outdated\n", status.Server)
 	}
+	printProblems(w, status)
 	fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
 	fmt.Fprintf(w, "Workers\t%d, %s\n", status.CountWorkers(), status.DescribeLoad())
 	fmt.Fprintf(w, "Shed\t%s\n", status.DescribeCutLine())
@@ -41,6 +45,25 @@ func printStatus(w io.Writer, status admin.Status) {
 	fmt.Fprintln(w, "\nPOOL\tSTATE\tWORKERS\tSLOTS")
 	for _, pool := range status.Pools {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", pool.Name, describePoolState(pool.Pool), pool.WorkerCount, pool.SlotCount)
+	}
+}
+
+func printProblems(w io.Writer, status admin.Status) {
+	if status.Metadata.Problem != "" {
+		fmt.Fprintf(w, "Metadata\twaiting: %s\n", status.Metadata.Problem)
+	}
+	if status.Metadata.NeedsOperator {
+		fmt.Fprintln(w, "Action\tstart the unreachable members, or see `sparecast server recover --help`")
+	}
+	for _, member := range status.Metadata.Members {
+		if member.State != "running" || member.Error != "" {
+			fmt.Fprintf(w, "Member\t%s is %s\n", member.Name, strings.TrimSuffix(member.State+": "+member.Error, ": "))
+		}
+	}
+	for _, server := range status.Servers {
+		for _, index := range slices.Sorted(maps.Keys(server.FailedShards)) {
+			fmt.Fprintf(w, "Shard\t%d has FAILED on %s: %s\n", index, server.Name, server.FailedShards[index])
+		}
 	}
 }
 

@@ -79,7 +79,8 @@ func (s *server) buildMetadata() (err error) {
 	}
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, InitialAdminToken: s.secrets.AdminToken, InitialJoinToken: s.secrets.JoinToken,
-		Format: &s.format,
+		Format:      &s.format,
+		IsStoreFull: s.metadata.IsFull,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
 			return len(view.Servers)

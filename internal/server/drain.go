@@ -102,15 +102,13 @@ func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serveRemoval forgets a stopped server, and gives up on its etcd member.
+// serveRemoval forgets a stopped server. Its etcd member, if any, loses its vote without a request.
 func (s *server) serveRemoval(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("name")
 	isMember := slices.ContainsFunc(s.metadata.GetStatus().Members, func(m etcd.MemberStatus) bool { return m.Name == name })
 	err := s.membership.RemoveServer(r.Context(), name)
-	if isMember && (err == nil || errors.Is(err, membership.ErrUnknownServer)) {
-		if err = s.metadata.RemoveMember(r.Context(), name); errors.Is(err, etcd.ErrUnknownMember) {
-			err = nil
-		}
+	if isMember && errors.Is(err, membership.ErrUnknownServer) { // A server with only an etcd member never registers.
+		err = nil
 	}
 	switch {
 	case errors.Is(err, membership.ErrUnknownServer):

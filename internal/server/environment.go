@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net"
+	"os"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
@@ -19,6 +21,8 @@ type Environment struct {
 	Listen        func(address string, maxConnections int) (net.Listener, error)
 	DialContext   func(ctx context.Context, network, address string) (net.Conn, error)
 	OpenDirectory func(path string) (vfs.Directory, error)
+	ReadFile      func(path string) ([]byte, error)
+	ReplaceFile   func(path string, data []byte) error // Atomic.
 	OpenMetadata  func(etcd.Options) (Metadata, error)
 	Machine       Machine
 }
@@ -33,7 +37,8 @@ type Metadata interface {
 	IsReady() bool
 	HasStalledMember() bool
 	HasResignedForSlowLinks() bool
-	RemoveMember(ctx context.Context, name string) error
+	IsFull() bool
+	ForceRecovery(ctx context.Context) error
 }
 
 // Machine reports the cores and the memory that a server may use; see package host.
@@ -50,6 +55,7 @@ func openEnvironment() (Environment, error) {
 	}
 	return Environment{
 		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
+		ReadFile: os.ReadFile, ReplaceFile: replaceFile,
 		OpenMetadata: func(options etcd.Options) (Metadata, error) {
 			store, err := etcd.New(options)
 			if err != nil {
@@ -62,4 +68,16 @@ func openEnvironment() (Environment, error) {
 			*host.Meter
 		}{machine, machine.NewMeter()},
 	}, nil
+}
+
+func replaceFile(path string, data []byte) error {
+	file, err := os.OpenFile(path+".tmp", os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
 }

@@ -49,11 +49,12 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.dispatcher.RegisterRoutes(router)
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)
-	router.HandleFunc("GET /v1/status", s.admin.RequireAdmin(s.serveStatus))
-	router.HandleFunc("GET /v1/status/history", s.admin.RequireAdmin(s.serveHistory))
+	router.HandleFunc("GET /v1/status", s.requireOperator(s.serveStatus))
+	router.HandleFunc("GET /v1/status/history", s.requireOperator(s.serveHistory))
 	router.HandleFunc("POST /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireAdmin(s.serveRemoval))
+	router.HandleFunc("POST /v1/metadata/recover", s.requireOperator(s.serveRecovery))
 	router.HandleFunc("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP)
 }
 

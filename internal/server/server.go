@@ -130,6 +130,7 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.registry.WaitUntilLoaded(ctx); err != nil {
 		return fmt.Errorf("load the registry: %w", err)
 	}
+	s.runTask(s.saveAdminTokens)
 	// Registering announces that this server can take shards, workers and copies, so it comes last.
 	s.runFallibleTask(s.membership.Run)
 	if err := s.membership.WaitUntilRegistered(ctx); err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
@@ -16,6 +17,7 @@ import (
 // serverReport is what one server contributes to the cluster's status.
 type serverReport struct {
 	Shards          shard.Statistics
+	FailedShards    map[int]string
 	WorkerCount     int
 	PublisherCount  int
 	UnderReplicated int
@@ -27,7 +29,8 @@ var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/repor
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
-		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
+		FailedShards: s.shards.ListFailures(),
+		Shards:       s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing,
 	}, nil
 }
@@ -47,8 +50,8 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: s.config.ShardCount, Channels: s.registry.CountChannels(),
-		FormatVersion: int(s.format.GetVersion()),
-		Capacity:      load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
+		FormatVersion: int(s.format.GetVersion()), Metadata: s.describeMetadata(),
+		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
 	status.CutLine = admin.CutLine{
@@ -107,7 +110,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 		if !server.Live {
 			continue
 		}
-		status.EtcdRole = s.getEtcdRole(server.Name)
+		status.EtcdRole = getEtcdRole(s.metadata.GetStatus(), server.Name)
 		group.Go(func() {
 			report, err := getServerReport.Call(ctx, s.peerClient, server.PeerURL, struct{}{})
 			if err != nil {
@@ -115,6 +118,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 				return
 			}
 			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
+			status.FailedShards = report.FailedShards
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated
 		})
 	}
@@ -122,14 +126,24 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 	return statuses
 }
 
-func (s *server) getEtcdRole(name string) string {
+func (s *server) describeMetadata() admin.MetadataStatus {
 	status := s.metadata.GetStatus()
+	described := admin.MetadataStatus{Problem: status.Problem, NeedsOperator: status.NeedsOperator, Members: []admin.MemberStatus{}}
+	for _, member := range status.Members {
+		described.Members = append(described.Members, admin.MemberStatus{
+			Name: member.Name, State: string(member.State), Role: getEtcdRole(status, member.Name), Error: member.Error,
+		})
+	}
+	return described
+}
+
+func getEtcdRole(status etcd.Status, name string) string {
 	for _, member := range status.Members {
 		switch {
 		case member.Name != name:
-		case !member.IsVoter:
+		case member.IsLearner:
 			return admin.EtcdLearner
-		case !member.IsReplicating:
+		case !member.IsReplicating || !member.IsVoter:
 			return admin.EtcdLagging
 		case name == status.Leader:
 			return admin.EtcdLeader

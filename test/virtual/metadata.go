@@ -253,7 +253,7 @@ func (c *metadataClient) GetStatus() etcd.Status {
 		status.Leader = c.group.getLeader().name
 	}
 	for _, voter := range c.group.listVoters() {
-		status.Members = append(status.Members, etcd.MemberStatus{Name: voter.name, IsVoter: true, IsReplicating: voter.hasLeader()})
+		status.Members = append(status.Members, etcd.MemberStatus{Name: voter.name, State: etcd.StateRunning, IsVoter: true, IsReplicating: voter.hasLeader()})
 	}
 	return status
 }
@@ -268,4 +268,6 @@ func (c *metadataClient) HasResignedForSlowLinks() bool { return false }
 
 func (c *metadataClient) RegisterPeerRoutes(httpapi.Router) {}
 
-func (c *metadataClient) RemoveMember(context.Context, string) error { return errors.ErrUnsupported }
+func (c *metadataClient) IsFull() bool { return false }
+
+func (c *metadataClient) ForceRecovery(context.Context) error { return errors.ErrUnsupported }

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"context"
+	"io/fs"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -41,6 +42,8 @@ func (s *Server) Start() {
 		Listen:        func(address string, _ int) (net.Listener, error) { return process.Listen(address) },
 		DialContext:   process.DialContext,
 		OpenDirectory: func(string) (vfs.Directory, error) { return disk, nil },
+		ReadFile:      func(string) ([]byte, error) { return nil, fs.ErrNotExist },
+		ReplaceFile:   func(string, []byte) error { return nil },
 		OpenMetadata: func(etcd.Options) (server.Metadata, error) {
 			return s.cluster.group.connect(s.Name, process, s.getSyncLatency), nil
 		},

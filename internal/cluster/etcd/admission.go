@@ -5,16 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 const (
 	replaceMethod    = peer.Method[replacement, struct{}]("/peer/v1/metadata/replace")
 	admissionTimeout = 1500 * time.Millisecond
+	minVoterCount    = 2 // With fewer, a commit would have one copy.
 )
 
 // replacement asks the leader to remove the identity of a stopped member and to add a learner.
@@ -24,6 +28,8 @@ type replacement struct {
 	// removing a successor.
 	OldID memberID `json:"old_id"`
 	NewID memberID `json:"new_id"` // 0 adds no learner.
+	// IsDemotion says that NewID will never run. As a committed learner, it records that the member has no vote.
+	IsDemotion bool `json:"is_demotion,omitempty"`
 	// EtcdPeerURL, if set, overrides the leader's configuration. A machine that replaces a lost one can
 	// so join under a new address, before the others can be restarted with it.
 	EtcdPeerURL string `json:"etcd_peer_url,omitempty"`
@@ -62,55 +68,95 @@ func (s *supervisor) replaceMember(ctx context.Context, request replacement) (st
 	defer cancel()
 	s.admission.Lock()
 	defer s.admission.Unlock()
+	members, requiredCount := i.getConfiguration(), minVoterCount
+	if request.IsDemotion {
+		requiredCount = s.options.countRequiredVoters()
+	}
+	id := members.findID(request.Name)
+	switch {
+	case id != 0 && (id != request.OldID || id == i.id):
+		return struct{}{}, fmt.Errorf("member %q is running as %x, expected the stopped identity %x", request.Name, id, request.OldID)
+	case members[id] && members.countVoters() <= requiredCount:
+		return struct{}{}, fmt.Errorf("removing member %q would leave fewer than %d voters", request.Name, requiredCount)
+	}
+	defer i.updateObservation()
 	return struct{}{}, i.run(func() error {
 		// The requester is stopped, so this proves a quorum without it. A removal proposed without
 		// one would stay in the log, and take effect at some later time.
 		if _, err := i.confirmQuorum(ctx); err != nil {
 			return fmt.Errorf("confirm the quorum: %w", err)
 		}
-		if err := i.removeIdentity(ctx, request); err != nil || request.NewID == 0 {
-			return err
+		if id != 0 {
+			if _, err := i.server.RemoveMember(ctx, uint64(id)); err != nil {
+				return err
+			}
+		}
+		if request.NewID == 0 {
+			return nil
 		}
 		learner := describeMember(request.NewID, member)
 		learner.IsLearner = true
 		_, err := i.server.AddMember(ctx, learner)
-		i.updateObservation()
 		return err
 	})
 }
 
-func (i *instance) removeIdentity(ctx context.Context, request replacement) error {
+// countRequiredVoters keeps the votes of a majority of the configured members.
+func (o *Options) countRequiredVoters() int { return max(minVoterCount, len(o.Members)/2+1) }
+
+func newDemotion(name string, members configuration) replacement {
+	return replacement{Name: name, OldID: members.findID(name), NewID: newMemberID(name), IsDemotion: true}
+}
+
+// demoteAbsentMembers runs on the leader. It takes the vote of each absent member, so that the others can
+// later prove that they hold every commit, and removes the learners that are no longer configured.
+func (s *supervisor) demoteAbsentMembers(i *instance) {
+	if !i.isLeader() {
+		return
+	}
 	members := i.getConfiguration()
-	switch id := members.findID(request.Name); {
-	case id == 0:
-		return nil
-	case id != request.OldID || id == i.id:
-		return fmt.Errorf("member %q is running as %x, expected the stopped identity %x", request.Name, id, request.OldID)
-	case members[id] && members.countVoters() <= 2:
-		return fmt.Errorf("removing member %q would leave one voter, and so one copy of each commit", request.Name)
-	default:
-		_, err := i.server.RemoveMember(ctx, uint64(id))
-		i.updateObservation()
-		return err
+	unconfigured := maps.Clone(members)
+	for _, member := range s.options.Members {
+		id := members.findID(member.Name)
+		delete(unconfigured, id)
+		if (id == 0 || members[id]) && s.poller.areAbsent(member.Name) && !s.poller.hasRecentRequest(member.Name) {
+			if _, err := s.replaceMember(i.ctx, newDemotion(member.Name, members)); err == nil {
+				s.options.Logger.Warn("metadata member is unreachable; it has no vote until it rejoins", "member", member.Name)
+			}
+		}
+	}
+	for id, isVoter := range unconfigured {
+		if !isVoter {
+			ctx, cancel := context.WithTimeout(i.ctx, admissionTimeout)
+			_ = i.run(func() error { _, err := i.server.RemoveMember(ctx, uint64(id)); return err }) // The next call retries.
+			cancel()
+		}
 	}
 }
 
-// RemoveMember gives up on a member that is not running, so that it no longer counts toward the
-// quorum. It requires a quorum. A recovery without a quorum still waits for the member until it has
-// been deleted from Options.Members; if it starts before that, it rejoins.
-func (s *Store) RemoveMember(ctx context.Context, name string) error {
-	latest := s.poller.getReports()
-	leader := latest.findLeader()
-	switch {
-	case leader == nil:
-		return fmt.Errorf("remove metadata member %q: there is no leader", name)
-	case latest[name] != nil:
-		return fmt.Errorf("remove metadata member %q: its server is running; stop it first", name)
-	case leader.Configuration.findID(name) == 0:
-		return fmt.Errorf("remove metadata member %q: %w", name, ErrUnknownMember)
+// waitForDemotions delays a planned stop while this member is needed to take an unreachable one's vote.
+func (s *supervisor) waitForDemotions(i *instance) {
+	ctx, cancel := context.WithTimeout(i.ctx, absenceTimeout+admissionTimeout)
+	defer cancel()
+	for i.isReplicating() {
+		members := i.getConfiguration()
+		isUnsettled := func(name string) bool {
+			id := members.findID(name)
+			return id == 0 || (members[id] && members.countVoters() > s.options.countRequiredVoters())
+		}
+		missing := s.poller.fetchReports(ctx, successorTimeout).listMissing(s.options.listMemberNames())
+		if !slices.ContainsFunc(missing, isUnsettled) || !monotonic.Sleep(ctx, fastPollInterval) {
+			return
+		}
 	}
-	if err := requestReplacement(ctx, &s.options, leader, replacement{Name: name, OldID: leader.Configuration.findID(name)}); err != nil {
-		return fmt.Errorf("remove metadata member %q: %w", name, err)
+}
+
+// recordPlannedStop gives up the vote of this member, which has stopped. If another member fails
+// before it returns, the remaining one can then prove that it holds every commit.
+func (s *supervisor) recordPlannedStop() {
+	ctx := context.Background()
+	if leader := s.poller.fetchReports(ctx, successorTimeout).findLeader(); leader != nil {
+		err := requestReplacement(ctx, s.options, leader, newDemotion(s.options.Name, leader.Configuration))
+		s.options.Logger.Info("giving up the metadata vote", "error", err)
 	}
-	return nil
 }

@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -139,4 +143,32 @@ func waitUntilHealthy(t testing.TB, store *Store) (leaderIndex int) {
 		return true
 	})
 	return leaderIndex
+}
+
+func scrubOften(o *Options) { o.scrubInterval = time.Second }
+
+// retryWhileUnavailable repeats a call, which on a busy machine may time out although the group is healthy.
+func retryWhileUnavailable(call func(context.Context) error) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	defer cancel()
+	for err = kv.ErrUnavailable; errors.Is(err, kv.ErrUnavailable) && ctx.Err() == nil; {
+		err = call(ctx)
+	}
+	return err
+}
+
+// commitUntilApplied requires a conditional transaction, which is applied once.
+func commitUntilApplied(t *testing.T, store kv.Store, transaction kv.Transaction) {
+	assert.NoError(t, retryWhileUnavailable(func(ctx context.Context) error {
+		_, _, err := store.Commit(ctx, transaction)
+		return err
+	}))
+}
+
+func listUntilAnswered(t *testing.T, store kv.Store, prefix string) (entries []kv.Entry) {
+	require.NoError(t, retryWhileUnavailable(func(ctx context.Context) (err error) {
+		entries, _, err = store.List(ctx, prefix)
+		return err
+	}))
+	return entries
 }

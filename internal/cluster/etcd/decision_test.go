@@ -63,10 +63,56 @@ func TestCanElectLeader(t *testing.T) {
 	require.False(t, reports{"a": stopped, "b": {State: StateRunning, ID: 2}, "c": {State: StateRunning, ID: 3}}.canElectLeader(), "empty voters cannot win")
 }
 
+func TestRecoveryWithoutAMemberNeedsProof(t *testing.T) {
+	// Each letter is a member. Its role in the newest log: Voter, Learner or Unsettled. Its state: Missing,
+	// Continuous, Restarted, Empty, or Damaged with an older readable log.
+	for _, test := range []struct {
+		name, roles, states string
+		hasProof            bool
+	}{
+		{"power loss", "VVV", "RRM", false},
+		{"one restart before the demotion", "VVV", "CRM", false},
+		{"no restart before the demotion", "VVV", "CCM", true},
+		{"uncommitted demotion", "VVU", "CRM", false},
+		{"one restart after the demotion", "VVL", "CRM", true},
+		{"two restarts after the demotion", "VVL", "RRM", true},
+		{"empty disk beside a continuous voter", "VVL", "CEM", true},
+		{"empty disk beside a restarted voter", "VVL", "REM", false},
+		{"damaged disk beside a restarted voter", "VVL", "RDM", false},
+		{"failure during a planned stop", "VLV", "CRM", true},
+		{"failure and restart during a planned stop", "VLV", "RRM", false},
+		{"failure during the replacement of a disk", "VLV", "CEM", false},
+		{"four of five after a power loss", "VVVVV", "RRRRM", true},
+		{"three of five after a power loss", "VVVVV", "RRRMM", false},
+		{"three of five after two demotions", "VVVLL", "RRRMM", true},
+		{"half of four voters", "VVLVV", "CCCMM", false},
+	} {
+		all, settled, names := reports{}, configuration{}, []string{"a", "b", "c", "d", "e"}[:len(test.roles)]
+		for index, name := range names {
+			if role := test.roles[index]; role != 'U' {
+				settled[newMemberID(name)] = role == 'V'
+			}
+			state := test.states[index]
+			r := &report{Name: name, State: StateStopped, MemberNames: names, Settled: settled, IsContinuous: state == 'C', IsUnreadable: state == 'D'}
+			if state != 'E' {
+				r.Last = position{Term: 1, Index: uint64(10 - index)}
+			}
+			if state != 'M' {
+				all[name] = r
+			}
+		}
+		source, err := all.selectRecoverySource(names)
+		require.Equal(t, "a", source.Name, test.name)
+		if test.hasProof {
+			require.NoError(t, err, test.name)
+		} else {
+			require.ErrorIs(t, err, errNoProof, test.name)
+		}
+	}
+}
+
 func TestLearnerWithStaleLeaderDoesNotBlockRecovery(t *testing.T) {
-	names := []string{"a", "b", "c"}
 	all := reports{"a": {State: StateStopped}, "b": {State: StateStopped}, "c": {State: StateRunning, ID: 3, LeaderID: 1}}
-	require.True(t, all.isLeaderless(names))
-	delete(all, "a")
-	require.False(t, all.isLeaderless(names), "the unreachable member may be the leader")
+	require.Nil(t, all.findLeader())
+	require.False(t, all.canElectLeader())
 }

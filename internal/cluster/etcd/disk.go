@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -15,10 +16,17 @@ import (
 // ErrForeignData is wrapped if Options.Directory holds the data of another cluster or server.
 var ErrForeignData = errors.New("directory holds foreign data")
 
-const dataDirectoryPrefix = "etcd-"
+const (
+	dataDirectoryPrefix    = "etcd-"
+	currentDirectoryPrefix = dataDirectoryPrefix + "v2-" // Format version 1 has only the shorter prefix.
+)
+
+func isCurrentFormat(directory string) bool {
+	return strings.HasPrefix(filepath.Base(directory), currentDirectoryPrefix)
+}
 
 // disk manages a member's directory, which holds one etcd data directory per identity. An older one
-// remains until its successor has caught up, so a failure during a rejoin loses nothing.
+// remains until its successor has caught up and been verified, so a failure during a rejoin loses nothing.
 type disk struct {
 	root      string
 	name      string
@@ -40,23 +48,28 @@ func (d *disk) listDirectories() ([]string, error) {
 	return directories, err
 }
 
-// findNewestLog returns the log with the highest position, and removes the readable ones that it
-// supersedes. The error describes the logs that are unreadable; the result is valid regardless.
+// findNewestLog returns the log with the highest position, and the highest term of all logs. It removes the
+// readable ones that contribute neither. The error describes the unreadable ones; the result is valid regardless.
 func (d *disk) findNewestLog() (newest raftLog, unreadable error) {
 	directories, unreadable := d.listDirectories()
 	var readable []string
+	var highest raftLog
 	for _, directory := range directories {
 		log, err := d.readDirectory(directory)
 		if err != nil {
-			unreadable = errors.Join(unreadable, fmt.Errorf("read the log in %s: %w", directory, err))
+			unreadable = errors.Join(unreadable, err)
 			continue
 		}
 		readable = append(readable, directory)
 		if log.last.compare(newest.last) > 0 {
 			newest = log
 		}
+		if log.term > highest.term {
+			highest = log
+		}
 	}
-	d.removeExcept(readable, newest.directory)
+	d.removeExcept(readable, newest.directory, highest.directory)
+	newest.term = highest.term
 	return newest, unreadable
 }
 
@@ -65,25 +78,24 @@ func (d *disk) readDirectory(directory string) (raftLog, error) {
 		return raftLog{}, nil // Its creation or removal was interrupted.
 	}
 	var log raftLog
-	g := newGuard(d.logger)
-	if err := g.run(func() (err error) { log, err = readLog(g.logger, directory); return err }); err != nil {
+	if err := recoverPanic(func() (err error) { log, err = readLog(directory); return err }); err != nil {
 		return raftLog{}, err
 	}
 	if log.clusterID != d.clusterID || !log.id.belongsTo(d.name) {
-		return raftLog{}, fmt.Errorf("%w: it was written with another cluster ID, or a name other than %q", ErrForeignData, d.name)
+		return raftLog{}, fmt.Errorf("%w: %s was written with another cluster ID, or a name other than %q", ErrForeignData, directory, d.name)
 	}
 	return log, nil
 }
 
-// removeOthers removes every data directory except current, which must have caught up.
+// removeOthers removes every data directory except current, which must be complete and verified.
 func (d *disk) removeOthers(current string) {
 	directories, _ := d.listDirectories() // The next call removes what this one misses.
 	d.removeExcept(directories, current)
 }
 
-func (d *disk) removeExcept(directories []string, retained string) {
+func (d *disk) removeExcept(directories []string, retained ...string) {
 	for _, directory := range directories {
-		if directory == retained {
+		if slices.Contains(retained, directory) {
 			continue
 		}
 		// The rename removes the log atomically, so an interrupted removal is not read as corruption.
@@ -99,38 +111,14 @@ func (d *disk) createDirectory() (string, error) {
 	if err := os.MkdirAll(d.root, 0o700); err != nil {
 		return "", err
 	}
-	directory, err := os.MkdirTemp(d.root, dataDirectoryPrefix)
+	directory, err := os.MkdirTemp(d.root, currentDirectoryPrefix)
 	if err != nil {
 		return "", err
 	}
-	if err := os.Mkdir(datadir.ToMemberDir(directory), 0o700); err != nil {
+	if err := os.MkdirAll(datadir.ToSnapDir(directory), 0o700); err != nil {
 		return "", err
 	}
-	return directory, syncPaths(directory, d.root, filepath.Dir(d.root))
-}
-
-// replaceByCopy moves a data directory to new files. A failed etcd cannot be closed, so it holds
-// the locks on its files until the process exits.
-func (d *disk) replaceByCopy(source string) (string, error) {
-	directory, err := d.createDirectory()
-	if err != nil {
-		return "", err
-	}
-	staging := filepath.Join(directory, "staging")
-	if err := os.CopyFS(staging, os.DirFS(datadir.ToMemberDir(source))); err != nil {
-		return "", err
-	}
-	if err := filepath.WalkDir(staging, func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, syncPaths(path))
-	}); err != nil {
-		return "", err
-	}
-	target := datadir.ToMemberDir(directory)
-	if err := errors.Join(os.Remove(target), os.Rename(staging, target), syncPaths(directory)); err != nil {
-		return "", err
-	}
-	d.removeExcept([]string{source}, "")
-	return directory, nil
+	return directory, syncPaths(datadir.ToMemberDir(directory), directory, d.root, filepath.Dir(d.root))
 }
 
 func syncPaths(paths ...string) error {

@@ -100,12 +100,13 @@ func TestClusterRestartsWithOneDamagedDisk(t *testing.T) {
 		func(int) {},
 		c.wipeDisk,
 		func(index int) { corrupt(index, "*/member/wal/*.wal", 200) },
-		func(index int) { // Both meta pages of the database.
+		func(index int) { // Both meta pages of the checkpoint.
 			corrupt(index, "*/member/snap/db", 16)
 			corrupt(index, "*/member/snap/db", int64(os.Getpagesize())+16)
 		},
 	} {
 		leader := c.waitUntilRecovered()
+		c.waitUntilVerified()
 		c.kill(c.listAll()...)
 		damage(leader)
 		start := time.Now()
@@ -120,6 +121,7 @@ func TestClusterRestartsWithOneDamagedDisk(t *testing.T) {
 func TestClusterRestartsWithTornLogs(t *testing.T) {
 	t.Parallel()
 	c := startProcessCluster(t, 3)
+	c.waitUntilVerified()
 	c.kill(c.listAll()...)
 	for _, spec := range c.specs {
 		paths, err := filepath.Glob(filepath.Join(spec.Directory, "*/member/wal/*.wal"))

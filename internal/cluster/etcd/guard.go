@@ -44,7 +44,7 @@ func (g *guard) run(call func() error) error {
 	}
 }
 
-// recoverPanic turns a panic into an error. etcd panics on corrupt files, and in a read that races
+// recoverPanic turns a panic into an error. etcd panics on a corrupt database of format version 1, and in a read that races
 // with the closing of its database.
 func recoverPanic(call func() error) (err error) {
 	defer func() {

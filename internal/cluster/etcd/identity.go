@@ -21,14 +21,14 @@ func (id memberID) belongsTo(name string) bool {
 // configuration maps each member of the Raft group to whether it votes.
 type configuration map[memberID]bool
 
-// findID returns the identity of the named server, or 0.
-func (c configuration) findID(name string) memberID {
+// findID returns the identity of the named server, or 0. A log may list a learner that etcd has refused beside a voter.
+func (c configuration) findID(name string) (found memberID) {
 	for id := range c {
-		if id.belongsTo(name) {
-			return id
+		if id.belongsTo(name) && !c[found] {
+			found = id
 		}
 	}
-	return 0
+	return found
 }
 
 func (c configuration) countVoters() (count int) {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
 	"golang.org/x/crypto/bcrypt"
 	"golang.org/x/net/netutil"
@@ -32,7 +34,6 @@ const (
 	tickInterval      = 50 * time.Millisecond
 	electionTickCount = 10 // Raft draws each timeout from one to two times this.
 	maxRequestSize    = 16 << 20
-	maxDatabaseSize   = 8 << 30
 	closeTimeout      = 5 * time.Second
 )
 
@@ -58,17 +59,23 @@ type instance struct {
 
 	confirmation atomic.Pointer[confirmation] // The latest one; nil until the member has caught up and votes.
 	observation  atomic.Pointer[observation]
+	// The result of the last scrub. Both are false before the first.
+	isVerified, isDamaged atomic.Bool
+
+	checkpointMutex sync.Mutex // Held while the checkpoint is read or replaced.
+	checkpointIndex uint64     // The checkpoint includes at least this entry.
 }
 
 func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) config.ServerConfig {
 	self, _ := options.findMember(options.Name)
 	return config.ServerConfig{
-		Name:        options.Name,
-		DataDir:     directory,
-		PeerURLs:    types.MustNewURLs([]string{self.EtcdPeerURL}),
-		ClientURLs:  types.MustNewURLs([]string{self.EtcdClientURL}),
-		PeerTLSInfo: options.getTLSInfo(),
-		Logger:      logger,
+		Name:            options.Name,
+		DataDir:         getRuntimeDirectory(directory),
+		DedicatedWALDir: datadir.ToWALDir(directory),
+		PeerURLs:        types.MustNewURLs([]string{self.EtcdPeerURL}),
+		ClientURLs:      types.MustNewURLs([]string{self.EtcdClientURL}),
+		PeerTLSInfo:     options.getTLSInfo(),
+		Logger:          logger,
 
 		TickMs:                     uint(tickInterval.Milliseconds()),
 		ElectionTicks:              electionTickCount,
@@ -80,10 +87,10 @@ func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) con
 		SnapshotCount:          5000,
 		SnapshotCatchUpEntries: 2000, // Kept in memory. A member that lags further receives a snapshot.
 		MaxSnapFiles:           2,
-		MaxWALFiles:            2,
+		MaxWALFiles:            0,                       // truncateLog removes them, once a checkpoint covers them.
 		BackendBatchInterval:   time.Second,             // The write-ahead log is what makes a commit durable.
 		BackendFreelistType:    bbolt.FreelistArrayType, // The default, a hash map, fragments the file when values are large.
-		QuotaBackendBytes:      maxDatabaseSize,
+		QuotaBackendBytes:      -1,                      // etcd's quota stops all writes, including those that would free space. See Store.IsFull.
 		MaxRequestBytes:        maxRequestSize,
 		MaxTxnOps:              1 << 20, // The request size is the effective limit.
 		MaxConcurrentStreams:   math.MaxUint32,
@@ -96,8 +103,8 @@ func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) con
 	}
 }
 
-// startInstance starts etcd on directory, which must already hold the log of id.
-func startInstance(g *guard, options *Options, polls *poller, id memberID, directory string) (*instance, error) {
+// startInstance starts etcd on directory, which must already hold log and a link to its database.
+func startInstance(g *guard, options *Options, polls *poller, log *raftLog, directory string) (*instance, error) {
 	var serverTLS *tls.Config
 	if options.TLS != nil {
 		var err error
@@ -113,7 +120,7 @@ func startInstance(g *guard, options *Options, polls *poller, id memberID, direc
 	if err != nil {
 		return nil, err
 	}
-	i := &instance{guard: g, id: id, directory: directory, peerSockets: peerSockets}
+	i := &instance{guard: g, id: log.id, directory: directory, checkpointIndex: log.checkpoint.Index, peerSockets: peerSockets}
 	if err := g.run(func() (err error) {
 		i.server, err = etcdserver.NewServer(buildEtcdConfig(options, directory, g.logger))
 		return err
@@ -122,11 +129,14 @@ func startInstance(g *guard, options *Options, polls *poller, id memberID, direc
 	}
 	i.updateObservation()
 	i.server.Start()
-	i.kv = v3rpc.NewQuotaKVServer(i.server)
+	i.kv = v3rpc.NewKVServer(i.server)
 	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}))
-	peerHandler := peerSockets.monitorStreams(g.ctx, options, polls, probes, etcdhttp.NewPeerHandler(g.logger, i.server))
+	routes := http.NewServeMux()
+	routes.Handle("/", etcdhttp.NewPeerHandler(g.logger, i.server))
+	routes.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, i.serveSnapshot)
+	peerHandler := peerSockets.monitorStreams(g.ctx, options, polls, probes, routes)
 	i.peers = &http.Server{
 		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { peerHandler.ServeHTTP(raftResponseWriter{w}, r) }),
 		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
@@ -160,8 +170,8 @@ func openListeners(options *Options) (*peerListener, net.Listener, error) {
 	return &peerListener{TCPListener: peers.(*net.TCPListener)}, netutil.LimitListener(clients, maxConnections), nil
 }
 
-// close disconnects the member and reports whether etcd has released its files.
-func (i *instance) close() (isReleased bool) {
+// close disconnects the member, and returns once nothing writes to its directory or etcd is deadlocked.
+func (i *instance) close() {
 	timeout := closeTimeout
 	if cause := context.Cause(i.ctx); cause != nil && !errors.Is(cause, errStopped) {
 		timeout /= 10 // A failed etcd is usually deadlocked.
@@ -170,12 +180,17 @@ func (i *instance) close() (isReleased bool) {
 	_ = i.peers.Close()
 	go i.clients.Stop()
 	// Even if HardStop blocks, it ends the loop that consumes Raft's output, so the member falls silent.
-	go i.server.HardStop()
+	stopped := make(chan struct{})
+	go func() {
+		i.server.HardStop()
+		<-i.server.StopNotify()
+		i.checkpointMutex.Lock()
+		defer i.checkpointMutex.Unlock()
+		close(stopped)
+	}()
 	select {
-	case <-i.server.StopNotify():
-		return true
+	case <-stopped:
 	case <-time.After(timeout):
-		return false
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
@@ -24,6 +26,8 @@ const (
 type observation struct {
 	configuration configuration
 	databaseSize  int64
+	usedSize      int64
+	hash          mvcc.KeyValueHash
 	revision      int64 // Applied.
 }
 
@@ -36,7 +40,12 @@ func (i *instance) getConfiguration() configuration {
 }
 
 func (i *instance) updateObservation() {
-	i.observation.Store(&observation{configuration: i.getConfiguration(), databaseSize: i.server.Backend().Size(), revision: i.server.KV().Rev()})
+	database := i.server.Backend()
+	observed := &observation{configuration: i.getConfiguration(), databaseSize: database.Size(), usedSize: database.SizeInUse(), revision: i.server.KV().Rev()}
+	if hashes := i.server.KV().HashStorage().Hashes(); len(hashes) > 0 {
+		observed.hash = hashes[len(hashes)-1]
+	}
+	i.observation.Store(observed)
 }
 
 func (i *instance) isLeader() bool { return memberID(i.server.Lead()) == i.id }
@@ -57,6 +66,8 @@ func (s *supervisor) startMaintenance(i *instance) {
 	go s.confirmReplication(i)
 	go s.compactHistory(i)
 	go s.probeDisk(i)
+	go s.scrubDisk(i)
+	go monotonic.Repeat(i.ctx, observeInterval, func() { s.demoteAbsentMembers(i) })
 	go monotonic.Repeat(i.ctx, resignationInterval, func() { s.resignIfSlow(i) })
 }
 
@@ -73,6 +84,10 @@ func (s *supervisor) compactHistory(i *instance) {
 			// A failure, such as a newer compaction by another leader, is covered by the next call.
 			_, _ = i.server.Compact(ctx, &pb.CompactionRequest{Revision: previous})
 			compacted = previous
+		}
+		// Only a member of format version 1 raises an alarm, when it reaches its quota. It stops all writes until disarmed.
+		for _, alarm := range i.server.Alarms() {
+			_, _ = i.server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
 		}
 		previous, _ = i.confirmQuorum(ctx)
 	})

@@ -25,11 +25,23 @@ func newMetrics(s *Store) *metrics {
 		return count
 	})
 	addGauge("sparecast_metadata_configured_members", "Members in the configuration.", func(status Status) int64 { return int64(len(status.Members)) })
-	addGauge("sparecast_metadata_database_bytes", "Size of the largest member's database file.", func(status Status) (size int64) {
+	addGauge("sparecast_metadata_database_bytes", "Size of the largest member's database.", func(status Status) (size int64) {
 		for _, member := range status.Members {
 			size = max(size, member.DatabaseSize)
 		}
 		return size
+	})
+	addGauge("sparecast_metadata_needs_operator", "1 while the members wait because an unreachable one may hold newer commits.", func(status Status) int64 {
+		if status.NeedsOperator {
+			return 1
+		}
+		return 0
+	})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "sparecast_metadata_damage_total", Help: "Times that this server has found its copy of the metadata damaged."}, func() float64 {
+		if s.supervisor == nil {
+			return 0
+		}
+		return float64(s.supervisor.damageCount.Load())
 	})
 	return &metrics{
 		callDuration: factory.NewHistogramVec(prometheus.HistogramOpts{

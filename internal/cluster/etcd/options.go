@@ -47,6 +47,7 @@ type Options struct {
 	Registerer prometheus.Registerer // Optional.
 
 	extraSyncLatency func() time.Duration // Lets tests simulate a slow disk.
+	scrubInterval    time.Duration        // Lets tests replace minScrubInterval.
 }
 
 func (o *Options) validate() error {

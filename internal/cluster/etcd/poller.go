@@ -21,25 +21,31 @@ type poller struct {
 	errors map[string]error
 	// roundTrips holds, for each other reachable member, the duration of the faster of its last two polls.
 	roundTrips map[string]time.Duration
+	// absences holds how long each member's polls have failed. A pause of this process counts as one poll at most.
+	absences map[string]time.Duration
+	askedAt  map[string]time.Time // When each member last polled this one.
 }
 
 // pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
 func (p *poller) pollMember(ctx context.Context, member Member, isReady func() bool) {
 	var previousRoundTrip time.Duration
-	for ctx.Err() == nil {
+	for interval := time.Duration(0); ctx.Err() == nil; {
 		start := time.Now()
 		r, err := p.fetchReport(ctx, member, reportTimeout)
 		roundTrip := time.Since(start)
 		p.mutex.Lock()
 		if p.errors[member.Name] = err; err == nil {
-			p.latest[member.Name] = r
+			p.latest[member.Name], p.absences[member.Name] = r, 0
 			p.roundTrips[member.Name], previousRoundTrip = min(roundTrip, previousRoundTrip), roundTrip
 		} else {
+			if p.absences[member.Name] += min(roundTrip, reportTimeout); p.latest[member.Name] == nil {
+				p.absences[member.Name] += interval
+			}
 			delete(p.latest, member.Name)
 			delete(p.roundTrips, member.Name)
 		}
 		p.mutex.Unlock()
-		interval := fastPollInterval
+		interval = fastPollInterval
 		// A slow poll is repeated soon, because every read in the cluster waits while a slow leader leads.
 		if isReady() && (err != nil || r.isReplicating() && roundTrip <= slowRoundTrip) {
 			interval = steadyPollInterval
@@ -54,7 +60,7 @@ func (p *poller) fetchReport(ctx context.Context, member Member, timeout time.Du
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	r, err := getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, struct{}{})
+	r, err := getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, reportRequest{From: p.options.Name})
 	switch {
 	case err != nil:
 		return nil, err
@@ -124,4 +130,26 @@ func (p *poller) getError(name string) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.errors[name]
+}
+
+// areAbsent reports whether each of the named members has been unreachable for absenceTimeout.
+func (p *poller) areAbsent(names ...string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !slices.ContainsFunc(names, func(name string) bool { return p.absences[name] < absenceTimeout })
+}
+
+// recordRequest notes a sign of life of a member that may be unreachable only at its configured address.
+func (p *poller) recordRequest(name string) {
+	if _, isMember := p.options.findMember(name); isMember {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.askedAt[name] = time.Now()
+	}
+}
+
+func (p *poller) hasRecentRequest(name string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.askedAt[name]) < absenceTimeout
 }

@@ -9,10 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 const specVariable = "SPARECAST_TEST_METADATA_SPEC"
@@ -27,7 +30,9 @@ func TestMain(m *testing.M) {
 	if err := json.Unmarshal([]byte(encoded), &spec); err != nil {
 		log.Fatal(err)
 	}
-	store, err := New(spec.buildOptions())
+	options := spec.buildOptions()
+	scrubOften(&options)
+	store, err := New(options)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -122,17 +127,30 @@ func (c *processCluster) wipeDisk(index int) {
 func (c *processCluster) copyDisk(index int) (restore func()) {
 	backup := c.t.TempDir()
 	c.kill(index)
-	require.NoError(c.t, os.CopyFS(backup, os.DirFS(c.specs[index].Directory)))
+	copyDirectory(c.t, backup, c.specs[index].Directory)
 	c.start(index)
 	c.waitUntilRecovered()
-	return func() {
-		c.wipeDisk(index)
-		require.NoError(c.t, os.CopyFS(c.specs[index].Directory, os.DirFS(backup)))
-	}
+	return func() { copyDirectory(c.t, c.specs[index].Directory, backup) }
+}
+
+func copyDirectory(t *testing.T, destination, source string) {
+	require.NoError(t, os.RemoveAll(destination))
+	require.NoError(t, os.CopyFS(destination, os.DirFS(source)))
 }
 
 func (c *processCluster) waitUntilRecovered() (leaderIndex int) {
 	c.t.Helper()
 	c.waitForProgress()
 	return waitUntilHealthy(c.t, c.client)
+}
+
+// waitUntilVerified waits until each member has one directory, with a checkpoint.
+func (c *processCluster) waitUntilVerified() {
+	for _, spec := range c.specs {
+		testenv.WaitUntil(c.t, testTimeout, "the member has verified its files", func() bool {
+			directories, _ := os.ReadDir(spec.Directory)
+			checkpoints, _ := filepath.Glob(filepath.Join(spec.Directory, "*/member/snap/db"))
+			return len(directories) == 1 && len(checkpoints) == 1
+		})
+	}
 }

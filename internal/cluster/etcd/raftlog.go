@@ -2,23 +2,25 @@ package etcd
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"slices"
+	"math"
+	"os"
+	"path/filepath"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 )
+
+// Every scrub reads the current file of the log from its start. etcd's default is 64 MB.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
 
 // position is the last entry of a Raft log. Index is 0 if the log is empty.
 type position struct {
@@ -30,163 +32,156 @@ func (p position) compare(other position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// raftLog summarizes the write-ahead log of a stopped member.
+// raftLog is the verified content of a stopped member's data directory.
 type raftLog struct {
-	directory     string
-	clusterID     uint64
-	id            memberID
-	term          uint64
-	last          position
-	snapshot      *walpb.Snapshot
+	directory  string
+	clusterID  uint64
+	id         memberID
+	term       uint64          // The highest that the member has seen.
+	checkpoint position        // Zero if there is none.
+	entries    []*raftpb.Entry // Those after the checkpoint.
+	last       position
+
 	configuration configuration // After the last entry.
+	settled       configuration // The members whose role no uncommitted entry changes.
 }
 
-// createLog creates an empty log for id. Starting from it, etcd needs no handshake with its peers:
-// it waits until a leader sends it the group's log or a snapshot.
-func createLog(logger *zap.Logger, directory string, clusterID uint64, id memberID) error {
-	metadata, err := proto.Marshal(&pb.Metadata{NodeID: new(uint64(id)), ClusterID: &clusterID})
-	if err != nil {
-		return err
-	}
-	file, err := wal.Create(logger, datadir.ToWALDir(directory), metadata)
-	if err != nil {
-		return fmt.Errorf("create the log in %s: %w", directory, err)
-	}
-	return file.Close()
-}
-
-// readLog verifies the log's checksums and ignores a torn final write.
-func readLog(logger *zap.Logger, directory string) (raftLog, error) {
-	snapshots, err := wal.ValidSnapshotEntries(logger, datadir.ToWALDir(directory))
-	if err != nil {
+// readLog verifies every checksum in directory, and ignores a torn final write.
+func readLog(directory string) (log raftLog, err error) {
+	log.directory = directory
+	if log.checkpoint, log.configuration, err = describeCheckpoint(directory); err != nil {
 		return raftLog{}, err
 	}
-	if len(snapshots) == 0 {
-		return raftLog{}, wal.ErrSnapshotNotFound
-	}
-	snapshot := snapshots[len(snapshots)-1]
-	file, err := wal.OpenForRead(logger, datadir.ToWALDir(directory), snapshot)
-	if err != nil {
-		return raftLog{}, err
-	}
-	defer file.Close()
-	encoded, state, entries, err := file.ReadAll()
-	if err != nil {
-		return raftLog{}, err
-	}
-	var metadata pb.Metadata
-	if err := proto.Unmarshal(encoded, &metadata); err != nil {
-		return raftLog{}, err
-	}
-	log := raftLog{
-		directory: directory, clusterID: metadata.GetClusterID(), id: memberID(metadata.GetNodeID()), term: state.GetTerm(),
-		last: position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, snapshot: snapshot, configuration: configuration{},
-	}
-	for _, id := range snapshot.GetConfState().GetLearners() {
-		log.configuration[memberID(id)] = false
-	}
-	for _, id := range snapshot.GetConfState().GetVoters() {
-		log.configuration[memberID(id)] = true
-	}
-	for _, entry := range entries {
-		if err := log.applyEntry(entry); err != nil {
-			return raftLog{}, err
+	base := log.checkpoint.Index
+	metadata, state, err := scanLog(directory, base, func(entry *raftpb.Entry) bool {
+		// An entry replaces those from its index on.
+		if log.entries = log.entries[:max(entry.GetIndex(), base+1)-base-1]; entry.GetIndex() > base {
+			log.entries = append(log.entries, entry)
 		}
+		return true
+	})
+	if err != nil {
+		return raftLog{}, err
+	}
+	if len(log.entries) > 0 && log.entries[0].GetTerm() < log.checkpoint.Term {
+		log.entries = nil // They were never committed, and a snapshot has superseded them.
+	}
+	log.clusterID, log.id = metadata.GetClusterID(), memberID(metadata.GetNodeID())
+	log.last, log.settled = log.checkpoint, maps.Clone(log.configuration)
+	isElected := true
+	for _, entry := range log.entries {
+		log.last, isElected = position{Term: entry.GetTerm(), Index: entry.GetIndex()}, true
+		if entry.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		var change raftpb.ConfChange
+		if err := proto.Unmarshal(entry.Data, &change); err != nil {
+			return raftLog{}, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
+		}
+		isElected = change.GetId() != 0 // Only a recovery writes changes without a request ID.
+		if log.configuration.apply(&change); entry.GetIndex() <= state.GetCommit() {
+			log.settled.apply(&change)
+		} else if change.GetType() != raftpb.ConfChangeUpdateNode {
+			delete(log.settled, memberID(change.GetNodeId()))
+		}
+	}
+	log.term = max(state.GetTerm(), log.last.Term)
+	if !isElected && isCurrentFormat(directory) {
+		// A recovery that won no election must not outrank one that did. Its source directory still exists.
+		return raftLog{directory: directory, clusterID: log.clusterID, id: log.id, term: log.term}, nil
 	}
 	return log, nil
 }
 
-func (l *raftLog) applyEntry(entry *raftpb.Entry) error {
-	l.last = position{Term: entry.GetTerm(), Index: entry.GetIndex()}
-	if entry.GetType() != raftpb.EntryConfChange {
-		return nil
-	}
-	var change raftpb.ConfChange
-	if err := proto.Unmarshal(entry.Data, &change); err != nil {
-		return fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
-	}
+func (c configuration) apply(change *raftpb.ConfChange) {
 	switch id := memberID(change.GetNodeId()); change.GetType() {
 	case raftpb.ConfChangeAddNode:
-		l.configuration[id] = true
+		c[id] = true
 	case raftpb.ConfChangeAddLearnerNode:
-		l.configuration[id] = false
+		c[id] = false
 	case raftpb.ConfChangeRemoveNode:
-		delete(l.configuration, id)
+		delete(c, id)
+	}
+}
+
+func listLogFiles(directory string) ([]string, error) {
+	names, err := fileutil.ReadDir(datadir.ToWALDir(directory), fileutil.WithExt(".wal"))
+	for index, name := range names {
+		names[index] = filepath.Join(datadir.ToWALDir(directory), name)
+	}
+	return names, err
+}
+
+// scanLog passes the entries to visit in the order in which they were written, until it returns false.
+// Entries up to checkpointIndex may be missing. Unlike etcd's reader, it holds one entry at a time, and
+// detects a damaged record type, which the checksum does not cover.
+func scanLog(directory string, checkpointIndex uint64, visit func(*raftpb.Entry) bool) (*pb.Metadata, *raftpb.HardState, error) {
+	paths, err := listLogFiles(directory)
+	var readers []fileutil.FileReader
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer file.Close()
+		evictFromCache(file)
+		readers = append(readers, fileutil.NewFileReader(file))
+	}
+	decoder, metadata, state := wal.NewDecoder(readers...), &pb.Metadata{}, &raftpb.HardState{}
+	for record, lastIndex := new(walpb.Record), checkpointIndex; err == nil; {
+		if err = decoder.Decode(record); err != nil {
+			break
+		}
+		switch record.GetType() {
+		case wal.CrcType:
+			if previous := decoder.LastCRC(); previous != 0 {
+				err = record.Validate(previous)
+			}
+			decoder.UpdateCRC(record.GetCrc())
+		case wal.MetadataType:
+			err = decodeRecord(record, metadata)
+		case wal.SnapshotType:
+			err = decodeRecord(record, &walpb.Snapshot{})
+		case wal.StateType:
+			previousTerm := state.GetTerm()
+			if err = decodeRecord(record, state); state.GetTerm() < previousTerm {
+				err = fmt.Errorf("term %d follows term %d", state.GetTerm(), previousTerm)
+			}
+		case wal.EntryType:
+			entry := &raftpb.Entry{}
+			// In a state that is read as an entry, the term is a vote: 0 or a memberID.
+			if err = decodeRecord(record, entry); entry.GetIndex() > lastIndex+1 || entry.GetTerm() == 0 || entry.GetTerm() > math.MaxUint32 {
+				err = fmt.Errorf("entry %d of term %d follows entry %d", entry.GetIndex(), entry.GetTerm(), lastIndex)
+			}
+			if lastIndex = max(entry.GetIndex(), checkpointIndex); err == nil && !visit(entry) {
+				err = io.EOF
+			}
+		default:
+			err = fmt.Errorf("record type is %d", record.GetType())
+		}
+	}
+	if (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) && metadata.GetNodeID() != 0 {
+		return metadata, state, nil
+	}
+	return nil, nil, fmt.Errorf("read the log in %s: %w", directory, err)
+}
+
+func decodeRecord(record *walpb.Record, message proto.Message) error {
+	if err := proto.Unmarshal(record.Data, message); err != nil || len(message.ProtoReflect().GetUnknown()) > 0 {
+		return fmt.Errorf("a record of type %d holds no %T", record.GetType(), message)
 	}
 	return nil
 }
 
-// reconfigure makes this log the authoritative one. It appends entries that replace every other
-// member by a voter with the identity in ids, and marks the whole log as committed. All members
-// must be stopped, no other log may be newer, and term must exceed every member's term.
-//
-// The new voters are empty, so only this member can win the first election, and it cannot commit
-// anything before a majority holds the whole log.
-func (l *raftLog) reconfigure(logger *zap.Logger, term uint64, self Member, others []Member, ids map[string]memberID) error {
-	var entries []*raftpb.Entry
-	for _, change := range l.planChanges(self, others, ids) {
-		data, err := proto.Marshal(change)
-		if err != nil {
+// truncateLog removes the files that hold no entry after checkpointIndex.
+func truncateLog(directory string, checkpointIndex uint64) error {
+	paths, err := listLogFiles(directory)
+	for ; err == nil && len(paths) > 1; paths = paths[1:] {
+		var sequence, firstIndex uint64
+		if _, err := fmt.Sscanf(filepath.Base(paths[1]), "%016x-%016x.wal", &sequence, &firstIndex); err != nil || firstIndex > checkpointIndex {
 			return err
 		}
-		index := l.last.Index + uint64(len(entries)) + 1
-		entries = append(entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: &index, Data: data})
+		err = errors.Join(os.Remove(paths[0]), syncPaths(filepath.Dir(paths[0]))) // In order, so that no gap remains.
 	}
-	file, err := l.openForAppend(logger)
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(logger, datadir.ToWALDir(l.directory)) {
-		file, err = l.openForAppend(logger)
-	}
-	if err != nil {
-		return fmt.Errorf("open the log in %s: %w", l.directory, err)
-	}
-	state := &raftpb.HardState{Term: &term, Commit: entries[len(entries)-1].Index}
-	return errors.Join(file.Save(state, entries), file.Close())
-}
-
-func (l *raftLog) openForAppend(logger *zap.Logger) (*wal.WAL, error) {
-	file, err := wal.Open(logger, datadir.ToWALDir(l.directory), l.snapshot)
-	if err != nil {
-		return nil, err
-	}
-	if _, _, _, err := file.ReadAll(); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// planChanges starts with this member, because Raft refuses a configuration without voters. It then
-// replaces one member at a time, because etcd refuses two members with the same URL.
-func (l *raftLog) planChanges(self Member, others []Member, ids map[string]memberID) (changes []*raftpb.ConfChange) {
-	add := func(kind raftpb.ConfChangeType, id memberID, member Member, isPromotion bool) {
-		description, _ := json.Marshal(membership.ConfigChangeContext{Member: describeMember(id, member), IsPromote: isPromotion})
-		changes = append(changes, &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id)), Context: description})
-	}
-	remove := func(isSelected func(memberID) bool) {
-		for _, id := range slices.Sorted(maps.Keys(l.configuration)) {
-			if id != l.id && isSelected(id) {
-				add(raftpb.ConfChangeRemoveNode, id, Member{}, false)
-			}
-		}
-	}
-	remove(func(id memberID) bool { return id.belongsTo(self.Name) })
-	if isVoter, isPresent := l.configuration[l.id]; !isVoter {
-		add(raftpb.ConfChangeAddNode, l.id, self, isPresent)
-	}
-	add(raftpb.ConfChangeUpdateNode, l.id, self, false) // The URL may have changed.
-	remove(func(id memberID) bool {
-		return !id.belongsTo(self.Name) && !slices.ContainsFunc(others, func(m Member) bool { return id.belongsTo(m.Name) })
-	})
-	for _, member := range others {
-		remove(func(id memberID) bool { return id.belongsTo(member.Name) })
-		add(raftpb.ConfChangeAddNode, ids[member.Name], member, false)
-	}
-	return changes
-}
-
-func describeMember(id memberID, member Member) membership.Member {
-	return membership.Member{
-		ID:             types.ID(id),
-		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{member.EtcdPeerURL}},
-		Attributes:     membership.Attributes{Name: member.Name},
-	}
+	return err
 }

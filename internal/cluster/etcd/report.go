@@ -3,16 +3,24 @@ package etcd
 import (
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 )
 
 const (
-	getReportMethod = peer.Method[struct{}, *report]("/peer/v1/metadata/report")
+	getReportMethod = peer.Method[reportRequest, *report]("/peer/v1/metadata/report")
 
 	reportTimeout      = time.Second
 	fastPollInterval   = 100 * time.Millisecond // While this server is not ready, or the member is slow.
 	steadyPollInterval = 500 * time.Millisecond
+	// absenceTimeout is how long a member is unreachable before it loses its vote, or a recovery proceeds without it.
+	absenceTimeout = 5 * steadyPollInterval
 )
+
+type reportRequest struct {
+	From string `json:"from,omitempty"` // The name of the server that asks.
+}
 
 // State is what a member's etcd is doing.
 type State string
@@ -20,7 +28,7 @@ type State string
 // The states of a member.
 const (
 	StateUnreachable State = "unreachable"
-	StateStopped     State = "stopped"  // Waiting for a leader, or for all members.
+	StateStopped     State = "stopped"  // Waiting for a leader, or for a recovery.
 	StateStarting    State = "starting" // Reading its disk, or starting or stopping etcd.
 	StateRunning     State = "running"
 )
@@ -39,6 +47,9 @@ type report struct {
 	Last         position `json:"last,omitzero"`
 	IsUnreadable bool     `json:"is_unreadable,omitempty"` // A log on its disk is corrupt.
 	HasFailed    bool     `json:"has_failed,omitempty"`    // Its last run ended in a local error.
+	// IsContinuous says that this process ran the member as a voter, and knows that the disk has not gone back since.
+	IsContinuous bool          `json:"is_continuous,omitempty"`
+	Settled      configuration `json:"settled,omitempty"` // See raftLog.
 
 	// Set in StateRunning.
 	ID            memberID              `json:"id,omitempty"`
@@ -46,6 +57,9 @@ type report struct {
 	Configuration configuration         `json:"configuration,omitempty"`
 	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"` // It has held every commit at some time, and votes.
 	IsLagging     bool                  `json:"is_lagging,omitempty"`   // It has caught up, but not confirmed that within maxConfirmationAge.
+	IsDamaged     bool                  `json:"is_damaged,omitempty"`   // Its log is corrupt, and it cannot be spared for a rejoin.
+	Hash          mvcc.KeyValueHash     `json:"hash,omitzero"`          // Of the database at its last compaction.
+	UsedSize      int64                 `json:"used_size,omitempty"`
 	AppliedIndex  uint64                `json:"applied_index,omitempty"`
 	DatabaseSize  int64                 `json:"database_size,omitempty"`
 	CommitLatency time.Duration         `json:"commit_latency,omitempty"` // Expected, if this member were the leader.
@@ -82,6 +96,31 @@ func (rs reports) countCaughtUp() (count int) {
 		}
 	}
 	return count
+}
+
+func (rs reports) countIntact() (count int) {
+	for _, r := range rs {
+		if r.isReplicating() && !r.IsDamaged {
+			count++
+		}
+	}
+	return count
+}
+
+// findConfiguration returns the leader's configuration, or else the newest that any member knows.
+func (rs reports) findConfiguration() (members configuration) {
+	if leader := rs.findLeader(); leader != nil {
+		return leader.Configuration
+	}
+	var newestIndex uint64
+	for _, r := range rs {
+		if r.AppliedIndex > newestIndex {
+			members, newestIndex = r.Configuration, r.AppliedIndex
+		} else if r.Last.Index > newestIndex {
+			members, newestIndex = r.Settled, r.Last.Index
+		}
+	}
+	return members
 }
 
 // hasMajorityBeyond reports whether a leader and a majority of memberCount have applied more than index.

@@ -1,23 +1,31 @@
 package etcd
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 )
+
+const maxUsedSize = 8 << 30
 
 // Status describes the group as this server last saw it, normally less than a second ago.
 type Status struct {
 	Leader  string         `json:"leader"`   // Empty if there is none.
 	IsReady bool           `json:"is_ready"` // See Store.IsReady.
 	Members []MemberStatus `json:"members"`
+	// Problem says what the stopped members are waiting for.
+	Problem string `json:"problem,omitempty"`
+	// NeedsOperator says that only the return of a member, or ForceRecovery, ends that wait.
+	NeedsOperator bool `json:"needs_operator"`
 }
 
 // MemberStatus describes one configured member.
 type MemberStatus struct {
 	Name          string `json:"name"`
 	State         State  `json:"state"`
-	IsVoter       bool   `json:"is_voter"`       // According to the leader.
+	IsVoter       bool   `json:"is_voter"`       // According to the leader, or else to the newest log.
+	IsLearner     bool   `json:"is_learner"`     // Likewise. Both are false if no reachable member knows.
 	IsReplicating bool   `json:"is_replicating"` // It has confirmed within the last second that it holds every commit.
 	DatabaseSize  int64  `json:"database_bytes"`
 	Error         string `json:"error,omitempty"`
@@ -43,20 +51,30 @@ func (s *Store) HasStalledMember() bool {
 	return i == nil || !i.isCaughtUp() || time.Since(i.confirmation.Load().end) > stalledTimeout
 }
 
+// IsFull reports whether the database holds more than maxUsedSize. Callers must then add no lasting keys.
+// Nothing else is refused, so running broadcasts continue and deletions end the condition.
+func (s *Store) IsFull() bool {
+	leader := s.poller.getReports().findLeader()
+	return leader != nil && leader.UsedSize > maxUsedSize
+}
+
 // GetStatus returns the status without blocking.
 func (s *Store) GetStatus() Status {
 	latest := s.poller.getReports()
 	status := Status{IsReady: s.IsReady()}
-	var members configuration
+	members, names := latest.findConfiguration(), s.options.listMemberNames()
 	if leader := latest.findLeader(); leader != nil {
-		status.Leader, members = leader.Name, leader.Configuration
+		status.Leader = leader.Name
+	} else if _, err := latest.selectRecoverySource(names); err != nil {
+		status.Problem, status.NeedsOperator = err.Error(), errors.Is(err, errNoProof) && s.poller.areAbsent(latest.listMissing(names)...)
 	}
-	for _, name := range s.options.listMemberNames() {
+	for _, name := range names {
 		member := MemberStatus{Name: name, State: StateUnreachable, IsVoter: members[members.findID(name)]}
+		member.IsLearner = members.findID(name) != 0 && !member.IsVoter
 		if r := latest[name]; r != nil {
 			member.State, member.IsReplicating, member.DatabaseSize = r.State, r.isReplicating(), r.DatabaseSize
-			if r.HasFailed || r.IsUnreadable {
-				member.Error = "local failure; see this server's log"
+			if r.HasFailed || r.IsUnreadable || r.IsDamaged {
+				member.Error = "disk is failing or damaged; see this server's log"
 			}
 		} else if err := s.poller.getError(name); err != nil {
 			member.Error = err.Error()

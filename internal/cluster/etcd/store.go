@@ -2,7 +2,8 @@
 //
 // A Store has two independent halves. The client (client.go, hedge.go, watch.go) runs on every server
 // and sends each call to whichever member answers. The supervisor (supervisor.go, decision.go) runs
-// this server's member, if it has one, and starts it only in ways that are safe with an old or empty disk.
+// this server's member, if it has one, and starts it only in ways that are safe with an old, empty
+// or damaged disk. The member runs on a database in memory (memory.go), and stores only files with checksums.
 package etcd
 
 import (
@@ -18,9 +19,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
-
-// ErrUnknownMember is wrapped by RemoveMember if the group has no such member.
-var ErrUnknownMember = errors.New("no such member")
 
 // Store is a server's access to the cluster's metadata.
 type Store struct {
@@ -48,7 +46,10 @@ func New(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.poller = &poller{options: &s.options, latest: reports{}, errors: map[string]error{}, roundTrips: map[string]time.Duration{}}
+	s.poller = &poller{
+		options: &s.options, latest: reports{}, errors: map[string]error{},
+		roundTrips: map[string]time.Duration{}, absences: map[string]time.Duration{}, askedAt: map[string]time.Time{},
+	}
 	if _, isMember := options.findMember(options.Name); isMember {
 		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}
 		s.supervisor = &supervisor{options: &s.options, disk: directory, poller: s.poller}
@@ -72,7 +73,14 @@ func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
 	if s.supervisor == nil {
 		return
 	}
-	getReportMethod.Handle(router, func(context.Context, struct{}) (*report, error) { return s.supervisor.getReport(), nil })
+	getReportMethod.Handle(router, func(_ context.Context, request reportRequest) (*report, error) {
+		s.poller.recordRequest(request.From)
+		return s.supervisor.getReport(), nil
+	})
+	acceptLossMethod.Handle(router, func(_ context.Context, stopID uint64) (struct{}, error) {
+		s.supervisor.acceptedStopID.Store(stopID)
+		return struct{}{}, nil
+	})
 	replaceMethod.Handle(router, s.supervisor.replaceMember)
 }
 
@@ -122,7 +130,7 @@ func (s *Store) checkMemberSetup() error {
 	return nil
 }
 
-// Close hands over the leadership if this member has it, and stops the member. Later calls fail.
+// Close hands over the leadership and the vote if it can, and stops the member. Later calls fail.
 func (s *Store) Close() {
 	s.cancel()
 	s.tasks.Wait()

@@ -187,7 +187,6 @@ func TestChangingMembers(t *testing.T) {
 	require.NoError(t, err)
 
 	// Replace member 2 by member 3, with a rolling restart.
-	require.ErrorContains(t, servers[0].RemoveMember(t.Context(), specs[2].Name), "remove metadata member")
 	for index := range 3 {
 		restart(allMembers, index)
 		testenv.WaitUntil(t, testTimeout, "the restarted member is ready", servers[index].IsReady)
@@ -195,8 +194,7 @@ func TestChangingMembers(t *testing.T) {
 	restart(allMembers, 3)
 	waitUntilHealthy(t, servers[0].Store)
 	servers[2].stop()
-	testenv.WaitUntil(t, testTimeout, "member 2 is removed", func() bool {
-		_ = servers[0].RemoveMember(t.Context(), specs[2].Name) // Refused while member 2 appears to run.
+	testenv.WaitUntil(t, testTimeout, "member 2 has no vote", func() bool {
 		status := servers[0].GetStatus()
 		return status.Leader != "" && !status.Members[2].IsVoter && status.Members[3].IsVoter
 	})

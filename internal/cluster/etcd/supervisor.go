@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -30,9 +31,9 @@ var errMustRestart = errors.New("member must restart")
 
 // supervisor runs this server's member, and restarts it whenever it fails or is left behind.
 //
-// A stopped member never resumes its Raft identity on its own, because its disk may have gone back
-// in time. If there is a leader, it joins as a learner with a new identity. If all members are
-// stopped, the one with the newest log resumes, and invites the others with new identities.
+// A stopped member never resumes its Raft identity, because its disk may have gone back in time.
+// If there is a leader, it joins as a learner. Otherwise the member with the newest log leads a
+// recovery, once it is certain that this log holds every commit.
 type supervisor struct {
 	options *Options
 	disk    *disk
@@ -44,7 +45,10 @@ type supervisor struct {
 	resignedAt  atomic.Pointer[time.Time] // When this member last stopped as the leader because of its slow links.
 	admission   sync.Mutex                // Serializes the changes of configuration that this member makes as the leader.
 
-	lockedDirectory string // Still held by a failed instance.
+	acceptedStopID atomic.Uint64 // The stop during which an operator has accepted the loss of commits.
+	damageCount    atomic.Int64
+
+	knownIndex uint64 // The commit index at which this process last ran a voter, or 0.
 }
 
 func (s *supervisor) publishReport(r report) {
@@ -58,7 +62,8 @@ func (s *supervisor) getReport() *report {
 		observed := i.observation.Load()
 		r.ID, r.LeaderID, r.IsCaughtUp = i.id, memberID(i.server.Lead()), i.isCaughtUp()
 		r.IsLagging = r.IsCaughtUp && !i.isReplicating()
-		r.Configuration, r.DatabaseSize = observed.configuration, observed.databaseSize
+		r.Configuration, r.DatabaseSize, r.UsedSize = observed.configuration, observed.databaseSize, observed.usedSize
+		r.Hash, r.IsDamaged = observed.hash, i.isDamaged.Load()
 		r.AppliedIndex = i.server.AppliedIndex()
 		r.CommitLatency = s.estimateCommitLatency()
 	}
@@ -70,7 +75,9 @@ func (s *supervisor) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		i, err := s.waitAndStart(ctx, restartDelay)
 		if err == nil {
-			err = s.supervise(ctx, i)
+			if err = s.supervise(ctx, i); ctx.Err() != nil {
+				s.recordPlannedStop()
+			}
 			if i.isCaughtUp() {
 				restartDelay = 0
 			}
@@ -93,11 +100,11 @@ func (s *supervisor) run(ctx context.Context) {
 func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duration) (*instance, error) {
 	log, unreadable := s.disk.findNewestLog()
 	if unreadable != nil {
-		s.options.Logger.Error("metadata log is unreadable; it will be replaced from the other members", "error", unreadable)
+		s.reportDamage(unreadable)
 	}
 	s.publishReport(report{
-		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last,
-		IsUnreadable: unreadable != nil, HasFailed: restartDelay > 0,
+		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last, Settled: log.settled,
+		IsUnreadable: unreadable != nil, HasFailed: restartDelay > 0, IsContinuous: s.knownIndex > 0 && log.last.Index >= s.knownIndex,
 	})
 	self, stopTime := s.published.Load(), time.Now()
 	logging := rate.Sometimes{Interval: waitLogInterval}
@@ -107,119 +114,72 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 		}
 		latest := s.poller.getReports()
 		if id := latest.findInvitation(self); id != 0 {
-			return s.joinGroup(id)
+			return s.start(raftLog{id: id}, nil)
 		}
 		if time.Since(stopTime) < restartDelay {
 			continue
 		}
 		var reason error
+		var termGap uint64
 		if leader := latest.findLeader(); leader != nil {
 			id := newMemberID(s.options.Name)
 			if reason = s.requestAdmission(ctx, leader, id); reason == nil {
-				return s.joinGroup(id)
+				return s.start(raftLog{id: id}, nil)
 			}
-		} else if reason = s.checkRecoverySource(ctx, latest); reason == nil {
-			return s.recoverGroup(log, latest)
+		} else if termGap, reason = s.checkRecoverySource(ctx, latest); reason == nil {
+			return s.recoverGroup(log, latest, termGap)
 		}
 		if time.Since(stopTime) > excludedTimeout {
 			logging.Do(func() {
-				s.options.Logger.Warn("metadata member is waiting for a quorum or for all members", "reason", reason)
+				s.options.Logger.Warn("metadata member is waiting for a quorum or a recovery", "reason", reason)
 			})
 		}
 	}
 }
 
-// checkRecoverySource returns nil if this member must lead a recovery. It fetches every report a
-// second time, which proves that there was one instant at which all of them were true.
-func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) error {
-	source, err := latest.selectRecoverySource(s.options.listMemberNames())
-	if err != nil {
-		return err
-	}
-	if source.Name != s.options.Name {
-		return fmt.Errorf("member %q has the newest log", source.Name)
+// checkRecoverySource returns a positive term gap if this member must lead a recovery. It fetches every
+// report a second time, which proves that there was one instant at which all of them were true.
+func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) (termGap uint64, err error) {
+	names := s.options.listMemberNames()
+	source, err := latest.selectRecoverySource(names)
+	isForced := errors.Is(err, errNoProof) && source.StopID == s.acceptedStopID.Load()
+	switch {
+	case err != nil && !isForced:
+		return 0, err
+	case source.Name != s.options.Name:
+		return 0, fmt.Errorf("member %q has the newest log", source.Name)
+	case !s.poller.areAbsent(latest.listMissing(names)...):
+		return 0, fmt.Errorf("members %q may be about to start", latest.listMissing(names))
 	}
 	fresh := s.poller.fetchReports(ctx, reportTimeout)
-	for name, r := range latest {
-		if fresh[name] == nil || fresh[name].StopID != r.StopID {
-			return fmt.Errorf("member %q has changed its state", name)
-		}
+	if !maps.EqualFunc(fresh, latest, func(a, b *report) bool { return a.StopID == b.StopID }) {
+		return 0, errors.New("a member has changed its state")
 	}
-	return nil
+	if isForced {
+		s.options.Logger.Error("resuming at an operator's request", "risk", err)
+		return forcedTermGap, nil
+	}
+	return 1, nil
 }
 
-// joinGroup starts with an empty log under an identity that the group has just been given.
-func (s *supervisor) joinGroup(id memberID) (*instance, error) {
+// start runs etcd on a copy of log in a new directory. The log of a member that joins has only an identity.
+func (s *supervisor) start(log raftLog, invitations map[string]invitation) (*instance, error) {
 	s.publishReport(report{State: StateStarting})
-	g := newGuard(s.options.Logger)
-	directory, err := s.createEmptyLog(g, id)
-	if err != nil {
-		return nil, err
-	}
-	return s.start(g, id, directory, nil)
-}
-
-func (s *supervisor) createEmptyLog(g *guard, id memberID) (string, error) {
 	directory, err := s.disk.createDirectory()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return directory, g.run(func() error { return createLog(g.logger, directory, s.disk.clusterID, id) })
-}
-
-// recoverGroup restarts the group from log, which is empty on the first start of a cluster.
-func (s *supervisor) recoverGroup(log raftLog, stopped reports) (i *instance, err error) {
-	s.publishReport(report{State: StateStarting})
-	s.logRecovery(log, stopped)
+	database, err := createDatabase(directory, "db")
+	if err != nil {
+		return nil, err
+	}
+	defer database.close()
 	g := newGuard(s.options.Logger)
-	if log.last.Index == 0 {
-		if log.directory, err = s.createEmptyLog(g, newMemberID(s.options.Name)); err == nil {
-			log, err = s.disk.readDirectory(log.directory)
-		}
-	} else if log.directory == s.lockedDirectory {
-		log.directory, err = s.disk.replaceByCopy(log.directory)
-	}
-	if err != nil {
+	if err := g.run(func() error { return log.copyTo(g.logger, directory, s.disk.clusterID, database) }); err != nil {
 		return nil, err
 	}
-	var (
-		term   uint64
-		others []Member
-	)
-	ids, invitations := map[string]memberID{}, map[string]invitation{}
-	for _, member := range s.options.Members {
-		r := stopped[member.Name]
-		term = max(term, r.Term+1, r.Last.Term+1)
-		if member.Name != s.options.Name {
-			others, ids[member.Name] = append(others, member), newMemberID(member.Name)
-			invitations[member.Name] = invitation{StopID: r.StopID, ID: ids[member.Name]}
-		}
-	}
-	self, _ := s.options.findMember(s.options.Name)
-	if err := g.run(func() error { return log.reconfigure(g.logger, term, self, others, ids) }); err != nil {
-		s.lockedDirectory = log.directory
-		return nil, err
-	}
-	return s.start(g, log.id, log.directory, invitations)
-}
-
-func (s *supervisor) logRecovery(log raftLog, stopped reports) {
-	emptyCount := 0
-	for _, r := range stopped {
-		if r.Last.Index == 0 {
-			emptyCount++
-		}
-	}
-	s.options.Logger.Info("starting the metadata group from this member's log", "term", log.last.Term, "index", log.last.Index)
-	if log.last.Index > 0 && emptyCount > len(stopped)/2 {
-		s.options.Logger.Error("a majority of the metadata members has no data; the last commits may be lost", "empty_count", emptyCount)
-	}
-}
-
-func (s *supervisor) start(g *guard, id memberID, directory string, invitations map[string]invitation) (*instance, error) {
-	i, err := startInstance(g, s.options, s.poller, id, directory)
+	i, err := startInstance(g, s.options, s.poller, &log, directory)
 	if err != nil {
-		s.lockedDirectory = directory
 		return nil, err
 	}
 	s.instance.Store(i)
@@ -233,40 +193,53 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 	defer func() {
 		s.publishReport(report{State: StateStarting})
 		s.instance.Store(nil)
-		if !i.close() {
-			s.lockedDirectory = i.directory
+		if i.close(); i.isCaughtUp() {
+			s.knownIndex = i.server.CommittedIndex()
 		}
 	}()
 	names := s.options.listMemberNames()
 	var noQuorum, leaderless, excluded, stuck conditionTimer
-	var previousIndex uint64
+	var previousIndex, previousSum uint64
 	removeOldDirectories := sync.OnceFunc(func() { s.disk.removeOthers(i.directory) })
 	for {
 		select {
 		case <-ctx.Done():
+			s.waitForDemotions(i)
 			s.resignBeforeStop(i)
 			return ctx.Err()
 		case <-i.ctx.Done():
 			return context.Cause(i.ctx)
 		case <-time.After(fastPollInterval):
 		}
-		if i.isCaughtUp() {
+		if i.isVerified.Load() {
 			removeOldDirectories()
 		}
 		latest := s.poller.getReports()
-		isLeaderless := latest.isLeaderless(names)
+		self := latest[s.options.Name]
+		// Only a majority can start again. The followers' opinions of the leader do not count: a learner
+		// has no election timeout, so it never forgets its last one.
+		isLeaderless := latest.findLeader() == nil && len(latest) > len(names)/2 && s.poller.areAbsent(latest.listMissing(names)...)
+		isExcluded, isRemoved := latest.isExcluded(self)
 		// A restart covers every cause that monitorStream does not, such as a reset that was lost.
-		index := i.server.AppliedIndex()
-		isStuck := i.isCaughtUp() && index == previousIndex && latest.hasMajorityBeyond(index, len(names))
-		previousIndex = index
+		isStuck := self.IsCaughtUp && self.AppliedIndex == previousIndex && latest.hasMajorityBeyond(self.AppliedIndex, len(names))
+		var sum uint64 // It grows while a recovery replays its log.
+		for _, r := range latest {
+			sum += r.AppliedIndex
+		}
+		isIdle := sum == previousSum
+		previousIndex, previousSum = self.AppliedIndex, sum
 		switch {
+		case latest.hasDiverged(self, len(names)):
+			err := fmt.Errorf("the database differs from the majority's at revision %d", self.Hash.Revision)
+			s.reportDamage(err)
+			return err
 		case stuck.measure(isStuck) > stuckTimeout:
-			return fmt.Errorf("%w: it has stayed at index %d for %v, behind a majority", errMustRestart, index, stuckTimeout)
+			return fmt.Errorf("%w: it has stayed at index %d for %v, behind a majority", errMustRestart, self.AppliedIndex, stuckTimeout)
 		case noQuorum.measure(isLeaderless && !latest.canElectLeader()) > noQuorumTimeout:
 			return fmt.Errorf("%w: too few voters are running", errMustRestart)
-		case leaderless.measure(isLeaderless) > leaderlessTimeout:
-			return fmt.Errorf("%w: no leader for %v although all members are reachable", errMustRestart, leaderlessTimeout)
-		case excluded.measure(latest.isExcluded(i.id)) > excludedTimeout:
+		case leaderless.measure(isLeaderless && isIdle) > leaderlessTimeout:
+			return fmt.Errorf("%w: no leader for %v although a majority is reachable", errMustRestart, leaderlessTimeout)
+		case excluded.measure(isExcluded) > excludedTimeout || isRemoved:
 			return fmt.Errorf("%w: the leader does not list it", errMustRestart)
 		}
 	}

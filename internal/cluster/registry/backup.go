@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -101,7 +102,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPo
 	if !slices.Contains([]ConflictPolicy{ConflictFail, ConflictSkip, ConflictOverwrite}, policy) {
 		return RestoreResult{}, fmt.Errorf("%w: on_conflict is %.80q, expected fail, skip or overwrite", ErrInvalidArgument, policy)
 	}
-	if err := backup.validate(); err != nil {
+	if err := cmp.Or(backup.validate(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
 	}
 	// Tokens come last, because the backup may revoke the caller's token.

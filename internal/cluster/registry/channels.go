@@ -82,7 +82,20 @@ func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUp
 			return PutResult{}, err
 		}
 	}
-	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) { return d.updateChannel(name, update) })
+	errFull := r.checkSpace()
+	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) {
+		if errFull != nil && !d.channels.getDrafted(d, name).exists() {
+			return PutResult{}, errFull
+		}
+		return d.updateChannel(name, update)
+	})
+}
+
+func (r *Registry) checkSpace() error {
+	if r.options.IsStoreFull != nil && r.options.IsStoreFull() {
+		return fmt.Errorf("%w: the metadata store is full; delete channels before you add others", ErrConflict)
+	}
+	return nil
 }
 
 // checkProtectionIsStorable fails while an older server may exist, which would drop the setting with its next write.

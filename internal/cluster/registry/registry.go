@@ -49,6 +49,8 @@ type Options struct {
 	InitialAdminToken, InitialJoinToken string
 	// CountServers, if set, returns the number of servers that share the rate of status writes.
 	CountServers func() int
+	// IsStoreFull, if set, reports whether the store has no room for more channels.
+	IsStoreFull func() bool
 	// Format is the cluster's format version; nil means the latest.
 	Format *wire.Format
 }

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -47,22 +49,32 @@ func (m *Manager) runCommits(ctx context.Context) {
 }
 
 // commit repeats the same transactions until it knows their outcome. That is safe because each
-// compares the head that it rewrites, so at most one submission is ever applied.
+// compares the head that it rewrites, so at most one submission is ever applied. A shard whose
+// transaction the store refuses is released and loaded again, and the others continue.
 func (m *Manager) commit(ctx context.Context, proposals []*proposal, sentAt time.Duration) {
 	transactions := make([]kv.Transaction, len(proposals))
 	for index, p := range proposals {
 		transactions[index] = p.transaction
 	}
 	results, revision, err := m.options.Store.Commit(ctx, transactions...)
-	for attempt := 1; err != nil; attempt++ {
-		if ctx.Err() != nil {
-			return
-		}
+	for attempt := 1; errors.Is(err, kv.ErrUnavailable) && ctx.Err() == nil; attempt++ {
 		if attempt == 1 {
 			m.options.Logger.Warn("commit failed; retrying", "error", err)
 		}
 		time.Sleep(commitRetryDelay)
 		results, revision, err = m.options.Store.Commit(ctx, transactions...)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return
+	case err != nil && len(proposals) > 1: // The store refuses the request itself, so no submission was applied.
+		m.commit(ctx, proposals[:len(proposals)/2], sentAt)
+		m.commit(ctx, proposals[len(proposals)/2:], sentAt)
+		return
+	case err != nil:
+		m.recordOutcome(proposals[0].shard.index, fmt.Errorf("commit: %w", err))
+		m.release(proposals[0].shard, "commit was refused")
+		return
 	}
 	confirmedAt := m.options.Now()
 	m.metrics.commitSeconds.Observe((confirmedAt - sentAt).Seconds())
@@ -79,7 +91,7 @@ func (m *Manager) commit(ctx context.Context, proposals []*proposal, sentAt time
 			commit.Revision = head.Revision
 		}
 		if err := m.applyProposal(p, commit); err != nil {
-			m.options.Logger.Error("committed record is invalid", "shard", p.shard.index, "error", err)
+			m.recordOutcome(p.shard.index, fmt.Errorf("apply a committed record: %w", err))
 			m.release(p.shard, "committed record is invalid")
 		}
 	}

@@ -90,7 +90,8 @@ type Manager struct {
 	shards    []atomic.Pointer[shard] // By index; nil unless owned and loaded.
 	directory *directory
 	// claims holds, by index, a channel that is closed when the latest claim of the shard has failed or been loaded.
-	claims []atomic.Pointer[<-chan struct{}]
+	claims   []atomic.Pointer[<-chan struct{}]
+	failures []atomic.Pointer[failure] // By index; nil after a successful load.
 	// loadedEpochs holds the newest epoch of each shard that this process has used. Only runPlacement uses it.
 	loadedEpochs []int64
 
@@ -111,6 +112,7 @@ func NewManager(options Options) (*Manager, error) {
 	}
 	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], options.ShardCount), directory: newDirectory(options.ShardCount)}
 	m.claims = make([]atomic.Pointer[<-chan struct{}], options.ShardCount)
+	m.failures = make([]atomic.Pointer[failure], options.ShardCount)
 	m.loadedEpochs = make([]int64, options.ShardCount)
 	m.metrics = newMetrics(options.Registerer, options.Settings.Ladder, m)
 	m.confirmations = batch.NewGroup(minConfirmationInterval, maxConfirmationWait, m.readEpochs)

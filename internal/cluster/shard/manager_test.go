@@ -311,14 +311,7 @@ func TestSuccessorReadsASnapshotInParts(t *testing.T) {
 func TestSlowCommitIsAnOutageOfIdleShardsToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, testShardCount, nil)
-		var ids []channel.ID // Of two shards with one owner.
-		var owner *testServer
-		for index := 0; len(ids) < 2; index++ {
-			owner, ids = c.getServer(index), nil
-			for _, s := range owner.listShards() {
-				ids = append(ids, channel.ID((s.index+testShardCount-1)%testShardCount+1))
-			}
-		}
+		owner, ids := c.findSharedOwner()
 		c.save(c.newSource(ids[0], 0))
 		time.Sleep(28 * time.Second)
 		var isDelayed atomic.Bool

@@ -53,6 +53,8 @@ func newMetrics(registerer prometheus.Registerer, ladder media.Ladder, manager *
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sparecast_shards_owned", Help: "Shards that this server serves."},
 		func() float64 { return float64(len(manager.listShards())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sparecast_shards_failed", Help: "Shards that this server owns, but cannot load or commit."},
+		func() float64 { return float64(len(manager.ListFailures())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sparecast_shards_unowned", Help: "Shards without a live owner, as this server sees them."},
 		func() float64 { return float64(manager.CountShardsByServer()[0]) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sparecast_live_channels", Help: "Live channels in the shards that this server serves."},

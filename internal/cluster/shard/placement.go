@@ -81,7 +81,9 @@ func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int
 		}
 		if ownership.server == self.server {
 			// The claim was applied but the shard is not loaded. A new epoch fences whatever is in flight.
-			claims, owners[index] = append(claims, index), self
+			if owners[index] = self; !m.hasRecentFailure(index) {
+				claims = append(claims, index)
+			}
 		}
 	}
 	if !view.GetSelf().IsEligible() {
@@ -132,7 +134,9 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 			isHandover := previous != self && previous.canHandOver(view)
 			group.Go(func() error {
 				defer endClaims[position]()
-				return m.loadShard(ctx, index, owner.Revision, isHandover)
+				err := m.loadShard(ctx, index, owner.Revision, isHandover)
+				m.recordOutcome(index, err)
+				return err
 			})
 		}
 	}

@@ -101,3 +101,9 @@ func (c *Client) RemoveServer(ctx context.Context, name string) error {
 	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: "/v1/servers/" + url.PathEscape(name), timeout: bulkTimeout})
 	return err
 }
+
+// ForceRecovery resumes the metadata store without an unreachable member, and accepts the loss of its newer commits.
+func (c *Client) ForceRecovery(ctx context.Context) error {
+	_, err := callAPI[any](ctx, c, request{method: http.MethodPost, path: "/v1/metadata/recover?accept_data_loss=true", timeout: bulkTimeout})
+	return err
+}

@@ -29,7 +29,8 @@ type Status struct {
 	Servers    []ServerStatus         `json:"servers"`
 	Channels   registry.ChannelCounts `json:"channels"`
 	// FormatVersion is the one that the servers write. It rises once all of them run a release that reads the next.
-	FormatVersion int `json:"format_version"`
+	FormatVersion int            `json:"format_version"`
+	Metadata      MetadataStatus `json:"metadata"`
 	// Capacity is what the workers can encode, Demand what the full ladder of every live channel
 	// needs, and Admitted the part of Demand that is not shed, in cost-weighted pixels per second.
 	Capacity   float64           `json:"capacity"`
@@ -38,6 +39,23 @@ type Status struct {
 	CutLine    CutLine           `json:"cut_line"`
 	Renditions []RenditionStatus `json:"renditions"` // Lowest first.
 	Pools      []PoolStatus      `json:"pools"`
+}
+
+// MetadataStatus describes the etcd members. It is current even without a quorum.
+type MetadataStatus struct {
+	Members []MemberStatus `json:"members"`
+	// Problem says what the members are waiting for while they have no leader.
+	Problem string `json:"problem,omitempty"`
+	// NeedsOperator says that the wait ends only with the return of a member or a forced recovery.
+	NeedsOperator bool `json:"needs_operator"`
+}
+
+// MemberStatus describes one configured etcd member.
+type MemberStatus struct {
+	Name  string `json:"name"`
+	State string `json:"state"` // unreachable, stopped, starting or running.
+	Role  string `json:"role"`  // As ServerStatus.EtcdRole.
+	Error string `json:"error,omitempty"`
 }
 
 // ServerStatus describes one registered server.
@@ -58,6 +76,8 @@ type ServerStatus struct {
 	DiskFailing     bool `json:"disk_failing"`
 	// Renditions counts the entries that this server has listed since it started.
 	Renditions []RenditionStatus `json:"renditions,omitempty"`
+	// FailedShards says, by index, why the server cannot load or commit a shard that it owns.
+	FailedShards map[int]string `json:"failed_shards,omitempty"`
 	// Error says why the server's own figures are missing.
 	Error string `json:"error,omitempty"`
 }

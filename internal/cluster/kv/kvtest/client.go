@@ -37,6 +37,7 @@ type Fault struct {
 	ResponseDelay time.Duration // Latency after the call is applied.
 	DropRequest   bool          // The call is not applied and fails with kv.ErrUnavailable.
 	DropResponse  bool          // The call is applied and fails with kv.ErrUnavailable.
+	Refusal       error         // The call is not applied and fails with this error, as an invalid request does.
 	ApplyTwice    bool          // A commit is applied twice; the caller gets the second result.
 	// ApplyAfter, if positive, applies a copy of a commit this much later, even if the client is
 	// partitioned by then. With DropRequest it models a request that outlives its timeout.
@@ -139,6 +140,9 @@ func invoke[T any](ctx context.Context, c *Client, call Call, applyLocked func()
 	var fault Fault
 	if hook != nil {
 		fault = hook(call)
+	}
+	if fault.Refusal != nil {
+		return result, 0, fault.Refusal
 	}
 	if fault.ApplyAfter > 0 {
 		time.AfterFunc(fault.ApplyAfter, func() { c.store.update(func() { applyLocked() }) })

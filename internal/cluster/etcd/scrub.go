@@ -1,0 +1,94 @@
+package etcd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+const (
+	// A member verifies its files and writes a checkpoint every minScrubInterval, or less often if that
+	// would exceed maxCheckpointRate bytes per second.
+	minScrubInterval  = 15 * time.Second
+	maxCheckpointRate = 4 << 20
+)
+
+// scrubDisk keeps the member's files verified and its log short. Damage there cannot reach the running
+// member or its peers, but the next recovery would lack this copy.
+func (s *supervisor) scrubDisk(i *instance) {
+	for !i.isCaughtUp() {
+		if !monotonic.Sleep(i.ctx, observeInterval) {
+			return
+		}
+	}
+	// A leader may apply an entry before its own log has it, so each pass expects the index that preceded its delay.
+	for delay := maxConfirmationAge; ; {
+		expectedIndex := i.server.AppliedIndex()
+		if !monotonic.Sleep(i.ctx, delay) {
+			return
+		}
+		if err := i.run(func() error { return s.scrubOnce(i, expectedIndex) }); err != nil {
+			i.cancel(err)
+		}
+		delay = max(cmp.Or(s.options.scrubInterval, minScrubInterval), time.Duration(i.observation.Load().databaseSize/maxCheckpointRate)*time.Second)
+	}
+}
+
+func (s *supervisor) scrubOnce(i *instance, expectedIndex uint64) error {
+	i.checkpointMutex.Lock()
+	defer i.checkpointMutex.Unlock()
+	if i.ctx.Err() != nil {
+		return nil
+	}
+	damage := i.verifyFiles(expectedIndex)
+	if damage != nil && !i.isDamaged.Load() {
+		s.reportDamage(damage)
+	}
+	if index := i.server.AppliedIndex(); index > i.checkpointIndex || (damage != nil && index == i.checkpointIndex) {
+		snapshot := i.server.Backend().Snapshot() // It includes at least index.
+		if err := errors.Join(writeCheckpoint(i.directory, snapshot.WriteTo), snapshot.Close()); err != nil {
+			return fmt.Errorf("write a checkpoint: %w", err)
+		}
+		i.checkpointIndex = index
+		if err := truncateLog(i.directory, index); err != nil {
+			return err
+		}
+	}
+	if damage != nil {
+		damage = i.verifyFiles(expectedIndex)
+	}
+	i.isDamaged.Store(damage != nil)
+	i.isVerified.Store(damage == nil)
+	// Unless a majority is intact without it, this member's memory is needed as a copy.
+	if damage != nil && s.poller.getReports().countIntact() > len(s.options.Members)/2 {
+		return fmt.Errorf("%w to replace its damaged log", errMustRestart)
+	}
+	return nil
+}
+
+func (i *instance) verifyFiles(expectedIndex uint64) error {
+	if _, err := copyCheckpoint(io.Discard, i.directory); err != nil {
+		return err
+	}
+	var lastIndex uint64
+	// The scan ends before the entries that etcd may be writing.
+	_, _, err := scanLog(i.directory, i.checkpointIndex, func(entry *raftpb.Entry) bool {
+		lastIndex = entry.GetIndex()
+		return lastIndex < expectedIndex
+	})
+	if err == nil && lastIndex < expectedIndex && (lastIndex > 0 || i.checkpointIndex < expectedIndex) {
+		err = fmt.Errorf("the log in %s ends at index %d, expected at least %d", i.directory, lastIndex, expectedIndex)
+	}
+	return err
+}
+
+func (s *supervisor) reportDamage(damage error) {
+	s.damageCount.Add(1)
+	s.options.Logger.Error("this server's copy of the metadata is damaged; replacing it", "error", damage)
+}

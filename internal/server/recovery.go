@@ -1,0 +1,82 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+// recoveryTimeout covers the copy of a large database to the other members.
+const recoveryTimeout = 30 * time.Second
+
+func (s *server) getSavedTokensPath() string {
+	return filepath.Join(s.config.DataDirectory, "admin-tokens-v2.json")
+}
+
+// saveAdminTokens keeps a copy of the admin tokens' hashes on this server's disk.
+func (s *server) saveAdminTokens(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed, current := s.registry.GetAccessChange(), s.registry.ExportAdminTokens()
+		if saved, _ := s.environment.ReadFile(s.getSavedTokensPath()); !bytes.Equal(saved, current) {
+			if err := s.environment.ReplaceFile(s.getSavedTokensPath(), current); err != nil {
+				s.logger.Warn("saving the admin tokens failed; retrying", "error", err)
+				monotonic.Sleep(ctx, recoveryTimeout)
+				continue
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// requireOperator is RequireAdmin, except that a server that has started without a quorum accepts the tokens
+// that were valid when it last ran. If it has never run, it accepts the configured token for reading.
+func (s *server) requireOperator(next http.HandlerFunc) http.HandlerFunc {
+	requireAdmin := s.admin.RequireAdmin(next)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if s.isStarted.Load() || s.config.MetadataOnly || s.metadata.GetStatus().Leader != "" {
+			requireAdmin(w, r)
+			return
+		}
+		secret := httpapi.GetBearerToken(r)
+		saved, err := s.environment.ReadFile(s.getSavedTokensPath())
+		isConfigured := secret != "" && subtle.ConstantTimeCompare([]byte(secret), []byte(s.secrets.AdminToken)) == 1
+		if registry.ContainsAdminToken(saved, secret) || (errors.Is(err, fs.ErrNotExist) && isConfigured && r.Method == http.MethodGet) {
+			next(w, r)
+		} else { // The token may be newer than this server's copy.
+			httpapi.WriteError(w, http.StatusServiceUnavailable, errors.New("this server has no quorum, and did not know the admin token when it last ran; use another server"))
+		}
+	}
+}
+
+// serveRecovery resumes the metadata store without an unreachable member that may hold newer commits.
+func (s *server) serveRecovery(w http.ResponseWriter, r *http.Request) {
+	if value := r.URL.Query().Get("accept_data_loss"); value != "true" {
+		httpapi.WriteError(w, http.StatusBadRequest, fmt.Errorf("accept_data_loss is %.20q, expected true: commits that only an unreachable member holds will be lost", value))
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), recoveryTimeout)
+	defer cancel()
+	switch err := s.metadata.ForceRecovery(ctx); {
+	case errors.Is(err, etcd.ErrNotForceable):
+		httpapi.WriteError(w, http.StatusConflict, err)
+	case err != nil:
+		httpapi.WriteError(w, http.StatusServiceUnavailable, err)
+	default:
+		s.logger.Warn("forced a metadata recovery", "admin_token_id", registry.ComputeTokenID(httpapi.GetBearerToken(r)))
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
