@@ -138,6 +138,8 @@ paths:
         - {name: discontinuity, in: query, description: The timestamps or the format change here., schema: {type: boolean}}
         - {name: exact_duration, in: query, description: "For MPEG-TS: seconds until the next segment's first frame.", schema: {type: number}}
         - {name: keyframe_interval, in: query, description: "For MPEG-TS: the source's keyframe interval in seconds.", schema: {type: number}}
+        - {name: ends_in_gop, in: query, description: "For MPEG-TS: the next segment does not start with an IDR frame.", schema: {type: boolean}}
+        - {name: extra_audio, in: query, description: "For MPEG-TS: the publisher has omitted an audio track.", schema: {type: boolean}}
         - {name: duration, in: query, description: "Required for `application/octet-stream`: seconds.", schema: {type: number}}
         - {name: source, in: query, description: "Required for `application/octet-stream`.", schema: {type: string, examples: [1080p60]}}
       requestBody:

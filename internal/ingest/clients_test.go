@@ -97,11 +97,11 @@ func connectRTMP(t testing.TB, address, key string) (*gortmplib.Client, error) {
 
 // rtmpWriter sends frames as FLV tags, with a sequence header wherever the input has parameter sets.
 type rtmpWriter struct {
-	t          testing.TB
-	client     *gortmplib.Client
-	timeOffset time.Duration
-	hasAudio   bool
-	dts        int64
+	t           testing.TB
+	client      *gortmplib.Client
+	timeOffset  time.Duration
+	audioConfig mpegts.AudioConfig
+	dts         int64
 }
 
 func (w *rtmpWriter) convertTime(ticks int64) time.Duration {
@@ -137,16 +137,30 @@ func (w *rtmpWriter) WriteVideo(frame mpegts.Frame) error {
 	return nil
 }
 
+var audioTag = message.Audio{ChunkStreamID: message.AudioChunkStreamID, Codec: message.CodecMPEG4Audio, Rate: message.AudioRate44100, Depth: message.AudioDepth16, IsStereo: true}
+
+func (w *rtmpWriter) writeAudioHeader(config *mpeg4audio.AudioSpecificConfig) {
+	header := audioTag
+	header.AACType, header.AACConfig = message.AudioAACTypeConfig, config
+	_ = w.client.Write(&header)
+}
+
+// DeclareAudio sends a sequence header before the first frame, as encoders do.
+func (w *rtmpWriter) DeclareAudio(_ mpegts.AudioConfig, trackCount int) {
+	if trackCount > 0 && w.audioConfig == (mpegts.AudioConfig{}) {
+		w.writeAudioHeader(&mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48000, ChannelConfig: 2})
+	}
+}
+
 func (w *rtmpWriter) WriteAudio(frame mpegts.Frame) error {
 	var packets mpeg4audio.ADTSPackets
 	require.NoError(w.t, packets.Unmarshal(frame.Data))
 	packet := packets[0]
-	tag := message.Audio{ChunkStreamID: message.AudioChunkStreamID, Codec: message.CodecMPEG4Audio, Rate: message.AudioRate44100, Depth: message.AudioDepth16, IsStereo: true}
-	if header := tag; !w.hasAudio {
-		w.hasAudio, header.AACType = true, message.AudioAACTypeConfig
-		header.AACConfig = &mpeg4audio.AudioSpecificConfig{Type: packet.Type, SampleRate: packet.SampleRate, ChannelConfig: packet.ChannelConfig}
-		_ = w.client.Write(&header)
+	if config := mpegts.GetAudioConfig(frame.Data); config != w.audioConfig {
+		w.audioConfig = config
+		w.writeAudioHeader(&mpeg4audio.AudioSpecificConfig{Type: packet.Type, SampleRate: packet.SampleRate, ChannelConfig: packet.ChannelConfig})
 	}
+	tag := audioTag
 	tag.AACType, tag.AU, tag.DTS = message.AudioAACTypeAU, packet.AU, w.convertTime(frame.PTS)
 	_ = w.client.Write(&tag)
 	return nil

@@ -150,7 +150,7 @@ func (b *backend) DescribeChannel(context.Context, channel.ID) (playlist.Descrip
 	last := saved[len(saved)-1].Info
 	return playlist.Description{
 		Live: true, Broadcast: saved[len(saved)-1].Broadcast,
-		Segments: make([]playlist.SegmentDescription, len(saved)), EndTicks: last.StartTicks + mpegts.ConvertToTicks(last.Duration),
+		Segments: make([]playlist.SegmentDescription, len(saved)), Format: last.Format, EndTicks: last.StartTicks + mpegts.ConvertToTicks(last.Duration),
 	}, nil
 }
 

@@ -142,7 +142,8 @@ func (c inputCase) checkOutput(t *testing.T, server *testServer, protocol string
 		summary = append(summary, fmt.Sprintf("%s%.1f", prefix, source.Info.Duration.Seconds()))
 		inspection, err := mpegts.Inspect(segments[index], source.Info.Duration)
 		require.NoError(t, err)
-		inspection.Info.FrameRate = source.Info.FrameRate
+		inspection.Info.FrameRate, inspection.Info.EndsInGOP = source.Info.FrameRate, source.Info.EndsInGOP
+		require.Equal(t, index+1 < len(segments) && state.saved[index+1].Info.Dependent, source.Info.EndsInGOP)
 		require.Equal(t, source.Info, inspection.Info)
 		require.LessOrEqual(t, source.Info.Duration, media.MaxSegmentDuration)
 		if index > 0 {
@@ -173,10 +174,11 @@ func (c inputCase) compareFrames(t *testing.T, input, output *mpegtstest.Recorde
 		return
 	}
 	require.InDelta(t, len(input.Audio), len(output.Audio), 2, "only audio after the last video frame may be missing")
-	offset := output.Video[0].DTS - input.Video[0].DTS
+	const dtsLead = 80 * mpegts.TicksPerSecond / 1000
+	offset := output.Video[0].DTS - input.Video[0].DTS + dtsLead
 	for index, frame := range output.Video {
 		require.InDelta(t, 0, mpegts.UnwrapTimestamp(input.Video[index].PTS+offset-frame.PTS, 0), roundingTicks)
-		require.InDelta(t, 0, mpegts.UnwrapTimestamp(input.Video[index].DTS+offset-frame.DTS, 0), roundingTicks)
+		require.InDelta(t, 0, mpegts.UnwrapTimestamp(input.Video[index].DTS+offset-dtsLead-frame.DTS, 0), roundingTicks)
 	}
 	for index, frame := range output.Audio {
 		require.Equal(t, input.Audio[index].Data, frame.Data)
@@ -277,7 +279,9 @@ func TestUnsupportedInputIsRefusedWithItsName(t *testing.T) {
 		{"mpegts", "-t 1 -c:v libx264 -c:a libopus", "audio codec Opus"},
 		{"mpegts rtmp srt", "-t 1 -vn -c:a aac", "audio only (AAC)"},
 		{"mpegts rtmp srt", "-an -c:v libx264 -g 160", "keyframe interval is at least 15.10 s; the limit is 15 s"},
-		{"rtmp", "-an -c:v libx264 -g 20 -bf 2 -x264-params open-gop=1", "turn off open GOP"},
+		{"rtmp", "-an -c:v libx264 -vf scale=1024:64 -g 60 -intra-refresh 1", "intra refresh takes"},
+		{"mpegts rtmp srt", "-t 1 -c:v libx264 -c:a aac -af aformat=channel_layouts=5.1(side)", "send stereo (FFmpeg: -ac 2)"},
+		{"mpegts rtmp", "-t 1 -c:v libx264 -c:a aac -af aformat=channel_layouts=2.1", "channel configuration 0"},
 	} {
 		for protocol := range strings.FieldsSeq(refusal.protocols) {
 			t.Run(protocol+" "+refusal.options, func(t *testing.T) {

@@ -39,6 +39,7 @@ type upload struct {
 	source                          playlist.Source // Info is complete only for an opaque segment.
 	exactDuration, keyframeInterval time.Duration
 	receiveTime                     time.Time // Of the body's last byte.
+	hasExtraAudio, isRepaired       bool
 }
 
 func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher) error {
@@ -73,7 +74,9 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if !receipt.IsDuplicate {
 		status = http.StatusCreated
 		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, u.receiveTime)
-		s.options.Registry.RecordInput(p.channel.ID, s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval, receipt))
+		input := s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval, receipt)
+		input.Warnings = u.appendWarnings(input.Warnings)
+		s.options.Registry.RecordInput(p.channel.ID, input)
 	}
 	httpapi.WriteJSON(w, status, struct {
 		Sequence int64 `json:"sequence"`
@@ -99,29 +102,10 @@ func (s *Service) storeUpload(ctx context.Context, w http.ResponseWriter, r *htt
 	}
 	defer body.release()
 	request.Body, request.Size = body.reader, body.size
-	request.Validate = func(data []byte, _ uint64) error {
+	return s.writeUpload(ctx, u, request, func() {
 		body.release()
 		u.receiveTime = time.Now()
-		return newInputError(s.inspectUpload(u, data))
-	}
-	u.source.Object, err = s.options.Objects.Write(ctx, request)
-	return err
-}
-
-// inspectUpload validates an MPEG-TS body and completes u from it.
-func (s *Service) inspectUpload(u *upload, data []byte) error {
-	if u.source.Info.Opaque {
-		return s.checkLimits(len(data), u.source.Info)
-	}
-	inspection, err := mpegts.Inspect(data, u.exactDuration)
-	if err != nil {
-		return err
-	}
-	if inspection.Info.Dependent && (u.source.Index == 0 || u.source.Discontinuity) {
-		return fmt.Errorf("segment %d starts the broadcast or follows a discontinuity, so it must start with a keyframe", u.source.Index)
-	}
-	u.source.Info, u.keyframeInterval = inspection.Info, max(u.keyframeInterval, inspection.KeyframeInterval)
-	return s.checkLimits(len(data), inspection.Info)
+	})
 }
 
 func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
@@ -138,9 +122,12 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 		return upload{}, newStatusError(http.StatusRequestEntityTooLarge, "body is too large: %d bytes; the limit is %d", r.ContentLength, media.MaxSegmentSize)
 	}
 	query := r.URL.Query()
-	if query.Has("discontinuity") {
-		if u.source.Discontinuity, err = strconv.ParseBool(query.Get("discontinuity")); err != nil {
-			return upload{}, fmt.Errorf("parameter discontinuity %.40q is not true or false", query.Get("discontinuity"))
+	for name, flag := range map[string]*bool{"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio} {
+		if !query.Has(name) {
+			continue
+		}
+		if *flag, err = strconv.ParseBool(query.Get(name)); err != nil {
+			return upload{}, fmt.Errorf("parameter %s %.40q is not true or false", name, query.Get(name))
 		}
 	}
 	contentType := r.Header.Get("Content-Type")

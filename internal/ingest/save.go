@@ -71,9 +71,7 @@ func (s *session) saveSegments() {
 		service.metrics.countSegment(s.protocol, size, segment.cutTime)
 
 		status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval, receipt)
-		if segment.DroppedAudioFrameCount > maxUnreportedAudioDrops {
-			status.Warnings = append(status.Warnings, warningDroppedAudio)
-		}
+		status.Warnings = appendAudioWarnings(status.Warnings, segment.Segment)
 		warnings = slices.Compact(slices.Sorted(slices.Values(append(status.Warnings, warnings...))))
 		status.Warnings = warnings
 		service.options.Registry.RecordInput(s.channel.ID, status)

@@ -68,7 +68,7 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol, stream
 	}
 	var err error
 	if opened.segmenter, err = segmenter.New(segmenter.Options{
-		OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindStartTicks: opened.findStartTicks,
+		OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious,
 	}); err != nil {
 		return nil, err
 	}
@@ -161,6 +161,11 @@ func (s *session) WriteVideo(frame mpegts.Frame) error {
 func (s *session) WriteAudio(frame mpegts.Frame) error {
 	s.hasNewData.Store(true)
 	return s.segmenter.WriteAudio(frame)
+}
+
+// DeclareAudio implements mpegts.TrackListener.
+func (s *session) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
+	s.segmenter.DeclareAudio(config, trackCount)
 }
 
 // watchPublisher returns when reading must stop.

@@ -5,30 +5,35 @@ import (
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// findEndTicks returns the 33-bit DTS at which a channel's playlists end, for a new broadcast to
-// continue from. FFmpeg and the players built on it ignore EXT-X-DISCONTINUITY, and mpv freezes for
+// findPrevious returns how a channel's playlists end, for a new broadcast or segment to continue them.
+// FFmpeg and the players built on it ignore EXT-X-DISCONTINUITY, and mpv freezes for
 // as long as timestamps have gone back.
-func (s *Service) findEndTicks(ctx context.Context, id channel.ID) (ticks int64, exists bool, err error) {
+func (s *Service) findPrevious(ctx context.Context, id channel.ID) (previous segmenter.Previous, exists bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	description, err := s.options.Router.DescribeChannel(ctx, id)
-	return description.EndTicks, err == nil && len(description.Segments) > 0, err
+	if err != nil || len(description.Segments) == 0 {
+		return previous, false, err
+	}
+	return segmenter.Previous{EndTicks: description.EndTicks, Audio: mpegts.FindAudioConfig(description.Format)}, true, nil
 }
 
-// findStartTicks ignores an error, so that a stream starts also without the owner's answer.
-func (s *session) findStartTicks() (ticks int64, exists bool) {
+// findPrevious ignores an error, so that a stream starts also without the owner's answer.
+func (s *session) findPrevious() (previous segmenter.Previous, exists bool) {
 	s.isBlocked.Store(true)
 	defer s.isBlocked.Store(false)
-	ticks, exists, _ = s.service.findEndTicks(s.saveContext, s.channel.ID)
-	return ticks, exists
+	previous, exists, _ = s.service.findPrevious(s.saveContext, s.channel.ID)
+	return previous, exists
 }
 
 // getTimeline serves publishers of numbered segments, whose timestamps are stored unchanged.
 func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publisher) error {
-	ticks, exists, err := s.findEndTicks(r.Context(), p.channel.ID)
+	previous, exists, err := s.findPrevious(r.Context(), p.channel.ID)
 	if err != nil {
 		return err
 	}
@@ -36,7 +41,7 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 		EndTicks *int64 `json:"end_ticks,omitempty"`
 	}
 	if exists {
-		timeline.EndTicks = &ticks
+		timeline.EndTicks = &previous.EndTicks
 	}
 	httpapi.WriteJSON(w, http.StatusOK, timeline)
 	return nil

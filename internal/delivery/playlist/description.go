@@ -1,5 +1,7 @@
 package playlist
 
+import "github.com/pocket-arena/sparecast/internal/media"
+
 // Description is the operator's view of a channel's window.
 type Description struct {
 	Live      bool                 `json:"live"`
@@ -7,6 +9,8 @@ type Description struct {
 	Segments  []SegmentDescription `json:"segments"` // Oldest first.
 	// EndTicks is the 33-bit DTS at which the newest segment ends. It is valid if there are Segments.
 	EndTicks int64 `json:"end_ticks"`
+	// Format is that of the newest segment.
+	Format media.Format `json:"format"`
 }
 
 // SegmentDescription is one source segment with its renditions.
@@ -31,7 +35,7 @@ type EntryDescription struct {
 // Describe returns the committed state of the window.
 func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
-	description.EndTicks = getEndTicks(&c.broadcast.lastInfo)
+	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
 	for index, s := range c.segments {
 		entries := make([]EntryDescription, len(s.entries))
 		for rendition, e := range s.entries {

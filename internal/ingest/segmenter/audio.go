@@ -8,74 +8,161 @@ import (
 
 // Durations in ticks.
 const (
-	// maxAudioWait is how much further the video may advance while a cut segment waits for its audio.
+	// maxAudioWait is how far the video advances before audio that has not arrived counts as missing.
 	// FFmpeg's MPEG-TS muxer holds audio back for up to 0.7 s.
 	maxAudioWait = second
-	// maxAudioSkew is how far apart the tracks may be interleaved before audio is dropped.
-	maxAudioSkew = 2 * second
-	// maxAudioLead is how much audio may precede the first video frame of a timeline.
-	maxAudioLead = second / 10
+	// maxAudioSkew is how far apart the tracks may be interleaved.
+	maxAudioSkew = 3 * second
+	// timestampBias is how much better than the timestamps the arrival order must explain a step.
+	timestampBias = second / 4
 )
 
-// audioTrack queues the audio frames that no segment has taken yet.
+// skewWindow is the number of audio frames over which the skew is averaged.
+const skewWindow = 64
+
+// audioTrack queues the audio frames that no segment has taken yet, and maps them to the timeline.
+//
+// The tracks share the video's offset until one of them jumps alone. The only evidence of their
+// relation is then the order of arrival, measured as the skew: a frame's PTS on the timeline minus the
+// video's time at its arrival. After a step, the offset is the one that keeps the skew as it was.
 type audioTrack struct {
 	frameQueue
-	isPresent       bool
+	mappedCount int // The leading frames that are on the timeline. The others have input timestamps.
+
+	hasFrames       bool
 	inputPTS        int64 // Of the latest frame, unwrapped.
+	inputEnd        int64
+	arrivalTime     int64
 	ticksSinceVideo int64
+
+	isMapped      bool // Some frame has been mapped.
+	offset        int64
+	usualSkew     int64
+	skewCount     int // The frames that usualSkew has averaged.
+	checkedGapEnd int64
+	mappedPTS     int64 // The highest so far.
+	mappedEnd     int64
 }
 
-func (a *audioTrack) push(frame mpegts.Frame, clock int64) {
-	step := frame.PTS - a.inputPTS
-	followsJump := a.isPresent && (step < -maxBackwardStep || step > maxSilentGap)
-	if a.isPresent && !followsJump {
-		a.ticksSinceVideo += max(0, step)
+func (a *audioTrack) push(frame mpegts.Frame, now int64) {
+	ticks, step := mpegts.GetAudioTicks(frame.Data), frame.PTS-a.inputEnd
+	a.frameQueue.push(queuedFrame{Frame: mpegts.Frame{PTS: frame.PTS}, arrivalTime: now, step: step}, nil, frame.Data)
+	a.hasFrames, a.inputPTS, a.inputEnd, a.arrivalTime = true, frame.PTS, frame.PTS+ticks, now
+	a.ticksSinceVideo += ticks
+}
+
+// dateEarlyFrames gives the frames that preceded the video an arrival time.
+func (a *audioTrack) dateEarlyFrames(now int64) {
+	for index := range a.frames {
+		a.frames[index].arrivalTime = now - max(0, a.inputPTS-a.frames[index].PTS)
 	}
-	a.isPresent, a.inputPTS = true, frame.PTS
-	a.frameQueue.push(queuedFrame{Frame: mpegts.Frame{PTS: frame.PTS, DTS: frame.PTS}, clock: clock, followsJump: followsJump}, nil, frame.Data)
+	a.arrivalTime = now
 }
 
-// isMissingAt reports whether the stream has audio, but none near pts.
-func (a *audioTrack) isMissingAt(pts int64) bool {
-	return a.isPresent && !slices.ContainsFunc(a.frames, func(frame queuedFrame) bool { return getDistance(frame.PTS, pts) < maxSilentGap/4 })
+// mapFrames moves frames to the timeline. After a step it waits, because the video may jump too.
+func (a *audioTrack) mapFrames(clock *videoClock, isFinal bool) {
+	for ; a.mappedCount < len(a.frames); a.mappedCount++ {
+		frame := &a.frames[a.mappedCount]
+		hasStep, skewError := getDistance(frame.step, 0) > maxJitter, frame.PTS+a.offset-frame.arrivalTime-a.usualSkew
+		previousOffset := a.offset
+		if !a.isMapped || hasStep || getDistance(skewError, 0) > maxAudioSkew/2 {
+			if !isFinal && clock.getTime()-frame.arrivalTime < maxAudioWait && (a.isMapped || getDistance(skewError, 0) > maxAudioWait) {
+				return
+			}
+			a.offset = a.chooseOffset(clock, hasStep || !a.isMapped)
+		} else if a.skewCount >= skewWindow && clock.hasGap() && frame.arrivalTime >= clock.gapEnd && a.checkedGapEnd != clock.gapEnd {
+			if !isFinal && clock.getTime()-frame.arrivalTime < maxAudioWait && skewError < -clock.gapTicks/2 {
+				return
+			}
+			a.followVideoGap(clock)
+		}
+		frame.PTS += a.offset
+		ticks, skew := mpegts.GetAudioTicks(frame.Data), frame.PTS-frame.arrivalTime
+		switch {
+		case !a.isMapped:
+			a.isMapped, a.usualSkew, a.mappedPTS = true, skew, frame.PTS-1
+		case frame.PTS <= a.mappedPTS && frame.step <= -ticks && !hasStep && a.offset == previousOffset && a.mappedPTS-frame.PTS < maxJitter:
+			frame.PTS = a.mappedPTS + ticks/4 // An inversion loses no sound.
+		case !clock.hasGap() && getDistance(skew, a.usualSkew) < maxAudioWait:
+			a.usualSkew, a.skewCount = a.usualSkew+(skew-a.usualSkew)/skewWindow, a.skewCount+1
+		}
+		if frame.DTS = frame.PTS; frame.PTS > a.mappedPTS {
+			a.mappedPTS, a.mappedEnd = frame.PTS, frame.PTS+ticks
+		}
+	}
+}
+
+// chooseOffset returns the offset for the first unmapped frame. In order of preference that is one which
+// the timestamps imply, the one which continues the audio, and the one which the arrival implies.
+func (a *audioTrack) chooseOffset(clock *videoClock, hasStep bool) int64 {
+	run := a.frames[a.mappedCount:]
+	if index := slices.IndexFunc(run[1:], func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxJitter }); index >= 0 {
+		run = run[:1+index]
+	}
+	sample := run[0]
+	if !hasStep {
+		sample = run[len(run)-1] // Frames that were only delayed have caught up by now.
+	}
+	arrivalOffset := sample.arrivalTime + a.usualSkew - sample.PTS
+	getError := func(offset int64) int64 { return getDistance(offset, arrivalOffset) }
+	// A frame may have arrived at any time during a gap in the video, which reaches this package late.
+	slack, maxError := 2*clock.gapTicks, int64(maxAudioSkew/2)
+	if !a.isMapped {
+		maxError, arrivalOffset = maxAudioSkew, arrivalOffset+clock.frameTicks
+	}
+	offset := clock.offset
+	if getError(a.offset)+timestampBias < getError(offset) || !hasStep && getError(a.offset) <= maxError+slack {
+		offset = a.offset
+	}
+	if continuing := a.mappedEnd - run[0].PTS; a.isMapped && hasStep && getError(continuing)+timestampBias+slack < getError(offset) {
+		offset = continuing
+	}
+	if getError(offset) > maxError+slack {
+		return arrivalOffset
+	}
+	return offset
+}
+
+// followVideoGap delays the audio by a short gap in the video if the gap took no time to arrive. The
+// video has then jumped alone; after dropped frames the skew would be as usual.
+func (a *audioTrack) followVideoGap(clock *videoClock) {
+	a.checkedGapEnd = clock.gapEnd
+	frames, totalError := a.frames[a.mappedCount:], int64(0)
+	for _, frame := range frames {
+		totalError += frame.PTS + a.offset - frame.arrivalTime - a.usualSkew
+	}
+	const minFrameCount = skewWindow / 4
+	if gap := clock.gapTicks - clock.frameTicks; len(frames) >= minFrameCount && getDistance(totalError/int64(len(frames)), -gap) < gap/3 {
+		a.offset += gap
+	}
+}
+
+// isMissingAt reports whether the stream has audio that has not played up to time.
+func (a *audioTrack) isMissingAt(time int64) bool {
+	isStep := func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxSilentGap }
+	return a.isMapped && (a.inputPTS+a.offset-min(0, a.usualSkew) < time || slices.ContainsFunc(a.frames[a.mappedCount:], isStep))
 }
 
 // isComplete reports whether a cut segment need not wait for more audio.
-func (a *audioTrack) isComplete(c cut, clock int64) bool {
-	return !a.isPresent || clock-c.endClock >= maxAudioWait || (!c.endsTimeline && a.inputPTS >= c.endPTS)
+func (a *audioTrack) isComplete(c cut, now int64) bool {
+	hasStopped := a.mappedCount == len(a.frames) && now-a.arrivalTime >= maxAudioWait
+	return !a.hasFrames || (a.isMapped && a.mappedPTS >= c.endPTS) || now-c.endDTS >= maxAudioSkew || (hasStopped && now-c.endDTS >= maxJitter)
 }
 
-// selectAudio fills output.stream.Audio for the segment that starts with the video frame first. It
-// returns how many queued frames are used up, and how many of those lay outside the video's range.
-//
-// Each track reaches a jump at its own position in the input. So a frame that fits no known segment
-// may belong to a timeline that the video has yet to reach, and is kept while it is recent.
-func (s *Segmenter) selectAudio(first queuedFrame, c cut, offset int64) (usedCount, droppedCount int) {
-	output := &s.output
-	startsTimeline := output.index == 0 || output.followsJump
-	minPTS := first.DTS - maxAudioSkew
-	if startsTimeline {
-		minPTS = first.DTS - maxAudioLead
-	}
-	staleClock := max(first.clock, c.endClock-maxAudioSkew)
-	frames, isBounded := s.audio.frames, false
-	if c.endsTimeline {
-		if index := slices.IndexFunc(frames, func(frame queuedFrame) bool { return frame.followsJump && frame.clock > staleClock }); index > 0 {
-			frames, isBounded = frames[:index], true
+// findConfig returns the configuration for a segment that starts at pts: the one in use just after
+// that, or else the first before endPTS. It is zero if there is no such frame.
+func (a *audioTrack) findConfig(pts, endPTS int64) (config mpegts.AudioConfig) {
+	const tolerance = second / 4
+	for _, frame := range a.frames[:a.mappedCount] {
+		if frame.PTS >= endPTS || (frame.PTS > pts+tolerance && config != mpegts.AudioConfig{}) {
+			break
 		}
+		config = mpegts.GetAudioConfig(frame.Data)
 	}
-	output.stream.Audio = output.stream.Audio[:0]
-	for index, frame := range frames {
-		isInNextSegment := frame.PTS >= c.endPTS && frame.PTS < c.endPTS+maxSegmentTicks && !c.endsTimeline
-		switch {
-		case frame.PTS >= minPTS && frame.PTS < c.endPTS && frame.PTS+offset > output.lastAudioPTS:
-			output.stream.Audio = append(output.stream.Audio, shiftFrame(frame.Frame, offset))
-			output.lastAudioPTS = frame.PTS + offset
-		case !isBounded && (isInNextSegment || frame.clock > staleClock):
-			return index, droppedCount
-		case !startsTimeline && !c.endsTimeline:
-			droppedCount++
-		}
-	}
-	return len(frames), droppedCount
+	return config
+}
+
+func (a *audioTrack) discard(count int) {
+	a.frameQueue.discard(count)
+	a.mappedCount -= count
 }

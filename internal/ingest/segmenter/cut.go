@@ -2,6 +2,7 @@ package segmenter
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -14,13 +15,23 @@ var (
 	minKeyframeCutTicks = targetTicks - second/10
 )
 
-// cut is a segment whose video is complete. Its timestamps are on the input's timeline.
+// cut is a segment whose video is complete. Its timestamps are on the timeline.
 type cut struct {
-	frameCount   int
-	endDTS       int64
-	endPTS       int64 // Audio from this PTS on belongs to the next segment.
-	endClock     int64
-	endsTimeline bool // The input jumps or ends after this segment.
+	frameCount int
+	endDTS     int64
+	endPTS     int64 // Audio from this PTS on belongs to the next segment.
+	endsInGOP  bool
+}
+
+// newCut returns the cut before frames[index].
+func newCut(frames []queuedFrame, index int) cut {
+	next := frames[index]
+	c := cut{frameCount: index, endDTS: next.DTS, endPTS: next.PTS, endsInGOP: !next.IsKeyframe}
+	for _, frame := range frames[index:] {
+		c.endPTS = min(c.endPTS, frame.PTS)
+	}
+	c.endPTS = min(max(c.endPTS, c.endDTS-maxDTSExcess), c.endDTS+second)
+	return c
 }
 
 // planCuts ends the open segment if the newest frame, its last, calls for that.
@@ -31,60 +42,76 @@ func (s *Segmenter) planCuts() {
 	for ; newest.DTS-open[0].DTS >= maxSegmentTicks; open = s.getOpenFrames() {
 		s.cutBefore(chooseForcedCut(open))
 	}
-	if first := open[0]; newest.IsKeyframe && len(open) > 1 &&
-		(newest.DTS-first.DTS >= minKeyframeCutTicks || !first.IsKeyframe || !isSameFormat(first.parameters.format, newest.parameters.format)) {
+	if len(open) == 1 || !newest.picture.IsRandomAccess() {
+		return
+	}
+	first, isLong := open[0], newest.DTS-open[0].DTS >= minKeyframeCutTicks
+	// Players can switch only at an IDR picture, so a stream that has them is not cut at recovery points.
+	isDue := newest.IsKeyframe && (isLong || !first.IsKeyframe) || !first.picture.IsRandomAccess() || isLong && !first.IsKeyframe
+	if isDue || newest.followsJump || !isSameFormat(first.parameters.format, newest.parameters.format) {
 		s.cutBefore(len(open) - 1)
 	}
 }
 
 // chooseForcedCut returns the index of the frame that starts the next segment, given that the last
-// frame no longer fits. In order of preference that is the latest keyframe; the frame nearest to the
-// target duration before which decode and presentation order agree; the nearest frame.
+// frame no longer fits. In order of preference that is the latest IDR picture; the latest recovery
+// point; the frame nearest to the target duration before which decode and presentation order agree;
+// the nearest frame.
 func chooseForcedCut(frames []queuedFrame) int {
-	lastIndex := len(frames) - 1
+	lastIndex, recoveryIndex := len(frames)-1, 0
 	for index := lastIndex - 1; index > 0; index-- {
 		if frames[index].IsKeyframe {
 			return index
+		} else if frames[index].picture.IsRecoveryPoint {
+			recoveryIndex = max(recoveryIndex, index)
 		}
 	}
-	// minLaterPTS[i] bounds the PTS of frames[i:] and of those to come, whose PTS exceeds the last DTS.
-	minLaterPTS := make([]int64, len(frames)+1)
-	minLaterPTS[len(frames)] = frames[lastIndex].DTS + 1
-	for index := lastIndex; index >= 0; index-- {
-		minLaterPTS[index] = min(minLaterPTS[index+1], frames[index].PTS)
+	if recoveryIndex > 0 {
+		return recoveryIndex
 	}
-	bestIndex, bestCost, maxEarlierPTS := 1, int64(math.MaxInt64), frames[0].PTS
+	ranks, depth := mpegts.RankFrames(splitFrames(frames))
+	bestIndex, bestCost, maxEarlierRank := 1, int64(math.MaxInt64), ranks[0]
 	for index := 1; index < lastIndex; index++ {
 		cost := getDistance(frames[index].DTS-frames[0].DTS, targetTicks)
-		if maxEarlierPTS >= minLaterPTS[index] {
+		// A frame that is yet to come may be presented before the last depth frames.
+		if maxEarlierRank >= index || len(frames)-index < depth {
 			cost += targetTicks
 		}
 		if cost < bestCost {
 			bestIndex, bestCost = index, cost
 		}
-		maxEarlierPTS = max(maxEarlierPTS, frames[index].PTS)
+		maxEarlierRank = max(maxEarlierRank, ranks[index])
 	}
 	return bestIndex
 }
 
 // cutBefore ends the open segment before its frame at index.
 func (s *Segmenter) cutBefore(index int) {
-	later := s.getOpenFrames()[index:]
-	endPTS := later[0].PTS
-	for _, frame := range later {
-		endPTS = min(endPTS, frame.PTS)
-	}
-	s.cuts = append(s.cuts, cut{frameCount: index, endDTS: later[0].DTS, endPTS: endPTS, endClock: later[0].clock})
+	s.cuts = append(s.cuts, newCut(s.getOpenFrames(), index))
 	s.openIndex += index
 }
 
-// endTimeline ends the open segment after its last frame.
-func (s *Segmenter) endTimeline() {
+// cutAtEnd ends the open segment after its last frame.
+func (s *Segmenter) cutAtEnd() {
 	open := s.getOpenFrames()
 	if len(open) == 0 {
 		return
 	}
-	endDTS := min(open[len(open)-1].DTS+s.frameTicks, open[0].DTS+maxSegmentTicks)
-	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endDTS + s.keyframeDelay, endClock: s.clock, endsTimeline: true})
+	endDTS := min(open[len(open)-1].DTS+s.clock.frameTicks, open[0].DTS+maxSegmentTicks)
+	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endDTS + min(s.clock.keyframeDelay, second)})
 	s.openIndex += len(open)
+}
+
+// cutAtAudioChange divides the oldest cut segment at its first keyframe or recovery point with another
+// audio configuration. A discontinuity is possible only there.
+func (s *Segmenter) cutAtAudioChange() {
+	frames, endPTS := s.video.frames[:s.cuts[0].frameCount], s.cuts[0].endPTS
+	config := s.audio.findConfig(frames[0].PTS, endPTS)
+	for index, frame := range frames {
+		if index > 0 && frame.picture.IsRandomAccess() && s.audio.findConfig(frame.PTS, endPTS) != config {
+			s.cuts[0].frameCount -= index
+			s.cuts = slices.Insert(s.cuts, 0, newCut(frames, index))
+			return
+		}
+	}
 }

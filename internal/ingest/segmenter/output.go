@@ -3,24 +3,44 @@ package segmenter
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
+// Durations in ticks.
+const (
+	// minDTSLead is added to every PTS of both tracks. A rendition has the source's timestamps, and can
+	// use B-frames only as far as each DTS precedes its PTS.
+	minDTSLead = 80 * second / 1000
+	// maxDTSExcess bounds the correction for frames whose PTS precedes their DTS.
+	maxDTSExcess = second / 2
+	// maxAudioLead is how much audio may precede the first video frame.
+	maxAudioLead = second / 10
+)
+
 // outputState is what the next segment inherits from those before it.
 type outputState struct {
-	index        int64
-	startTicks   int64
-	format       media.Format
-	followsJump  bool
-	lastAudioPTS int64
-	stream       mpegts.Stream // Reused memory.
+	index      int64
+	startTicks int64
+	format     media.Format
+	order      mpegts.OrderRestorer
+	dtsExcess  int64
+
+	// audioConfig is the latest one that was output, declared or inherited. It never returns to zero.
+	audioConfig mpegts.AudioConfig
+	// lastAudioPTS and audioEnd are those of the latest output frame.
+	lastAudioPTS, audioEnd int64
 }
 
 // emitReadySegments emits each cut segment whose audio has arrived or is overdue.
 func (s *Segmenter) emitReadySegments(isFinal bool) error {
-	for len(s.cuts) > 0 && (isFinal || s.audio.isComplete(s.cuts[0], s.clock)) {
+	if s.clock.hasStarted {
+		s.audio.mapFrames(&s.clock, isFinal)
+	}
+	for len(s.cuts) > 0 && (isFinal || s.audio.isComplete(s.cuts[0], s.clock.getTime())) {
+		s.cutAtAudioChange()
 		segment := s.buildSegment(s.cuts[0])
 		s.cuts = s.cuts[1:]
 		if len(segment.Data) > media.MaxSegmentSize {
@@ -37,51 +57,99 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 
 // buildSegment muxes the oldest cut segment and removes its frames from the queues.
 func (s *Segmenter) buildSegment(c cut) Segment {
-	output, stream := &s.output, &s.output.stream
-	if output.index == 0 && s.options.FindStartTicks != nil {
-		if ticks, exists := s.options.FindStartTicks(); exists {
-			output.startTicks, output.lastAudioPTS = ticks, ticks-1
+	output, first := &s.output, s.video.frames[0]
+	if output.index == 0 && s.options.FindPrevious != nil {
+		if previous, exists := s.options.FindPrevious(); exists {
+			output.startTicks, output.lastAudioPTS = previous.EndTicks, previous.EndTicks+minDTSLead-1
+			output.audioConfig = cmp.Or(output.audioConfig, previous.Audio)
 		}
 	}
-	first := s.video.frames[0]
-	offset, durationTicks := output.startTicks-first.DTS, c.endDTS-first.DTS
+	video, pictures := splitFrames(s.video.frames[:c.frameCount])
+	output.order.RestoreOrder(video, pictures)
+	output.dtsExcess = min(max(output.dtsExcess, mpegts.MeasureDTSExcess(video)), maxDTSExcess)
+	dtsOffset, durationTicks := output.startTicks-first.DTS, c.endDTS-first.DTS
+	ptsOffset, startPTS := dtsOffset+output.dtsExcess+minDTSLead, int64(math.MaxInt64)
+	if !first.picture.IsRandomAccess() {
+		video[0].Data = first.parameters.insertInto(first.Data)
+	}
+	info := mpegts.DescribePictures(first.parameters.format, pictures)
+	for index := range video {
+		frame := &video[index]
+		frame.DTS += dtsOffset
+		frame.PTS = max(frame.PTS+ptsOffset, frame.DTS)
+		startPTS, info.VideoSize = min(startPTS, frame.PTS), info.VideoSize+len(frame.Data)
+	}
+	info.FrameRate = chooseFrameRate(mpegts.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, info.FrameRate), durationTicks)
+	info.Duration, info.StartTicks, info.EndsInGOP = mpegts.ConvertToDuration(durationTicks), output.startTicks&mpegts.TimestampMask, c.endsInGOP
+	// The format changes only where a discontinuity is possible.
+	config := mpegts.FindAudioConfig(output.format)
+	if first.picture.IsRandomAccess() {
+		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.getDeclaredAudio())
+	} else {
+		info.Interlaced = output.format.Interlaced
+	}
+	if first.picture.IsRandomAccess() || (config != mpegts.AudioConfig{}) {
+		config = output.audioConfig
+	}
+	config.Describe(&info.Format)
+	audio, droppedCount := s.takeAudio(config, startPTS, c.endPTS+ptsOffset, ptsOffset)
 
-	stream.Video = stream.Video[:0]
-	for _, frame := range s.video.frames[:c.frameCount] {
-		stream.Video = append(stream.Video, shiftFrame(frame.Frame, offset))
-	}
-	if !first.IsKeyframe {
-		stream.Video[0].Data = first.parameters.insertInto(first.Data)
-	}
-	audioCount, droppedCount := s.selectAudio(first, c, offset)
-
-	format := first.parameters.format
-	format.FrameRate = chooseFrameRate(mpegts.EstimateFrameRate(stream.Video), cmp.Or(output.format.FrameRate, format.FrameRate), durationTicks)
-	// The track list changes only where a discontinuity is possible, and not because a segment is too
-	// short to hold an audio frame.
-	if len(stream.Audio) > 0 && first.IsKeyframe {
-		format.AudioCodec = mpegts.GetAudioCodec(stream.Audio[0].Data)
-	} else if !first.IsKeyframe || durationTicks < second {
-		format.AudioCodec = output.format.AudioCodec
-	}
-	stream.Layout = mpegts.NewLayout(output.index, format.AudioCodec != "")
 	segment := Segment{
-		Data: mpegts.Mux(s.options.GetBuffer(), *stream),
-		Info: media.SegmentInfo{
-			Format: format, Duration: mpegts.ConvertToDuration(durationTicks), FrameCount: c.frameCount,
-			StartTicks: output.startTicks & mpegts.TimestampMask, Dependent: !first.IsKeyframe,
-		},
-		Discontinuity:          output.index > 0 && (output.followsJump || !isSameFormat(format, output.format)),
-		KeyframeInterval:       mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock-s.keyframeClock)),
-		DroppedAudioFrameCount: droppedCount,
+		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
+		Info: info, Discontinuity: output.index > 0 && (first.followsJump || !isSameFormat(info.Format, output.format)),
+		KeyframeInterval: mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime)),
+		Silence:          mpegts.ConvertToDuration(audio.SilenceTicks),
+		AudioTrackCount:  s.audioTrackCount, DroppedAudioFrameCount: droppedCount,
 	}
 	output.index++
 	output.startTicks += durationTicks
-	output.format, output.followsJump = format, c.endsTimeline
+	output.format = info.Format
 	s.video.discard(c.frameCount)
 	s.openIndex -= c.frameCount
-	s.audio.discard(audioCount)
+	s.audio.discard(s.countAudioBefore(c.endPTS))
 	return segment
+}
+
+func (s *Segmenter) getDeclaredAudio() mpegts.AudioConfig {
+	if s.audioTrackCount == 0 {
+		return mpegts.AudioConfig{}
+	}
+	return cmp.Or(s.declaredAudio, mpegts.DefaultAudioConfig)
+}
+
+// countAudioBefore returns the number of leading mapped frames that start before pts on the timeline.
+func (s *Segmenter) countAudioBefore(pts int64) int {
+	if index := slices.IndexFunc(s.audio.frames[:s.audio.mappedCount], func(frame queuedFrame) bool { return frame.PTS >= pts }); index >= 0 {
+		return index
+	}
+	return s.audio.mappedCount
+}
+
+// takeAudio returns a segment's audio track, and the number of frames that overlapped earlier ones.
+// startPTS and endPTS are output timestamps, which exceed the timeline's by ptsOffset.
+func (s *Segmenter) takeAudio(config mpegts.AudioConfig, startPTS, endPTS, ptsOffset int64) (audio mpegts.FilledAudio, droppedCount int) {
+	if config == (mpegts.AudioConfig{}) {
+		return audio, 0
+	}
+	output, minPTS := &s.output, int64(math.MinInt64)
+	if output.format.AudioCodec == "" || s.video.frames[0].followsJump {
+		minPTS = s.video.frames[0].DTS - maxAudioLead
+	}
+	if output.format.AudioCodec == "" {
+		output.audioEnd = startPTS
+	}
+	queued := s.audio.frames[:s.countAudioBefore(endPTS-ptsOffset)]
+	frames := make([]mpegts.Frame, 0, len(queued))
+	for _, frame := range queued {
+		if pts := frame.PTS + ptsOffset; frame.PTS >= minPTS && pts > output.lastAudioPTS {
+			frames, output.lastAudioPTS = append(frames, mpegts.Frame{PTS: pts, DTS: pts, Data: frame.Data}), pts
+		} else if minPTS == math.MinInt64 {
+			droppedCount++
+		}
+	}
+	audio = mpegts.FillAudio(frames, config, output.audioEnd, endPTS)
+	output.lastAudioPTS, output.audioEnd = audio.Frames[len(audio.Frames)-1].PTS, audio.EndPTS
+	return audio, droppedCount
 }
 
 // chooseFrameRate prefers the expected rate, if any, where a segment is too short to contradict it:
@@ -91,12 +159,6 @@ func chooseFrameRate(measured, expected float64, durationTicks int64) float64 {
 		return expected
 	}
 	return cmp.Or(measured, expected, mpegts.DefaultFrameRate)
-}
-
-func shiftFrame(frame mpegts.Frame, offset int64) mpegts.Frame {
-	frame.PTS += offset
-	frame.DTS += offset
-	return frame
 }
 
 func isSameFormat(a, b media.Format) bool {

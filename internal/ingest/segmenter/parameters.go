@@ -2,7 +2,6 @@ package segmenter
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,25 +41,26 @@ type parameterSets struct {
 	active     *activeParameters // nil before the first keyframe.
 	hasChanged bool              // Since active was built.
 
+	parser              mpegts.PictureParser
 	headers, otherUnits []byte // Reused memory.
 }
 
 // accessUnit is a normalized access unit, valid until the next one is read.
 type accessUnit struct {
-	// headers holds a delimiter, the parameter sets on a keyframe or after a change, the other NAL
-	// units that precede the first slice, and that slice's start code.
-	headers    []byte
-	slices     []byte // nil if the input held no picture.
-	isKeyframe bool
+	// headers holds a delimiter if a frame starts, the parameter sets where decoding can start or after
+	// a change, the other NAL units that precede the first slice, and that slice's start code.
+	headers []byte
+	slices  []byte // nil if the input held no picture.
+	picture mpegts.Picture
 }
 
 func (p *parameterSets) readAccessUnit(data []byte) (accessUnit, error) {
-	var result accessUnit
+	result := accessUnit{picture: p.parser.Parse(data)}
 	p.otherUnits = p.otherUnits[:0]
 	for unitType, unit := range mpegts.IterateHeaders(data) {
 		switch {
 		case mpegts.IsSlice(unitType):
-			result.slices, result.isKeyframe = unit, unitType == h264.NALUTypeIDR
+			result.slices = unit
 		case unitType == h264.NALUTypeSPS || unitType == h264.NALUTypePPS:
 			if err := p.store(unitType, unit); err != nil {
 				return accessUnit{}, err
@@ -72,9 +72,14 @@ func (p *parameterSets) readAccessUnit(data []byte) (accessUnit, error) {
 	if result.slices == nil {
 		return result, nil
 	}
-	p.headers = append(p.headers[:0], accessUnitDelimiter...)
-	if result.isKeyframe || (p.hasChanged && p.active != nil) {
-		if err := p.activate(result.isKeyframe); err != nil {
+	if p.sps == nil || len(p.ppsByID) == 0 {
+		result.picture = mpegts.Picture{} // Decoding cannot start here.
+	}
+	if p.headers = p.headers[:0]; !result.picture.IsSecondField {
+		p.headers = append(p.headers, accessUnitDelimiter...)
+	}
+	if isStart := result.picture.IsRandomAccess() && !result.picture.IsSecondField; isStart || (p.hasChanged && p.active != nil) {
+		if err := p.activate(isStart); err != nil {
 			return accessUnit{}, err
 		}
 		p.headers = append(p.headers, p.active.annexB...)
@@ -111,11 +116,8 @@ func (p *parameterSets) store(unitType h264.NALUType, unit []byte) error {
 	return nil
 }
 
-// activate rebuilds the snapshot if needed. A new format takes effect only at a keyframe.
-func (p *parameterSets) activate(isKeyframe bool) error {
-	if p.sps == nil || len(p.ppsByID) == 0 {
-		return errors.New("H.264 keyframe arrived before an SPS and a PPS")
-	}
+// activate rebuilds the snapshot if needed. A new format takes effect only where decoding can start.
+func (p *parameterSets) activate(isRandomAccess bool) error {
 	if !p.hasChanged {
 		return nil
 	}
@@ -123,7 +125,7 @@ func (p *parameterSets) activate(isKeyframe bool) error {
 	if err != nil {
 		return err
 	}
-	if !isKeyframe && !isSameFormat(format, p.active.format) {
+	if !isRandomAccess && !isSameFormat(format, p.active.format) {
 		return nil
 	}
 	annexB := slices.Concat(startCode, p.sps)

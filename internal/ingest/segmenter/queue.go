@@ -6,15 +6,29 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// queuedFrame is a frame with unwrapped input timestamps.
+// queuedFrame is a frame that no segment has taken yet.
 type queuedFrame struct {
 	mpegts.Frame
-	clock       int64             // Segmenter.clock at its arrival.
-	parameters  *activeParameters // Video only.
-	followsJump bool              // Audio only.
+
+	// Video only.
+	picture     mpegts.Picture
+	parameters  *activeParameters
+	followsJump bool // It is the first keyframe or recovery point since a jump.
+
+	// Audio only.
+	arrivalTime int64 // The video's time on the timeline.
+	step        int64 // The input PTS minus the end of the previous frame.
 }
 
-// frameQueue keeps frames in one reused buffer, so that a steady stream allocates nothing.
+func splitFrames(queued []queuedFrame) (frames []mpegts.Frame, pictures []mpegts.Picture) {
+	frames, pictures = make([]mpegts.Frame, len(queued)), make([]mpegts.Picture, len(queued))
+	for index, frame := range queued {
+		frames[index], pictures[index] = frame.Frame, frame.picture
+	}
+	return frames, pictures
+}
+
+// frameQueue keeps frames in one reused buffer, so that a steady stream allocates nothing per frame.
 type frameQueue struct {
 	frames []queuedFrame
 	data   []byte // The frames' bytes, in order and without gaps.
@@ -29,6 +43,14 @@ func (q *frameQueue) push(frame queuedFrame, head, tail []byte) {
 	if cap(q.data) != oldCapacity {
 		q.repointFrames()
 	}
+}
+
+// extendLast appends head and tail to the last frame's bytes.
+func (q *frameQueue) extendLast(head, tail []byte) {
+	last := q.frames[len(q.frames)-1]
+	q.push(last, head, tail)
+	q.frames = q.frames[:len(q.frames)-1]
+	q.frames[len(q.frames)-1].Data = q.data[len(q.data)-len(last.Data)-len(head)-len(tail):]
 }
 
 // discard removes the first count frames.

@@ -3,10 +3,12 @@
 //
 // Invariants of the output:
 //   - No segment is longer than media.MaxSegmentDuration.
-//   - A segment starts with PAT, PMT, SPS and PPS, and with a keyframe unless it is Dependent.
-//   - A Dependent segment holds no keyframe and never follows a discontinuity.
+//   - A segment starts with PAT, PMT, SPS and PPS, and with an IDR picture unless it is Dependent.
+//   - A Dependent segment holds no IDR picture. It follows a discontinuity only at a recovery point.
 //   - Each segment starts at the tick at which the previous one ends, whatever the input's
 //     timestamps do, so a player that ignores discontinuity tags still sees one timeline.
+//   - DTS increase in decode order, and PTS in presentation order.
+//   - Once there is an audio track, it has no gap and one configuration per segment.
 package segmenter
 
 import (
@@ -26,13 +28,6 @@ const (
 	second = mpegts.TicksPerSecond
 	// firstStartTicks leaves room for the PCR and for audio that precedes the first video frame.
 	firstStartTicks = 10 * second
-	// A DTS step outside [-maxBackwardStep, maxFrameGap] is a jump. So is a step above maxSilentGap
-	// during which the audio track, if there is one, did not continue.
-	maxBackwardStep = second / 20
-	maxSilentGap    = second
-	maxFrameGap     = 4 * second
-	// maxDTSShift bounds the correction for frames whose PTS precedes their DTS.
-	maxDTSShift = second / 2
 )
 
 // Segment is one finished segment.
@@ -43,8 +38,19 @@ type Segment struct {
 	Discontinuity bool
 	// KeyframeInterval is the length of the latest GOP, or of the unfinished one if that is longer.
 	KeyframeInterval time.Duration
-	// DroppedAudioFrameCount counts frames whose timestamps were too far from the video's.
+	// DroppedAudioFrameCount counts frames whose timestamps overlapped earlier ones.
 	DroppedAudioFrameCount int
+	// Silence is the duration of the audio that was generated.
+	Silence time.Duration
+	// AudioTrackCount is the number of audio tracks that the input has declared.
+	AudioTrackCount int
+}
+
+// Previous describes the end of a channel's earlier broadcast.
+type Previous struct {
+	EndTicks int64 // A 33-bit DTS.
+	// Audio is continued with silence if the new broadcast has none, because players stall otherwise.
+	Audio mpegts.AudioConfig
 }
 
 // Options configures a Segmenter.
@@ -53,12 +59,11 @@ type Options struct {
 	OnSegment func(Segment) error
 	// GetBuffer, if set, supplies the memory to which each Segment.Data is appended.
 	GetBuffer func() []byte
-	// FindStartTicks, if set, is called before the first segment. It may return the 33-bit DTS at
-	// which an earlier broadcast ends, for this one to continue.
-	FindStartTicks func() (ticks int64, exists bool)
+	// FindPrevious, if set, is called before the first segment. It may return a broadcast to continue.
+	FindPrevious func() (previous Previous, exists bool)
 }
 
-// Segmenter implements mpegts.FrameWriter. Only the low 33 bits of a timestamp count. After an
+// Segmenter implements mpegts.TrackListener. Only the low 33 bits of a timestamp count. After an
 // error, Flush still emits the frames that were accepted.
 type Segmenter struct {
 	options    Options
@@ -72,13 +77,16 @@ type Segmenter struct {
 	openIndex int
 	audio     audioTrack
 
-	hasVideo      bool
-	inputDTS      int64 // Of the latest video frame, unwrapped and otherwise unchanged.
-	dtsShift      int64
-	frameTicks    int64 // The latest ordinary DTS step.
-	keyframeDelay int64 // PTS minus DTS of the latest keyframe.
-	// clock is the video time since the first frame; a jump counts as one frame.
-	clock, keyframeClock, previousGOPTicks int64
+	clock         videoClock
+	hasJumped     bool // Since the latest keyframe or recovery point.
+	isFrameQueued bool // The latest frame was not dropped.
+	// startPicture is the recovery point at which the stream began, until a frame follows it in
+	// presentation order. Those that precede it refer to pictures that were never sent.
+	startPicture                   *mpegts.Picture
+	keyframeTime, previousGOPTicks int64
+
+	declaredAudio   mpegts.AudioConfig
+	audioTrackCount int
 
 	output outputState
 }
@@ -92,88 +100,107 @@ func New(options Options) (*Segmenter, error) {
 		options.GetBuffer = func() []byte { return nil }
 	}
 	return &Segmenter{
-		options:    options,
-		frameTicks: second / mpegts.DefaultFrameRate,
-		output:     outputState{startTicks: firstStartTicks},
+		options: options,
+		clock:   videoClock{frameTicks: second / mpegts.DefaultFrameRate},
+		output:  outputState{startTicks: firstStartTicks},
 	}, nil
 }
 
-// WriteVideo takes an access unit, or parameter sets alone. It ignores frame.IsKeyframe. Frames
-// before the first keyframe, and between a timestamp jump and the next keyframe, are dropped.
+// DeclareAudio implements mpegts.TrackListener. A declared track is silent until its first frame,
+// because players cannot add a track later.
+func (s *Segmenter) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
+	s.declaredAudio, s.audioTrackCount = config, trackCount
+}
+
+// WriteVideo takes an access unit, or parameter sets alone. It ignores frame.IsKeyframe. Frames before
+// the first IDR picture or recovery point that has parameter sets are dropped.
 func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	unit, err := s.parameters.readAccessUnit(frame.Data)
 	if err != nil || unit.slices == nil {
 		return err
 	}
-	s.audio.ticksSinceVideo = 0
-	pts, dts := s.advanceClock(frame)
-	if interval := mpegts.ConvertToDuration(s.clock - s.keyframeClock); interval > MaxKeyframeInterval {
-		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended; "+
-			"only IDR frames count, so turn off open GOP and intra refresh", interval.Seconds(), MaxKeyframeInterval.Seconds())
-	}
-	if unit.isKeyframe {
-		s.previousGOPTicks, s.keyframeClock, s.keyframeDelay = s.clock-s.keyframeClock, s.clock, max(0, pts-dts)
-	}
-	s.dtsShift = min(max(s.dtsShift, dts-pts), maxDTSShift)
-	dts -= s.dtsShift
-	if open := s.getOpenFrames(); len(open) > 0 {
-		dts = max(dts, open[len(open)-1].DTS+1)
-	} else if !unit.isKeyframe {
-		return s.emitReadySegments(false)
-	}
 	if err := s.checkQueueLimits(len(frame.Data)); err != nil {
 		return err
 	}
-	s.video.push(queuedFrame{
-		Frame: mpegts.Frame{PTS: max(pts, dts), DTS: dts, IsKeyframe: unit.isKeyframe},
-		clock: s.clock, parameters: s.parameters.active,
-	}, unit.headers, unit.slices)
-	s.planCuts()
+	picture := unit.picture
+	if picture.IsSecondField {
+		if s.isFrameQueued {
+			s.video.extendLast(unit.headers, unit.slices)
+		}
+		return nil
+	}
+	if s.audio.ticksSinceVideo = 0; !s.clock.hasStarted {
+		s.keyframeTime = mpegts.UnwrapTimestamp(frame.DTS, s.audio.inputPTS)
+		s.clock.start(s.keyframeTime)
+		s.audio.dateEarlyFrames(s.keyframeTime)
+	}
+	pts, dts, isJump := s.clock.advance(frame, picture.IsIDR, &s.audio)
+	s.hasJumped = s.hasJumped || isJump
+	if err := s.checkKeyframeInterval(picture); err != nil {
+		return err
+	}
+	if s.isFrameQueued = s.isDecodable(picture); s.isFrameQueued {
+		queued := queuedFrame{Frame: mpegts.Frame{PTS: pts, DTS: dts, IsKeyframe: picture.IsIDR}, picture: picture, parameters: s.parameters.active}
+		if picture.IsRandomAccess() {
+			queued.followsJump, s.hasJumped = s.hasJumped, false
+		}
+		s.video.push(queued, unit.headers, unit.slices)
+		open := s.getOpenFrames()
+		mpegts.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
+		s.planCuts()
+	}
 	return s.emitReadySegments(false)
 }
 
-// advanceClock returns the unwrapped timestamps of a frame, and ends the timeline if they jumped.
-func (s *Segmenter) advanceClock(frame mpegts.Frame) (pts, dts int64) {
-	if !s.hasVideo {
-		s.hasVideo, s.inputDTS = true, mpegts.UnwrapTimestamp(frame.DTS, s.audio.inputPTS)
-	}
-	dts = mpegts.UnwrapTimestamp(frame.DTS, s.inputDTS)
-	pts = mpegts.UnwrapTimestamp(frame.PTS, dts)
-	// An encoder with B-frames derives each DTS from an earlier PTS, so a jump in its input reaches
-	// the DTS a few frames late. Those frames get a DTS on the timeline of their PTS.
-	if getDistance(pts, dts) > maxFrameGap {
-		dts = s.inputDTS + s.frameTicks
-		if getDistance(pts, dts) > maxFrameGap {
-			dts = pts - s.keyframeDelay
+func (s *Segmenter) isDecodable(picture mpegts.Picture) bool {
+	if len(s.getOpenFrames()) == 0 {
+		if start := picture; start.IsRecoveryPoint {
+			s.startPicture = &start
 		}
+		return picture.IsRandomAccess()
 	}
-	step := dts - s.inputDTS
-	if step < -maxBackwardStep || step > maxFrameGap || (step > maxSilentGap && s.audio.isMissingAt(dts-step/2)) {
-		s.endTimeline()
-		step = s.frameTicks
-	} else if step >= second/mpegts.MaxFrameRate && step <= second/10 {
-		s.frameTicks = step
+	if s.startPicture != nil && picture.Precedes(*s.startPicture) {
+		return false
 	}
-	s.clock += max(0, step)
-	s.inputDTS = dts
-	return pts, dts
+	s.startPicture = nil
+	return true
+}
+
+// checkKeyframeInterval bounds the frames that a job must decode before its segment.
+func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
+	now := s.clock.getTime()
+	if interval := mpegts.ConvertToDuration(now - s.keyframeTime); interval > MaxKeyframeInterval {
+		if s.parameters.sps == nil {
+			return fmt.Errorf("%v of H.264 video held no SPS; repeat the headers at each keyframe (FFmpeg: -bsf:v dump_extra)", MaxKeyframeInterval)
+		}
+		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
+	}
+	if recoveryTicks := int64(picture.RecoveryFrameCount) * s.clock.frameTicks; recoveryTicks >= minKeyframeCutTicks && s.output.index > 0 {
+		return fmt.Errorf("intra refresh takes %.1f s; the limit is %.1f s, so turn it off or set a keyframe interval of 2 s",
+			mpegts.ConvertToDuration(recoveryTicks).Seconds(), mpegts.ConvertToDuration(minKeyframeCutTicks).Seconds())
+	}
+	if picture.IsRandomAccess() {
+		s.previousGOPTicks, s.keyframeTime = now-s.keyframeTime, now
+	}
+	return nil
 }
 
 // WriteAudio takes one ADTS frame.
 func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
 	const maxAudioBeforeVideo = 5 * second
-	if len(frame.Data) <= mpegts.ADTSHeaderSize {
+	if mpegts.GetAudioTicks(frame.Data) == 0 {
 		return nil
 	}
 	if err := s.checkQueueLimits(len(frame.Data)); err != nil {
 		return err
 	}
-	frame.PTS = mpegts.UnwrapTimestamp(frame.PTS, s.audio.inputPTS)
-	if s.hasVideo {
-		frame.PTS = mpegts.UnwrapTimestamp(frame.PTS, s.inputDTS)
+	reference := s.audio.inputPTS
+	if s.clock.hasStarted {
+		reference = s.clock.getInputTime()
 	}
-	s.audio.push(frame, s.clock)
-	if !s.hasVideo && s.audio.ticksSinceVideo > maxAudioBeforeVideo {
+	frame.PTS = mpegts.UnwrapTimestamp(frame.PTS, reference)
+	s.audio.push(frame, s.clock.getTime())
+	if !s.clock.hasStarted && s.audio.ticksSinceVideo > maxAudioBeforeVideo {
 		return &mpegts.NoVideoError{AudioCodec: "AAC"}
 	}
 	if mpegts.ConvertToDuration(s.audio.ticksSinceVideo) > MaxKeyframeInterval {
@@ -185,16 +212,17 @@ func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
 // Flush emits what is left, and fails if the stream has held no usable video. Frames written after
 // it follow a discontinuity.
 func (s *Segmenter) Flush() error {
-	s.endTimeline()
+	s.cutAtEnd()
 	if err := s.emitReadySegments(true); err != nil {
 		return err
 	}
 	switch {
 	case s.output.index > 0:
-		s.audio.discard(len(s.audio.frames))
+		s.audio, s.clock = audioTrack{}, videoClock{frameTicks: s.clock.frameTicks}
+		s.hasJumped, s.isFrameQueued = true, false
 		return nil
-	case s.hasVideo:
-		return errors.New("stream ended before its first keyframe")
+	case s.clock.hasStarted:
+		return errors.New("stream ended before its first keyframe with an SPS and a PPS")
 	case len(s.audio.frames) > 0:
 		return &mpegts.NoVideoError{AudioCodec: "AAC"}
 	}
@@ -218,5 +246,3 @@ func (s *Segmenter) checkQueueLimits(addedSize int) error {
 }
 
 var errSegmentTooLarge = fmt.Errorf("segment has more than %d bytes; lower the bitrate", media.MaxSegmentSize)
-
-func getDistance(a, b int64) int64 { return max(a-b, b-a) }

@@ -34,13 +34,13 @@ func newCheckedSegmenter(t *testing.T) *checkedSegmenter {
 		info := segment.Info
 		inspection, err := mpegts.Inspect(segment.Data, info.Duration)
 		require.NoError(t, err)
-		inspection.Info.FrameRate = info.FrameRate
+		inspection.Info.FrameRate, inspection.Info.EndsInGOP = info.FrameRate, info.EndsInGOP
 		require.Equal(t, info, inspection.Info)
 		require.True(t, info.Duration > 0 && info.Duration <= media.MaxSegmentDuration, info.Duration)
 		stream, err := mpegts.Demux(segment.Data)
 		require.NoError(t, err)
 		if info.Dependent {
-			require.False(t, segment.Discontinuity || len(checked.segments) == 0)
+			require.True(t, info.Recovers || !segment.Discontinuity && len(checked.segments) > 0)
 			require.False(t, slices.ContainsFunc(stream.Video, func(frame mpegts.Frame) bool { return frame.IsKeyframe }))
 		}
 		if len(checked.segments) > 0 {
@@ -134,13 +134,13 @@ func TestRandomStreamsLoseNothingAndCutWhereOrdersAgree(t *testing.T) {
 	}
 }
 
-func TestJumpInsideAGOPResumesAtTheNextKeyframe(t *testing.T) {
+func TestJumpInsideAGOPIsMarkedAtTheNextKeyframe(t *testing.T) {
 	checked := newCheckedSegmenter(t)
 	require.NoError(t, checked.writeVideo(0, 45, 60))
 	require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(100*second, 100*second, false, 20)))
 	require.NoError(t, checked.writeVideo(100*second+frameTicks, 30, 60))
 	require.NoError(t, checked.Flush())
-	require.Equal(t, []int{45, 30}, checked.listFrameCounts())
+	require.Equal(t, []int{46, 30}, checked.listFrameCounts())
 	require.True(t, checked.segments[1].Discontinuity)
 }
 
@@ -190,8 +190,10 @@ func TestLimits(t *testing.T) {
 	}
 	for expected, write := range map[string]func(*checkedSegmenter) error{
 		"keyframe interval is at least 15.03 s": func(c *checkedSegmenter) error { return c.writeVideo(0, 500, 500) },
-		"before an SPS and a PPS": func(c *checkedSegmenter) error {
-			return c.WriteVideo(mpegts.Frame{Data: []byte{0, 0, 1, 0x65, 0x88}})
+		"video held no SPS": func(c *checkedSegmenter) error {
+			return repeat(func(index int64) error {
+				return c.WriteVideo(mpegts.Frame{PTS: index * frameTicks, DTS: index * frameTicks, Data: []byte{0, 0, 1, 0x65, 0x88}})
+			})
 		},
 		"more than 1200 video frames": func(c *checkedSegmenter) error {
 			return repeat(func(int64) error { return c.writeVideo(0, 1, 1) })

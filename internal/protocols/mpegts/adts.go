@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
@@ -14,14 +16,15 @@ const (
 	DefaultAudioCodec = "mp4a.40.2"
 
 	maxADTSFrameSize = 1<<13 - 1
+	objectTypeLC     = 2
 )
 
 var sampleRates = []int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
 
 // adtsHeader holds the fields of an ADTS header that framing and timing need.
 type adtsHeader struct {
+	config      AudioConfig
 	frameSize   int // Header included.
-	sampleRate  int
 	sampleCount int
 }
 
@@ -34,7 +37,8 @@ func parseADTSHeader(data []byte) (header adtsHeader, isValid bool) {
 	if rateIndex >= len(sampleRates) || frameSize <= ADTSHeaderSize {
 		return adtsHeader{}, false
 	}
-	return adtsHeader{frameSize, sampleRates[rateIndex], mpeg4audio.SamplesPerAccessUnit * int(data[6]&3+1)}, true
+	config := AudioConfig{objectType: data[2]>>6 + 1, rateIndex: byte(rateIndex), channelConfig: data[2]&1<<2 | data[3]>>6}
+	return adtsHeader{config, frameSize, mpeg4audio.SamplesPerAccessUnit * int(data[6]&3+1)}, true
 }
 
 // skipPartialADTSFrame returns data from its first frame on, because a PES packet may start inside one.
@@ -55,38 +59,86 @@ func skipPartialADTSFrame(data []byte) []byte {
 
 // convertSamples returns the duration of sampleCount samples in ticks.
 func (h adtsHeader) convertSamples(sampleCount int) int64 {
-	return (int64(sampleCount)*TicksPerSecond + int64(h.sampleRate)/2) / int64(h.sampleRate)
+	rate := int64(sampleRates[h.config.rateIndex])
+	return (int64(sampleCount)*TicksPerSecond + rate/2) / rate
 }
 
-// GetAudioCodec returns the RFC 6381 name of an ADTS frame's codec.
-func GetAudioCodec(frame []byte) string { return fmt.Sprintf("mp4a.40.%d", frame[2]>>6+1) }
-
-// ADTSWrapper turns raw AAC frames into ADTS frames.
-type ADTSWrapper struct {
-	rateIndex, channelConfig byte
+// GetAudioTicks returns the duration of an ADTS frame, or 0 if its header is invalid.
+func GetAudioTicks(frame []byte) int64 {
+	header, _ := parseADTSHeader(frame)
+	return header.convertSamples(header.sampleCount)
 }
 
-// NewADTSWrapper returns the wrapper for an AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1).
-func NewADTSWrapper(audioSpecificConfig []byte) (*ADTSWrapper, error) {
+// AudioConfig holds the fields of an ADTS header that are constant in a track. The zero value stands
+// for no audio.
+type AudioConfig struct {
+	objectType, rateIndex, channelConfig byte
+}
+
+// DefaultAudioConfig is AAC-LC in stereo at 48 kHz.
+var DefaultAudioConfig = AudioConfig{objectType: objectTypeLC, rateIndex: 3, channelConfig: 2}
+
+var (
+	// channelCounts is indexed by the channel configuration.
+	channelCounts = []int{0, 1, 2, 3, 4, 5, 6, 8}
+
+	// With channel configuration 0, the layout is sent once and not in each frame. Browsers refuse that.
+	errChannelLayout = &UnsupportedCodecError{
+		Codec: "AAC with a custom channel layout (channel configuration 0, as for 5.1(side), 2.1 or 6.1)", IsAudio: true,
+		Remedy: "send stereo (FFmpeg: -ac 2) or standard 5.1 (FFmpeg: -af aformat=channel_layouts=5.1)",
+	}
+)
+
+// GetAudioConfig returns the configuration of an ADTS frame, or zero if its header is invalid.
+func GetAudioConfig(frame []byte) AudioConfig {
+	header, _ := parseADTSHeader(frame)
+	return header.config
+}
+
+// ParseAudioConfig reads an AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1).
+func ParseAudioConfig(audioSpecificConfig []byte) (AudioConfig, error) {
+	if len(audioSpecificConfig) >= 2 && audioSpecificConfig[0]>>3 == objectTypeLC && audioSpecificConfig[1]>>3&0x0f == 0 {
+		return AudioConfig{}, errChannelLayout
+	}
 	var config mpeg4audio.AudioSpecificConfig
-	if err := config.Unmarshal(audioSpecificConfig); err != nil {
-		return nil, fmt.Errorf("AAC configuration %.8x is not AAC-LC or HE-AAC: %w", audioSpecificConfig, err)
-	}
+	err := config.Unmarshal(audioSpecificConfig)
 	rateIndex := slices.Index(sampleRates, config.SampleRate)
-	if rateIndex < 0 || config.ChannelConfig == 0 || config.FrameLengthFlag {
-		return nil, fmt.Errorf("AAC configuration %.8x has no ADTS form; send mono, stereo or 5.1 at 44.1 or 48 kHz", audioSpecificConfig)
+	if err != nil || rateIndex < 0 || config.ChannelConfig == 0 || int(config.ChannelConfig) >= len(channelCounts) || config.FrameLengthFlag {
+		return AudioConfig{}, &UnsupportedCodecError{
+			Codec: fmt.Sprintf("AAC configuration %.8x", audioSpecificConfig), IsAudio: true,
+			Remedy: "send AAC-LC or HE-AAC in mono, stereo or 5.1 (FFmpeg: -c:a aac -profile:a aac_low -ar 48000 -ac 2)",
+		}
 	}
-	return &ADTSWrapper{rateIndex: byte(rateIndex), channelConfig: config.ChannelConfig}, nil
+	return AudioConfig{objectType: objectTypeLC, rateIndex: byte(rateIndex), channelConfig: config.ChannelConfig}, nil
+}
+
+// FindAudioConfig returns the configuration that continues the audio of a format, or zero if it has none.
+func FindAudioConfig(format media.Format) AudioConfig {
+	rateIndex, channelConfig := slices.Index(sampleRates, format.SampleRate), slices.Index(channelCounts, format.ChannelCount)
+	switch {
+	case format.AudioCodec == "":
+		return AudioConfig{}
+	case rateIndex < 0 || channelConfig <= 0:
+		return DefaultAudioConfig
+	}
+	return AudioConfig{objectType: objectTypeLC, rateIndex: byte(rateIndex), channelConfig: byte(channelConfig)}
+}
+
+// Describe sets the audio fields of format.
+func (c AudioConfig) Describe(format *media.Format) {
+	if format.AudioCodec, format.SampleRate, format.ChannelCount = "", 0, 0; c != (AudioConfig{}) {
+		format.AudioCodec = fmt.Sprintf("mp4a.40.%d", c.objectType)
+		format.SampleRate, format.ChannelCount = sampleRates[c.rateIndex], channelCounts[c.channelConfig]
+	}
 }
 
 // AppendFrame appends an ADTS header and the raw frame to buffer.
-func (w *ADTSWrapper) AppendFrame(buffer, rawFrame []byte) ([]byte, error) {
-	const profileLC = 1
+func (c AudioConfig) AppendFrame(buffer, rawFrame []byte) ([]byte, error) {
 	size := ADTSHeaderSize + len(rawFrame)
 	if size > maxADTSFrameSize {
 		return nil, fmt.Errorf("AAC frame has %d bytes; the limit is %d", len(rawFrame), maxADTSFrameSize-ADTSHeaderSize)
 	}
-	buffer = append(buffer, 0xff, 0xf1, profileLC<<6|w.rateIndex<<2|w.channelConfig>>2,
-		w.channelConfig<<6|byte(size>>11), byte(size>>3), byte(size<<5)|0x1f, 0xfc)
+	buffer = append(buffer, 0xff, 0xf1, (c.objectType-1)<<6|c.rateIndex<<2|c.channelConfig>>2,
+		c.channelConfig<<6|byte(size>>11), byte(size>>3), byte(size<<5)|0x1f, 0xfc)
 	return append(buffer, rawFrame...), nil
 }

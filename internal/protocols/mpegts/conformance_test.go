@@ -23,12 +23,12 @@ func buildPacket(pid PID, counter byte, isStart bool, payload []byte) []byte {
 }
 
 func buildAudioFrame(value byte) []byte {
-	frame, _ := (&ADTSWrapper{rateIndex: 3, channelConfig: 2}).AppendFrame(nil, bytes.Repeat([]byte{value}, 20))
+	frame, _ := DefaultAudioConfig.AppendFrame(nil, bytes.Repeat([]byte{value}, 20))
 	return frame
 }
 
 func buildTestStream() Stream {
-	picture := append([]byte{0, 0, 1, 0x65}, bytes.Repeat([]byte{7}, 1000)...)
+	picture := append([]byte{0, 0, 1, 0x65, 0x88}, bytes.Repeat([]byte{7}, 1000)...)
 	return Stream{
 		Layout: testLayout,
 		Video:  []Frame{{PTS: 12_000, DTS: 9000, Data: picture, IsKeyframe: true}, {PTS: 15_000, DTS: 12_000, Data: picture, IsKeyframe: true}},
@@ -45,6 +45,7 @@ func TestDuplicatePacketsAreDropped(t *testing.T) {
 	for _, writeSize := range []int{1, 100, PacketSize, 1000, len(data)} {
 		collector := &frameCollector{}
 		demuxer, buffer := NewDemuxer(collector), make([]byte, writeSize)
+		collector.demuxer = demuxer
 		for part := range slices.Chunk(data, writeSize) {
 			_, err := demuxer.Write(buffer[:copy(buffer, part)])
 			require.NoError(t, err)
@@ -86,6 +87,7 @@ func TestSectionsMaySharePackets(t *testing.T) {
 		demuxer := NewDemuxer(nil)
 		_, err := demuxer.Write(data)
 		require.NoError(t, err, name)
+		require.NoError(t, demuxer.Flush(), name)
 		require.Equal(t, testLayout.Video.Number, demuxer.layout.Video.Number, name)
 	}
 }
@@ -102,6 +104,6 @@ func TestAudioStartsInsideAFrame(t *testing.T) {
 func TestDVBAudioIsRefusedWithItsName(t *testing.T) {
 	const ac3DescriptorTag = 0x6a
 	body := []byte{0xe1, 0, 0xf0, 0, streamTypeH264, 0xe1, 0, 0xf0, 0, streamTypePrivate, 0xe1, 1, 0xf0, 3, ac3DescriptorTag, 1, 0}
-	_, _, err := parsePMT(buildSection(tableIDPMT, 1, 0, body))
+	_, _, _, err := parsePMT(buildSection(tableIDPMT, 1, 0, body))
 	require.ErrorContains(t, err, "audio codec AC-3")
 }

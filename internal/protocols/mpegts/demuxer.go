@@ -10,27 +10,31 @@ import (
 const maxSizeBeforePMT = 4 << 20
 
 var (
-	// ErrNotMPEGTS means that a packet does not start with the sync byte.
+	// ErrNotMPEGTS means that no packet can be found in the data.
 	ErrNotMPEGTS = errors.New("data is not MPEG-TS")
 	// ErrTruncated means that the input ended inside a packet or a frame.
 	ErrTruncated = errors.New("MPEG-TS data is truncated")
 )
 
 // Demuxer turns a transport stream into frames, whose timestamps keep their 33-bit values. It reads
-// the first program's first H.264 and first AAC track. It tolerates lost packets, as decoders do.
+// the first program's first H.264 and first AAC track. It tolerates lost packets and stray bytes, as
+// decoders do. A field picture is a frame of its own here; PictureParser finds the pairs.
 type Demuxer struct {
 	writer FrameWriter
 	layout Layout
 
-	pat, pmt     sectionReader
-	video, audio pesReader
-	counters     struct{ pat, pmt, video, audio packetCounter }
-	hasPCR       bool
-	audioTail    Frame // An ADTS frame that continues in the next PES packet.
+	pat, pmt sectionReader
+	video    videoReader
+	audio    audioReader
+	counters struct{ pat, pmt, video, audio packetCounter }
+	hasPCR   bool
+	// audioTrackCount counts the PMT's audio tracks in any codec.
+	audioTrackCount int
 
-	offset      int64 // Of the next packet.
-	partial     [PacketSize]byte
-	partialSize int
+	offset   int64  // Of pending in the stream.
+	pending  []byte // Less than syncWindowSize bytes between calls.
+	junkSize int    // Bytes skipped since the latest packet.
+	hasJunk  bool
 }
 
 // NewDemuxer returns a Demuxer that passes frames to writer.
@@ -38,35 +42,33 @@ func NewDemuxer(writer FrameWriter) *Demuxer {
 	demuxer := &Demuxer{writer: writer, layout: Layout{PCRDelay: NewLayout(0, false).PCRDelay}}
 	demuxer.pat = sectionReader{tableID: tableIDPAT, emit: demuxer.readPAT}
 	demuxer.pmt = sectionReader{tableID: tableIDPMT, emit: demuxer.readPMT}
-	demuxer.video = pesReader{emit: demuxer.emitVideo, maxKeptSize: MaxFrameSize}
-	demuxer.audio = pesReader{emit: demuxer.emitAudio, maxKeptSize: MaxFrameSize}
+	demuxer.video.emit = func(frame Frame) error { return writer.WriteVideo(frame) }
+	demuxer.audio.emit = func(frame Frame) error { return writer.WriteAudio(frame) }
 	return demuxer
 }
 
 // Write implements io.Writer. The stream may be split anywhere. After an error the Demuxer is unusable.
 func (d *Demuxer) Write(data []byte) (int, error) {
 	size := len(data)
-	if d.partialSize > 0 {
-		count := copy(d.partial[d.partialSize:], data)
-		data, d.partialSize = data[count:], d.partialSize+count
-		if d.partialSize < PacketSize {
-			return size, nil
+	// Only the start of data is copied behind the pending bytes, until those are used up.
+	for len(data) > 0 {
+		input, count := data, len(data)
+		if len(d.pending) > 0 {
+			count = min(count, syncWindowSize)
+			d.pending = append(d.pending, data[:count]...)
+			input = d.pending
 		}
-		if err := d.readPacket(&d.partial); err != nil {
+		rest, err := d.readPackets(input, false)
+		if err != nil {
 			return 0, err
 		}
-	}
-	for ; len(data) >= PacketSize; data = data[PacketSize:] {
-		if err := d.readPacket((*[PacketSize]byte)(data)); err != nil {
-			return 0, err
+		for _, counter := range []*packetCounter{&d.counters.pat, &d.counters.pmt, &d.counters.video, &d.counters.audio} {
+			counter.detachPayload()
 		}
-	}
-	for _, counter := range []*packetCounter{&d.counters.pat, &d.counters.pmt, &d.counters.video, &d.counters.audio} {
-		counter.detachPayload()
-	}
-	d.partialSize = copy(d.partial[:], data)
-	if d.partialSize > 0 && data[0] != SyncByte {
-		return 0, d.newSyncError(data[0])
+		if len(d.pending) > 0 && len(rest) <= count {
+			count, rest = count-len(rest), nil
+		}
+		data, d.pending = data[count:], append(d.pending[:0], rest...)
 	}
 	return size, nil
 }
@@ -74,25 +76,22 @@ func (d *Demuxer) Write(data []byte) (int, error) {
 // Flush emits the last frames. Call it only at a clean end of the stream: a video PES packet need
 // not declare its length, so after an interruption the last one may be incomplete.
 func (d *Demuxer) Flush() error {
-	switch {
-	case d.partialSize > 0:
-		return fmt.Errorf("%w: the last packet has %d of %d bytes", ErrTruncated, d.partialSize, PacketSize)
+	rest, err := d.readPackets(d.pending, true)
+	switch d.pending = nil; {
+	case err != nil:
+		return err
+	case len(rest) > 0:
+		return fmt.Errorf("%w: the last packet has %d of %d bytes", ErrTruncated, len(rest), PacketSize)
+	case d.layout.Video.Number == 0 && d.junkSize > 0:
+		return d.newSyncError()
 	case d.layout.Video.Number == 0:
 		return fmt.Errorf("%d bytes of MPEG-TS data hold no PAT and PMT", d.offset)
 	}
 	return errors.Join(d.video.flush(), d.audio.flush())
 }
 
-func (d *Demuxer) newSyncError(value byte) error {
-	return fmt.Errorf("%w: byte %d is 0x%02x, expected the sync byte 0x%02x", ErrNotMPEGTS, d.offset, value, SyncByte)
-}
-
 func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 	const errorFlag, startFlag, adaptationFlag, payloadFlag = 0x80, 0x40, 0x20, 0x10
-	if packet[0] != SyncByte {
-		return d.newSyncError(packet[0])
-	}
-	d.offset += PacketSize
 	if d.layout.Video.Number == 0 && d.offset > maxSizeBeforePMT {
 		return fmt.Errorf("the first %d bytes of MPEG-TS data hold no PAT and PMT", maxSizeBeforePMT)
 	}
@@ -139,8 +138,12 @@ func (d *Demuxer) readPAT(section []byte) (err error) {
 }
 
 func (d *Demuxer) readPMT(section []byte) (err error) {
-	if binary.BigEndian.Uint16(section[3:]) == d.layout.ProgramNumber {
-		d.layout.Video.Number, d.layout.Audio.Number, err = parsePMT(section)
+	if binary.BigEndian.Uint16(section[3:]) != d.layout.ProgramNumber {
+		return nil
+	}
+	d.layout.Video.Number, d.layout.Audio.Number, d.audioTrackCount, err = parsePMT(section)
+	if listener, isListener := d.writer.(TrackListener); isListener && err == nil {
+		listener.DeclareAudio(AudioConfig{}, d.audioTrackCount)
 	}
 	return err
 }
@@ -151,50 +154,7 @@ func (d *Demuxer) readPCR(adaptation []byte) {
 		return
 	}
 	pcr := int64(binary.BigEndian.Uint32(adaptation[1:]))<<1 | int64(adaptation[5]>>7)
-	if delay := UnwrapTimestamp(d.video.frame.DTS-pcr, 0); delay >= 0 && delay <= 10*TicksPerSecond {
+	if delay := UnwrapTimestamp(d.video.pes.header.dts-pcr, 0); delay >= 0 && delay <= 10*TicksPerSecond {
 		d.layout.PCRDelay, d.hasPCR = delay, true
 	}
-}
-
-func (d *Demuxer) emitVideo(frame Frame) error {
-	frame.IsKeyframe = IsKeyframe(frame.Data)
-	return d.writer.WriteVideo(frame)
-}
-
-// emitAudio splits a PES payload into ADTS frames. Its PTS belongs to the first frame that starts in it.
-func (d *Demuxer) emitAudio(packet Frame) error {
-	data := packet.Data
-	if tail := &d.audioTail; len(tail.Data) > 0 {
-		tailSize := len(tail.Data)
-		tail.Data = append(tail.Data, data[:min(len(data), maxADTSFrameSize)]...)
-		header, isValid := parseADTSHeader(tail.Data)
-		if isValid && header.frameSize > len(tail.Data) {
-			return nil
-		}
-		frame := *tail
-		tail.Data = tail.Data[:0]
-		if _, isRestarted := parseADTSHeader(data); isValid && !isRestarted {
-			frame.Data, data = frame.Data[:header.frameSize], data[header.frameSize-tailSize:]
-			if err := d.writer.WriteAudio(frame); err != nil {
-				return err
-			}
-		}
-	}
-	data = skipPartialADTSFrame(data)
-	for pts, sampleCount := packet.PTS, 0; len(data) > 0; {
-		header, isValid := parseADTSHeader(data)
-		if len(data) < max(ADTSHeaderSize, header.frameSize) {
-			d.audioTail = Frame{PTS: pts, DTS: pts, Data: append(d.audioTail.Data, data...)}
-			return nil
-		}
-		if !isValid {
-			return nil // The rest of this PES packet was damaged in transit.
-		}
-		if err := d.writer.WriteAudio(Frame{PTS: pts, DTS: pts, Data: data[:header.frameSize]}); err != nil {
-			return err
-		}
-		data, sampleCount = data[header.frameSize:], sampleCount+header.sampleCount
-		pts = (packet.PTS + header.convertSamples(sampleCount)) & TimestampMask
-	}
-	return nil
 }

@@ -19,6 +19,9 @@ const (
 	maxPixelCount = 4096 * 2304
 )
 
+// referenceMask selects nal_ref_idc in a NAL unit header.
+const referenceMask = 0x60
+
 var shortStartCode = []byte{0, 0, 1}
 
 // IterateHeaders yields the type and bytes of each NAL unit of an Annex B access unit up to the

@@ -77,13 +77,14 @@ func TestProbeDescribesSegment(t *testing.T) {
 	inspection, err := mpegts.Inspect(encodeSegment(t, "-output_ts_offset 95440"), 0) // It passes 2^33 ticks.
 	require.NoError(t, err)
 	require.InDelta(t, 95441.4*mpegts.TicksPerSecond, inspection.Info.StartTicks, 10_000)
-	inspection.Info.StartTicks = 0
+	require.InDelta(t, 75_000, inspection.Info.VideoSize, 25_000)
+	inspection.Info.StartTicks, inspection.Info.VideoSize = 0, 0
 	require.Equal(t, mpegts.Inspection{
 		Info: media.SegmentInfo{
-			Format:   media.Format{Width: 160, Height: 90, FrameRate: 29.97, VideoCodec: "avc1.64000b", AudioCodec: "mp4a.40.2"},
-			Duration: 4004 * time.Millisecond, FrameCount: 120,
+			Format:   media.Format{Width: 160, Height: 90, FrameRate: 29.97, VideoCodec: "avc1.64000b", AudioCodec: "mp4a.40.2", SampleRate: 44100, ChannelCount: 1},
+			Duration: 4004 * time.Millisecond, FrameCount: 120, Keyframes: media.Keyframes{60},
 		},
-		KeyframeInterval: 2002 * time.Millisecond,
+		KeyframeInterval: 2002 * time.Millisecond, AudioTrackCount: 1,
 	}, inspection)
 }
 
@@ -136,7 +137,21 @@ func TestRandomStreamsSurviveMuxAndAnySplit(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, demuxer.Flush())
-		require.Equal(t, mpegtstest.Recorder{Video: stream.Video, Audio: stream.Audio}, recorder)
+		require.Equal(t, mpegtstest.Recorder{Video: stream.Video, Audio: stream.Audio, AudioTrackCount: 1}, recorder)
+	}
+}
+
+// SRT skips a payload that is too late, and a payload need not hold whole packets.
+func TestStreamResumesAtATransportPacketAfterALoss(t *testing.T) {
+	segment := mpegtstest.NewSegment(t, 0, 3000)
+	for _, payloadSize := range []int{7 * mpegts.PacketSize, 1456} {
+		var received []byte
+		for index, payload := range slices.Collect(slices.Chunk(segment, payloadSize)) {
+			if index%50 != 20 {
+				received = append(received, payload...)
+			}
+		}
+		require.InDelta(t, 240, len(mpegtstest.ReadFrames(t, received).Video), 12)
 	}
 }
 

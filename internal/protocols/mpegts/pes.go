@@ -13,85 +13,74 @@ const (
 	ptsFlag, dtsFlag   = 0x80, 0x40
 )
 
-// pesReader reassembles the PES packets of one PID. A packet without a PTS continues the previous one.
-type pesReader struct {
-	emit func(Frame) error
-	// maxKeptSize stops the copying of a payload once this many bytes are kept.
-	maxKeptSize int
-
-	header      []byte // The start of a header that continues in the next transport packet.
-	frame       Frame
-	isOpen      bool
-	size        int // Payload bytes of the frame, kept or not.
-	missingSize int // Bytes that the current packet has declared but not delivered; <= 0 if it declared no length.
+// pesHeader holds the timestamps of a PES packet. They belong to the first frame that starts in it.
+type pesHeader struct {
+	pts, dts      int64
+	hasTimestamps bool
 }
 
-func (r *pesReader) readPayload(payload []byte, isStart bool) error {
-	if isStart || len(r.header) > 0 {
+// pesReader separates the PES packets of one PID into headers and payload.
+type pesReader struct {
+	header      pesHeader
+	partial     []byte // The start of a header that continues in the next transport packet.
+	isOpen      bool   // The current packet has a valid header.
+	hasStarted  bool   // Some packet had one.
+	hasLength   bool
+	missingSize int // Bytes that the current packet has declared but not delivered.
+}
+
+// readPayload returns the elementary stream bytes of a transport packet, and whether they are the
+// first after a new header. A damaged header discards its packet, and is an error only as the first.
+func (r *pesReader) readPayload(payload []byte, isStart bool) (data []byte, followsHeader bool, err error) {
+	if followsHeader = isStart || len(r.partial) > 0; followsHeader {
 		if !isStart {
-			payload = append(r.header, payload...)
+			payload = append(r.partial, payload...)
 		}
 		if len(payload) < pesFixedHeaderSize || bytes.HasPrefix(payload, shortStartCode) && len(payload) < pesFixedHeaderSize+int(payload[8]) {
-			r.header = bytes.Clone(payload)
-			return nil
+			r.partial = bytes.Clone(payload)
+			return nil, false, nil
 		}
-		r.header = nil
-		var err error
-		if payload, err = r.readHeader(payload); err != nil {
-			return err
+		r.partial, r.isOpen = nil, bytes.HasPrefix(payload, shortStartCode)
+		if r.isOpen {
+			payload, r.hasStarted = r.readHeader(payload), true
+		} else if !r.hasStarted {
+			return nil, false, fmt.Errorf("invalid or scrambled PES header %.9x", payload)
 		}
 	}
 	if !r.isOpen {
-		return nil
+		return nil, false, nil
 	}
 	r.missingSize -= len(payload)
-	if r.size += len(payload); r.size > MaxFrameSize {
-		return fmt.Errorf("frame has more than %d bytes", MaxFrameSize)
-	}
-	if len(r.frame.Data) < r.maxKeptSize {
-		r.frame.Data = append(r.frame.Data, payload...)
-	}
-	return nil
+	return payload, followsHeader, nil
 }
 
-// readHeader emits the previous frame if the header starts a new one, and returns the bytes after it.
-func (r *pesReader) readHeader(payload []byte) ([]byte, error) {
-	if !bytes.HasPrefix(payload, shortStartCode) {
-		return nil, fmt.Errorf("invalid or scrambled PES header %.9x", payload)
-	}
+// readHeader returns the bytes after the header.
+func (r *pesReader) readHeader(payload []byte) []byte {
 	flags, fields := payload[7], payload[pesFixedHeaderSize:pesFixedHeaderSize+int(payload[8])]
-	if flags&ptsFlag != 0 && len(fields) >= timestampSize {
-		if err := r.emitFrame(); err != nil {
-			return nil, err
-		}
-		r.isOpen, r.frame.PTS = true, parseTimestamp(fields)
-		r.frame.DTS = r.frame.PTS
+	if r.header.hasTimestamps = flags&ptsFlag != 0 && len(fields) >= timestampSize; r.header.hasTimestamps {
+		r.header.pts = parseTimestamp(fields)
+		r.header.dts = r.header.pts
 		if flags&dtsFlag != 0 && len(fields) >= 2*timestampSize {
-			r.frame.DTS = parseTimestamp(fields[timestampSize:])
+			r.header.dts = parseTimestamp(fields[timestampSize:])
 		}
 	}
-	headerSize := pesFixedHeaderSize + len(fields)
-	r.missingSize = int(binary.BigEndian.Uint16(payload[4:])) + pesLengthOffset - headerSize
-	return payload[headerSize:], nil
+	headerSize, length := pesFixedHeaderSize+len(fields), int(binary.BigEndian.Uint16(payload[4:]))
+	r.hasLength, r.missingSize = length > 0, length+pesLengthOffset-headerSize
+	return payload[headerSize:]
 }
 
-func (r *pesReader) emitFrame() error {
-	frame := r.frame
-	r.isOpen, r.size, r.frame.Data = false, 0, r.frame.Data[:0]
-	if len(frame.Data) == 0 {
-		return nil
-	}
-	return r.emit(frame)
-}
+// isComplete reports whether the current packet has delivered the length that it declared.
+func (r *pesReader) isComplete() bool { return r.hasLength && r.missingSize <= 0 }
 
-func (r *pesReader) flush() error {
-	if len(r.header) > 0 {
-		return fmt.Errorf("%w: the last PES header has only %d bytes", ErrTruncated, len(r.header))
+// checkEnd fails if the stream has ended inside a packet.
+func (r *pesReader) checkEnd() error {
+	if len(r.partial) > 0 {
+		return fmt.Errorf("%w: the last PES header has only %d bytes", ErrTruncated, len(r.partial))
 	}
 	if r.isOpen && r.missingSize > 0 {
 		return fmt.Errorf("%w: the last PES packet lacks %d bytes", ErrTruncated, r.missingSize)
 	}
-	return r.emitFrame()
+	return nil
 }
 
 func parseTimestamp(field []byte) int64 {

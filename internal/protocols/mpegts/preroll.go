@@ -11,43 +11,30 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// CollectPreroll returns the frames that must be decoded before first, on first's unwrapped clock.
+// CollectPreroll returns the frames that must be decoded before first, on first's unwrapped clock. They
+// start at the latest IDR picture, or recovery point whose recovery is complete. A first frame that is a
+// recovery point may have no preroll; the pictures that refer to earlier ones are then undecodable.
 func CollectPreroll(segments [][]byte, first Frame) ([]Frame, error) {
-	if first.IsKeyframe {
+	if new(PictureParser).Parse(first.Data).IsRecoveryPoint && len(segments) == 0 || first.IsKeyframe {
 		return nil, nil
 	}
 	var frames []Frame
+	var pictures []Picture
 	for index, data := range segments {
-		stream, err := Demux(data)
-		if err != nil {
+		collector := frameCollector{storage: make([]byte, 0, len(data))}
+		if err := collector.collect(data); err != nil {
 			return nil, fmt.Errorf("preroll segment %d: %w", index, err)
 		}
-		for _, frame := range stream.Video {
-			if frame.IsKeyframe && hasParameterSet(frame) {
-				frames = frames[:0]
-			}
-			frame.PTS = UnwrapTimestamp(frame.PTS, first.DTS)
-			frames = append(frames, frame)
+		frames, pictures = append(frames, collector.stream.Video...), append(pictures, collector.pictures...)
+	}
+	for index, picture := range slices.Backward(pictures) {
+		frames[index].PTS = UnwrapTimestamp(frames[index].PTS, first.DTS)
+		hasRecovered := picture.IsIDR || picture.RecoveryFrameCount < len(frames)-index || index == 0
+		if picture.IsRandomAccess() && hasRecovered && hasParameterSet(frames[index]) {
+			return frames[index:], nil
 		}
 	}
-	if !slices.ContainsFunc(frames, func(frame Frame) bool { return frame.IsKeyframe }) {
-		return nil, errors.New("neither the source's first frame nor its preroll has a keyframe")
-	}
-	return frames, nil
-}
-
-// RankByPTS returns each frame's index in presentation order.
-func RankByPTS(frames []Frame) []int {
-	order := make([]int, len(frames))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(frames[a].PTS, frames[b].PTS) })
-	ranks := make([]int, len(frames))
-	for rank, index := range order {
-		ranks[index] = rank
-	}
-	return ranks
+	return nil, errors.New("neither the source's first frame nor its preroll has a keyframe")
 }
 
 func hasParameterSet(frame Frame) bool {
@@ -61,7 +48,6 @@ func hasParameterSet(frame Frame) bool {
 
 // IsDisposable reports whether other frames decode the same without this one.
 func IsDisposable(frame Frame) bool {
-	const referenceMask = 0x60 // nal_ref_idc
 	for unitType, unit := range IterateHeaders(frame.Data) {
 		if IsSlice(unitType) {
 			return unit[0]&referenceMask == 0 && !hasParameterSet(frame)
@@ -94,7 +80,7 @@ func JoinPreroll(preroll [][]byte, segment []byte) ([]byte, error) {
 
 	frameRate := cmp.Or(EstimateFrameRate(stream.Video), DefaultFrameRate)
 	stepTicks := max(1, int64(TicksPerSecond/frameRate/2)/int64(max(1, len(frames))))
-	firstPTS := slices.MinFunc(stream.Video, func(a, b Frame) int { return cmp.Compare(a.PTS, b.PTS) }).PTS
+	firstPTS := slices.MinFunc(stream.Video, comparePTS).PTS
 	for index, rank := range RankByPTS(frames) {
 		frames[index].DTS = first.DTS + int64(index)*stepTicks
 		frames[index].PTS = max(frames[index].DTS, firstPTS+int64(rank)*stepTicks)

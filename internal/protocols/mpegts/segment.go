@@ -1,7 +1,6 @@
 package mpegts
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,19 +22,20 @@ const (
 	DefaultFrameRate = 30
 
 	maxAudioFrameCount = 4096
-	// probedFrameSize is how much Inspect reads of each frame but the first, to find the slice type.
-	probedFrameSize = 512
 	// maxHeadersSize is how much Inspect keeps of the first frame, whose first slice must start in it.
 	maxHeadersSize = 16 << 10
 )
 
 var standardFrameRates = []float64{10, 12, 15, 20, 23.976, 24, 25, 29.97, 30, 48, 50, 59.94, 60, 90, 100, 119.88, 120, 144, 240}
 
-// Demux returns the frames of a complete segment, copied out of data. Timestamps are unwrapped
-// around the first frame's DTS, so they may be negative or exceed 33 bits.
+// Demux returns the frames of a complete segment, copied out of data, with the two fields of a frame
+// joined. Timestamps are unwrapped around the first frame's DTS, so they may be negative or exceed 33 bits.
 func Demux(data []byte) (Stream, error) {
 	collector := frameCollector{storage: make([]byte, 0, len(data))}
-	return collector.collect(data)
+	if err := collector.collect(data); err != nil {
+		return Stream{}, err
+	}
+	return collector.stream, nil
 }
 
 // Probe validates a complete source segment and describes it.
@@ -47,18 +47,24 @@ func Probe(data []byte) (media.SegmentInfo, error) {
 // Inspection is the result of Inspect.
 type Inspection struct {
 	Info media.SegmentInfo
-	// KeyframeInterval is the longest time in the segment without a keyframe.
+	// KeyframeInterval is the longest time in the segment without a keyframe or recovery point.
 	KeyframeInterval time.Duration
+	// AudioTrackCount includes the tracks that are not read.
+	AudioTrackCount int
 }
 
 // Inspect is Probe with more detail. A segment does not say how long its last frame lasts; that is
 // estimated from the frame rate unless exactDuration, the duration of the whole segment, is positive.
 func Inspect(data []byte, exactDuration time.Duration) (Inspection, error) {
-	collector := frameCollector{keepsOnlyFirstData: true}
-	stream, err := collector.collect(data)
-	if err != nil {
+	collector := frameCollector{keepsOnlyHeaders: true}
+	if err := collector.collect(data); err != nil {
 		return Inspection{}, err
 	}
+	return collector.inspect(exactDuration)
+}
+
+func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error) {
+	stream := c.stream
 	first, last := stream.Video[0], stream.Video[len(stream.Video)-1]
 	format, err := parseParameterSets(first.Data)
 	if err != nil {
@@ -66,7 +72,7 @@ func Inspect(data []byte, exactDuration time.Duration) (Inspection, error) {
 	}
 	format.FrameRate = cmp.Or(EstimateFrameRate(stream.Video), format.FrameRate, DefaultFrameRate)
 	if len(stream.Audio) > 0 {
-		format.AudioCodec = GetAudioCodec(stream.Audio[0].Data)
+		GetAudioConfig(stream.Audio[0].Data).Describe(&format)
 	} else if stream.Layout.Audio.Number != 0 {
 		format.AudioCodec = DefaultAudioCodec
 	}
@@ -74,9 +80,9 @@ func Inspect(data []byte, exactDuration time.Duration) (Inspection, error) {
 	longestInterval, keyframeDTS := int64(0), first.DTS
 	for index, frame := range stream.Video[1:] {
 		if previous := stream.Video[index].DTS; frame.DTS < previous {
-			return Inspection{}, fmt.Errorf("video DTS goes backward from %d to %d inside the segment", previous, frame.DTS)
+			return Inspection{}, newBackwardDTSError(previous, frame.DTS)
 		}
-		if frame.IsKeyframe {
+		if c.pictures[index+1].IsRandomAccess() {
 			longestInterval, keyframeDTS = max(longestInterval, frame.DTS-keyframeDTS), frame.DTS
 		}
 	}
@@ -89,13 +95,25 @@ func Inspect(data []byte, exactDuration time.Duration) (Inspection, error) {
 		return Inspection{}, fmt.Errorf("segment duration is %v; the limit is %v, so set a keyframe interval of 1, 2 or 4 s or send a continuous stream",
 			duration.Round(time.Millisecond), media.MaxSegmentDuration)
 	}
+	info := DescribePictures(format, c.pictures)
+	info.Duration, info.StartTicks, info.VideoSize = duration, first.DTS&TimestampMask, c.videoSize
 	return Inspection{
-		Info: media.SegmentInfo{
-			Format: format, Duration: duration, FrameCount: len(stream.Video),
-			StartTicks: first.DTS & TimestampMask, Dependent: !first.IsKeyframe,
-		},
+		Info: info, AudioTrackCount: c.demuxer.audioTrackCount,
 		KeyframeInterval: max(ConvertToDuration(longestInterval), duration-ConvertToDuration(keyframeDTS-first.DTS)),
 	}, nil
+}
+
+// DescribePictures returns the fields of a segment's description that its pictures determine, given
+// the format of its SPS.
+func DescribePictures(format media.Format, pictures []Picture) media.SegmentInfo {
+	// Soft telecine also has a field order, but not in every frame.
+	format.Interlaced = format.Interlaced || !slices.ContainsFunc(pictures, func(picture Picture) bool { return !picture.HasFieldOrder })
+	first := pictures[0]
+	return media.SegmentInfo{
+		Format: format, FrameCount: len(pictures),
+		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && first.RecoveryFrameCount < len(pictures),
+		Keyframes: media.SelectKeyframes(len(pictures), func(index int) bool { return pictures[index].IsIDR }),
+	}
 }
 
 // parseParameterSets returns the format of an access unit that holds an SPS, a PPS and a slice.
@@ -141,66 +159,4 @@ func EstimateFrameRate(frames []Frame) float64 {
 		return nearest
 	}
 	return max(0.001, math.Round(rate*1000)/1000)
-}
-
-// frameCollector is the FrameWriter behind Demux and Inspect.
-type frameCollector struct {
-	// keepsOnlyFirstData leaves Frame.Data empty after each track's first frame.
-	keepsOnlyFirstData bool
-
-	demuxer   *Demuxer
-	stream    Stream
-	storage   []byte
-	reference int64 // The first frame's DTS.
-}
-
-func (c *frameCollector) collect(data []byte) (Stream, error) {
-	c.demuxer = NewDemuxer(c)
-	if _, err := c.demuxer.Write(data); err != nil {
-		return Stream{}, err
-	}
-	if err := c.demuxer.Flush(); err != nil {
-		return Stream{}, err
-	}
-	if len(c.stream.Video) == 0 {
-		return Stream{}, errors.New("segment has no video frame")
-	}
-	c.stream.Layout = c.demuxer.layout
-	return c.stream, nil
-}
-
-func (c *frameCollector) WriteVideo(frame Frame) error {
-	if len(c.stream.Video) == MaxFrameCount {
-		return fmt.Errorf("segment has more than %d video frames", MaxFrameCount)
-	}
-	if c.keepsOnlyFirstData {
-		c.demuxer.video.maxKeptSize = probedFrameSize
-	}
-	c.stream.Video = c.appendFrame(c.stream.Video, frame)
-	return nil
-}
-
-func (c *frameCollector) WriteAudio(frame Frame) error {
-	if len(c.stream.Audio) == maxAudioFrameCount {
-		return fmt.Errorf("segment has more than %d audio frames", maxAudioFrameCount)
-	}
-	c.stream.Audio = c.appendFrame(c.stream.Audio, frame)
-	return nil
-}
-
-func (c *frameCollector) appendFrame(track []Frame, frame Frame) []Frame {
-	if len(c.stream.Video)+len(c.stream.Audio) == 0 {
-		c.reference = frame.DTS
-	}
-	frame.PTS, frame.DTS = UnwrapTimestamp(frame.PTS, c.reference), UnwrapTimestamp(frame.DTS, c.reference)
-	switch {
-	case !c.keepsOnlyFirstData:
-		c.storage = append(c.storage, frame.Data...)
-		frame.Data = slices.Clip(c.storage[len(c.storage)-len(frame.Data):])
-	case len(track) == 0:
-		frame.Data = bytes.Clone(frame.Data[:min(len(frame.Data), maxHeadersSize)])
-	default:
-		frame.Data = nil
-	}
-	return append(track, frame)
 }

@@ -39,6 +39,14 @@ type FrameWriter interface {
 	WriteAudio(Frame) error
 }
 
+// TrackListener is a FrameWriter that is told what a stream declares, which may be long before the
+// first frame of a track.
+type TrackListener interface {
+	FrameWriter
+	// DeclareAudio gives the number of audio tracks. config is the first one's, or zero if it is unknown.
+	DeclareAudio(config AudioConfig, trackCount int)
+}
+
 // PID is a packet identifier with the range of its continuity counter in one segment.
 type PID struct {
 	Number uint16
@@ -84,9 +92,13 @@ type Stream struct {
 type UnsupportedCodecError struct {
 	Codec   string
 	IsAudio bool
+	Remedy  string // Replaces the advice to change the codec.
 }
 
 func (e *UnsupportedCodecError) Error() string {
+	if e.Remedy != "" {
+		return fmt.Sprintf("%s is not supported; %s", e.Codec, e.Remedy)
+	}
 	if e.IsAudio {
 		return fmt.Sprintf("audio codec %s is not supported; send AAC (FFmpeg: -c:a aac)", e.Codec)
 	}

@@ -60,9 +60,9 @@ func parsePAT(section []byte) (programNumber, pmtPID uint16, err error) {
 	return 0, 0, errors.New("PAT lists no program")
 }
 
-// parsePMT returns the first H.264 and the first AAC track. Another codec is an error only if it
-// would be the program's sole video or sole audio.
-func parsePMT(section []byte) (videoPID, audioPID uint16, err error) {
+// parsePMT returns the first H.264 and the first AAC track, and the number of audio tracks. Another
+// codec is an error only if it would be the program's sole video or sole audio.
+func parsePMT(section []byte) (videoPID, audioPID uint16, audioCount int, err error) {
 	var otherVideo, otherAudio UnsupportedCodecError
 	_, entries := cutDescriptors(section[sectionHeaderSize:len(section)-crcSize], 2)
 	for len(entries) >= 5 {
@@ -73,29 +73,29 @@ func parsePMT(section []byte) (videoPID, audioPID uint16, err error) {
 		case streamType == streamTypeH264:
 			videoPID = cmp.Or(videoPID, pid)
 		case streamType == streamTypeAAC:
-			audioPID = cmp.Or(audioPID, pid)
+			audioPID, audioCount = cmp.Or(audioPID, pid), audioCount+1
 		case other.IsAudio:
-			otherAudio = cmp.Or(otherAudio, other)
+			otherAudio, audioCount = cmp.Or(otherAudio, other), audioCount+1
 		default:
 			otherVideo = cmp.Or(otherVideo, other)
 		}
 	}
 	if videoPID == 0 && otherVideo.Codec == "" {
 		if audioPID != 0 {
-			return 0, 0, &NoVideoError{AudioCodec: "AAC"}
+			return 0, 0, 0, &NoVideoError{AudioCodec: "AAC"}
 		}
-		return 0, 0, &NoVideoError{AudioCodec: otherAudio.Codec}
+		return 0, 0, 0, &NoVideoError{AudioCodec: otherAudio.Codec}
 	}
 	isAudioUnsupported := audioPID == 0 && otherAudio.Codec != ""
 	switch {
 	case videoPID == 0 && isAudioUnsupported:
-		return 0, 0, fmt.Errorf("%w; %w", &otherVideo, &otherAudio)
+		return 0, 0, 0, fmt.Errorf("%w; %w", &otherVideo, &otherAudio)
 	case videoPID == 0:
-		return 0, 0, &otherVideo
+		return 0, 0, 0, &otherVideo
 	case isAudioUnsupported:
-		return 0, 0, &otherAudio
+		return 0, 0, 0, &otherAudio
 	}
-	return videoPID, audioPID, nil
+	return videoPID, audioPID, audioCount, nil
 }
 
 // cutDescriptors splits data after the descriptor loop whose length field is at offset.

@@ -77,6 +77,27 @@ func TestLegacyAndEnhancedTagsGiveTheSameFrames(t *testing.T) {
 	}
 }
 
+func TestFramesBeforeTheSequenceHeaderAreDropped(t *testing.T) {
+	video, audio := encodeMessage(typeVideo, "\x17\x01\x00\x00\x00"+idrUnit), encodeMessage(typeAudio, "\xaf\x01\x00\x00")
+	_, frames, err := readSession(encodeSession(t,
+		video, audio, encodeMessage(typeVideo, "\x17\x00\x00\x00\x00"+avcRecord), video, audio, encodeMessage(typeAudio, "\xaf\x00\x11\x90"), audio))
+	require.NoError(t, err)
+	require.Len(t, frames.Video, 2, "the parameter sets and one frame")
+	require.Len(t, frames.Audio, 1)
+}
+
+func TestOnlyAudioTrack0IsRead(t *testing.T) {
+	_, frames, err := readSession(encodeSession(t,
+		encodeMessage(typeAudio, "\x95\x00mp4a\x00\x11\x90"), encodeMessage(typeAudio, "\x95\x00Opus\x01\x07"),
+		encodeMessage(typeAudio, "\x95\x01mp4a\x01\x07"), encodeMessage(typeAudio, "\x95\x01mp4a\x00\x00\x00"),
+		encodeMessage(typeAudio, "\x95\x11mp4a\x01\x00\x00\x01\x07\x00\x00\x00\x02\x00\x00"),
+		encodeMessage(typeAudio, "\x95\x21Opus\x01\x00\x00\x01\x07mp4a\x00\x00\x00\x02\x00\x00"),
+	))
+	require.NoError(t, err)
+	require.Equal(t, slices.Repeat([]mpegts.Frame{mpegtstest.NewAudioFrame(t, 0, 2)}, 3), frames.Audio)
+	require.Equal(t, 2, frames.AudioTrackCount)
+}
+
 func TestRefusalsNameTheCause(t *testing.T) {
 	for expected, tag := range map[string][]byte{
 		"video codec HEVC is not supported":  encodeMessage(typeVideo, "\x90hvc1\x01"),
@@ -85,8 +106,8 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		`video codec "\x1b[2J"`:              encodeMessage(typeVideo, "\x90\x1b[2J"),
 		"audio codec Opus":                   encodeMessage(typeAudio, "\x90Opus"),
 		"multitrack":                         encodeMessage(typeVideo, "\x96\x00avc1"),
-		"before the AVC sequence header":     encodeMessage(typeVideo, "\x17\x01\x00\x00\x00"+idrUnit),
-		"before the AAC sequence header":     encodeMessage(typeAudio, "\xaf\x01\x00"),
+		"channel configuration 0":            encodeMessage(typeAudio, "\xaf\x00\x11\x80\x04\xc8"),
+		"ends inside a track":                encodeMessage(typeAudio, "\x95\x11mp4a\x00\x00\x00\x09\x00"),
 		"declares 2 bytes":                   encodeMessage(typeVideo, "\x17\x00\x00\x00\x00"+avcRecord[:9]),
 		"chunk size is 0":                    encodeMessage(typeSetChunkSize, "\x00\x00\x00\x00"),
 		"starts with header format 3":        {0xc9},

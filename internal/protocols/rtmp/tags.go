@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
@@ -44,16 +45,20 @@ var (
 	}
 	startCode = []byte{0, 0, 0, 1}
 
-	errMultitrack = errors.New("multitrack RTMP is not supported; send one H.264 and one AAC track")
+	errMultitrack = errors.New("multitrack video is not supported; send one H.264 track (OBS: turn off Enhanced Broadcasting)")
 )
 
 // tagReader turns the bodies of audio and video messages into frames.
 type tagReader struct {
-	writer     mpegts.FrameWriter
-	lengthSize int // Of a NAL unit's length prefix; 0 before the sequence header.
-	adts       *mpegts.ADTSWrapper
-	time       int64  // Unwrapped milliseconds of the latest frame.
-	buffer     []byte // Reused memory.
+	writer          mpegts.FrameWriter
+	lengthSize      int                // Of a NAL unit's length prefix; 0 before the sequence header.
+	audioConfig     mpegts.AudioConfig // Zero before the sequence header.
+	audioTrackCount int
+	time            int64  // Unwrapped milliseconds of the latest frame.
+	buffer          []byte // Reused memory.
+
+	hasDroppedVideo bool
+	firstDropTicks  int64
 }
 
 // unwrapTime returns a timestamp in ticks. Encoders wrap at 2^32 ms, at 2^31 ms (FFmpeg) or, lacking
@@ -70,7 +75,7 @@ func (r *tagReader) readTag(m message) error {
 	case typeAudio:
 		return r.readAudio(m)
 	case typeDataAMF0:
-		return checkMetadata(m.body)
+		return r.readMetadata(m.body)
 	}
 	return nil
 }
@@ -124,7 +129,7 @@ func (r *tagReader) readVideo(m message) error {
 		return r.readVideoConfiguration(payload)
 	case packetCodedFrames, packetCodedFramesX:
 		if r.lengthSize == 0 {
-			return errors.New("H.264 frame arrived before the AVC sequence header")
+			return r.dropEarlyFrame(m.timestamp)
 		}
 		r.buffer = r.buffer[:0]
 		for len(payload) > 0 {
@@ -141,6 +146,19 @@ func (r *tagReader) readVideo(m message) error {
 	return nil
 }
 
+// dropEarlyFrame drops a video frame that precedes the sequence header, as one from a relay's cache may.
+func (r *tagReader) dropEarlyFrame(timestamp uint32) error {
+	const headerTimeout = 10 * time.Second
+	ticks := r.unwrapTime(timestamp)
+	if !r.hasDroppedVideo {
+		r.hasDroppedVideo, r.firstDropTicks = true, ticks
+	}
+	if mpegts.ConvertToDuration(ticks-r.firstDropTicks) > headerTimeout {
+		return fmt.Errorf("%v of H.264 frames arrived without an AVC sequence header; restart the encoder", headerTimeout)
+	}
+	return nil
+}
+
 func parseEnhancedHeader(body []byte, expectedFourCC string, multitrackType byte) (packetType byte, payload []byte, err error) {
 	for body[0]&0x0f == packetModifier {
 		if body = skipModifier(body[1:]); len(body) == 0 {
@@ -148,16 +166,19 @@ func parseEnhancedHeader(body []byte, expectedFourCC string, multitrackType byte
 		}
 	}
 	if packetType = body[0] & 0x0f; packetType == multitrackType {
-		return 0, nil, errMultitrack
+		return 0, body[1:], errMultitrack
 	}
 	if len(body) < enhancedHeaderSize {
 		return 0, nil, fmt.Errorf("enhanced RTMP message has only %d bytes", len(body))
 	}
-	if fourCC := body[1:enhancedHeaderSize]; string(fourCC) != expectedFourCC {
-		name := cmp.Or(fourCCNames[string(fourCC)], fmt.Sprintf("%+q", fourCC))
-		return 0, nil, &mpegts.UnsupportedCodecError{Codec: name, IsAudio: expectedFourCC == "mp4a"}
+	return packetType, body[enhancedHeaderSize:], checkFourCC(body[1:enhancedHeaderSize], expectedFourCC)
+}
+
+func checkFourCC(fourCC []byte, expected string) error {
+	if string(fourCC) == expected {
+		return nil
 	}
-	return packetType, body[enhancedHeaderSize:], nil
+	return &mpegts.UnsupportedCodecError{Codec: cmp.Or(fourCCNames[string(fourCC)], fmt.Sprintf("%+q", fourCC)), IsAudio: expected == "mp4a"}
 }
 
 // skipModifier returns what follows the size and data of a ModEx field, which starts with the next
@@ -218,43 +239,9 @@ func (r *tagReader) appendNALUnit(data []byte, lengthSize int) (rest []byte, err
 	return data[length:], nil
 }
 
-func (r *tagReader) readAudio(m message) (err error) {
-	if len(m.body) < 2 {
-		return nil
-	}
-	codec, packetType, payload := m.body[0]>>4, m.body[1], m.body[2:]
-	if codec == audioCodecEnhanced {
-		if packetType, payload, err = parseEnhancedHeader(m.body, "mp4a", packetAudioMultitrack); err != nil {
-			return err
-		}
-	} else if codec != audioCodecAAC {
-		return &mpegts.UnsupportedCodecError{Codec: getAudioCodecName(codec), IsAudio: true}
-	}
-	switch {
-	case len(payload) == 0:
-		return nil
-	case packetType == packetSequenceStart:
-		r.adts, err = mpegts.NewADTSWrapper(payload)
-		return err
-	case packetType != packetCodedFrames:
-		return nil
-	case r.adts == nil:
-		return errors.New("AAC frame arrived before the AAC sequence header")
-	}
-	if r.buffer, err = r.adts.AppendFrame(r.buffer[:0], payload); err != nil {
-		return err
-	}
-	pts := r.unwrapTime(m.timestamp)
-	return r.writer.WriteAudio(mpegts.Frame{PTS: pts, DTS: pts, Data: r.buffer})
-}
-
-func getAudioCodecName(codec byte) string {
-	return cmp.Or(audioCodecNames[codec], fmt.Sprint("with FLV ID ", codec))
-}
-
-// checkMetadata refuses a stream whose onMetaData describes audio and no video. It also names both
+// readMetadata refuses a stream whose onMetaData describes audio and no video. It also names both
 // codecs of FFmpeg's FLV defaults, where the first tag would reveal only one. Metadata is optional.
-func checkMetadata(body []byte) error {
+func (r *tagReader) readMetadata(body []byte) error {
 	for _, value := range parseValues(body) {
 		properties, _ := value.(amf0.Object)
 		if array, isArray := value.(amf0.ECMAArray); isArray {
@@ -269,6 +256,9 @@ func checkMetadata(body []byte) error {
 		if videoCodec == float64(videoCodecH263) && audioCodec == audioCodecMP3 {
 			return fmt.Errorf("%w; %w", &mpegts.UnsupportedCodecError{Codec: videoCodecNames[videoCodecH263]},
 				&mpegts.UnsupportedCodecError{Codec: audioCodecNames[audioCodecMP3], IsAudio: true})
+		}
+		if audioCodec == audioCodecAAC {
+			r.declareAudio(1)
 		}
 	}
 	return nil

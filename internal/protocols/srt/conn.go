@@ -1,6 +1,7 @@
 package srt
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -24,7 +25,7 @@ type Conn struct {
 	packetCount   atomic.Uint64 // Taken from gosrt so far.
 	queue         chan packet.Packet
 	stopReceiving context.CancelFunc
-	aligner       aligner
+	unread        bytes.Buffer
 }
 
 func newConn(inner gosrt.Conn, hook *shutdownHook) *Conn {
@@ -51,20 +52,20 @@ func (c *Conn) receivePackets(ctx context.Context) {
 	}
 }
 
-// Read omits the transport packets that were lost in whole or in part. It returns io.EOF only after
-// the caller's shutdown message.
+// Read omits the payloads that were lost, so the stream may resume at any byte. It returns io.EOF only
+// after the caller's shutdown message.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	for c.aligner.getReadableSize() == 0 {
+	for c.unread.Len() == 0 {
 		received, isOpen := <-c.queue
 		if !isOpen && c.hasShutDown.Load() {
 			return 0, io.EOF
 		} else if !isOpen {
 			return 0, errors.New("SRT connection timed out or was closed")
 		}
-		c.aligner.writePayload(received.Header().PacketSequenceNumber.Val(), received.Data())
+		c.unread.Write(received.Data())
 		received.Decommission()
 	}
-	return c.aligner.unread.Read(buffer[:min(len(buffer), c.aligner.getReadableSize())])
+	return c.unread.Read(buffer)
 }
 
 // waitUntilDrained returns once receivePackets has taken every packet that arrived, or shortly before gosrt's

@@ -3,7 +3,6 @@ package srt
 import (
 	"bytes"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -75,19 +73,4 @@ func TestGoneIsRejectedAsNotFound(t *testing.T) {
 	_, expected := dialListener(t, func(request *Request) { request.request.Reject(gosrt.REJX_NOTFOUND) })
 	_, err := dialListener(t, func(request *Request) { request.Reject(410) })
 	require.EqualError(t, err, expected.Error())
-}
-
-func TestStreamResumesAtATransportPacketAfterALoss(t *testing.T) {
-	segment := mpegtstest.NewSegment(t, 0, 3000)
-	for _, payloadSize := range []int{7 * mpegts.PacketSize, 1456} {
-		var a aligner
-		for index, payload := range slices.Collect(slices.Chunk(segment, payloadSize)) {
-			if index%50 != 20 {
-				a.writePayload(uint32(index+1<<31-10)%(1<<31), payload)
-			}
-		}
-		require.Zero(t, a.partialSize)
-		require.InEpsilon(t, len(segment), a.unread.Len(), 0.03)
-		require.InDelta(t, 240, len(mpegtstest.ReadFrames(t, a.unread.Bytes()).Video), 12)
-	}
 }

@@ -60,6 +60,10 @@ type Segment struct {
 	Discontinuity bool
 	// KeyframeInterval, if positive, is shown in the channel's status.
 	KeyframeInterval time.Duration
+	// EndsInGOP announces that the next segment does not start with an IDR picture.
+	EndsInGOP bool
+	// AudioTrackCount is the number of audio tracks in the input from which Data was cut.
+	AudioTrackCount int
 }
 
 // encodeQuery returns "" or a query with its question mark.
@@ -79,6 +83,12 @@ func (s Segment) encodeQuery() string {
 	}
 	if s.Discontinuity {
 		query.Set("discontinuity", "true")
+	}
+	if s.EndsInGOP {
+		query.Set("ends_in_gop", "true")
+	}
+	if s.AudioTrackCount > 1 {
+		query.Set("extra_audio", "true")
 	}
 	return strings.TrimSuffix("?"+query.Encode(), "?")
 }

@@ -28,10 +28,11 @@ func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewin
 	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
 	var err error
 	source.segmenter, err = segmenter.New(segmenter.Options{
-		FindStartTicks: func() (int64, bool) { return p.findStartTicks(ctx) },
+		FindPrevious: func() (segmenter.Previous, bool) { return p.findPrevious(ctx) },
 		OnSegment: func(segment segmenter.Segment) error {
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
+				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount,
 			})
 			return nil
 		},
@@ -40,13 +41,13 @@ func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewin
 	return source, err
 }
 
-// findStartTicks ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
-func (p *Publisher) findStartTicks(ctx context.Context) (ticks int64, exists bool) {
+// findPrevious ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
+func (p *Publisher) findPrevious(ctx context.Context) (previous segmenter.Previous, exists bool) {
 	attempt, err := p.sendUntilAnswered(ctx, request{method: http.MethodGet, path: "/v1/ingest/" + p.options.Channel})
 	if err != nil || attempt.endTicks == nil {
-		return 0, false
+		return previous, false
 	}
-	return *attempt.endTicks, true
+	return segmenter.Previous{EndTicks: *attempt.endTicks}, true
 }
 
 // ReadSegment implements Source.

@@ -21,10 +21,11 @@ const (
 )
 
 // NewVideoFrame returns an access unit with valid headers and size bytes that no decoder accepts.
+// Its slice type is invalid, so that only its PTS gives it a presentation order.
 func NewVideoFrame(pts, dts int64, isKeyframe bool, size int) mpegts.Frame {
-	headers := "\x00\x00\x00\x01\x09\xf0\x00\x00\x00\x01\x41"
+	headers := "\x00\x00\x00\x01\x09\xf0\x00\x00\x00\x01\x41\x8b"
 	if isKeyframe {
-		headers = "\x00\x00\x00\x01\x09\xf0" + SPS + PPS + "\x00\x00\x00\x01\x65"
+		headers = "\x00\x00\x00\x01\x09\xf0" + SPS + PPS + "\x00\x00\x00\x01\x65\x8b"
 	}
 	return mpegts.Frame{PTS: pts, DTS: dts, IsKeyframe: isKeyframe, Data: append([]byte(headers), bytes.Repeat([]byte{byte(dts) | 0x80}, size)...)}
 }
@@ -34,9 +35,7 @@ const AudioFrameTicks = 1920
 
 // NewAudioFrame returns an ADTS frame, 48 kHz stereo, with size bytes that no decoder accepts.
 func NewAudioFrame(t testing.TB, pts int64, size int) mpegts.Frame {
-	wrapper, err := mpegts.NewADTSWrapper([]byte{0x11, 0x90})
-	require.NoError(t, err)
-	data, err := wrapper.AppendFrame(nil, bytes.Repeat([]byte{byte(pts / AudioFrameTicks)}, size))
+	data, err := mpegts.DefaultAudioConfig.AppendFrame(nil, bytes.Repeat([]byte{byte(pts / AudioFrameTicks)}, size))
 	require.NoError(t, err)
 	return mpegts.Frame{PTS: pts, DTS: pts, Data: data}
 }
@@ -94,8 +93,12 @@ func RequireContinuousCounters(t testing.TB, segments ...[]byte) {
 
 // Recorder is an mpegts.FrameWriter that keeps copies of the frames.
 type Recorder struct {
-	Video, Audio []mpegts.Frame
+	Video, Audio    []mpegts.Frame
+	AudioTrackCount int
 }
+
+// DeclareAudio implements mpegts.TrackListener.
+func (r *Recorder) DeclareAudio(_ mpegts.AudioConfig, trackCount int) { r.AudioTrackCount = trackCount }
 
 // WriteVideo implements mpegts.FrameWriter.
 func (r *Recorder) WriteVideo(frame mpegts.Frame) error {

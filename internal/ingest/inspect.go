@@ -1,0 +1,63 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
+)
+
+// writeUpload stores the body of request and completes u from it. A segment that players could not
+// play as it is gets repaired first. The repair is deterministic, so a retry still has the same bytes.
+func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.WriteRequest, onReceipt func()) (err error) {
+	var repaired []byte
+	request.Validate = func(data []byte, _ uint64) error {
+		onReceipt()
+		if u.source.Info.Opaque {
+			return s.checkLimits(len(data), u.source.Info)
+		}
+		inspection, err := mpegts.InspectUpload(data, u.exactDuration)
+		var previousAudio mpegts.AudioConfig
+		if errors.Is(err, mpegts.ErrIrregular) || err == nil && inspection.Info.AudioCodec == "" {
+			previous, _, findErr := s.findPrevious(ctx, request.Channel)
+			if previousAudio = previous.Audio; findErr != nil {
+				return &statusError{getHTTPStatus(findErr), findErr}
+			}
+		}
+		u.hasExtraAudio = u.hasExtraAudio || inspection.AudioTrackCount > 1
+		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (mpegts.AudioConfig{}) {
+			return newInputError(s.acceptInspection(u, len(data), inspection, err))
+		}
+		if repaired, err = mpegts.Repair(data, previousAudio); err != nil {
+			return newInputError(err)
+		}
+		return mpegts.ErrIrregular
+	}
+	if u.source.Object, err = s.options.Objects.Write(ctx, request); repaired == nil {
+		return err
+	}
+	inspection, err := mpegts.Inspect(repaired, u.exactDuration)
+	if err := s.acceptInspection(u, len(repaired), inspection, err); err != nil {
+		return newInputError(err)
+	}
+	u.isRepaired = true
+	request.Body, request.Size, request.Validate = bytes.NewReader(repaired), len(repaired), nil
+	u.source.Object, err = s.options.Objects.Write(ctx, request)
+	return err
+}
+
+// acceptInspection completes u from the result of an inspection, and checks the limits.
+func (s *Service) acceptInspection(u *upload, size int, inspection mpegts.Inspection, err error) error {
+	if err != nil {
+		return err
+	}
+	if !inspection.Info.IsDecodingStart() && (u.source.Index == 0 || u.source.Discontinuity) {
+		return fmt.Errorf("segment %d starts the broadcast or follows a discontinuity, so it must start with a keyframe", u.source.Index)
+	}
+	inspection.Info.EndsInGOP = u.source.Info.EndsInGOP
+	u.source.Info, u.keyframeInterval = inspection.Info, max(u.keyframeInterval, inspection.KeyframeInterval)
+	return s.checkLimits(size, inspection.Info)
+}

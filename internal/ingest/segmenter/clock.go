@@ -1,0 +1,91 @@
+package segmenter
+
+import (
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// Durations in ticks.
+const (
+	// maxJitter is the largest timestamp error that needs no explanation.
+	maxJitter = second / 10
+	// A forward step of the video is a jump above maxFrameGap, and above maxSilentGap if the audio did
+	// not continue during it.
+	maxSilentGap = second
+	maxFrameGap  = 4 * second
+)
+
+// videoClock maps the video's timestamps to the timeline: a clock that never jumps. A jump of the
+// input changes the offset so that it lasts one frame.
+type videoClock struct {
+	hasStarted bool
+	offset     int64 // Added to an unwrapped input timestamp.
+	// latest holds the highest DTS on the timeline, ascending. A DTS among them is an inversion.
+	latest        [mpegts.UsualReorderDepth + 1]int64
+	frameTicks    int64 // The latest ordinary step.
+	keyframeDelay int64 // PTS minus DTS of the latest keyframe.
+	previousJump  int64 // The step of the previous frame, if that was a jump.
+	// gapTicks is the longest recent step that was not a jump, and gapEnd is where it ended.
+	gapTicks, gapEnd int64
+}
+
+// getTime returns the highest DTS on the timeline.
+func (c *videoClock) getTime() int64 { return c.latest[len(c.latest)-1] }
+
+// getInputTime returns getTime on the input's clock.
+func (c *videoClock) getInputTime() int64 { return c.getTime() - c.offset }
+
+// hasGap reports whether a recent step was too long for the order of arrival to be exact.
+func (c *videoClock) hasGap() bool { return c.gapTicks > timestampBias }
+
+func (c *videoClock) start(dts int64) {
+	c.hasStarted = true
+	for index := range c.latest {
+		c.latest[index] = dts
+	}
+}
+
+// advance returns a frame's timestamps on the timeline, and whether they jumped.
+func (c *videoClock) advance(frame mpegts.Frame, isIDR bool, audio *audioTrack) (pts, dts int64, isJump bool) {
+	now := c.getTime()
+	dts = mpegts.UnwrapTimestamp(frame.DTS+c.offset, now)
+	pts = mpegts.UnwrapTimestamp(frame.PTS+c.offset, dts)
+	// An encoder with B-frames derives each DTS from an earlier PTS, so a jump in its input reaches
+	// the DTS a few frames late. Those frames get a DTS on the timeline of their PTS.
+	if getDistance(pts, dts) > maxFrameGap {
+		if dts = now + c.frameTicks; getDistance(pts, dts) > maxFrameGap {
+			dts = pts - c.keyframeDelay
+		}
+	}
+	step := dts - now
+	isBackward := dts < c.latest[0]-maxJitter || (isIDR && step < -maxJitter/2)
+	isForward := step > maxFrameGap || (step > maxSilentGap && audio.isMissingAt(dts-step/2))
+	isReturn := c.previousJump < 0 && getDistance(step, -c.previousJump) <= 3*c.frameTicks // After one wrong timestamp.
+	isJump, c.previousJump = isBackward || isForward || isReturn, 0
+	if isJump {
+		shift := c.frameTicks - step
+		c.offset, c.previousJump, pts, dts = c.offset+shift, step, pts+shift, dts+shift
+	} else if step >= c.gapTicks || now-c.gapEnd > maxFrameGap {
+		c.gapTicks, c.gapEnd = max(0, step), dts
+	}
+	if isIDR {
+		c.keyframeDelay = max(0, pts-dts)
+	}
+	c.record(dts)
+	return pts, dts, isJump
+}
+
+func (c *videoClock) record(dts int64) {
+	if dts <= c.latest[0] {
+		return
+	}
+	// No later frame falls between the two lowest, so their step is that of the presentation order.
+	if step := min(dts, c.latest[1]) - c.latest[0]; step >= second/mpegts.MaxFrameRate && step <= second/10 {
+		c.frameTicks = step
+	}
+	c.latest[0] = dts
+	slices.Sort(c.latest[:])
+}
+
+func getDistance(a, b int64) int64 { return max(a-b, b-a) }

@@ -1,0 +1,193 @@
+package ingest_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// fault changes the frames that a publisher sends.
+type fault func(frames []sentFrame) []sentFrame
+
+// changeFrames applies change to the frames of the named tracks that are sent from start to end.
+func changeFrames(tracks string, start, end float64, change func(*sentFrame)) fault {
+	return func(frames []sentFrame) []sentFrame {
+		for index := range frames {
+			frame := &frames[index]
+			if frame.time >= start && frame.time < end && strings.Contains(tracks, map[bool]string{true: "audio", false: "video"}[frame.isAudio]) {
+				change(frame)
+			}
+		}
+		return slices.DeleteFunc(frames, func(frame sentFrame) bool { return frame.Data == nil })
+	}
+}
+
+func shiftFrames(tracks string, start, end, seconds float64) fault {
+	return changeFrames(tracks, start, end, func(frame *sentFrame) {
+		frame.PTS, frame.DTS = frame.PTS+int64(seconds*second), frame.DTS+int64(seconds*second)
+	})
+}
+
+func dropAudio(start, end float64) fault {
+	return changeFrames("audio", start, end, func(frame *sentFrame) { frame.Data = nil })
+}
+
+func delayAudio(seconds float64) fault {
+	return changeFrames("audio", -1, 99, func(frame *sentFrame) { frame.time += seconds })
+}
+
+// swapTimestamps exchanges the timestamps of every 23rd frame of a track with those of the next.
+func swapTimestamps(isAudio bool) fault {
+	return func(frames []sentFrame) []sentFrame {
+		for index := 5; index+1 < len(frames); index += 23 {
+			if a, b := &frames[index], &frames[index+1]; a.isAudio == isAudio && b.isAudio == isAudio && !a.IsKeyframe && !b.IsKeyframe {
+				a.PTS, a.DTS, b.PTS, b.DTS = b.PTS, b.DTS, a.PTS, a.DTS
+			}
+		}
+		return frames
+	}
+}
+
+func addAudioJitter(frames []sentFrame) []sentFrame {
+	random := rand.New(rand.NewPCG(5, 6))
+	return changeFrames("audio", 0.1, 99, func(frame *sentFrame) {
+		frame.PTS += random.Int64N(3600) - 1800
+		frame.DTS = frame.PTS
+	})(frames)
+}
+
+// replaceAudio sends the audio of the signal with other options from start on.
+func replaceAudio(t *testing.T, start float64, options string) fault {
+	return func(frames []sentFrame) []sentFrame {
+		other := slices.DeleteFunc(listSentFrames(t, encodeSignal(t, options)), func(frame sentFrame) bool { return !frame.isAudio || frame.time < start })
+		return append(dropAudio(start, 99)(frames), shiftFrames("audio", 0, 99, inputStartSeconds)(other)...)
+	}
+}
+
+// inputStartSeconds leaves room for timestamps to go back.
+const inputStartSeconds = 1000
+
+func TestSoundAndPictureStayTogether(t *testing.T) {
+	t.Parallel()
+	omitPTS := changeFrames("video", -1, 99, func(frame *sentFrame) { frame.PTS = frame.DTS })
+	omitDTS := changeFrames("video", -1, 99, func(frame *sentFrame) { frame.DTS = frame.PTS })
+	for name, c := range map[string]struct {
+		options            string
+		faults             []fault
+		lostBeepCount      int
+		discontinuityCount int
+		warning            string
+		// upload is the status for the same frames cut by another muxer; 0 if that is not tried.
+		upload int
+	}{
+		"PTS equal to DTS":            {faults: []fault{omitPTS}, upload: 201},
+		"PTS equal to DTS, 1 B-frame": {options: "-bf 1", faults: []fault{omitPTS}, upload: 201},
+		"PTS equal to DTS, long GOP":  {options: "-g 250 -bf 7", faults: []fault{omitPTS}, warning: "keyframe interval"},
+		"DTS equal to PTS":            {faults: []fault{omitDTS}, upload: 201},
+		"DTS equal to PTS, long GOP":  {options: "-g 250 -bf 8", faults: []fault{omitDTS}, warning: "keyframe interval"},
+		"DTS after PTS":               {faults: []fault{changeFrames("video", -1, 99, func(frame *sentFrame) { frame.DTS += 6000 })}, upload: 201},
+		"video inversions":            {faults: []fault{swapTimestamps(false)}, upload: 201},
+		"inversions without B-frames": {options: "-bf 0", faults: []fault{swapTimestamps(false)}, upload: 201},
+		"audio inversions":            {faults: []fault{swapTimestamps(true)}, upload: 201},
+		"audio jitter":                {faults: []fault{addAudioJitter}},
+		"one early video frame":       {faults: []fault{shiftFrames("video", 5.01, 5.04, -0.6)}, discontinuityCount: 1},
+		"one late video frame":        {faults: []fault{shiftFrames("video", 5.01, 5.04, 0.3)}},
+		"one wild video frame":        {faults: []fault{shiftFrames("video", 5.01, 5.04, 500)}, discontinuityCount: 1, upload: 400},
+		"one late audio frame":        {faults: []fault{shiftFrames("audio", 5.01, 5.03, 0.6)}},
+		"audio jumps forward":         {faults: []fault{shiftFrames("audio", 5.2, 99, 100)}, upload: 400},
+		"audio jumps by 2.5 s":        {faults: []fault{shiftFrames("audio", 5.2, 99, 2.5)}},
+		"audio jumps by 0.6 s":        {faults: []fault{shiftFrames("audio", 5.2, 99, 0.6)}},
+		"audio jumps back by 0.6 s":   {faults: []fault{shiftFrames("audio", 5.2, 99, -0.6)}},
+		"audio restarts":              {faults: []fault{shiftFrames("audio", 5.2, 99, -1006)}, upload: 400},
+		"audio has its own clock":     {faults: []fault{shiftFrames("audio", -1, 99, 5000)}, upload: 400},
+		"audio pauses and restarts":   {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -1008)}, lostBeepCount: 4, warning: "silence"},
+		"audio clock pauses":          {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -4)}, lostBeepCount: 4, warning: "silence"},
+		"video jumps forward":         {faults: []fault{shiftFrames("video", 5.2, 99, 100)}, discontinuityCount: 1, upload: 400},
+		"video jumps by 2.5 s":        {faults: []fault{shiftFrames("video", 5.2, 99, 2.5)}, discontinuityCount: 1},
+		"video jumps by 0.6 s":        {faults: []fault{shiftFrames("video", 5.2, 99, 0.6)}},
+		"video jumps back by 0.6 s":   {faults: []fault{shiftFrames("video", 5.2, 99, -0.6)}, discontinuityCount: 1},
+		"video restarts":              {faults: []fault{shiftFrames("video", 5.999, 99, -1006)}, discontinuityCount: 1, upload: 400},
+		"both jump inside a GOP":      {faults: []fault{shiftFrames("audio video", 5.2, 99, -77.7)}, discontinuityCount: 1},
+		"both pause for 0.6 s":        {faults: []fault{delayAudio(-0.3), shiftFrames("video", 5.2, 99, 0.6), shiftFrames("audio", 4.9, 99, 0.6)}},
+		"both jump, 3 s apart":        {faults: []fault{shiftFrames("video", 3.2, 99, 50), shiftFrames("audio", 6.2, 99, 50)}, discontinuityCount: 1},
+		"audio arrives 2.2 s late":    {faults: []fault{delayAudio(2.2)}},
+		"audio arrives 2.2 s early":   {faults: []fault{delayAudio(-2.2)}},
+		"audio stops for 6 s":         {faults: []fault{dropAudio(3, 9)}, lostBeepCount: 6, warning: "silence", upload: 201},
+		"5.1 audio stops for good":    {options: "-ac 6", faults: []fault{dropAudio(3, 99)}, lostBeepCount: 9, warning: "silence", upload: 201},
+		"stereo audio starts late":    {options: "-ac 2", faults: []fault{dropAudio(-1, 5)}, lostBeepCount: 5, warning: "silence", upload: 201},
+		"sample rate changes":         {faults: []fault{replaceAudio(t, 6.1, "-ar 44100")}, discontinuityCount: 1},
+		"channels change in a GOP":    {faults: []fault{replaceAudio(t, 5.2, "-ac 2")}, lostBeepCount: 1, discontinuityCount: 1, upload: 201},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := encodeSignal(t, c.options)
+			frames := shiftFrames("audio video", -1, 99, inputStartSeconds)(listSentFrames(t, input))
+			for _, fault := range c.faults {
+				frames = fault(frames)
+			}
+			servers := publishOver(t, "http mpegts rtmp srt", muxSentFrames(frames))
+			for protocol, server := range servers {
+				state, discontinuityCount := server.getState(), 0
+				for _, source := range state.saved {
+					if source.Discontinuity {
+						discontinuityCount++
+					}
+				}
+				require.Equal(t, c.discontinuityCount, discontinuityCount, protocol)
+				requirePresentationOrder(t, input, server.getSegments())
+				if warnings := strings.Join(state.status.Warnings, "\n"); c.warning == "" {
+					require.Empty(t, warnings, protocol)
+				} else if protocol != "http" {
+					require.Contains(t, warnings, c.warning, protocol)
+				}
+			}
+			// The protocols that carry MPEG-TS give the same bytes, so they are decoded once.
+			require.Equal(t, servers["mpegts"].getSegments(), servers["srt"].getSegments())
+			require.True(t, slices.EqualFunc(servers["mpegts"].getSegments(), servers["http"].getSegments(), slices.Equal), "push sends regular segments")
+			requireSync(t, servers["mpegts"].getSegments(), signalSeconds-c.lostBeepCount)
+			requireSync(t, servers["rtmp"].getSegments(), signalSeconds-c.lostBeepCount)
+			checkUploads(t, input, cutSentFrames(frames), c.upload, signalSeconds-c.lostBeepCount)
+		})
+	}
+}
+
+func checkUploads(t *testing.T, input []byte, segments [][]byte, expectedStatus, beepCount int) {
+	switch server := startServer(t); expectedStatus {
+	case 201:
+		uploadSegments(t, server, segments...)
+		requirePresentationOrder(t, input, server.getSegments())
+		requireSync(t, server.getSegments(), beepCount)
+	case 400:
+		require.Regexp(t, "^400 .*send a continuous stream", server.request(t, "PUT", "arena/a/0", streamKey, "", segments[1]))
+	}
+}
+
+func TestAudioTrackSurvivesAReconnectWithoutIt(t *testing.T) {
+	t.Parallel()
+	first, second := encodeClips(t, clip{seconds: 2, options: "-ar 44100"}), encodeClips(t, clip{seconds: 4, options: "-an"})
+	for _, protocol := range []string{"mpegts", "rtmp", "srt", "http"} {
+		server := startServer(t)
+		for index, data := range [][]byte{first, second} {
+			if protocol == "http" {
+				require.NoError(t, pushSegments(t, server, data))
+				continue
+			}
+			client := streamProtocols[protocol](t, server)
+			client.send(data)
+			client.end()
+			server.waitForState(t, "the broadcast has ended", func(state backendState) bool { return len(state.disconnects) > index })
+		}
+		saved := server.getState().saved
+		require.Len(t, saved, 2)
+		require.Equal(t, saved[0].Info.Format, saved[1].Info.Format, protocol)
+		require.Empty(t, findBeeps(t, server.getSegments()[1:]))
+		stream, err := mpegts.Demux(server.getSegments()[1])
+		require.NoError(t, err)
+		require.InDelta(t, 4*44100/1024, len(stream.Audio), 4)
+	}
+}

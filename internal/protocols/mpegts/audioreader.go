@@ -1,0 +1,88 @@
+package mpegts
+
+import "fmt"
+
+// audioReader divides an AAC track into ADTS frames, which may span PES packets.
+type audioReader struct {
+	pes  pesReader
+	emit func(Frame) error
+
+	header     pesHeader // Of data.
+	data       []byte    // The payload of the current PES packet.
+	tail       Frame     // A frame that continues in the next PES packet.
+	nextPTS    int64     // The end of the latest frame.
+	hasStarted bool      // nextPTS is known.
+}
+
+func (r *audioReader) readPayload(payload []byte, isStart bool) error {
+	data, followsHeader, err := r.pes.readPayload(payload, isStart)
+	if err == nil && followsHeader {
+		err = r.splitPacket()
+		r.header = r.pes.header
+	}
+	if err != nil {
+		return err
+	}
+	if r.data = append(r.data, data...); len(r.data) > MaxFrameSize {
+		return fmt.Errorf("audio PES packet has more than %d bytes", MaxFrameSize)
+	}
+	if !r.pes.isComplete() {
+		return nil
+	}
+	r.pes.isOpen = false // What follows without a header belongs to a packet whose start was lost.
+	return r.splitPacket()
+}
+
+func (r *audioReader) flush() error {
+	if err := r.pes.checkEnd(); err != nil {
+		return err
+	}
+	return r.splitPacket()
+}
+
+// splitPacket emits the frames that end in the current PES packet.
+func (r *audioReader) splitPacket() error {
+	data := r.data
+	if r.data = r.data[:0]; len(data) == 0 || !r.header.hasTimestamps && !r.hasStarted {
+		return nil
+	}
+	if tail := &r.tail; len(tail.Data) > 0 {
+		tailSize := len(tail.Data)
+		tail.Data = append(tail.Data, data[:min(len(data), maxADTSFrameSize)]...)
+		header, isValid := parseADTSHeader(tail.Data)
+		if len(tail.Data) < max(ADTSHeaderSize, header.frameSize) {
+			return nil
+		}
+		frame := *tail
+		tail.Data = tail.Data[:0]
+		if _, isRestarted := parseADTSHeader(data); isValid && !isRestarted {
+			frame.Data, data = frame.Data[:header.frameSize], data[header.frameSize-tailSize:]
+			r.nextPTS = (frame.PTS + header.convertSamples(header.sampleCount)) & TimestampMask
+			if err := r.emit(frame); err != nil {
+				return err
+			}
+		}
+	}
+	if data = skipPartialADTSFrame(data); r.header.hasTimestamps && len(data) > 0 {
+		r.nextPTS, r.hasStarted = r.header.pts, true
+	}
+	for firstPTS, sampleCount := r.nextPTS, 0; len(data) > 0; {
+		header, isValid := parseADTSHeader(data)
+		if len(data) < max(ADTSHeaderSize, header.frameSize) {
+			r.tail = Frame{PTS: r.nextPTS, DTS: r.nextPTS, Data: append(r.tail.Data, data...)}
+			return nil
+		}
+		if !isValid {
+			return nil // The rest of this PES packet was damaged in transit.
+		}
+		if header.config.channelConfig == 0 {
+			return errChannelLayout
+		}
+		if err := r.emit(Frame{PTS: r.nextPTS, DTS: r.nextPTS, Data: data[:header.frameSize]}); err != nil {
+			return err
+		}
+		data, sampleCount = data[header.frameSize:], sampleCount+header.sampleCount
+		r.nextPTS = (firstPTS + header.convertSamples(sampleCount)) & TimestampMask
+	}
+	return nil
+}

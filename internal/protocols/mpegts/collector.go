@@ -1,0 +1,80 @@
+package mpegts
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// frameCollector is the FrameWriter that reads one whole segment.
+type frameCollector struct {
+	// keepsOnlyHeaders keeps only the start of the first video frame, and the header of each audio frame.
+	keepsOnlyHeaders bool
+
+	demuxer   *Demuxer
+	parser    PictureParser
+	stream    Stream
+	pictures  []Picture // One for each video frame.
+	storage   []byte
+	reference int64 // The first frame's DTS.
+
+	videoSize       int
+	hasIrregularPTS bool // A frame had no PTS, or a second field had its own.
+}
+
+func (c *frameCollector) collect(data []byte) error {
+	c.demuxer = NewDemuxer(c)
+	if _, err := c.demuxer.Write(data); err != nil {
+		return err
+	}
+	if err := c.demuxer.Flush(); err != nil {
+		return err
+	}
+	if len(c.stream.Video) == 0 {
+		return errors.New("segment has no video frame")
+	}
+	c.stream.Layout = c.demuxer.layout
+	return nil
+}
+
+func (c *frameCollector) WriteVideo(frame Frame) error {
+	picture := c.parser.Parse(frame.Data)
+	c.videoSize += len(frame.Data)
+	c.hasIrregularPTS = c.hasIrregularPTS || picture.IsSecondField != c.demuxer.video.clock.isEstimating()
+	switch {
+	case picture.IsSecondField:
+		if last := &c.stream.Video[len(c.stream.Video)-1]; !c.keepsOnlyHeaders {
+			last.Data = slices.Concat(last.Data, TrimDelimiter(frame.Data))
+		}
+		return nil
+	case len(c.stream.Video) == MaxFrameCount:
+		return fmt.Errorf("segment has more than %d video frames", MaxFrameCount)
+	case c.keepsOnlyHeaders && len(c.stream.Video) == 0:
+		frame.Data = frame.Data[:min(len(frame.Data), maxHeadersSize)]
+	case c.keepsOnlyHeaders:
+		frame.Data = nil
+	}
+	c.stream.Video, c.pictures = append(c.stream.Video, c.copyFrame(frame)), append(c.pictures, picture)
+	return nil
+}
+
+func (c *frameCollector) WriteAudio(frame Frame) error {
+	if len(c.stream.Audio) == maxAudioFrameCount {
+		return fmt.Errorf("segment has more than %d audio frames", maxAudioFrameCount)
+	}
+	if c.keepsOnlyHeaders {
+		frame.Data = frame.Data[:ADTSHeaderSize]
+	}
+	c.stream.Audio = append(c.stream.Audio, c.copyFrame(frame))
+	return nil
+}
+
+func (c *frameCollector) copyFrame(frame Frame) Frame {
+	if len(c.stream.Video)+len(c.stream.Audio) == 0 {
+		c.reference = frame.DTS
+	}
+	frame.PTS, frame.DTS = UnwrapTimestamp(frame.PTS, c.reference), UnwrapTimestamp(frame.DTS, c.reference)
+	c.storage = append(c.storage, frame.Data...)
+	frame.Data = slices.Clip(c.storage[len(c.storage)-len(frame.Data):])
+	return frame
+}

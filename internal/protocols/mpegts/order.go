@@ -1,0 +1,127 @@
+package mpegts
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxReorderDepth is the most frames that H.264 lets precede a frame in decode order and follow it
+	// in presentation order.
+	maxReorderDepth = 16
+	// UsualReorderDepth bounds that number for the encoders in use. It also bounds the inversions of
+	// DTS that are repaired.
+	UsualReorderDepth = 4
+)
+
+// RankByPTS returns each frame's index in presentation order.
+func RankByPTS(frames []Frame) []int {
+	return rankIndexes(len(frames), func(index int) int64 { return frames[index].PTS })
+}
+
+func rankIndexes(count int, getKey func(index int) int64) []int {
+	order := make([]int, count)
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(getKey(a), getKey(b)) })
+	ranks := make([]int, count)
+	for rank, index := range order {
+		ranks[index] = rank
+	}
+	return ranks
+}
+
+// RankFrames returns each frame's index in presentation order, and the most positions by which a
+// frame is decoded after that index. The order is that of the slice headers, which decoders follow.
+// Where they are unreadable or exceed the stream's reorder depth, as after a loss, it is that of the PTS.
+func RankFrames(frames []Frame, pictures []Picture) (ranks []int, depth int) {
+	measureDepth := func() {
+		depth = 0
+		for index, rank := range ranks {
+			depth = max(depth, index-rank)
+		}
+	}
+	if !slices.ContainsFunc(pictures, func(picture Picture) bool { return !picture.hasOrder }) {
+		ranks = rankIndexes(len(pictures), func(index int) int64 { return pictures[index].order })
+		if measureDepth(); depth <= max(pictures[0].reorderDepth, UsualReorderDepth) {
+			return ranks, depth
+		}
+	}
+	ranks = RankByPTS(frames)
+	measureDepth()
+	return ranks, depth
+}
+
+// SortLastDTS restores a strictly increasing DTS after a frame was appended. Only the timestamps move,
+// and the first frame's stays.
+func SortLastDTS(count int, getDTS func(index int) *int64) {
+	index := count - 1
+	for ; index > 1 && *getDTS(index) < *getDTS(index - 1); index-- {
+		*getDTS(index), *getDTS(index - 1) = *getDTS(index - 1), *getDTS(index)
+	}
+	for index = max(index, 1); index < count; index++ {
+		*getDTS(index) = max(*getDTS(index), *getDTS(index - 1)+1)
+	}
+}
+
+// OrderRestorer corrects the PTS in consecutive segments of a stream. The zero value is ready for use.
+type OrderRestorer struct {
+	// missingDelay is the reorder delay of a stream that has sent B-frames without composition times.
+	// It also applies to that stream's segments without B-frames.
+	missingDelay int64
+}
+
+// RestoreOrder derives every PTS from the DTS, which must increase, unless the PTS already increase
+// in presentation order. It reports whether it did.
+func (r *OrderRestorer) RestoreOrder(frames []Frame, pictures []Picture) bool {
+	ranks, depth := RankFrames(frames, pictures)
+	delays := make([]int64, len(frames)) // First the PTS in presentation order.
+	equalCount := 0
+	for index, rank := range ranks {
+		if delays[rank] = frames[index].PTS; frames[index].PTS == frames[index].DTS {
+			equalCount++
+		}
+	}
+	isOrdered := true
+	for rank := 1; rank < len(delays); rank++ {
+		isOrdered = isOrdered && delays[rank] > delays[rank-1]
+	}
+	lacksCompositionTimes := 10*equalCount >= 9*len(frames)
+	if lacksCompositionTimes && !isOrdered && depth > 0 {
+		// The encoder's DTS precede the PTS that it omitted by its whole reorder depth.
+		r.missingDelay = max(r.missingDelay, int64(max(depth, pictures[0].reorderDepth))*estimateFrameTicks(frames))
+	}
+	delay := r.missingDelay
+	if isOrdered && (!lacksCompositionTimes || delay == 0) {
+		return false
+	}
+	if !lacksCompositionTimes {
+		slices.Sort(delays)
+		for rank := range delays {
+			delays[rank] -= frames[rank].DTS
+		}
+		slices.Sort(delays)
+		delay = delays[len(delays)/2]
+	}
+	// As in an encoder, a PTS is the DTS of a later frame, so a gap in the DTS stays between the same frames.
+	frameTicks := estimateFrameTicks(frames)
+	shift := int(min(max(0, (delay+frameTicks/2)/frameTicks), maxReorderDepth))
+	for index, rank := range ranks {
+		later := min(rank+shift, len(frames)-1)
+		frames[index].PTS = frames[later].DTS + delay + int64(rank-later)*frameTicks
+	}
+	return true
+}
+
+func estimateFrameTicks(frames []Frame) int64 {
+	return int64(TicksPerSecond / cmp.Or(EstimateFrameRate(frames), DefaultFrameRate))
+}
+
+// MeasureDTSExcess returns the most ticks by which a frame's DTS exceeds its PTS, or 0.
+func MeasureDTSExcess(frames []Frame) (excess int64) {
+	for _, frame := range frames {
+		excess = max(excess, frame.DTS-frame.PTS)
+	}
+	return excess
+}

@@ -1,0 +1,144 @@
+package mpegts
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// Picture holds what the headers of an H.264 access unit say about it.
+type Picture struct {
+	IsIDR bool
+	// IsRecoveryPoint is set if decoding can start at this picture, which is not an IDR picture. The
+	// output is correct after RecoveryFrameCount frames: 0 in an open GOP, more with intra refresh.
+	IsRecoveryPoint    bool
+	RecoveryFrameCount int
+	// IsSecondField is set if the picture completes the frame of the previous access unit.
+	IsSecondField bool
+	// HasFieldOrder is set if the picture timing SEI describes exactly two fields.
+	HasFieldOrder bool
+
+	// order increases in presentation order. It is valid if hasOrder is set.
+	order    int64
+	hasOrder bool
+	// reorderDepth is the SPS's max_num_reorder_frames, or -1.
+	reorderDepth int
+}
+
+// IsRandomAccess reports whether decoding can start at the picture.
+func (p Picture) IsRandomAccess() bool { return p.IsIDR || p.IsRecoveryPoint }
+
+// Precedes reports whether the picture is known to be presented before other.
+func (p Picture) Precedes(other Picture) bool {
+	return p.hasOrder && other.hasOrder && p.order < other.order
+}
+
+// PictureParser reads the access units of one stream in decode order. The zero value is ready for use.
+// Headers that it cannot parse leave the Picture's fields unset.
+type PictureParser struct {
+	spsUnit []byte
+	sps     *h264.SPS
+
+	// referenceOrder and referenceLSB are the order and pic_order_cnt_lsb of the latest reference picture.
+	referenceOrder, referenceLSB int64
+	firstField                   fieldID // The previous picture, if it is a field without a partner.
+}
+
+type fieldID struct {
+	isField, isBottom bool
+	frameNumber       int
+}
+
+// Parse reads an Annex B access unit up to its first slice header.
+func (p *PictureParser) Parse(accessUnit []byte) Picture {
+	picture := Picture{reorderDepth: -1}
+	for unitType, unit := range IterateHeaders(accessUnit) {
+		switch {
+		case unitType == h264.NALUTypeSPS && !bytes.Equal(unit, p.spsUnit):
+			p.spsUnit = bytes.Clone(unit)
+			p.sps, _, _ = parseSPS(unit)
+		case unitType == h264.NALUTypeSEI:
+			p.readSEI(&picture, unit)
+		case IsSlice(unitType):
+			picture.IsIDR = unitType == h264.NALUTypeIDR
+			picture.IsRecoveryPoint = picture.IsRecoveryPoint && !picture.IsIDR
+			if p.sps != nil {
+				p.readSliceHeader(&picture, unit)
+			}
+		}
+	}
+	return picture
+}
+
+// readSEI follows ITU-T H.264, D.1.3 and D.1.8.
+func (p *PictureParser) readSEI(picture *Picture, unit []byte) {
+	const pictureTiming, recoveryPoint, topBottom, bottomTop = 1, 6, 3, 4
+	for reader := (bitReader{data: unit[1:]}); len(reader.data) > 2; {
+		payloadType, size := reader.readSEINumber(), reader.readSEINumber()
+		payload := reader
+		reader.skipBytes(size)
+		switch {
+		case reader.hasOverrun:
+		case payloadType == recoveryPoint:
+			picture.IsRecoveryPoint, picture.RecoveryFrameCount = true, payload.readGolomb()
+		case payloadType == pictureTiming && p.sps != nil && p.sps.VUI != nil && p.sps.VUI.PicStructPresentFlag:
+			if hrd := cmp.Or(p.sps.VUI.NalHRD, p.sps.VUI.VclHRD); hrd != nil {
+				payload.readBits(int(hrd.CpbRemovalDelayLengthMinus1) + 1)
+				payload.readBits(int(hrd.DpbOutputDelayLengthMinus1) + 1)
+			}
+			structure := payload.readBits(4)
+			picture.HasFieldOrder = structure == topBottom || structure == bottomTop
+		}
+	}
+}
+
+// readSliceHeader follows ITU-T H.264, 7.3.3 and 8.2.1. The order is unknown with pic_order_cnt_type 1.
+func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
+	const maxSliceType, maxLSBLength, idrOrderStep = 9, 16, 1 << 20
+	sps, reader := p.sps, bitReader{data: unit[1:]}
+	reader.readGolomb() // first_mb_in_slice
+	if sliceType := reader.readGolomb(); sliceType > maxSliceType {
+		return
+	}
+	reader.readGolomb() // pic_parameter_set_id
+	if sps.SeparateColourPlaneFlag {
+		reader.readBits(2)
+	}
+	field := fieldID{frameNumber: reader.readBits(int(sps.Log2MaxFrameNumMinus4) + 4)}
+	if field.isField = !sps.FrameMbsOnlyFlag && reader.readBits(1) == 1; field.isField {
+		field.isBottom = reader.readBits(1) == 1
+	}
+	picture.IsSecondField = field.isField && !picture.IsIDR && p.firstField == fieldID{true, !field.isBottom, field.frameNumber}
+	if p.firstField = field; picture.IsSecondField {
+		p.firstField = fieldID{}
+	}
+	if sps.VUI != nil && sps.VUI.BitstreamRestriction != nil {
+		picture.reorderDepth = int(min(sps.VUI.BitstreamRestriction.MaxNumReorderFrames, maxReorderDepth))
+	}
+	switch lsbLength := int(sps.Log2MaxPicOrderCntLsbMinus4) + 4; {
+	case sps.PicOrderCntType == 2: // Presentation order is decode order.
+		p.referenceOrder++
+		picture.order, picture.hasOrder = p.referenceOrder, true
+	case sps.PicOrderCntType == 0 && lsbLength <= maxLSBLength:
+		if picture.IsIDR {
+			reader.readGolomb() // idr_pic_id
+			p.referenceOrder += idrOrderStep
+		}
+		lsb, shift := int64(reader.readBits(lsbLength)), 64-lsbLength
+		// A difference of half of the range counts as forward.
+		picture.order, picture.hasOrder = p.referenceOrder-(p.referenceLSB-lsb)<<shift>>shift, !reader.hasOverrun
+		if unit[0]&referenceMask != 0 {
+			p.referenceOrder, p.referenceLSB = picture.order, lsb
+		}
+	}
+}
+
+// TrimDelimiter returns an access unit without its leading access unit delimiter, if it has one.
+func TrimDelimiter(accessUnit []byte) []byte {
+	const delimiterSize = 2
+	if _, rest, _ := bytes.Cut(accessUnit, shortStartCode); len(rest) > delimiterSize && h264.NALUType(rest[0]&0x1f) == h264.NALUTypeAccessUnitDelimiter {
+		return rest[delimiterSize:]
+	}
+	return accessUnit
+}

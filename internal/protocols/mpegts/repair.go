@@ -1,0 +1,139 @@
+package mpegts
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// In a segment that another muxer has cut, audio may be offset from the video, and shorter, by these many ticks.
+const (
+	maxAudioOffset    = 2 * TicksPerSecond
+	maxAudioShortfall = TicksPerSecond / 2
+)
+
+// ErrIrregular means that a segment can be played only after Repair.
+var ErrIrregular = errors.New("segment is irregular")
+
+// InspectUpload is Inspect for a segment that players are to get unchanged. It returns ErrIrregular for
+// stray bytes, PES packets that do not hold one frame each, timestamps that contradict the frames'
+// order, and audio that has gaps or changes its configuration. AudioTrackCount is set then too.
+func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error) {
+	collector := frameCollector{keepsOnlyHeaders: true}
+	if err := collector.collect(data); err != nil {
+		return Inspection{}, err
+	}
+	if hasChanged, err := collector.repair(AudioConfig{}); err != nil {
+		return Inspection{}, err
+	} else if hasChanged {
+		return Inspection{AudioTrackCount: collector.demuxer.audioTrackCount}, ErrIrregular
+	}
+	return collector.inspect(exactDuration)
+}
+
+// Repair returns a segment as InspectUpload accepts it. previousAudio is the configuration of the
+// channel's previous segment, or zero; a segment without audio gets silence in it.
+func Repair(data []byte, previousAudio AudioConfig) ([]byte, error) {
+	collector := frameCollector{storage: make([]byte, 0, len(data))}
+	if err := collector.collect(data); err != nil {
+		return nil, err
+	}
+	if _, err := collector.repair(previousAudio); err != nil {
+		return nil, err
+	}
+	return Mux(nil, collector.stream), nil
+}
+
+func (c *frameCollector) repair(previousAudio AudioConfig) (hasChanged bool, err error) {
+	if c.demuxer.video.startsInsideFrame {
+		return false, errors.New("segment starts inside a video frame; cut segments at a frame's first byte, or send a continuous stream")
+	}
+	hasNewVideo, err := c.repairVideo()
+	if err != nil {
+		return false, err
+	}
+	hasNewAudio, err := c.repairAudio(previousAudio)
+	return hasNewVideo || hasNewAudio || c.hasIrregularPTS || c.demuxer.hasJunk || c.demuxer.video.isUnaligned, err
+}
+
+func (c *frameCollector) repairVideo() (hasChanged bool, err error) {
+	video := c.stream.Video
+	for index := 1; index < len(video); index++ {
+		previous, dts := video[index-1].DTS, video[index].DTS
+		if dts > previous {
+			continue
+		}
+		if dts < video[max(0, index-1-UsualReorderDepth)].DTS-TicksPerSecond/10 {
+			return false, newBackwardDTSError(previous, dts)
+		}
+		SortLastDTS(index+1, func(index int) *int64 { return &video[index].DTS })
+		hasChanged = true
+	}
+	hasChanged = new(OrderRestorer).RestoreOrder(video, c.pictures) || hasChanged
+	if excess := MeasureDTSExcess(video); excess > 0 {
+		// The declared depth gives every segment of the stream the same shift.
+		excess = max(excess, int64(c.pictures[0].reorderDepth)*estimateFrameTicks(video))
+		for index := range video {
+			video[index].DTS -= excess
+		}
+		hasChanged = true
+	}
+	if first, last := video[0].DTS, video[len(video)-1].DTS; ConvertToDuration(last-first) > time.Minute {
+		return false, fmt.Errorf("video DTS jumps from %d to %d inside the segment; start a new segment at a jump, or send a continuous stream", first, last)
+	}
+	return hasChanged, nil
+}
+
+func (c *frameCollector) repairAudio(config AudioConfig) (hasChanged bool, err error) {
+	stream := &c.stream
+	audio, video := stream.Audio, stream.Video
+	frameTicks := estimateFrameTicks(video)
+	startPTS := slices.MinFunc(video, comparePTS).PTS
+	endPTS := startPTS + video[len(video)-1].DTS - video[0].DTS + frameTicks
+	if len(audio) == 0 {
+		if stream.Layout.Audio.Number == 0 {
+			if config == (AudioConfig{}) {
+				return false, nil
+			}
+			stream.Layout.Audio.Number = stream.Layout.findFreePID()
+		}
+		stream.Audio = FillAudio(nil, cmp.Or(config, DefaultAudioConfig), startPTS, endPTS).Frames
+		return true, nil
+	}
+	for index := range audio {
+		if pts := audio[index].PTS; pts < startPTS-maxAudioOffset || pts > endPTS+maxAudioOffset {
+			return false, fmt.Errorf("audio PTS %d is outside the segment's video, %d to %d; give both tracks the same clock, or send a continuous stream", pts, startPTS, endPTS)
+		}
+		if index > 0 && audio[index].PTS <= audio[index-1].PTS {
+			SortLastDTS(index+1, func(index int) *int64 { return &audio[index].PTS })
+			hasChanged = true
+		}
+	}
+	for index := range audio {
+		audio[index].DTS = audio[index].PTS
+	}
+	// A track that lasts as long as the video is only offset from it, and the neighbors cover the rest.
+	if first, last := audio[0].PTS, audio[len(audio)-1].PTS; last-first > endPTS-startPTS-maxAudioShortfall {
+		startPTS, endPTS = first, last
+	}
+	// The segment gets the configuration that most of it has.
+	filled := FillAudio(audio, GetAudioConfig(audio[len(audio)/2].Data), startPTS, endPTS)
+	stream.Audio = filled.Frames
+	return hasChanged || filled.SilenceTicks > 0 || len(filled.Frames) != len(audio), nil
+}
+
+func (l Layout) findFreePID() uint16 {
+	number := NewLayout(0, true).Audio.Number
+	for number == l.Video.Number || number == l.PMT.Number {
+		number++
+	}
+	return number
+}
+
+func comparePTS(a, b Frame) int { return cmp.Compare(a.PTS, b.PTS) }
+
+func newBackwardDTSError(previous, dts int64) error {
+	return fmt.Errorf("video DTS goes backward from %d to %d inside the segment; start a new segment at a jump, or send a continuous stream", previous, dts)
+}

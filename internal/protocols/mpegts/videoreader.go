@@ -1,0 +1,181 @@
+package mpegts
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+const (
+	// maxUnscannedSize bounds the delay of a frame in a PES packet that holds many.
+	maxUnscannedSize = 64 << 10
+	maxPESCount      = 4096
+)
+
+// videoReader divides an H.264 track into access units (ITU-T H.264, 7.4.1.2.3). Their boundaries need
+// not be those of the PES packets, and not every access unit has timestamps.
+type videoReader struct {
+	pes  pesReader
+	emit func(Frame) error
+
+	data        []byte // From the start of the current access unit.
+	scannedSize int
+	packets     []packetStart // The PES packets that overlap data.
+	hasUnit     bool          // data starts with a NAL unit.
+	hasSlice    bool
+	// nextOffset, if positive, is the first NAL unit after a slice that may start the next access unit.
+	nextOffset int
+
+	clock videoClock
+	// isUnaligned is set once a PES packet has started inside an access unit.
+	isUnaligned bool
+	// startsInsideFrame is set if data precedes the track's first NAL unit.
+	startsInsideFrame bool
+}
+
+type packetStart struct {
+	pesHeader
+	offset int // In videoReader.data; negative if the packet started in an earlier access unit.
+}
+
+func (r *videoReader) readPayload(payload []byte, isStart bool) error {
+	data, followsHeader, err := r.pes.readPayload(payload, isStart)
+	if err != nil {
+		return err
+	}
+	if followsHeader {
+		if last := len(r.packets) - 1; last >= 0 && r.packets[last].offset == len(r.data) {
+			r.packets = r.packets[:last] // It was empty.
+		}
+		if len(r.packets) == maxPESCount {
+			return fmt.Errorf("frame spans more than %d PES packets", maxPESCount)
+		}
+		r.packets = append(r.packets, packetStart{r.pes.header, len(r.data)})
+	}
+	r.data = append(r.data, data...)
+	if !followsHeader && len(r.data)-r.scannedSize < maxUnscannedSize {
+		return nil
+	}
+	return r.scan()
+}
+
+// scan emits the access units that the unscanned bytes complete.
+func (r *videoReader) scan() error {
+	const prefixSize = 5 // A start code, the NAL unit header and the first bit of a slice header.
+	for {
+		index := bytes.Index(r.data[r.scannedSize:], shortStartCode)
+		if index < 0 || r.scannedSize+index+prefixSize > len(r.data) {
+			r.scannedSize = max(r.scannedSize, len(r.data)-prefixSize)
+			if len(r.data) > MaxFrameSize {
+				return fmt.Errorf("frame has more than %d bytes", MaxFrameSize)
+			}
+			return nil
+		}
+		offset := r.scannedSize + index
+		r.scannedSize = offset + len(shortStartCode)
+		unitType, startsPicture := h264.NALUType(r.data[offset+3]&0x1f), r.data[offset+4]&0x80 != 0 // first_mb_in_slice is 0.
+		if offset > 0 && r.data[offset-1] == 0 {
+			offset-- // zero_byte
+		}
+		if err := r.readUnit(offset, unitType, startsPicture); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *videoReader) readUnit(offset int, unitType h264.NALUType, startsPicture bool) (err error) {
+	startsPicture = startsPicture && IsSlice(unitType) && unitType != h264.NALUTypeDataPartitionB && unitType != h264.NALUTypeDataPartitionC
+	switch {
+	case !r.hasUnit:
+		r.hasUnit, r.startsInsideFrame = true, len(bytes.Trim(r.data[:offset], "\x00")) > 0
+		r.discard(offset)
+	case !r.hasSlice:
+	case startsPicture || unitType == h264.NALUTypeAccessUnitDelimiter:
+		err = r.emitFrame(cmp.Or(r.nextOffset, offset))
+	case IsSlice(unitType):
+		r.nextOffset = 0
+	case unitType >= h264.NALUTypeSEI && unitType <= h264.NALUTypePPS:
+		r.nextOffset = cmp.Or(r.nextOffset, offset)
+	}
+	r.hasSlice = r.hasSlice || IsSlice(unitType)
+	return err
+}
+
+// emitFrame emits the first size bytes. It drops a frame that precedes the track's first timestamps.
+func (r *videoReader) emitFrame(size int) (err error) {
+	frame := Frame{Data: r.data[:size], IsKeyframe: IsKeyframe(r.data[:size])}
+	// At offset 1, the zero byte before the start code was the previous packet's padding.
+	index := slices.IndexFunc(r.packets, func(packet packetStart) bool { return packet.hasTimestamps && packet.offset <= 1 })
+	if index >= 0 {
+		frame.PTS, frame.DTS, r.packets[index].hasTimestamps = r.packets[index].pts, r.packets[index].dts, false
+		r.clock.record(frame)
+	}
+	if index >= 0 || r.clock.extrapolate(&frame) {
+		err = r.emit(frame)
+	}
+	r.isUnaligned = r.isUnaligned || slices.ContainsFunc(r.packets, func(packet packetStart) bool {
+		return packet.hasTimestamps && packet.offset > 0 && packet.offset < size-1
+	})
+	r.discard(size)
+	r.hasSlice, r.nextOffset = false, 0
+	return err
+}
+
+func (r *videoReader) discard(size int) {
+	r.data, r.scannedSize = r.data[:copy(r.data, r.data[size:])], max(0, r.scannedSize-size)
+	endedCount := 0
+	for index := range r.packets {
+		if r.packets[index].offset -= size; r.packets[index].offset <= 0 {
+			endedCount = index
+		}
+	}
+	r.packets = slices.Delete(r.packets, 0, endedCount)
+}
+
+// flush emits the last access unit unless it is known to be incomplete.
+func (r *videoReader) flush() error {
+	if err := cmp.Or(r.scan(), r.pes.checkEnd()); err != nil || !r.hasSlice {
+		return err
+	}
+	return r.emitFrame(len(r.data))
+}
+
+// videoClock estimates the timestamps that a stream omits. Their order is restored with the others'.
+type videoClock struct {
+	hasStarted    bool
+	dts           int64 // The latest one received.
+	frameCount    int64 // Since then.
+	frameTicks    int64
+	keyframeDelay int64
+}
+
+// isEstimating reports whether the latest frame had no timestamps.
+func (c *videoClock) isEstimating() bool { return c.frameCount > 0 }
+
+func (c *videoClock) record(frame Frame) {
+	if step := UnwrapTimestamp(frame.DTS-c.dts, 0) / (c.frameCount + 1); c.hasStarted && step > 0 && step <= TicksPerSecond/10 {
+		c.frameTicks = step
+	}
+	if c.frameTicks == 0 {
+		if format, err := parseParameterSets(frame.Data); err == nil && format.FrameRate > 0 {
+			c.frameTicks = int64(TicksPerSecond / format.FrameRate)
+		}
+	}
+	if frame.IsKeyframe {
+		c.keyframeDelay = frame.PTS - frame.DTS
+	}
+	c.hasStarted, c.dts, c.frameCount = true, frame.DTS, 0
+}
+
+func (c *videoClock) extrapolate(frame *Frame) bool {
+	if !c.hasStarted {
+		return false
+	}
+	c.frameCount++
+	dts := c.dts + c.frameCount*cmp.Or(c.frameTicks, TicksPerSecond/DefaultFrameRate)
+	frame.PTS, frame.DTS = (dts+c.keyframeDelay)&TimestampMask, dts&TimestampMask
+	return true
+}
