@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 )
 
 // ErrNoQuorum refuses a request while View.HasQuorum is false.
@@ -77,15 +76,6 @@ func (v *View) ListEligible(excluded ServerID) (servers []Server) {
 		}
 	}
 	return servers
-}
-
-// HasFailureSince reports whether a server that was eligible in previous is now silent, slow or
-// another process. A requested drain, and the exit that follows it, are no failure.
-func (v *View) HasFailureSince(previous *View) bool {
-	return slices.ContainsFunc(previous.ListEligible(0), func(before Server) bool {
-		after, isRegistered := v.FindServer(before.ID)
-		return isRegistered && (!after.Live || after.Slow || after.StartRevision != before.StartRevision)
-	})
 }
 
 // FindController returns the eligible server that has been stable longest. It does the cluster-wide

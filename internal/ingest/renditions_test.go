@@ -69,7 +69,7 @@ func requireVariant(t *testing.T, log *playlist.Channel, name string, segment []
 	require.NoError(t, err)
 	info := inspection.Info
 	codecs := strings.TrimSuffix(info.VideoCodec+","+info.AudioCodec, ",")
-	require.Regexp(t, fmt.Sprintf(`RESOLUTION=%dx%d,FRAME-RATE=[\d.]+,CODECS="%s"\n%s/`, info.Width, info.Height, codecs, name), string(log.RenderMultivariant(playlist.ViewGaps)))
+	require.Regexp(t, fmt.Sprintf(`RESOLUTION=%dx%d,FRAME-RATE=[\d.]+,CODECS="%s",.*\n%s/`, info.Width, info.Height, codecs, name), string(log.RenderMultivariant(playlist.ViewGaps)))
 }
 
 func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte {

@@ -146,7 +146,7 @@ func (s *server) buildShards() (err error) {
 
 func (s *server) buildHandlers() (err error) {
 	s.origin, err = origin.New(origin.Options{
-		Ladder: s.config.Ladder, MasterListsGaps: s.config.MasterListsGaps, Pacer: s.pacer,
+		Ladder: s.config.Ladder, Format: &s.format, MasterListsGaps: s.config.MasterListsGaps, Pacer: s.pacer,
 		MaxConnections: s.capacity.viewerConnections, MaxRequests: int(s.capacity.heapBytes / heapPerViewerRequest),
 		MaxSegmentBytes: int(s.capacity.bufferBytes / 4),
 		Registry:        s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,

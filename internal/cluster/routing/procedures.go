@@ -52,7 +52,7 @@ var (
 		"reject-input", failoverTimeout, getJobChannel,
 		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.RejectInput(id) },
 	}
-	// A result may wait for the entry before it, for at most a segment duration.
+	// A result may wait for the entry before it until it is due, which is less than a segment duration.
 	acceptResult = procedure[job.Result, empty]{
 		"accept-result", failoverTimeout + media.MaxSegmentDuration,
 		func(result job.Result) channel.ID { return result.ID.Channel },
@@ -118,7 +118,7 @@ func (r *Router) RejectInput(ctx context.Context, id job.ID) error {
 	return err
 }
 
-// AcceptResult returns nil once the result is listed, or an error that wraps job.ErrClosed if it never will be.
+// AcceptResult returns nil once the result is committed, or an error that wraps job.ErrClosed if it never will be.
 func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
 	_, err := acceptResult.call(ctx, r, result)
 	return err

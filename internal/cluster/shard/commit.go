@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -19,19 +18,12 @@ const (
 )
 
 func (m *Manager) runCommits(ctx context.Context) {
-	previousView, failedAt := &cluster.View{}, playlist.NoFailure
 	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
 		sentAt := m.options.Now()
-		if view, _ := m.options.Membership.GetView(); view != previousView {
-			if view.HasFailureSince(previousView) {
-				failedAt = sentAt
-			}
-			previousView = view
-		}
 		var proposals []*proposal
 		allowsSnapshot := true // One part per transaction keeps its size, and so everyone's latency, bounded.
 		for _, s := range m.listShards() {
-			if p, isSnapshot := m.propose(s, sentAt, failedAt, allowsSnapshot); p != nil {
+			if p, isSnapshot := m.propose(s, sentAt, allowsSnapshot); p != nil {
 				proposals, allowsSnapshot = append(proposals, p), allowsSnapshot && !isSnapshot
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -28,6 +29,9 @@ type storedShard struct {
 
 var storedSettings = &playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second}
 
+// addedSinceVersion1 matches what the multivariant playlist has gained.
+var addedSinceVersion1 = regexp.MustCompile(`#EXT-X-INDEPENDENT-SEGMENTS\n|,AVERAGE-BANDWIDTH=\d+`)
+
 func readStoredShard(t *testing.T) (stored storedShard) {
 	data, err := os.ReadFile("testdata/format-v1.json")
 	require.NoError(t, err)
@@ -50,7 +54,7 @@ func TestLogOfVersion1YieldsTheSamePlaylists(t *testing.T) {
 
 	playlists := map[string]string{}
 	for _, state := range s.channels {
-		playlists[state.name+"/master"] = string(state.log.RenderMultivariant(playlist.ViewGaps))
+		playlists[state.name+"/master"] = addedSinceVersion1.ReplaceAllString(string(state.log.RenderMultivariant(playlist.ViewGaps)), "")
 		for rendition := playlist.SourceIndex; rendition < len(storedSettings.Ladder); rendition++ {
 			playlists[fmt.Sprint(state.name, "/", rendition)] = string(state.log.RenderMedia(rendition, playlist.ViewGaps))
 		}

@@ -110,6 +110,7 @@ func NewManager(options Options) (*Manager, error) {
 	if err := options.Settings.Ladder.Validate(); err != nil {
 		return nil, err
 	}
+	options.Settings.GetDate = time.Now
 	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], options.ShardCount), directory: newDirectory(options.ShardCount)}
 	m.claims = make([]atomic.Pointer[<-chan struct{}], options.ShardCount)
 	m.failures = make([]atomic.Pointer[failure], options.ShardCount)

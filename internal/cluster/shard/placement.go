@@ -11,7 +11,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
@@ -102,7 +101,6 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 	self, startedAt := buildOwnerRecord(view), m.options.Now()
 	value := wire.Append(nil, m.GetFormatVersion(), &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
-	previousOwners := *m.directory.owners.Load()
 	endClaims := make([]context.CancelFunc, len(indexes))
 	for position, index := range indexes {
 		claim, endClaim := context.WithCancel(ctx)
@@ -130,11 +128,9 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 		// is loaded only once, because a commit of its first use may still be in flight.
 		if bytes.Equal(owner.Value, value) && owner.Revision > m.loadedEpochs[index] {
 			claimed, m.loadedEpochs[index] = append(claimed, index), owner.Revision
-			previous := previousOwners[index].ownerRecord
-			isHandover := previous != self && previous.canHandOver(view)
 			group.Go(func() error {
 				defer endClaims[position]()
-				err := m.loadShard(ctx, index, owner.Revision, isHandover)
+				err := m.loadShard(ctx, index, owner.Revision)
 				m.recordOutcome(index, err)
 				return err
 			})
@@ -159,8 +155,8 @@ func (m *Manager) WaitForClaim(ctx context.Context, id channel.ID) {
 	}
 }
 
-// loadShard replays a claimed shard's log and serves it. isHandover says that the previous owner has not failed.
-func (m *Manager) loadShard(ctx context.Context, index int, epoch int64, isHandover bool) error {
+// loadShard replays a claimed shard's log and serves it.
+func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
 	s := &shard{
 		index: index, epoch: epoch, released: make(chan struct{}),
 		channels: map[channel.ID]*channelState{}, openJobs: map[job.ID]openJob{},
@@ -183,12 +179,9 @@ func (m *Manager) loadShard(ctx context.Context, index int, epoch int64, isHando
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	m.shards[index].Store(s)
-	now, recoverChannel := m.options.Now(), (*playlist.Channel).Recover
-	if isHandover {
-		recoverChannel = (*playlist.Channel).RecoverAfterHandover
-	}
+	now := m.options.Now()
 	for _, state := range s.channels {
-		s.addJobs(m.options.Dispatcher, recoverChannel(state.log, now, m.options.Membership.GetInstantBefore))
+		s.addJobs(m.options.Dispatcher, state.log.Recover(now, m.options.Membership.GetInstantBefore))
 	}
 	return nil
 }

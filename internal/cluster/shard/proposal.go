@@ -31,7 +31,7 @@ type proposal struct {
 }
 
 // propose returns what the shard has to commit now, or nil.
-func (m *Manager) propose(s *shard, now, failedAt time.Duration, allowsSnapshot bool) (p *proposal, isSnapshot bool) {
+func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *proposal, isSnapshot bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isReleased {
@@ -41,7 +41,7 @@ func (m *Manager) propose(s *shard, now, failedAt time.Duration, allowsSnapshot 
 	hasNewFloor := m.raiseFloor(s, now)
 	created := m.proposeRequests(p, now)
 	for _, state := range s.channels {
-		p.records = state.log.Propose(p.records, now, failedAt)
+		p.records = state.log.Propose(p.records, now)
 	}
 	p.records = slices.DeleteFunc(p.records, func(r playlist.Record) bool { return s.channels[r.Channel].isDeleted })
 	for _, state := range s.channels {
@@ -57,12 +57,12 @@ func (m *Manager) propose(s *shard, now, failedAt time.Duration, allowsSnapshot 
 		{Key: formatKey(ownerPrefix, s.index), Revision: s.epoch},
 		{Key: formatKey(headPrefix, s.index), Revision: s.headRevision},
 	}
-	p.transaction.Deletes = s.proposeTruncation(now)
+	p.transaction.Deletes = s.proposeTruncation()
 	if len(p.records) > 0 {
 		logged := logBatch{channels: created, records: p.records}
 		position := s.head.nextPosition
 		if isSnapshot = allowsSnapshot && s.needsSnapshotPart(); isSnapshot {
-			logged.channels = append(logged.channels, s.proposeSnapshotPart(now)...)
+			logged.channels = append(logged.channels, s.proposeSnapshotPart()...)
 		}
 		value := wire.Append(make([]byte, 0, 128*len(p.records)), m.GetFormatVersion(), &logged)
 		p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: formatLogKey(s.index, position), Value: value})

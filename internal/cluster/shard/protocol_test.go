@@ -26,6 +26,9 @@ import (
 
 var seedCount = flag.Int("seeds", 12, "number of seeds of TestRandomFaults")
 
+// dateIndex is the Rendition under which a workload keeps a segment's date, which all playlists share.
+const dateIndex = playlist.SourceIndex - 1
+
 // workload publishes, transcodes and reads through every server, and checks each answer against
 // all earlier ones.
 type workload struct {
@@ -120,6 +123,9 @@ func (w *workload) recordAcknowledgement(id job.ID, ref object.Ref) {
 	w.historyMutex.Lock()
 	defer w.historyMutex.Unlock()
 	w.recordEntry(id, "#EXTINF:4.000,\n../segments/"+string(ref.AppendToken(nil)))
+	if id.Rendition != playlist.SourceIndex {
+		return // A result is listed when it is due; run requires that every entry is.
+	}
 	query := Query{Channel: id.Channel, Rendition: id.Rendition}
 	position := w.positions[query]
 	position.NextSequence = max(position.NextSequence, id.Sequence+1) // Acknowledged implies listed.
@@ -155,7 +161,11 @@ func (w *workload) read(ctx context.Context, server *testServer, query Query) (p
 	w.historyMutex.Lock()
 	defer w.historyMutex.Unlock()
 	for offset, entry := range entries[:len(entries)-1] {
-		w.recordEntry(job.ID{Channel: query.Channel, Sequence: position.FirstSequence + int64(offset), Rendition: query.Rendition}, entry)
+		id := job.ID{Channel: query.Channel, Sequence: position.FirstSequence + int64(offset), Rendition: query.Rendition}
+		dateTag, entry, _ := strings.Cut(entry, "\n")
+		w.recordEntry(id, entry)
+		id.Rendition = dateIndex
+		w.recordEntry(id, dateTag)
 	}
 	newest := w.positions[query]
 	w.positions[query] = playlist.Position{

@@ -31,13 +31,10 @@ var (
 
 var errConfirmedByCommit = errors.New("a commit has confirmed the epoch")
 
-// Multivariant stands for the multivariant playlist in Query.Rendition.
-const Multivariant = playlist.SourceIndex - 1
-
 // Query selects a playlist.
 type Query struct {
 	Channel   channel.ID
-	Rendition int // A ladder index, playlist.SourceIndex or Multivariant.
+	Rendition int // A ladder index, playlist.SourceIndex or playlist.MultivariantIndex.
 	View      playlist.View
 }
 
@@ -108,7 +105,8 @@ func (c Confirmation) lockShard(id channel.ID) (*shard, error) {
 }
 
 // ReadPlaylist returns a playlist, which the caller must not modify. If minSequence is not negative,
-// it waits until a media playlist lists that entry or a later one, or has ended.
+// it waits until the playlist is ready, and a media playlist also lists that entry or a later one, or has
+// ended. Otherwise a playlist that is not ready has no text.
 func (c Confirmation) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
 	text, _, err := c.manager.waitForPlaylist(ctx, query, minSequence, c.lockShard)
 	return text, err
@@ -182,7 +180,7 @@ func (s *shard) signalCommit() {
 func (m *Manager) waitForPlaylist(
 	ctx context.Context, query Query, minSequence int64, lockShard func(channel.ID) (*shard, error),
 ) ([]byte, *shard, error) {
-	if query.Rendition < Multivariant || query.Rendition >= len(m.options.Settings.Ladder) || query.View > playlist.ViewFilled {
+	if query.Rendition < playlist.MultivariantIndex || query.Rendition >= len(m.options.Settings.Ladder) || query.View >= playlist.ViewCount {
 		return nil, nil, fmt.Errorf("query %+v is out of range", query)
 	}
 	for {
@@ -206,12 +204,17 @@ func (c *channelState) readPlaylist(query Query, minSequence int64) ([]byte, <-c
 	if c == nil || c.log.IsOffline() {
 		return nil, nil, ErrOffline
 	}
-	if query.Rendition == Multivariant {
+	switch isReady := c.log.IsReady(query.Rendition, query.View); {
+	case !isReady && minSequence < 0:
+		return nil, nil, nil
+	case !isReady:
+		return nil, c.getChanged(anyPlaylist), nil
+	case query.Rendition == playlist.MultivariantIndex:
 		return c.log.RenderMultivariant(query.View), nil, nil
 	}
-	position := c.log.GetPosition(query.Rendition)
+	position := c.log.GetPosition(query.Rendition, query.View)
 	switch {
-	case position.IsEnded || minSequence < 0 || max(minSequence, position.FirstSequence) < position.NextSequence:
+	case position.IsEnded || minSequence < 0 || query.View > playlist.ViewFilled || max(minSequence, position.FirstSequence) < position.NextSequence:
 		return c.log.RenderMedia(query.Rendition, query.View), nil, nil
 	case minSequence >= position.NextSequence+maxSequenceLead:
 		return nil, nil, ErrSequenceTooLarge

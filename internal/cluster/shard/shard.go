@@ -37,8 +37,8 @@ type channelState struct {
 	id   channel.ID
 	name string
 	log  *playlist.Channel
-	// changed, by ladder index + 1, is closed when that playlist changes. It is nil without waiters.
-	changed   [media.MaxRenditionCount + 1]chan struct{}
+	// changed holds the results of getChanged, from anyPlaylist on. Each is nil without waiters.
+	changed   [media.MaxRenditionCount - anyPlaylist]chan struct{}
 	jobQueues [media.MaxRenditionCount]jobQueue
 	isDeleted bool // The registry has confirmed it; the log has not yet.
 }
@@ -47,30 +47,23 @@ func newChannelState(settings *playlist.Settings, id channel.ID, name string) *c
 	return &channelState{id: id, name: name, log: playlist.NewChannel(settings, id)}
 }
 
-// getChanged returns a channel that is closed when the playlist of a rendition or of the source changes.
+// anyPlaylist selects every record of a channel in getChanged.
+const anyPlaylist = playlist.SourceIndex - 1
+
+// getChanged returns a channel that is closed when the playlist of a rendition or of the source may have changed.
 func (c *channelState) getChanged(rendition int) <-chan struct{} {
-	if c.changed[rendition+1] == nil {
-		c.changed[rendition+1] = make(chan struct{})
+	changed := &c.changed[rendition-anyPlaylist]
+	if *changed == nil {
+		*changed = make(chan struct{})
 	}
-	return c.changed[rendition+1]
+	return *changed
 }
 
 func (c *channelState) notifyWaiters(record *playlist.Record) {
-	changed := c.changed[:]
-	switch record.Kind {
-	case playlist.KindSource:
-		changed = changed[:1]
-	case playlist.KindEntry:
-		changed = changed[record.Rendition+1:][:1]
-	case playlist.KindTrim, playlist.KindAnnounce:
-		if !c.log.IsOffline() {
-			return
-		}
-	}
-	for index, waiters := range changed {
-		if waiters != nil {
+	for index, waiters := range c.changed {
+		if rendition := index + anyPlaylist; waiters != nil && (rendition == anyPlaylist || c.log.IsChangedBy(record, rendition)) {
 			close(waiters)
-			changed[index] = nil
+			c.changed[index] = nil
 		}
 	}
 }

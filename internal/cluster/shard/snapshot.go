@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
@@ -21,7 +20,6 @@ const maxSnapshotPart = 128
 type snapshotProgress struct {
 	startPosition int64
 	remaining     []channel.ID
-	lastPartAt    time.Duration
 }
 
 // needsSnapshotPart bounds both the time of a takeover and the share of the writes that are snapshots.
@@ -38,7 +36,7 @@ func (s *shard) beginSnapshot() {
 }
 
 // proposeSnapshotPart returns the channels for the next batch.
-func (s *shard) proposeSnapshotPart(now time.Duration) (part []*channelState) {
+func (s *shard) proposeSnapshotPart() (part []*channelState) {
 	if s.snapshot == nil {
 		s.beginSnapshot()
 	}
@@ -48,15 +46,13 @@ func (s *shard) proposeSnapshotPart(now time.Duration) (part []*channelState) {
 			part = append(part, state)
 		}
 	}
-	s.snapshot.remaining, s.snapshot.lastPartAt = s.snapshot.remaining[count:], now
+	s.snapshot.remaining = s.snapshot.remaining[count:]
 	return part
 }
 
-// proposeTruncation returns the positions that a complete snapshot has made obsolete. Only the
-// revision of a batch tells a successor when its entries were listed, so a batch stays for as long
-// as that can limit a deadline.
-func (s *shard) proposeTruncation(now time.Duration) []kv.Range {
-	if s.snapshot == nil || len(s.snapshot.remaining) > 0 || now < s.snapshot.lastPartAt+playlist.ResultTimeout {
+// proposeTruncation returns the positions that a complete snapshot has made obsolete.
+func (s *shard) proposeTruncation() []kv.Range {
+	if s.snapshot == nil || len(s.snapshot.remaining) > 0 {
 		return nil
 	}
 	s.firstPosition, s.snapshot = s.snapshot.startPosition, nil
@@ -65,7 +61,7 @@ func (s *shard) proposeTruncation(now time.Duration) []kv.Range {
 
 // replayLog rebuilds the channels from a shard's log, which begins with the first part of a snapshot.
 // The records that precede a channel's own part are skipped, because that part includes their effect.
-// A later part of the same channel is skipped too: it has the same state, without the entries' revisions.
+// A later part of the same channel is skipped too: it has the same state.
 func (s *shard) replayLog(entries []kv.Entry, settings *playlist.Settings) error {
 	s.firstPosition = s.head.nextPosition - int64(len(entries))
 	awaited := map[channel.ID]bool{}

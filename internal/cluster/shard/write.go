@@ -100,7 +100,7 @@ func (m *Manager) RejectInput(id job.ID) error {
 	return m.useJobChannel(id, func(_ *shard, state *channelState) error { return state.log.RejectInput(id, m.options.Now()) })
 }
 
-// AcceptResult offers a result. It returns nil only once the result is committed and listed.
+// AcceptResult offers a result. It returns nil only once the result is committed, which may precede its listing.
 func (m *Manager) AcceptResult(ctx context.Context, result job.Result) error {
 	for {
 		var owner *shard
@@ -111,14 +111,14 @@ func (m *Manager) AcceptResult(ctx context.Context, result job.Result) error {
 			}
 			err := state.log.AcceptResult(result, m.options.Now())
 			if err == nil {
-				owner, changed = s, state.getChanged(result.ID.Rendition)
+				owner, changed = s, state.getChanged(anyPlaylist)
 			}
 			return err
 		})
 		if err == nil {
 			err = owner.wait(ctx, changed)
 		}
-		if errors.Is(err, playlist.ErrAlreadyListed) {
+		if errors.Is(err, playlist.ErrAlreadyCommitted) {
 			return nil
 		} else if err != nil {
 			return err

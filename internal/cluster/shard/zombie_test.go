@@ -34,7 +34,7 @@ func TestZombieOfAnEarlierBroadcastAndOwnerChangesNothing(t *testing.T) {
 				require.ErrorIs(t, owner.CheckJob(zombieID), job.ErrClosed)
 				require.ErrorIs(t, owner.AcceptResult(t.Context(), job.Result{ID: zombieID, Object: late}), job.ErrClosed)
 				require.NoError(t, owner.AcceptResult(t.Context(), job.Result{ID: currentID, Object: current}))
-				text, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, -1)
+				text, err := owner.readPlaylist(t.Context(), Query{Channel: 1}, currentID.Sequence)
 				require.NoError(t, err)
 				require.Contains(t, text, string(current.AppendToken(nil)))
 				require.NotContains(t, text, string(late.AppendToken(nil)))

@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -35,6 +36,7 @@ type Registry interface {
 
 // Playlists reads playlists from their owners.
 type Playlists interface {
+	// ReadPlaylist returns no text for a playlist that is not ready.
 	ReadPlaylist(ctx context.Context, query shard.Query) ([]byte, error)
 	WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error)
 }
@@ -52,6 +54,7 @@ type Pacer interface {
 // Options configure an Origin.
 type Options struct {
 	Ladder media.Ladder
+	Format *wire.Format
 	// MasterListsGaps makes master.m3u8 the same as master-gaps.m3u8.
 	MasterListsGaps bool
 	// These limits keep what viewers hold away from publishers and workers. MaxSegmentBytes bounds

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -45,7 +46,7 @@ func (b *backend) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, er
 	case query.Channel == 2:
 		return nil, shard.ErrOffline
 	case query.Rendition == 3:
-		return []byte("empty"), nil
+		return nil, nil
 	}
 	return fmt.Appendf(nil, "#EXTINF %d %d", query.Rendition, query.View), nil
 }
@@ -78,8 +79,8 @@ func startOrigin(t *testing.T) (*backend, func(path string, header ...string) *h
 	mux := newHandler(t, b, b)
 	return b, func(path string, header ...string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequest(http.MethodGet, "/hls/"+path, nil), httptest.NewRecorder()
-		if len(header) > 0 {
-			request.Header.Set(header[0], header[1])
+		for pair := range slices.Chunk(header, 2) {
+			request.Header.Set(pair[0], pair[1])
 		}
 		mux.ServeHTTP(response, request)
 		require.Equal(t, "*", response.Header().Get("Access-Control-Allow-Origin"))
@@ -99,7 +100,8 @@ func TestResponses(t *testing.T) {
 		{"live/source/index.m3u8", "200", "max-age=1", "#EXTINF -1 0"},
 		{"live/360p30/filled.m3u8?token=x", "200", "max-age=1", "#EXTINF 1 1"},
 		{"live/360p30/index.m3u8?_HLS_msn=7", "200", "max-age=1", "waited for 7"},
-		{"live/720p60/index.m3u8", "200", "max-age=1", "empty"},
+		{"live/source/aligned.m3u8", "200", "max-age=1", "#EXTINF -1 2"},
+		{"live/source/start.m3u8", "200", "max-age=1", "#EXTINF -1 3"},
 		{"live/720p60/filled.m3u8", "200", "max-age=1", "waited for 0"},
 		{"live/360p30/index.m3u8?_HLS_msn=99", "410", "no-store", "disabled"},
 		{"live/360p30/index.m3u8?_HLS_msn=-1", "400", "no-store", "_HLS_msn"},

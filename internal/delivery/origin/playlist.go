@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -24,15 +23,11 @@ func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
 		view = playlist.ViewGaps
 	}
 	return func(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-		text, err := o.options.Playlists.ReadPlaylist(r.Context(), shard.Query{Channel: target.ID, Rendition: shard.Multivariant, View: view})
-		if err != nil {
-			return err
-		}
+		query := shard.Query{Channel: target.ID, Rendition: playlist.MultivariantIndex, View: view}
 		if isForChromium(r, view) {
-			text = addStartVariant(text)
+			query.View = playlist.ViewAligned
 		}
-		o.writePlaylist(w, text, shortLivedRule)
-		return nil
+		return o.servePlaylist(w, r, query, -1)
 	}
 }
 
@@ -45,29 +40,27 @@ func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target chann
 	if err != nil {
 		return err
 	}
-	var text []byte
-	switch name := r.PathValue("playlist"); {
-	case name == alignedFileName || name == startFileName:
-		text, err = o.readAligned(r, query, name == startFileName)
-	case minSequence < 0 && isForChromium(r, query.View):
+	if minSequence < 0 && isForChromium(r, query.View) {
 		return o.serveChromiumMedia(w, r, query)
-	default:
-		text, err = o.readMedia(r, query, minSequence)
 	}
-	if err == nil && minSequence >= 0 && r.Header.Get("If-None-Match") == "*" {
-		w.WriteHeader(http.StatusNotModified) // The nginx edge only waits here, and then updates its cache.
-	} else if err == nil {
+	return o.servePlaylist(w, r, query, minSequence)
+}
+
+func (o *Origin) servePlaylist(w http.ResponseWriter, r *http.Request, query shard.Query, minSequence int64) error {
+	text, err := o.readPlaylist(r, query, minSequence)
+	if err == nil {
 		o.writePlaylist(w, text, shortLivedRule)
 	}
 	return err
 }
 
-// readMedia returns a media playlist. Unless minSequence is -1, it waits for that entry.
-func (o *Origin) readMedia(r *http.Request, query shard.Query, minSequence int64) ([]byte, error) {
+// readPlaylist returns a playlist once it is ready. Unless minSequence is -1, it also waits for that entry.
+func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence int64) ([]byte, error) {
+	if o.options.Format.GetVersion() < 2 {
+		query.View = min(query.View, playlist.ViewFilled) // The owner may know no other view.
+	}
 	if minSequence < 0 {
-		text, err := o.options.Playlists.ReadPlaylist(r.Context(), query)
-		// Several players give up on an empty playlist, so viewers wait for a rendition's first entry.
-		if err != nil || query.View == playlist.ViewGaps || bytes.Contains(text, []byte("#EXTINF")) {
+		if text, err := o.options.Playlists.ReadPlaylist(r.Context(), query); err != nil || len(text) > 0 {
 			return text, err
 		}
 	}
@@ -85,15 +78,13 @@ func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error)
 			return query, fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
 		}
 	}
-	switch name := r.PathValue("playlist"); name {
-	case playlist.ViewGaps.GetFileName():
-		query.View = playlist.ViewGaps
-	case playlist.ViewFilled.GetFileName(), alignedFileName, startFileName:
-		query.View = playlist.ViewFilled
-	default:
-		return query, fmt.Errorf("%w: playlist %.64q, expected index.m3u8 or filled.m3u8", errNotFound, name)
+	name := r.PathValue("playlist")
+	for query.View = range playlist.ViewCount {
+		if name == query.View.GetFileName() {
+			return query, nil
+		}
 	}
-	return query, nil
+	return query, fmt.Errorf("%w: playlist %.64q, expected index.m3u8 or filled.m3u8", errNotFound, name)
 }
 
 // parseMinSequence returns the _HLS_msn parameter of a blocking reload, or -1.

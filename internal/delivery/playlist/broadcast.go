@@ -23,8 +23,8 @@ const (
 // AdmitFunc decides on the jobs of a new segment.
 type AdmitFunc func(outputs []media.Output) job.Selection
 
-// ProposeSource decides on an uploaded segment. For a new segment it calls admit and returns a
-// record, and the receipt is valid once that is committed; a retry gets a receipt only.
+// ProposeSource decides on an uploaded segment. For a new segment it calls admit and returns
+// records, and the receipt is valid once they are committed; a retry gets a receipt only.
 // At most one call of ProposeSource or ProposeClose may precede each call of Propose.
 func (c *Channel) ProposeSource(source Source, now time.Duration, admit AdmitFunc) (Receipt, []Record, error) {
 	var expectedIndex int64
@@ -49,9 +49,13 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, admit AdmitFun
 		return Receipt{}, nil, err
 	}
 
-	sequence := c.GetNextSequence()
-	source.Discontinuity = sequence > 0 && (source.Discontinuity || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
+	source.Info.LimitToVersion(c.settings.Format.GetVersion())
+	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
+	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
 	record := &sourceRecord{Source: source}
+	if c.settings.Format.GetVersion() >= 2 {
+		record.resultTimeout, record.date = c.computeResultTimeout(&source, now), c.computeDate(&source)
+	}
 	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
@@ -62,8 +66,24 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, admit AdmitFun
 			record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
 		}
 	}
+	var records []Record
+	if startsWindow && !c.IsOffline() {
+		records = append(records, Record{Kind: KindTrim, Channel: c.id, Sequence: sequence})
+	}
 	c.hasRequestRecord, c.wakeAt = true, 0
-	return Receipt{Sequence: sequence, IsAhead: isAhead}, []Record{{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}}, nil
+	return Receipt{Sequence: sequence, IsAhead: isAhead}, append(records, Record{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}), nil
+}
+
+// computeDate returns the date of the next segment. Only a window's first segment reads the wall clock:
+// Media3 derives every segment's position from the first date, so dates must add up across a reconnect.
+func (c *Channel) computeDate(source *Source) int64 {
+	if c.hasEndTag() && c.settings.GetDate != nil {
+		return c.settings.GetDate().Add(-source.Info.Duration).UnixNano()
+	}
+	if previous := c.findSegment(c.GetNextSequence() - 1); previous != nil && previous.date != 0 {
+		return previous.date + int64(previous.Info.Duration)
+	}
+	return 0
 }
 
 // fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent
@@ -103,10 +123,9 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 	if c.isEnded {
 		return records
 	}
-	if now >= c.activeAt+c.settings.ReconnectWindow {
+	if c.hasReached(c.activeAt+c.settings.ReconnectWindow, now) {
 		return append(records, Record{Kind: KindTimeout, Channel: c.id})
 	}
-	c.wakeAt = min(c.wakeAt, c.activeAt+c.settings.ReconnectWindow)
 	if count := c.countCompleteSegments(); !c.isAnnounced && count > 0 && c.segments[count-1].Broadcast == c.broadcast.name {
 		return append(records, Record{Kind: KindAnnounce, Channel: c.id})
 	}

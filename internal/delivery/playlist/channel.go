@@ -33,6 +33,10 @@ type Settings struct {
 	Ladder media.Ladder
 	// ReconnectWindow is how long a silent broadcast stays live.
 	ReconnectWindow time.Duration
+	// Timing is NewDefaultTiming if it is zero.
+	Timing Timing
+	// GetDate reads the wall clock for EXT-X-PROGRAM-DATE-TIME, and for nothing else. If it is nil, segments have no date.
+	GetDate func() time.Time
 	// Format says which fields a commit stores. A record must leave the others zero, or a successor would replay a different log.
 	Format *wire.Format
 }
@@ -50,6 +54,11 @@ type Channel struct {
 	closedBroadcasts      []uint64 // Hashes of names, oldest first.
 	isEnded               bool
 	isAnnounced           bool // EventStarted was emitted, and EventEnded has not followed.
+	// nextDueSequence is the first segment whose entries are not listed, even if they are committed.
+	nextDueSequence int64
+	// isHeld is set from heldSequence, a broadcast's first segment, until KindRelease. See IsReady.
+	isHeld       bool
+	heldSequence int64
 
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
@@ -60,7 +69,7 @@ type Channel struct {
 	trimmableAt time.Duration
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
 	hasRequestRecord bool
-	rendered         [][2][]byte // By ladder index + 1 and View; nil after a change.
+	rendered         [][ViewCount][]byte // By ladder index + 1 and View; nil after a change.
 }
 
 // broadcast is the newest broadcast of a channel.
@@ -78,10 +87,8 @@ type segment struct {
 	savedRevision int64
 	entries       []entry // By ladder index.
 
-	savedAt  time.Duration // No later than the commit. Deadlines count from it.
-	listedAt time.Duration // When clients could first see the segment. The window counts from it.
-	// sourceDelay is how far the save was behind the broadcast's recent cadence, up to maxDeductedDelay.
-	sourceDelay time.Duration
+	// savedAt is when the owner listed the source. A successor's value is no later.
+	savedAt time.Duration
 }
 
 // NewChannel returns a channel without history.
@@ -109,6 +116,13 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 		}
 		(*s).codeFields(codec)
 	})
+	if codec.Version() >= 2 {
+		wire.Int(codec, &c.nextDueSequence)
+		wire.Bool(codec, &c.isHeld)
+		wire.Int(codec, &c.heldSequence)
+	} else if codec.IsDecoding() {
+		c.nextDueSequence = c.GetNextSequence()
+	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.settings.Ladder) {
 		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.settings.Ladder))
 	}
@@ -119,9 +133,9 @@ func (s *segment) codeFields(codec *wire.Codec) {
 	wire.Int(codec, &s.sequence)
 	wire.Int(codec, &s.savedRevision)
 	wire.Slice(codec, &s.entries, func(e *entry, codec *wire.Codec) {
-		isListed := e.state == listed
-		if wire.Bool(codec, &isListed); isListed {
-			e.state = listed
+		isCommitted := e.state == committed
+		if wire.Bool(codec, &isCommitted); isCommitted {
+			e.state = committed
 			e.codeFields(codec)
 		}
 	})
@@ -160,19 +174,19 @@ func (c *Channel) findSegment(sequence int64) *segment {
 	return c.segments[sequence-c.firstSequence]
 }
 
-// getListedSegments returns the segments that the playlist of a rendition, or of SourceIndex, lists.
-func (c *Channel) getListedSegments(rendition int) []*segment {
+// countCommittedEntries returns how many segments have a committed entry in a rendition.
+func (c *Channel) countCommittedEntries(rendition int) int {
 	count := len(c.segments)
-	for rendition != SourceIndex && count > 0 && c.segments[count-1].entries[rendition].state != listed {
+	for count > 0 && c.segments[count-1].entries[rendition].state != committed {
 		count--
 	}
-	return c.segments[:count]
+	return count
 }
 
 // countCompleteSegments returns how many segments are listed in every playlist.
 func (c *Channel) countCompleteSegments() int {
-	count := len(c.segments)
-	for count > 0 && slices.ContainsFunc(c.segments[count-1].entries, func(e entry) bool { return e.state != listed }) {
+	count := int(c.nextDueSequence - c.firstSequence)
+	for count > 0 && slices.ContainsFunc(c.segments[count-1].entries, func(e entry) bool { return e.state != committed }) {
 		count--
 	}
 	return count

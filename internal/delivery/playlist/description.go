@@ -40,9 +40,9 @@ func (c *Channel) Describe() Description {
 		entries := make([]EntryDescription, len(s.entries))
 		for rendition, e := range s.entries {
 			d := EntryDescription{Name: c.settings.Ladder.GetName(rendition), State: "pending"}
-			if e.state == listed && e.gap == NoGap {
+			if e.state == committed && e.gap == NoGap {
 				d.State, d.Pool, d.Worker = "published", e.pool, e.worker
-			} else if e.state == listed {
+			} else if e.state == committed {
 				d.State, d.Reason, d.Fallback = "gap", e.gap.String(), c.settings.Ladder.GetName(e.fallback)
 			}
 			entries[rendition] = d

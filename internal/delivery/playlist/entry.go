@@ -5,29 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-const (
-	// ResultTimeout limits the wait for a result, after the save and after the playlist's previous append.
-	// It leaves 500 ms of the promised 8 s for the commit and for the client's reload.
-	ResultTimeout = 7500 * time.Millisecond
-	// maxSourceDelay is how late a source segment may be and still count as on time.
-	maxSourceDelay = time.Second
-	// maxDeductedDelay leaves a late segment's jobs as much time as a shed entry waits.
-	maxDeductedDelay = ResultTimeout - media.TargetDuration
-	// minResultWait is how long after the source's commit, however slow, a later segment's result may
-	// close an entry. A shorter segment waits for its duration.
-	minResultWait = time.Second
-	// sourceDelayDecay is the delay that is forgotten with each segment, because a source may never catch up.
-	sourceDelayDecay = 250 * time.Millisecond
-)
-
-// ErrAlreadyListed is returned by AcceptResult for the very object that the entry lists.
-var ErrAlreadyListed = errors.New("result is already listed")
+// ErrAlreadyCommitted is returned by AcceptResult for the very object that the entry has committed.
+var ErrAlreadyCommitted = errors.New("result is already committed")
 
 // GapReason says why an entry has no segment of its own. The values are stored.
 type GapReason uint8
@@ -63,54 +47,23 @@ func (d *decision) codeFields(codec *wire.Codec) {
 	wire.Bytes(codec, &d.worker)
 }
 
-// entryState only increases. Only listed is stored.
+// entryState only increases. Only committed is stored.
 type entryState uint8
 
 const (
-	open     entryState = iota // Waits for a result or, if shed, for its turn.
-	decided                    // Has a result or a gap reason, and waits for earlier entries.
-	proposed                   // Its record is being committed.
-	listed
+	open      entryState = iota // Waits for a result.
+	decided                     // Has a result or a gap reason, and waits for earlier entries.
+	proposed                    // Its record is being committed.
+	committed                   // It is listed once its segment is due.
 )
 
 // entry is the position of one segment in one rendition's playlist.
 type entry struct {
 	decision
-	state    entryState
-	deadline time.Duration // Until listed.
-	// listedRevision is the commit that listed the entry, or 0 if the entry was read from a snapshot.
-	listedRevision int64
-	// nextDeadline, once listed, limits the playlist's next entry while the source is on time.
-	nextDeadline time.Duration
+	state entryState
 }
 
 func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }
-
-// measureSourceDelay takes nil if the previous segment, or the instant of its save, is unknown.
-func (s *segment) measureSourceDelay(previous *segment) time.Duration {
-	if previous == nil || s.Index == 0 {
-		return 0
-	}
-	delay := previous.sourceDelay + s.savedAt - previous.savedAt - s.Info.Duration - sourceDelayDecay
-	return min(max(delay, 0), maxDeductedDelay)
-}
-
-// setDeadlines limits each entry by the save and, while the source is on time, by its playlist's
-// previous append. No deadline is later than that of a higher rendition, because a gap needs the
-// lower renditions decided to choose its fallback.
-//
-// The source's delay is deducted. A viewer's buffer covers it or ResultTimeout, but not their sum.
-// Jobs start only after the source's commit, so a slow one still leaves them failoverGrace.
-func (s *segment) setDeadlines(previous *segment) {
-	isOnTime := previous != nil && s.savedAt-previous.savedAt <= s.Info.Duration+maxSourceDelay
-	deadline := s.savedAt + ResultTimeout - s.sourceDelay
-	for rendition := s.outputCount - 1; rendition >= 0; rendition-- {
-		if isOnTime && previous.entries[rendition].state == listed {
-			deadline = min(deadline, max(previous.entries[rendition].nextDeadline, s.listedAt+failoverGrace))
-		}
-		s.entries[rendition].deadline = deadline
-	}
-}
 
 // GetJobs returns the open jobs of one segment.
 func (c *Channel) GetJobs(sequence int64) []job.Job {
@@ -126,7 +79,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 			output.IsEconomy = s.isEconomy
 			jobs = append(jobs, job.Job{
 				ID:     job.ID{Channel: c.id, Sequence: sequence, Rendition: rendition},
-				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, IsProtected: s.isProtected, Deadline: e.deadline,
+				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, IsProtected: s.isProtected, Deadline: c.getDeadline(s),
 			})
 		}
 	}
@@ -139,12 +92,12 @@ func (c *Channel) findOpenEntry(id job.ID, now time.Duration) (*entry, error) {
 	if s == nil || id.Rendition < 0 || id.Rendition >= s.admittedCount {
 		return nil, fmt.Errorf("%w: %s has expired", job.ErrClosed, id)
 	}
-	e := &s.entries[id.Rendition]
+	e, deadline := &s.entries[id.Rendition], c.getDeadline(s)
 	switch {
 	case e.state != open:
 		return e, fmt.Errorf("%w: %s is already decided", job.ErrClosed, id)
-	case now >= e.deadline:
-		return e, fmt.Errorf("%w: %s is %v past its deadline", job.ErrClosed, id, now-e.deadline)
+	case now >= deadline:
+		return e, fmt.Errorf("%w: %s is %v past its deadline", job.ErrClosed, id, now-deadline)
 	}
 	return e, nil
 }
@@ -156,7 +109,7 @@ func (c *Channel) CheckJob(id job.ID, now time.Duration) error {
 }
 
 // AcceptResult decides the entry in favor of the first result before the deadline. Repeating the
-// call with the same object succeeds until the entry is listed, then returns ErrAlreadyListed.
+// call with the same object succeeds until the entry is committed, then returns ErrAlreadyCommitted.
 func (c *Channel) AcceptResult(result job.Result, now time.Duration) error {
 	e, err := c.findOpenEntry(result.ID, now)
 	switch {
@@ -166,8 +119,8 @@ func (c *Channel) AcceptResult(result job.Result, now time.Duration) error {
 		return nil
 	case e == nil || !e.hasResult() || e.object.Key != result.Object.Key:
 		return err
-	case e.state == listed:
-		return ErrAlreadyListed
+	case e.state == committed:
+		return ErrAlreadyCommitted
 	}
 	return nil
 }

@@ -17,7 +17,8 @@ import (
 const commitInterval = 50 * time.Millisecond
 
 var (
-	testSettings = &Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second}
+	testTiming   = Timing{ListingOffset: 3500 * time.Millisecond, ResultTimeout: 5500 * time.Millisecond}
+	testSettings = &Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second, Timing: testTiming}
 	fullHD       = media.Format{Width: 1920, Height: 1080, FrameRate: 60, VideoCodec: "avc1.64002a", AudioCodec: "mp4a.40.2"}
 )
 
@@ -26,23 +27,24 @@ type owner struct {
 	*Channel
 	t             require.TestingT
 	follower      *Channel
-	now, failedAt time.Duration
+	now           time.Duration
 	revision      int64
 	commitLatency time.Duration // The test advances the clock by it.
 	onRecord      func(*Record)
 }
 
 func newOwner(t require.TestingT) *owner {
-	return &owner{Channel: NewChannel(testSettings, 1), follower: NewChannel(testSettings, 1), t: t, now: time.Hour, failedAt: NoFailure}
+	settings := *testSettings
+	return &owner{Channel: NewChannel(&settings, 1), follower: NewChannel(&settings, 1), t: t, now: time.Hour}
 }
 
 func (o *owner) commit(records []Record) {
 	o.revision++
-	for _, record := range o.Propose(records, o.now, o.failedAt) {
+	for _, record := range o.Propose(records, o.now) {
 		commit := Commit{Revision: o.revision, SentAt: o.now, ConfirmedAt: o.now + o.commitLatency}
 		require.NoError(o.t, o.Apply(&record, commit))
 		var decoded Record
-		require.NoError(o.t, wire.Decode(wire.Append(nil, 1, &record), 1, &decoded))
+		require.NoError(o.t, wire.Decode(wire.Append(nil, o.settings.Format.GetVersion(), &record), wire.LatestVersion, &decoded))
 		require.NoError(o.t, o.follower.Apply(&decoded, commit))
 		if o.onRecord != nil {
 			o.onRecord(&record)
@@ -152,7 +154,7 @@ func TestGapsNameTheirFallbacks(t *testing.T) {
 		for _, rendition := range test.delivered {
 			require.NoError(t, o.deliver(0, rendition))
 		}
-		o.advance(2500 * time.Millisecond)
+		o.advance(500 * time.Millisecond)
 		require.Equal(t, test.expected, o.summarize(0))
 		for rendition := range 4 {
 			require.ErrorIs(t, o.deliver(0, rendition), job.ErrClosed)
@@ -210,9 +212,9 @@ func TestRendering(t *testing.T) {
 `, o.segments[0].entries[0].object.AppendToken(nil))
 	require.Equal(t, expected, string(o.RenderMedia(3, ViewGaps)))
 	require.Equal(t, strings.Replace(expected, "#EXT-X-GAP\n", "", 1), string(o.RenderMedia(3, ViewFilled)))
-	require.Contains(t, string(o.RenderMultivariant(ViewGaps)), `#EXT-X-STREAM-INF:BANDWIDTH=6000000,RESOLUTION=1920x1080,FRAME-RATE=60.000,CODECS="avc1.64002a,mp4a.40.2"
+	require.Contains(t, string(o.RenderMultivariant(ViewGaps)), `#EXT-X-STREAM-INF:BANDWIDTH=6000000,RESOLUTION=1920x1080,FRAME-RATE=60.000,CODECS="avc1.64002a,mp4a.40.2",AVERAGE-BANDWIDTH=6000000
 source/index.m3u8
-#EXT-X-STREAM-INF:BANDWIDTH=4540000,RESOLUTION=1280x720,FRAME-RATE=60.000,CODECS="avc1.640020,mp4a.40.2"
+#EXT-X-STREAM-INF:BANDWIDTH=4540000,RESOLUTION=1280x720,FRAME-RATE=60.000,CODECS="avc1.640020,mp4a.40.2",AVERAGE-BANDWIDTH=3592000
 720p60/index.m3u8
 `)
 	o.advance(endedListingDuration)
@@ -227,9 +229,9 @@ func TestSilentBroadcastEndsAndMayResume(t *testing.T) {
 	o.advance(29 * time.Second)
 	require.True(t, o.IsLive())
 	o.advance(time.Second)
-	require.True(t, o.GetPosition(0).IsEnded)
+	require.True(t, o.GetPosition(0, ViewGaps).IsEnded)
 	o.save(o.newSource("a", 1), 1)
-	require.Equal(t, Position{NextSequence: 2}, o.GetPosition(SourceIndex))
+	require.Equal(t, Position{FirstSequence: 1, NextSequence: 2}, o.GetPosition(SourceIndex, ViewGaps))
 }
 
 func TestBurstIsLimitedAndStaysListed(t *testing.T) {
@@ -240,7 +242,7 @@ func TestBurstIsLimitedAndStaysListed(t *testing.T) {
 	o.advance(minListingDuration - time.Second)
 	_, err := o.upload(o.newShortSource(maxWindowLength), 1)
 	require.ErrorIs(t, err, ErrRateExceeded)
-	require.Zero(t, o.GetPosition(0).FirstSequence)
+	require.Zero(t, o.GetPosition(0, ViewGaps).FirstSequence)
 	o.advance(time.Second)
 	_, _ = o.upload(o.newShortSource(maxWindowLength), 1) // This refusal trims the window.
 	o.save(o.newShortSource(maxWindowLength), 1)
@@ -255,7 +257,7 @@ func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
 		require.Len(t, o.GetJobs(int64(index)), expectedJobCount)
 	}
 	master := string(o.RenderMultivariant(ViewFilled))
-	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\"\n720p60/filled.m3u8")
+	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\",AVERAGE-BANDWIDTH=3592000\n720p60/filled.m3u8")
 	require.NotContains(t, master, "source/")
 }
 
@@ -269,5 +271,5 @@ func TestWindowCountsFromTheEndOfASlowCommit(t *testing.T) {
 		o.save(o.newSource("a", 1+index), 1)
 	}
 	o.advance(minListingDuration - time.Second)
-	require.Zero(t, o.GetPosition(SourceIndex).FirstSequence)
+	require.Zero(t, o.GetPosition(SourceIndex, ViewGaps).FirstSequence)
 }

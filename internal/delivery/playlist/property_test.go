@@ -10,27 +10,36 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-// TestPromisesHoldForAnyResultTimes draws the shed level of each segment and the time of each result.
+// TestPromisesHoldForAnyResultTimes draws the time and the shed level of each segment, and the time of each result.
 func TestPromisesHoldForAnyResultTimes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		const segmentCount, stepsPerSegment = 14, int(4 * time.Second / commitInterval)
+		const segmentCount, maxAppendInterval = 14, 6 * time.Second
 		o := newOwner(t)
 		var savedAt []time.Duration
 		var appendedAt [4]time.Duration
+		var listedCounts [4]int64
+		checkListings := func() {
+			for rendition := range listedCounts {
+				for ; listedCounts[rendition] < o.GetPosition(rendition, ViewGaps).NextSequence; listedCounts[rendition]++ {
+					age := o.now - savedAt[listedCounts[rendition]]
+					require.LessOrEqual(t, age, testTiming.ResultTimeout, "entry is late")
+					require.GreaterOrEqual(t, age, testTiming.ListingOffset, "entry is early")
+					if listedCounts[rendition] > 0 {
+						require.LessOrEqual(t, o.now-appendedAt[rendition], maxAppendInterval, "playlist stalled")
+					}
+					appendedAt[rendition] = o.now
+				}
+			}
+		}
 		o.onRecord = func(record *Record) {
-			if record.Kind != KindEntry {
+			if checkListings(); record.Kind != KindEntry {
 				return
 			}
-			require.LessOrEqual(t, o.now-savedAt[record.Sequence], ResultTimeout, "entry is late")
-			if record.Sequence > 0 {
-				require.LessOrEqual(t, o.now-appendedAt[record.Rendition], ResultTimeout, "playlist stalled")
-			}
-			appendedAt[record.Rendition] = o.now
 			s := o.findSegment(record.Sequence)
 			require.Equal(t, record.Rendition >= s.admittedCount, record.GetGapReason() == GapShed)
 			require.NotZero(t, s.getObject(record.Rendition).Size, "fallback is not listed yet")
 			for lower := record.Rendition - 1; record.GetGapReason() != NoGap && lower >= 0; lower-- {
-				require.Equal(t, listed, s.entries[lower].state, "gap precedes a lower entry")
+				require.Equal(t, committed, s.entries[lower].state, "gap precedes a lower entry")
 				if s.entries[lower].gap == NoGap {
 					require.Equal(t, lower, s.entries[record.Rendition].fallback)
 					break
@@ -38,9 +47,10 @@ func TestPromisesHoldForAnyResultTimes(t *testing.T) {
 			}
 		}
 
-		deliveries := map[int][]func(){}
-		for step := range (segmentCount + 2) * stepsPerSegment {
-			if sequence := int64(step / stepsPerSegment); step%stepsPerSegment == 0 && sequence < segmentCount {
+		deliveries, checks, nextSaveStep := map[int][]func(){}, map[int][]func(){}, 0
+		for step := 0; step <= nextSaveStep+120 || len(savedAt) < segmentCount; step++ {
+			if sequence := int64(len(savedAt)); step == nextSaveStep && sequence < segmentCount {
+				nextSaveStep += rapid.IntRange(1, int(maxAppendInterval/commitInterval)).Draw(t, "sourceSteps")
 				admittedCount := rapid.IntRange(1, 4).Draw(t, "admittedCount")
 				savedAt = append(savedAt, o.now)
 				o.save(o.newSource("a", sequence), admittedCount)
@@ -48,7 +58,10 @@ func TestPromisesHoldForAnyResultTimes(t *testing.T) {
 					deliveryStep := step + rapid.IntRange(0, 200).Draw(t, "delaySteps")
 					deliveries[deliveryStep] = append(deliveries[deliveryStep], func() {
 						if o.deliver(sequence, rendition) == nil {
-							require.Greater(t, o.GetPosition(rendition).NextSequence, sequence, "accepted result is not listed at once")
+							dueStep := max(deliveryStep, step+int(testTiming.ListingOffset/commitInterval))
+							checks[dueStep] = append(checks[dueStep], func() {
+								require.Greater(t, o.GetPosition(rendition, ViewGaps).NextSequence, sequence, "accepted result is delayed")
+							})
 						}
 					})
 				}
@@ -56,13 +69,16 @@ func TestPromisesHoldForAnyResultTimes(t *testing.T) {
 			for _, deliver := range deliveries[step] {
 				deliver()
 			}
+			for _, check := range checks[step] {
+				check()
+			}
 			o.advance(commitInterval)
 		}
 
 		restored := NewChannel(testSettings, 1)
-		require.NoError(t, wire.Decode(wire.Append(nil, 1, o.Channel), 1, restored))
+		require.NoError(t, wire.Decode(wire.Append(nil, wire.LatestVersion, o.Channel), wire.LatestVersion, restored))
 		for rendition := SourceIndex; rendition < 4; rendition++ {
-			position := o.GetPosition(rendition)
+			position := o.GetPosition(rendition, ViewGaps)
 			require.EqualValues(t, segmentCount, position.NextSequence)
 			require.GreaterOrEqual(t, position.NextSequence-position.FirstSequence, int64(minWindowLength))
 			require.Equal(t, o.RenderMedia(rendition, ViewGaps), o.follower.RenderMedia(rendition, ViewGaps))

@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -9,81 +10,60 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// NoFailure precedes every instant.
-const NoFailure = time.Duration(math.MinInt64)
-
 // GetWakeTime returns the earliest instant at which Propose can return a record, unless another
 // method is called first.
 func (c *Channel) GetWakeTime() time.Duration { return c.wakeAt }
 
 // Propose appends the records that are due: results, gaps and changes of the window and of the
-// broadcast. They follow the records of ProposeSource or ProposeClose in the log. failedAt is when the
-// caller last learned of a server's failure, or NoFailure.
-func (c *Channel) Propose(records []Record, now, failedAt time.Duration) []Record {
+// broadcast. They follow the records of ProposeSource or ProposeClose in the log.
+func (c *Channel) Propose(records []Record, now time.Duration) []Record {
 	if now < c.wakeAt {
 		return records
 	}
 	c.wakeAt = never
 	records = c.proposeTrim(records, now)
 	incomplete := c.segments[c.countCompleteSegments():]
-	c.decideGaps(incomplete, now, failedAt)
+	c.decideGaps(incomplete, now)
 	records = c.proposeEntries(records, incomplete)
+	records = c.proposeDue(records, now)
 	if !c.hasRequestRecord {
+		records = c.proposeRelease(records, now)
 		records = c.proposeLifecycle(records, now)
 	}
 	c.hasRequestRecord = false
 	return records
 }
 
-// decideGaps closes the open entries that can wait no longer. It goes from the newest segment to the
-// oldest and from the highest rendition to the lowest, because an overdue entry also closes those
-// that its listing depends on: the earlier and the lower ones.
-func (c *Channel) decideGaps(segments []*segment, now, failedAt time.Duration) {
-	var hasLaterResult [media.MaxRenditionCount]bool
+// decideGaps closes the open entries that have no job, or whose deadline has passed. An entry never
+// delays a later result, so after a short segment or in a burst it also closes when that is due.
+//
+// It goes from the newest segment to the oldest and from the highest rendition to the lowest, because an
+// overdue entry also closes those that its listing depends on: the earlier and the lower ones.
+func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
+	var isLaterResultDue [media.MaxRenditionCount]bool
 	highestOverdue := -1
-	for index := len(segments) - 1; index >= 0; index-- {
-		s := segments[index]
-		// A shed entry waits about as long as a result would. Listing it at once would leave a long
-		// interval before the first result after a restore.
-		usualLatency := s.savedAt + s.Info.Duration
+	for _, s := range slices.Backward(segments) {
 		for rendition := len(s.entries) - 1; rendition >= 0; rendition-- {
 			e := &s.entries[rendition]
-			if rendition >= s.outputCount && e.state == open {
-				e.gap, e.state = GapInput, decided
-			}
-			if rendition >= s.outputCount || e.state == listed {
-				continue
-			}
 			if e.hasResult() {
-				hasLaterResult[rendition] = true
-				continue
-			}
-			overdueAt := e.deadline
-			if hasLaterResult[rendition] {
-				// After a failure, the jobs of consecutive segments restart together and finish in any order.
-				overdueAt = min(overdueAt, max(usualLatency, s.listedAt+min(s.Info.Duration, minResultWait), failedAt+failoverGrace))
-			}
-			if now >= overdueAt {
+				isLaterResultDue[rendition] = isLaterResultDue[rendition] || c.hasReached(c.getDueTime(s), now)
+			} else if e.state != committed && (isLaterResultDue[rendition] || c.hasReached(c.getDeadline(s), now)) {
 				highestOverdue = max(highestOverdue, rendition)
 			}
-			isShed, isOverdue := rendition >= s.admittedCount, rendition <= highestOverdue
 			switch {
 			case e.state != open:
-			case isShed && (isOverdue || now >= usualLatency):
+			case rendition >= s.outputCount:
+				e.gap, e.state = GapInput, decided
+			case rendition >= s.admittedCount:
 				e.gap, e.state = GapShed, decided
-			case isShed:
-				c.wakeAt = min(c.wakeAt, usualLatency)
-			case isOverdue:
+			case rendition <= highestOverdue:
 				e.gap, e.state = GapDeadline, decided
-			}
-			if !isOverdue {
-				c.wakeAt = min(c.wakeAt, overdueAt)
 			}
 		}
 	}
 }
 
-// proposeEntries appends each decided entry whose predecessor in its playlist is appended. A
+// proposeEntries commits each decided entry whose predecessor in its playlist is committed. A
 // segment's results come before its gaps, which may use them as fallbacks.
 func (c *Channel) proposeEntries(records []Record, segments []*segment) []Record {
 	var previous *segment

@@ -35,7 +35,7 @@ func (c *Channel) checkRate(source *Source, now time.Duration) (isAhead bool, er
 	switch {
 	case lead > maxLead:
 		return true, fmt.Errorf("%w: the channel would be %v ahead of real time; the limit is %v", ErrRateExceeded, lead.Round(time.Millisecond), maxLead)
-	case len(c.segments) >= maxWindowLength:
+	case len(c.segments) >= maxWindowLength && !c.hasEndTag():
 		c.wakeAt = 0 // Propose trims the window when it can.
 		return true, fmt.Errorf("%w: the limit is %d segments in %v", ErrRateExceeded, maxWindowLength, minListingDuration)
 	}

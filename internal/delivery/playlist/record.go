@@ -16,19 +16,21 @@ type RecordKind uint8
 // Record kinds.
 const (
 	KindSource   RecordKind = 1 // Appends a source segment.
-	KindEntry    RecordKind = 2 // Appends a result or a gap to one rendition.
+	KindEntry    RecordKind = 2 // Commits a result or a gap in one rendition.
 	KindTrim     RecordKind = 3 // Removes the segments before Sequence from every playlist.
 	KindAnnounce RecordKind = 4 // The channel has become playable.
 	KindTimeout  RecordKind = 5 // The reconnect window has passed; the broadcast may still resume.
 	KindClose    RecordKind = 6 // The publisher has ended the broadcast.
 	KindDelete   RecordKind = 7 // The channel is deleted. Its holder discards it instead of calling Apply.
+	KindDue      RecordKind = 8 // Lists the committed and future entries of the segments before Sequence.
+	KindRelease  RecordKind = 9 // Players may have the playlists that were held; see IsReady.
 )
 
 // Record is one decision in a shard's log.
 type Record struct {
 	Kind      RecordKind
 	Channel   channel.ID
-	Sequence  int64 // For KindSource, KindEntry and KindTrim.
+	Sequence  int64 // For KindSource, KindEntry, KindTrim and KindDue.
 	Rendition int   // For KindEntry.
 	source    *sourceRecord
 	decision  *decision
@@ -42,6 +44,10 @@ type sourceRecord struct {
 	admittedCount int // The renditions below this index have a job; the other outputs are shed.
 	// isEconomy and isProtected are those of the job.Selection.
 	isEconomy, isProtected bool
+	// resultTimeout is the time from the save to the deadline. It is 0 in version 1, which has neither
+	// KindDue nor KindRelease: such a segment's entries are listed at once.
+	resultTimeout time.Duration
+	date          int64 // Of the segment's start, in Unix nanoseconds, or 0.
 }
 
 // CodeFields implements wire.Message.
@@ -61,7 +67,7 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 		}
 		wire.Int(codec, &r.Rendition)
 		r.decision.codeFields(codec)
-	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete:
+	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease:
 	default:
 		codec.Fail("record kind %d is unknown", r.Kind)
 	}
@@ -78,6 +84,8 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 	if codec.Version() >= 2 {
 		wire.Bool(codec, &s.isEconomy)
 		wire.Bool(codec, &s.isProtected)
+		wire.Int(codec, &s.resultTimeout)
+		wire.Int(codec, &s.date)
 	}
 }
 
@@ -107,13 +115,11 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		c.applySource(record.source, commit)
 	case KindEntry:
 		if record.Rendition < 0 || record.Rendition >= len(c.settings.Ladder) || c.findSegment(record.Sequence) == nil ||
-			record.Sequence != c.firstSequence+int64(len(c.getListedSegments(record.Rendition))) {
+			record.Sequence != c.firstSequence+int64(c.countCommittedEntries(record.Rendition)) {
 			return fmt.Errorf("entry %s is not the next one of its playlist", record.GetJobID())
 		}
 		s := c.findSegment(record.Sequence)
-		s.entries[record.Rendition] = entry{
-			decision: *record.decision, state: listed, listedRevision: commit.Revision, nextDeadline: commit.ConfirmedAt + ResultTimeout,
-		}
+		s.entries[record.Rendition] = entry{decision: *record.decision, state: committed}
 		if record.decision.gap == NoGap {
 			c.recordBitrate(record.Rendition, s)
 		}
@@ -128,6 +134,13 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		if c.IsOffline() {
 			c.limitClosedBroadcasts(maxClosedBroadcastsOffline)
 		}
+	case KindDue:
+		if record.Sequence < c.nextDueSequence || record.Sequence > c.GetNextSequence() {
+			return fmt.Errorf("channel %s: due sequence is %d, expected %d to %d", c.id, record.Sequence, c.nextDueSequence, c.GetNextSequence())
+		}
+		c.nextDueSequence = record.Sequence
+	case KindRelease:
+		c.isHeld = false
 	case KindAnnounce:
 		c.isAnnounced = true
 	case KindClose:
@@ -154,11 +167,14 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 
 	s := &segment{
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
-		savedAt: commit.SentAt, listedAt: commit.ConfirmedAt, entries: make([]entry, len(c.settings.Ladder)),
+		savedAt: commit.ConfirmedAt, entries: make([]entry, len(c.settings.Ladder)),
 	}
-	previous := c.findSegment(s.sequence - 1)
-	s.sourceDelay = s.measureSourceDelay(previous)
-	s.setDeadlines(previous)
+	switch {
+	case source.resultTimeout == 0:
+		c.nextDueSequence = s.sequence + 1
+	case c.IsOffline() || (source.Index == 0 && !c.isHeld):
+		c.isHeld, c.heldSequence = true, s.sequence
+	}
 	c.segments = append(c.segments, s)
 	c.recordBitrate(SourceIndex, s)
 }

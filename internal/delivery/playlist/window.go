@@ -37,7 +37,7 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 	if removalCount > 0 {
 		removalCount -= len(c.findListedPreroll(complete[removalCount]))
 	}
-	if c.isEnded && !c.hasRequestRecord && len(complete) > 0 && len(complete) == len(c.segments) {
+	if c.hasEndTag() && !c.hasRequestRecord && len(complete) > 0 {
 		c.wakeAt = min(c.wakeAt, c.activeAt+endedListingDuration)
 		removalCount = 0
 		if now >= c.wakeAt {
@@ -55,21 +55,18 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 // below the bound even if it is silent for the ReconnectWindow. The newest segment always remains.
 func (c *Channel) countOutdatedSegments(segments []*segment, now time.Duration) (count int) {
 	maxAge := c.settings.ReconnectWindow + 2*minListingDuration
-	for count < len(segments)-1 && now >= max(segments[count].listedAt, c.trimmableAt)+maxAge {
+	for count < len(segments)-1 && now >= max(segments[count].savedAt, c.trimmableAt)+maxAge {
 		count++
 	}
 	return count
 }
 
 func countExpiredSegments(segments []*segment, now time.Duration) int {
-	var remainingDuration time.Duration
-	for _, s := range segments {
-		remainingDuration += s.Info.Duration
-	}
+	remainingDuration := sumDurations(segments)
 	for index, s := range segments {
 		remainingDuration -= s.Info.Duration
 		remainingCount := len(segments) - index - 1
-		if now < s.listedAt+minListingDuration || remainingCount < minWindowLength ||
+		if now < s.savedAt+minListingDuration || remainingCount < minWindowLength ||
 			(remainingDuration < minWindowDuration && remainingCount < maxWindowLength/2) {
 			return index
 		}

@@ -60,6 +60,7 @@ type entry struct {
 	uriHash, pathHash     uint64
 	duration              time.Duration
 	discontinuitySequence int64
+	dateHash              uint64
 	workerEvents          []workerEvent
 }
 

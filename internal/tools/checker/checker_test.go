@@ -86,7 +86,7 @@ func TestHistories(t *testing.T) {
 	rewind := func(r *history.PlaylistResponse) { r.Body = reference.renderPlaylist(segments, 0, 21*second) }
 	refuse := editResponses("source", 22*second, 31*second, func(r *history.PlaylistResponse) { r.Status = 503 })
 	missHigh := func(s []*modelSegment) { s[5].setGaps("deadline", 3) }
-	delayHigh := func(s []*modelSegment) { s[5].entries[3].listedAt += 2 * second }
+	delayHigh := func(s []*modelSegment) { s[5].entries[3].listedAt += 2500 * millisecond }
 	delaySource := func(s []*modelSegment) { s[5].entries[0].listedAt += 9 * second }
 
 	tests := []struct {
@@ -100,6 +100,7 @@ func TestHistories(t *testing.T) {
 		{name: "idempotent retry", editEvents: insertRetry(200, 5)},
 		{name: "lost acknowledgement", editEvents: editUpload(5, func(u *history.Upload) { u.Status, u.Sequence = 0, 0 })},
 		{name: "refused zombie", editEvents: insertResult(80*second, 7, 410)},
+		{name: "result listed at the offset", editModel: func(s []*modelSegment) { s[5].entries[1].listedAt = s[5].savedAt + listingOffset }},
 		{name: "listing delayed by a fault", editModel: delayHigh, editEvents: killServer},
 		{name: "failed server refuses", editEvents: combineEdits(refuse, insertEvents(21*second, history.ServerFault{Server: "a", Time: 21 * second}))},
 		{name: "old response from a cache", editEvents: editResponses("source", 23*second, 24*second, func(r *history.PlaylistResponse) { rewind(r); r.IsCached = true })},
@@ -138,7 +139,12 @@ func TestHistories(t *testing.T) {
 			r.Start, r.End = 21*second, 21100*millisecond
 		})},
 		{name: "live playlist not found", expectedKinds: "playlist_absent", editEvents: editResponses("low", 30*second, 31*second, func(r *history.PlaylistResponse) { r.Status = 404 })},
-		{name: "live playlist ended", expectedKinds: "playlist_absent", editEvents: replaceText(24*second, "low-5.ts\n", "low-5.ts\n#EXT-X-ENDLIST\n")},
+		{name: "live playlist ended", expectedKinds: "ended_appended playlist_absent playlist_stale", editEvents: replaceText(24*second, "low-5.ts\n", "low-5.ts\n#EXT-X-ENDLIST\n")},
+		{name: "next broadcast continues an ended playlist", expectedKinds: "ended_appended", editEvents: replaceText(51*second, "low-11.ts\n", "low-11.ts\n#EXT-X-ENDLIST\n")},
+		{name: "date changes", expectedKinds: "entry_changed", editEvents: replaceText(30*second, "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00.000Z\n#EXTINF")},
+		{name: "date differs from the source's", expectedKinds: "entry_mismatch", editEvents: editResponses("low", 0, time.Hour, func(r *history.PlaylistResponse) {
+			r.Body = bytes.ReplaceAll(r.Body, []byte("#EXTINF"), []byte("#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00.000Z\n#EXTINF"))
+		})},
 		{name: "target duration changes", expectedKinds: "target_duration", editEvents: replaceText(30*second, "DURATION:4", "DURATION:5")},
 		{name: "window of five", expectedKinds: "window_short"},
 		{name: "URI changes", expectedKinds: "entry_changed", editEvents: replaceText(30*second, "low-5", "other-5")},

@@ -30,10 +30,8 @@ type jobEntry struct {
 	jobKey
 	listing
 	savedBy time.Duration
-	// unblockedBy is when the previous entry was listed, or had to become a gap to make way.
-	unblockedBy time.Duration
-	isRead      bool
-	hash        uint64
+	isRead  bool
+	hash    uint64
 }
 
 func (c *Checker) addWorkerEvent(key jobKey, event workerEvent) {
@@ -62,15 +60,6 @@ func (ch *channel) checkLateWorkerEvent(key jobKey, event workerEvent) {
 func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
 	e := &s.entries[index]
 	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy()}
-	job.unblockedBy = job.savedBy + s.upload.duration
-	if previous := ch.segments[s.sequence-1]; previous != nil && previous.upload != nil {
-		job.unblockedBy = previous.getSavedBy() + previous.upload.duration
-		if before := &previous.entries[index]; before.state != history.Unobserved {
-			job.unblockedBy = min(job.unblockedBy, before.listedAt)
-		}
-	} else if s.sequence == 0 {
-		job.unblockedBy = 0
-	}
 	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published {
 		job.isRead, job.hash = o.isRead, o.hash
 	}
@@ -110,7 +99,7 @@ func (ch *channel) checkWorkerEvent(job jobEntry, event workerEvent) {
 	case job.isRead && job.hash != event.hash:
 		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, event.end, "a result with hash %x was accepted by %v, but the object has hash %x", event.hash, event.end, job.hash)
 	default:
-		limit := ch.checker.faults.getFaults().computeListingLimit(max(event.end, job.unblockedBy))
+		limit := ch.checker.faults.getFaults().computeListingLimit(max(event.end, job.savedBy+listingOffset))
 		if absentAt, _ := job.findLateness(limit); absentAt > 0 {
 			ch.reportViolation(resultDelayed, job.playlistIndex, job.sequence, absentAt, "a result was accepted by %v and due by %v, but not listed at %v", event.end, limit, absentAt)
 		}

@@ -27,6 +27,7 @@ type parsedPlaylist struct {
 
 type parsedEntry struct {
 	uri      []byte
+	date     []byte // The value of EXT-X-PROGRAM-DATE-TIME, if any.
 	duration time.Duration
 	// discontinuitySequence is the playlist's value plus the discontinuity tags up to this entry.
 	discontinuitySequence int64
@@ -82,6 +83,8 @@ func (p *parsedPlaylist) parseTag(line []byte, pending *parsedEntry) (err error)
 			return errors.New("duration is not a number between 0 and 3600")
 		}
 		pending.duration = time.Duration(math.Round(seconds * float64(time.Second)))
+	case "#EXT-X-PROGRAM-DATE-TIME":
+		pending.date = value
 	case "#EXT-X-GAP":
 		pending.hasGapTag = true
 	case "#EXT-X-SPARECAST-GAP":

@@ -27,7 +27,9 @@ type playlistState struct {
 	firstSequence, nextSequence int64
 	firstSeenAt, nextSeenAt     time.Duration
 	// endSeenAt is the earliest end of a response with nextSequence and EXT-X-ENDLIST, or 0.
-	endSeenAt   time.Duration
+	endSeenAt time.Duration
+	// endedBelow is the largest next sequence number of a response with EXT-X-ENDLIST.
+	endedBelow  int64
 	nextAbsence absence // Applies to every entry from nextSequence on.
 	polledUntil time.Duration
 }
@@ -110,15 +112,19 @@ func (ch *channel) addEntry(index int, sequence int64, parsed *parsedEntry, resp
 	if s == nil {
 		return
 	}
-	e, uriHash := &s.entries[index], maphash.Bytes(ch.checker.seed, parsed.uri)
+	e := &s.entries[index]
+	uriHash, dateHash := maphash.Bytes(ch.checker.seed, parsed.uri), maphash.Bytes(ch.checker.seed, parsed.date)
 	switch {
 	case e.state == history.Unobserved:
 		e.state, e.listedAt, e.uriHash = parsed.state, response.End, uriHash
-		e.duration, e.discontinuitySequence = parsed.duration, parsed.discontinuitySequence
+		e.duration, e.discontinuitySequence, e.dateHash = parsed.duration, parsed.discontinuitySequence, dateHash
 		if p := &ch.playlists[index]; sequence >= p.nextSequence {
 			e.absence = p.nextAbsence
 		}
 		ch.checkNewEntry(index, s, string(parsed.uri))
+	case e.dateHash != dateHash:
+		ch.reportViolation(entryChanged, index, sequence, response.End, "%s lists it with the date %q; at %v it had another", response.Server, parsed.date, e.listedAt)
+		return
 	case e.state != parsed.state || e.uriHash != uriHash || e.duration != parsed.duration || e.discontinuitySequence != parsed.discontinuitySequence:
 		ch.reportViolation(entryChanged, index, sequence, response.End,
 			"%s lists it as %v, duration %v, discontinuity sequence %d, URI %s (changed: %t); at %v it was %v, %v, %d",
@@ -181,8 +187,7 @@ func (ch *channel) checkRecency(index int, parsed *parsedPlaylist, response *his
 		ch.reportViolation(playlistStale, index, parsed.firstSequence, response.End,
 			"%s answered a request from %v with the entry, but the window began at %d by %v", response.Server, response.Start, p.firstSequence, p.firstSeenAt)
 	}
-	// A new broadcast removes the tag from a rendition's playlist before it appends to it.
-	if index == sourceIndex && next == p.nextSequence && !parsed.isEnded && p.endSeenAt != 0 && p.endSeenAt < response.Start {
+	if next == p.nextSequence && parsed.firstSequence < next && !parsed.isEnded && p.endSeenAt != 0 && p.endSeenAt < response.Start {
 		ch.reportViolation(playlistStale, index, next, response.End,
 			"%s answered a request from %v without EXT-X-ENDLIST, which was listed by %v", response.Server, response.Start, p.endSeenAt)
 	}
@@ -223,9 +228,9 @@ func (ch *channel) addWindowLength(parsed *parsedPlaylist, response *history.Pla
 	}
 }
 
-// checkWindow allows a short window only from the start of a broadcast.
+// checkWindow allows a short window only from the start of a broadcast, or after an ended playlist.
 func (ch *channel) checkWindow(s *segment) {
-	if s.shortWindowAt != 0 && s.upload.index != 0 {
+	if s.shortWindowAt != 0 && s.upload.index != 0 && s.sequence != ch.playlists[sourceIndex].endedBelow {
 		ch.reportViolation(windowShort, sourceIndex, s.sequence, s.shortWindowAt,
 			"a playlist has fewer than %d entries and starts inside a broadcast, at %s", minWindowLength, s.describeUpload())
 	}
@@ -235,16 +240,27 @@ func (ch *channel) checkWindow(s *segment) {
 func (ch *channel) checkEntriesMatch(s *segment) {
 	source := &s.entries[sourceIndex]
 	for index := range s.entries {
-		if e := &s.entries[index]; e.state != history.Unobserved && source.state != history.Unobserved &&
-			(e.duration != source.duration || e.discontinuitySequence != source.discontinuitySequence) {
+		switch e := &s.entries[index]; {
+		case e.state == history.Unobserved || source.state == history.Unobserved:
+		case e.duration != source.duration || e.discontinuitySequence != source.discontinuitySequence:
 			ch.reportViolation(entryMismatch, index, s.sequence, e.listedAt, "duration %v and discontinuity sequence %d differ from the source's, %v and %d",
 				e.duration, e.discontinuitySequence, source.duration, source.discontinuitySequence)
+		case e.dateHash != source.dateHash:
+			ch.reportViolation(entryMismatch, index, s.sequence, e.listedAt, "EXT-X-PROGRAM-DATE-TIME differs from the source's")
 		}
 	}
 }
 
-// checkEndTag tests that EXT-X-ENDLIST follows the end of a broadcast or the silence of its publisher.
+// checkEndTag tests that EXT-X-ENDLIST follows the end of a broadcast or the silence of its publisher,
+// and that no playlist continues past it.
 func (ch *channel) checkEndTag(index int, parsed *parsedPlaylist, response *history.PlaylistResponse) {
+	p := &ch.playlists[index]
+	if parsed.firstSequence < p.endedBelow && parsed.getNextSequence() > p.endedBelow {
+		ch.reportViolation(endedAppended, index, p.endedBelow, response.End, "%s lists the entry after those of a playlist that had EXT-X-ENDLIST", response.Server)
+	}
+	if parsed.isEnded {
+		p.endedBelow = max(p.endedBelow, parsed.getNextSequence())
+	}
 	s := ch.segments[parsed.getNextSequence()-1]
 	if parsed.isEnded && s != nil && s.upload != nil && !slices.Contains(ch.endedBroadcasts, s.upload.broadcast) &&
 		response.End < s.upload.firstStart+s.upload.duration {

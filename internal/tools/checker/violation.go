@@ -25,6 +25,7 @@ var (
 	playlistSyntax = kind{"append-only", "playlist_syntax"}
 	playlistStale  = kind{"append-only", "playlist_stale"}
 	playlistAbsent = kind{"append-only", "playlist_absent"}
+	endedAppended  = kind{"append-only", "ended_appended"}
 	targetDuration = kind{"append-only", "target_duration"}
 	windowShort    = kind{"append-only", "window_short"}
 	entryChanged   = kind{"append-only", "entry_changed"}

@@ -102,7 +102,7 @@ func (c *simulatedChannel) runBatch() {
 			c.uploads = slices.Delete(c.uploads, 0, 1)
 		}
 	}
-	records = c.log.Propose(records, c.home.now, playlist.NoFailure)
+	records = c.log.Propose(records, c.home.now)
 	if len(records) == 0 {
 		c.requestNextBatch()
 		return
@@ -146,7 +146,12 @@ func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.
 		c.addJobs(c.log.GetJobs(record.Sequence))
 	case playlist.KindEntry:
 		c.closeJob(record.GetJobID())
-		c.recordEntry(record)
+		if record.Rendition < len(c.Outputs) {
+			c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition].State = stateByGapReason[record.GetGapReason()]
+		}
+		c.recordListings()
+	case playlist.KindDue:
+		c.recordListings()
 	}
 }
 
@@ -175,29 +180,29 @@ var stateByGapReason = [...]history.State{
 	playlist.NoGap: history.Published, playlist.GapDeadline: history.Missed, playlist.GapShed: history.Shed, playlist.GapInput: history.Input,
 }
 
-func (c *simulatedChannel) recordEntry(record *playlist.Record) {
-	if record.Rendition >= len(c.Outputs) {
-		return
-	}
-	entry := &c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition]
-	entry.State, entry.ListedAt = stateByGapReason[record.GetGapReason()], c.home.now
-	for _, entry := range c.outcomes[0].Entries {
-		if entry.State == history.Unobserved {
-			return
+// recordListings dates the entries that have become visible, and reports the complete segments.
+func (c *simulatedChannel) recordListings() {
+	completeCount := len(c.outcomes)
+	for rendition := range c.Outputs {
+		nextSequence := c.log.GetPosition(rendition, playlist.ViewGaps).NextSequence
+		for index, outcome := range c.outcomes {
+			if entry := &outcome.Entries[rendition]; outcome.Sequence >= nextSequence {
+				completeCount = min(completeCount, index)
+			} else if entry.ListedAt == 0 {
+				entry.ListedAt = c.home.now
+			}
 		}
 	}
-	c.sim.accumulator.AddOutcome(c.outcomes[0])
-	c.outcomes = slices.Delete(c.outcomes, 0, 1)
+	for _, outcome := range c.outcomes[:completeCount] {
+		c.sim.accumulator.AddOutcome(outcome)
+	}
+	c.outcomes = slices.Delete(c.outcomes, 0, completeCount)
 }
 
 // recoverJobs gives the open jobs to the channel's new owner.
-func (c *simulatedChannel) recoverJobs(isHandover bool) {
+func (c *simulatedChannel) recoverJobs() {
 	c.home = c.getOwner().partition
-	recoverLog := c.log.Recover
-	if isHandover {
-		recoverLog = c.log.RecoverAfterHandover
-	}
-	c.addJobs(recoverLog(c.home.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
+	c.addJobs(c.log.Recover(c.home.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
 	c.requestBatch(c.home.now)
 }
 

@@ -113,7 +113,7 @@ func (s *simulation) moveShard(shard int, destination *server) {
 	for _, c := range s.channels {
 		if c.id.GetShard(shardCount) == shard {
 			previous.tracker.ReleaseChannel(c.id)
-			c.recoverJobs(previous.isRunning)
+			c.recoverJobs()
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
@@ -39,6 +40,7 @@ type Options struct {
 // Parameters are the model's and the policies' adjustable values.
 type Parameters struct {
 	Model     Model            `yaml:"model"`
+	Playlist  playlist.Timing  `yaml:"playlist"`
 	Scheduler scheduler.Tuning `yaml:"scheduler"`
 	Shedding  shedding.Tuning  `yaml:"shedding"`
 	Baseline  BaselineTuning   `yaml:"baseline"`
@@ -82,6 +84,7 @@ func NewDefaultParameters() *Parameters {
 			MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond,
 			CommitInterval: 100 * time.Millisecond, CommitTime: 15 * time.Millisecond, ServerSlowdown: 1, LieFactor: 10,
 		},
+		Playlist:  playlist.NewDefaultTiming(),
 		Scheduler: scheduler.NewDefaultTuning(),
 		Shedding:  shedding.NewDefaultTuning(),
 		Baseline:  BaselineTuning{VisibilityTimeout: 30 * time.Second, MaxBacklog: time.Second},
@@ -129,5 +132,5 @@ func (o *Options) applyDefaults(plan *scenario.Plan) error {
 	if o.Policy != PolicySparecast {
 		o.ServerCount = 1
 	}
-	return nil
+	return o.Parameters.Playlist.Validate()
 }

@@ -1,0 +1,98 @@
+package playlist
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// MaxResultTimeout leaves 500 ms of the promised 8 s for the commit and for the client's reload.
+const MaxResultTimeout = 7500 * time.Millisecond
+
+// Timing says when a segment's renditions are listed, counting from the source's save. Appends are at
+// most a target duration plus ResultTimeout minus ListingOffset apart. journal/deadline.md has the trade-off.
+type Timing struct {
+	// ListingOffset is when the decided entries are listed. One that is decided later is listed at once.
+	ListingOffset time.Duration `yaml:"listing_offset"`
+	// ResultTimeout is when the undecided entries become gaps.
+	ResultTimeout time.Duration `yaml:"result_timeout"`
+}
+
+// NewDefaultTiming returns the timing of the product.
+func NewDefaultTiming() Timing {
+	return Timing{ListingOffset: 3700 * time.Millisecond, ResultTimeout: 7200 * time.Millisecond}
+}
+
+// Validate checks that the timing keeps the promises.
+func (t Timing) Validate() error {
+	if t.ListingOffset <= 0 || t.ListingOffset > t.ResultTimeout || t.ResultTimeout > MaxResultTimeout {
+		return fmt.Errorf("listing_offset is %v and result_timeout is %v; expected 0 < listing_offset <= result_timeout <= %v",
+			t.ListingOffset, t.ResultTimeout, MaxResultTimeout)
+	}
+	return nil
+}
+
+func (c *Channel) getTiming() Timing { return cmp.Or(c.settings.Timing, NewDefaultTiming()) }
+
+// computeResultTimeout decides the deadline of a segment that is saved at now. The source's delay is
+// deducted, because a playlist's append interval and a viewer's buffer must cover both.
+func (c *Channel) computeResultTimeout(source *Source, now time.Duration) time.Duration {
+	timing, previous := c.getTiming(), c.findSegment(c.GetNextSequence()-1)
+	if c.hasEndTag() || source.Index == 0 {
+		return timing.ResultTimeout
+	}
+	sourceDelay := max(0, now-previous.savedAt-media.TargetDuration)
+	return max(timing.ResultTimeout-sourceDelay, timing.ListingOffset)
+}
+
+func (c *Channel) getDeadline(s *segment) time.Duration {
+	return s.savedAt + cmp.Or(s.resultTimeout, c.getTiming().ResultTimeout)
+}
+
+func (c *Channel) getDueTime(s *segment) time.Duration {
+	return s.savedAt + c.getTiming().ListingOffset
+}
+
+// hasReached reports whether instant has come, and otherwise has Propose run then.
+func (c *Channel) hasReached(instant, now time.Duration) bool {
+	if now < instant {
+		c.wakeAt = min(c.wakeAt, instant)
+	}
+	return now >= instant
+}
+
+// proposeDue lists the entries of the segments whose ListingOffset has passed. The listing is a
+// record, so that a successor neither withdraws an entry nor lists one early.
+func (c *Channel) proposeDue(records []Record, now time.Duration) []Record {
+	sequence := c.nextDueSequence
+	for sequence < c.GetNextSequence() && c.hasReached(c.getDueTime(c.findSegment(sequence)), now) {
+		sequence++
+	}
+	if sequence == c.nextDueSequence {
+		return records
+	}
+	return append(records, Record{Kind: KindDue, Channel: c.id, Sequence: sequence})
+}
+
+// FindInstantFunc returns an instant no later than the commit of a revision, if it knows one.
+type FindInstantFunc func(revision int64) (instant time.Duration, isKnown bool)
+
+// Recover prepares a channel that was read from the log, and returns the jobs that can still finish.
+// If findInstant cannot date a save, its deadline counts as passed.
+func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs []job.Job) {
+	c.EndOutage(now)
+	c.mediaClock = now - maxBacklog // It is not stored, and the outage may have been long.
+	for _, s := range c.segments {
+		var isKnown bool
+		if s.savedAt, isKnown = findInstant(s.savedRevision); !isKnown {
+			s.savedAt = now - MaxResultTimeout
+		}
+		if now < c.getDeadline(s) {
+			jobs = append(jobs, c.GetJobs(s.sequence)...)
+		}
+	}
+	return jobs
+}

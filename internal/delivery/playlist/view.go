@@ -1,0 +1,127 @@
+package playlist
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// View is one rendering of a log. The values are sent between servers.
+type View uint8
+
+// Views.
+const (
+	// ViewGaps marks a gap with EXT-X-GAP and with the private tag.
+	ViewGaps View = iota
+	// ViewFilled has only the private tag, so players fetch the fallback.
+	ViewFilled
+	// ViewAligned is ViewFilled up to the newest segment that every playlist lists, without blocking reload.
+	ViewAligned
+	// ViewStart is ViewAligned without its last entry, until the playlist ends.
+	ViewStart
+	// ViewCount is the number of views.
+	ViewCount
+)
+
+// MultivariantIndex stands for the multivariant playlist where a ladder index is expected.
+const MultivariantIndex = SourceIndex - 1
+
+const (
+	// startEntryCount and startDuration are how far behind the end of a playlist players start.
+	startEntryCount = 3
+	startDuration   = startEntryCount * media.TargetDuration
+)
+
+// GetFileName returns the last path element of a media playlist in this view.
+func (v View) GetFileName() string {
+	return [...]string{"index.m3u8", "filled.m3u8", "aligned.m3u8", "start.m3u8"}[v]
+}
+
+// Position says how far a media playlist has advanced.
+type Position struct {
+	FirstSequence, NextSequence int64
+	IsEnded                     bool // The playlist has EXT-X-ENDLIST.
+}
+
+// IsOffline reports whether the channel has no playlists.
+func (c *Channel) IsOffline() bool { return len(c.segments) == 0 }
+
+// GetPosition returns the position of the playlist of a rendition, or of SourceIndex.
+func (c *Channel) GetPosition(rendition int, view View) Position {
+	position := Position{FirstSequence: c.firstSequence, NextSequence: c.GetNextSequence(), IsEnded: c.hasEndTag()}
+	switch {
+	case position.IsEnded:
+	case view == ViewStart:
+		position.NextSequence = c.firstSequence + int64(max(0, c.countCompleteSegments()-1))
+	case view == ViewAligned:
+		position.NextSequence = c.firstSequence + int64(c.countCompleteSegments())
+	case rendition != SourceIndex:
+		position.NextSequence = min(c.firstSequence+int64(c.countCommittedEntries(rendition)), c.nextDueSequence)
+	}
+	return position
+}
+
+// hasEndTag reports whether the playlists have ended. They end together, after the last entry of the
+// slowest, and never get another entry.
+func (c *Channel) hasEndTag() bool { return c.isEnded && c.countCompleteSegments() == len(c.segments) }
+
+// IsChangedBy reports whether an applied record may have advanced, ended or removed the playlist of a
+// rendition or of SourceIndex, in ViewGaps and ViewFilled.
+func (c *Channel) IsChangedBy(record *Record, rendition int) bool {
+	switch record.Kind {
+	case KindSource:
+		return rendition == SourceIndex
+	case KindEntry:
+		return (rendition == record.Rendition && record.Sequence < c.nextDueSequence) || c.isEnded
+	case KindDue:
+		return rendition != SourceIndex || c.isEnded
+	}
+	return record.Kind == KindDelete || c.isEnded
+}
+
+// IsReady reports whether a player may have the playlist of a rendition, of SourceIndex or of
+// MultivariantIndex. Otherwise its request should wait; any record can end that.
+//
+// A player never gains buffer except by stalling. One that is given a broadcast's first entry at once
+// stalls at the first missed deadline, and at its first switch from the source to a rendition.
+func (c *Channel) IsReady(rendition int, view View) bool {
+	isStarting := c.isHeld && c.heldSequence == c.firstSequence
+	switch {
+	case c.hasEndTag():
+		return true
+	case rendition == MultivariantIndex:
+		return !isStarting
+	case view == ViewGaps:
+		return true
+	}
+	position := c.GetPosition(rendition, view)
+	entryCount := position.NextSequence - position.FirstSequence
+	// After a reconnect the source is not held: its blocking reloads have already waited longest, and would time out.
+	isHeld := isStarting || (c.isHeld && rendition != SourceIndex && position.NextSequence > c.heldSequence)
+	return !isHeld && entryCount > 0 && (view != ViewStart || entryCount >= startEntryCount)
+}
+
+// proposeRelease ends the hold of a broadcast's first segment. A new window is held for as long as a
+// real-time source takes to reach startDuration. After a reconnect, the hold lasts until the deadline.
+func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
+	if !c.isHeld {
+		return records
+	}
+	if held := c.findSegment(c.heldSequence); held != nil {
+		releaseAt := c.getDeadline(held)
+		if c.heldSequence == c.firstSequence {
+			releaseAt = held.savedAt + startDuration - media.TargetDuration
+		}
+		if sumDurations(c.segments[c.heldSequence-c.firstSequence:]) < startDuration && !c.hasReached(releaseAt, now) {
+			return records
+		}
+	}
+	return append(records, Record{Kind: KindRelease, Channel: c.id})
+}
+
+func sumDurations(segments []*segment) (sum time.Duration) {
+	for _, s := range segments {
+		sum += s.Info.Duration
+	}
+	return sum
+}

@@ -1,0 +1,144 @@
+package playlist
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// broadcastSegments saves count segments in real time, each with a prompt result in the lowest rendition.
+func (o *owner) broadcastSegments(broadcast string, count int64) {
+	for index := range count {
+		o.save(o.newSource(broadcast, index), 1)
+		require.NoError(o.t, o.deliver(o.GetNextSequence()-1, 0))
+		o.advance(4 * time.Second)
+	}
+}
+
+func (o *owner) endBroadcast() {
+	records, err := o.ProposeClose(o.GetBroadcast())
+	require.NoError(o.t, err)
+	o.commit(records)
+}
+
+func TestEndedPlaylistGetsNoFurtherEntry(t *testing.T) {
+	for name, resumesBroadcast := range map[string]bool{"closed": false, "timed out": true} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t)
+			o.broadcastSegments("a", 2)
+			next := o.newSource("b", 0)
+			if resumesBroadcast {
+				o.advance(testSettings.ReconnectWindow)
+				next = o.newSource("a", 2)
+			} else {
+				o.endBroadcast()
+			}
+			require.Equal(t, Position{0, 2, true}, o.GetPosition(SourceIndex, ViewGaps))
+			o.save(next, 1)
+			o.advance(testTiming.ResultTimeout)
+			for rendition := SourceIndex; rendition < 4; rendition++ {
+				require.Equal(t, Position{2, 3, false}, o.follower.GetPosition(rendition, ViewGaps))
+				require.Contains(t, string(o.RenderMedia(rendition, ViewGaps)), "#EXT-X-DISCONTINUITY\n")
+			}
+		})
+	}
+}
+
+func TestPlaylistsEndTogetherAfterTheLastEntry(t *testing.T) {
+	o := newOwner(t)
+	o.save(o.newSource("a", 0), 1)
+	o.endBroadcast()
+	require.Equal(t, Position{0, 1, false}, o.GetPosition(SourceIndex, ViewGaps))
+	o.save(o.newSource("b", 0), 1)
+	o.endBroadcast()
+	o.advance(testTiming.ResultTimeout)
+	for view := range ViewCount {
+		for rendition := SourceIndex; rendition < 4; rendition++ {
+			require.Equal(t, Position{0, 2, true}, o.GetPosition(rendition, view))
+			require.True(t, o.IsReady(rendition, view))
+		}
+	}
+}
+
+func TestDatesAddUpAndAreEqualInAllVariants(t *testing.T) {
+	o := newOwner(t)
+	wallClock := time.Date(2027, 1, 8, 12, 0, 4, 0, time.UTC)
+	o.settings.GetDate = func() time.Time { return wallClock }
+	listDates := func(c *Channel, rendition int) []string {
+		return regexp.MustCompile(`\d{4}-.*Z`).FindAllString(string(c.RenderMedia(rendition, ViewFilled)), -1)
+	}
+	o.broadcastSegments("a", 2)
+	wallClock = wallClock.Add(-time.Hour)
+	o.broadcastSegments("reconnected", 1)
+	for rendition := SourceIndex; rendition < 4; rendition++ {
+		for _, c := range []*Channel{o.Channel, o.follower, o.restoreSnapshot().Channel} {
+			require.Equal(t, []string{"2027-01-08T12:00:00.000Z", "2027-01-08T12:00:04.000Z", "2027-01-08T12:00:08.000Z"}, listDates(c, rendition))
+		}
+	}
+	o.endBroadcast()
+	o.broadcastSegments("next", 1)
+	require.Equal(t, []string{"2027-01-08T11:00:00.000Z"}, listDates(o.Channel, 0))
+}
+
+func TestPlayersWaitForAStartBuffer(t *testing.T) {
+	requireReady := func(o *owner, expected bool) {
+		t.Helper()
+		for _, o := range []*owner{o, o.restoreSnapshot()} {
+			for rendition := MultivariantIndex; rendition < 4; rendition++ {
+				require.Equal(t, expected, o.IsReady(rendition, ViewFilled), "ladder index %d", rendition)
+			}
+			require.True(t, o.IsReady(SourceIndex, ViewGaps) && o.IsReady(0, ViewGaps))
+		}
+	}
+	o := newOwner(t)
+	o.broadcastSegments("a", 1)
+	o.advance(4*time.Second - commitInterval)
+	requireReady(o, false)
+	o.advance(commitInterval)
+	requireReady(o, true)
+
+	o = newOwner(t)
+	for index := range int64(startEntryCount) {
+		o.save(o.newSource("burst", index), 1)
+	}
+	o.advance(commitInterval)
+	require.True(t, o.IsReady(MultivariantIndex, ViewFilled) && o.IsReady(SourceIndex, ViewFilled))
+	require.False(t, o.IsReady(0, ViewFilled), "the playlist is empty")
+}
+
+func TestRenditionResumesAtTheDeadlineAfterAReconnect(t *testing.T) {
+	o := newOwner(t)
+	o.broadcastSegments("a", 3)
+	o.save(o.newSource("b", 0), 1)
+	require.NoError(t, o.deliver(3, 0))
+	require.True(t, o.IsReady(0, ViewFilled), "earlier entries are held")
+	o.advance(testTiming.ResultTimeout - commitInterval)
+	require.False(t, o.IsReady(0, ViewFilled))
+	require.True(t, o.IsReady(SourceIndex, ViewFilled) && o.IsReady(MultivariantIndex, ViewFilled))
+	o.advance(commitInterval)
+	require.True(t, o.IsReady(0, ViewFilled))
+}
+
+func TestAlignedViewsEndWithTheSlowestRendition(t *testing.T) {
+	o := newOwner(t)
+	o.broadcastSegments("a", startEntryCount)
+	require.False(t, o.IsReady(0, ViewStart))
+	o.save(o.newSource("a", 3), 1)
+	o.advance(testTiming.ResultTimeout)
+	o.save(o.newSource("a", 4), 2)
+	require.NoError(t, o.deliver(4, 0))
+	o.advance(testTiming.ListingOffset - commitInterval)
+	require.True(t, o.IsReady(0, ViewStart))
+	for rendition := SourceIndex; rendition < 4; rendition++ {
+		filled := strings.Replace(string(o.RenderMedia(rendition, ViewFilled)), "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n", "", 1)
+		entries := strings.SplitAfter(filled, ".ts\n")
+		require.Equal(t, strings.Join(entries[:4], ""), string(o.RenderMedia(rendition, ViewAligned)))
+		require.Equal(t, strings.Join(entries[:3], ""), string(o.RenderMedia(rendition, ViewStart)))
+	}
+	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/aligned\.m3u8\n){4}`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/aligned\.m3u8\n`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/start\.m3u8\n$`, string(o.RenderMultivariant(ViewAligned)))
+}
