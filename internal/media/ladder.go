@@ -129,10 +129,15 @@ func (l Ladder) FitUpToSource(source Format) []Output {
 func (l Ladder) fit(source Format) (outputs []Output, reachesSource bool) {
 	// frameRateTolerance keeps a measured 30.3 fps from being halved for a 30 fps rendition.
 	const frameRateTolerance = 1.1
+	// sameSizeScale keeps 854x480 from being scaled to 852x478.
+	const sameSizeScale = 0.98
 	longSide, shortSide := float64(max(source.Width, source.Height)), float64(min(source.Width, source.Height))
 	outputs = make([]Output, 0, len(l))
 	for _, r := range l {
 		scale := min(1, float64(r.Width)/longSide, float64(r.Height)/shortSide)
+		if scale > sameSizeScale && source.FrameRate <= r.FrameRate*frameRateTolerance {
+			scale = 1
+		}
 		output := Output{
 			Width:        scaleDimension(source.Width, scale),
 			Height:       scaleDimension(source.Height, scale),

@@ -17,6 +17,7 @@ func TestFit(t *testing.T) {
 		{Width: 720, Height: 720, FrameRate: 30}:      "160x160/1 360x360/1 480x480/1",
 		{Width: 3440, Height: 1440, FrameRate: 120}:   "284x118/4 640x268/4 852x356/4 1280x536/2",
 		{Width: 480, Height: 270, FrameRate: 60}:      "284x160/2 480x270/2",
+		{Width: 854, Height: 480, FrameRate: 30}:      "284x160/1 640x360/1",
 		{Width: 160, Height: 90, FrameRate: 30}:       "",
 	} {
 		var sizes []string
@@ -24,6 +25,24 @@ func TestFit(t *testing.T) {
 			sizes = append(sizes, fmt.Sprintf("%dx%d/%d", output.Width, output.Height, output.FrameDivisor))
 		}
 		require.Equal(t, expected, strings.Join(sizes, " "), "source %+v", source)
+	}
+}
+
+func TestLabelsAndBitratesFollowTheSource(t *testing.T) {
+	for expected, source := range map[string]struct {
+		Format
+		bitrate int
+	}{
+		"160p30@230 360p30@630 480p30@1400 720p60@3400": {Format{Width: 1920, Height: 1080, FrameRate: 59.94}, 5_800_000},
+		"160p25@230 360p25@445 480p25@514 720p25@630":   {Format{Width: 1280, Height: 720, FrameRate: 25}, 840_000},
+		"160p30@230 360p30@630 480p30@1275":             {Format{Width: 854, Height: 480, FrameRate: 30}, 1_700_000},
+		"160p30@48 270p30@63":                           {Format{Width: 480, Height: 270, FrameRate: 60}, 100_000},
+	} {
+		var actual []string
+		for index, output := range NewDefaultLadder().FitUpToSource(source.Format) {
+			actual = append(actual, fmt.Sprintf("%s@%d", NewDefaultLadder()[index].FormatLabel(output, source.Format), output.LimitBitrate(source.Format, source.bitrate).Bitrate/1000))
+		}
+		require.Equal(t, expected, strings.Join(actual, " "))
 	}
 }
 
