@@ -13,24 +13,25 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
 
 const (
-	// Each peer has one stream for small objects, which must not wait behind large ones, and
-	// bulkStreamCount for the others, which can then use several cores.
-	bulkStreamCount = 3
-	bulkObjectSize  = 64 << 10
-	// A stream refuses calls past these limits, which bound the memory that a paused peer holds.
-	maxStreamQueueBytes = 32 << 20
-	maxStreamCalls      = 16384
+	// maxStreamCalls bounds the memory that a paused peer holds.
+	maxStreamCalls = 16384
 	// redialDelay is how long calls fail with a stream's last error before it is connected again.
 	redialDelay = 100 * time.Millisecond
 )
 
-var errStreamBusy = errors.New("stream has too many outstanding calls")
+var (
+	errStreamBusy = errors.New("stream has too many outstanding calls")
+	errOverdue    = fmt.Errorf("request has waited for the stream for %v", store.QueueTimeout)
+)
 
 // responseHandler receives a reference to the response's payload, if any. It must not block.
 type responseHandler func(payload *buffer.Buffer, err error)
@@ -42,44 +43,47 @@ type peerClient struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	mutex   sync.Mutex // Acquired before clientStream.mutex.
-	streams [1 + bulkStreamCount]*clientStream
+	mutex sync.Mutex // Acquired before clientStream.mutex.
+	// Gets have their own stream, so that no acknowledgement waits behind an object.
+	writeStream, readStream *clientStream
+}
+
+func newPeerClient(r *Replica, server cluster.Server) *peerClient {
+	p := &peerClient{replica: r, url: server.PeerURL + streamPath + server.ID.String()}
+	p.ctx, p.cancel = context.WithCancel(r.ctx)
+	return p
 }
 
 // startCall sends request, taking over the reference to its payload, and calls done exactly once.
-func (p *peerClient) startCall(request frame, done responseHandler) {
-	if err := p.selectStream(request).enqueueCall(request, done); err != nil {
+// cancel ends the call with context.Canceled, unless the request has been sent.
+func (p *peerClient) startCall(request frame, done responseHandler) (cancel func()) {
+	stream := p.getStream(request.kind)
+	item, err := stream.enqueueCall(request, done)
+	if err != nil {
 		request.releasePayload()
 		done(nil, err)
 	}
-}
-
-func (p *peerClient) selectStream(request frame) *clientStream {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if request.kind != kindQuery && request.ref.Size < bulkObjectSize {
-		return p.getStream(0)
-	}
-	// Gets and puts start at opposite ends, so that acknowledgements rarely wait behind objects.
-	if request.kind == kindGet {
-		return p.getStream(bulkStreamCount - int(request.ref.Nonce%(bulkStreamCount-1)))
-	}
-	best := p.getStream(1)
-	for index := 2; index <= bulkStreamCount && best.sender.getQueuedBytes() > 0; index++ {
-		if stream := p.getStream(index); stream.sender.getQueuedBytes() < best.sender.getQueuedBytes() {
-			best = stream
+	return func() {
+		if stream.sender.withdrawFrame(item) {
+			stream.failCall(item.Value.callID, context.Canceled)
 		}
 	}
-	return best
 }
 
-func (p *peerClient) getStream(index int) *clientStream {
-	if stream := p.streams[index]; stream == nil || stream.isReplaceable() {
-		stream = &clientStream{sender: newSender(), calls: map[uint64]pendingCall{}}
-		p.streams[index] = stream
+func (p *peerClient) getStream(kind frameKind) *clientStream {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current := &p.writeStream
+	if kind == kindGet {
+		current = &p.readStream
+	}
+	if *current == nil || (*current).isReplaceable() {
+		stream := &clientStream{calls: map[uint64]pendingCall{}}
+		stream.sender = newSender(func(callID uint64) { stream.failCall(callID, errOverdue) })
+		*current = stream
 		go func() { stream.failCalls(p.runStream(stream)) }()
 	}
-	return p.streams[index]
+	return *current
 }
 
 func (p *peerClient) runStream(stream *clientStream) error {
@@ -99,24 +103,26 @@ func (p *peerClient) runStream(stream *clientStream) error {
 
 // dial returns the connection itself instead of the response body, for deadlines and vectored
 // writes. The server sends nothing before the first request, so the body has no buffered bytes.
-func (p *peerClient) dial(ctx context.Context) (conn net.Conn, err error) {
+func (p *peerClient) dial(ctx context.Context) (link, error) {
+	var conn net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn = info.Conn }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url, nil)
 	if err != nil {
-		return nil, err
+		return link{}, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
+	request.Header.Set(versionHeader, "2")
 	response, err := p.replica.options.Client.Do(request)
 	if err != nil {
-		return nil, err
+		return link{}, err
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols || conn == nil {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-		return nil, fmt.Errorf("GET %s: status %d: %s", p.url, response.StatusCode, text)
+		return link{}, fmt.Errorf("GET %s: status %d: %s", p.url, response.StatusCode, text)
 	}
-	return conn, nil
+	return newLink(conn, response.Header.Get(versionHeader), fromClient), nil
 }
 
 type pendingCall struct {
@@ -135,14 +141,14 @@ type clientStream struct {
 	failure    error
 }
 
-func (s *clientStream) enqueueCall(request frame, done responseHandler) error {
+func (s *clientStream) enqueueCall(request frame, done responseHandler) (*priority.Item[frame], error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
 	case s.failure != nil:
-		return s.failure
-	case len(s.calls) >= maxStreamCalls || s.sender.getQueuedBytes() >= maxStreamQueueBytes:
-		return errStreamBusy
+		return nil, s.failure
+	case len(s.calls) >= maxStreamCalls:
+		return nil, errStreamBusy
 	case len(s.calls) == 0:
 		s.progressAt = monotonic.Now()
 	}
@@ -153,8 +159,17 @@ func (s *clientStream) enqueueCall(request frame, done responseHandler) error {
 	s.lastCallID++
 	request.callID = s.lastCallID
 	s.calls[request.callID] = call
-	s.sender.sendFrame(request)
-	return nil
+	return s.sender.sendFrame(request), nil
+}
+
+// failCall ends a call whose request was not sent.
+func (s *clientStream) failCall(callID uint64, err error) {
+	s.mutex.Lock()
+	call, found := s.calls[callID]
+	delete(s.calls, callID)
+	if s.mutex.Unlock(); found {
+		call.done(nil, err)
+	}
 }
 
 func (s *clientStream) receiveResponses(responses *receiver) error {
@@ -192,7 +207,7 @@ func (s *clientStream) receiveResponses(responses *receiver) error {
 // watchProgress fails a stream whose calls get no response, so that it is replaced instead of
 // waiting for TCP's retransmission backoff.
 func (s *clientStream) watchProgress(ctx context.Context) error {
-	ticker := time.NewTicker(streamTimeout / 5)
+	ticker := time.NewTicker(streamTimeout / 2)
 	defer ticker.Stop()
 	for {
 		select {

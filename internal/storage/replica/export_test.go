@@ -25,3 +25,16 @@ func (r *Replica) WaitUntilReplicated(ctx context.Context) error {
 
 // CountLogEntries counts the copies in the local log. A repair that meets a write in progress adds a second one.
 func (r *Replica) CountLogEntries() int { return len(r.store.ListObjects()) }
+
+// CountGets counts the gets that the current streams have sent.
+func (r *Replica) CountGets() (count int) {
+	for _, t := range r.getTargets().ordered {
+		if t.client != nil {
+			stream := t.client.getStream(kindGet)
+			stream.mutex.Lock()
+			count += int(stream.lastCallID)
+			stream.mutex.Unlock()
+		}
+	}
+	return count
+}

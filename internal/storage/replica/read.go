@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -15,9 +17,6 @@ import (
 
 const (
 	readTimeout = 3 * time.Second
-	// searchDelay is how long slow holders have before all other servers are asked. A search sends a
-	// request per server, and finds a copy only after a repair.
-	searchDelay = time.Second
 	// maxSearches bounds the reads that ask servers other than the holders, as invented refs do.
 	maxSearches = 64
 )
@@ -80,31 +79,31 @@ func (r *Replica) runSharedFetch(ref object.Ref, shared *sharedFetch) {
 	close(shared.done)
 }
 
-// listSources returns the servers to ask one at a time (this one if it has a copy, and the holders,
-// responsive ones first), and the other live servers, which may have a repaired copy.
-func (r *Replica) listSources(set *targetSet, ref object.Ref) (holders, others []*target) {
-	var unresponsive []*target
+// listHolders returns this server if it has a copy, and then the holders, responsive ones first.
+func (r *Replica) listHolders(set *targetSet, ref object.Ref) (holders []*target) {
 	if r.store.HasObject(ref) {
-		self := set.findTarget(set.view.Self)
-		if self == nil {
-			self = &target{health: &health{}, replica: r}
-		}
-		holders = append(holders, self)
+		holders = append(holders, &target{Server: cluster.Server{ID: set.view.Self, Name: set.view.GetSelf().Name}, replica: r})
 	}
-	for index := range set.targets {
-		t := set.targets[(uint64(index)+ref.Nonce>>1)%uint64(len(set.targets))]
-		suspect, _ := t.getState()
-		switch isHolder := slices.Contains(ref.Holders[:], t.ID); {
-		case t.client == nil:
-		case isHolder && t.Live && !suspect:
+	var unresponsive []*target
+	for index := range copyCount {
+		switch t := set.targets[ref.Holders[(uint64(index)+ref.Nonce>>1)%uint64(copyCount)]]; {
+		case t == nil || t.client == nil:
+		case t.Live && !t.Slow && !t.isSuspect():
 			holders = append(holders, t)
-		case isHolder:
+		default:
 			unresponsive = append(unresponsive, t)
-		case t.Live:
-			others = append(others, t)
 		}
 	}
-	return append(holders, unresponsive...), others
+	return append(holders, unresponsive...)
+}
+
+// listOthers returns the remaining live servers, in the order in which repair would choose them.
+func (s *targetSet) listOthers(ref object.Ref) []*target {
+	others := slices.DeleteFunc(slices.Clone(s.ordered), func(t *target) bool {
+		return t.client == nil || !t.Live || slices.Contains(ref.Holders[:], t.ID)
+	})
+	slices.SortFunc(others, func(a, b *target) int { return cmp.Compare(a.getWeight(ref), b.getWeight(ref)) })
+	return others
 }
 
 type getOutcome struct {
@@ -113,68 +112,98 @@ type getOutcome struct {
 	err     error
 }
 
-// fetchObject asks the next source whenever one fails or is slow. The result is ErrNotFound only if
-// every registered holder and every live server has denied having the object.
+// fetch is the state of one read from the disk or from peers.
+type fetch struct {
+	ref          object.Ref
+	outcomes     chan getOutcome // Has room for every server, so a late outcome never blocks.
+	pendingCount int
+	failures     []error
+	deadline     time.Duration
+}
+
+// fetchObject asks the holders, and then the servers that may have a repaired copy. The result is
+// ErrNotFound only if every registered holder and every live server has denied having the object.
 func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
-	set := r.getTargets()
-	holders, others := r.listSources(set, ref)
-	outcomes, pendingCount := make(chan getOutcome, len(holders)+len(others)), 0
+	set, start := r.getTargets(), monotonic.Now()
+	f := &fetch{ref: ref, outcomes: make(chan getOutcome, len(set.ordered)+1+copyCount), deadline: start + readTimeout}
 	defer func() {
-		if pendingCount > 0 {
-			go releaseOutcomes(outcomes, pendingCount)
+		if f.pendingCount > 0 {
+			go releaseOutcomes(f.outcomes, f.pendingCount)
 		}
 	}()
-	var failures []error
 	if !set.view.HasQuorum {
-		failures = append(failures, errors.New("the list of servers may be outdated"))
+		f.failures = append(f.failures, errors.New("the list of servers may be outdated"))
 	}
-	hedgeDelay, start := r.hedging.getSilenceTimeout(ref.Size), monotonic.Now()
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
-	for isHedge := false; ; {
-		var next []*target
-		if len(holders) > 0 {
-			next, holders = holders[:1], holders[1:]
-		} else if len(others) > 0 && (pendingCount == 0 || monotonic.Now()-start >= searchDelay && !r.hedging.arePutsSlow()) {
-			select {
-			case r.searchSlots <- struct{}{}:
-				defer func() { <-r.searchSlots }()
-				next = others
-			default:
-				failures = append(failures, fmt.Errorf("%d searches are in progress", maxSearches))
-			}
-			others = nil
-		}
-		for _, t := range next {
-			t.startGet(ref, func(content *buffer.Buffer, err error) { outcomes <- getOutcome{t, content, err} })
-		}
-		if pendingCount += len(next); isHedge {
-			r.hedgeCount.Add(int64(len(next)))
-		}
-		if pendingCount > 0 && monotonic.Now()-start > readTimeout {
-			failures = append(failures, fmt.Errorf("timeout after %v", readTimeout))
-			break
-		} else if pendingCount == 0 {
-			break
-		}
-		timer.Reset(hedgeDelay)
+	content := r.askSources(f, r.listHolders(set, ref), 1)
+	if content == nil {
 		select {
-		case <-timer.C:
-			if isHedge = true; len(next) == 1 {
-				next[0].markSuspect()
-			}
-		case outcome := <-outcomes:
-			if isHedge, pendingCount = false, pendingCount-1; outcome.err == nil {
-				return outcome.content, nil
-			} else if !errors.Is(outcome.err, ErrNotFound) {
-				failures = append(failures, outcome.target.describeError(outcome.err))
-			}
+		case r.searchSlots <- struct{}{}:
+			content = r.askSources(f, set.listOthers(ref), 2)
+			<-r.searchSlots
+		default:
+			f.failures = append(f.failures, fmt.Errorf("%d searches are in progress", maxSearches))
 		}
 	}
-	if len(failures) == 0 {
+	if content == nil {
+		content, _ = f.waitForContent(readTimeout)
+	}
+	if f.pendingCount > 0 || content != nil { // The quick denials of an invented ref must not lower the mean.
+		r.readHedging.addLatency(ref.Size, monotonic.Now()-start)
+	}
+	if content != nil {
+		return content, nil
+	} else if f.pendingCount > 0 {
+		f.failures = append(f.failures, fmt.Errorf("timeout after %v", readTimeout))
+	}
+	if len(f.failures) == 0 {
 		return nil, ErrNotFound
 	}
-	return nil, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(f.failures...))
+}
+
+// askSources asks a batch of sources whenever the previous one has failed or is late. The first batch
+// has one source, and each further one growthFactor times as many.
+func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buffer.Buffer {
+	for batchSize := 1; len(sources) > 0; batchSize *= growthFactor {
+		if monotonic.Now() >= f.deadline {
+			f.failures = append(f.failures, fmt.Errorf("%d servers were not asked within %v", len(sources), readTimeout))
+			return nil
+		}
+		batch := sources[:min(batchSize, len(sources))]
+		if sources = sources[len(batch):]; f.pendingCount > 0 {
+			r.hedgeCount.Add(int64(len(batch)))
+		}
+		for _, t := range batch {
+			f.pendingCount++
+			t.startGet(f.ref, func(content *buffer.Buffer, err error) { f.outcomes <- getOutcome{t, content, err} })
+		}
+		content, answered := f.waitForContent(min(r.readHedging.getDelay(f.ref.Size), readTimeout/3))
+		if content != nil {
+			return content
+		} else if len(batch) == 1 && !slices.Contains(answered, batch[0]) {
+			batch[0].reportLate()
+		}
+	}
+	return nil
+}
+
+// waitForContent returns nil content after timeout, at the deadline, or once no request is pending.
+func (f *fetch) waitForContent(timeout time.Duration) (content *buffer.Buffer, answered []*target) {
+	timer := time.NewTimer(min(timeout, f.deadline-monotonic.Now()))
+	defer timer.Stop()
+	for f.pendingCount > 0 {
+		select {
+		case <-timer.C:
+			return nil, answered
+		case outcome := <-f.outcomes:
+			if f.pendingCount, answered = f.pendingCount-1, append(answered, outcome.target); outcome.err == nil {
+				return outcome.content, answered
+			} else if !errors.Is(outcome.err, ErrNotFound) {
+				f.failures = append(f.failures, outcome.target.describeError(outcome.err))
+			}
+		}
+	}
+	return nil, answered
 }
 
 func releaseOutcomes(outcomes <-chan getOutcome, count int) {

@@ -11,17 +11,21 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (
-	repairConcurrency   = 32
-	suspectCostFactor   = 8
+	repairLevel = priority.Lowest
+	// repairWindow bounds the bytes of the copies in progress, to all peers together. Repair is then about
+	// one TCP flow, which takes an idle link but only a share of a busy one, however many servers there are.
+	repairWindow        = 4 << 20
 	repairRetryInterval = time.Second
 	// minRepairCost is charged for a small object, so that the byte rate also bounds the object rate.
 	minRepairCost = 32 << 10
@@ -94,7 +98,7 @@ func (p *repairer) run() {
 
 func haveSameProcesses(a, b *cluster.View) bool {
 	return a.HasQuorum == b.HasQuorum && slices.EqualFunc(a.Servers, b.Servers, func(a, b cluster.Server) bool {
-		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.IsEligible() == b.IsEligible()
+		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.IsEligible() == b.IsEligible() && a.Slow == b.Slow
 	})
 }
 
@@ -131,7 +135,8 @@ func (p *repairer) runPasses(ctx context.Context) {
 func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []object.Ref) {
 	set := p.replica.getTargets()
 	// A server that is cut off would find every object lacking, and copy them all on its return.
-	if !set.view.HasQuorum || set.findTarget(set.view.Self) == nil {
+	// A slow one leaves its link to the other holders' reads; they repair what it has.
+	if self := set.targets[set.view.Self]; !set.view.HasQuorum || self == nil || self.Slow {
 		return refs
 	}
 	refs = slices.DeleteFunc(refs, func(ref object.Ref) bool { return p.replica.store.IsExpired(ref.Key) })
@@ -147,27 +152,19 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	p.deficitCount.Store(int64(len(deficits)))
 	repaired := make([]bool, len(deficits))
 	var group errgroup.Group
-	group.SetLimit(repairConcurrency)
+	window := semaphore.NewWeighted(repairWindow)
 	for index, deficit := range deficits {
-		t, _ := set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders)
-		if t == nil {
+		if deficit.isUncertain || set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders) == nil {
 			continue
 		}
-		// Live writes come first: a slow server gets a fraction of the rate, a silent one only probes.
 		cost := max(deficit.ref.Size, minRepairCost)
-		if suspect, succeededAt := t.getState(); suspect && monotonic.Now() < succeededAt+repairRetryInterval {
-			cost *= suspectCostFactor
-		} else if suspect && !t.claimProbe() {
-			continue
-		}
-		if p.waitForBudget(ctx, cost) != nil {
+		weight := int64(min(cost, repairWindow))
+		if waitForTokens(ctx, p.limiter, cost) != nil || window.Acquire(ctx, weight) != nil {
 			break
 		}
-		if p.replica.hedging.arePutsQueued() { // A fixed rate can be more than all that a disk or link has.
-			_ = group.Wait() // The final call returns the error again.
-		}
 		group.Go(func() error {
-			err := p.copyObject(ctx, deficit.ref, t)
+			defer window.Release(weight)
+			err := p.copyObject(ctx, deficit.ref, set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders))
 			// ErrNotFound means expired, or lost everywhere; either way nothing can be done.
 			if repaired[index] = errors.Is(err, ErrNotFound) || err == nil && len(deficit.holders)+1 >= copyCount; repaired[index] {
 				p.deficitCount.Add(-1)
@@ -187,13 +184,6 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	return remaining
 }
 
-func (p *repairer) waitForBudget(ctx context.Context, cost int) error {
-	if p.replica.hedging.arePutsSlow() {
-		cost *= slowRepairCost
-	}
-	return waitForTokens(ctx, p.limiter, cost)
-}
-
 func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error {
 	for ; count > 0; count -= repairBurst {
 		if err := limiter.WaitN(ctx, min(count, repairBurst)); err != nil {
@@ -211,20 +201,19 @@ func (p *repairer) copyObject(ctx context.Context, ref object.Ref, t *target) er
 	defer content.Release()
 	ref.Holders = [copyCount]cluster.ServerID{p.replica.getTargets().view.Self, t.ID}
 	outcome := make(chan error, 1)
-	t.startPut(ref, content, func(err error) { outcome <- err })
-	for timeout := time.After(writeTimeout); ; {
-		select {
-		case err := <-outcome:
-			if err == nil {
-				p.copyCount.Add(1)
-			}
-			return err
-		case <-time.After(t.replica.hedging.getDelay(ref.Size)):
-			t.markSuspect()
-		case <-timeout:
-			return fmt.Errorf("server %s: timeout after %v", t.Name, writeTimeout)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	cancel := t.startPut(ref, content, repairLevel, func(err error) { outcome <- err })
+	defer cancel()
+	select {
+	case err = <-outcome:
+	case <-time.After(writeTimeout):
+		err = fmt.Errorf("server %s: timeout after %v", t.Name, writeTimeout)
+	case <-ctx.Done():
+		return ctx.Err()
 	}
+	if err == nil {
+		p.copyCount.Add(1)
+	} else if !errors.Is(err, ErrNotFound) {
+		t.reportLate()
+	}
+	return err
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -87,12 +86,11 @@ type Replica struct {
 	fetches       map[object.Ref]*sharedFetch
 	diskReadSlots chan struct{}
 	searchSlots   chan struct{}
-	// suspectHedges limits hedges to servers that are slow themselves, which under overload are all.
-	suspectHedges *rate.Limiter
+	health        *health
+	writeHedging  [repairLevel]hedgeTimer // By level.
+	readHedging   hedgeTimer
 	hedgeCount    atomic.Int64
-	hedging       hedgePolicy
 	replications  latencyMeter
-	gate          *writeGate
 }
 
 func (o *Options) validate() error {
@@ -136,7 +134,7 @@ func Open(options Options) (*Replica, error) {
 	r := &Replica{
 		options: options, pool: pool, store: local, fetches: map[object.Ref]*sharedFetch{},
 		diskReadSlots: make(chan struct{}, maxDiskReads), searchSlots: make(chan struct{}, maxSearches),
-		suspectHedges: rate.NewLimiter(10, 20), gate: newWriteGate(),
+		health: &health{suspicions: map[cluster.ServerID]suspicion{}},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.targets.Store(&targetSet{})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"time"
 
@@ -16,12 +15,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
 
-const (
-	streamPath      = "/peer/v1/objects/"
-	upgradeProtocol = "sparecast-objects/1"
-	// maxDiskReads bounds the threads that a stalled disk can block.
-	maxDiskReads = 512
-)
+// maxDiskReads bounds the threads that a stalled disk can block.
+const maxDiskReads = 512
 
 // RegisterPeerRoutes registers the route that other servers call. It needs http.Hijacker.
 func (r *Replica) RegisterPeerRoutes(router httpapi.Router) {
@@ -44,21 +39,22 @@ func (r *Replica) handleUpgrade(w http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(w, http.StatusInternalServerError, err)
 		return
 	}
-	defer conn.Close()
+	upgraded := newLink(conn, request.Header.Get(versionHeader), fromServer)
+	defer upgraded.Close()
 	if err = conn.SetDeadline(time.Time{}); err == nil {
-		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeProtocol+"\r\n\r\n")
+		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeProtocol+"\r\n"+versionHeader+": 2\r\n\r\n")
 	}
 	if err == nil {
-		err = r.serveStream(conn)
+		err = r.serveStream(upgraded)
 	}
 	r.options.Logger.Debug("object stream ended", "remote_address", request.RemoteAddr, "error", err)
 }
 
-func (r *Replica) serveStream(conn net.Conn) error {
+func (r *Replica) serveStream(conn link) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	responses := newSender()
+	responses := newSender(nil)
 	defer responses.close()
 	go func() {
 		_ = responses.run(ctx, conn) // The receiver reports the closed connection.
@@ -84,7 +80,7 @@ func (r *Replica) handleRequest(request *frame, responses *sender) {
 	switch {
 	case request.kind == kindPut && request.payload != nil:
 		r.pool.AddToCache(ref, request.payload)
-		r.store.Put(ref, request.payload, func(err error) { responses.sendFrame(newResponse(callID, err)) })
+		r.store.Put(ref, request.payload, request.level, func(err error) { responses.sendFrame(newResponse(callID, err)) })
 	case request.kind == kindGet:
 		r.getLocally(ref, func(content *buffer.Buffer, err error) {
 			response := newResponse(callID, err)
@@ -95,7 +91,7 @@ func (r *Replica) handleRequest(request *frame, responses *sender) {
 		})
 	case request.kind == kindQuery && request.payload != nil:
 		var refs refList
-		response := newResponse(callID, wire.Decode(request.payload.Bytes(), frameVersion, &refs))
+		response := newResponse(callID, wire.Decode(request.payload.Bytes(), refListVersion, &refs))
 		if response.kind == kindSuccess {
 			response.payload = buffer.Wrap(r.queryLocally(refs))
 		}

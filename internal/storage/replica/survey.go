@@ -14,19 +14,31 @@ import (
 const (
 	surveyBatchSize = 2048
 	queryTimeout    = time.Second
+	// candidateCount servers are asked about an object that its stored holders lack. A copy on any other
+	// server goes unnoticed, which only costs a third one.
+	candidateCount = 3
 )
 
 // placement is an object and the eligible servers that have confirmed a durable copy.
 type placement struct {
 	ref     object.Ref
 	holders []*target
+	// isUncertain is set if an eligible holder has not answered. It is more likely busy than without the
+	// copy, and a repair would add to its load; if it has failed, the view will say so.
+	isUncertain bool
+}
+
+// survey asks servers which objects they have. It asks no server again that has failed to answer.
+type survey struct {
+	set    *targetSet
+	silent map[*target]bool
 }
 
 // findDeficits returns the refs that lack two copies on eligible servers, in their original order.
 // It asks the servers instead of trusting any record, so it is right after hedged writes, earlier
-// repairs and returns with an old disk. A server that does not answer counts as having nothing.
+// repairs and returns with an old disk. The number of questions per object is constant.
 func findDeficits(ctx context.Context, set *targetSet, refs []object.Ref) (deficits []placement) {
-	reachable := slices.DeleteFunc(slices.Clone(set.targets), func(t *target) bool { return !t.IsEligible() })
+	s := survey{set: set, silent: map[*target]bool{}}
 	for batch := range slices.Chunk(refs, surveyBatchSize) {
 		if ctx.Err() != nil {
 			break
@@ -35,38 +47,65 @@ func findDeficits(ctx context.Context, set *targetSet, refs []object.Ref) (defic
 		for index, ref := range batch {
 			placements[index].ref = ref
 		}
-		// The stored holders are nearly always right, so few refs go to all servers.
-		for _, askLikely := range []bool{true, false} {
-			reachable = queryTargets(ctx, reachable, placements, askLikely)
+		for _, listTargets := range []func(placement) []*target{s.listStoredHolders, s.listCandidates} {
+			s.queryTargets(ctx, placements, listTargets)
 			placements = slices.DeleteFunc(placements, func(p placement) bool { return len(p.holders) >= copyCount })
 		}
-		deficits = append(deficits, placements...)
+		for _, p := range placements {
+			p.isUncertain = slices.ContainsFunc(s.listStoredHolders(p), func(t *target) bool { return s.silent[t] })
+			deficits = append(deficits, p)
+		}
 	}
 	return deficits
 }
 
-// queryTargets asks each target about the placements for which it is (or is not) a likely holder,
-// records the answers, and returns the targets that did not fail.
-func queryTargets(ctx context.Context, targets []*target, placements []placement, askLikely bool) (reachable []*target) {
+// listStoredHolders includes this server.
+func (s *survey) listStoredHolders(p placement) (holders []*target) {
+	for _, id := range append(p.ref.Holders[:], s.set.view.Self) {
+		if t := s.set.targets[id]; t != nil && t.IsEligible() && !slices.Contains(holders, t) {
+			holders = append(holders, t)
+		}
+	}
+	return holders
+}
+
+// listCandidates returns the servers that a hedge or a repair would have chosen first.
+func (s *survey) listCandidates(p placement) []*target {
+	asked := s.listStoredHolders(p)
+	holderCount := len(asked)
+	for range candidateCount {
+		if t := s.set.selectTarget(p.ref, 0, asked, p.holders); t != nil {
+			asked = append(asked, t)
+		}
+	}
+	return asked[holderCount:]
+}
+
+// queryTargets sends one query to each server that listTargets names, and records the answers.
+func (s *survey) queryTargets(ctx context.Context, placements []placement, listTargets func(placement) []*target) {
+	indexesByTarget := map[*target][]int{}
+	for index, p := range placements {
+		for _, t := range listTargets(p) {
+			if !s.silent[t] {
+				indexesByTarget[t] = append(indexesByTarget[t], index)
+			}
+		}
+	}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for _, t := range targets {
+	for t, indexes := range indexesByTarget {
+		refs := make(refList, len(indexes))
+		for position, index := range indexes {
+			refs[position] = placements[index].ref
+		}
 		group.Go(func() {
-			var refs refList
-			var indexes []int
-			for index := range placements {
-				ref := placements[index].ref
-				if isLikely := t.client == nil || slices.Contains(ref.Holders[:], t.ID); isLikely == askLikely {
-					refs, indexes = append(refs, ref), append(indexes, index)
-				}
-			}
 			present := t.queryObjects(ctx, refs)
-			if len(present) != len(refs) {
-				return
-			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			reachable = append(reachable, t)
+			if len(present) != len(refs) {
+				s.silent[t] = true
+				return
+			}
 			for position, index := range indexes {
 				if present[position] == 1 {
 					placements[index].holders = append(placements[index].holders, t)
@@ -75,16 +114,15 @@ func queryTargets(ctx context.Context, targets []*target, placements []placement
 		})
 	}
 	group.Wait()
-	return reachable
 }
 
 // queryObjects returns 1 for each ref that is durable on t and 0 for the others, or nil on failure.
 func (t *target) queryObjects(ctx context.Context, refs refList) []byte {
-	if t.client == nil || len(refs) == 0 {
+	if t.client == nil {
 		return t.replica.queryLocally(refs)
 	}
 	answer := make(chan []byte, 1)
-	request := frame{kind: kindQuery, payload: buffer.Wrap(wire.Append(nil, frameVersion, &refs))}
+	request := frame{kind: kindQuery, payload: buffer.Wrap(wire.Append(nil, refListVersion, &refs))}
 	t.client.startCall(request, func(payload *buffer.Buffer, _ error) {
 		if payload == nil {
 			answer <- nil

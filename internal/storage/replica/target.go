@@ -1,105 +1,46 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
 
-// probeInterval is the least time between two probes of a suspect server.
-const probeInterval = 250 * time.Millisecond
-
-// health remembers whether a server has been slow or failing. A server stays suspect until it
-// completes a put in time, and is avoided meanwhile, so only the first few writes wait for it.
-type health struct {
-	mutex        sync.Mutex
-	suspect      bool
-	suspectedAt  time.Duration
-	succeededAt  time.Duration
-	probedAt     time.Duration
-	putsInFlight int
-}
-
-func (h *health) markSuspect() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if !h.suspect {
-		h.suspect, h.suspectedAt = true, monotonic.Now()
-	}
-}
-
-func (h *health) getState() (suspect bool, succeededAt time.Duration) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.suspect, h.succeededAt
-}
-
-// claimProbe reports whether the caller should send an additional copy to test the server.
-func (h *health) claimProbe() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if !h.suspect || h.putsInFlight > 0 || monotonic.Now() < h.probedAt+probeInterval {
-		return false
-	}
-	h.probedAt = monotonic.Now()
-	return true
-}
-
-func (h *health) beginPut() (start time.Duration) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.putsInFlight++
-	return monotonic.Now()
-}
-
-func (h *health) endPut(start, hedgeDelay time.Duration, err error) {
-	if err != nil && !errors.Is(err, ErrNotFound) {
-		h.markSuspect()
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.putsInFlight--; err == nil {
-		h.succeededAt = monotonic.Now()
-		h.suspect = h.suspect && (start < h.suspectedAt || h.succeededAt > start+hedgeDelay)
-	}
-}
-
 // target is a server that can hold copies: this one or a peer.
 type target struct {
 	cluster.Server
-	*health
 	replica *Replica
 	client  *peerClient // nil for this server.
 }
 
+func (t *target) isSuspect() bool { return t.replica.health.IsSuspect(t.ID) }
+func (t *target) reportLate()     { t.replica.health.ReportLate(t.ID) }
+
+// getWeight ranks the servers for one object. This is rendezvous hashing, so all servers agree.
+func (t *target) getWeight(ref object.Ref) uint64 {
+	return rand.NewPCG(ref.Nonce, uint64(t.ID)).Uint64()
+}
+
 // startPut calls done exactly once: with nil if the copy is durable, or ErrNotFound if it has expired.
-func (t *target) startPut(ref object.Ref, content *buffer.Buffer, done func(error)) {
-	start := t.beginPut()
-	finish := func(err error) {
+// cancel withdraws a put that still waits in a queue of this server.
+func (t *target) startPut(ref object.Ref, content *buffer.Buffer, level priority.Level, done func(error)) (cancel func()) {
+	if t.client != nil {
+		request := frame{kind: kindPut, ref: ref, level: level, payload: content.Retain()}
+		return t.client.startCall(request, func(_ *buffer.Buffer, err error) { done(err) })
+	}
+	return t.replica.store.Put(ref, content, level, func(err error) {
 		if errors.Is(err, store.ErrExpired) {
 			err = ErrNotFound
 		}
-		t.endPut(start, t.replica.hedging.getDelay(ref.Size), err)
-		if err == nil {
-			t.replica.hedging.observePut(ref.Size, monotonic.Now()-start)
-		}
 		done(err)
-	}
-	if t.client == nil {
-		t.replica.store.Put(ref, content, finish)
-		return
-	}
-	t.client.startCall(frame{kind: kindPut, ref: ref, payload: content.Retain()}, func(_ *buffer.Buffer, err error) { finish(err) })
+	})
 }
 
 func (t *target) startGet(ref object.Ref, done responseHandler) {
@@ -115,17 +56,16 @@ func (t *target) describeError(err error) error {
 	return fmt.Errorf("server %s: %s", t.Name, err.Error())
 }
 
-// targetSet is immutable. A target's health and client last as long as the server's process.
-type targetSet struct {
-	view    *cluster.View
-	targets []*target
+func containsServer(targets []*target, id cluster.ServerID) bool {
+	return slices.ContainsFunc(targets, func(t *target) bool { return t.ID == id })
 }
 
-func (s *targetSet) findTarget(id cluster.ServerID) *target {
-	if index := slices.IndexFunc(s.targets, func(t *target) bool { return t.ID == id }); index >= 0 {
-		return s.targets[index]
-	}
-	return nil
+// targetSet is immutable. A target's client lasts as long as the server's process.
+type targetSet struct {
+	view    *cluster.View
+	changed <-chan struct{} // Closed once view is outdated.
+	targets map[cluster.ServerID]*target
+	ordered []*target // As in view.
 }
 
 // getTargets returns the targets of the current view.
@@ -135,20 +75,19 @@ func (r *Replica) getTargets() *targetSet {
 	}
 	r.targetsMutex.Lock()
 	defer r.targetsMutex.Unlock()
-	view, _ := r.options.Membership.GetView()
-	previous, current := r.targets.Load(), &targetSet{view: view}
-	for _, server := range view.Servers {
-		t := &target{Server: server, health: &health{}, replica: r}
-		if old := previous.findTarget(server.ID); old != nil && old.StartRevision == server.StartRevision && old.PeerURL == server.PeerURL {
-			t.health, t.client = old.health, old.client
-		} else if server.ID != view.Self {
-			t.client = &peerClient{replica: r, url: server.PeerURL + streamPath + server.ID.String()}
-			t.client.ctx, t.client.cancel = context.WithCancel(r.ctx)
+	previous, current := r.targets.Load(), &targetSet{targets: map[cluster.ServerID]*target{}}
+	current.view, current.changed = r.options.Membership.GetView()
+	for _, server := range current.view.Servers {
+		t := &target{Server: server, replica: r}
+		if old := previous.targets[server.ID]; old != nil && old.StartRevision == server.StartRevision && old.PeerURL == server.PeerURL {
+			t.client = old.client
+		} else if server.ID != current.view.Self {
+			t.client = newPeerClient(r, server)
 		}
-		current.targets = append(current.targets, t)
+		current.targets[t.ID], current.ordered = t, append(current.ordered, t)
 	}
-	for _, old := range previous.targets {
-		if t := current.findTarget(old.ID); old.client != nil && (t == nil || t.client != old.client) {
+	for _, old := range previous.ordered {
+		if t := current.targets[old.ID]; old.client != nil && (t == nil || t.client != old.client) {
 			old.client.cancel()
 		}
 	}
@@ -158,18 +97,14 @@ func (r *Replica) getTargets() *targetSet {
 
 // selectTarget returns the best eligible server for another copy of ref, or nil. Servers in excluded
 // are not considered, and holders have or are expected to get a copy. In order of importance, the
-// best server is not suspect, is in another zone, is this one, and is the preferred one. Ties are
-// broken by rendezvous hashing, which spreads the load and makes concurrent repairs agree.
-func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, excluded, holders []*target) (best *target, suspect bool) {
+// best server is not suspect, is in another zone, is this one, is the preferred one, and has the lowest weight.
+func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, excluded, holders []*target) (best *target) {
 	var bestRank [4]uint64
-	for _, t := range s.targets {
-		if !t.IsEligible() || slices.ContainsFunc(excluded, func(other *target) bool { return other.ID == t.ID }) {
+	for _, t := range s.ordered {
+		if !t.IsEligible() || containsServer(excluded, t.ID) {
 			continue
 		}
-		rank := [4]uint64{3: rand.NewPCG(ref.Nonce, uint64(t.ID)).Uint64()}
-		if isSuspect, succeededAt := t.getState(); isSuspect { // A slow server is better than a silent one.
-			rank[0] = 1 + uint64(max(0, monotonic.Now()-succeededAt)/time.Second)
-		}
+		rank := [4]uint64{3: t.getWeight(ref)}
 		if t.Zone != "" && slices.ContainsFunc(holders, func(holder *target) bool { return holder.Zone == t.Zone }) {
 			rank[1] = 1
 		}
@@ -178,21 +113,26 @@ func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, exc
 		} else if t.client != nil {
 			rank[2] = 2
 		}
+		if best != nil && slices.Compare(rank[:], bestRank[:]) > 0 {
+			continue // This spares most servers the lookup of their health.
+		}
+		if t.isSuspect() {
+			rank[0] = 1
+		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = t, rank
 		}
 	}
-	return best, bestRank[0] != 0
+	return best
 }
 
 // selectDrainingTarget returns a live server that drains and is not in excluded, or nil. It is the last
 // resort of a write: of three servers, one failure during a drain would otherwise leave only one.
-func (s *targetSet) selectDrainingTarget(excluded []*target) (selected *target, suspect bool) {
-	for _, t := range s.targets {
-		if t.Live && t.Draining && !slices.Contains(excluded, t) {
-			suspect, _ = t.getState()
-			return t, suspect
+func (s *targetSet) selectDrainingTarget(excluded []*target) *target {
+	for _, t := range s.ordered {
+		if t.Live && t.Draining && !containsServer(excluded, t.ID) {
+			return t
 		}
 	}
-	return nil, false
+	return nil
 }

@@ -14,12 +14,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (
 	copyCount = len(object.Ref{}.Holders)
-	// writeTimeout bounds the time from passing the writeGate to the second durable copy.
+	// maxPutsPerWrite keeps a write that fails everywhere from sending a copy to every server.
+	maxPutsPerWrite = 8
+	// writeTimeout bounds the time from the end of the body to the second durable copy.
 	writeTimeout = 6 * time.Second
 )
 
@@ -34,7 +37,7 @@ type WriteRequest struct {
 	Size int
 	// Preferred, if not 0, gets the second copy when it is eligible, responsive and in another zone.
 	Preferred cluster.ServerID
-	// Rendition is a result's ladder index, and 0 for a source. Under overload, the lowest goes first.
+	// Rendition is a result's ladder index, and 0 for a source. The lowest goes first, at every disk and peer.
 	Rendition int
 	// Validate, if set, can refuse the body before anything is stored. It must not retain data.
 	Validate func(data []byte, checksum uint64) error
@@ -56,7 +59,7 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 			return object.Ref{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
-	w := replication{set: r.getTargets(), ref: ref, content: content, preferred: request.Preferred, rendition: request.Rendition}
+	w := replication{ref: ref, content: content, preferred: request.Preferred, level: priority.Level(min(request.Rendition, int(repairLevel)-1))}
 	if err := r.replicate(ctx, &w); err != nil {
 		return object.Ref{}, fmt.Errorf("%w: %d of %d copies are durable: %w", ErrUnavailable, len(w.durable), copyCount, err)
 	}
@@ -80,29 +83,31 @@ type replication struct {
 	ref       object.Ref
 	content   *buffer.Buffer
 	preferred cluster.ServerID
-	rendition int
-	outcomes  chan putOutcome // Has room for every server, so a late outcome never blocks.
+	level     priority.Level
+	outcomes  chan putOutcome // Has room for every put, so a late outcome never blocks.
+	cancels   []func()
 
 	tried    []*target
-	expected []*target // Durable, or pending for less than the hedge delay.
+	expected []*target // Durable, or pending and not late.
 	durable  []*target
-	failed   []*target
 	failures []error
 }
 
+// replicate replaces a server that fails, is late or stops being eligible, until two have the copy.
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
+	hedging, start := &r.writeHedging[w.level], monotonic.Now()
 	r.replications.beginOperation()
-	defer r.replications.endOperation()
-	if err := r.gate.acquireSlot(ctx, w.rendition); err != nil {
-		return err
-	}
-	defer r.gate.releaseSlot(time.Now(), w.ref.Size)
-	w.outcomes = make(chan putOutcome, len(w.set.targets))
-	w.startPuts(nil)
-	r.hedging.countWrite()
-	w.sendProbes(r.hedging.allowHedge)
-	hedgeDelay, start := r.hedging.getDelay(w.ref.Size), monotonic.Now()
-	timer := time.NewTimer(hedgeDelay)
+	defer func() {
+		r.replications.endOperation()
+		hedging.addLatency(w.ref.Size, monotonic.Now()-start)
+		for _, cancel := range w.cancels {
+			cancel()
+		}
+	}()
+	w.set, w.outcomes = r.getTargets(), make(chan putOutcome, maxPutsPerWrite)
+	w.startPuts()
+	hedgeDelay := hedging.getDelay(w.ref.Size)
+	timer := time.NewTimer(min(hedgeDelay, writeTimeout))
 	defer timer.Stop()
 	for len(w.durable) < copyCount {
 		if len(w.tried)-len(w.failures) < copyCount {
@@ -112,64 +117,37 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case outcome := <-w.outcomes:
-			if w.recordOutcome(outcome); outcome.err != nil && w.startPuts(nil) > 0 {
-				timer.Reset(hedgeDelay)
-			}
+			w.recordOutcome(outcome)
+			w.startPuts()
+		case <-w.set.changed:
+			w.set = r.getTargets()
+			w.stopExpecting(func(t *target) bool { return w.set.targets[t.ID] == nil || !w.set.targets[t.ID].IsEligible() })
+			r.hedgeCount.Add(w.startPuts())
 		case <-timer.C:
-			if monotonic.Now() > start+writeTimeout {
+			remainingTime := start + writeTimeout - monotonic.Now()
+			if remainingTime <= 0 {
 				return errors.Join(append(w.failures, fmt.Errorf("timeout after %v", writeTimeout))...)
 			}
 			if len(w.outcomes) == 0 { // Otherwise it is this goroutine that was slow.
-				w.markPendingSuspect()
-				r.hedgeCount.Add(int64(w.startPuts(r.selectHedgeRule(w, start))))
+				w.stopExpecting(w.reportLate)
+				r.hedgeCount.Add(w.startPuts())
+				hedgeDelay *= 2
 			}
-			timer.Reset(hedgeDelay)
+			timer.Reset(min(hedgeDelay, remainingTime))
 		}
 	}
 	return nil
 }
 
-// selectHedgeRule returns the condition for an additional copy of a replication that began at start.
-// Progress counts only at first, because one put can be stuck while others complete.
-func (r *Replica) selectHedgeRule(w *replication, start time.Duration) func(isSuspect bool) bool {
-	now := monotonic.Now()
-	if now-start < queuedSilenceTimeout && w.countProgressing(now-r.hedging.getSilenceTimeout(w.ref.Size)) >= copyCount {
-		return r.allowHedgeToFasterServer
-	}
-	return r.allowHedge
-}
-
-func (r *Replica) allowHedge(isSuspect bool) bool {
-	return !isSuspect && r.hedging.allowHedge() || r.suspectHedges.Allow()
-}
-
-// allowHedgeToFasterServer applies beside servers that are slow but complete puts. A hedge to an
-// equally slow server would only lengthen the queue that delays everyone.
-func (r *Replica) allowHedgeToFasterServer(isSuspect bool) bool {
-	return !isSuspect && !r.hedging.arePutsSlow()
-}
-
-// countProgressing counts the servers that have the copy, or are working on it and have completed
-// another since the given instant.
-func (w *replication) countProgressing(since time.Duration) (count int) {
-	for _, t := range w.tried {
-		if _, succeededAt := t.getState(); slices.Contains(w.durable, t) || succeededAt > since && !slices.Contains(w.failed, t) {
-			count++
-		}
-	}
-	return count
-}
-
-// startPuts adds servers until two copies are expected, and returns their number. allow, if set, is
-// asked before each.
-func (w *replication) startPuts(allow func(isSuspect bool) bool) int {
+// startPuts adds servers until two copies are expected, and returns their number.
+func (w *replication) startPuts() int64 {
 	firstIndex := len(w.tried)
-	for len(w.expected) < copyCount {
-		t, suspect := w.set.selectTarget(w.ref, w.preferred, w.tried, w.expected)
+	for len(w.expected) < copyCount && len(w.tried) < maxPutsPerWrite {
+		t := w.set.selectTarget(w.ref, w.preferred, w.tried, w.expected)
 		if t == nil {
-			t, suspect = w.set.selectDrainingTarget(w.tried)
+			t = w.set.selectDrainingTarget(w.tried)
 		}
-		if t == nil || allow != nil && !allow(suspect) {
+		if t == nil {
 			break
 		}
 		w.tried, w.expected = append(w.tried, t), append(w.expected, t)
@@ -183,35 +161,32 @@ func (w *replication) startPuts(allow func(isSuspect bool) bool) int {
 	}
 	outcomes := w.outcomes
 	for _, t := range w.tried[firstIndex:] {
-		t.startPut(w.ref, w.content, func(err error) { outcomes <- putOutcome{t, err} })
+		w.cancels = append(w.cancels, t.startPut(w.ref, w.content, w.level, func(err error) { outcomes <- putOutcome{t, err} }))
 	}
-	return len(w.tried) - firstIndex
-}
-
-// sendProbes tests suspect servers with a copy that the write does not wait for.
-func (w *replication) sendProbes(allow func() bool) {
-	for _, t := range w.set.targets {
-		if t.IsEligible() && !slices.Contains(w.tried, t) && t.claimProbe() && allow() {
-			t.startPut(w.ref, w.content, func(error) {})
-		}
-	}
+	return int64(len(w.tried) - firstIndex)
 }
 
 func (w *replication) recordOutcome(outcome putOutcome) {
 	w.expected = slices.DeleteFunc(w.expected, func(t *target) bool { return t == outcome.target })
-	if outcome.err != nil {
-		w.failed, w.failures = append(w.failed, outcome.target), append(w.failures, outcome.target.describeError(outcome.err))
+	if outcome.err == nil {
+		w.expected, w.durable = append(w.expected, outcome.target), append(w.durable, outcome.target)
 		return
 	}
-	w.expected, w.durable = append(w.expected, outcome.target), append(w.durable, outcome.target)
+	w.failures = append(w.failures, outcome.target.describeError(outcome.err))
+	if !errors.Is(outcome.err, ErrNotFound) {
+		w.reportLate(outcome.target)
+	}
 }
 
-// markPendingSuspect stops relying on the overdue puts. They still count if they complete.
-func (w *replication) markPendingSuspect() {
-	for _, t := range w.expected {
-		if !slices.Contains(w.durable, t) {
-			t.markSuspect()
-		}
+// reportLate returns true. It blames a server only for a put that no other level can have delayed.
+func (w *replication) reportLate(t *target) bool {
+	if w.level == priority.Highest {
+		t.reportLate()
 	}
-	w.expected = append(w.expected[:0], w.durable...)
+	return true
+}
+
+// stopExpecting stops relying on some pending puts. They still count if they complete.
+func (w *replication) stopExpecting(isAffected func(*target) bool) {
+	w.expected = slices.DeleteFunc(w.expected, func(t *target) bool { return !slices.Contains(w.durable, t) && isAffected(t) })
 }

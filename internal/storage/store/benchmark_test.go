@@ -42,7 +42,7 @@ func BenchmarkFillAndOpen(b *testing.B) {
 			for range b.N {
 				slots <- struct{}{}
 				ref.Nonce = rand.Uint64()
-				s.Put(ref, content, func(err error) {
+				s.Put(ref, content, 0, func(err error) {
 					assert.NoError(b, err)
 					<-slots
 					group.Done()

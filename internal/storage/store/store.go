@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -39,7 +40,7 @@ type Options struct {
 	FileSize int
 	// MaxDiskBytes is at least 2*FileSize, or 0 for the filesystem's capacity.
 	MaxDiskBytes int64
-	// MaxQueuedBytes bounds the buffer memory that waits for the disk.
+	// MaxQueuedBytes bounds the buffer memory that waits for the disk. Half of it is reserved for the highest level.
 	MaxQueuedBytes int64
 	Logger         *slog.Logger
 }
@@ -88,7 +89,7 @@ type Store struct {
 	index       map[uint64]location
 	files       map[uint64]*logFile // By sequence number.
 	spares      []*logFile          // Files without live objects, oldest first.
-	queue       []*putRequest
+	queue       priority.Queue[*putRequest]
 	queuedBytes int64
 	closed      bool
 	status      Status

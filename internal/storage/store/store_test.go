@@ -52,7 +52,7 @@ func startPut(t testing.TB, s *Store, ref object.Ref) <-chan error {
 	defer content.Release()
 	copy(content.Bytes(), generateContent(ref))
 	outcome := make(chan error, 1)
-	s.Put(ref, content, func(err error) { outcome <- err })
+	s.Put(ref, content, 0, func(err error) { outcome <- err })
 	return outcome
 }
 

@@ -1,20 +1,23 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"syscall"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
 
 const (
-	// commitInterval is the least time between the starts of two commits, unless maxBatchSize bytes
-	// wait. A commit has a fixed CPU cost, which larger batches share (journal/server-cpu.md).
+	// commitInterval is the least time between the starts of two commits, unless more than a batch
+	// waits. A commit has a fixed CPU cost, which larger batches share (journal/server-cpu.md).
 	commitInterval = 20 * time.Millisecond
 	stagingSize    = 2 << 20
 	// failureBackoff is how long writes fail without a disk access after one has failed.
@@ -23,6 +26,10 @@ const (
 	failingThreshold = 2 * time.Second
 )
 
+// QueueTimeout is the longest wait of a put for a disk or a peer. A burst of segments that fits takes at
+// most one segment duration. In a longer queue every put would be stored, and too late for its write.
+const QueueTimeout = media.TargetDuration
+
 type putRequest struct {
 	ref     object.Ref
 	content *buffer.Buffer
@@ -30,39 +37,47 @@ type putRequest struct {
 }
 
 // Put stores content, which is pooled and has been verified against ref, and does not wait. It calls
-// done exactly once, with nil only if the object is durable. done must not block.
-func (s *Store) Put(ref object.Ref, content *buffer.Buffer, done func(error)) {
-	if queued, err := s.enqueue(&putRequest{ref, content, done}); queued {
-		notify.Send(s.writeReady)
-	} else {
+// done exactly once, with nil only if the object is durable. done must not block. cancel ends the put
+// with context.Canceled, unless its batch has begun.
+func (s *Store) Put(ref object.Ref, content *buffer.Buffer, level priority.Level, done func(error)) (cancel func()) {
+	item, err := s.enqueue(&putRequest{ref, content, done}, level)
+	if item == nil {
 		done(err)
+		return func() {}
+	}
+	notify.Send(s.writeReady)
+	return func() {
+		s.mutex.Lock()
+		wasQueued := s.queue.Remove(item)
+		if s.mutex.Unlock(); wasQueued {
+			s.completeRequests([]*putRequest{item.Value}, context.Canceled)
+		}
 	}
 }
 
-func (s *Store) enqueue(request *putRequest) (queued bool, err error) {
+func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.Item[*putRequest], error) {
 	ref := request.ref
 	if limit := s.options.FileSize - 4*pageSize; ref.Size > limit || ref.Size != len(request.content.Bytes()) {
-		return false, fmt.Errorf("ref.Size is %d, expected the content's length %d and at most %d", ref.Size, len(request.content.Bytes()), limit)
+		return nil, fmt.Errorf("ref.Size is %d, expected the content's length %d and at most %d", ref.Size, len(request.content.Bytes()), limit)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, nonceUsed := s.index[ref.Nonce]
 	switch file, _ := s.findEntry(ref); {
 	case s.closed:
-		return false, ErrClosed
+		return nil, ErrClosed
 	case s.IsExpired(ref.Key):
-		return false, ErrExpired
+		return nil, ErrExpired
 	case file != nil && !s.status.Failing:
-		return false, nil
+		return nil, nil
 	case file == nil && nonceUsed:
-		return false, fmt.Errorf("nonce %016x belongs to another object", ref.Nonce)
-	case s.queuedBytes >= s.options.MaxQueuedBytes:
-		return false, ErrBusy
+		return nil, fmt.Errorf("nonce %016x belongs to another object", ref.Nonce)
+	case s.queuedBytes >= s.options.MaxQueuedBytes, level > priority.Highest && s.queuedBytes >= s.options.MaxQueuedBytes/2:
+		return nil, ErrBusy
 	}
 	request.content.Retain()
-	s.queue = append(s.queue, request)
 	s.queuedBytes += int64(buffer.AlignUp(ref.Size))
-	return true, nil
+	return s.queue.Push(level, request), nil
 }
 
 // writer is the state of the one goroutine that appends to the log. A page that holds a confirmed
@@ -86,19 +101,18 @@ func (w *writer) run() {
 	defer buffer.UnmapMemory(w.staging)
 	defer w.sealFile()
 	var requests []*putRequest
-	for closed := false; !closed; {
-		select {
-		case <-s.writeReady:
-		case <-s.closing:
+	for isBacklogged, closed := false, false; isBacklogged || !closed; {
+		if !isBacklogged {
+			select {
+			case <-s.writeReady:
+			case <-s.closing:
+			}
 		}
 		start := time.Now()
-		s.mutex.Lock()
-		requests, s.queue, closed = s.queue, requests[:0], s.closed
-		isBacklogged := s.queuedBytes >= maxBatchSize
-		s.mutex.Unlock()
+		requests, isBacklogged, closed = s.takeRequests(requests[:0], w.sizer.getLimit())
 		for remaining := requests; len(remaining) > 0; {
 			count, err := w.commitBatch(remaining)
-			w.completeRequests(remaining[:count], err)
+			s.completeRequests(remaining[:count], err)
 			remaining = remaining[count:]
 		}
 		clear(requests)
@@ -106,6 +120,25 @@ func (w *writer) run() {
 			time.Sleep(commitInterval - time.Since(start))
 		}
 	}
+}
+
+// takeRequests appends the most urgent requests that have maxSize bytes together, and at least one.
+// It fails those that have waited for too long.
+func (s *Store) takeRequests(requests []*putRequest, maxSize int) (_ []*putRequest, isBacklogged, closed bool) {
+	s.mutex.Lock()
+	overdue, item := s.queue.RemoveOlderThan(QueueTimeout), s.queue.Peek()
+	for ; item != nil; item = s.queue.Peek() {
+		if maxSize -= item.Value.ref.Size; maxSize < 0 && len(requests) > 0 {
+			break
+		}
+		s.queue.Remove(item)
+		requests = append(requests, item.Value)
+	}
+	closed = s.closed
+	if s.mutex.Unlock(); len(overdue) > 0 {
+		s.completeRequests(overdue, fmt.Errorf("%w: the put has waited for %v", ErrBusy, QueueTimeout))
+	}
+	return requests, item != nil, closed
 }
 
 // commitBatch writes the first count requests, or fails them.
@@ -157,7 +190,7 @@ func (w *writer) countFittingRequests(requests []*putRequest) int {
 		}
 		stagedSize := buffer.AlignUp(getMaxHeaderSize(index+1) + packedSize)
 		summarySize := buffer.AlignUp(getMaxHeaderSize(len(w.file.entries) + index + 1))
-		if stagedSize > stagingSize || vectorLength > vfs.MaxVectorLength || index > 0 && packedSize+alignedSize > w.sizer.getLimit() ||
+		if stagedSize > stagingSize || vectorLength > vfs.MaxVectorLength ||
 			w.offset+stagedSize+alignedSize+summarySize > w.store.options.FileSize {
 			return index
 		}
@@ -209,8 +242,7 @@ func (w *writer) writeBatch(requests []*putRequest) error {
 	return nil
 }
 
-func (w *writer) completeRequests(requests []*putRequest, err error) {
-	s := w.store
+func (s *Store) completeRequests(requests []*putRequest, err error) {
 	s.mutex.Lock()
 	for _, request := range requests {
 		s.queuedBytes -= int64(buffer.AlignUp(request.ref.Size))

@@ -1,35 +1,24 @@
 // Package writelatency defines the latencies at which a server responds to a slow disk or link. The
-// responses are in replica and admission; each gives up more than those at a lower latency
+// responses are in admission; each gives up more than those at a lower latency
 // (docs/sizing.md, journal/overload.md).
 package writelatency
 
 import "time"
 
-// A put is one copy on one server. These thresholds apply to the mean of the recent puts to all
-// servers, without their transfer time, and limit only the copies that a server adds by itself.
-const (
-	// SlowPut rations hedged puts and slows repair.
-	SlowPut = 50 * time.Millisecond
-	// QueuedPut makes repair sequential, and extends the wait for a silent server.
-	QueuedPut = Queued
-)
-
-// A write lasts from the end of the upload to the second durable copy. It waits for the slower of two
-// puts, so it passes a threshold before the mean put does.
+// A write lasts from the end of the upload to the second durable copy.
 const (
 	// Queued is the first sign of a full link, but can also be normal for a disk or a distance. Only
 	// publishers' hedges are refused.
 	Queued = 100 * time.Millisecond
-	// Congested makes the traffic yield that no promise depends on: viewers are paced, and the results
-	// of all but the lowest rendition are written last. If it lasts, the server is saturated.
+	// Congested makes the traffic yield that no promise depends on: viewers are paced. If it lasts, the server is saturated.
 	Congested = 250 * time.Millisecond
 	// Overloaded endangers the sources, so the running jobs of all but the lowest rendition are given up.
 	Overloaded = 500 * time.Millisecond
-	// Limit is the latency that counts as full use in admission. Above it, sources wait to be written too.
+	// Limit is the latency that counts as full use in admission.
 	Limit = time.Second
 )
 
-// Apart from the order of the writes, a response begins once the latency has lasted for one of these.
+// A response begins once the latency has lasted for one of these.
 const (
 	// CongestionDuration, for Queued and Congested, outlasts the failure of one holder.
 	CongestionDuration = 750 * time.Millisecond
