@@ -2,10 +2,10 @@
 package host
 
 import (
-	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,10 +16,8 @@ import (
 const (
 	// clockTick is the unit of CPU times in /proc.
 	clockTick = 10 * time.Millisecond
-	// backgroundCores is the load of other processes that needs no headroom.
-	backgroundCores = 0.25
-	// maxHeadroomCores exceeds what the governor tolerates, so a saturated host always gets a slot back.
-	maxHeadroomCores = 0.75
+	// The columns of /proc/stat.
+	idleIndex, ioWaitIndex, stealIndex = 4, 5, 8
 )
 
 // Host is the part of a machine that this process's CPU affinity and cgroups allow.
@@ -55,28 +53,31 @@ type usage struct {
 	cgroup time.Duration // Of all processes under the quota.
 }
 
+// readUsage counts the time that a hypervisor has withheld as idle: giving up a slot would not return it to the host.
 func (h *Host) readUsage() usage {
-	return usage{idle: h.readIdleTime(), own: h.readOwnTime(), cgroup: h.quota.readUsage()}
+	return usage{idle: h.sumCPUTimes(idleIndex, ioWaitIndex, stealIndex), own: h.readTreeTimes("self").sum(), cgroup: h.quota.readUsage()}
 }
 
-// computeSpareCores returns the cores that other processes did not need between two readings.
-//
-// Idle priority has no effect between cgroups, or on a shared quota. There the worker's own time may
-// have been taken from the others, whose true demand shows only while some CPU time is unused. So
-// a headroom is left free once they are active.
+// computeSpareCores returns the cores that other processes did not use between two readings.
 func (h *Host) computeSpareCores(before, after usage, elapsed time.Duration) float64 {
-	spare := h.computeUnusedCores(before, after, elapsed) + (after.own-before.own).Seconds()/elapsed.Seconds()
-	return spare - min(max(h.GetCores()-spare-backgroundCores, 0), maxHeadroomCores)
+	return h.computeUnusedCores(before, after, elapsed) + (after.own-before.own).Seconds()/elapsed.Seconds()
 }
 
-func (h *Host) readIdleTime() time.Duration {
-	const idleIndex, ioWaitIndex = 4, 5
-	return h.sumCPUTimes(idleIndex, ioWaitIndex)
+// countOtherRunnableThreads counts the threads of other processes that run or wait for a CPU at this
+// instant, on the whole machine. It returns maxCount if that says nothing about their demand: the kernel
+// does not count threads that wait for a quota, and some sandboxes count none.
+func (h *Host) countOtherRunnableThreads(maxCount float64) float64 {
+	ownCount := h.countRunnableThreads("self")
+	fields := readFields(h.root, "proc/stat")
+	totalCount := parseField(fields, slices.Index(fields, "procs_running")+1)
+	if totalCount == 0 || h.quota.cores < float64(h.affinity.Count()) {
+		return maxCount
+	}
+	return min(float64(totalCount)-float64(ownCount), maxCount)
 }
 
 // ReadStealTime returns the mean time for which a hypervisor has kept each allowed CPU from running.
 func (h *Host) ReadStealTime() time.Duration {
-	const stealIndex = 8
 	return h.sumCPUTimes(stealIndex) / time.Duration(h.affinity.Count())
 }
 
@@ -94,27 +95,4 @@ func (h *Host) sumCPUTimes(indexes ...int) time.Duration {
 		}
 	}
 	return time.Duration(tickCount) * clockTick
-}
-
-// readOwnTime adds the running children, whose time the kernel adds to the parent only after they exit.
-func (h *Host) readOwnTime() time.Duration {
-	total := h.readProcessTime("self")
-	lists, _ := fs.Glob(h.root, "proc/self/task/*/children") // The pattern is valid.
-	for _, list := range lists {
-		for _, pid := range readFields(h.root, list) {
-			total += h.readProcessTime(pid)
-		}
-	}
-	return total
-}
-
-// readProcessTime includes the process's exited children.
-func (h *Host) readProcessTime(pid string) (total time.Duration) {
-	const userTimeIndex, childSystemTimeIndex = 11, 14  // Counted from the field after the command name.
-	data, _ := fs.ReadFile(h.root, "proc/"+pid+"/stat") // The process may have exited.
-	fields := strings.Fields(string(data[bytes.LastIndexByte(data, ')')+1:]))
-	for index := userTimeIndex; index <= childSystemTimeIndex; index++ {
-		total += time.Duration(parseField(fields, index)) * clockTick
-	}
-	return total
 }

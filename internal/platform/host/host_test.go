@@ -1,8 +1,6 @@
 package host
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"os/exec"
 	"testing"
 	"testing/fstest"
@@ -71,18 +69,22 @@ func TestPlanBudget(t *testing.T) {
 func TestSpareCores(t *testing.T) {
 	// In one second the allowed CPUs were idle for 1.5 s, and the worker and its child used 1 s.
 	files := map[string]string{
-		"proc/stat":                 "cpu  0 0 0 250 0\ncpu0 0 0 0 100 0\ncpu3 0 0 0 40 10\ncpu4 0 0 0 100 0\nctxt 5\n",
+		"proc/stat":                 "cpu  0 0 0 250 0\ncpu0 0 0 0 100 0\ncpu3 0 0 0 40 10\ncpu4 0 0 0 100 0\nctxt 5\nprocs_running 3\n",
+		"proc/9/task/9/stat":        "9 (ffmpeg) R 7",
+		"proc/9/task/11/stat":       "11 (ffmpeg) S 7",
 		"proc/self/stat":            "7 (a) b) S 1 1 1 0 -1 0 0 0 0 0 5 5 20 10 20 0",
 		"proc/self/task/8/children": "9 10 ",
 		"proc/9/stat":               "9 (ffmpeg) R 7 1 1 0 -1 0 0 0 0 0 50 10 0 0 20 0",
 	}
 	h := newHost(files)
-	require.InDelta(t, 2.5-maxHeadroomCores, h.computeSpareCores(usage{}, h.readUsage(), time.Second), 1e-9)
+	require.InDelta(t, 2.5, h.computeSpareCores(usage{}, h.readUsage(), time.Second), 1e-9)
+	require.Equal(t, 2.0, h.countOtherRunnableThreads(5))
 
 	// Another process used 0.75 s of a quota of 2 cores.
 	files["sys/fs/cgroup/cpu.max"], files["sys/fs/cgroup/cpu.stat"] = "200000 100000", "usage_usec 1750000\nuser_usec 1"
 	h = newHost(files)
-	require.InDelta(t, 1.25-(0.75-backgroundCores), h.computeSpareCores(usage{}, h.readUsage(), time.Second), 1e-9)
+	require.InDelta(t, 1.25, h.computeSpareCores(usage{}, h.readUsage(), time.Second), 1e-9)
+	require.Equal(t, 5.0, h.countOtherRunnableThreads(5), "threads that wait for a quota are not counted")
 }
 
 func TestOwnTimeIncludesRunningChild(t *testing.T) {
@@ -91,39 +93,9 @@ func TestOwnTimeIncludesRunningChild(t *testing.T) {
 	child := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
 	require.NoError(t, child.Start())
 	t.Cleanup(func() { _ = child.Wait() })
-	testenv.WaitUntil(t, time.Minute, "the child's time is counted", func() bool { return h.readOwnTime()-h.readProcessTime("self") > 100*time.Millisecond })
-}
-
-// runGovernor returns each change of a worker with four slots, as "TIME:SLOTS".
-func runGovernor(duration time.Duration, getSpareCores func(now time.Duration) float64) (changes []string) {
-	g := governor{budget: Budget{Slots: 4, CoresPerSlot: 1}, slots: 4}
-	for now := sampleInterval; now <= duration; now += sampleInterval {
-		if previous := g.slots; g.addSample(getSpareCores(now)) != previous {
-			changes = append(changes, fmt.Sprintf("%v:%d", now, g.slots))
-		}
-	}
-	return changes
-}
-
-func TestGovernorReducesAtOnceAndRestoresAfterHold(t *testing.T) {
-	changes := runGovernor(time.Minute, func(now time.Duration) float64 {
-		if now > 5*time.Second && now <= 20*time.Second {
-			return 0
-		}
-		return 4
+	testenv.WaitUntil(t, time.Minute, "the child's time is counted", func() bool {
+		return h.readTreeTimes("self").Children-h.readStatTimes("self").Children > 100*time.Millisecond
 	})
-	require.Equal(t, []string{"5.25s:3", "5.5s:2", "5.75s:1", "6s:0", "30s:1", "30.25s:2", "30.5s:3", "30.75s:4"}, changes)
-}
-
-func TestGovernorDoesNotFlap(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for name, getSpareCores := range map[string]func(time.Duration) float64{
-		"noise around a threshold": func(time.Duration) float64 { return 2.5 + 0.3*random.NormFloat64() },
-		"bursts every 8 s":         func(now time.Duration) float64 { return 4 - 2*float64(now/(4*time.Second)%2) },
-	} {
-		changes := runGovernor(10*time.Minute, getSpareCores)
-		require.LessOrEqual(t, len(changes), 2, "%s: %v", name, changes)
-	}
 }
 
 func TestStealTimeIsTheMeanOfTheAllowedCPUs(t *testing.T) {

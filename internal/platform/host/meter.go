@@ -15,7 +15,7 @@ func (h *Host) NewMeter() *Meter { return &Meter{host: h, previous: h.readProces
 
 // readProcessUsage is readUsage without running children, whose search reads a file per thread.
 func (h *Host) readProcessUsage() usage {
-	return usage{idle: h.readIdleTime(), own: h.readProcessTime("self"), cgroup: h.quota.readUsage()}
+	return usage{idle: h.sumCPUTimes(idleIndex, ioWaitIndex), own: h.readStatTimes("self").sum(), cgroup: h.quota.readUsage()}
 }
 
 // Measure returns the cores that this process used, and the share of GetCores that was not idle.

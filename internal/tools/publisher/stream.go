@@ -25,10 +25,15 @@ type StreamSource struct {
 // there and reading starts again, after a discontinuity. The timestamps continue those in the
 // channel's playlists, which the source asks for with ctx before its first segment.
 func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewind func() error) (*StreamSource, error) {
+	return NewStreamSource(reader, rewind, func() (segmenter.Previous, bool) { return p.findPrevious(ctx) })
+}
+
+// NewStreamSource is Publisher.NewStreamSource without a channel. findPrevious may be nil.
+func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() (segmenter.Previous, bool)) (*StreamSource, error) {
 	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
 	var err error
 	source.segmenter, err = segmenter.New(segmenter.Options{
-		FindPrevious: func() (segmenter.Previous, bool) { return p.findPrevious(ctx) },
+		FindPrevious: findPrevious,
 		OnSegment: func(segment segmenter.Segment) error {
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,

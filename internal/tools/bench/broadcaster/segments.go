@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
+	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/publisher"
 )
@@ -93,12 +94,7 @@ func (s *segmentSender) recordAttempt(attempt publisher.Attempt) {
 		s.abandonSegment(attempt.Err)
 		return
 	}
-	clock, upload := s.options.Clock, s.upload
-	upload.Server, upload.Status, upload.Sequence = attempt.Server, attempt.Status, attempt.Sequence
-	upload.Start, upload.BodyEnd, upload.End = clock.Convert(attempt.StartTime), clock.Convert(attempt.UploadEndTime), clock.Convert(attempt.EndTime)
-	if attempt.Err != nil && upload.IsAcknowledged() { // The response was cut off before the sequence number.
-		upload.Status = 0
-	}
+	upload := CompleteUpload(s.upload, attempt, s.options.Clock)
 	if upload.Index == 0 && !upload.IsAcknowledged() {
 		s.failedStarts = append(s.failedStarts, upload)
 	} else {
@@ -113,4 +109,14 @@ func (s *segmentSender) recordFailedStarts() {
 		s.options.Recorder.Record(upload)
 	}
 	s.failedStarts = nil
+}
+
+// CompleteUpload adds the times and the outcome of an attempt to the description of its segment.
+func CompleteUpload(upload history.Upload, attempt publisher.Attempt, clock *runclock.Clock) history.Upload {
+	upload.Server, upload.Status, upload.Sequence = attempt.Server, attempt.Status, attempt.Sequence
+	upload.Start, upload.BodyEnd, upload.End = clock.Convert(attempt.StartTime), clock.Convert(attempt.UploadEndTime), clock.Convert(attempt.EndTime)
+	if attempt.Err != nil && upload.IsAcknowledged() { // The response was cut off before the sequence number.
+		upload.Status = 0
+	}
+	return upload
 }
