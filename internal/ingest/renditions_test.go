@@ -89,7 +89,7 @@ func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte 
 	require.Equal(t, j.Info.StartTicks, info.StartTicks)
 	require.Equal(t, j.Output.FormatVideoCodec(j.Info.FrameRate), info.VideoCodec)
 	require.Equal(t, j.Info.AudioCodec, info.AudioCodec)
-	require.InDelta(t, float64(j.Info.FrameCount)/float64(j.Output.FrameDivisor), info.FrameCount, 0.5)
+	require.InDelta(t, j.Output.GetFrameRate(float64(j.Info.FrameCount)), info.FrameCount, 0.5)
 	require.InEpsilon(t, float64(j.Info.Width)/float64(j.Info.Height), float64(info.Width)/float64(info.Height), 0.02)
 	require.True(t, info.Width <= j.Info.Width && info.Width%2 == 0 && info.Height%2 == 0, "size is %dx%d", info.Width, info.Height)
 	sourceAudio, audio := mpegtstest.ReadFrames(t, source).Audio, mpegtstest.ReadFrames(t, result).Audio

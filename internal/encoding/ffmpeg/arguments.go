@@ -2,54 +2,97 @@ package ffmpeg
 
 import (
 	"fmt"
+	"math"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// bufferShare is the rate-control buffer as a share of a segment's nominal size. A segment exceeds
-// its bitrate by less than this; the BANDWIDTH of a multivariant playlist allows 25% for this and MPEG-TS.
-const bufferShare = 0.15
+// Only numbers are taken from a job.
+const (
+	globalArguments = "-hide_banner -nostdin -nostats -loglevel error -max_error_rate 1 -filter_complex_threads 1"
+	// Probing would decode the first frames twice. Without it, "-strict strict" is needed for the
+	// decoder to take the reordering depth from the SPS, rather than learn it by dropping a frame.
+	pipeInputArguments = "-copyts -protocol_whitelist pipe -f mpegts -nofind_stream_info -strict strict -noautorotate -c:v h264"
+	// No other picture inherits the blocking of these, and scaling hides it.
+	fastDecodeArguments = "-skip_loop_filter noref"
+)
 
-// buildArguments returns the command line. Only numbers are taken from the job.
-func buildArguments(options *Options, description encoder.Description, timeline *timeline) []string {
-	output, threads := description.Output, strconv.Itoa(options.Threads)
-	bitrate, level := strconv.Itoa(output.Bitrate), output.FindLevel(description.Info.FrameRate)
-	var codecArguments []string
-	if options.Codec == DefaultCodec {
-		codecArguments = []string{"-preset", options.Preset, "-sc_threshold", "0"}
-	}
-	return slices.Concat(
-		strings.Fields("-hide_banner -nostdin -nostats -loglevel error -max_error_rate 1 -copyts -filter_threads 1"),
-		// Probing would decode the first frames twice. Without it, "-strict strict" is needed for the
-		// decoder to take the reordering depth from the SPS, rather than learn it by dropping a frame.
-		strings.Fields("-protocol_whitelist pipe -f mpegts -nofind_stream_info -strict strict -noautorotate -c:v h264"),
-		[]string{"-threads", threads},
-		options.InputArguments,
-		[]string{
-			"-i", "pipe:0", "-map", "0:v:0", "-vf", buildFilters(options, description, timeline),
-			"-frames:v", strconv.Itoa(timeline.outputCount), "-fps_mode", "passthrough",
-			"-c:v", options.Codec, "-threads", threads, "-profile:v", "high", "-level:v", fmt.Sprintf("%d.%d", level/10, level%10),
-			"-bf", "0", "-g", strconv.Itoa(mpegts.MaxFrameCount), "-b:v", bitrate, "-maxrate", bitrate,
-			"-bufsize", strconv.Itoa(int(float64(output.Bitrate) * max(1, description.Info.Duration.Seconds()) * bufferShare)),
-		},
-		codecArguments,
-		options.OutputArguments,
-		strings.Fields("-protocol_whitelist pipe -f mpegts -flush_packets 1 pipe:1"),
-	)
+// outputPlan holds what decides the arguments of one output.
+type outputPlan struct {
+	media.Output
+	source       media.Format
+	reorderDepth int
+	// keyframeSeconds is how many seconds of the bitrate the first frame is expected to need.
+	keyframeSeconds float64
 }
 
-// buildFilters drops the preroll and keeps every FrameDivisor-th frame. Where the decoder gave up
-// on a damaged frame, fps and tpad repeat the previous picture, as a player of the source would.
-func buildFilters(options *Options, description encoder.Description, timeline *timeline) string {
-	output := description.Output
-	filters := fmt.Sprintf("trim=start_pts=%[1]d,setpts=PTS-%[1]d,fps=%d/%d:start_time=0:round=up,tpad=stop=%d:stop_mode=clone,scale=%d:%d,format=yuv420p",
-		timeline.startTicks, mpegts.TicksPerSecond, timeline.stepTicks*int64(output.FrameDivisor), timeline.outputCount/2, output.Width, output.Height)
-	if options.Filter != "" {
-		filters += "," + options.Filter
+// buildArguments returns the command line of a bundle. Output n goes to the n-th pipe of runProcess.
+func (e *Encoder) buildArguments(line *timeline, plans []outputPlan, threads int) []string {
+	outputs := make([]media.Output, len(plans))
+	for index, plan := range plans {
+		outputs[index] = plan.Output
 	}
-	return filters
+	arguments := slices.Concat(
+		strings.Fields(globalArguments), strings.Fields(pipeInputArguments), e.buildDecoderArguments(threads),
+		[]string{"-i", "pipe:0", "-filter_complex", e.buildGraph(line.buildSelectionFilters(), line.format, outputs, line.frames.Start)},
+	)
+	for index, plan := range plans {
+		// Only the last output reports progress, and so needs a write for each frame.
+		flushFlag := 0
+		if index == len(plans)-1 {
+			flushFlag = 1
+		}
+		arguments = slices.Concat(arguments, e.buildOutputArguments(index, plan, mpegts.MaxFrameCount, divideThreads(outputs, index, threads)),
+			strings.Fields(fmt.Sprintf("-protocol_whitelist pipe -f mpegts -flush_packets %d pipe:%d", flushFlag, firstOutputDescriptor+index)))
+	}
+	return arguments
+}
+
+// BuildContinuousCommand returns a command that encodes a whole file to HLS in one process, with the
+// settings of Encode. Benchmarks compare with it to show what division into jobs costs.
+func (e *Encoder) BuildContinuousCommand(sourcePath string, source media.Format, outputs []media.Output, threads int, outputDirectory string) []string {
+	command := slices.Concat([]string{e.options.Program, "-y"}, strings.Fields(globalArguments), e.buildDecoderArguments(threads),
+		[]string{"-i", sourcePath, "-filter_complex", e.buildGraph("null", source, outputs, 0)})
+	for index, output := range outputs {
+		gopLength := int(math.Round(output.GetFrameRate(source.FrameRate) * media.TargetDuration.Seconds()))
+		plan := outputPlan{Output: output, source: source, reorderDepth: maxOutputReorderDepth}
+		command = slices.Concat(command, e.buildOutputArguments(index, plan, gopLength, divideThreads(outputs, index, threads)),
+			strings.Fields(fmt.Sprintf("-map 0:a? -c:a copy -f hls -hls_time %v -hls_list_size 0", media.TargetDuration.Seconds())),
+			[]string{filepath.Join(outputDirectory, fmt.Sprintf("output%d-.m3u8", index))})
+	}
+	return command
+}
+
+func (e *Encoder) buildDecoderArguments(threads int) []string {
+	return slices.Concat(strings.Fields(fastDecodeArguments), []string{"-threads", strconv.Itoa(threads)}, e.options.InputArguments)
+}
+
+// divideThreads returns the threads of one output's codec. Small outputs get one, which means that
+// they run in FFmpeg's main thread.
+func divideThreads(outputs []media.Output, index, threads int) int {
+	const frameCount = 240
+	var totalPixels int64
+	for _, output := range outputs {
+		totalPixels += output.CountPixels(frameCount)
+	}
+	return min(threads, int(2*int64(threads)*outputs[index].CountPixels(frameCount)/totalPixels)+1)
+}
+
+func (e *Encoder) buildOutputArguments(index int, plan outputPlan, gopLength, threads int) []string {
+	level := plan.FindLevel(plan.source.FrameRate)
+	arguments := []string{
+		"-map", fmt.Sprintf("[output%d]", index), "-fps_mode", "passthrough", "-c:v", e.options.Codec, "-threads", strconv.Itoa(threads),
+		"-profile:v", "high", "-level:v", fmt.Sprintf("%d.%d", level/10, level%10), "-g", strconv.Itoa(gopLength),
+		"-maxrate", strconv.Itoa(plan.Bitrate), "-bsf:v", buildTagFilter(plan.source),
+	}
+	if e.options.Codec == DefaultCodec {
+		return slices.Concat(arguments, buildX264Arguments(e.options.Preset, plan), e.options.OutputArguments)
+	}
+	bufferSize := strconv.Itoa(int(float64(plan.Bitrate) * minBufferSeconds))
+	return slices.Concat(arguments, []string{"-bf", "0", "-b:v", strconv.Itoa(plan.Bitrate), "-bufsize", bufferSize}, e.options.OutputArguments)
 }

@@ -1,77 +1,51 @@
 // Package ffmpeg encodes renditions with an FFmpeg child process.
 //
 // FFmpeg only turns pictures into pictures. It receives the video track on a regular timeline of
-// this package's own, and its frames are put back into the source segment's timestamps, audio and
-// transport layout. So a rendition can replace the source, or another rendition, at any segment
-// boundary, whatever the FFmpeg version or the codec does with timestamps.
+// this package's own, and its frames are put back into the source segment's timestamps, captions,
+// audio and transport layout. So a rendition can replace the source, or another rendition, at any
+// segment boundary, whatever the FFmpeg version or the codec does with them.
 package ffmpeg
 
 import (
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// sample is four gray frames of 320x180, which every working installation can transcode.
-//
-//go:embed sample.ts
-var sample []byte
-
-// Encoder implements encoder.Encoder.
+// Encoder implements encoder.Encoder and encoder.Verifier.
 type Encoder struct {
 	options Options
+	scaler  string
 }
 
-// New validates the options and proves with a short encode that they work on this machine.
+// New validates the options and proves with a short encode that they give right pictures on this machine.
 func New(options Options) (*Encoder, error) {
-	if err := options.applyDefaults(); err != nil {
+	err := options.applyDefaults()
+	if err != nil {
 		return nil, err
 	}
-	// At idle priority the check would time out on a busy machine, and the worker would exit.
-	probe := &Encoder{options: options}
-	probe.options.KeepsPriority = true
-	if err := probe.checkInstallation(context.Background()); err != nil {
-		return nil, err
+	for _, scaler := range []string{zimgScaler, standardScaler} { // Not every build has zscale.
+		// At idle priority the check would time out on a busy machine, and the worker would exit.
+		probe := &Encoder{options: options, scaler: scaler}
+		probe.options.KeepsPriority = true
+		if err = probe.checkInstallation(context.Background()); err == nil {
+			return &Encoder{options: options, scaler: scaler}, nil
+		}
 	}
-	return &Encoder{options: options}, nil
+	return nil, err
 }
 
 // Encode implements encoder.Encoder.
-func (e *Encoder) Encode(ctx context.Context, request encoder.Request) (results [][]byte, err error) {
-	if !request.Slice.IsWhole() {
-		return nil, fmt.Errorf("slice %+v: %w", request.Slice, errors.ErrUnsupported)
-	}
-	for _, output := range request.Outputs {
-		single := request
-		single.Outputs = []media.Output{output}
-		result, err := e.encodeOutput(ctx, single)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, result)
-	}
-	return results, nil
-}
-
-// SelectInput implements encoder.InputSelector.
-func SelectInput(_ media.SegmentInfo, source []byte, _ media.Slice) []byte { return source }
-
-// Join implements encoder.Joiner.
-func Join(encoder.Description, [][]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
-
-func (e *Encoder) encodeOutput(ctx context.Context, request encoder.Request) ([]byte, error) {
-	timeline, err := newTimeline(request)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
-	}
-	result, err := e.transcode(ctx, request, timeline)
-	if err == nil || ctx.Err() != nil || errors.Is(err, errInterrupted) {
-		return result, err
+func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
+	results, err := e.transcode(ctx, request)
+	if err == nil || ctx.Err() != nil || errors.Is(err, errInterrupted) || errors.Is(err, encoder.ErrInput) {
+		return results, err
 	}
 	// FFmpeg's exit status does not tell a bad input from a bad installation; a good input does.
 	if installationErr := e.checkInstallation(ctx); installationErr != nil {
@@ -80,38 +54,71 @@ func (e *Encoder) encodeOutput(ctx context.Context, request encoder.Request) ([]
 	return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
 }
 
-func (e *Encoder) transcode(ctx context.Context, request encoder.Request, timeline *timeline) ([]byte, error) {
-	exchange := newExchange(timeline, request.ReportProgress)
-	if err := runProcess(ctx, &e.options, buildArguments(&e.options, request.Describe(0), timeline), exchange, exchange); err != nil {
-		return nil, err
+func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]byte, error) {
+	source, err := openTrack(request.Info, request.Preroll, request.Source)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
 	}
-	frames, err := exchange.finishOutput()
+	videos, err := e.encodeVideos(ctx, request, source)
 	if err != nil {
 		return nil, err
 	}
-	result := appendTrailer(mpegts.Mux(nil, timeline.buildRendition(frames)), request.Describe(0))
-	if err := Validate(request.Describe(0), result); err != nil {
-		return nil, err
+	results, sei := make([][]byte, len(videos)), source.extractSEI()
+	for index, output := range request.Outputs {
+		first := output.SelectFrames(request.Info.FindFrames(request.Slice)).Start
+		if err := source.selectTimestamps(output).apply(videos[index], first); err != nil {
+			return nil, err
+		}
+		sei.apply(videos[index], first, output)
+		stream := mpegts.Stream{Layout: source.stream.Layout, Video: videos[index], Audio: source.stream.Audio}
+		if results[index], err = buildResult(request.Describe(index), stream); err != nil {
+			return nil, err
+		}
 	}
-	return result, nil
+	return results, nil
 }
 
-func (e *Encoder) checkInstallation(ctx context.Context) error {
-	info, err := mpegts.Probe(sample)
+// encodeVideos returns each output's frames, with FFmpeg's timestamps.
+func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, source *track) ([][]mpegts.Frame, error) {
+	frames, videos := request.Info.FindFrames(request.Slice), make([][]mpegts.Frame, len(request.Outputs))
+	if frames.Count() == 0 {
+		return videos, nil
+	}
+	line := source.newTimeline(frames, func(rank int) bool {
+		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })
+	})
+	line.format.FrameRate = request.Info.FrameRate
+	keyframeSeconds := source.measureKeyframeShare(frames) * request.Info.Duration.Seconds() * float64(frames.Count()) / float64(request.Info.FrameCount)
+
+	var plans []outputPlan
+	var writers []io.Writer
+	var lastCollector *outputCollector
+	collectors := make(map[int]*outputCollector)
+	for index, output := range request.Outputs {
+		if count := output.SelectFrames(frames).Count(); count > 0 {
+			reorderDepth := source.selectTimestamps(output).findReorderDepth()
+			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, keyframeSeconds: keyframeSeconds})
+			lastCollector = newOutputCollector(count)
+			collectors[index], writers = lastCollector, append(writers, lastCollector)
+		}
+	}
+	if len(plans) == 0 {
+		return videos, nil
+	}
+	input := newProgressReader(line, request.ReportProgress)
+	lastCollector.reportProgress = input.recordOutput
+	arguments := e.buildArguments(line, plans, min(max(request.Threads, 1), e.options.Threads))
+	_, err := runProcess(ctx, &e.options, arguments, input, writers)
 	if err != nil {
-		return fmt.Errorf("probe the built-in sample: %w", err)
+		return nil, err
 	}
-	request := encoder.Request{
-		Info: info, Outputs: []media.Output{{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000}},
-		Source:         sample,
-		ReportProgress: func(float64) {},
+	for index, collector := range collectors {
+		if videos[index], err = collector.finishOutput(); err != nil {
+			return nil, err
+		}
 	}
-	timeline, err := newTimeline(request)
-	if err == nil {
-		_, err = e.transcode(ctx, request, timeline)
-	}
-	if err != nil {
-		return fmt.Errorf("program %q with codec %q fails on a valid sample: %w", e.options.Program, e.options.Codec, err)
-	}
-	return nil
+	return videos, nil
 }
+
+// SelectInput implements encoder.InputSelector. A worker needs the whole source, for its timestamps and audio.
+func SelectInput(_ media.SegmentInfo, source []byte, _ media.Slice) []byte { return source }

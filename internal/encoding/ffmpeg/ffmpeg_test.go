@@ -2,18 +2,15 @@ package ffmpeg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"sync/atomic"
-	"syscall"
+	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,12 +35,52 @@ func runFFmpeg(t testing.TB, input []byte, arguments string) []byte {
 	return output
 }
 
+// getEncoder keeps the priority, because other tests may leave no idle cycles.
+var getEncoder = sync.OnceValues(func() (*Encoder, error) { return New(Options{KeepsPriority: true}) })
+
 func newEncoder(t testing.TB) *Encoder {
 	t.Helper()
 	testenv.RequireProgram(t, "ffmpeg")
-	e, err := New(Options{KeepsPriority: true}) // Other tests may leave no idle cycles.
+	e, err := getEncoder()
 	require.NoError(t, err)
 	return e
+}
+
+// newOtherEncoder stands for another worker's installation: one without zscale, and the program
+// that OTHER_FFMPEG names if that is set.
+func newOtherEncoder(t testing.TB) *Encoder {
+	t.Helper()
+	e := &Encoder{options: newEncoder(t).options, scaler: standardScaler}
+	e.options.Program = cmp.Or(os.Getenv("OTHER_FFMPEG"), e.options.Program)
+	return e
+}
+
+func (e *Encoder) encodeOutput(ctx context.Context, request encoder.Request) ([]byte, error) {
+	results, err := e.Encode(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// encodeInSlices encodes between the boundaries on alternating installations, and joins each output's parts.
+func encodeInSlices(t *testing.T, request encoder.Request, boundaries ...int) (results [][]byte) {
+	t.Helper()
+	parts := make([][][]byte, len(request.Outputs))
+	for index, end := range append(boundaries, media.PartCount) {
+		request.Slice, request.Threads = media.Slice{Start: request.Slice.End, End: end}, 1+index%2
+		outputs, err := []*Encoder{newEncoder(t), newOtherEncoder(t)}[index%2].Encode(t.Context(), request)
+		require.NoError(t, err)
+		for output, part := range outputs {
+			parts[output] = append(parts[output], part)
+		}
+	}
+	for output := range parts {
+		result, err := Join(request.Describe(output), parts[output])
+		require.NoError(t, err)
+		results = append(results, result)
+	}
+	return results
 }
 
 // cutStream cuts a stream after at least frameCount frames, where decode and presentation order agree.
@@ -75,12 +112,12 @@ func cutStream(t testing.TB, data []byte, frameCount int) (segments [][]byte) {
 	return segments
 }
 
-func buildRequest(t testing.TB, segments [][]byte, index int, output media.Output) encoder.Request {
+func buildRequest(t testing.TB, segments [][]byte, index int, outputs ...media.Output) encoder.Request {
 	t.Helper()
 	info, err := mpegts.Probe(segments[index])
 	require.NoError(t, err)
 	return encoder.Request{
-		SourceChecksum: object.ComputeChecksum(segments[index]), Info: info, Outputs: []media.Output{output},
+		SourceChecksum: object.ComputeChecksum(segments[index]), Info: info, Outputs: outputs,
 		Preroll: segments[:index], Source: segments[index], ReportProgress: func(float64) {},
 	}
 }
@@ -88,7 +125,7 @@ func buildRequest(t testing.TB, segments [][]byte, index int, output media.Outpu
 // decodeFrameNumbers returns the number, modulo 25, that numberedFrames gave each frame.
 func decodeFrameNumbers(t *testing.T, segment []byte) (numbers []int) {
 	t.Helper()
-	for pixels := range slices.Chunk(runFFmpeg(t, segment, "-i - -an -fps_mode passthrough -enc_time_base 1:90000 -vf scale=2:2 -f rawvideo -"), 6) {
+	for pixels := range slices.Chunk(runFFmpeg(t, segment, "-f mpegts -i - -an -fps_mode passthrough -enc_time_base 1:90000 -vf scale=2:2 -f rawvideo -"), 6) {
 		numbers = append(numbers, int(math.Round((float64(pixels[0])-24)/8)))
 	}
 	return numbers
@@ -120,29 +157,38 @@ func TestRenditionsAreInterchangeableWithSource(t *testing.T) {
 			require.Len(t, segments, 3)
 			firstNumber := 0
 			for index := range segments {
-				request := buildRequest(t, segments, index, media.Output{FrameDivisor: test.divisor, Bitrate: 200_000})
-				request.Outputs[0].Width, request.Outputs[0].Height = request.Info.Width/2, request.Info.Height/2
+				request := buildRequest(t, segments, index)
+				for _, ratio := range []int{4, 2} {
+					request.Outputs = append(request.Outputs, media.Output{
+						Width: request.Info.Width / ratio, Height: request.Info.Height / ratio, FrameDivisor: test.divisor * ratio / 2, Bitrate: 200_000,
+					})
+				}
 				var progress float64
 				request.ReportProgress = func(fraction float64) { progress = fraction }
-				result, err := e.encodeOutput(t.Context(), request)
+				results, err := e.Encode(t.Context(), request)
 				require.NoError(t, err)
 				require.InDelta(t, 1, progress, 1e-9)
-				requireSameTransport(t, request, result)
-
-				var expected []int
-				for number := 0; number < request.Info.FrameCount; number += test.divisor {
-					expected = append(expected, (firstNumber+number)%25)
+				if index == 1 {
+					results = append(results, encodeInSlices(t, request, 3, 7)...)
 				}
-				require.Equal(t, expected, decodeFrameNumbers(t, result), "segment %d", index)
+				for resultIndex, result := range results {
+					description := request.Describe(resultIndex % 2)
+					requireSameTransport(t, description, request.Source, result)
+					var expected []int
+					for number := 0; number < request.Info.FrameCount; number += description.Output.FrameDivisor {
+						expected = append(expected, (firstNumber+number)%25)
+					}
+					require.Equal(t, expected, decodeFrameNumbers(t, result), "segment %d, result %d", index, resultIndex)
+				}
 				firstNumber += request.Info.FrameCount
 			}
 		})
 	}
 }
 
-func requireSameTransport(t *testing.T, request encoder.Request, result []byte) {
+func requireSameTransport(t *testing.T, description encoder.Description, sourceData, result []byte) {
 	t.Helper()
-	source, err := mpegts.Demux(request.Source)
+	source, err := mpegts.Demux(sourceData)
 	require.NoError(t, err)
 	rendition, err := mpegts.Demux(result)
 	require.NoError(t, err)
@@ -157,13 +203,64 @@ func requireSameTransport(t *testing.T, request encoder.Request, result []byte) 
 		timestamps = append(timestamps, frame.PTS)
 	}
 	slices.Sort(timestamps)
-	for index, frame := range rendition.Video {
-		require.Equal(t, timestamps[index*request.Outputs[0].FrameDivisor], frame.PTS)
-		require.Equal(t, source.Video[index*request.Outputs[0].FrameDivisor].DTS, frame.DTS)
+	for index, rank := range mpegts.RankByPTS(rendition.Video) {
+		frame := rendition.Video[index]
+		require.LessOrEqual(t, frame.DTS, frame.PTS)
+		require.Equal(t, timestamps[rank*description.Output.FrameDivisor], frame.PTS)
+		require.Equal(t, source.Video[index*description.Output.FrameDivisor].DTS, frame.DTS)
 	}
 	info, err := mpegts.Probe(result)
 	require.NoError(t, err)
-	require.Equal(t, request.Outputs[0].FormatVideoCodec(request.Info.FrameRate), info.VideoCodec)
+	require.Equal(t, description.Output.FormatVideoCodec(description.Info.FrameRate), info.VideoCodec)
+}
+
+func TestBFramesFollowTheLeadOfTheSourceDTS(t *testing.T) {
+	t.Parallel()
+	for expectedDepth, arguments := range []string{"-bf 0", "-bf 1", "-bf 3"} {
+		source := runFFmpeg(t, nil, "-f lavfi -i color=gray:s=128x72:r=30,noise=alls=50 -t 1 -c:v libx264 -b_strategy 0 "+arguments+" -f mpegts -")
+		request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 200_000})
+		result, err := newEncoder(t).encodeOutput(t.Context(), request)
+		require.NoError(t, err)
+		requireSameTransport(t, request.Describe(0), source, result)
+		rendition, err := mpegts.Demux(result)
+		require.NoError(t, err)
+		depth := 0
+		for index, rank := range mpegts.RankByPTS(rendition.Video) {
+			depth = max(depth, index-rank)
+		}
+		require.Equal(t, expectedDepth, depth)
+	}
+}
+
+func TestSlicesWithoutFramesJoin(t *testing.T) {
+	t.Parallel()
+	source := runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=30 -f lavfi -i sine -c:a aac -t 0.1 -vf "+numberedFrames+" -c:v libx264 -f mpegts -")
+	request := buildRequest(t, [][]byte{source}, 0,
+		media.Output{Width: 32, Height: 18, FrameDivisor: 2, Bitrate: 200_000, IsEconomy: true}, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 200_000})
+	for index, result := range encodeInSlices(t, request, 1, 2, 3, 4, 5, 6, 7) {
+		requireSameTransport(t, request.Describe(index), source, result)
+		require.Equal(t, [][]int{{0, 2}, {0, 1, 2}}[index], decodeFrameNumbers(t, result))
+	}
+}
+
+func TestJoinRefusesOtherParts(t *testing.T) {
+	t.Parallel()
+	request := buildRequest(t, [][]byte{sample}, 0, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 200_000})
+	whole := request.Describe(0)
+	var parts [][]byte
+	for _, request.Slice = range []media.Slice{{End: 4}, {Start: 4, End: 8}, {Start: 2, End: 8}} {
+		part, err := newEncoder(t).encodeOutput(t.Context(), request)
+		require.NoError(t, err)
+		require.Error(t, Validate(whole, part))
+		parts = append(parts, part)
+	}
+	for _, wrongParts := range [][][]byte{nil, parts[:1], {parts[1], parts[0]}, {parts[0], parts[2]}, {parts[0], parts[1][mpegts.PacketSize:]}, {parts[0], nil}} {
+		_, err := Join(whole, wrongParts)
+		require.Error(t, err)
+	}
+	whole.SourceChecksum++
+	_, err := Join(whole, parts[:2])
+	require.ErrorContains(t, err, "another job")
 }
 
 func buildNoiseRequest(t *testing.T) encoder.Request {
@@ -175,11 +272,13 @@ func buildNoiseRequest(t *testing.T) encoder.Request {
 func TestNoiseStaysBelowAdvertisedBandwidth(t *testing.T) {
 	t.Parallel()
 	request := buildNoiseRequest(t)
-	result, err := newEncoder(t).encodeOutput(t.Context(), request)
+	results, err := newEncoder(t).Encode(t.Context(), request)
 	require.NoError(t, err)
-	bitrate := float64(8*len(result)) / request.Info.Duration.Seconds()
-	require.Greater(t, bitrate, 200_000.0)
-	require.Less(t, bitrate, 230_000*1.25+50_000)
+	for _, result := range slices.Concat(results, encodeInSlices(t, request, 4), encodeInSlices(t, request, 1, 2, 3, 4, 5, 6, 7)) {
+		bitrate := float64(8*len(result)) / request.Info.Duration.Seconds()
+		require.Greater(t, bitrate, 200_000.0)
+		require.Less(t, bitrate, 230_000*1.25+50_000)
+	}
 }
 
 func TestValidateRefusesOtherResults(t *testing.T) {
@@ -204,26 +303,30 @@ func TestValidateRefusesOtherResults(t *testing.T) {
 	}
 }
 
+func damageFrames(frames []mpegts.Frame) {
+	for _, frame := range frames {
+		for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
+			if mpegts.IsSlice(unitType) {
+				copy(unit[1:], bytes.Repeat([]byte{0x01}, len(unit)))
+			}
+		}
+	}
+}
+
 func TestDamagedSource(t *testing.T) {
 	t.Parallel()
 	e, request := newEncoder(t), buildNoiseRequest(t)
-	damageFrames := func(start, end int) encoder.Request {
+	buildDamagedRequest := func(start, end int) encoder.Request {
 		stream, err := mpegts.Demux(request.Source)
 		require.NoError(t, err)
-		for _, frame := range stream.Video[start:end] {
-			for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
-				if mpegts.IsSlice(unitType) {
-					copy(unit[1:], bytes.Repeat([]byte{0x01}, len(unit)))
-				}
-			}
-		}
+		damageFrames(stream.Video[start:end])
 		return buildRequest(t, [][]byte{mpegts.Mux(nil, stream)}, 0, request.Outputs[0])
 	}
 	for _, start := range []int{50, 117} {
-		_, err := e.encodeOutput(t.Context(), damageFrames(start, start+3))
+		_, err := e.encodeOutput(t.Context(), buildDamagedRequest(start, start+3))
 		require.NoError(t, err, "a few damaged frames are concealed")
 	}
-	_, err := e.encodeOutput(t.Context(), damageFrames(0, 120))
+	_, err := e.encodeOutput(t.Context(), buildDamagedRequest(0, 120))
 	require.ErrorIs(t, err, encoder.ErrInput)
 
 	withoutPreroll := buildRequest(t, cutStream(t, request.Source, 60)[1:], 0, request.Outputs[0])
@@ -239,17 +342,27 @@ func TestNewRefusesUnusableOptions(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "ffmpeg")
 	for message, options := range map[string]Options{
-		"not found":       {Program: "no-such-ffmpeg"},
-		"Unknown encoder": {Codec: "no_such_codec"},
-		"B-frames":        {OutputArguments: []string{"-bf", "2", "-b_strategy", "0"}},
-		"video codec":     {OutputArguments: []string{"-level:v", "5.1"}},
-		"preset":          {ClusterOptions: ClusterOptions{Preset: "-i"}},
-		"threads":         {Threads: -1},
+		"not found":          {Program: "no-such-ffmpeg"},
+		"Unknown encoder":    {Codec: "no_such_codec"},
+		"pictures are wrong": {Filter: "drawbox=t=fill"},
+		"wrong by":           {Filter: "negate"},
+		"valid sample":       {OutputArguments: []string{"-bsf:v", "noise=amount=200*not(key)"}},
+		"video codec":        {OutputArguments: []string{"-level:v", "5.1"}},
+		"preset":             {ClusterOptions: ClusterOptions{Preset: "-i"}},
+		"threads":            {Threads: -1},
 	} {
 		options.KeepsPriority = true
 		_, err := New(options)
 		require.ErrorContains(t, err, message)
 	}
+}
+
+func TestBFramesBeyondTheLeadAreRefused(t *testing.T) {
+	t.Parallel()
+	e := *newEncoder(t)
+	e.options.OutputArguments = []string{"-x264-params", "bframes=2:b-adapt=0"}
+	_, err := e.Encode(t.Context(), buildNoiseRequest(t))
+	require.ErrorContains(t, err, "B-frames")
 }
 
 func TestServerCannotSetMachineOptions(t *testing.T) {
@@ -261,64 +374,6 @@ func TestServerCannotSetMachineOptions(t *testing.T) {
 	options := created.(*Encoder).options
 	require.Equal(t, []string{"fast", DefaultProgram}, []string{options.Preset, options.Program})
 	require.Empty(t, options.OutputArguments)
-}
-
-// replaceProgram returns an encoder whose installation has turned into a shell script, and a request.
-func replaceProgram(t *testing.T, options Options, script string) (*Encoder, encoder.Request) {
-	t.Helper()
-	options.Program = filepath.Join(t.TempDir(), "ffmpeg")
-	require.NoError(t, os.WriteFile(options.Program, []byte("#!/bin/sh\n"+script), 0o700))
-	require.NoError(t, options.applyDefaults())
-	return &Encoder{options: options}, buildRequest(t, [][]byte{sample}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000})
-}
-
-func TestMachineFaultsAreNotInputErrors(t *testing.T) {
-	t.Setenv("SPARECAST_JOIN_TOKEN", "secret")
-	for message, script := range map[string]string{
-		"missing library": "echo missing library >&2; exit 127",
-		"killed":          "kill -9 $$",
-		"no PAT":          "exit 0",
-		"exceeds":         "exec cat " + writeOversizedStream(t),
-		"token=;":         `echo "token=$SPARECAST_JOIN_TOKEN;" >&2; exit 1`,
-	} {
-		e, request := replaceProgram(t, Options{KeepsPriority: true}, script)
-		_, err := e.encodeOutput(t.Context(), request)
-		require.ErrorContains(t, err, message)
-		require.NotErrorIs(t, err, encoder.ErrInput)
-	}
-	e, request := replaceProgram(t, Options{Timeout: 50 * time.Millisecond}, "exec sleep 60")
-	_, err := e.encodeOutput(t.Context(), request)
-	require.ErrorContains(t, err, "timeout")
-	require.NotErrorIs(t, err, encoder.ErrInput)
-}
-
-// writeOversizedStream returns the path of a valid stream that is larger than any segment.
-func writeOversizedStream(t *testing.T) string {
-	t.Helper()
-	path, padding := filepath.Join(t.TempDir(), "large.ts"), buildTrailer(0, encoder.Description{})
-	require.NoError(t, os.WriteFile(path, slices.Concat(sample, bytes.Repeat(padding, media.MaxSegmentSize/len(padding)+1)), 0o600))
-	return path
-}
-
-func TestCancellationKillsProcess(t *testing.T) {
-	pidPath := filepath.Join(t.TempDir(), "pid")
-	e, request := replaceProgram(t, Options{}, "echo $$ >"+pidPath+"; exec sleep 60")
-	ctx, cancel := context.WithCancel(t.Context())
-	var isCancelled atomic.Bool
-	go func() {
-		_, err := e.encodeOutput(ctx, request)
-		isCancelled.Store(err != nil && strings.Contains(err.Error(), context.Canceled.Error()))
-	}()
-	var pid int
-	testenv.WaitUntil(t, 30*time.Second, "the process runs at the lowest priority", func() bool {
-		text, _ := os.ReadFile(pidPath)
-		pid, _ = strconv.Atoi(strings.TrimSpace(string(text)))
-		return pid != 0 && hasLowestPriority(pid)
-	})
-	cancel()
-	testenv.WaitUntil(t, 30*time.Second, "Encode has returned and the process is gone", func() bool {
-		return isCancelled.Load() && syscall.Kill(pid, 0) != nil
-	})
 }
 
 func TestJoinedPrerollMakesSourceSelfContained(t *testing.T) {

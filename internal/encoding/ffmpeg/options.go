@@ -24,7 +24,7 @@ var presets = []string{"ultrafast", "superfast", "veryfast", "faster", "fast", "
 // ClusterOptions are what a server decides for all workers. They hold no free-form argument:
 // FFmpeg's arguments can read and write files, and a worker's machine belongs to someone else.
 type ClusterOptions struct {
-	// Preset is the x264 preset. Other codecs ignore it.
+	// Preset is the x264 preset. DefaultPreset stands for cheaper settings with its picture. Other codecs ignore it.
 	Preset string `json:"preset" yaml:"preset"`
 }
 
@@ -43,7 +43,7 @@ type Options struct {
 	Program string
 	// Codec is an H.264 encoder of FFmpeg, such as h264_nvenc.
 	Codec string
-	// Threads is the number of threads that decode, and that encode, one job. 0 selects 1.
+	// Threads limits encoder.Request.Threads. 0 sets no limit.
 	Threads int
 	// InputArguments precede -i; OutputArguments follow the built-in output options and so override them.
 	InputArguments, OutputArguments []string
@@ -57,7 +57,7 @@ type Options struct {
 
 func (o *Options) applyDefaults() error {
 	o.Program, o.Codec, o.Preset = cmp.Or(o.Program, DefaultProgram), cmp.Or(o.Codec, DefaultCodec), cmp.Or(o.Preset, DefaultPreset)
-	o.Threads, o.Timeout = cmp.Or(o.Threads, 1), cmp.Or(o.Timeout, defaultTimeout)
+	o.Threads, o.Timeout = cmp.Or(o.Threads, maxThreads), cmp.Or(o.Timeout, defaultTimeout)
 	if o.Threads < 1 || o.Threads > maxThreads {
 		return fmt.Errorf("threads is %d, expected 1 to %d", o.Threads, maxThreads)
 	}

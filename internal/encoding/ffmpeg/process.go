@@ -13,10 +13,14 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	maxLogSize = 1024
+	// firstOutputDescriptor is the descriptor of exec.Cmd.ExtraFiles[0].
+	firstOutputDescriptor = 3
 	// pipeCloseTimeout bounds the wait for pipes that a child of the program still holds.
 	pipeCloseTimeout = 5 * time.Second
 )
@@ -24,30 +28,61 @@ const (
 // errInterrupted marks a failure that says nothing about the input.
 var errInterrupted = errors.New("FFmpeg did not run to its end")
 
-// runProcess runs the program to its end. It returns at once when ctx ends, because a killed
-// process of idle priority can take long to exit on a busy machine.
-func runProcess(ctx context.Context, options *Options, arguments []string, input io.Reader, output io.Writer) error {
+// runProcess runs the program to its end, and returns the end of its log. The program writes
+// outputs[n] to descriptor firstOutputDescriptor+n. runProcess returns at once when ctx ends, because
+// a killed process of idle priority can take long to exit on a busy machine.
+func runProcess(ctx context.Context, options *Options, arguments []string, input io.Reader, outputs []io.Writer) ([]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("timeout of %v expired", options.Timeout))
 	defer cancel()
-	log, checkedOutput := &logTail{}, &checkedWriter{writer: output}
+	log := &logTail{}
 	command := exec.CommandContext(ctx, options.Program, arguments...)
-	command.Stdin, command.Stdout, command.Stderr = input, checkedOutput, log
+	command.Stdin, command.Stderr = input, log
 	command.Env, command.SysProcAttr, command.WaitDelay = buildEnvironment(), newProcessAttributes(), pipeCloseTimeout
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 
 	exit := make(chan error, 1)
-	go func() { exit <- superviseProcess(command, options.KeepsPriority) }()
+	go func() {
+		var copiers errgroup.Group
+		err := connectOutputs(ctx, command, outputs, &copiers)
+		if err == nil {
+			err = superviseProcess(command, options.KeepsPriority)
+		}
+		for _, writeEnd := range command.ExtraFiles {
+			_ = writeEnd.Close() // Nothing was written through it.
+		}
+		if copyErr := copiers.Wait(); copyErr != nil {
+			err = copyErr // The exit status only reflects the closed pipe.
+		} else if err != nil {
+			err = fmt.Errorf("%w; log: %q", err, bytes.TrimSpace(log.text))
+		}
+		exit <- err
+	}()
 	select {
 	case <-ctx.Done():
-		return fmt.Errorf("%w: %w", errInterrupted, context.Cause(ctx))
 	case err := <-exit:
-		if checkedOutput.err != nil {
-			return checkedOutput.err // The exit status only reflects the closed pipe.
-		} else if err != nil {
-			return fmt.Errorf("%w; log: %q", err, bytes.TrimSpace(log.text))
+		if ctx.Err() == nil {
+			return log.text, err
 		}
-		return nil
 	}
+	return nil, fmt.Errorf("%w: %w", errInterrupted, context.Cause(ctx))
+}
+
+// connectOutputs gives the command a pipe for each output.
+func connectOutputs(ctx context.Context, command *exec.Cmd, outputs []io.Writer, copiers *errgroup.Group) error {
+	for _, output := range outputs {
+		readEnd, writeEnd, err := os.Pipe()
+		if err != nil {
+			return fmt.Errorf("%w: %w", errInterrupted, err)
+		}
+		command.ExtraFiles = append(command.ExtraFiles, writeEnd)
+		context.AfterFunc(ctx, func() { _ = readEnd.Close() }) // A child of the program may hold the other end.
+		copiers.Go(func() error {
+			_, err := io.Copy(output, readEnd)
+			_ = readEnd.Close() // After an error, the program must not block in a write.
+			return err
+		})
+	}
+	return nil
 }
 
 func superviseProcess(command *exec.Cmd, keepsPriority bool) error {
@@ -91,15 +126,4 @@ func (l *logTail) Write(data []byte) (int, error) {
 	l.text = append(l.text, data...)
 	l.text = l.text[max(0, len(l.text)-maxLogSize):]
 	return len(data), nil
-}
-
-// checkedWriter keeps its writer's error, which exec.Cmd would hide behind the exit status.
-type checkedWriter struct {
-	writer io.Writer
-	err    error
-}
-
-func (w *checkedWriter) Write(data []byte) (size int, err error) {
-	size, w.err = w.writer.Write(data)
-	return size, w.err
 }

@@ -1,0 +1,26 @@
+package encoder
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrWrongPictures is wrapped by Verify if a result does not show its source.
+var ErrWrongPictures = errors.New("result has wrong pictures")
+
+// Sample is another worker's result, with the input of its encode.
+type Sample struct {
+	Description
+	Preroll [][]byte
+	Source  []byte
+	Result  []byte // It has passed the kind's Validator.
+	// Seed selects the compared frames. The worker that made the result cannot predict it.
+	Seed uint64
+}
+
+// Verifier compares some frames of a result with the source. It is safe for concurrent use.
+type Verifier interface {
+	// Verify uses one core. It returns nil if the frames are right and wraps ErrWrongPictures if they
+	// are wrong. Any other error says nothing about the result.
+	Verify(ctx context.Context, sample Sample) error
+}

@@ -1,0 +1,194 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// insertCaptions gives the frame at each presentation index an SEI unit for each of its pair counts,
+// with consecutive CEA-608 pairs. It returns the segment and the frame index of each pair.
+func insertCaptions(t *testing.T, segment []byte, listPairCounts func(rank int) []int) (captioned []byte, pairFrames []int) {
+	t.Helper()
+	stream, err := mpegts.Demux(segment)
+	require.NoError(t, err)
+	ranks := mpegts.RankByPTS(stream.Video)
+	for rank := range ranks {
+		var units []byte
+		for _, pairCount := range listPairCounts(rank) {
+			payload := append([]byte(captionPrefix), 0x40|byte(pairCount), 0xff)
+			for range pairCount {
+				payload, pairFrames = append(payload, 0xfc, 0x80|byte(len(pairFrames)>>7), 0x80|byte(len(pairFrames))), append(pairFrames, rank)
+			}
+			const otherMessage = "\x05\x10unregistered\x00\x00\x00\x01"
+			units = appendSEIUnit(units, slices.Concat([]byte(otherMessage), []byte{seiRegisteredUserData, byte(len(payload) + 1)}, payload, []byte{0xff}))
+		}
+		frame := &stream.Video[slices.Index(ranks, rank)]
+		frame.Data = replaceSEI(frame.Data, units)
+	}
+	return mpegts.Mux(nil, stream), pairFrames
+}
+
+func TestEveryRenditionHasAllCaptions(t *testing.T) {
+	pairPattern := regexp.MustCompile(`(?m)^0, +-?\d+, +(-?\d+), +-?\d+, +(\d+),`)
+	for name, listPairCounts := range map[string]func(rank int) []int{
+		"every frame": func(int) []int { return []int{1} },
+		"bursts":      func(rank int) []int { return slices.Repeat([]int{20}, 2*(rank%30/29)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plain := runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=60 -frames:v 90 -c:v libx264 -bf 3 -b_strategy 0 -f mpegts -")
+			source, pairFrames := insertCaptions(t, plain, listPairCounts)
+			request := buildRequest(t, [][]byte{source}, 0,
+				media.Output{Width: 32, Height: 18, FrameDivisor: 2, Bitrate: 200_000}, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 200_000})
+			results, err := newEncoder(t).Encode(t.Context(), request)
+			require.NoError(t, err)
+			expected := decodeCaptions(t, source, "-f data")
+			require.Len(t, expected, 3*len(pairFrames))
+			for _, result := range append(results, encodeInSlices(t, request, 1, 5)...) {
+				require.Equal(t, expected, decodeCaptions(t, result, "-f data"))
+				pairIndex := 0
+				for _, match := range pairPattern.FindAllSubmatch(decodeCaptions(t, result, "-f framecrc"), -1) {
+					var ticks, size int
+					_, err := fmt.Sscan(string(bytes.Join(match[1:], []byte(" "))), &ticks, &size)
+					require.NoError(t, err)
+					for range size / 3 {
+						require.InDelta(t, pairFrames[pairIndex], ticks/1500, 7, "frame of pair %d", pairIndex)
+						pairIndex++
+					}
+				}
+				require.Len(t, pairFrames, pairIndex)
+			}
+		})
+	}
+}
+
+// decodeCaptions returns the cc_data that FFmpeg's decoder attaches to the frames.
+func decodeCaptions(t *testing.T, segment []byte, outputArguments string) []byte {
+	t.Helper()
+	return runFFmpeg(t, segment, `-f lavfi -i movie=pipe\\:0:f=mpegts[out0+subcc] -map 0:s -c copy `+outputArguments+" -")
+}
+
+func TestInterlacedSourceGivesProgressiveRenditionsWithAllFields(t *testing.T) {
+	// A bar moves 4 pixels a field, so all rows of a progressive frame are equal.
+	const width, height, fieldCount = 256, 144, 48
+	bar := fmt.Sprintf("color=s=%dx%d:r=50,geq=lum='16+219*between(X,4*N,4*N+39)':cb=128:cr=128", width, height)
+	for name, arguments := range map[string]string{
+		"top field first":    ",interlace=tff:lowpass=0 -flags +ildct+ilme",
+		"bottom field first": ",interlace=bff:lowpass=0 -flags +ildct+ilme -x264-params bff=1",
+		"4:2:2":              ",format=yuv422p,interlace=tff:lowpass=0 -flags +ildct+ilme",
+		"coded as frames":    ",interlace=tff:lowpass=0 -x264-params fake-interlaced=1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := runFFmpeg(t, nil, "-f lavfi -i "+bar+" -vf null"+arguments+fmt.Sprintf(" -frames:v %d -c:v libx264 -crf 10 -f mpegts -", fieldCount/2))
+			request := buildRequest(t, [][]byte{source}, 0)
+			request.Outputs = media.Ladder{{Width: 128, Height: 72, FrameRate: 30, Bitrate: 1e6}, {Width: 1280, Height: 720, FrameRate: 60, Bitrate: 1e6}}.Fit(request.Info.Format)
+			results, err := newEncoder(t).Encode(t.Context(), request)
+			require.NoError(t, err)
+			for index, result := range append(results, encodeInSlices(t, request, 3)...) {
+				info, err := mpegts.Probe(result)
+				require.NoError(t, err)
+				require.False(t, info.Interlaced)
+				require.EqualValues(t, 25*(1+index%2), info.FrameRate)
+				pictures := runFFmpeg(t, result, "-i - -fps_mode passthrough -pix_fmt gray -f rawvideo -")
+				frames := slices.Collect(slices.Chunk(pictures, info.Width*info.Height))
+				require.Len(t, frames, fieldCount/2*(1+index%2))
+				for number, frame := range frames {
+					for _, row := range slices.Collect(slices.Chunk(frame, info.Width))[4 : info.Height-4] {
+						end := info.Width - 1
+						for row[end] < 128 {
+							end--
+						}
+						start := slices.IndexFunc(row, func(value byte) bool { return value >= 128 })
+						expectedStart := 4 * number * fieldCount / len(frames)
+						require.Equal(t, []int{expectedStart, expectedStart + 40}, []int{start * width / info.Width, (end + 1) * width / info.Width}, "result %d, frame %d", index, number)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestFieldPicturesBecomeFrames(t *testing.T) {
+	t.Parallel()
+	source := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: mpegtstest.NewFieldPictures(24)})
+	request := buildRequest(t, [][]byte{source}, 0)
+	request.Outputs = []media.Output{{Width: request.Info.Width, Height: request.Info.Height, FrameDivisor: 1, IsFieldRate: true, Bitrate: 1e6}}
+	results, err := newEncoder(t).Encode(t.Context(), request)
+	require.NoError(t, err)
+	for _, result := range append(results, encodeInSlices(t, request, 4)...) {
+		var expected, actual []byte
+		for picture := range slices.Chunk(runFFmpeg(t, result, "-f mpegts -i - -fps_mode passthrough -f rawvideo -"), request.Info.Width*request.Info.Height*3/2) {
+			luma := picture[:len(picture)*2/3]
+			fieldLuma := mpegtstest.GetFieldLuma(len(expected) / 2)
+			expected, actual = append(expected, fieldLuma, fieldLuma), append(actual, slices.Min(luma), slices.Max(luma))
+		}
+		require.Len(t, actual, 2*2*request.Info.FrameCount)
+		require.InDeltaSlice(t, expected, actual, 2, "luma ranges %v", actual)
+	}
+}
+
+// renderColors returns the RGB of each quadrant as a player shows it, which guesses a missing matrix from the size.
+func renderColors(t *testing.T, segment []byte) (colors []byte) {
+	t.Helper()
+	info, err := mpegts.Probe(segment)
+	require.NoError(t, err)
+	guess := ""
+	if info.Matrix == 0 && info.Height > 576 {
+		guess = ":in_color_matrix=bt709"
+	}
+	pixels := runFFmpeg(t, segment, "-f mpegts -i - -frames:v 1 -vf scale=flags=accurate_rnd+full_chroma_int"+guess+",format=rgb24,scale=16:16:flags=neighbor -f rawvideo -")
+	for _, offset := range []int{4*16 + 4, 4*16 + 12, 12*16 + 4, 12*16 + 12} {
+		colors = append(colors, pixels[3*offset:3*offset+3]...)
+	}
+	return colors
+}
+
+func TestRenditionsHaveTheColorsOfTheSource(t *testing.T) {
+	const quadrants = ",format=gbrp,geq=r='20+210*lt(X,W/2)':g='30+190*lt(Y,H/2)':b=40,scale=1280:720:flags=neighbor"
+	for name, test := range map[string]struct {
+		conversion, parameters string
+		expected               media.Format
+	}{
+		"untagged HD":         {":out_color_matrix=bt709,format=yuv420p,setparams=colorspace=unknown", "", media.Format{ColorPrimaries: 1, Transfer: 1, Matrix: 1}},
+		"untagged SD":         {",format=yuv420p,scale=640:360,setparams=colorspace=unknown", "", media.Format{}},
+		"BT.601 in HD":        {",format=yuv420p", "colormatrix=smpte170m", media.Format{ColorPrimaries: 1, Transfer: 1, Matrix: 6}},
+		"full range":          {":out_color_matrix=bt709,format=yuvj420p", "colormatrix=bt709:transfer=iec61966-2-1", media.Format{FullRange: true, ColorPrimaries: 1, Transfer: 13, Matrix: 1}},
+		"full range 4:4:4":    {",format=yuvj444p", "colormatrix=bt470bg", media.Format{FullRange: true, ColorPrimaries: 1, Transfer: 1, Matrix: 5}},
+		"full range, 10 bits": {":out_range=pc,format=yuv420p10le", "fullrange=on:colormatrix=smpte170m", media.Format{FullRange: true, ColorPrimaries: 1, Transfer: 1, Matrix: 6}},
+		"RGB":                 {",format=rgb24 -c:v libx264rgb", "", media.Format{ColorPrimaries: 1, Transfer: 1, Matrix: 1}},
+		"PQ": {
+			":out_color_matrix=bt2020,format=yuv420p10le", "colormatrix=bt2020nc:colorprim=bt2020:transfer=smpte2084:cll=1000,400",
+			media.Format{ColorPrimaries: 9, Transfer: media.TransferPQ, Matrix: 9},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := runFFmpeg(t, nil, "-f lavfi -i color=s=64x36:r=30 -frames:v 2 -c:v libx264 -vf null"+quadrants+test.conversion+" -x264-params qp=10:"+test.parameters+" -f mpegts -")
+			request := buildRequest(t, [][]byte{source}, 0,
+				media.Output{Width: 128, Height: 72, FrameDivisor: 1, Bitrate: 1e6}, media.Output{Width: 320, Height: 180, FrameDivisor: 1, Bitrate: 1e6})
+			expectedColors := renderColors(t, source)
+			for _, e := range []*Encoder{newEncoder(t), newOtherEncoder(t)} {
+				results, err := e.Encode(t.Context(), request)
+				require.NoError(t, err)
+				for _, result := range results {
+					info, err := mpegts.Probe(result)
+					require.NoError(t, err)
+					require.Equal(t, test.expected, media.Format{FullRange: info.FullRange, ColorPrimaries: info.ColorPrimaries, Transfer: info.Transfer, Matrix: info.Matrix})
+					require.InDeltaSlice(t, expectedColors, renderColors(t, result), 4, "scaler %s", e.scaler)
+					const contentLightLevel = "\x90\x04\x03\xe8\x01\x90"
+					require.Equal(t, name == "PQ", bytes.Contains(result, []byte(contentLightLevel)))
+				}
+			}
+		})
+	}
+}

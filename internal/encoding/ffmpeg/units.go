@@ -1,0 +1,89 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+const (
+	startCode = "\x00\x00\x00\x01"
+	// delimiter is an access unit delimiter that allows any slice type.
+	delimiter = startCode + "\x09\xf0"
+)
+
+// iterateUnits yields the type and bytes of every NAL unit of an Annex B access unit.
+func iterateUnits(accessUnit []byte) iter.Seq2[h264.NALUType, []byte] {
+	return func(yield func(h264.NALUType, []byte) bool) {
+		for unit := range bytes.SplitSeq(accessUnit, []byte(startCode[1:])) {
+			if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && !yield(h264.NALUType(unit[0]&0x1f), unit) {
+				return
+			}
+		}
+	}
+}
+
+func appendUnit(buffer, unit []byte) []byte { return append(append(buffer, startCode...), unit...) }
+
+func findSPS(frame mpegts.Frame) []byte {
+	for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
+		if unitType == h264.NALUTypeSPS {
+			return unit
+		}
+	}
+	return nil
+}
+
+// collectParameterSets returns every SPS and PPS of frames in Annex B format, in order.
+func collectParameterSets(frames []mpegts.Frame) (units []byte) {
+	for _, frame := range frames {
+		for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
+			if unitType == h264.NALUTypeSPS || unitType == h264.NALUTypePPS {
+				units = appendUnit(units, unit)
+			}
+		}
+	}
+	return units
+}
+
+// insertUnits returns a copy of an access unit with Annex B units at its start.
+func insertUnits(accessUnit, units []byte) []byte {
+	return slices.Concat([]byte(delimiter), units, accessUnit[len(readDelimiter(accessUnit)):])
+}
+
+func readDelimiter(accessUnit []byte) []byte {
+	const delimiterSize = 2
+	index := bytes.Index(accessUnit, []byte(startCode[1:])) + len(startCode) - 1
+	if index+delimiterSize <= len(accessUnit) && h264.NALUType(accessUnit[index]&0x1f) == h264.NALUTypeAccessUnitDelimiter {
+		return accessUnit[:index+delimiterSize]
+	}
+	return nil
+}
+
+// replaceSEI returns a copy of an access unit that has the Annex B units of sei instead of its own SEI.
+func replaceSEI(accessUnit, sei []byte) []byte {
+	result := make([]byte, 0, len(accessUnit)+len(sei)+len(startCode))
+	for unitType, unit := range mpegts.IterateHeaders(accessUnit) {
+		if mpegts.IsSlice(unitType) {
+			result = append(result, sei...)
+		}
+		if unitType != h264.NALUTypeSEI {
+			result = appendUnit(result, unit)
+		}
+	}
+	return result
+}
+
+// measurePictureSize returns the bytes of a frame's slices, without the filler of a constant bitrate.
+func measurePictureSize(frame mpegts.Frame) (size int) {
+	for unitType, unit := range iterateUnits(frame.Data) {
+		if mpegts.IsSlice(unitType) {
+			size += len(unit)
+		}
+	}
+	return size
+}

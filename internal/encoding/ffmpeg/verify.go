@@ -1,0 +1,132 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+const (
+	// Pictures are compared as thumbnails in 4:2:0, in which compression leaves little trace.
+	thumbnailWidth, thumbnailHeight = 32, 20
+	thumbnailLumaSize               = thumbnailWidth * thumbnailHeight
+	thumbnailSize                   = thumbnailLumaSize * 3 / 2
+	// comparedFrameCount consecutive frames include every type of frame. It is even, for whole field pairs.
+	comparedFrameCount = 4
+	// maxDifference is the root mean square, in 8-bit levels, up to which two thumbnails are the same picture.
+	maxDifference = 5
+)
+
+// errUndecodable marks a track for which the decoder logged an error or gave no picture.
+var errUndecodable = errors.New("video does not decode cleanly")
+
+// Verify implements encoder.Verifier.
+//
+// A result that differs from its source may still be right: noise at a low bitrate has no better
+// encoding. So Verify then encodes the slice itself, and calls the result wrong only if its own is far
+// closer. For the same reason, a worker whose own pictures are wrong accuses no other.
+func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
+	output := sample.Output
+	frames := output.SelectFrames(sample.Info.FindFrames(sample.Slice))
+	if frames.Count() == 0 {
+		return errors.New("result has no frame to compare")
+	}
+	// The window is in the result's frames. Its bounds are even, or the result's.
+	end := min(frames.Count(), int(sample.Seed%uint64(frames.Count()))&^1+2)
+	window := media.FrameRange{Start: max(0, (end+1)&^1-comparedFrameCount), End: end}
+	sourceWindow := media.FrameRange{Start: (frames.Start + window.Start) * output.FrameDivisor, End: (frames.Start+window.End-1)*output.FrameDivisor + 1}
+	if output.IsFieldRate {
+		sourceWindow = media.FrameRange{Start: (frames.Start + window.Start) / 2, End: (frames.Start + window.End) / 2}
+	}
+	source, err := openTrack(sample.Info, sample.Preroll, sample.Source)
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
+	expected, err := e.decodeThumbnails(ctx, source, sourceWindow, output)
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
+	difference, resultErr := e.compareResult(ctx, sample.Description, sample.Result, window, expected)
+	if (resultErr == nil && difference <= maxDifference) || (resultErr != nil && !errors.Is(resultErr, errUndecodable)) {
+		return resultErr
+	}
+
+	request := encoder.NewRequest(sample.Description)
+	request.Preroll, request.Source = sample.Preroll, sample.Source
+	ownResults, err := e.transcode(ctx, request)
+	if err != nil {
+		return fmt.Errorf("own result: %w", err)
+	}
+	ownDifference, err := e.compareResult(ctx, sample.Description, ownResults[0], window, expected)
+	switch {
+	case err != nil:
+		return fmt.Errorf("own result: %w", err)
+	case resultErr != nil:
+		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
+	case difference > maxDifference+2*ownDifference:
+		return fmt.Errorf("%w: frames %d to %d differ from the source by %.1f levels, expected about %.1f", encoder.ErrWrongPictures,
+			frames.Start+window.Start, frames.Start+window.End-1, difference, ownDifference)
+	case ownDifference > maxDifference:
+		return fmt.Errorf("own result differs from the source by %.1f levels, and the checked one by %.1f", ownDifference, difference)
+	}
+	return nil
+}
+
+// compareResult returns the difference between a window of a result's frames and the expected thumbnails.
+func (e *Encoder) compareResult(ctx context.Context, description encoder.Description, result []byte, window media.FrameRange, expected []byte) (float64, error) {
+	info := media.SegmentInfo{Duration: description.Info.Duration, FrameCount: findResultFrames(description).Count()}
+	rendition, err := openTrack(info, nil, result)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", errUndecodable, err)
+	}
+	actual, err := e.decodeThumbnails(ctx, rendition, window, media.Output{FrameDivisor: 1})
+	if err != nil {
+		return 0, err
+	}
+	return measureDifference(expected, actual), nil
+}
+
+// decodeThumbnails returns the pictures that output takes from a range of frames, whose first it takes.
+func (e *Encoder) decodeThumbnails(ctx context.Context, video *track, frames media.FrameRange, output media.Output) ([]byte, error) {
+	output.Width, output.Height = thumbnailWidth, thumbnailHeight
+	line := video.newTimeline(frames, func(rank int) bool { return rank%output.FrameDivisor == 0 })
+	// The worker's own filter and arguments are under test, and have no part in this.
+	plain := &Encoder{scaler: standardScaler + ":flags=area+accurate_rnd"}
+	arguments := slices.Concat(strings.Fields(globalArguments), strings.Fields(pipeInputArguments),
+		[]string{"-threads", "1", "-i", "pipe:0", "-filter_complex", plain.buildGraph(line.buildSelectionFilters(), line.format, []media.Output{output}, frames.Start)},
+		strings.Fields(fmt.Sprintf("-map [output0] -fps_mode passthrough -threads 1 -protocol_whitelist pipe -f rawvideo pipe:%d", firstOutputDescriptor)))
+	var thumbnails bytes.Buffer
+	log, err := runProcess(ctx, &e.options, arguments, line.muxInput(), []io.Writer{&thumbnails})
+	switch expectedSize := output.SelectFrames(frames).Count() * thumbnailSize; {
+	case errors.Is(err, errInterrupted):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", errUndecodable, err)
+	case len(log) > 0 || thumbnails.Len() != expectedSize:
+		return nil, fmt.Errorf("%w: thumbnails have %d bytes of %d; log: %q", errUndecodable, thumbnails.Len(), expectedSize, log)
+	}
+	return thumbnails.Bytes(), nil
+}
+
+// measureDifference returns the largest root mean square difference of any plane of any thumbnail.
+func measureDifference(expected, actual []byte) (difference float64) {
+	for offset := 0; offset < len(expected); {
+		for _, size := range []int{thumbnailLumaSize, thumbnailLumaSize / 4, thumbnailLumaSize / 4} {
+			sum := 0
+			for end := offset + size; offset < end; offset++ {
+				delta := int(expected[offset]) - int(actual[offset])
+				sum += delta * delta
+			}
+			difference = max(difference, math.Sqrt(float64(sum)/float64(size)))
+		}
+	}
+	return difference
+}

@@ -1,0 +1,92 @@
+package ffmpeg
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+func buildSample(t *testing.T, e *Encoder, request encoder.Request) encoder.Sample {
+	t.Helper()
+	results, err := e.transcode(t.Context(), request)
+	require.NoError(t, err)
+	return encoder.Sample{Description: request.Describe(0), Preroll: request.Preroll, Source: request.Source, Result: results[0]}
+}
+
+func buildMotionRequest(t *testing.T, arguments string) encoder.Request {
+	t.Helper()
+	stream := runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=320x180:r=60,scroll=h=0.02,noise=alls=20:allf=t -frames:v 90 -c:v libx264 -preset veryfast "+arguments+" -f mpegts -")
+	request := buildRequest(t, cutStream(t, stream, 45), 1, media.Output{Width: 160, Height: 90, FrameDivisor: 2, Bitrate: 400_000})
+	request.Slice = media.Slice{Start: 3, End: 8}
+	return request
+}
+
+func TestVerifyAcceptsRightResults(t *testing.T) {
+	for name, arguments := range map[string]string{"preroll": "", "keyframes": "-g 15", "full range": "-pix_fmt yuvj420p", "interlaced": "-flags +ildct+ilme"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			request := buildMotionRequest(t, arguments)
+			if request.Info.Interlaced {
+				request.Outputs[0].FrameDivisor, request.Outputs[0].IsFieldRate = 1, true
+			}
+			sample := buildSample(t, newOtherEncoder(t), request)
+			for _, sample.Seed = range []uint64{0, 7, uint64(findResultFrames(sample.Description).Count() - 1)} {
+				require.NoError(t, newEncoder(t).Verify(t.Context(), sample), "seed %d", sample.Seed)
+			}
+		})
+	}
+}
+
+func TestVerifyFindsWrongResults(t *testing.T) {
+	for name, filter := range map[string]string{
+		"black":       "drawbox=t=fill",
+		"inverted":    "negate",
+		"gray":        "hue=s=0",
+		"upside down": "vflip",
+		"frozen":      "tmix=frames=30",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wrong, request := *newEncoder(t), buildMotionRequest(t, "")
+			wrong.options.Filter = filter
+			sample := buildSample(t, &wrong, request)
+			sample.Seed = 9
+			require.ErrorIs(t, newOtherEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures)
+
+			right := buildSample(t, newEncoder(t), request)
+			require.NotErrorIs(t, wrong.Verify(t.Context(), right), encoder.ErrWrongPictures, "a wrong worker accuses no right one")
+		})
+	}
+}
+
+func TestVerifyFindsAnUndecodableResult(t *testing.T) {
+	t.Parallel()
+	sample := buildSample(t, newEncoder(t), buildMotionRequest(t, ""))
+	stream, err := mpegts.Demux(sample.Result)
+	require.NoError(t, err)
+	damageFrames(stream.Video[1:2])
+	sample.Seed = 9
+	sample.Result, err = buildResult(sample.Description, stream)
+	require.NoError(t, err)
+	err = newOtherEncoder(t).Verify(t.Context(), sample)
+	require.ErrorIs(t, err, encoder.ErrWrongPictures)
+	require.ErrorIs(t, err, errUndecodable)
+}
+
+func TestVerifyDoesNotBlameAWorkerForItsInput(t *testing.T) {
+	t.Parallel()
+	noise := runFFmpeg(t, nil, "-f lavfi -i color=gray:s=64x36:r=30,noise=alls=100:allf=t,scale=320:180 -t 1 -c:v libx264 -preset ultrafast -f mpegts -")
+	starved := buildRequest(t, [][]byte{noise}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 10_000})
+	damaged := buildMotionRequest(t, "-bsf:v noise=amount=300*not(key)")
+	for message, request := range map[string]encoder.Request{"own result differs": starved, "source": damaged} {
+		sample := buildSample(t, newOtherEncoder(t), request)
+		sample.Seed = 9
+		err := newEncoder(t).Verify(t.Context(), sample)
+		require.ErrorContains(t, err, message)
+		require.NotErrorIs(t, err, encoder.ErrWrongPictures)
+	}
+}

@@ -1,0 +1,64 @@
+package ffmpeg
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// journal/bundled-encoding.md has the measurements behind each value.
+const (
+	// rateParameters apply to every preset. With stitchable, the parameter sets do not depend on the pictures.
+	rateParameters = "stitchable=1:scenecut=0:aq-mode=2:qcomp=0.5"
+	// tunedParameters turn the preset superfast into one with the picture of veryfast.
+	tunedParameters = "mbtree=1:b-adapt=0:weightp=0:weightb=0:direct=temporal:deadzone-inter=14:deadzone-intra=14:deblock=-1,-1"
+	// smallOutputPixels is the picture size up to which a wider search costs almost nothing.
+	smallOutputPixels = 320 * 180
+
+	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
+	constantRateFactor = 23
+	minBufferSeconds   = 0.6
+	// minKeyframeSeconds is the least initial credit of a keyframe, in seconds of the bitrate.
+	minKeyframeSeconds = 0.06
+	// calmKeyframeSeconds is the keyframe size above which frames are predictable enough for runs of B-frames.
+	calmKeyframeSeconds = 0.25
+)
+
+// buildX264Arguments caps a constant quality, because an average bitrate starts each segment with a
+// guess, which shows as a pulse.
+//
+// x264 steers its buffer toward half full, so the first frames may spend what it holds above that.
+// More than the keyframe needs would make them better than the rest, and less would make them worse.
+func buildX264Arguments(preset string, plan outputPlan) []string {
+	creditSeconds := max(minKeyframeSeconds, plan.keyframeSeconds)
+	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
+	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
+	switch {
+	case preset == DefaultPreset || (plan.IsEconomy && preset != presets[0]):
+		preset, parameters = "superfast", parameters+":"+tunedParameters+":"+selectAnalysis(plan)
+	case plan.reorderDepth == 0:
+		parameters += ":bframes=0"
+	case plan.reorderDepth == 1:
+		parameters += ":b-pyramid=none"
+	}
+	return []string{
+		"-preset", preset, "-crf", strconv.Itoa(constantRateFactor), "-bufsize", strconv.Itoa(int(float64(plan.Bitrate) * bufferSeconds)),
+		"-a53cc", "0", "-x264-params", parameters,
+	}
+}
+
+func selectAnalysis(plan outputPlan) string {
+	analysis, bFrameCount := "rc-lookahead=10:subme=2:me=hex:partitions=i8x8", 1
+	switch isSmall := plan.Width*plan.Height <= smallOutputPixels; {
+	case isSmall && !plan.IsEconomy:
+		analysis, bFrameCount = "rc-lookahead=10:subme=3:me=hex:partitions=p8x8,i8x8,i4x4", 2
+	case plan.IsEconomy && !isSmall:
+		analysis, bFrameCount = "rc-lookahead=5:subme=1:partitions=i8x8", 0
+	}
+	if plan.keyframeSeconds > calmKeyframeSeconds {
+		bFrameCount = 3
+	}
+	if plan.reorderDepth < maxOutputReorderDepth {
+		bFrameCount = min(bFrameCount, plan.reorderDepth)
+	}
+	return fmt.Sprintf("%s:bframes=%d", analysis, bFrameCount)
+}
