@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // ErrNoQuorum refuses a request while View.HasQuorum is false.
@@ -35,7 +36,7 @@ type Server struct {
 	Live bool `json:"live"`
 	// Draining is set while the server hands over its work, on request or because it is slow. It still serves reads.
 	Draining bool `json:"draining"`
-	// Slow is set while the server drains because it is slow, and its heartbeats still are.
+	// Slow is set while a live server drains because its neighbors accuse it; see package health.
 	Slow bool `json:"slow,omitempty"`
 }
 
@@ -78,6 +79,19 @@ func (v *View) ListEligible(excluded ServerID) (servers []Server) {
 	return servers
 }
 
+// ListNeighbors returns the two servers before this one and the two after it, in the ring of all
+// servers by name. The relation is symmetric, and its size does not grow with the cluster's.
+func (v *View) ListNeighbors() (neighbors []Server) {
+	const maxDistance = 2
+	selfIndex := slices.IndexFunc(v.Servers, func(server Server) bool { return server.ID == v.Self })
+	for index, server := range v.Servers {
+		if distance := max(index-selfIndex, selfIndex-index); selfIndex >= 0 && distance > 0 && min(distance, len(v.Servers)-distance) <= maxDistance {
+			neighbors = append(neighbors, server)
+		}
+	}
+	return neighbors
+}
+
 // FindController returns the eligible server that has been stable longest. It does the cluster-wide
 // work that needs only soft state, so two servers may briefly both consider themselves the controller.
 func (v *View) FindController() (controller Server, found bool) {
@@ -93,4 +107,12 @@ func (v *View) FindController() (controller Server, found bool) {
 type Membership interface {
 	// GetView returns the current view, and a channel that is closed when it has been replaced.
 	GetView() (*View, <-chan struct{})
+}
+
+// Health is this server's own, immediate opinion of the others, for choosing among eligible servers.
+type Health interface {
+	// IsSuspect reports whether the server has recently been late, for a probe or according to ReportLate.
+	IsSuspect(id ServerID) bool
+	// ReportLate records that a request to the server, which may be this one, has failed or needed a hedge.
+	ReportLate(id ServerID)
 }

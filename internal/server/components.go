@@ -29,7 +29,7 @@ import (
 
 // build constructs the components, each after those that it uses. It starts none.
 func (s *server) build() error {
-	for _, step := range []func() error{s.loadCredentials, s.buildAdmission, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
+	for _, step := range []func() error{s.loadCredentials, s.buildAdmission, s.buildHealth, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ func (s *server) buildMetadata() (err error) {
 	options := etcd.Options{
 		Name: s.config.Name, ClusterID: s.config.ClusterID, Directory: filepath.Join(s.config.DataDirectory, "metadata"),
 		PeerListenAddress: s.config.Listen.EtcdPeer, ClientListenAddress: s.config.Listen.EtcdClient,
-		PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
+		PeerClient: s.peerClient, IsSlow: s.health.IsSlow, Logger: s.logger, Registerer: s.metrics,
 	}
 	for _, member := range s.config.Members {
 		options.Members = append(options.Members, etcd.Member{
@@ -71,8 +71,7 @@ func (s *server) buildMetadata() (err error) {
 	s.membership, err = membership.New(membership.Options{
 		Store: s.metadata, Name: s.config.Name, Zone: s.config.Zone, Logger: s.logger,
 		PeerURL: s.config.Advertise.PeerURL, PublicURL: s.config.Advertise.PublicURL, History: s.config.Retention + 2*time.Minute,
-		IsClusterSaturated: func() bool { return s.controller.IsClusterSaturated() },
-		HasSlowLinks:       s.metadata.HasResignedForSlowLinks,
+		Format: &s.format,
 	})
 	if err != nil {
 		return err
@@ -98,7 +97,7 @@ func (s *server) buildStorage() (err error) {
 	s.replica, err = replica.Open(replica.Options{
 		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
-		Membership: s.membership, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
+		Membership: s.membership, Health: s.health, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
 		Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

@@ -36,7 +36,6 @@ type Metadata interface {
 	GetStatus() etcd.Status
 	IsReady() bool
 	HasStalledMember() bool
-	HasResignedForSlowLinks() bool
 	IsFull() bool
 	ForceRecovery(ctx context.Context) error
 }

@@ -24,6 +24,7 @@ const originSecretHeader = "Sparecast-Origin-Secret"
 func (s *server) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.metadata.RegisterPeerRoutes(mux)
+	s.health.RegisterPeerRoutes(mux)
 	s.replica.RegisterPeerRoutes(mux)
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
@@ -124,12 +125,12 @@ func (s *server) checkReadiness() error {
 		return nil
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
+	case view.GetSelf().Slow:
+		return errors.New("server's links to the other servers are slow or lossy; use another server")
 	case s.drain.isActive() || view.GetSelf().Draining:
 		return errDraining
 	case !view.HasQuorum:
 		return cluster.ErrNoQuorum
-	case s.membership.IsSlow():
-		return errors.New("server's heartbeats are slower than the other servers'; use another server")
 	case s.metadata.HasStalledMember():
 		return errors.New("etcd member is catching up")
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
@@ -44,6 +45,7 @@ type server struct {
 
 	metadata   Metadata
 	format     wire.Format
+	health     *health.Monitor
 	membership *membership.Tracker
 	registry   *registry.Registry
 	replica    *replica.Replica
@@ -121,6 +123,7 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.checkClusterSettings(ctx); err != nil {
 		return err
 	}
+	s.runTask(s.health.Run)
 	if s.config.MetadataOnly { // Without a registration it gets no work, and its routes answer 503.
 		s.runTask(s.upgradeFormat)
 		s.logger.Info("server started with only its etcd member")

@@ -108,16 +108,12 @@ func newLinkFault(name string, sparesClients bool, inbound, outbound network.Rul
 				others = append(others, other.Host)
 			}
 		}
-		var removals []func()
+		var rules []network.Rule
 		for _, other := range others {
 			in, out := inbound, outbound
 			in.From, in.To, out.From, out.To = other, s.Host, s.Host, other
-			removals = append(removals, c.Network.AddRule(in), c.Network.AddRule(out))
+			rules = append(rules, in, out)
 		}
-		return func() {
-			for _, remove := range removals {
-				remove()
-			}
-		}
+		return c.Network.AddRules(rules...)
 	}}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -69,7 +70,9 @@ func (c *Cluster) StartLoad(load Load) *Run {
 	}
 	c.tasks.Go(func() {
 		// The coordinator receives every error of the part.
-		_ = part.Serve(c.t.Context(), partEnd, part.Options{Servers: c.ListURLs(), AdminToken: adminToken, JoinToken: joinToken, Dial: c.Clients.DialContext})
+		_ = part.Serve(c.t.Context(), partEnd, part.Options{
+			Servers: c.ListURLs(), AdminToken: adminToken, JoinToken: joinToken, Dial: c.Clients.DialContext, HistoryDirectory: os.Getenv("VIRTUAL_HISTORY"),
+		})
 	})
 	c.tasks.Go(func() {
 		defer close(r.done)

@@ -9,17 +9,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/test/virtual/network"
 )
 
 // The timing of package etcd.
 const (
-	tickInterval    = 50 * time.Millisecond
+	tickInterval    = timing.Tick
 	electionTimeout = 500 * time.Millisecond // Each election draws one to two times this.
 	// rejoinDuration is how long a restarted member takes to catch up and vote.
 	rejoinDuration = time.Second
@@ -99,11 +101,22 @@ func (g *group) canLead(member *metadataClient) bool {
 	return len(connected) > len(g.memberNames)/2 && member.getSyncLatency() < slowSyncLatency
 }
 
+// isDeposed reports whether a follower would campaign against leader.
+func (g *group) isDeposed(leader *metadataClient) bool {
+	return slices.ContainsFunc(g.listVoters(), func(voter *metadataClient) bool {
+		return voter != leader && voter.process.IsRunning() && voter.isSlow(cluster.ComputeServerID(leader.name))
+	})
+}
+
 // runElections replaces a leader that has been unable to lead for an election timeout.
 func (g *group) runElections(ctx context.Context) {
 	var electionTime time.Time
 	monotonic.Repeat(ctx, tickInterval, func() {
 		switch leader := g.getLeader(); {
+		case leader != nil && g.isDeposed(leader):
+			// The first candidate wins unless its log is the shorter one.
+			time.Sleep(tickInterval + time.Duration(rand.IntN(2))*timing.Heartbeat)
+			g.replaceLeader(leader)
 		case leader != nil && g.canLead(leader):
 			electionTime = time.Time{}
 		case electionTime.IsZero():
@@ -132,15 +145,16 @@ type metadataClient struct {
 	name           string
 	process        *network.Process
 	getSyncLatency func() time.Duration
+	isSlow         func(cluster.ServerID) bool
 	startTime      time.Time
 	client         *kvtest.Client
 }
 
-func (g *group) connect(name string, process *network.Process, getSyncLatency func() time.Duration) *metadataClient {
-	c := &metadataClient{group: g, name: name, process: process, getSyncLatency: getSyncLatency, startTime: time.Now(), client: g.store.NewClient()}
+func (g *group) connect(options etcd.Options, process *network.Process, getSyncLatency func() time.Duration) *metadataClient {
+	c := &metadataClient{group: g, name: options.Name, isSlow: options.IsSlow, process: process, getSyncLatency: getSyncLatency, startTime: time.Now(), client: g.store.NewClient()}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.members[name] = c
+	g.members[c.name] = c
 	return c
 }
 
@@ -263,8 +277,6 @@ func (c *metadataClient) IsReady() bool { return c.hasLeader() && !c.HasStalledM
 func (c *metadataClient) HasStalledMember() bool {
 	return slices.Contains(c.group.memberNames, c.name) && time.Since(c.startTime) < rejoinDuration
 }
-
-func (c *metadataClient) HasResignedForSlowLinks() bool { return false }
 
 func (c *metadataClient) RegisterPeerRoutes(httpapi.Router) {}
 

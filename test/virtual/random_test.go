@@ -16,7 +16,7 @@ var (
 var allFaults = []Fault{
 	Crash, PowerLoss, Restart, Pause, Drain,
 	EmptyDisk, OldDisk, FullDisk, FailingDisk, SlowDisk, StalledDisk, DamagedDisk,
-	Partition, InboundPartition, OutboundPartition, PeerPartition, OneWayToPeers,
+	Partition, InboundPartition, OutboundPartition, PeerPartition, OneWayToPeers, Delay, PeerDelay, PacketLoss, NewSlowLink(100e3),
 }
 
 // Each seed draws a cluster, a pool of workers, and a schedule of faults that follow each other's repair.

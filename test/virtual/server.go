@@ -44,8 +44,8 @@ func (s *Server) Start() {
 		OpenDirectory: func(string) (vfs.Directory, error) { return disk, nil },
 		ReadFile:      func(string) ([]byte, error) { return nil, fs.ErrNotExist },
 		ReplaceFile:   func(string, []byte) error { return nil },
-		OpenMetadata: func(etcd.Options) (server.Metadata, error) {
-			return s.cluster.group.connect(s.Name, process, s.getSyncLatency), nil
+		OpenMetadata: func(options etcd.Options) (server.Metadata, error) {
+			return s.cluster.group.connect(options, process, s.getSyncLatency), nil
 		},
 		Machine: idleMachine{},
 	}

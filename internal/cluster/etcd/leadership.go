@@ -2,84 +2,77 @@ package etcd
 
 import (
 	"context"
-	"fmt"
 	"math"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	slowCommitLatency = 100 * time.Millisecond
-	slowRoundTrip     = 200 * time.Millisecond
-	// resignationInterval is the period at which a leader compares its latencies with these limits.
-	resignationInterval = 100 * time.Millisecond
-	// slowPollTimeout lets a leader whose links are slow still learn that the others are fast.
-	slowPollTimeout = 3 * time.Second
-	// maxTransferRoundTrip is below the election timeout, after which Raft abandons a transfer.
-	maxTransferRoundTrip = tickInterval * electionTickCount * 3 / 4
-	successorTimeout     = 250 * time.Millisecond // A slower member does not succeed a leader that stops.
-	transferTimeout      = time.Second
+	slowSyncLatency  = timing.Poll
+	successorTimeout = timing.Heartbeat // A slower member does not succeed the leader.
+	// The followers of a slow leader campaign turnTickCount apart, each once per roundTickCount.
+	turnTickCount  = int(timing.Heartbeat / timing.Tick)
+	roundTickCount = int(timing.Failure / timing.Tick)
 )
 
-func (s *supervisor) estimateCommitLatency() time.Duration {
-	return time.Duration(s.syncLatency.Load()) + s.poller.getQuorumRoundTrip()
+func (s *supervisor) isSlow(id memberID) bool {
+	return s.options.IsSlow != nil && s.options.IsSlow(cluster.ServerID(id>>32))
 }
 
-// resignIfSlow gives up the leadership if this member's disk or network slows down the whole cluster.
-func (s *supervisor) resignIfSlow(i *instance) {
-	latency, roundTrip := s.estimateCommitLatency(), s.poller.getQuorumRoundTrip()
-	if !i.isLeader() || latency <= slowCommitLatency {
-		return
-	}
-	start := time.Now()
-	fresh := s.poller.fetchReports(i.ctx, slowPollTimeout)
-	roundTrip = min(roundTrip, time.Since(start))
-	// A busy CPU also delays polls, above all while a member is down. A transfer would then only add
-	// a stall, so the network is blamed only if this poll confirms it and the group is complete.
-	isNetworkSlow := roundTrip > slowRoundTrip && fresh.countCaughtUp() == len(s.options.Members)
-	isDiskSlow := time.Duration(s.syncLatency.Load()) > slowCommitLatency
-	switch successor := fresh.selectSuccessor(i.id, latency/4); {
-	case successor == nil || (!isNetworkSlow && !isDiskSlow):
-	case roundTrip <= maxTransferRoundTrip:
-		s.transferLeadership(i, successor)
-	case isNetworkSlow && i.isLeader():
-		// Stopping forces an election, and all the others are there to hold it.
-		s.resignedAt.Store(new(time.Now()))
-		i.cancel(fmt.Errorf("%w: it leads with a commit latency of %v", errMustRestart, latency))
-	}
+// deposeSlowLeader starts an election when the leader's server is slow or silent. Raft would keep a
+// leader as long as some of its heartbeats arrive, and a transfer would have to cross its links.
+func (s *supervisor) deposeSlowLeader(i *instance) {
+	var leader memberID // The last one, so that the next member takes its turn after a lost election.
+	tickCount := 0
+	monotonic.Repeat(i.ctx, timing.Tick, func() {
+		if current := memberID(i.server.Lead()); current != 0 {
+			leader = current
+		}
+		if leader == i.id || !i.isCaughtUp() || !s.isSlow(leader) || s.isSlow(i.id) {
+			tickCount = 0
+			return
+		}
+		turn := slices.Index(slices.DeleteFunc(s.options.listMemberNames(), leader.belongsTo), s.options.Name)
+		if tickCount%roundTickCount == turn*turnTickCount%roundTickCount {
+			// This is the message with which a leader hands over its role. Any voter may campaign at any time.
+			err := i.server.Process(i.ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(leader)), To: new(uint64(i.id))})
+			s.options.Logger.Info("campaigning against a slow metadata leader", "error", err)
+		}
+		tickCount++
+	})
 }
 
-// HasResignedForSlowLinks reports whether this server's member has just stopped as the leader because
-// its links are slow and another member's are not. It stays true as long as a call in progress may last.
-func (s *Store) HasResignedForSlowLinks() bool {
-	if s.supervisor == nil {
-		return false
+// resignIfDiskIsSlow gives up the leadership if another member's disk is much faster.
+func (s *supervisor) resignIfDiskIsSlow(i *instance) {
+	if latency := time.Duration(s.syncLatency.Load()); latency > slowSyncLatency {
+		s.resign(i, latency/4)
 	}
-	resignedAt := s.supervisor.resignedAt.Load()
-	return resignedAt != nil && time.Since(*resignedAt) < callTimeout
 }
 
 // resignBeforeStop spares the others an election, if it can.
-func (s *supervisor) resignBeforeStop(i *instance) {
+func (s *supervisor) resignBeforeStop(i *instance) { s.resign(i, math.MaxInt64) }
+
+// resign transfers the leadership to the caught-up follower with the fastest disk below maxLatency, if there is one.
+func (s *supervisor) resign(i *instance, maxLatency time.Duration) {
 	if !i.isLeader() {
 		return
 	}
-	if successor := s.poller.fetchReports(i.ctx, successorTimeout).selectSuccessor(i.id, math.MaxInt64); successor != nil {
-		s.transferLeadership(i, successor)
-	}
-}
-
-// selectSuccessor returns the fastest caught-up follower whose commit latency is below maxLatency, or nil.
-func (rs reports) selectSuccessor(leader memberID, maxLatency time.Duration) (successor *report) {
-	for _, r := range rs {
-		if r.ID != leader && r.IsCaughtUp && r.LeaderID == leader && r.CommitLatency < maxLatency {
+	var successor *report
+	for _, r := range s.poller.fetchReports(i.ctx, successorTimeout) {
+		if r.ID != i.id && r.IsCaughtUp && r.LeaderID == i.id && r.CommitLatency < maxLatency && !s.isSlow(r.ID) {
 			successor, maxLatency = r, r.CommitLatency
 		}
 	}
-	return successor
-}
-
-func (s *supervisor) transferLeadership(i *instance, successor *report) {
-	ctx, cancel := context.WithTimeout(i.ctx, transferTimeout)
+	if successor == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(i.ctx, timing.Failure)
 	defer cancel()
 	err := i.run(func() error { return i.server.MoveLeader(ctx, uint64(i.id), uint64(successor.ID)) })
 	s.options.Logger.Info("transferring metadata leadership", "successor", successor.Name, "error", err)

@@ -68,7 +68,7 @@ func (s *supervisor) startMaintenance(i *instance) {
 	go s.probeDisk(i)
 	go s.scrubDisk(i)
 	go monotonic.Repeat(i.ctx, observeInterval, func() { s.demoteAbsentMembers(i) })
-	go monotonic.Repeat(i.ctx, resignationInterval, func() { s.resignIfSlow(i) })
+	go s.deposeSlowLeader(i)
 }
 
 // compactHistory retains one to two intervals of history. A watch that lags further takes a new snapshot.
@@ -113,5 +113,6 @@ func (s *supervisor) probeDisk(i *instance) {
 		}
 		latencies = append(latencies[1:], latency)
 		s.syncLatency.Store(int64(slices.Min(latencies)))
+		s.resignIfDiskIsSlow(i)
 	})
 }

@@ -43,6 +43,8 @@ type Options struct {
 
 	TLS        *TLSFiles    // If nil, the etcd listeners are unauthenticated and the etcd URLs use http.
 	PeerClient *http.Client // Authenticates to the peer routes.
+	// IsSlow, if set, reports whether a server's links are slow, lossy or silent. Its member then does not lead.
+	IsSlow     func(cluster.ServerID) bool
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // Optional.
 

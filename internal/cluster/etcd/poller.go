@@ -19,8 +19,6 @@ type poller struct {
 	mutex  sync.Mutex
 	latest reports
 	errors map[string]error
-	// roundTrips holds, for each other reachable member, the duration of the faster of its last two polls.
-	roundTrips map[string]time.Duration
 	// absences holds how long each member's polls have failed. A pause of this process counts as one poll at most.
 	absences map[string]time.Duration
 	askedAt  map[string]time.Time // When each member last polled this one.
@@ -28,7 +26,6 @@ type poller struct {
 
 // pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
 func (p *poller) pollMember(ctx context.Context, member Member, isReady func() bool) {
-	var previousRoundTrip time.Duration
 	for interval := time.Duration(0); ctx.Err() == nil; {
 		start := time.Now()
 		r, err := p.fetchReport(ctx, member, reportTimeout)
@@ -36,18 +33,15 @@ func (p *poller) pollMember(ctx context.Context, member Member, isReady func() b
 		p.mutex.Lock()
 		if p.errors[member.Name] = err; err == nil {
 			p.latest[member.Name], p.absences[member.Name] = r, 0
-			p.roundTrips[member.Name], previousRoundTrip = min(roundTrip, previousRoundTrip), roundTrip
 		} else {
 			if p.absences[member.Name] += min(roundTrip, reportTimeout); p.latest[member.Name] == nil {
 				p.absences[member.Name] += interval
 			}
 			delete(p.latest, member.Name)
-			delete(p.roundTrips, member.Name)
 		}
 		p.mutex.Unlock()
 		interval = fastPollInterval
-		// A slow poll is repeated soon, because every read in the cluster waits while a slow leader leads.
-		if isReady() && (err != nil || r.isReplicating() && roundTrip <= slowRoundTrip) {
+		if isReady() && (err != nil || r.isReplicating()) {
 			interval = steadyPollInterval
 		}
 		monotonic.Sleep(ctx, interval)
@@ -111,18 +105,6 @@ func (p *poller) getLeaderID() memberID {
 		return leader.ID
 	}
 	return 0
-}
-
-// getQuorumRoundTrip returns the time in which a majority of the members, with this one, answers.
-func (p *poller) getQuorumRoundTrip() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	roundTrips, index := slices.Sorted(maps.Values(p.roundTrips)), len(p.options.Members)/2
-	roundTrips = slices.Insert(roundTrips, 0, 0) // This member's own answer.
-	if index >= len(roundTrips) {
-		return reportTimeout
-	}
-	return roundTrips[index]
 }
 
 // getError returns the reason why a member is unreachable.

@@ -89,15 +89,6 @@ func (rs reports) findLeader() (leader *report) {
 	return leader
 }
 
-func (rs reports) countCaughtUp() (count int) {
-	for _, r := range rs {
-		if r.IsCaughtUp {
-			count++
-		}
-	}
-	return count
-}
-
 func (rs reports) countIntact() (count int) {
 	for _, r := range rs {
 		if r.isReplicating() && !r.IsDamaged {

@@ -48,7 +48,7 @@ func New(options Options) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.poller = &poller{
 		options: &s.options, latest: reports{}, errors: map[string]error{},
-		roundTrips: map[string]time.Duration{}, absences: map[string]time.Duration{}, askedAt: map[string]time.Time{},
+		absences: map[string]time.Duration{}, askedAt: map[string]time.Time{},
 	}
 	if _, isMember := options.findMember(options.Name); isMember {
 		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}

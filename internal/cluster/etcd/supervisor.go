@@ -42,8 +42,7 @@ type supervisor struct {
 	published   atomic.Pointer[report]
 	instance    atomic.Pointer[instance]
 	syncLatency atomic.Int64
-	resignedAt  atomic.Pointer[time.Time] // When this member last stopped as the leader because of its slow links.
-	admission   sync.Mutex                // Serializes the changes of configuration that this member makes as the leader.
+	admission   sync.Mutex // Serializes the changes of configuration that this member makes as the leader.
 
 	acceptedStopID atomic.Uint64 // The stop during which an operator has accepted the loss of commits.
 	damageCount    atomic.Int64
@@ -65,7 +64,7 @@ func (s *supervisor) getReport() *report {
 		r.Configuration, r.DatabaseSize, r.UsedSize = observed.configuration, observed.databaseSize, observed.usedSize
 		r.Hash, r.IsDamaged = observed.hash, i.isDamaged.Load()
 		r.AppliedIndex = i.server.AppliedIndex()
-		r.CommitLatency = s.estimateCommitLatency()
+		r.CommitLatency = time.Duration(s.syncLatency.Load())
 	}
 	return &r
 }

@@ -8,13 +8,15 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 const (
-	heartbeatInterval   = 200 * time.Millisecond
-	silentIntervalCount = 5
-	quorumTimeout       = 2500 * time.Millisecond // About twice the longest election.
+	silentIntervalCount = int(timing.Failure / timing.Heartbeat)
+	quorumTimeout       = 5 * timing.Failure / 2 // About twice the longest election.
+	// isolationTimeout replaces quorumTimeout while no other server is heard.
+	isolationTimeout = timing.Failure / 2
 )
 
 // ErrConflict is wrapped by Run's error if another server or process holds this server's ID.
@@ -31,8 +33,8 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	)
 	for isPeriodic := true; ; {
 		// The interval restarts with each write, so heartbeats never burst after a stall.
-		next := time.After(heartbeatInterval)
-		if t.IsInOrAfterOutage(0) {
+		next := time.After(timing.Heartbeat)
+		if view, _ := t.GetView(); t.IsInOrAfterOutage(0) || view.GetSelf().Slow {
 			// A controller that returns must not take the role back: its state is outdated.
 			t.update(func() { t.self.server.RecoveryRevision = t.GetRevision() })
 		}
@@ -45,12 +47,10 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 			}
 			quorumTimer.Reset(quorumTimeout)
 			t.update(func() {
-				endsOutage := t.isInOutageLocked()
-				if endsOutage {
+				if t.isInOutageLocked() {
 					t.recoveredAt = time.Now()
 				}
 				t.hasQuorum, t.confirmedAt = true, sentAt
-				t.recordLatencyLocked(time.Since(sentAt), endsOutage)
 				if len(revisions) == silentIntervalCount {
 					t.self.horizon, revisions = revisions[0], revisions[1:]
 				}
@@ -89,17 +89,13 @@ func (t *Tracker) writeRecord(ctx context.Context, stored *record) error {
 	for {
 		t.mutex.Lock()
 		self := t.self
-		if self.server.Draining && !t.isSlow {
-			self.latency = 0 // With a high latency, the others would take a requested drain for slowness.
-		}
-		self.server.Draining = self.server.Draining || t.isSlow
 		t.mutex.Unlock()
 		isRegistered := stored.processID == self.processID
 		if isRegistered {
 			self.server.StartRevision = stored.server.StartRevision
 		}
 		self.horizon = max(self.horizon, stored.horizon)
-		written := kv.Entry{Key: t.key, Value: wire.Append(nil, recordVersion, &self)}
+		written := kv.Entry{Key: t.key, Value: wire.Append(nil, t.format.GetVersion(), &self)}
 		sent := monotonic.Now()
 		results, revision, err := t.store.Commit(ctx, kv.Transaction{
 			Conditions: []kv.Condition{{Key: t.key, Revision: stored.revision}},

@@ -2,17 +2,13 @@ package membership
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-const (
-	keyPrefix     = "servers/"
-	recordVersion = 1
-)
+const keyPrefix = "servers/"
 
 // formatKey keys a record by ID, so that colliding names compete for the same key.
 func formatKey(name string) string { return keyPrefix + cluster.ComputeServerID(name).String() }
@@ -25,8 +21,8 @@ type record struct {
 	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount
 	// intervals ago. A server whose record is older than any horizon is silent.
 	horizon  int64
-	latency  time.Duration // Of the writer's recent heartbeats.
-	revision int64         // Revision of the entry; not stored.
+	accused  []cluster.ServerID // See package health.
+	revision int64              // Revision of the entry; not stored.
 	// endsSilence is set by the watch on a process's first heartbeat after it was silent; not stored.
 	endsSilence bool
 }
@@ -42,7 +38,11 @@ func (r *record) CodeFields(c *wire.Codec) {
 	wire.Fixed(c, &r.processID)
 	wire.Bool(c, &r.hasLeft)
 	wire.Int(c, &r.horizon)
-	wire.Int(c, &r.latency)
+	if c.Version() < 2 {
+		wire.Int(c, new(int64)) // The latency of the writer's heartbeats.
+		return
+	}
+	wire.Slice(c, &r.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
 }
 
 // decodeRecord returns the zero record for an absent entry.
@@ -51,7 +51,7 @@ func decodeRecord(entry kv.Entry) (record, error) {
 	if entry.Revision == 0 {
 		return r, nil
 	}
-	if err := wire.Decode(entry.Value, recordVersion, &r); err != nil {
+	if err := wire.Decode(entry.Value, wire.LatestVersion, &r); err != nil {
 		return r, fmt.Errorf("decode key %q: %w", entry.Key, err)
 	}
 	r.server.ID = cluster.ComputeServerID(r.server.Name)

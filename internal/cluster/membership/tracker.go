@@ -19,8 +19,11 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // Errors of RemoveServer.
@@ -35,32 +38,27 @@ type Options struct {
 	Name, Zone, PeerURL, PublicURL string
 	// History is how far back the revision clock reaches. It must cover the retention. Default: 10 minutes.
 	History time.Duration
-	// IsClusterSaturated, if set, reports whether the other servers have no room for this one's load.
-	IsClusterSaturated func() bool
-	// HasSlowLinks, if set, reports whether this server is already known to have slower links than the others.
-	HasSlowLinks func() bool
-	Logger       *slog.Logger
+	Format  *wire.Format // Of the records that this server writes.
+	Logger  *slog.Logger
 }
 
 // Tracker registers this server, provides the view of all servers, and is the revision clock.
 type Tracker struct {
 	clock
-	store              kv.Store
-	logger             *slog.Logger
-	key                string
-	isClusterSaturated func() bool
-	hasSlowLinks       func() bool
-	wake               chan struct{} // Requests a write ahead of the next heartbeat.
+	store  kv.Store
+	logger *slog.Logger
+	key    string
+	format *wire.Format
+	wake   chan struct{} // Requests a write ahead of the next heartbeat.
 
-	mutex     sync.Mutex
-	self      record            // What the next heartbeat writes.
-	records   map[string]record // As seen by the watch.
-	horizon   int64             // Maximum over all records seen.
-	hasQuorum bool
-	isSlow    bool
-	slowness  slowness
-	view      *cluster.View
-	replaced  chan struct{}
+	mutex       sync.Mutex
+	self        record            // What the next heartbeat writes.
+	records     map[string]record // As seen by the watch.
+	horizon     int64             // Maximum over all records seen.
+	hasQuorum   bool
+	accusations map[cluster.ServerID][]cluster.ServerID // As in health.Report.
+	view        *cluster.View
+	replaced    chan struct{}
 
 	confirmedAt time.Time // No later than the last heartbeat's commit.
 	recoveredAt time.Time // The end of the last outage.
@@ -75,17 +73,16 @@ func New(options Options) (*Tracker, error) {
 	}
 	server := cluster.Server{Name: options.Name, Zone: options.Zone, PeerURL: options.PeerURL, PublicURL: options.PublicURL}
 	return &Tracker{
-		clock:              clock{history: cmp.Or(options.History, 10*time.Minute)},
-		store:              options.Store,
-		logger:             cmp.Or(options.Logger, slog.Default()),
-		key:                formatKey(options.Name),
-		isClusterSaturated: options.IsClusterSaturated,
-		hasSlowLinks:       options.HasSlowLinks,
-		wake:               make(chan struct{}, 1),
-		self:               record{server: server, processID: rand.Uint64()},
-		records:            map[string]record{},
-		view:               &cluster.View{Self: cluster.ComputeServerID(options.Name)},
-		replaced:           make(chan struct{}),
+		clock:    clock{history: cmp.Or(options.History, 10*timing.Housekeeping)},
+		store:    options.Store,
+		logger:   cmp.Or(options.Logger, slog.Default()),
+		key:      formatKey(options.Name),
+		format:   options.Format,
+		wake:     make(chan struct{}, 1),
+		self:     record{server: server, processID: rand.Uint64()},
+		records:  map[string]record{},
+		view:     &cluster.View{Self: cluster.ComputeServerID(options.Name)},
+		replaced: make(chan struct{}),
 	}, nil
 }
 
@@ -212,26 +209,32 @@ func (t *Tracker) update(modify func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	modify()
-	if t.isViewCurrentLocked() {
+	accuserCounts := t.countAccusersLocked()
+	if t.isViewCurrentLocked(accuserCounts) {
 		return
 	}
 	view := &cluster.View{Self: t.view.Self, HasQuorum: t.hasQuorumLocked()}
 	for _, stored := range t.records {
-		view.Servers = append(view.Servers, t.describeLocked(stored))
+		view.Servers = append(view.Servers, t.describeLocked(stored, accuserCounts))
 	}
 	slices.SortFunc(view.Servers, func(a, b cluster.Server) int { return strings.Compare(a.Name, b.Name) })
+	if isSlow := view.GetSelf().Slow; isSlow != t.view.GetSelf().Slow {
+		t.logger.Warn("slowness changed; the others take over the work of a slow server", "slow", isSlow)
+	}
 	close(t.replaced)
 	t.view, t.replaced = view, make(chan struct{})
 }
 
-func (t *Tracker) describeLocked(stored record) cluster.Server {
+func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.ServerID]int) cluster.Server {
 	stored.server.Live = t.isLiveLocked(stored)
-	stored.server.Slow = stored.server.Draining && stored.latency > slowLatency
+	// This server runs, even if its heartbeats are late.
+	stored.server.Slow = (stored.server.Live || stored.server.ID == t.view.Self) && accuserCounts[stored.server.ID] >= health.MinAccuserCount
+	stored.server.Draining = stored.server.Draining || stored.server.Slow
 	return stored.server
 }
 
 // isViewCurrentLocked runs for every heartbeat of every server, so it does not allocate.
-func (t *Tracker) isViewCurrentLocked() bool {
+func (t *Tracker) isViewCurrentLocked(accuserCounts map[cluster.ServerID]int) bool {
 	if t.view.HasQuorum != t.hasQuorumLocked() || len(t.view.Servers) != len(t.records) {
 		return false
 	}
@@ -239,7 +242,7 @@ func (t *Tracker) isViewCurrentLocked() bool {
 		index, found := slices.BinarySearchFunc(t.view.Servers, stored.server.Name, func(s cluster.Server, name string) int {
 			return strings.Compare(s.Name, name)
 		})
-		if !found || t.view.Servers[index] != t.describeLocked(stored) {
+		if !found || t.view.Servers[index] != t.describeLocked(stored, accuserCounts) {
 			return false
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 type testServer struct {
@@ -123,7 +123,7 @@ func TestLateHeartbeatsDoNotReviveASilentServer(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{} })
-		time.Sleep(1500*time.Millisecond + heartbeatInterval)
+		time.Sleep(1500*time.Millisecond + timing.Heartbeat)
 		require.True(t, servers[1].getSettledView().Servers[0].Live)
 	})
 }
@@ -266,100 +266,5 @@ func TestNewServerCopiesTheClockHistory(t *testing.T) {
 		require.Greater(t, instant, committedAt-400*time.Millisecond)
 		require.Less(t, added.GetRevisionAt(monotonic.Now()-committedAt), revision)
 		require.Greater(t, added.GetRevisionAt(4*time.Second), revision)
-	})
-}
-
-func TestSlowServerDrainsItselfOnlyWhileOthersCanTakeOver(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		setDelay := func(delay time.Duration, delayed ...*testServer) {
-			for _, server := range delayed {
-				server.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: delay} })
-			}
-		}
-		requireDraining := func(after time.Duration, expected ...bool) {
-			time.Sleep(after)
-			for index, server := range servers[1].getSettledView().Servers {
-				require.Equal(t, expected[index], server.Draining, server.Name)
-			}
-		}
-		setDelay(500*time.Millisecond, servers[0])
-		requireDraining(3*time.Second, true, false, false)
-		require.True(t, servers[1].getSettledView().Servers[0].Slow)
-		setDelay(0, servers[0])
-		requireDraining(5*time.Second, true, false, false)
-		require.False(t, servers[1].getSettledView().Servers[0].Slow)
-		requireDraining(7*time.Second, false, false, false)
-
-		setDelay(500*time.Millisecond, servers...)
-		requireDraining(15*time.Second, false, false, false)
-
-		setDelay(0, servers[1:]...)
-		requireDraining(3*time.Second, true, false, false)
-		servers[2].crash()
-		requireDraining(3*time.Second, false, false, false)
-	})
-}
-
-func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		for index, server := range servers {
-			delay := time.Duration(400+100*index) * time.Millisecond
-			server.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: delay} })
-		}
-		for range 100 {
-			time.Sleep(100 * time.Millisecond)
-			for _, server := range servers[0].getSettledView().Servers {
-				require.False(t, server.Draining, server.Name)
-			}
-		}
-	})
-}
-
-// A slow etcd leader delays the heartbeats of all servers alike.
-func TestServerWithSlowLinksDrainsAlthoughAllHeartbeatsAreSlow(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		for _, server := range servers {
-			server.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: 500 * time.Millisecond} })
-		}
-		servers[0].update(func() { servers[0].hasSlowLinks = func() bool { return true } })
-		time.Sleep(1500 * time.Millisecond)
-		for index, server := range servers[1].getSettledView().Servers {
-			require.Equal(t, index == 0, server.Draining, server.Name)
-		}
-		servers[2].crash()
-		time.Sleep(6 * time.Second)
-		require.False(t, servers[1].getSettledView().Servers[0].Draining, "two servers must stay eligible")
-	})
-}
-
-func TestServerIsSlowFromTheFirstSlowHeartbeatOnlyAfterAnOutage(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		// delayOneHeartbeat reports whether IsSlow was ever true. The next heartbeat takes 50 ms.
-		delayOneHeartbeat := func(delay time.Duration) (wasSlow bool) {
-			var isDelayed atomic.Bool
-			servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault {
-				if isDelayed.CompareAndSwap(false, true) {
-					return kvtest.Fault{ResponseDelay: delay}
-				}
-				return kvtest.Fault{ResponseDelay: 50 * time.Millisecond}
-			})
-			for range 500 {
-				time.Sleep(10 * time.Millisecond)
-				wasSlow = wasSlow || servers[0].IsSlow()
-			}
-			require.False(t, servers[0].IsSlow())
-			return wasSlow
-		}
-		require.False(t, delayOneHeartbeat(time.Second))
-		require.True(t, delayOneHeartbeat(quorumTimeout+100*time.Millisecond))
-	})
-}
-
-func TestSlowServerStaysInASaturatedCluster(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		servers[0].update(func() { servers[0].isClusterSaturated = func() bool { return true } })
-		servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: 500 * time.Millisecond} })
-		time.Sleep(5 * time.Second)
-		require.False(t, servers[1].getSettledView().Servers[0].Draining)
 	})
 }

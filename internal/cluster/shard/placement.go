@@ -36,7 +36,7 @@ func (m *Manager) runPlacement(ctx context.Context) {
 	for {
 		view, viewChanged := m.options.Membership.GetView()
 		now := m.options.Now()
-		if !view.GetSelf().Live || !view.HasQuorum || now-previousRun > pauseThreshold {
+		if !view.GetSelf().IsEligible() || !view.HasQuorum || now-previousRun > pauseThreshold {
 			nextRebalanceAt = now + rebalanceDelay
 		}
 		previousRun = now

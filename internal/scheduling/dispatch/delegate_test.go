@@ -1,8 +1,12 @@
 package dispatch_test
 
 import (
+	"bytes"
+	"io"
 	"math"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,4 +118,24 @@ func TestDelegateIsRetriedAfterATransientFailure(t *testing.T) {
 	delegate.network.open()
 	c.addJob(owner)
 	c.waitUntil("the delegate has both jobs", func() bool { return delegate.GetStatus().Load.QueuedJobCount == 2 })
+}
+
+// partitionedTransport lets a request to a blocked server wait for its timeout.
+type partitionedTransport struct {
+	blockedURLs                         sync.Map
+	substituteCallCount, otherCallCount atomic.Int64
+}
+
+func (p *partitionedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, _ := request.GetBody()
+	if text, _ := io.ReadAll(body); bytes.Contains(text, []byte("requires_worker")) {
+		p.substituteCallCount.Add(1)
+	} else {
+		p.otherCallCount.Add(1)
+	}
+	if _, isBlocked := p.blockedURLs.Load("http://" + request.Host); isBlocked {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return http.DefaultTransport.RoundTrip(request)
 }

@@ -43,7 +43,6 @@ type Dispatcher struct {
 	transferCounts     map[transferKey]int
 	quarantine         quarantine
 	delegation         delegation
-	isolation          isolation
 	isStopped          bool
 }
 
@@ -97,7 +96,6 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	var routines sync.WaitGroup
 	defer routines.Wait()
 	routines.Go(func() { d.superviseSessions(ctx) })
-	routines.Go(func() { d.monitorIsolation(ctx) })
 
 	// Matching once per tick, not once per event, bounds its cost and lets one message carry
 	// several jobs. The scheduler assigns ahead, so no slot waits for a tick.

@@ -99,9 +99,6 @@ func (d *Dispatcher) checkSessionStart() error {
 	if d.isStopped {
 		return errDraining
 	}
-	if d.isolation.isActive() {
-		return errIsolated
-	}
 	if len(d.sessions) >= d.options.MaxWorkers {
 		return fmt.Errorf("server has reached its limit of %d workers; use another server", d.options.MaxWorkers)
 	}

@@ -42,7 +42,7 @@ func (d *Dispatcher) BuildReport() shedding.Report {
 	now := monotonic.Now()
 	d.tracker.SetEconomyAvailable(d.options.HasEconomy != nil && d.options.HasEconomy())
 	report := d.tracker.BuildReport(now, view.Self, d.scheduler.GetLoad(now))
-	report.Draining = checkAvailability(view) != nil || now < d.isolation.holdEndsAt
+	report.Draining = checkAvailability(view) != nil
 	return report
 }
 

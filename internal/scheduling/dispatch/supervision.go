@@ -92,13 +92,14 @@ func (d *Dispatcher) closeUnauthorizedSessions(ctx context.Context, tokens map[s
 // The methods below require the mutex.
 
 // releaseAllWorkers spreads the workers over the other servers. Without a quorum the view is
-// outdated, so each worker chooses for itself.
+// outdated, so each worker chooses for itself. So it does on a slow server: after a move its transfers
+// would continue through that server's links, and after a close it repeats them through another.
 func (d *Dispatcher) releaseAllWorkers() {
 	view, _ := d.options.Membership.GetView()
 	others := view.ListEligible(view.Self)
 	for _, s := range d.sessions {
 		var target cluster.Server
-		if view.HasQuorum && len(others) > 0 {
+		if view.HasQuorum && !view.GetSelf().Slow && len(others) > 0 {
 			target = others[len(d.sessions)%len(others)]
 		}
 		d.moveWorker(s, target, endReasonReleased)

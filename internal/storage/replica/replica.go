@@ -44,6 +44,7 @@ type Options struct {
 	// back for verification; 0 means the default.
 	RepairBytesPerSecond int64
 	Membership           cluster.Membership
+	Health               cluster.Health
 	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
 	Client *http.Client
 	// GetRevision returns the newest known metadata revision.
@@ -86,7 +87,6 @@ type Replica struct {
 	fetches       map[object.Ref]*sharedFetch
 	diskReadSlots chan struct{}
 	searchSlots   chan struct{}
-	health        *health
 	writeHedging  [repairLevel]hedgeTimer // By level.
 	readHedging   hedgeTimer
 	hedgeCount    atomic.Int64
@@ -97,8 +97,8 @@ func (o *Options) validate() error {
 	switch {
 	case o.Directory == "" && o.Disk == nil:
 		return errors.New("option Directory is empty")
-	case o.Membership == nil || o.Client == nil || o.GetRevision == nil:
-		return errors.New("options Membership, Client and GetRevision must not be nil")
+	case o.Membership == nil || o.Health == nil || o.Client == nil || o.GetRevision == nil:
+		return errors.New("options Membership, Health, Client and GetRevision must not be nil")
 	case o.Client.Timeout != 0:
 		return fmt.Errorf("option Client.Timeout is %v, expected 0", o.Client.Timeout)
 	case o.MaxMemoryBytes < MinMemoryBytes:
@@ -134,7 +134,6 @@ func Open(options Options) (*Replica, error) {
 	r := &Replica{
 		options: options, pool: pool, store: local, fetches: map[object.Ref]*sharedFetch{},
 		diskReadSlots: make(chan struct{}, maxDiskReads), searchSlots: make(chan struct{}, maxSearches),
-		health: &health{suspicions: map[cluster.ServerID]suspicion{}},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.targets.Store(&targetSet{})

@@ -20,8 +20,8 @@ type target struct {
 	client  *peerClient // nil for this server.
 }
 
-func (t *target) isSuspect() bool { return t.replica.health.IsSuspect(t.ID) }
-func (t *target) reportLate()     { t.replica.health.ReportLate(t.ID) }
+func (t *target) isSuspect() bool { return t.replica.options.Health.IsSuspect(t.ID) }
+func (t *target) reportLate()     { t.replica.options.Health.ReportLate(t.ID) }
 
 // getWeight ranks the servers for one object. This is rendezvous hashing, so all servers agree.
 func (t *target) getWeight(ref object.Ref) uint64 {

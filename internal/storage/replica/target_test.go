@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // newTargetSet returns one live server per zone label. The first is the local one.
 func newTargetSet(zones ...string) *targetSet {
-	set, r := &targetSet{}, &Replica{health: &health{suspicions: map[cluster.ServerID]suspicion{}}}
+	set, r := &targetSet{}, &Replica{options: Options{Health: health.New(health.Options{})}}
 	for index, zone := range zones {
 		t := &target{Server: cluster.Server{ID: cluster.ComputeServerID(string(rune('a' + index))), Zone: zone, Live: true}, replica: r}
 		if index > 0 {

@@ -13,6 +13,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 )
 
+const (
+	sendBufferSize  = 256 << 10
+	writeRetryDelay = 10 * time.Millisecond
+	// Smaller writes never block. HTTP/2 makes them with a mutex held, which would stop virtual time.
+	minBlockingWriteSize = 8 << 10
+)
+
 // packet carries data, or ends its direction of the connection.
 type packet struct {
 	data    []byte
@@ -101,8 +108,14 @@ func (c *conn) receive(buffer []byte) (count int, wakeAt time.Time, err error) {
 func hasPassed(instant time.Time) bool { return !instant.IsZero() && !time.Now().Before(instant) }
 
 func (c *conn) Write(data []byte) (int, error) {
-	c.getNetwork().mutex.Lock()
-	defer c.getNetwork().mutex.Unlock()
+	mutex := &c.getNetwork().mutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	for len(data) >= minBlockingWriteSize && c.countUnsentBytes() >= sendBufferSize && !c.isClosed && !hasPassed(c.writeDeadline) {
+		mutex.Unlock()
+		time.Sleep(writeRetryDelay)
+		mutex.Lock()
+	}
 	var err error
 	switch last := len(c.received) - 1; {
 	case c.isClosed:
@@ -119,6 +132,13 @@ func (c *conn) Write(data []byte) (int, error) {
 		c.send(packet{data: chunk})
 	}
 	return len(data), nil
+}
+
+func (c *conn) countUnsentBytes() (count int) {
+	for _, p := range c.unsent {
+		count += len(p.data)
+	}
+	return count
 }
 
 func (c *conn) send(p packet) {

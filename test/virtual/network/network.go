@@ -2,7 +2,7 @@
 //
 // It models what makes partial failures slow: a lost packet delays everything behind it on its
 // connection, retransmissions back off and so outlast a partition, and a slow link has one bounded
-// queue for all connections. It has no congestion window, and a write never blocks.
+// queue for all connections. It has no congestion window.
 package network
 
 import (
@@ -38,7 +38,7 @@ type Network struct {
 	random    *rand.Rand
 	hosts     map[string]*Host
 	listeners map[string]*listener // By HOST:PORT.
-	rules     []*Rule
+	ruleSets  []*[]Rule
 }
 
 // New returns a network without hosts. The seed decides delays and losses.
@@ -46,11 +46,13 @@ func New(seed uint64) *Network {
 	return &Network{random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*Host{}, listeners: map[string]*listener{}}
 }
 
-// AddRule applies rule, on top of the others, until remove is called.
-func (n *Network) AddRule(rule Rule) (remove func()) {
-	n.update(func() { n.rules = append(n.rules, &rule) })
+// AddRules applies rules, on top of the others, until remove is called.
+func (n *Network) AddRules(rules ...Rule) (remove func()) {
+	n.update(func() { n.ruleSets = append(n.ruleSets, &rules) })
 	return func() {
-		n.update(func() { n.rules = slices.DeleteFunc(n.rules, func(other *Rule) bool { return other == &rule }) })
+		n.update(func() {
+			n.ruleSets = slices.DeleteFunc(n.ruleSets, func(other *[]Rule) bool { return other == &rules })
+		})
 	}
 }
 
@@ -101,9 +103,11 @@ func (n *Network) getPath(from, to *Host) (delay time.Duration, deliveryShare fl
 	if from.isPoweredOff || to.isPoweredOff {
 		deliveryShare = 0
 	}
-	for _, rule := range n.rules {
-		if (rule.From == nil || rule.From == from) && (rule.To == nil || rule.To == to) {
-			delay, deliveryShare = delay+rule.Delay, deliveryShare*(1-rule.LossShare)
+	for _, rules := range n.ruleSets {
+		for _, rule := range *rules {
+			if (rule.From == nil || rule.From == from) && (rule.To == nil || rule.To == to) {
+				delay, deliveryShare = delay+rule.Delay, deliveryShare*(1-rule.LossShare)
+			}
 		}
 	}
 	return delay, deliveryShare

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
 )
@@ -112,8 +113,13 @@ func (n *Node) Start() {
 	} else {
 		n.server.Start()
 	}
+	// Without peers to probe, the monitor knows only what the replica reports.
+	monitor := health.New(health.Options{
+		ListPeers: func() map[cluster.ServerID]string { return nil }, IsClusterSaturated: func() bool { return false }, OnReport: func(health.Report) {},
+	})
+	go monitor.Run(c.t.Context())
 	options := replica.Options{
-		Disk: n.Disk.Mount(), MaxMemoryBytes: 2 * replica.MinMemoryBytes, Membership: n,
+		Disk: n.Disk.Mount(), MaxMemoryBytes: 2 * replica.MinMemoryBytes, Membership: n, Health: monitor,
 		Client: n.server.Client(), GetRevision: c.Revision.Load, Logger: slog.New(slog.DiscardHandler),
 	}
 	if c.options.Configure != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
 	"time"
 
@@ -47,6 +48,9 @@ func New(options Options) (*Audience, error) {
 	if len(options.Servers) == 0 || options.Clock == nil || options.Recorder == nil {
 		return nil, errors.New("audience needs Servers, a Clock and a Recorder")
 	}
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
+	}
 	a := &Audience{options: options}
 	for _, url := range options.Servers {
 		a.servers = append(a.servers, newServer(url))
@@ -69,7 +73,7 @@ func (a *Audience) newTransport(connectionsPerServer int, isMultiplexed bool) *h
 	protocols.SetUnencryptedHTTP2(isMultiplexed)
 	return &http.Transport{
 		Protocols:           &protocols,
-		DialContext:         a.options.Dial,
+		DialContext:         a.dialServer,
 		TLSClientConfig:     a.options.TLSConfig.Clone(),
 		TLSHandshakeTimeout: transferTimeout,
 		DisableCompression:  true,

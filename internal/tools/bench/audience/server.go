@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -27,6 +28,38 @@ type server struct {
 	successTime atomic.Int64
 	// generation is the parent of the requests that are in progress.
 	generation atomic.Pointer[generation]
+	conns      sync.Map // Has the open *trackedConn as keys.
+}
+
+type trackedConn struct {
+	net.Conn
+	server *server
+}
+
+func (c *trackedConn) Close() error {
+	c.server.conns.Delete(c)
+	return c.Conn.Close()
+}
+
+// dialServer opens a connection that closeStaleConns can find.
+func (a *Audience) dialServer(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := a.options.Dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	tracked := &trackedConn{Conn: conn, server: ctx.Value(serverKey{}).(*server)}
+	tracked.server.conns.Store(tracked, nil)
+	return tracked, nil
+}
+
+type serverKey struct{}
+
+// closeStaleConns does what a load balancer does for a server that returns. A connection from before
+// the failure may stay silent for many seconds more, until TCP's next retransmission.
+func (s *server) closeStaleConns() {
+	for conn := range s.conns.Range {
+		_ = conn.(*trackedConn).Close()
+	}
 }
 
 type generation struct {
@@ -69,6 +102,9 @@ func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.T
 		if status == 0 && monotonic.Now()-time.Duration(s.successTime.Load()) < probeTimeout/2 {
 			continue
 		}
+		if isReady && !s.isReady.Load() {
+			s.closeStaleConns()
+		}
 		s.isReady.Store(isReady)
 		if !isReady && slices.ContainsFunc(a.servers, func(other *server) bool { return other.isReady.Load() }) {
 			s.abandonRequests()
@@ -109,7 +145,7 @@ type request struct {
 
 // send passes the body of a 200 response to readBody. It returns 0 without a complete response.
 func (r request) send(ctx context.Context, readBody func(io.Reader) error) (status int) {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, serverKey{}, r.server), r.timeout)
 	defer cancel()
 	if !r.isPinned {
 		defer context.AfterFunc(r.server.generation.Load().ctx, cancel)()

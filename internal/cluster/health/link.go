@@ -1,0 +1,66 @@
+package health
+
+import (
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+// tick counts the monitor's ticks. Time is measured in them, so a pause of this process is no one's silence.
+type tick int64
+
+const (
+	// A link is bad once maxLateCount probes within windowTicks were late. Fewer can be one stall of a busy machine.
+	maxLateCount = 3
+	windowTicks  = tick(2 * timing.Failure / timing.Tick)
+	// silenceTicks exceeds the time between two probes of a peer, however slow its link is.
+	silenceTicks = tick(timing.Failure / 2 / timing.Tick)
+	// minAccusationTicks outlasts the replacement of the connections that a fault has left in TCP's backoff.
+	minAccusationTicks = tick(timing.Failover / timing.Tick)
+	maxAccusationTicks = 32 * minAccusationTicks
+	// Avoidance stays short, because some requests to a busy server are late by chance.
+	minAvoidanceTicks = tick(timing.Failure / timing.Tick)
+	maxAvoidanceTicks = 4 * minAvoidanceTicks
+)
+
+// link is the state of one peer.
+type link struct {
+	isProbing  bool
+	lateTicks  [maxLateCount]tick // Of the latest late probes, newest first; 0 for none.
+	accusation hold
+
+	// From the peer's latest probe.
+	heardAt   tick
+	processID uint64
+	accused   []cluster.ServerID
+}
+
+func (l *link) addLateProbe(now tick) {
+	copy(l.lateTicks[1:], l.lateTicks[:])
+	l.lateTicks[0] = now
+}
+
+func (l *link) countLateProbes(now tick) (count int) {
+	for _, lateAt := range l.lateTicks {
+		if lateAt > 0 && now-lateAt < windowTicks {
+			count++
+		}
+	}
+	return count
+}
+
+// hold keeps a state active for some time after its cause. A slow link or disk looks healthy as soon
+// as it has no load, so that time doubles whenever the cause returns right after a hold.
+type hold struct{ end, duration tick }
+
+func (h hold) isActive(now tick) bool { return now < h.end }
+
+func (h *hold) extend(now, minDuration, maxDuration tick) {
+	switch {
+	case h.isActive(now):
+	case now < h.end+h.duration+minDuration && h.duration > 0:
+		h.duration = min(2*h.duration, maxDuration)
+	default:
+		h.duration = minDuration
+	}
+	h.end = now + h.duration
+}

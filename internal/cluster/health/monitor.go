@@ -1,0 +1,170 @@
+// Package health detects a server that is silent, slow or lossy, from probes between neighbors.
+//
+// A server accuses a peer whose probes are late while most of its other links are clean. A faulty
+// server sees all of its links as bad, and so does every server of an overloaded cluster: neither
+// accuses anyone. Two accusers make a server slow. The verdict is a hint; no promise depends on it.
+package health
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+// MinAccuserCount is the number of accusers that make a server slow. With one, either end may be at fault.
+const MinAccuserCount = 2
+
+// Options configure a Monitor.
+type Options struct {
+	Self   cluster.ServerID
+	Client *peer.StreamClient
+	// ListPeers returns the peer URL of each server to probe. Those servers must probe this one too.
+	ListPeers func() map[cluster.ServerID]string
+	// IsClusterSaturated prevents new accusations: the longest queue is then one server's by chance.
+	IsClusterSaturated func() bool
+	// OnReport receives the state after every tick.
+	OnReport func(Report)
+	Logger   *slog.Logger
+}
+
+// Report is what a server knows from its probes and from those that it has received.
+type Report struct {
+	// Accusations holds the accused servers by accuser, this server included. It is nil if there are none.
+	Accusations map[cluster.ServerID][]cluster.ServerID
+	// IsIsolated is set while nothing arrives from any of at least two peers.
+	IsIsolated bool
+}
+
+// Monitor probes this server's peers and answers their probes. It implements cluster.Health.
+type Monitor struct {
+	options   Options
+	processID uint64
+
+	mutex     sync.Mutex
+	now       tick
+	links     map[cluster.ServerID]*link
+	avoidance map[cluster.ServerID]hold // From ReportLate.
+	report    Report
+}
+
+// New returns a monitor that suspects no server.
+func New(options Options) *Monitor {
+	return &Monitor{options: options, processID: rand.Uint64(), links: map[cluster.ServerID]*link{}, avoidance: map[cluster.ServerID]hold{}}
+}
+
+// Run probes until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	monotonic.Repeat(ctx, timing.Tick, func() {
+		peerURLs, isSaturated := m.options.ListPeers(), m.options.IsClusterSaturated()
+		m.mutex.Lock()
+		m.now++
+		m.updateLinks(peerURLs)
+		m.updateReport(isSaturated)
+		report := m.report
+		for id, l := range m.links {
+			if !l.isProbing {
+				l.isProbing = true
+				probes.Go(func() { m.sendProbe(ctx, peerURLs[id], l, report.Accusations[m.options.Self]) })
+			}
+		}
+		m.mutex.Unlock()
+		m.options.OnReport(report)
+	})
+}
+
+func (m *Monitor) updateLinks(peerURLs map[cluster.ServerID]string) {
+	for id := range m.links {
+		if _, isPeer := peerURLs[id]; !isPeer {
+			delete(m.links, id)
+		}
+	}
+	for id := range peerURLs {
+		if m.links[id] == nil {
+			m.links[id] = &link{heardAt: m.now}
+		}
+	}
+}
+
+func (m *Monitor) updateReport(isSaturated bool) {
+	cleanCount, workingCount, heardCount := 1, 1, 0 // The first two include this server.
+	for _, l := range m.links {
+		lateCount := l.countLateProbes(m.now)
+		if lateCount == 0 {
+			cleanCount++
+		}
+		if lateCount < maxLateCount {
+			workingCount++
+		}
+		if m.now-l.heardAt < silenceTicks {
+			heardCount++
+		}
+	}
+	majority := (len(m.links)+1)/2 + 1
+	report := Report{IsIsolated: len(m.links) >= MinAccuserCount && heardCount == 0}
+	for id, l := range m.links {
+		wasAccused := l.accusation.isActive(m.now)
+		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || cleanCount >= majority && !isSaturated) {
+			l.accusation.extend(m.now, minAccusationTicks, maxAccusationTicks)
+			if !wasAccused {
+				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)
+			}
+		}
+		if l.accusation.isActive(m.now) && workingCount >= majority {
+			report.addAccusations(m.options.Self, id)
+		}
+		if m.now-l.heardAt < silenceTicks {
+			report.addAccusations(id, l.accused...)
+		}
+	}
+	slices.Sort(report.Accusations[m.options.Self])
+	m.report = report
+}
+
+func (r *Report) addAccusations(accuser cluster.ServerID, accused ...cluster.ServerID) {
+	for _, id := range accused {
+		if r.Accusations == nil {
+			r.Accusations = map[cluster.ServerID][]cluster.ServerID{}
+		}
+		r.Accusations[accuser] = append(r.Accusations[accuser], id)
+	}
+}
+
+// IsSlow reports whether enough neighbors accuse the server. Unlike the view, it needs no metadata store.
+func (m *Monitor) IsSlow(id cluster.ServerID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	accuserCount := 0
+	for _, accused := range m.report.Accusations {
+		if slices.Contains(accused, id) {
+			accuserCount++
+		}
+	}
+	return accuserCount >= MinAccuserCount
+}
+
+// IsSuspect implements cluster.Health.
+func (m *Monitor) IsSuspect(id cluster.ServerID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	l := m.links[id]
+	return m.avoidance[id].isActive(m.now) || l != nil && l.countLateProbes(m.now) > 0
+}
+
+// ReportLate implements cluster.Health.
+func (m *Monitor) ReportLate(id cluster.ServerID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if avoidance := m.avoidance[id]; !avoidance.isActive(m.now) {
+		avoidance.extend(m.now, minAvoidanceTicks, maxAvoidanceTicks)
+		m.avoidance[id] = avoidance
+	}
+}

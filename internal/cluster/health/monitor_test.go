@@ -1,0 +1,64 @@
+package health
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+// Package test/virtual tests the monitors of whole clusters.
+
+const self, faulty, healthy cluster.ServerID = 1, 2, 3
+
+func newTestMonitor() *Monitor {
+	m := New(Options{Self: self, Logger: slog.New(slog.DiscardHandler)})
+	m.updateLinks(map[cluster.ServerID]string{faulty: "", healthy: ""})
+	return m
+}
+
+// runTicks reports whether the faulty server is accused after count ticks.
+func (m *Monitor) runTicks(count tick, isLate, isSaturated bool) bool {
+	for range count {
+		if m.now++; isLate {
+			m.links[faulty].addLateProbe(m.now)
+		}
+		m.updateReport(isSaturated)
+	}
+	return len(m.report.Accusations[self]) > 0
+}
+
+func TestSaturatedClusterBeginsNoAccusationAndEndsNone(t *testing.T) {
+	m := newTestMonitor()
+	require.False(t, m.runTicks(100, true, true))
+	require.True(t, m.runTicks(1, true, false))
+	require.True(t, m.runTicks(10*minAccusationTicks, true, true))
+}
+
+func TestAccusationLastsLongerAfterEachRelapse(t *testing.T) {
+	m := newTestMonitor()
+	measureAccusation := func() (duration tick) {
+		require.True(t, m.runTicks(maxLateCount, true, false))
+		for m.runTicks(1, false, false) {
+			duration++
+		}
+		return duration - windowTicks
+	}
+	for _, factor := range []tick{1, 2, 4, 8, 16, 32, 32} {
+		require.InDelta(t, int64(factor*minAccusationTicks), int64(measureAccusation()), 2*maxLateCount)
+	}
+	m.runTicks(2*maxAccusationTicks, false, false)
+	require.InDelta(t, int64(minAccusationTicks), int64(measureAccusation()), 2*maxLateCount)
+}
+
+func TestLateRequestMakesAServerSuspectButNotAccused(t *testing.T) {
+	m := newTestMonitor()
+	m.ReportLate(faulty)
+	require.False(t, m.runTicks(minAvoidanceTicks-1, false, false))
+	require.True(t, m.IsSuspect(faulty))
+	require.False(t, m.IsSuspect(healthy))
+	m.runTicks(1, false, false)
+	require.False(t, m.IsSuspect(faulty))
+}

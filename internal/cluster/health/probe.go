@@ -1,0 +1,64 @@
+package health
+
+import (
+	"context"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+const (
+	probePath      = "/peer/v1/health"
+	probeProcedure = "probe"
+	// probeTimeout is below TCP's minimum retransmission timeout of 200 ms. A link has one probe in
+	// flight, so no later packet reveals a loss sooner, and each lost packet makes a probe late.
+	probeTimeout = 3 * timing.Tick
+)
+
+type probe struct {
+	sender    cluster.ServerID
+	processID uint64
+	accused   []cluster.ServerID
+}
+
+func (p *probe) CodeFields(c *wire.Codec) {
+	wire.Int(c, &p.sender)
+	wire.Fixed(c, &p.processID)
+	wire.Slice(c, &p.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
+}
+
+// RegisterPeerRoutes registers the route that answers probes.
+func (m *Monitor) RegisterPeerRoutes(router httpapi.Router) {
+	router.HandleFunc("GET "+probePath, peer.Procedures{probeProcedure: m.receiveProbe}.ServeHTTP)
+}
+
+func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, accused []cluster.ServerID) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request := wire.Append(nil, wire.LatestVersion, &probe{m.options.Self, m.processID, accused})
+	_, err := m.options.Client.Call(ctx, peerURL+probePath, probeProcedure, request)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if l.isProbing = false; err != nil {
+		l.addLateProbe(m.now)
+	}
+}
+
+func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error) {
+	var p probe
+	if err := wire.Decode(request, wire.LatestVersion, &p); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if l := m.links[p.sender]; l != nil {
+		if l.processID != p.processID { // A new process does not answer for its predecessor.
+			*l = link{isProbing: l.isProbing, processID: p.processID}
+		}
+		l.heardAt, l.accused = m.now, p.accused
+	}
+	return nil, nil
+}

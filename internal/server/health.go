@@ -1,0 +1,36 @@
+package server
+
+import (
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/health"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+)
+
+func (s *server) buildHealth() error {
+	s.health = health.New(health.Options{
+		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.listProbedPeers,
+		IsClusterSaturated: func() bool { return s.controller.IsClusterSaturated() },
+		OnReport:           func(report health.Report) { s.membership.SetHealth(report) },
+		Logger:             s.logger,
+	})
+	return nil
+}
+
+// listProbedPeers adds the other etcd members to a member's neighbors, because only they can replace a slow leader.
+func (s *server) listProbedPeers() map[cluster.ServerID]string {
+	if s.format.GetVersion() < 2 {
+		return nil // An older release would not answer.
+	}
+	view, _ := s.membership.GetView()
+	peerURLs := map[cluster.ServerID]string{}
+	if _, isMember := s.config.FindMember(); isMember {
+		for _, member := range s.config.Members {
+			peerURLs[cluster.ComputeServerID(member.Name)] = member.PeerURL
+		}
+	}
+	for _, neighbor := range view.ListNeighbors() {
+		peerURLs[neighbor.ID] = neighbor.PeerURL
+	}
+	delete(peerURLs, view.Self)
+	return peerURLs
+}

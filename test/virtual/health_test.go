@@ -1,0 +1,105 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/test/virtual/network"
+)
+
+func listUnready(c *Cluster) (names []string) {
+	for _, s := range c.Servers {
+		if !c.IsReady(s) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// requireUnready checks for duration that exactly the expected servers fail /readyz.
+func requireUnready(t *testing.T, c *Cluster, duration time.Duration, expected ...string) {
+	t.Helper()
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(pollInterval) {
+		require.Equal(t, expected, listUnready(c))
+	}
+}
+
+// impairPeerLinks applies rule to what the given servers send to other servers.
+func impairPeerLinks(c *Cluster, rule network.Rule, servers ...*Server) (revert func()) {
+	var rules []network.Rule
+	for _, s := range servers {
+		for _, other := range c.Servers {
+			rule.From, rule.To = s.Host, other.Host
+			rules = append(rules, rule)
+		}
+	}
+	return c.Network.AddRules(rules...)
+}
+
+func TestOnlyTheFaultyServerIsDrained(t *testing.T) {
+	for name, test := range map[string]struct {
+		rule          network.Rule
+		detectionTime time.Duration
+	}{
+		"delay":     {network.Rule{Delay: 200 * time.Millisecond}, time.Second},
+		"loss":      {network.Rule{LossShare: 0.3}, 3 * time.Second},
+		"partition": {blocked, time.Second},
+	} {
+		for _, serverCount := range []int{3, 9} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				Test(t, Options{ServerCount: serverCount}, func(t *testing.T, c *Cluster) {
+					faulty := c.FindLeader()
+					revert := impairPeerLinks(c, test.rule, faulty)
+					time.Sleep(test.detectionTime)
+					require.NotEqual(t, faulty, c.FindLeader())
+					requireUnready(t, c, 5*time.Second, faulty.Name)
+					revert()
+					c.WaitUntilRepaired()
+				})
+			})
+		}
+	}
+}
+
+func TestSlowServerReturnsWhenAnotherFails(t *testing.T) {
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		impairPeerLinks(c, network.Rule{Delay: 200 * time.Millisecond}, c.Servers[0])
+		time.Sleep(time.Second)
+		requireUnready(t, c, time.Second, "s1")
+		c.Servers[1].Kill()
+		time.Sleep(3 * time.Second)
+		requireUnready(t, c, 10*time.Second, "s2")
+	})
+}
+
+func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
+	for _, serverCount := range []int{3, 5} {
+		Test(t, Options{ServerCount: serverCount}, func(t *testing.T, c *Cluster) {
+			for index, s := range c.Servers {
+				impairPeerLinks(c, network.Rule{Delay: time.Duration(100+20*index) * time.Millisecond}, s)
+			}
+			requireUnready(t, c, 15*time.Second)
+		})
+	}
+}
+
+func TestOneBadLinkDrainsNeitherEnd(t *testing.T) {
+	Test(t, Options{ServerCount: 5}, func(t *testing.T, c *Cluster) {
+		c.Network.AddRules(network.Rule{From: c.Servers[3].Host, To: c.Servers[4].Host, LossShare: 1})
+		requireUnready(t, c, 10*time.Second)
+	})
+}
+
+func TestShortStallDrainsNoServer(t *testing.T) {
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		for range 10 {
+			revert := Pause.Inject(c, c.Servers[0])
+			time.Sleep(300 * time.Millisecond)
+			revert()
+			requireUnready(t, c, 2500*time.Millisecond)
+		}
+	})
+}
