@@ -668,7 +668,7 @@ components:
             required: [name, state]
             properties:
               name: {type: string}
-              state: {type: string, enum: [pending, published, gap]}
+              state: {type: string, enum: [pending, published, gap, not_applicable], description: A rendition is not applicable if the source is no larger.}
               reason: {type: string, enum: [deadline, shed, input], description: Only for a gap.}
               fallback: {type: string, description: The rendition that is listed instead of a gap.}
               pool: {type: string}
@@ -724,6 +724,7 @@ components:
           shed: {type: integer}
           missed: {type: integer}
           input_errors: {type: integer}
+          not_applicable: {type: integer}
     Sample:
       type: object
       required: [age_seconds, capacity, demand, admitted, worker_count, renditions]

@@ -50,14 +50,14 @@ groups:
       - alert: SparecastDeadlinesMissed
         expr: |
           sum by (job) (rate(sparecast_entries_total{outcome="missed"}[5m]))
-            / sum by (job) (rate(sparecast_entries_total{outcome!="shed"}[5m])) > 0.01
+            / sum by (job) (rate(sparecast_entries_total{outcome!~"shed|not_applicable"}[5m])) > 0.01
         for: 10m
         labels: {severity: warning}
         annotations: {summary: More than 1% of the jobs miss their deadline.}
       - alert: SparecastInputsUndecodable
         expr: |
           sum by (job) (rate(sparecast_entries_total{outcome="input"}[5m]))
-            / sum by (job) (rate(sparecast_entries_total{outcome!="shed"}[5m])) > 0.05
+            / sum by (job) (rate(sparecast_entries_total{outcome!~"shed|not_applicable"}[5m])) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations: {summary: More than 5% of the jobs fail on their source segment.}

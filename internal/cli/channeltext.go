@@ -78,5 +78,5 @@ func describeEntry(entry playlist.EntryDescription) string {
 	if entry.Reason != "" {
 		return fmt.Sprintf("gap (%s; plays %s)", entry.Reason, entry.Fallback)
 	}
-	return entry.State
+	return strings.ReplaceAll(entry.State, "_", " ")
 }

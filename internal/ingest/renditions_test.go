@@ -27,9 +27,9 @@ var renditionLadder = media.Ladder{
 
 var getEncoder = sync.OnceValues(func() (*ffmpeg.Encoder, error) { return ffmpeg.New(ffmpeg.Options{KeepsPriority: true}) })
 
-// checkRenditions takes the saved segments through the playlist's jobs and the FFmpeg encoder. Each
-// rendition must decode without an error, also when it alternates with the source.
-func checkRenditions(t *testing.T, server *testServer) *playlist.Channel {
+// transcodeSegments takes the saved segments through the playlist's jobs and the FFmpeg encoder, and
+// returns the segments of each rendition that had a job.
+func transcodeSegments(t *testing.T, server *testServer) (*playlist.Channel, [][][]byte) {
 	log, segments := playlist.NewChannel(&playlist.Settings{Ladder: renditionLadder}, 1), server.getSegments()
 	results := make([][][]byte, len(renditionLadder))
 	for index, source := range server.getState().saved {
@@ -48,7 +48,14 @@ func checkRenditions(t *testing.T, server *testServer) *playlist.Channel {
 			results[j.ID.Rendition][index] = result
 		}
 	}
-	for _, rendition := range slices.DeleteFunc(results, func(rendition [][]byte) bool { return rendition == nil }) {
+	return log, slices.DeleteFunc(results, func(rendition [][]byte) bool { return rendition == nil })
+}
+
+// checkRenditions requires each rendition to decode without an error, also when it alternates with the source.
+func checkRenditions(t *testing.T, server *testServer) *playlist.Channel {
+	segments := server.getSegments()
+	log, renditions := transcodeSegments(t, server)
+	for _, rendition := range renditions {
 		mixed := slices.Clone(rendition)
 		for index, source := range server.getState().saved {
 			if index%2 == 0 && !source.Info.Dependent {

@@ -90,6 +90,7 @@ func (s *server) convertOutcomes(outcomes []shard.Outcomes) []admin.RenditionSta
 		renditions[index] = admin.RenditionStatus{
 			Name: s.config.Ladder[index].Name, Published: int64(counts[playlist.NoGap]), Shed: int64(counts[playlist.GapShed]),
 			Missed: int64(counts[playlist.GapDeadline]), InputErrors: int64(counts[playlist.GapInput]),
+			NotApplicable: int64(counts[playlist.GapNotApplicable]),
 		}
 	}
 	return renditions

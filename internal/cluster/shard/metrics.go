@@ -11,7 +11,7 @@ import (
 )
 
 // Outcomes counts the entries of one rendition, indexed by playlist.GapReason.
-type Outcomes [playlist.GapInput + 1]uint64
+type Outcomes [playlist.GapNotApplicable + 1]uint64
 
 // Statistics describe the work of one server since it started.
 type Statistics struct {
@@ -22,7 +22,7 @@ type Statistics struct {
 
 type metrics struct {
 	sourceCount   atomic.Uint64
-	entryCounts   [][playlist.GapInput + 1]atomic.Uint64
+	entryCounts   [][playlist.GapNotApplicable + 1]atomic.Uint64
 	claims        prometheus.Counter
 	commitSeconds prometheus.Histogram
 	saveSeconds   prometheus.Histogram
@@ -32,7 +32,7 @@ func newMetrics(registerer prometheus.Registerer, ladder media.Ladder, manager *
 	factory := promauto.With(registerer)
 	buckets := []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 4, 8}
 	m := &metrics{
-		entryCounts: make([][playlist.GapInput + 1]atomic.Uint64, len(ladder)),
+		entryCounts: make([][playlist.GapNotApplicable + 1]atomic.Uint64, len(ladder)),
 		claims:      factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_shard_claims_total", Help: "Shards that this server has claimed."}),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "sparecast_commit_seconds", Help: "Duration of a transaction that appends to the shards' logs.", Buckets: buckets,
@@ -44,7 +44,10 @@ func newMetrics(registerer prometheus.Registerer, ladder media.Ladder, manager *
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "sparecast_source_segments_total", Help: "Source segments that this server has saved."},
 		func() float64 { return float64(m.sourceCount.Load()) })
 	for rendition := range ladder {
-		for reason, outcome := range [...]string{playlist.NoGap: "published", playlist.GapDeadline: "missed", playlist.GapShed: "shed", playlist.GapInput: "input"} {
+		for reason, outcome := range [...]string{
+			playlist.NoGap: "published", playlist.GapDeadline: "missed", playlist.GapShed: "shed", playlist.GapInput: "input",
+			playlist.GapNotApplicable: "not_applicable",
+		} {
 			factory.NewCounterFunc(prometheus.CounterOpts{
 				Name: "sparecast_entries_total", Help: "Rendition entries that this server has listed.",
 				ConstLabels: prometheus.Labels{"rendition": ladder[rendition].Name, "outcome": outcome},

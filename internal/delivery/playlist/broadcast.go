@@ -89,7 +89,7 @@ func (c *Channel) computeDate(source *Source) int64 {
 // fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent
 // segments, so a rendition of the source's own size stands in for it.
 func (c *Channel) fitLadder(info *media.SegmentInfo) []media.Output {
-	if info.Dependent || c.hasDependentSegment() {
+	if info.Dependent || info.EndsInGOP || c.hasDependentSegment() {
 		return c.settings.Ladder.FitUpToSource(info.Format)
 	}
 	return c.settings.Ladder.Fit(info.Format)
@@ -164,9 +164,10 @@ func getEndTicks(info *media.SegmentInfo) int64 {
 }
 
 func isDiscontinuous(previous, next *media.SegmentInfo) bool {
-	if hasNewFormat(previous, next) {
-		return true
-	}
+	return hasNewFormat(previous, next) || hasTimestampJump(previous, next)
+}
+
+func hasTimestampJump(previous, next *media.SegmentInfo) bool {
 	distance := (next.StartTicks - getEndTicks(previous)) & (tickModulus - 1)
 	return !next.Opaque && min(distance, tickModulus-distance) > maxTimestampError
 }

@@ -25,9 +25,9 @@ type SegmentDescription struct {
 // EntryDescription is the outcome of one rendition of one segment.
 type EntryDescription struct {
 	Name     string `json:"name"`
-	State    string `json:"state"`              // pending, published or gap.
+	State    string `json:"state"`              // pending, published, gap or not_applicable.
 	Reason   string `json:"reason,omitempty"`   // For a gap: deadline, shed or input.
-	Fallback string `json:"fallback,omitempty"` // For a gap: the rendition that stands in.
+	Fallback string `json:"fallback,omitempty"` // The rendition that stands in.
 	Pool     string `json:"pool,omitempty"`
 	Worker   string `json:"worker,omitempty"`
 }
@@ -40,9 +40,12 @@ func (c *Channel) Describe() Description {
 		entries := make([]EntryDescription, len(s.entries))
 		for rendition, e := range s.entries {
 			d := EntryDescription{Name: c.settings.Ladder.GetName(rendition), State: "pending"}
-			if e.state == committed && e.gap == NoGap {
+			switch {
+			case rendition >= s.outputCount:
+				d.State, d.Fallback = "not_applicable", media.SourceName
+			case e.state == committed && e.gap == NoGap:
 				d.State, d.Pool, d.Worker = "published", e.pool, e.worker
-			} else if e.state == committed {
+			case e.state == committed:
 				d.State, d.Reason, d.Fallback = "gap", e.gap.String(), c.settings.Ladder.GetName(e.fallback)
 			}
 			entries[rendition] = d

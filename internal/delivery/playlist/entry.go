@@ -22,6 +22,9 @@ const (
 	GapDeadline GapReason = 1 // A job existed, but no result was accepted in time.
 	GapShed     GapReason = 2 // No job was created.
 	GapInput    GapReason = 3 // The source cannot be transcoded to this rendition.
+	// GapNotApplicable is the outcome of a rendition that is no smaller than the source, which stands in
+	// for it. It is stored and listed as GapInput.
+	GapNotApplicable GapReason = 4
 )
 
 func (r GapReason) String() string { return [...]string{"", "deadline", "shed", "input"}[r] }
@@ -76,6 +79,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 	jobs := make([]job.Job, 0, s.admittedCount)
 	for rendition, output := range outputs[:min(s.admittedCount, len(outputs))] {
 		if e := &s.entries[rendition]; e.state == open {
+			output = c.limitBitrate(output, &s.Info)
 			output.IsEconomy = s.isEconomy
 			jobs = append(jobs, job.Job{
 				ID:     job.ID{Channel: c.id, Sequence: sequence, Rendition: rendition},

@@ -93,7 +93,7 @@ func (o *owner) deliver(sequence int64, rendition int) error {
 func (o *owner) summarize(sequence int64) string {
 	var words []string
 	for _, e := range o.Describe().Segments[sequence-o.firstSequence].Renditions {
-		words = append(words, map[string]string{"published": "ok", "pending": "-", "gap": e.Reason + ">" + e.Fallback}[e.State])
+		words = append(words, map[string]string{"published": "ok", "pending": "-", "gap": e.Reason + ">" + e.Fallback, "not_applicable": "n/a>" + e.Fallback}[e.State])
 	}
 	return strings.Join(words, " ")
 }
@@ -168,10 +168,11 @@ func TestSmallerSourceAndBadInputLeaveInputGaps(t *testing.T) {
 	source.Info.Width, source.Info.Height, source.Info.FrameRate = 640, 360, 30
 	o.save(source, 4)
 	o.advance(commitInterval)
-	require.Equal(t, "- input>source input>source input>source", o.summarize(0))
+	require.Equal(t, "- n/a>source n/a>source n/a>source", o.summarize(0))
 	require.NoError(t, o.RejectInput(job.ID{Channel: 1}, o.now))
 	o.commit(nil)
-	require.Equal(t, "input>source input>source input>source input>source", o.summarize(0))
+	require.Equal(t, "input>source n/a>source n/a>source n/a>source", o.summarize(0))
+	require.Contains(t, string(o.RenderMedia(3, ViewGaps)), "REASON=input")
 	require.Equal(t, 2, strings.Count(string(o.RenderMultivariant(ViewFilled)), "filled.m3u8"))
 }
 
@@ -257,7 +258,7 @@ func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
 		require.Len(t, o.GetJobs(int64(index)), expectedJobCount)
 	}
 	master := string(o.RenderMultivariant(ViewFilled))
-	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\",AVERAGE-BANDWIDTH=3592000\n720p60/filled.m3u8")
+	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\",NAME=\"720p30\",AVERAGE-BANDWIDTH=3592000\n720p60/filled.m3u8")
 	require.NotContains(t, master, "source/")
 }
 

@@ -17,32 +17,46 @@ const (
 func (c *Channel) findPreroll(s *segment) []*segment {
 	end := int(s.sequence - c.firstSequence)
 	start := end
-	for start > 0 && c.segments[start].Info.Dependent && !c.segments[start].Discontinuity {
+	// The frames of s need earlier ones even if it starts at a recovery point.
+	for needsEarlier := s.Info.Dependent; start > 0 && needsEarlier && c.segments[start].continuesGOP(c.segments[start-1]); {
 		start--
+		needsEarlier = !c.segments[start].Info.IsDecodingStart()
 	}
 	return c.segments[start:end]
 }
 
+// continuesGOP reports whether s may refer to frames of previous. It does across a discontinuity
+// inside a GOP, unless the timestamps jump: only the audio can have changed there.
+func (s *Source) continuesGOP(previous *segment) bool {
+	return !s.Discontinuity || s.Index > 0 && !s.Info.IsDecodingStart() && !hasTimestampJump(&previous.Info, &s.Info)
+}
+
 // findListedPreroll returns the preroll of s if it is complete and fits into a URI, or else nil.
 // The window never starts between such a preroll and s, so the URI of an entry never changes.
+// A segment that starts at a recovery point has none, or the window could not start anywhere.
 func (c *Channel) findListedPreroll(s *segment) []*segment {
 	preroll := c.findPreroll(s)
-	if len(preroll) == 0 || len(preroll) > MaxListedPreroll || preroll[0].Info.Dependent {
+	if s.Info.Recovers || len(preroll) == 0 || len(preroll) > MaxListedPreroll || !preroll[0].Info.IsDecodingStart() {
 		return nil
 	}
 	return preroll
 }
 
-// hasDependentSegment reports whether a listed segment of the newest broadcast starts inside a GOP.
+// hasDependentSegment reports whether a listed segment of the newest broadcast starts or ends inside a GOP.
 func (c *Channel) hasDependentSegment() bool {
-	return slices.ContainsFunc(c.segments, func(s *segment) bool { return s.Info.Dependent && s.Broadcast == c.broadcast.name })
+	return slices.ContainsFunc(c.segments, func(s *segment) bool {
+		return (s.Info.Dependent || s.Info.EndsInGOP) && s.Broadcast == c.broadcast.name
+	})
 }
 
 // measurePreroll returns the duration of what must be decoded before source, as the next segment.
 func (c *Channel) measurePreroll(source *Source) (duration time.Duration) {
 	previous := c.findSegment(c.GetNextSequence() - 1)
-	if previous == nil || !source.Info.Dependent || source.Discontinuity {
+	if previous == nil || !source.Info.Dependent || !source.continuesGOP(previous) {
 		return 0
+	}
+	if previous.Info.IsDecodingStart() {
+		return previous.Info.Duration
 	}
 	for _, s := range c.findPreroll(previous) {
 		duration += s.Info.Duration

@@ -82,7 +82,7 @@ func (c *Channel) proposeEntries(records []Record, segments []*segment) []Record
 				}
 				e.state = proposed
 				decision := e.decision
-				records = append(records, Record{Kind: KindEntry, Channel: c.id, Sequence: s.sequence, Rendition: rendition, decision: &decision})
+				records = append(records, Record{Kind: KindEntry, Channel: c.id, Sequence: s.sequence, Rendition: rendition, decision: &decision, isApplicable: rendition < s.outputCount})
 			}
 		}
 		previous = s

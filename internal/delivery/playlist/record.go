@@ -28,12 +28,13 @@ const (
 
 // Record is one decision in a shard's log.
 type Record struct {
-	Kind      RecordKind
-	Channel   channel.ID
-	Sequence  int64 // For KindSource, KindEntry, KindTrim and KindDue.
-	Rendition int   // For KindEntry.
-	source    *sourceRecord
-	decision  *decision
+	Kind         RecordKind
+	Channel      channel.ID
+	Sequence     int64 // For KindSource, KindEntry, KindTrim and KindDue.
+	Rendition    int   // For KindEntry.
+	source       *sourceRecord
+	decision     *decision
+	isApplicable bool // For KindEntry; not stored.
 }
 
 // sourceRecord is a source segment with the decisions made when it was saved. Storing them makes
@@ -94,8 +95,13 @@ func (r *Record) GetJobID() job.ID {
 	return job.ID{Channel: r.Channel, Sequence: r.Sequence, Rendition: r.Rendition}
 }
 
-// GetGapReason returns the outcome of a KindEntry record.
-func (r *Record) GetGapReason() GapReason { return r.decision.gap }
+// GetGapReason returns the outcome of a KindEntry record that Propose has returned.
+func (r *Record) GetGapReason() GapReason {
+	if !r.isApplicable {
+		return GapNotApplicable
+	}
+	return r.decision.gap
+}
 
 // Commit says when a record was committed.
 type Commit struct {

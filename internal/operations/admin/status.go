@@ -107,6 +107,8 @@ type RenditionStatus struct {
 	Shed        int64  `json:"shed"`
 	Missed      int64  `json:"missed"`
 	InputErrors int64  `json:"input_errors"` // Gaps whose source no encoder could process.
+	// NotApplicable counts entries without a job because the source is no larger than the rendition.
+	NotApplicable int64 `json:"not_applicable"`
 }
 
 // Add adds the counts of other.
@@ -115,6 +117,7 @@ func (r *RenditionStatus) Add(other RenditionStatus) {
 	r.Shed += other.Shed
 	r.Missed += other.Missed
 	r.InputErrors += other.InputErrors
+	r.NotApplicable += other.NotApplicable
 }
 
 // PoolStatus describes one worker pool.

@@ -89,8 +89,9 @@ func computeIncrease(previous, current admin.RenditionStatus) admin.RenditionSta
 	increase := admin.RenditionStatus{
 		Published: current.Published - previous.Published, Shed: current.Shed - previous.Shed,
 		Missed: current.Missed - previous.Missed, InputErrors: current.InputErrors - previous.InputErrors,
+		NotApplicable: current.NotApplicable - previous.NotApplicable,
 	}
-	if min(increase.Published, increase.Shed, increase.Missed, increase.InputErrors) < 0 {
+	if min(increase.Published, increase.Shed, increase.Missed, increase.InputErrors, increase.NotApplicable) < 0 {
 		return current
 	}
 	return increase

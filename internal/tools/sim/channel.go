@@ -178,6 +178,7 @@ func (c *simulatedChannel) addJobs(jobs []job.Job) {
 
 var stateByGapReason = [...]history.State{
 	playlist.NoGap: history.Published, playlist.GapDeadline: history.Missed, playlist.GapShed: history.Shed, playlist.GapInput: history.Input,
+	playlist.GapNotApplicable: history.Input,
 }
 
 // recordListings dates the entries that have become visible, and reports the complete segments.

@@ -22,7 +22,7 @@ function showState(text) {
   getElement('state').classList.toggle('live', text === 'Live');
 }
 
-const getLevelName = (level) => level.uri.split('/').at(-2);
+const getLevelName = (level) => level.name || level.uri.split('/').at(-2);
 
 /**
  * Returns the variant that stands in for a gap. Its size is that of the decoded picture. Of two

@@ -88,6 +88,7 @@ export function diagnoseCluster(status, timeline) {
 const OUTCOMES = {
   published: { color: "published", label: "published", cause: "" },
   pending: { color: "pending", label: "pending", cause: "not decided yet" },
+  not_applicable: { color: "inactive", label: "not applicable", cause: "the source is no larger than this rendition" },
   shed: { color: "shed", label: "shed", cause: "too few workers for this channel's priority and viewer count" },
   deadline: { color: "missed", label: "missed", cause: "no worker delivered before the deadline" },
   input: { color: "input", label: "failed", cause: "no encoder could process the source segment" },
