@@ -20,22 +20,49 @@ The limit is a smooth, strictly rising function of the priority. That gives the 
 
 ## Projection
 
-The first version divided measured usage by the measured channels, and multiplied by the new count. It
-charged a burst with the fixed costs of its first channels: when 3,000 channels started on three 8-core
-servers, it refused 686 attempts, though they then used a quarter of the CPU. Now the unmeasured channels enter the
-mean with their estimate. On five 4-core servers the same start had 25 and 43 refusals; on servers with two
-cores that end up 45% busy, 1,468 against 1,822. Those all get in within seconds, but the error remains.
+| Version | Result |
+| --- | --- |
+| Measured usage per measured channel, times the new count | A burst was charged with the fixed costs of its first channels: 686 refusals among 3,000 starts on three 8-core servers that then used a quarter of their CPU. |
+| Unmeasured channels enter that mean with an estimate (releases up to 0.2.3) | 180 to 1,040 refusals. After a mass restart, 600 channels on three cores stayed offline for good (6,565 refusals): their viewers' polls took 60 to 85% of the CPU, and counted as load. |
+| **Estimates for all channels, plus their standing error** | No refusal in either case. |
 
-An earlier bug was found by the unit test: a young server averaged usage over the full window and channels
-over the samples that it had, and admitted 2,334 channels where 1,500 fit.
+The fault was in using a measurement of the last 4 s at all. It holds handshakes, channel creation and polls, which end when the channels are live.
+Now every live or reserved channel has an estimate from its bitrate, and measurements only correct the sum, by the error nearest to zero among the 4 s windows of the last 12 s.
+That is the rule which the queues had already: only what stands is load. It also works downward, so a stall with idle cores admits nothing extra.
 
-The estimate for a 3 MB source is 14 ms of CPU time, two thirds of the measured 20.9 ms. With TLS it was 19.9 ms, which is 45% of the 44.1 ms
-that were measured later, so a burst could be admitted at more than twice what fits. It is now 29.3 ms, again two thirds. Only the time per
-byte was raised, because TLS costs by the byte. No flood was run with TLS and real sizes.
+Polls for offline channels do stand. The pacer put a request at 40 µs, which is true of a hot playlist; these took about 160 µs (0.8 cores for 5,000 a second), because each is forwarded and
+confirmed by etcd nearly alone. Admission now deducts 200 µs per request. That is too much for hot playlists, so the deduction never takes the channels below 1.5 times their estimate.
+Each part has a unit test; on machines they were only run together.
+
+Three 8-core servers, three load machines, `mass-restart.yaml` at payload scale 0.01, one run each:
+
+| | Refusals | Violations | Source p99 / max |
+| --- | --- | --- | --- |
+| 3,000 channels | 0 | 0 | 425 / 711 ms |
+| 3,480 channels, TLS | 0 | 0 | 854 / 1,667 ms |
+| The same, release 0.2.3 | 12,593 | 0 | 706 / 1,378 ms |
+
+Not chosen:
+
+- **Cap a channel's measured cost at a multiple of its estimate.** An SRT stream costs ten times the estimate, and would be admitted until the cores were full.
+- **Scale the newest error to the new channel count.** Estimates that were 2.5 times too high then reached only 1,445 of 1,500 channels in 50 s. Each window's error is now scaled from its own count.
+
+The price: estimates that are too low are corrected after 12 s instead of 4. The estimate for a 3 MB source is 14 ms of CPU time, or 29.3 ms with TLS: two thirds of the measured cost,
+which the limit's room for a server's loss covers.
 
 ## Flood
 
-`broadcast-flood.yaml`, three servers with two cores each, payload scale 0.02:
+9,000 channels within a second beside 3,000, on the three 8-core servers with TLS, hurt the live channels with either projection. Both runs were invalid, with the load tool's timers 3 s late.
+
+| | Refusals | Segments saved | Violations | Source p99 / max |
+| --- | --- | --- | --- | --- |
+| Release 0.2.3 | 31,938 | 102,044 | 5,904 | 4.0 / 11.7 s |
+| Standing error | 46,920 | 97,355 | 13,899 | 5.9 / 18.4 s |
+
+In the second run one server lost its shards for some seconds. I infer that the 45,000 new polling clients do the damage rather than the admitted channels: the servers saved no more segments than before, and
+the pacer's guaranteed rate, meant as a fifth of the cores, is four fifths at 160 µs a request. That is open.
+
+An earlier, smaller flood with the second projection (`broadcast-flood.yaml`, three servers with two cores each, payload scale 0.02):
 
 | | Live channels on one server | Its CPU | Source p99 / max | Missed | Violations |
 | --- | --- | --- | --- | --- | --- |
