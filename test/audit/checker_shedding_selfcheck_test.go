@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newAdmissionHistory saves a segment every 4 s from firstSecond on, with the given numbers of renditions.
-func newAdmissionHistory(viewers int, firstSecond float64, renditionCounts ...int) *channelChecker {
+// newSelectionHistory saves a segment every 4 s from firstSecond on, with the given numbers of renditions.
+func newSelectionHistory(viewers int, firstSecond float64, renditionCounts ...int) *channelChecker {
 	c := &channelChecker{channelHistory: &channelHistory{Viewers: viewers}, history: &history{}, saved: map[int]savedSegment{}}
 	for level := range c.listings {
 		c.listings[level] = map[int]listing{}
@@ -30,7 +30,7 @@ func newAdmissionHistory(viewers int, firstSecond float64, renditionCounts ...in
 func TestShedOrderExemptsOnlyTwoSecondsAroundAChange(t *testing.T) {
 	for changeSecond, isExempt := range map[float64]bool{1.7: false, 2: true, 4: true, 6: true, 6.3: false} {
 		violations := checkOrderAcrossChannels([]*channelChecker{
-			newAdmissionHistory(100, 0, 3, 3), newAdmissionHistory(10, 1, 4, 4), newAdmissionHistory(1000, changeSecond-4, 3, 4),
+			newSelectionHistory(100, 0, 3, 3), newSelectionHistory(10, 1, 4, 4), newSelectionHistory(1000, changeSecond-4, 3, 4),
 		})
 		require.Equal(t, isExempt, len(violations) == 0, "change at %v s: %v", changeSecond, violations)
 	}
@@ -38,12 +38,12 @@ func TestShedOrderExemptsOnlyTwoSecondsAroundAChange(t *testing.T) {
 
 func TestFlappingChannelHidesNoLastingInversion(t *testing.T) {
 	require.NotEmpty(t, checkLastingInversions([]*channelChecker{
-		newAdmissionHistory(100, 0, 3, 3, 3), newAdmissionHistory(10, 1, 4, 4, 4), newAdmissionHistory(1, 0, 1, 2, 1, 2),
+		newSelectionHistory(100, 0, 3, 3, 3), newSelectionHistory(10, 1, 4, 4, 4), newSelectionHistory(1, 0, 1, 2, 1, 2),
 	}))
 }
 
 func TestShedOrderForbidsADifferenceOfTwoRenditions(t *testing.T) {
-	require.NotEmpty(t, checkOrderAcrossChannels([]*channelChecker{newAdmissionHistory(10, 0, 2, 2), newAdmissionHistory(100, 1, 4, 4)}))
+	require.NotEmpty(t, checkOrderAcrossChannels([]*channelChecker{newSelectionHistory(10, 0, 2, 2), newSelectionHistory(100, 1, 4, 4)}))
 }
 
 // The line jumps to a random position after every holdTime, and channels begin and end at any time.
@@ -51,7 +51,7 @@ func TestShedOrderForbidsADifferenceOfTwoRenditions(t *testing.T) {
 func TestShedOrderAcceptsHistoriesOfOneCutLine(t *testing.T) {
 	const channelCount, maxSeconds = 100, 120
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, holdTime := range []time.Duration{maxAdmissionInterval, 5 * time.Second, 8 * time.Second, 20 * time.Second} {
+	for _, holdTime := range []time.Duration{maxSelectionInterval, 5 * time.Second, 8 * time.Second, 20 * time.Second} {
 		lines := make([]int, maxSeconds*time.Second/holdTime+1)
 		for index := range lines {
 			lines[index] = random.IntN(3 * channelCount)
@@ -63,7 +63,7 @@ func TestShedOrderAcceptsHistoriesOfOneCutLine(t *testing.T) {
 				line := lines[int((firstSecond+4*float64(sequence))/holdTime.Seconds())]
 				counts[sequence] = 1 + (line+rank)/channelCount
 			}
-			checkers = append(checkers, newAdmissionHistory(rank, firstSecond, counts...))
+			checkers = append(checkers, newSelectionHistory(rank, firstSecond, counts...))
 		}
 		require.Empty(t, checkOrderAcrossChannels(checkers), "hold time %v", holdTime)
 		require.Empty(t, checkLastingInversions(checkers), "hold time %v", holdTime)

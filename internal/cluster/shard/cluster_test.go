@@ -153,7 +153,7 @@ func (c *testCluster) IsDeleted(_ context.Context, id channel.ID) (bool, error) 
 	return !isKnown, nil
 }
 
-func (c *testCluster) Admit(channel.Channel, media.SegmentInfo, []media.Output) job.Selection {
+func (c *testCluster) SelectJobs(channel.Channel, media.SegmentInfo, []media.Output) job.Selection {
 	return job.Selection{Count: 3}
 }
 

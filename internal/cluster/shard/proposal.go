@@ -111,7 +111,7 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 			r.err = playlist.ErrStaleObject
 		default:
 			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, func(outputs []media.Output) job.Selection {
-				return m.options.Dispatcher.Admit(r.channel, r.source.Info, outputs)
+				return m.options.Dispatcher.SelectJobs(r.channel, r.source.Info, outputs)
 			})
 		}
 		if hasRecord[state.id] = len(records) > 0; len(records) > 0 && !isKnown {

@@ -20,13 +20,13 @@ const (
 	maxPrerollDuration = 4 * media.TargetDuration
 )
 
-// AdmitFunc decides on the jobs of a new segment.
-type AdmitFunc func(outputs []media.Output) job.Selection
+// SelectFunc decides on the jobs of a new segment.
+type SelectFunc func(outputs []media.Output) job.Selection
 
-// ProposeSource decides on an uploaded segment. For a new segment it calls admit and returns
+// ProposeSource decides on an uploaded segment. For a new segment it calls selectJobs and returns
 // records, and the receipt is valid once they are committed; a retry gets a receipt only.
 // At most one call of ProposeSource or ProposeClose may precede each call of Propose.
-func (c *Channel) ProposeSource(source Source, now time.Duration, admit AdmitFunc) (Receipt, []Record, error) {
+func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs SelectFunc) (Receipt, []Record, error) {
 	var expectedIndex int64
 	isCurrent := source.Broadcast == c.broadcast.name
 	if isCurrent {
@@ -60,8 +60,8 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, admit AdmitFun
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
 	if outputs := c.fitLadder(&source.Info); len(outputs) > 0 {
-		selection := admit(outputs)
-		record.outputCount, record.admittedCount = len(outputs), min(selection.Count, len(outputs))
+		selection := selectJobs(outputs)
+		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		if c.settings.Format.GetVersion() >= 2 {
 			record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
 		}

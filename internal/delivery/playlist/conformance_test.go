@@ -11,10 +11,10 @@ import (
 )
 
 // saveSegment saves a segment of broadcast "a" that continues the previous one's timestamps.
-func (o *owner) saveSegment(duration time.Duration, size, admittedCount int) {
+func (o *owner) saveSegment(duration time.Duration, size, selectedCount int) {
 	source := o.newSource("a", o.GetNextSequence())
 	source.Object.Size, source.Info.Duration, source.Info.StartTicks = size, duration, getEndTicks(&o.broadcast.lastInfo)
-	o.save(source, admittedCount)
+	o.save(source, selectedCount)
 }
 
 // RFC 8216, 4.1.

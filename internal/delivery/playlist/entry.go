@@ -76,8 +76,8 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 		preroll = append(preroll, earlier.Object)
 	}
 	outputs := c.settings.Ladder.FitUpToSource(s.Info.Format)
-	jobs := make([]job.Job, 0, s.admittedCount)
-	for rendition, output := range outputs[:min(s.admittedCount, len(outputs))] {
+	jobs := make([]job.Job, 0, s.selectedCount)
+	for rendition, output := range outputs[:min(s.selectedCount, len(outputs))] {
 		if e := &s.entries[rendition]; e.state == open {
 			output = c.limitBitrate(output, &s.Info)
 			output.IsEconomy = s.isEconomy
@@ -93,7 +93,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 // findOpenEntry returns the entry of a job that may still deliver a result.
 func (c *Channel) findOpenEntry(id job.ID, now time.Duration) (*entry, error) {
 	s := c.findSegment(id.Sequence)
-	if s == nil || id.Rendition < 0 || id.Rendition >= s.admittedCount {
+	if s == nil || id.Rendition < 0 || id.Rendition >= s.selectedCount {
 		return nil, fmt.Errorf("%w: %s has expired", job.ErrClosed, id)
 	}
 	e, deadline := &s.entries[id.Rendition], c.getDeadline(s)

@@ -70,14 +70,14 @@ func (o *owner) newSource(broadcast string, index int64) Source {
 	}}
 }
 
-func (o *owner) upload(source Source, admittedCount int) (Receipt, error) {
-	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output) job.Selection { return job.Selection{Count: admittedCount} })
+func (o *owner) upload(source Source, selectedCount int) (Receipt, error) {
+	receipt, records, err := o.ProposeSource(source, o.now, func([]media.Output) job.Selection { return job.Selection{Count: selectedCount} })
 	o.commit(records)
 	return receipt, err
 }
 
-func (o *owner) save(source Source, admittedCount int) {
-	_, err := o.upload(source, admittedCount)
+func (o *owner) save(source Source, selectedCount int) {
+	_, err := o.upload(source, selectedCount)
 	require.NoError(o.t, err)
 }
 
@@ -137,7 +137,7 @@ func TestUploadsAreIdempotentAndOrdered(t *testing.T) {
 
 func TestGapsNameTheirFallbacks(t *testing.T) {
 	for _, test := range []struct {
-		admittedCount int
+		selectedCount int
 		delivered     []int
 		expected      string
 	}{
@@ -148,8 +148,8 @@ func TestGapsNameTheirFallbacks(t *testing.T) {
 		{1, nil, "deadline>source shed>source shed>source shed>source"},
 	} {
 		o := newOwner(t)
-		o.save(o.newSource("a", 0), test.admittedCount)
-		require.Len(t, o.GetJobs(0), test.admittedCount)
+		o.save(o.newSource("a", 0), test.selectedCount)
+		require.Len(t, o.GetJobs(0), test.selectedCount)
 		o.advance(5 * time.Second)
 		for _, rendition := range test.delivered {
 			require.NoError(t, o.deliver(0, rendition))

@@ -36,7 +36,7 @@ func TestPromisesHoldForAnyResultTimes(t *testing.T) {
 				return
 			}
 			s := o.findSegment(record.Sequence)
-			require.Equal(t, record.Rendition >= s.admittedCount, record.GetGapReason() == GapShed)
+			require.Equal(t, record.Rendition >= s.selectedCount, record.GetGapReason() == GapShed)
 			require.NotZero(t, s.getObject(record.Rendition).Size, "fallback is not listed yet")
 			for lower := record.Rendition - 1; record.GetGapReason() != NoGap && lower >= 0; lower-- {
 				require.Equal(t, committed, s.entries[lower].state, "gap precedes a lower entry")
@@ -51,10 +51,10 @@ func TestPromisesHoldForAnyResultTimes(t *testing.T) {
 		for step := 0; step <= nextSaveStep+120 || len(savedAt) < segmentCount; step++ {
 			if sequence := int64(len(savedAt)); step == nextSaveStep && sequence < segmentCount {
 				nextSaveStep += rapid.IntRange(1, int(maxAppendInterval/commitInterval)).Draw(t, "sourceSteps")
-				admittedCount := rapid.IntRange(1, 4).Draw(t, "admittedCount")
+				selectedCount := rapid.IntRange(1, 4).Draw(t, "selectedCount")
 				savedAt = append(savedAt, o.now)
-				o.save(o.newSource("a", sequence), admittedCount)
-				for rendition := range admittedCount {
+				o.save(o.newSource("a", sequence), selectedCount)
+				for rendition := range selectedCount {
 					deliveryStep := step + rapid.IntRange(0, 200).Draw(t, "delaySteps")
 					deliveries[deliveryStep] = append(deliveries[deliveryStep], func() {
 						if o.deliver(sequence, rendition) == nil {

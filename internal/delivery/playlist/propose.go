@@ -54,7 +54,7 @@ func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
 			case e.state != open:
 			case rendition >= s.outputCount:
 				e.gap, e.state = GapInput, decided
-			case rendition >= s.admittedCount:
+			case rendition >= s.selectedCount:
 				e.gap, e.state = GapShed, decided
 			case rendition <= highestOverdue:
 				e.gap, e.state = GapDeadline, decided

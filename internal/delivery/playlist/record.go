@@ -42,7 +42,7 @@ type Record struct {
 type sourceRecord struct {
 	Source
 	outputCount   int // The renditions below this index apply to the source's format.
-	admittedCount int // The renditions below this index have a job; the other outputs are shed.
+	selectedCount int // The renditions below this index have a job; the other outputs are shed.
 	// isEconomy and isProtected are those of the job.Selection.
 	isEconomy, isProtected bool
 	// resultTimeout is the time from the save to the deadline. It is 0 in version 1, which has neither
@@ -81,7 +81,7 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 	s.Info.CodeFields(codec)
 	wire.Bool(codec, &s.Discontinuity)
 	wire.Int(codec, &s.outputCount)
-	wire.Int(codec, &s.admittedCount)
+	wire.Int(codec, &s.selectedCount)
 	if codec.Version() >= 2 {
 		wire.Bool(codec, &s.isEconomy)
 		wire.Bool(codec, &s.isProtected)

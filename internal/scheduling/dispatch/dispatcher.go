@@ -121,11 +121,11 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	}
 }
 
-// Admit counts a new source segment as demand, and decides on its jobs.
-func (d *Dispatcher) Admit(settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
+// SelectJobs counts a new source segment as demand, and decides on its jobs.
+func (d *Dispatcher) SelectJobs(settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.tracker.Admit(monotonic.Now(), settings, info, outputs)
+	return d.tracker.SelectJobs(monotonic.Now(), settings, info, outputs)
 }
 
 // RemoveChannel stops counting the demand of a channel whose broadcast has ended. Otherwise that

@@ -65,7 +65,7 @@ func (c *testCluster) advance(interval time.Duration) {
 			now := c.now + ReportInterval*time.Duration(serverIndex)/time.Duration(len(c.servers))
 			for index := 0; index < server.channelCount && c.now%(4*time.Second) == 0; index++ {
 				id := index*len(c.servers) + serverIndex
-				admitChannel(server.Tracker, now, id, id)
+				countSelectedJobs(server.Tracker, now, id, id)
 			}
 			report := server.BuildReport(now, server.id, newLoad(server.capacity, server.backlog))
 			report.Draining, report.Load.WorkerCount = server.isDraining, cmp.Or(server.workerCount, report.Load.WorkerCount)
@@ -112,7 +112,7 @@ func TestLowestRenditionIsNeverShed(t *testing.T) {
 	c.servers[0].backlog = 1000
 	c.setCapacity(0.001)
 	c.advance(2 * time.Second)
-	require.Equal(t, 1, admitChannel(c.servers[0].Tracker, c.now, 0, 0))
+	require.Equal(t, 1, countSelectedJobs(c.servers[0].Tracker, c.now, 0, 0))
 	require.InDelta(t, 0.02, c.getAdmittedShare(), 1e-6)
 }
 

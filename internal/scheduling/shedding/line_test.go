@@ -78,15 +78,15 @@ func TestEconomyPrecedesSheddingOnlyIfTheEncoderHasIt(t *testing.T) {
 		require.Equal(t, hasEconomy, status.Line.IsEconomy)
 		require.Equal(t, hasEconomy, status.EconomyChannelCount > 0)
 		expected := map[bool]job.Selection{false: {Count: 3}, true: {Count: 4, IsEconomy: true}}[hasEconomy]
-		require.Equal(t, expected, tracker.Admit(c.now, channel.Channel{ID: 1}, testInfo, testOutputs))
-		require.Equal(t, job.Selection{Count: 4}, tracker.Admit(c.now, channel.Channel{ID: 2, Viewers: 1000}, testInfo, testOutputs))
+		require.Equal(t, expected, tracker.SelectJobs(c.now, channel.Channel{ID: 1}, testInfo, testOutputs))
+		require.Equal(t, job.Selection{Count: 4}, tracker.SelectJobs(c.now, channel.Channel{ID: 2, Viewers: 1000}, testInfo, testOutputs))
 	}
 }
 
 func TestProtectedChannelKeepsItsLadderUntilTheOthersHaveOnlyTheLowest(t *testing.T) {
 	c := newTestCluster(t, 3, 100)
-	admitProtected := func() job.Selection {
-		return c.servers[0].Admit(c.now, channel.Channel{ID: 7, Protected: true}, testInfo, testOutputs)
+	selectProtected := func() job.Selection {
+		return c.servers[0].SelectJobs(c.now, channel.Channel{ID: 7, Protected: true}, testInfo, testOutputs)
 	}
 	// The lowest renditions need 2% of the demand, and the protected channel 0.33%.
 	for _, step := range []struct {
@@ -95,11 +95,11 @@ func TestProtectedChannelKeepsItsLadderUntilTheOthersHaveOnlyTheLowest(t *testin
 	}{{0.03, 4}, {0.015, 1}} {
 		c.setCapacity(step.share)
 		for range 8 {
-			admitProtected()
+			selectProtected()
 			c.advance(4 * time.Second)
 		}
-		require.Equal(t, job.Selection{Count: step.expectedCount, IsProtected: true}, admitProtected())
-		require.Equal(t, 1, admitChannel(c.servers[0].Tracker, c.now, 0, 0))
+		require.Equal(t, job.Selection{Count: step.expectedCount, IsProtected: true}, selectProtected())
+		require.Equal(t, 1, countSelectedJobs(c.servers[0].Tracker, c.now, 0, 0))
 		require.Equal(t, 1, c.controller.GetStatus().ProtectedChannelCount)
 	}
 }

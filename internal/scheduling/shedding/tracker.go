@@ -61,8 +61,8 @@ func (t *Tracker) GetLine() Line { return t.line }
 // GetDelegate returns the server that schedules all jobs, or 0 if each server schedules its own.
 func (t *Tracker) GetDelegate() cluster.ServerID { return t.delegate.Server }
 
-// Admit records a new source segment, and decides on its jobs. It admits at least one, unless there are no outputs.
-func (t *Tracker) Admit(now time.Duration, settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
+// SelectJobs records a new source segment, and decides on its jobs. It selects at least one, unless there are no outputs.
+func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
 	viewers := min(max(settings.Viewers, 0), math.MaxInt32)
 	c := t.channelsByID[settings.ID]
 	if c == nil {

@@ -27,37 +27,37 @@ func newLoad(capacity, backlog float64) scheduler.Load {
 	return scheduler.Load{Capacity: capacity, Backlog: backlog, WorkerCount: 1000, UsableSlotCount: 1000, Costs: [media.MaxRenditionCount]float64{1, 1, 1, 1}}
 }
 
-func admitChannel(tracker *Tracker, now time.Duration, id, viewers int) int {
-	return tracker.Admit(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testInfo, testOutputs).Count
+func countSelectedJobs(tracker *Tracker, now time.Duration, id, viewers int) int {
+	return tracker.SelectJobs(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testInfo, testOutputs).Count
 }
 
 func TestPriorityOutranksViewers(t *testing.T) {
 	tracker := NewTracker()
 	tracker.ApplyDirective(Directive{Line: Line{Rendition: 2, Rank: Rank{Viewers: 100}}})
-	require.Equal(t, 2, admitChannel(tracker, 0, 1, 99))
-	require.Equal(t, 3, admitChannel(tracker, 0, 2, 101))
-	require.Equal(t, 3, tracker.Admit(0, channel.Channel{ID: 3, Priority: 1}, testInfo, testOutputs).Count)
-	require.Equal(t, 2, tracker.Admit(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testInfo, testOutputs).Count)
-	require.Equal(t, 1, tracker.Admit(0, channel.Channel{ID: 5, Priority: 1}, testInfo, testOutputs[:1]).Count)
+	require.Equal(t, 2, countSelectedJobs(tracker, 0, 1, 99))
+	require.Equal(t, 3, countSelectedJobs(tracker, 0, 2, 101))
+	require.Equal(t, 3, tracker.SelectJobs(0, channel.Channel{ID: 3, Priority: 1}, testInfo, testOutputs).Count)
+	require.Equal(t, 2, tracker.SelectJobs(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testInfo, testOutputs).Count)
+	require.Equal(t, 1, tracker.SelectJobs(0, channel.Channel{ID: 5, Priority: 1}, testInfo, testOutputs[:1]).Count)
 }
 
 func TestViewerChangesDoNotFlapAChannel(t *testing.T) {
 	tracker := NewTracker()
 	tracker.ApplyDirective(Directive{Line: Line{Rendition: 3, Rank: Rank{Viewers: 100}}})
 	for index := range 20 {
-		require.Equal(t, 3, admitChannel(tracker, time.Duration(index)*4*time.Second, 1, 92+index%2*16))
+		require.Equal(t, 3, countSelectedJobs(tracker, time.Duration(index)*4*time.Second, 1, 92+index%2*16))
 	}
-	require.Equal(t, 4, admitChannel(tracker, 80*time.Second, 1, 500), "a large change applies at once")
-	require.Equal(t, 4, admitChannel(tracker, 84*time.Second, 1, 5))
-	require.Equal(t, 3, admitChannel(tracker, 80*time.Second+rankHold, 1, 5))
+	require.Equal(t, 4, countSelectedJobs(tracker, 80*time.Second, 1, 500), "a large change applies at once")
+	require.Equal(t, 4, countSelectedJobs(tracker, 84*time.Second, 1, 5))
+	require.Equal(t, 3, countSelectedJobs(tracker, 80*time.Second+rankHold, 1, 5))
 }
 
 func TestDemandIgnoresBurstsAndEndsWithTheChannel(t *testing.T) {
 	tracker := NewTracker()
 	for range 50 {
-		admitChannel(tracker, 0, 1, 0)
+		countSelectedJobs(tracker, 0, 1, 0)
 	}
-	admitChannel(tracker, 0, 2, 0)
+	countSelectedJobs(tracker, 0, 2, 0)
 	require.InDelta(t, 2*channelWork, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand, 0.01)
 	tracker.RemoveChannel(2 << 32)
 	require.InDelta(t, channelWork, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand, 0.01)
@@ -66,7 +66,7 @@ func TestDemandIgnoresBurstsAndEndsWithTheChannel(t *testing.T) {
 
 func TestMovedChannelCountsUntilItsNextSegment(t *testing.T) {
 	tracker := NewTracker()
-	admitChannel(tracker, 0, 1, 0)
+	countSelectedJobs(tracker, 0, 1, 0)
 	tracker.ReleaseChannel(1 << 32)
 	require.InDelta(t, channelWork, tracker.BuildReport(testInfo.Duration, 1, newLoad(0, 0)).Demand, 0.01)
 	require.Zero(t, tracker.BuildReport(testInfo.Duration+1, 1, newLoad(0, 0)).Demand)
@@ -74,7 +74,7 @@ func TestMovedChannelCountsUntilItsNextSegment(t *testing.T) {
 
 func TestMoveDoesNotReviveAnEndedChannel(t *testing.T) {
 	tracker := NewTracker()
-	admitChannel(tracker, 0, 1, 0)
+	countSelectedJobs(tracker, 0, 1, 0)
 	tracker.RemoveChannel(1 << 32)
 	tracker.ReleaseChannel(1 << 32)
 	require.Zero(t, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand)
@@ -83,7 +83,7 @@ func TestMoveDoesNotReviveAnEndedChannel(t *testing.T) {
 func TestReportIsSmallAndSurvivesJSON(t *testing.T) {
 	tracker := NewTracker()
 	for id := range 10_000 {
-		admitChannel(tracker, 0, id, id)
+		countSelectedJobs(tracker, 0, id, id)
 	}
 	report := tracker.BuildReport(0, 1, newLoad(1, 0))
 	data, err := json.Marshal(report)
@@ -97,11 +97,11 @@ func TestReportIsSmallAndSurvivesJSON(t *testing.T) {
 func TestLocalSheddingStaysWithinOneRendition(t *testing.T) {
 	tracker := NewTracker()
 	for now := time.Duration(0); now < 3*controllerTimeout; now += ReportInterval {
-		admittedCount := admitChannel(tracker, now, 1, 0)
+		selectedCount := countSelectedJobs(tracker, now, 1, 0)
 		if now <= controllerTimeout {
-			require.Equal(t, 4, admittedCount)
+			require.Equal(t, 4, selectedCount)
 		} else {
-			require.Equal(t, 3, admittedCount)
+			require.Equal(t, 3, selectedCount)
 		}
 		tracker.BuildReport(now, 1, newLoad(1, 1000))
 	}

@@ -58,9 +58,9 @@ func newBaseline(name string, tuning BaselineTuning, slotPixelRate float64) *bas
 	}
 }
 
-// admitSegment sheds a share of the pixels that grows with the backlog, in the product's order.
+// selectJobs sheds a share of the pixels that grows with the backlog, in the product's order.
 // rankShare is near 0 for the most popular channel and near 1 for the least popular.
-func (b *baseline) admitSegment(rankShare float64, info media.SegmentInfo, outputs []media.Output) int {
+func (b *baseline) selectJobs(rankShare float64, info media.SegmentInfo, outputs []media.Output) int {
 	if b.name != PolicyPriority {
 		return len(outputs)
 	}

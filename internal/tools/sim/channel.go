@@ -93,9 +93,9 @@ func (c *simulatedChannel) runBatch() {
 	if len(c.uploads) > 0 {
 		source := c.uploads[0]
 		_, proposed, err := c.log.ProposeSource(source, c.home.now, func(outputs []media.Output) job.Selection {
-			selection := owner.admitSegment(c, source.Info, outputs)
+			selection := owner.selectJobs(c, source.Info, outputs)
 			outputCount := len(outputs)
-			c.home.deferToBarrier(func() { s.shedOrder.recordAdmission(s.barrier.now, selection, outputCount) })
+			c.home.deferToBarrier(func() { s.shedOrder.recordSelection(s.barrier.now, selection, outputCount) })
 			return selection
 		})
 		if records = proposed; err == nil { // A refused upload is retried.

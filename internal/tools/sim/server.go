@@ -127,12 +127,12 @@ func (v *server) updateDelegate() {
 	}
 }
 
-func (v *server) admitSegment(c *simulatedChannel, info media.SegmentInfo, outputs []media.Output) job.Selection {
+func (v *server) selectJobs(c *simulatedChannel, info media.SegmentInfo, outputs []media.Output) job.Selection {
 	s := v.sim
 	if v.baseline != nil {
-		return job.Selection{Count: v.baseline.admitSegment(float64(c.Rank)/float64(s.plan.RankCount+1), info, outputs)}
+		return job.Selection{Count: v.baseline.selectJobs(float64(c.Rank)/float64(s.plan.RankCount+1), info, outputs)}
 	}
-	return v.tracker.Admit(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, info, outputs)
+	return v.tracker.SelectJobs(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, info, outputs)
 }
 
 func (v *server) sendReport() {

@@ -18,12 +18,12 @@ const (
 
 // shedOrderCheck tests the shed order across channels, the one promise that depends on the policy.
 type shedOrderCheck struct {
-	intervals []admissionSummary
+	intervals []selectionSummary
 }
 
-// admissionSummary describes the segments of one shedOrderInterval by position; see getPosition.
-type admissionSummary struct {
-	lowestShed, highestAdmitted int
+// selectionSummary describes the segments of one shedOrderInterval by position; see getPosition.
+type selectionSummary struct {
+	lowestShed, highestSelected int
 }
 
 // getPosition numbers the renditions that can be shed, in reverse shed order, from 1: the protected
@@ -35,12 +35,12 @@ func getPosition(rendition int, isProtected bool) int {
 	return media.MaxRenditionCount + rendition
 }
 
-func (c *shedOrderCheck) recordAdmission(now time.Duration, selection job.Selection, outputCount int) {
+func (c *shedOrderCheck) recordSelection(now time.Duration, selection job.Selection, outputCount int) {
 	for len(c.intervals) <= int(now/shedOrderInterval) {
-		c.intervals = append(c.intervals, admissionSummary{lowestShed: math.MaxInt})
+		c.intervals = append(c.intervals, selectionSummary{lowestShed: math.MaxInt})
 	}
 	summary := &c.intervals[now/shedOrderInterval]
-	summary.highestAdmitted = max(summary.highestAdmitted, getPosition(selection.Count-1, selection.IsProtected))
+	summary.highestSelected = max(summary.highestSelected, getPosition(selection.Count-1, selection.IsProtected))
 	if selection.Count < outputCount {
 		summary.lowestShed = min(summary.lowestShed, getPosition(selection.Count, selection.IsProtected))
 	}
@@ -51,14 +51,14 @@ func (c *shedOrderCheck) buildVerdict(ladder media.Ladder) history.Verdict {
 	verdict := history.Verdict{KindCounts: map[string]int64{}}
 	var disagreement time.Duration
 	for index, summary := range c.intervals {
-		if summary.highestAdmitted <= summary.lowestShed {
+		if summary.highestSelected <= summary.lowestShed {
 			disagreement = 0
 		} else if disagreement += shedOrderInterval; disagreement == shedOrderTolerance+shedOrderInterval {
 			verdict.KindCounts[kind]++
 			verdict.Violations = append(verdict.Violations, history.Violation{
 				Promise: "shed-order", Kind: kind, Rendition: ladder[summary.lowestShed%media.MaxRenditionCount].Name,
 				TimeSeconds: (time.Duration(index) * shedOrderInterval).Seconds(),
-				Evidence:    fmt.Sprintf("shed for more than %v while other channels had %s", shedOrderTolerance, ladder[summary.highestAdmitted%media.MaxRenditionCount].Name),
+				Evidence:    fmt.Sprintf("shed for more than %v while other channels had %s", shedOrderTolerance, ladder[summary.highestSelected%media.MaxRenditionCount].Name),
 			})
 		}
 	}

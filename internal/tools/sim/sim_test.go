@@ -142,8 +142,8 @@ func TestShedOrderCheckToleratesOnlyBriefDisagreement(t *testing.T) {
 	var check shedOrderCheck
 	for now := time.Duration(0); now <= shedOrderTolerance; now += shedOrderInterval {
 		require.Empty(t, check.buildVerdict(ladder).Violations)
-		check.recordAdmission(now, job.Selection{Count: 2}, 4)
-		check.recordAdmission(now, job.Selection{Count: 4}, 4)
+		check.recordSelection(now, job.Selection{Count: 2}, 4)
+		check.recordSelection(now, job.Selection{Count: 4}, 4)
 	}
 	require.Len(t, check.buildVerdict(ladder).Violations, 1)
 }
