@@ -30,7 +30,7 @@ type storedShard struct {
 var storedSettings = &playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second}
 
 // addedSinceVersion1 matches what the multivariant playlist has gained.
-var addedSinceVersion1 = regexp.MustCompile(`#EXT-X-INDEPENDENT-SEGMENTS\n|,AVERAGE-BANDWIDTH=\d+`)
+var addedSinceVersion1 = regexp.MustCompile(`#EXT-X-INDEPENDENT-SEGMENTS\n|,AVERAGE-BANDWIDTH=\d+|,NAME="\w+"`)
 
 func readStoredShard(t *testing.T) (stored storedShard) {
 	data, err := os.ReadFile("testdata/format-v1.json")

@@ -172,6 +172,7 @@ func TestSmallerSourceAndBadInputLeaveInputGaps(t *testing.T) {
 	require.NoError(t, o.RejectInput(job.ID{Channel: 1}, o.now))
 	o.commit(nil)
 	require.Equal(t, "input>source n/a>source n/a>source n/a>source", o.summarize(0))
+	o.advance(4 * time.Second)
 	require.Contains(t, string(o.RenderMedia(3, ViewGaps)), "REASON=input")
 	require.Equal(t, 2, strings.Count(string(o.RenderMultivariant(ViewFilled)), "filled.m3u8"))
 }
