@@ -9,9 +9,8 @@ import (
 func (s *server) buildHealth() error {
 	s.health = health.New(health.Options{
 		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.listProbedPeers,
-		IsClusterSaturated: func() bool { return s.controller.IsClusterSaturated() },
-		OnReport:           func(report health.Report) { s.membership.SetHealth(report) },
-		Logger:             s.logger,
+		OnReport: func(report health.Report) { s.membership.SetHealth(report) },
+		Logger:   s.logger,
 	})
 	return nil
 }

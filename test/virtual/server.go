@@ -93,8 +93,9 @@ func (s *Server) getSyncLatency() time.Duration {
 }
 
 func (s *Server) impairDisk(operation vfstest.Operation) error {
-	if operation == vfstest.Sync {
-		time.Sleep(s.getSyncLatency())
+	// A sync in progress ends with the fault.
+	for start := time.Now(); operation == vfstest.Sync && time.Since(start) < s.getSyncLatency(); {
+		time.Sleep(min(pollInterval, s.getSyncLatency()-time.Since(start)))
 	}
 	if err := s.diskError.Load(); err != nil && (operation == vfstest.Write || operation == vfstest.Allocate) {
 		return *err

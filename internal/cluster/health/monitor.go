@@ -27,8 +27,6 @@ type Options struct {
 	Client *peer.StreamClient
 	// ListPeers returns the peer URL of each server to probe. Those servers must probe this one too.
 	ListPeers func() map[cluster.ServerID]string
-	// IsClusterSaturated prevents new accusations: the longest queue is then one server's by chance.
-	IsClusterSaturated func() bool
 	// OnReport receives the state after every tick.
 	OnReport func(Report)
 	Logger   *slog.Logger
@@ -64,11 +62,11 @@ func (m *Monitor) Run(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	monotonic.Repeat(ctx, timing.Tick, func() {
-		peerURLs, isSaturated := m.options.ListPeers(), m.options.IsClusterSaturated()
+		peerURLs := m.options.ListPeers()
 		m.mutex.Lock()
 		m.now++
 		m.updateLinks(peerURLs)
-		m.updateReport(isSaturated)
+		m.updateReport()
 		report := m.report
 		for id, l := range m.links {
 			if !l.isProbing {
@@ -94,7 +92,7 @@ func (m *Monitor) updateLinks(peerURLs map[cluster.ServerID]string) {
 	}
 }
 
-func (m *Monitor) updateReport(isSaturated bool) {
+func (m *Monitor) updateReport() {
 	cleanCount, workingCount, heardCount := 1, 1, 0 // The first two include this server.
 	for _, l := range m.links {
 		lateCount := l.countLateProbes(m.now)
@@ -112,7 +110,7 @@ func (m *Monitor) updateReport(isSaturated bool) {
 	report := Report{IsIsolated: len(m.links) >= MinAccuserCount && heardCount == 0}
 	for id, l := range m.links {
 		wasAccused := l.accusation.isActive(m.now)
-		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || cleanCount >= majority && !isSaturated) {
+		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || cleanCount >= majority) {
 			l.accusation.extend(m.now, minAccusationTicks, maxAccusationTicks)
 			if !wasAccused {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)

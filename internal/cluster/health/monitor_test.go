@@ -20,28 +20,31 @@ func newTestMonitor() *Monitor {
 }
 
 // runTicks reports whether the faulty server is accused after count ticks.
-func (m *Monitor) runTicks(count tick, isLate, isSaturated bool) bool {
+func (m *Monitor) runTicks(count tick, isLate bool) bool {
 	for range count {
 		if m.now++; isLate {
 			m.links[faulty].addLateProbe(m.now)
 		}
-		m.updateReport(isSaturated)
+		m.updateReport()
 	}
 	return len(m.report.Accusations[self]) > 0
 }
 
-func TestSaturatedClusterBeginsNoAccusationAndEndsNone(t *testing.T) {
+func TestAccusationBeginsOnlyWhileTheOtherLinksAreClean(t *testing.T) {
 	m := newTestMonitor()
-	require.False(t, m.runTicks(100, true, true))
-	require.True(t, m.runTicks(1, true, false))
-	require.True(t, m.runTicks(10*minAccusationTicks, true, true))
+	m.runTicks(1, false)
+	m.links[healthy].addLateProbe(m.now)
+	require.False(t, m.runTicks(windowTicks-1, true))
+	require.True(t, m.runTicks(1, true))
+	m.links[healthy].addLateProbe(m.now)
+	require.True(t, m.runTicks(10*minAccusationTicks, true))
 }
 
 func TestAccusationLastsLongerAfterEachRelapse(t *testing.T) {
 	m := newTestMonitor()
 	measureAccusation := func() (duration tick) {
-		require.True(t, m.runTicks(maxLateCount, true, false))
-		for m.runTicks(1, false, false) {
+		require.True(t, m.runTicks(maxLateCount, true))
+		for m.runTicks(1, false) {
 			duration++
 		}
 		return duration - windowTicks
@@ -49,16 +52,16 @@ func TestAccusationLastsLongerAfterEachRelapse(t *testing.T) {
 	for _, factor := range []tick{1, 2, 4, 8, 16, 32, 32} {
 		require.InDelta(t, int64(factor*minAccusationTicks), int64(measureAccusation()), 2*maxLateCount)
 	}
-	m.runTicks(2*maxAccusationTicks, false, false)
+	m.runTicks(2*maxAccusationTicks, false)
 	require.InDelta(t, int64(minAccusationTicks), int64(measureAccusation()), 2*maxLateCount)
 }
 
 func TestLateRequestMakesAServerSuspectButNotAccused(t *testing.T) {
 	m := newTestMonitor()
 	m.ReportLate(faulty)
-	require.False(t, m.runTicks(minAvoidanceTicks-1, false, false))
+	require.False(t, m.runTicks(minAvoidanceTicks-1, false))
 	require.True(t, m.IsSuspect(faulty))
 	require.False(t, m.IsSuspect(healthy))
-	m.runTicks(1, false, false)
+	m.runTicks(1, false)
 	require.False(t, m.IsSuspect(faulty))
 }

@@ -115,7 +115,7 @@ func (n *Node) Start() {
 	}
 	// Without peers to probe, the monitor knows only what the replica reports.
 	monitor := health.New(health.Options{
-		ListPeers: func() map[cluster.ServerID]string { return nil }, IsClusterSaturated: func() bool { return false }, OnReport: func(health.Report) {},
+		ListPeers: func() map[cluster.ServerID]string { return nil }, OnReport: func(health.Report) {},
 	})
 	go monitor.Run(c.t.Context())
 	options := replica.Options{
