@@ -497,28 +497,29 @@ paths:
         "426": {$ref: "#/components/responses/Error", description: No protocol version is shared.}
         default: {$ref: "#/components/responses/Error"}
   /v1/worker/input/{index}:
-    parameters: [{name: index, in: path, required: true, description: The position among the job's inputs., schema: {type: integer, minimum: 0}}]
+    parameters: [{name: index, in: path, required: true, description: The position among the bundle's inputs., schema: {type: integer, minimum: 0}}]
     get:
       operationId: getJobInput
       tags: [workers]
-      summary: Get a source segment of a job
+      summary: Get a source segment of a bundle
       security: [{capability: []}]
       responses:
-        "200": {description: The segment., content: {application/octet-stream: {}}}
+        "200": {description: "The segment, or the part that the bundle's slice needs. Sparecast-Checksum has its XXH3-64.", content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/worker/result:
     put:
       operationId: putJobResult
       tags: [workers]
-      summary: Deliver the result of a job
+      summary: Deliver the results of a bundle, concatenated, lowest rendition first
       security: [{capability: []}]
       parameters:
-        - {name: Sparecast-Checksum, in: header, required: true, description: The XXH3-64 of the body in hexadecimal., schema: {type: string}}
+        - {name: Sparecast-Results, in: header, required: true, description: "SIZE:XXH3-64 (hexadecimal) of each result, separated by commas.", schema: {type: string}}
+        - {name: Sparecast-Encode-Time, in: header, required: true, description: "The duration of the encode, such as 2.5s.", schema: {type: string}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
-        "201": {description: The result is accepted.}
-        "410": {$ref: "#/components/responses/Error", description: The entry is decided or its deadline has passed.}
-        "422": {$ref: "#/components/responses/Error", description: The result is invalid.}
+        "200": {description: "`outcomes` has a `status` per result: 201 if committed, 202 if it waits for other slices, 410 if its job is closed.", content: {application/json: {}}}
+        "410": {$ref: "#/components/responses/Error", description: All jobs of the bundle are closed.}
+        "422": {$ref: "#/components/responses/Error", description: A result is invalid.}
         default: {$ref: "#/components/responses/Error"}
 
   /healthz:
@@ -570,7 +571,7 @@ components:
     adminToken: {type: http, scheme: bearer, description: From `sparecast init` or `POST /v1/tokens`.}
     streamKey: {type: http, scheme: bearer, description: The channel's stream key.}
     joinToken: {type: http, scheme: bearer, description: A token of a worker pool.}
-    capability: {type: http, scheme: bearer, description: Sent with each assignment; valid only for that job.}
+    capability: {type: http, scheme: bearer, description: Sent with each assignment; valid only for that bundle.}
 
   parameters:
     channel: {name: channel, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}

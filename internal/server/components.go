@@ -106,12 +106,15 @@ func (s *server) buildStorage() (err error) {
 	return nil
 }
 
-var validators = map[string]encoder.Validator{encoder.KindFFmpeg: ffmpeg.Validate, encoder.KindSynthetic: synthetic.Validate}
+var resultFormats = map[string]encoder.Format{
+	encoder.KindFFmpeg:    {SelectInput: ffmpeg.SelectInput, Validate: ffmpeg.Validate, Join: ffmpeg.Join},
+	encoder.KindSynthetic: {SelectInput: synthetic.SelectInput, Validate: synthetic.Validate, Join: synthetic.Join},
+}
 
 func (s *server) buildScheduling() (err error) {
 	s.dispatcher, err = dispatch.New(dispatch.Options{
 		PeerClient: s.peerClient,
-		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Validate: validators[s.config.Encoder.Kind],
+		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		HasEconomy: func() bool {
 			return s.config.Encoder.Kind == encoder.KindFFmpeg && s.config.Encoder.Economy && s.format.GetVersion() >= 2

@@ -16,7 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-// attempt is this worker's execution of one job. The worker never judges a deadline: it delivers
+// attempt is this worker's execution of one bundle. The worker never judges a deadline: it delivers
 // what it has encoded, and a server decides whether that is too late.
 type attempt struct {
 	capability  string
@@ -39,13 +39,13 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 		return err
 	}
 	if w.options.OnAssignment != nil {
-		w.options.OnAssignment(Assignment{Description: grant.Describe(), Job: grant.Job, Server: server, Time: time.Now()})
+		w.options.OnAssignment(Assignment{Bundle: grant.Bundle, Server: server, Time: time.Now()})
 	}
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if index := w.findAttempt(grant.Job); index >= 0 && !w.attempts[index].state.IsFinal() {
-		return nil // A new owner assigned a job that is already running here.
+	if index := w.findAttempt(grant.Bundle); index >= 0 && !w.attempts[index].state.IsFinal() {
+		return nil // A new owner assigned a bundle that is already running here.
 	} else if index >= 0 {
 		w.attempts = slices.Delete(w.attempts, index, index+1)
 	}
@@ -58,27 +58,27 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 }
 
 func (w *Worker) runAttempt(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) error {
-	result, err := w.encodeJob(ctx, a, jobEncoder)
+	results, err := w.encodeBundle(ctx, a, jobEncoder)
 	if err != nil {
 		return err
 	}
-	if len(result) == 0 || len(result) > media.MaxSegmentSize {
-		return fmt.Errorf("encoder returned %d bytes, expected 1 to %d", len(result), media.MaxSegmentSize)
+	for _, result := range results {
+		if len(result) == 0 || len(result) > media.MaxSegmentSize {
+			return fmt.Errorf("encoder returned %d bytes, expected 1 to %d", len(result), media.MaxSegmentSize)
+		}
 	}
 	w.mutex.Lock()
 	a.encodeTime = max(time.Since(a.encodeStart), 1)
 	w.setState(a, workerproto.StateUploading)
 	w.mutex.Unlock()
-	return w.uploadResult(ctx, a, result)
+	return w.uploadResults(ctx, a, results)
 }
 
-// encodeJob fetches the inputs, waits for a slot and encodes.
-func (w *Worker) encodeJob(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) ([]byte, error) {
+// encodeBundle fetches the inputs, waits for a slot and encodes.
+func (w *Worker) encodeBundle(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) ([][]byte, error) {
 	var inputs [][]byte
 	for index, ref := range a.grant.ListInputs() {
-		entry := w.sources.acquireEntry(ref.Key)
-		defer w.sources.releaseEntry(entry)
-		data, err := entry.load(ctx, func() ([]byte, error) { return w.fetchInput(ctx, a, index, ref) })
+		data, err := w.fetchInput(ctx, a, index, ref.Size)
 		if err != nil {
 			return nil, fmt.Errorf("fetch input %d: %w", index, err)
 		}
@@ -94,22 +94,18 @@ func (w *Worker) encodeJob(ctx context.Context, a *attempt, jobEncoder encoder.E
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	request := encoder.NewRequest(a.grant.Describe())
+	request := a.grant.BuildRequest()
 	request.Preroll, request.Source = inputs[:len(inputs)-1], inputs[len(inputs)-1]
 	request.ReportProgress = func(fraction float64) {
 		a.progress.Store(min(uint32(max(fraction, 0)*workerproto.ProgressScale), workerproto.ProgressScale))
 	}
-	results, err := jobEncoder.Encode(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return results[0], nil
+	return jobEncoder.Encode(ctx, request)
 }
 
 func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {
 	state := workerproto.StateFinished
 	if err != nil && ctx.Err() == nil && httpapi.GetErrorStatus(err) != http.StatusGone {
-		w.logger.Warn("job failed", "job", a.grant.Job, "error", err)
+		w.logger.Warn("attempt failed", "bundle", a.grant.Bundle, "error", err)
 		state = workerproto.StateFailed
 		if errors.Is(err, encoder.ErrInput) {
 			state = workerproto.StateInvalidInput
@@ -120,12 +116,12 @@ func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {
 	w.setState(a, state)
 }
 
-// cancelAttempt stops a job unless it is uploading: the server refuses the result of a closed job cheaply,
+// cancelAttempt stops a bundle unless it is uploading: the server refuses the result of a closed job cheaply,
 // whereas an interrupted upload costs a connection.
-func (w *Worker) cancelAttempt(id job.ID) {
+func (w *Worker) cancelAttempt(bundle job.Bundle) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if index := w.findAttempt(id); index >= 0 && w.attempts[index].state < workerproto.StateUploading {
+	if index := w.findAttempt(bundle); index >= 0 && w.attempts[index].state < workerproto.StateUploading {
 		w.setState(w.attempts[index], workerproto.StateFinished)
 	}
 }
@@ -140,7 +136,7 @@ func (w *Worker) fillHeartbeat(heartbeat *workerproto.Heartbeat) {
 	}
 	for _, a := range w.attempts[:min(len(w.attempts), workerproto.MaxAttempts)] {
 		heartbeat.Attempts = append(heartbeat.Attempts, workerproto.Attempt{
-			Job: a.grant.Job, State: a.state, Progress: uint16(a.progress.Load()), EncodeTime: a.encodeTime,
+			Bundle: a.grant.Bundle, State: a.state, Progress: uint16(a.progress.Load()), EncodeTime: a.encodeTime,
 		})
 		a.isReported = a.state.IsFinal()
 	}

@@ -25,7 +25,7 @@ type Options struct {
 	JoinToken string
 	// Name identifies the worker within its pool, in segment records and for quarantine.
 	Name string
-	// Slots is the initial number of concurrent encodes, 1 to workerproto.MaxSlots.
+	// Slots is the initial number of cores that encodes may use, 1 to workerproto.MaxSlots.
 	Slots int
 	// NewEncoder is called when a server first announces the cluster's encoder, and when that changes.
 	NewEncoder encoder.Factory
@@ -41,22 +41,20 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
-// Assignment records that a server leased a job to the worker.
+// Assignment records that a server leased a bundle to the worker.
 type Assignment struct {
-	encoder.Description
-	Job    job.ID
+	Bundle job.Bundle
 	Server string // The server's name.
 	Time   time.Time
 }
 
-// Upload records one request that carried a result.
+// Upload records one result in one request.
 type Upload struct {
-	encoder.Description
-	Job        job.ID
-	Server     string // The server's name.
+	Job    job.ID
+	Server string // The server's name.
+	// Checksum is that of the committed object if Status is 201, and otherwise that of the worker's bytes.
 	Checksum   uint64
-	Size       int
-	Status     int // 201 if accepted, 410 if the job is closed, 0 without a response.
+	Status     int // See workerproto.Outcome; otherwise that of the response, or 0 without one.
 	Start, End time.Time
 }
 
@@ -84,7 +82,7 @@ func (o *Options) newTransport() *http.Transport {
 		Proxy:               o.Proxy,
 		DialContext:         o.DialContext,
 		TLSClientConfig:     o.TLSConfig.Clone(),
-		TLSHandshakeTimeout: transferTimeout,
+		TLSHandshakeTimeout: workerproto.TransferTimeout,
 		DisableCompression:  true,
 		IdleConnTimeout:     30 * time.Second,
 		// A slot usually has one fetch and one upload. But an upload lasts until its commit, so jobs

@@ -62,8 +62,8 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 			return err
 		}
 		s.silentTicks.Store(0)
-		for _, id := range update.Cancellations {
-			w.cancelAttempt(id)
+		for _, bundle := range update.Cancellations {
+			w.cancelAttempt(bundle)
 		}
 		for _, capability := range update.Assignments {
 			if err := w.startAttempt(ctx, capability, s.route.name); err != nil {

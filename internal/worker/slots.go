@@ -11,11 +11,11 @@ import (
 
 // The methods of Worker in this file require its mutex.
 
-func (w *Worker) findAttempt(id job.ID) int {
-	return slices.IndexFunc(w.attempts, func(a *attempt) bool { return a.grant.Job == id })
+func (w *Worker) findAttempt(bundle job.Bundle) int {
+	return slices.IndexFunc(w.attempts, func(a *attempt) bool { return a.grant.Bundle == bundle })
 }
 
-// setState advances an attempt that is not final, and passes on the slot that it occupied.
+// setState advances an attempt that is not final, and passes on the slots that it occupied.
 func (w *Worker) setState(a *attempt, state workerproto.State) {
 	if a.state.IsFinal() {
 		return
@@ -31,24 +31,18 @@ func (w *Worker) setState(a *attempt, state workerproto.State) {
 	w.startEncodes()
 }
 
-// startEncodes gives the free slots to the oldest attempts. One whose input has not arrived keeps
-// its turn: the scheduler predicts this order, and a large job that overtook a small one would make
-// that miss its deadline. Only a job of the lowest rendition overtakes it. That is short, and the input
-// of a job whose owner has failed arrives only after the takeover.
+// startEncodes gives the free slots to the oldest attempts that have their input. An attempt with several
+// threads needs only one free slot to start, because waiting for the others would leave that one idle.
 func (w *Worker) startEncodes() {
-	freeSlots, reservedSlots := w.slots, 0
+	freeSlots := w.slots
 	for _, a := range w.attempts {
 		if a.state == workerproto.StateEncoding {
-			freeSlots--
+			freeSlots -= a.grant.Threads
 		}
 	}
 	for _, a := range w.attempts {
-		switch {
-		case freeSlots <= 0 || a.state != workerproto.StateWaiting:
-		case !a.hasInput:
-			reservedSlots++
-		case freeSlots > reservedSlots || a.grant.Job.Rendition == 0:
-			freeSlots--
+		if freeSlots > 0 && a.state == workerproto.StateWaiting && a.hasInput {
+			freeSlots -= a.grant.Threads
 			a.state, a.encodeStart = workerproto.StateEncoding, time.Now()
 			close(a.slotGranted)
 		}

@@ -8,23 +8,16 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
-func addWaitingAttempt(w *Worker, rendition int) *attempt {
-	a := &attempt{state: workerproto.StateWaiting, slotGranted: make(chan struct{}), cancel: func() {}}
-	a.grant.Job.Rendition = rendition
+func addWaitingAttempt(w *Worker, threads int, hasInput bool) *attempt {
+	a := &attempt{grant: workerproto.Grant{Threads: threads}, hasInput: hasInput, slotGranted: make(chan struct{}), cancel: func() {}}
 	w.attempts = append(w.attempts, a)
+	w.startEncodes()
 	return a
 }
 
 func TestSlotsAreGrantedInOrderOfAssignment(t *testing.T) {
 	w := &Worker{slots: 1}
-	first, second, third := addWaitingAttempt(w, 1), addWaitingAttempt(w, 1), addWaitingAttempt(w, 0)
-
-	second.hasInput = true
-	w.startEncodes()
-	require.Equal(t, workerproto.StateWaiting, second.state, "the first attempt keeps the slot while it fetches its input")
-
-	first.hasInput, third.hasInput = true, true
-	w.startEncodes()
+	first, second, third := addWaitingAttempt(w, 1, true), addWaitingAttempt(w, 1, true), addWaitingAttempt(w, 1, true)
 	require.Equal(t, workerproto.StateEncoding, first.state)
 	require.Equal(t, workerproto.StateWaiting, second.state)
 
@@ -36,29 +29,23 @@ func TestSlotsAreGrantedInOrderOfAssignment(t *testing.T) {
 	require.Equal(t, workerproto.StateEncoding, third.state, "a cancellation frees the slot")
 }
 
-func TestLowestRenditionUsesASlotThatWaitsForAnInput(t *testing.T) {
+// The input of a bundle whose owner has failed arrives only after the takeover.
+func TestAttemptWithoutInputHoldsNoSlotAndKeepsItsTurn(t *testing.T) {
 	w := &Worker{slots: 1}
-	fetching, higher, lowest, nextLowest := addWaitingAttempt(w, 0), addWaitingAttempt(w, 1), addWaitingAttempt(w, 0), addWaitingAttempt(w, 0)
-
-	higher.hasInput, lowest.hasInput, nextLowest.hasInput = true, true, true
-	w.startEncodes()
-	require.Equal(t, workerproto.StateWaiting, higher.state)
-	require.Equal(t, workerproto.StateEncoding, lowest.state)
-	require.Equal(t, workerproto.StateWaiting, nextLowest.state, "the worker has one slot")
+	fetching, second, third := addWaitingAttempt(w, 1, false), addWaitingAttempt(w, 1, true), addWaitingAttempt(w, 1, true)
+	require.Equal(t, workerproto.StateEncoding, second.state)
 
 	fetching.hasInput = true
-	w.setState(lowest, workerproto.StateUploading)
-	require.Equal(t, workerproto.StateEncoding, fetching.state, "the first attempt has kept its turn")
-	require.Equal(t, workerproto.StateWaiting, nextLowest.state)
+	w.setState(second, workerproto.StateUploading)
+	require.Equal(t, workerproto.StateEncoding, fetching.state)
+	require.Equal(t, workerproto.StateWaiting, third.state)
 }
 
-func TestAttemptWithoutInputReservesOneSlot(t *testing.T) {
-	w := &Worker{slots: 2}
-	addWaitingAttempt(w, 1)
-	second, third := addWaitingAttempt(w, 1), addWaitingAttempt(w, 1)
-
-	second.hasInput, third.hasInput = true, true
-	w.startEncodes()
+func TestEachThreadOccupiesASlot(t *testing.T) {
+	w := &Worker{slots: 3}
+	threaded, second, third := addWaitingAttempt(w, 2, true), addWaitingAttempt(w, 1, true), addWaitingAttempt(w, 1, true)
 	require.Equal(t, workerproto.StateEncoding, second.state)
 	require.Equal(t, workerproto.StateWaiting, third.state)
+	w.setState(threaded, workerproto.StateUploading)
+	require.Equal(t, workerproto.StateEncoding, third.state)
 }

@@ -1,22 +1,24 @@
 package worker
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (
-	// transferTimeout bounds one request; no job's deadline is further away.
-	transferTimeout    = 8 * time.Second
 	maxTransferTries   = 8
 	minTransferBackoff = 100 * time.Millisecond
 	maxTransferBackoff = time.Second
@@ -64,7 +66,7 @@ func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Contex
 		if err != nil {
 			return err
 		}
-		requestCtx, cancel := context.WithTimeout(ctx, transferTimeout)
+		requestCtx, cancel := context.WithTimeout(ctx, workerproto.TransferTimeout)
 		stop := context.AfterFunc(current.ctx, cancel)
 		err = transfer(requestCtx, current.endpoint)
 		stop()
@@ -76,61 +78,79 @@ func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Contex
 	}
 }
 
-func (w *Worker) fetchInput(ctx context.Context, a *attempt, index int, ref object.Ref) ([]byte, error) {
-	data := make([]byte, ref.Size)
-	return data, w.retryTransfer(ctx, func(ctx context.Context, server endpoint) error {
+func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int) (data []byte, err error) {
+	err = w.retryTransfer(ctx, func(ctx context.Context, server endpoint) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, server.url+workerproto.InputPath+strconv.Itoa(index), nil)
 		if err != nil {
 			return err
 		}
 		request.Header = newRequestHeader(server, a.capability)
-		if err := w.doRequest(request, http.StatusOK, data); err != nil {
-			return err
-		}
-		if checksum := object.ComputeChecksum(data); checksum != ref.Checksum {
-			return fmt.Errorf("input has checksum %016x, expected %016x", checksum, ref.Checksum)
-		}
-		return nil
+		return w.doRequest(request, func(response *http.Response) error {
+			if response.ContentLength < 0 || response.ContentLength > int64(maxSize) {
+				return fmt.Errorf("input has Content-Length %d, expected 0 to %d", response.ContentLength, maxSize)
+			}
+			data = make([]byte, response.ContentLength)
+			if _, err := io.ReadFull(response.Body, data); err != nil {
+				return err
+			}
+			checksum, expected := strconv.FormatUint(object.ComputeChecksum(data), 16), response.Header.Get(workerproto.ChecksumHeader)
+			if checksum != expected {
+				return fmt.Errorf("input has checksum %s, expected %.20q", checksum, expected)
+			}
+			return nil
+		})
 	})
+	return data, err
 }
 
-func (w *Worker) uploadResult(ctx context.Context, a *attempt, result []byte) error {
-	checksum := object.ComputeChecksum(result)
+// uploadResults sends all results of a bundle in one request.
+func (w *Worker) uploadResults(ctx context.Context, a *attempt, results [][]byte) error {
+	manifest, size := workerproto.Manifest{EncodeTime: a.encodeTime}, 0
+	for _, result := range results {
+		manifest.Results = append(manifest.Results, workerproto.Digest{Size: len(result), Checksum: object.ComputeChecksum(result)})
+		size += len(result)
+	}
 	return w.retryTransfer(ctx, func(ctx context.Context, server endpoint) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.url+workerproto.ResultPath, bytes.NewReader(result))
+		body := net.Buffers(slices.Clone(results))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.url+workerproto.ResultPath, &body)
 		if err != nil {
 			return err
 		}
-		request.Header = newRequestHeader(server, a.capability)
-		request.Header.Set(workerproto.ChecksumHeader, strconv.FormatUint(checksum, 16))
-		start := time.Now()
-		err = w.doRequest(request, http.StatusCreated, nil)
-		if w.options.OnUpload != nil {
-			status := http.StatusCreated
-			if err != nil {
-				status = httpapi.GetErrorStatus(err)
-			}
-			w.options.OnUpload(Upload{
-				Description: a.grant.Describe(), Job: a.grant.Job, Server: server.name,
-				Checksum: checksum, Size: len(result), Status: status, Start: start, End: time.Now(),
-			})
-		}
+		request.Header, request.ContentLength = newRequestHeader(server, a.capability), int64(size)
+		manifest.SetHeaders(request.Header)
+		upload := Upload{Server: server.name, Start: time.Now()}
+		var receipt workerproto.Receipt
+		err = w.doRequest(request, func(response *http.Response) error { return json.NewDecoder(response.Body).Decode(&receipt) })
+		upload.End, upload.Status = time.Now(), httpapi.GetErrorStatus(err)
+		w.observeUpload(upload, a.grant.Bundle, manifest.Results, receipt.Outcomes)
 		return err
 	})
 }
 
-// doRequest sends request and fills responseBody from a response with the expected status.
-func (w *Worker) doRequest(request *http.Request, expectedStatus int, responseBody []byte) error {
+func (w *Worker) observeUpload(upload Upload, bundle job.Bundle, digests []workerproto.Digest, outcomes []workerproto.Outcome) {
+	if w.options.OnUpload == nil {
+		return
+	}
+	for index, rendition := range slices.Collect(bundle.Renditions.All()) {
+		upload.Job, upload.Checksum = bundle.GetJob(rendition), digests[index].Checksum
+		if len(outcomes) == len(digests) {
+			upload.Status, upload.Checksum = outcomes[index].Status, cmp.Or(outcomes[index].Checksum, upload.Checksum)
+		}
+		w.options.OnUpload(upload)
+	}
+}
+
+// doRequest sends request, and passes a response 200 to readResponse.
+func (w *Worker) doRequest(request *http.Request, readResponse func(*http.Response) error) error {
 	response, err := w.dataClient.Do(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != expectedStatus {
+	if response.StatusCode != http.StatusOK {
 		return httpapi.ReadError(response)
 	}
-	_, err = io.ReadFull(response.Body, responseBody)
-	return err
+	return readResponse(response)
 }
 
 func newRequestHeader(server endpoint, bearerToken string) http.Header {

@@ -24,7 +24,6 @@ type Worker struct {
 	logger        *slog.Logger
 	controlClient *http.Client
 	dataClient    *http.Client
-	sources       sourceCache
 	// heartbeatDue requests a heartbeat before the next periodic one.
 	heartbeatDue chan struct{}
 	// stopDue is signalled when a worker under notice has no job left or its grace period is over.
@@ -115,7 +114,7 @@ func (w *Worker) Preempt(gracePeriod time.Duration) {
 	w.stopIfIdle()
 }
 
-// SetSlots changes the number of concurrent encodes. With 0 the worker stays connected and starts
+// SetSlots changes the number of cores that encodes may use. With 0 the worker stays connected and starts
 // no job. Running encodes continue.
 func (w *Worker) SetSlots(slots int) {
 	w.mutex.Lock()

@@ -41,7 +41,7 @@ func TestSecurityCredentialsHaveOneRole(t *testing.T) {
 			assertError(t, 401, c.sendTo(index%3, request{method: method, url: path, token: token, body: []byte("{}")}), route+" with "+name)
 		}
 	}
-	headers := map[string]string{"Sparecast-Protocol": "1-1", "Sparecast-Worker": "w", "Sparecast-Instance": "1", "Sparecast-Checksum": "1"}
+	headers := map[string]string{"Sparecast-Protocol": "2-2", "Sparecast-Worker": "w", "Sparecast-Instance": "1", "Sparecast-Checksum": "1"}
 	for _, token := range []string{"", c.AdminToken, key} {
 		assertError(t, 401, c.sendTo(0, request{url: "/v1/worker/session", token: token, headers: headers}), "session")
 	}

@@ -101,6 +101,13 @@ type Joiner func(description Description, parts [][]byte) ([]byte, error)
 // InputSelector returns the subslice of source that a worker needs as Request.Source for a slice.
 type InputSelector func(info media.SegmentInfo, source []byte, slice media.Slice) []byte
 
+// Format is what a server needs of one kind of encoder.
+type Format struct {
+	SelectInput InputSelector
+	Validate Validator
+	Join Joiner
+}
+
 // ValidateParts checks the arguments of a Joiner. readSlice returns the slice that a part names.
 func ValidateParts(description Description, parts [][]byte, readSlice func(part []byte) media.Slice, validate Validator) error {
 	end := 0

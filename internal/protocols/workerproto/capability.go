@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	capabilityVersion = 1
+	capabilityVersion = 2
 	signatureSize     = 16
 	minSecretSize     = 16
 )
@@ -32,25 +32,27 @@ type Identity struct {
 	Instance   uint64
 }
 
-// Grant is the content of a capability: permission for one worker to read the inputs of one job and
-// to write its result. It holds no expiry time, because no clock is shared; servers honour it only
-// while the job is open.
+// Grant is the content of a capability: permission for one worker to read the inputs of one bundle and
+// to write its results. It holds no expiry time, because no clock is shared; servers honour it only
+// while one of the jobs is open.
 type Grant struct {
-	Job     job.ID
+	Bundle  job.Bundle
 	Source  object.Ref
 	Preroll []object.Ref
 	Info    media.SegmentInfo
-	Output  media.Output
+	Outputs []media.Output // Of Bundle.Renditions.
+	Threads int            // The slots that the encode occupies.
 	Holder  Identity
 }
 
 // CodeFields implements wire.Message.
 func (g *Grant) CodeFields(c *wire.Codec) {
-	g.Job.CodeFields(c)
+	g.Bundle.CodeFields(c)
 	g.Source.CodeFields(c)
 	wire.Slice(c, &g.Preroll, (*object.Ref).CodeFields)
 	g.Info.CodeFields(c)
-	g.Output.CodeFields(c)
+	wire.Slice(c, &g.Outputs, (*media.Output).CodeFields)
+	wire.Int(c, &g.Threads)
 	wire.Bytes(c, &g.Holder.Pool)
 	wire.Bytes(c, &g.Holder.Name)
 	wire.Fixed(c, &g.Holder.Instance)
@@ -59,9 +61,17 @@ func (g *Grant) CodeFields(c *wire.Codec) {
 // ListInputs returns the preroll segments, oldest first, followed by the source.
 func (g *Grant) ListInputs() []object.Ref { return append(slices.Clip(g.Preroll), g.Source) }
 
-// Describe returns what an encoder or a validator needs to know about the job.
-func (g *Grant) Describe() encoder.Description {
-	return encoder.Description{SourceChecksum: g.Source.Checksum, SourceSize: g.Source.Size, Info: g.Info, Output: g.Output}
+// BuildRequest returns the encoder's request, without its input bytes and ReportProgress.
+func (g *Grant) BuildRequest() encoder.Request {
+	return encoder.Request{
+		SourceChecksum: g.Source.Checksum, SourceSize: g.Source.Size, Info: g.Info, Outputs: g.Outputs, Slice: g.Bundle.Slice, Threads: g.Threads,
+	}
+}
+
+// Describe returns what a validator needs to know about the result for Outputs[outputIndex].
+func (g *Grant) Describe(outputIndex int) encoder.Description {
+	request := g.BuildRequest()
+	return request.Describe(outputIndex)
 }
 
 // ParseCapability reads a capability without verifying it. Workers use it; servers use Signer.Verify.

@@ -5,15 +5,17 @@ package workerproto
 import (
 	"fmt"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // Routes on a server's public listener.
 const (
 	// SessionPath is upgraded to the control stream. The bearer token is the join token.
 	SessionPath = "/v1/worker/session"
-	// InputPath + index returns a job's input; see Grant.ListInputs. The bearer token is a capability.
+	// InputPath + index returns a bundle's input; see Grant.ListInputs. The bearer token is a capability.
 	InputPath = "/v1/worker/input/"
-	// ResultPath receives a job's result by PUT. The bearer token is a capability.
+	// ResultPath receives a bundle's results by PUT; see Manifest and Receipt. The bearer token is a capability.
 	ResultPath = "/v1/worker/result"
 )
 
@@ -27,8 +29,11 @@ const (
 	ServerHeader = "Sparecast-Server"
 	// InstanceHeader holds a random hexadecimal number that distinguishes processes of the same name.
 	InstanceHeader = "Sparecast-Instance"
-	// ChecksumHeader holds the XXH3-64 of a result in hexadecimal.
+	// ChecksumHeader holds the XXH3-64 of an input in hexadecimal.
 	ChecksumHeader = "Sparecast-Checksum"
+	// ResultsHeader and EncodeTimeHeader hold a Manifest.
+	ResultsHeader    = "Sparecast-Results"
+	EncodeTimeHeader = "Sparecast-Encode-Time"
 )
 
 const (
@@ -36,9 +41,11 @@ const (
 	HeartbeatInterval = 250 * time.Millisecond
 	// MinHeartbeatInterval is the least time between any two heartbeats.
 	MinHeartbeatInterval = 10 * time.Millisecond
-	// MaxSlots is the largest number of concurrent encodes of one worker.
+	// TransferTimeout bounds one request; no job's deadline is further away.
+	TransferTimeout = 2 * media.TargetDuration
+	// MaxSlots is the largest number of cores of one worker.
 	MaxSlots = 256
-	// MaxAttempts is the largest number of jobs that one worker holds, including transfers.
+	// MaxAttempts is the largest number of bundles that one worker holds, including transfers.
 	MaxAttempts = 4 * MaxSlots
 )
 
@@ -46,7 +53,7 @@ const (
 type VersionRange struct{ Min, Max byte }
 
 // SupportedVersions are the protocol versions of this build.
-var SupportedVersions = VersionRange{Min: 1, Max: 1}
+var SupportedVersions = VersionRange{Min: 2, Max: 2}
 
 func (r VersionRange) String() string { return fmt.Sprintf("%d-%d", r.Min, r.Max) }
 

@@ -35,8 +35,8 @@ func (w *Welcome) CodeFields(c *wire.Codec) {
 // Update is a message from a server. An empty one answers Heartbeat.RequestsReply.
 // A worker applies the fields in their order.
 type Update struct {
-	Cancellations []job.ID
-	// Assignments are the capabilities of newly leased jobs; see ParseCapability.
+	Cancellations []job.Bundle
+	// Assignments are the capabilities of newly leased bundles; see ParseCapability.
 	Assignments []string
 	// MoveTo, unless its name is empty, ends the session and names the worker's next server.
 	MoveTo Server
@@ -44,7 +44,7 @@ type Update struct {
 
 // CodeFields implements wire.Message.
 func (u *Update) CodeFields(c *wire.Codec) {
-	wire.Slice(c, &u.Cancellations, (*job.ID).CodeFields)
+	wire.Slice(c, &u.Cancellations, (*job.Bundle).CodeFields)
 	wire.Slice(c, &u.Assignments, func(capability *string, c *wire.Codec) { wire.Bytes(c, capability) })
 	u.MoveTo.CodeFields(c)
 }
@@ -57,7 +57,7 @@ const (
 	StateWaiting      State = iota // Fetching the input, or waiting for a slot.
 	StateEncoding                  // Occupying a slot.
 	StateUploading                 // Encoded.
-	StateFinished                  // The result was accepted, or the job is closed or cancelled.
+	StateFinished                  // The results have arrived, or the bundle is closed or cancelled.
 	StateFailed                    // Another worker may succeed.
 	StateInvalidInput              // The encoder returned encoder.ErrInput.
 )
@@ -68,9 +68,9 @@ func (s State) IsFinal() bool { return s >= StateFinished }
 // ProgressScale is the Attempt.Progress of a complete encode.
 const ProgressScale = 8000
 
-// Attempt is a worker's report on one job.
+// Attempt is a worker's report on one bundle.
 type Attempt struct {
-	Job      job.ID
+	Bundle   job.Bundle
 	State    State
 	Progress uint16 // 0 to ProgressScale.
 	// EncodeTime is the time for which a successful encode occupied its slot; 0 until then.
@@ -79,7 +79,7 @@ type Attempt struct {
 
 // CodeFields implements wire.Message.
 func (a *Attempt) CodeFields(c *wire.Codec) {
-	a.Job.CodeFields(c)
+	a.Bundle.CodeFields(c)
 	wire.Int(c, &a.State)
 	wire.Int(c, &a.Progress)
 	wire.Int(c, &a.EncodeTime)
@@ -89,7 +89,7 @@ func (a *Attempt) CodeFields(c *wire.Codec) {
 }
 
 // Heartbeat is the only message from a worker. It describes the worker's whole state, including
-// the jobs that other servers assigned, so a new session needs no other synchronization.
+// the bundles that other servers assigned, so a new session needs no other synchronization.
 type Heartbeat struct {
 	Slots int
 	// GracePeriod is the time that remains after a preemption notice; 0 without a notice.

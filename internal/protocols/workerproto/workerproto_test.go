@@ -13,7 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-var exampleJob = job.ID{Channel: 0x0102030405060708, Sequence: 9, Rendition: 3}
+var exampleBundle = job.Bundle{SegmentID: job.SegmentID{Channel: 0x0102030405060708, Sequence: 9}, Renditions: 3, Slice: media.Slice{Start: 4, End: 8}}
 
 func TestNegotiate(t *testing.T) {
 	server := VersionRange{Min: 2, Max: 4}
@@ -32,8 +32,8 @@ func TestEveryBitOfCapabilityIsSigned(t *testing.T) {
 	signer, err := NewSigner([]byte("0123456789abcdef"))
 	require.NoError(t, err)
 	grant := Grant{
-		Job: exampleJob, Source: object.Ref{Size: 10, Checksum: 11}, Preroll: []object.Ref{{Size: 12}},
-		Output: media.Output{Width: 284, Height: 160, FrameDivisor: 2}, Holder: Identity{Pool: "pool", Name: "name", Instance: 13},
+		Bundle: exampleBundle, Source: object.Ref{Size: 10, Checksum: 11}, Preroll: []object.Ref{{Size: 12}},
+		Outputs: []media.Output{{Width: 284, Height: 160, FrameDivisor: 2}, {IsEconomy: true}}, Threads: 2, Holder: Identity{Pool: "pool", Name: "name", Instance: 13},
 	}
 	capability := signer.Sign(&grant)
 	verified, err := signer.Verify(capability)
@@ -59,24 +59,24 @@ func TestShortSecretIsRefused(t *testing.T) {
 }
 
 // Deployed workers lag behind servers, so the layout of a released version must never change.
-func TestVersion1LayoutIsStable(t *testing.T) {
-	const jobBytes = "\x08\x07\x06\x05\x04\x03\x02\x01\x12\x06"
-	heartbeat := Heartbeat{Slots: 2, GracePeriod: 3, RequestsReply: true, Attempts: []Attempt{{Job: exampleJob, State: StateUploading, Progress: 4, EncodeTime: 5}}}
-	require.Equal(t, "\x01\x04\x06\x02\x02"+jobBytes+"\x04\x08\x0a", string(wire.Append(nil, 1, &heartbeat)))
-	update := Update{Cancellations: []job.ID{exampleJob}, Assignments: []string{"c"}, MoveTo: Server{Name: "n", URL: "u"}}
-	require.Equal(t, "\x01\x02"+jobBytes+"\x02\x02c\x02n\x02u", string(wire.Append(nil, 1, &update)))
+func TestVersion2LayoutIsStable(t *testing.T) {
+	const jobBytes = "\x08\x07\x06\x05\x04\x03\x02\x01\x12\x06\x08\x10"
+	heartbeat := Heartbeat{Slots: 2, GracePeriod: 3, RequestsReply: true, Attempts: []Attempt{{Bundle: exampleBundle, State: StateUploading, Progress: 4, EncodeTime: 5}}}
+	require.Equal(t, "\x02\x04\x06\x02\x02"+jobBytes+"\x04\x08\x0a", string(wire.Append(nil, 2, &heartbeat)))
+	update := Update{Cancellations: []job.Bundle{exampleBundle}, Assignments: []string{"c"}, MoveTo: Server{Name: "n", URL: "u"}}
+	require.Equal(t, "\x02\x02"+jobBytes+"\x02\x02c\x02n\x02u", string(wire.Append(nil, 2, &update)))
 }
 
 func TestLargestHeartbeatFitsSizeLimit(t *testing.T) {
 	heartbeat := Heartbeat{Slots: MaxSlots, GracePeriod: time.Hour}
 	for range MaxAttempts {
-		heartbeat.Attempts = append(heartbeat.Attempts, Attempt{Job: job.ID{Sequence: 1 << 62}, Progress: ProgressScale, EncodeTime: time.Hour})
+		heartbeat.Attempts = append(heartbeat.Attempts, Attempt{Bundle: job.NewBundle(job.ID{Sequence: 1 << 62, Rendition: 7}), Progress: ProgressScale, EncodeTime: time.Hour})
 	}
 	require.LessOrEqual(t, len(wire.Append(nil, 1, &heartbeat)), MaxHeartbeatSize)
 }
 
 func FuzzHeartbeat(f *testing.F) {
-	f.Add(wire.Append(nil, 1, &Heartbeat{Slots: 1, Attempts: []Attempt{{Job: exampleJob, State: StateEncoding, Progress: 1}}}))
+	f.Add(wire.Append(nil, 1, &Heartbeat{Slots: 1, Attempts: []Attempt{{Bundle: exampleBundle, State: StateEncoding, Progress: 1}}}))
 	f.Add(wire.Append(nil, 1, &Heartbeat{Slots: -1}))
 	f.Add(wire.Append(nil, 1, &Heartbeat{Attempts: []Attempt{{Progress: ProgressScale + 1}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

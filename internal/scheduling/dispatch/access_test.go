@@ -20,6 +20,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -27,13 +28,26 @@ import (
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
 
-func signCapability(t *testing.T, secret []byte, granted job.Job, workerName string) string {
+func buildGrant(workerName string, slice media.Slice, jobs ...job.Job) *workerproto.Grant {
+	grant := &workerproto.Grant{
+		Bundle: job.Bundle{SegmentID: jobs[0].ID.GetSegment(), Slice: slice}, Source: jobs[0].Source, Info: jobs[0].Info,
+		Holder: workerproto.Identity{Pool: poolName, Name: workerName},
+	}
+	for _, granted := range jobs {
+		grant.Bundle.Renditions |= job.NewRenditionSet(granted.ID.Rendition)
+		grant.Outputs = append(grant.Outputs, granted.Output)
+	}
+	return grant
+}
+
+func signGrant(t *testing.T, secret []byte, grant *workerproto.Grant) string {
 	signer, err := workerproto.NewSigner(secret)
 	require.NoError(t, err)
-	return signer.Sign(&workerproto.Grant{
-		Job: granted.ID, Source: granted.Source, Info: granted.Info, Output: granted.Output,
-		Holder: workerproto.Identity{Pool: poolName, Name: workerName},
-	})
+	return signer.Sign(grant)
+}
+
+func signCapability(t *testing.T, secret []byte, granted job.Job, workerName string) string {
+	return signGrant(t, secret, buildGrant(workerName, media.Slice{End: media.PartCount}, granted))
 }
 
 func buildJoinHeader(name, versions string) http.Header {
@@ -43,8 +57,14 @@ func buildJoinHeader(name, versions string) http.Header {
 	}
 }
 
-func buildTransferHeader(capability string, checksum uint64) http.Header {
-	return http.Header{"Authorization": {"Bearer " + capability}, workerproto.ChecksumHeader: {fmt.Sprintf("%x", checksum)}}
+func buildTransferHeader(capability string, results ...[]byte) http.Header {
+	var manifest workerproto.Manifest
+	for _, result := range results {
+		manifest.Results = append(manifest.Results, workerproto.Digest{Size: len(result), Checksum: object.ComputeChecksum(result)})
+	}
+	header := http.Header{"Authorization": {"Bearer " + capability}}
+	manifest.SetHeaders(header)
+	return header
 }
 
 func (s *testServer) sendRequest(t *testing.T, method, path string, header http.Header, body []byte) (int, string) {
@@ -82,13 +102,13 @@ func TestInvalidResultIsRefusedAndWorkerQuarantined(t *testing.T) {
 			testCase.declaredBody = testCase.body
 		}
 		capability := signCapability(t, clusterSecret, jobs[0], name)
-		status, text := server.sendRequest(t, http.MethodPut, workerproto.ResultPath, buildTransferHeader(capability, object.ComputeChecksum(testCase.declaredBody)), testCase.body)
+		status, text := server.sendRequest(t, http.MethodPut, workerproto.ResultPath, buildTransferHeader(capability, testCase.declaredBody), testCase.body)
 		require.Equal(t, http.StatusUnprocessableEntity, status, name)
 		require.Contains(t, text, testCase.expectedMessage, name)
 
-		status, _ = server.sendRequest(t, http.MethodPut, workerproto.ResultPath, buildTransferHeader(capability, object.ComputeChecksum(valid)), valid)
+		status, _ = server.sendRequest(t, http.MethodPut, workerproto.ResultPath, buildTransferHeader(capability, valid), valid)
 		require.Equal(t, http.StatusForbidden, status, name)
-		status, text = server.sendRequest(t, http.MethodGet, workerproto.SessionPath, buildJoinHeader(name, "1-1"), nil)
+		status, text = server.sendRequest(t, http.MethodGet, workerproto.SessionPath, buildJoinHeader(name, "2-2"), nil)
 		require.Equal(t, http.StatusForbidden, status, name)
 		require.Contains(t, text, "quarantined", name)
 	}
@@ -105,8 +125,8 @@ func TestInterruptedUploadIsNotMisbehaviour(t *testing.T) {
 	connection, err := net.Dial("tcp", strings.TrimPrefix(server.identity.PublicURL, "http://"))
 	require.NoError(t, err)
 	defer connection.Close()
-	_, err = fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: server\r\nAuthorization: Bearer %s\r\n%s: 1\r\nContent-Length: 1000\r\n\r\npartial",
-		workerproto.ResultPath, signCapability(t, clusterSecret, open, "one"), workerproto.ChecksumHeader)
+	_, err = fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: server\r\nAuthorization: Bearer %s\r\n%s: 1000:1\r\n%s: 1s\r\nContent-Length: 1000\r\n\r\npartial",
+		workerproto.ResultPath, signCapability(t, clusterSecret, open, "one"), workerproto.ResultsHeader, workerproto.EncodeTimeHeader)
 	require.NoError(t, err)
 	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
@@ -123,7 +143,7 @@ func TestCapabilityReadsOnlyInputsOfOpenJob(t *testing.T) {
 	granted := c.createJobs(c.servers[0], 1)[0]
 	capability := signCapability(t, clusterSecret, granted, "one")
 	fetchInput := func(capability, index string) (int, string) {
-		return c.servers[1].sendRequest(t, http.MethodGet, workerproto.InputPath+index, buildTransferHeader(capability, 0), nil)
+		return c.servers[1].sendRequest(t, http.MethodGet, workerproto.InputPath+index, buildTransferHeader(capability), nil)
 	}
 	requireStatus := func(expected int, capability, index string) {
 		t.Helper()
@@ -188,7 +208,7 @@ func TestWorkerLimitIsEnforced(t *testing.T) {
 	c := startCluster(t, func(o *dispatch.Options) { o.MaxWorkers = 1 })
 	c.startWorker("one", &testWorker{})
 	c.waitUntil("the worker is attached", func() bool { return c.servers[0].countWorkers() == 1 })
-	status, text := c.servers[0].sendRequest(t, http.MethodGet, workerproto.SessionPath, buildJoinHeader("two", "1-1"), nil)
+	status, text := c.servers[0].sendRequest(t, http.MethodGet, workerproto.SessionPath, buildJoinHeader("two", "2-2"), nil)
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, text, "limit of 1 workers")
 }
@@ -197,9 +217,9 @@ func TestMalformedHeartbeatQuarantinesWorker(t *testing.T) {
 	c := startCluster(t)
 	server := c.servers[0]
 	//nolint:bodyclose // Dial closes the body.
-	connection, _, err := websocket.Dial(t.Context(), server.identity.PublicURL+workerproto.SessionPath, &websocket.DialOptions{HTTPHeader: buildJoinHeader("one", "1-1")})
+	connection, _, err := websocket.Dial(t.Context(), server.identity.PublicURL+workerproto.SessionPath, &websocket.DialOptions{HTTPHeader: buildJoinHeader("one", "2-2")})
 	require.NoError(t, err)
-	stream := workerproto.NewStream(connection, 1, workerproto.MaxUpdateSize)
+	stream := workerproto.NewStream(connection, 2, workerproto.MaxUpdateSize)
 	defer stream.Close()
 	require.NoError(t, stream.Receive(&workerproto.Welcome{}))
 	require.NoError(t, stream.Send(&workerproto.Heartbeat{Slots: 1}))

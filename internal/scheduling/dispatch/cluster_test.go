@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -88,7 +89,8 @@ func startCluster(t *testing.T, configure ...func(*dispatch.Options)) *testClust
 	for _, s := range c.servers {
 		s.view = &cluster.View{Self: s.identity.ID, Servers: members, HasQuorum: true}
 		options := dispatch.Options{
-			Secret: clusterSecret, Encoder: encoder.Settings{Kind: encoder.KindSynthetic}, Validate: synthetic.Validate,
+			Secret: clusterSecret, Encoder: encoder.Settings{Kind: encoder.KindSynthetic},
+			Results:    encoder.Format{SelectInput: synthetic.SelectInput, Validate: synthetic.Validate, Join: synthetic.Join},
 			Membership: s, PeerClient: http.DefaultClient, Pools: c, Objects: countingStore{s.node, s}, Registerer: s.metrics,
 		}
 		for _, apply := range configure {
@@ -148,6 +150,8 @@ func (c *testCluster) AuthenticateWorker(_ context.Context, token string) (strin
 }
 
 func (c *testCluster) IsPoolEnabled(string) bool { return !c.isPoolDisabled.Load() }
+
+func (c *testCluster) GetOwner(channel.ID) cluster.ServerID { return c.servers[0].identity.ID }
 
 func (c *testCluster) CheckJob(_ context.Context, id job.ID) error {
 	c.mutex.Lock()

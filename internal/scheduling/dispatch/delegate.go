@@ -55,9 +55,10 @@ type delegation struct {
 	localRunEndsAt time.Duration
 }
 
-// RegisterPeerRoutes registers the route to which other servers delegate jobs.
+// RegisterPeerRoutes registers the routes to which other servers delegate jobs and forward slices.
 func (d *Dispatcher) RegisterPeerRoutes(router httpapi.Router) {
 	delegateMethod.Handle(router, d.addDelegatedJobs)
+	router.HandleFunc("PUT "+forwardedResultPath, d.serveForwardedResults)
 }
 
 func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest) (struct{}, error) {
@@ -74,8 +75,7 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 	return struct{}{}, nil
 }
 
-// takeDelegation returns the request that is due for another server, or nil. The delegate gets all
-// waiting jobs. A substitute gets only those of the lowest rendition, which are cheap to repeat.
+// takeDelegation returns the request that is due for another server, or nil.
 func (d *Dispatcher) takeDelegation() (target cluster.Server, request *delegateRequest) {
 	view, _ := d.options.Membership.GetView()
 	d.mutex.Lock()
@@ -87,10 +87,8 @@ func (d *Dispatcher) takeDelegation() (target cluster.Server, request *delegateR
 	var jobs []job.Job
 	switch {
 	case target.ID == 0 || now < d.delegation.retryAt:
-	case !isSubstitute:
+	case !isSubstitute, d.delegation.state == targetAccepting:
 		jobs = d.scheduler.DelegateJobs(now)
-	case d.delegation.state == targetAccepting:
-		jobs = d.scheduler.DelegateLowestJobs(now)
 	case d.delegation.state == targetUntried:
 		d.delegation.state = targetProbing
 		return target, &delegateRequest{RequiresWorker: true}

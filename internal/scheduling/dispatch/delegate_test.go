@@ -87,7 +87,7 @@ func TestLowestJobsFindAWorkerWithoutAController(t *testing.T) {
 			require.Zero(t, substitute.GetStatus().Load.OpenJobCount)
 			c.startWorker("one", &testWorker{})
 			c.requireResult(jobs[0], "one")
-			require.EqualValues(t, 1, substitute.sumCounter(t, "sparecast_jobs_added_total"), "only the lowest rendition is delegated")
+			c.requireResult(jobs[1], "one")
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
@@ -31,12 +32,10 @@ type Dispatcher struct {
 	owner   JobOwner
 	poller  *socket.Poller // Has the control streams.
 
-	mutex     sync.Mutex // Guards all fields below. Read the clock after locking, so that it never decreases.
-	scheduler *scheduler.Scheduler
-	tracker   *shedding.Tracker
-	// openJobs holds the jobs between AddJob and CloseJob. The value is the worker whose stored
-	// result is being committed, or 0.
-	openJobs           map[job.ID]scheduler.WorkerID
+	mutex              sync.Mutex // Guards all fields below. Read the clock after locking, so that it never decreases.
+	scheduler          *scheduler.Scheduler
+	tracker            *shedding.Tracker
+	held               heldSlices
 	sessions           map[scheduler.WorkerID]*session
 	sessionsByIdentity map[workerproto.Identity]*session
 	lastWorkerID       scheduler.WorkerID
@@ -55,7 +54,11 @@ func New(options Options) (*Dispatcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobScheduler, err := scheduler.New(scheduler.Options{HeartbeatInterval: workerproto.HeartbeatInterval})
+	costs := scheduler.NewPixelCosts()
+	if options.Encoder.Kind == encoder.KindFFmpeg {
+		costs = scheduler.NewCodecCosts()
+	}
+	jobScheduler, err := scheduler.New(scheduler.Options{HeartbeatInterval: workerproto.HeartbeatInterval, Costs: &costs})
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +73,7 @@ func New(options Options) (*Dispatcher, error) {
 		signer:             signer,
 		scheduler:          jobScheduler,
 		tracker:            shedding.NewTracker(),
-		openJobs:           make(map[job.ID]scheduler.WorkerID),
+		held:               heldSlices{},
 		sessions:           make(map[scheduler.WorkerID]*session),
 		sessionsByIdentity: make(map[workerproto.Identity]*session),
 		transferCounts:     make(map[transferKey]int),
@@ -88,7 +91,7 @@ func (d *Dispatcher) SetJobOwner(owner JobOwner) { d.owner = owner }
 func (d *Dispatcher) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET "+workerproto.SessionPath, d.serveSession)
 	router.HandleFunc("GET "+workerproto.InputPath+"{index}", d.serveInput)
-	router.HandleFunc("PUT "+workerproto.ResultPath, d.serveResult)
+	router.HandleFunc("PUT "+workerproto.ResultPath, d.serveResults)
 }
 
 // Run schedules until ctx is cancelled, and then ends all sessions.
@@ -143,27 +146,19 @@ func (d *Dispatcher) ReleaseChannel(id channel.ID) {
 	d.tracker.ReleaseChannel(id)
 }
 
-// AddJob queues a job, unless it is open already.
+// AddJob queues a job. If it is open already, only its deadline changes.
 func (d *Dispatcher) AddJob(newJob job.Job) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if _, isOpen := d.openJobs[newJob.ID]; !isOpen {
-		d.openJobs[newJob.ID] = 0
-		d.scheduler.AddJob(monotonic.Now(), newJob)
-	}
+	d.scheduler.AddJob(monotonic.Now(), newJob)
 }
 
 // CloseJob drops a job that is decided or past its deadline, and cancels its attempts.
 func (d *Dispatcher) CloseJob(id job.ID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	// The owner closes a job before JobOwner.AcceptResult returns, so this is where a worker is credited.
-	if deliveringWorker := d.openJobs[id]; deliveringWorker != 0 {
-		d.scheduler.AcceptResult(monotonic.Now(), deliveringWorker, id)
-	} else {
-		d.scheduler.CloseJob(monotonic.Now(), id)
-	}
-	delete(d.openJobs, id)
+	d.scheduler.CloseJob(monotonic.Now(), id)
+	d.held.removeJob(id)
 }
 
 // runScheduler advances the scheduler and returns the jobs whose input it has rejected.
@@ -177,12 +172,12 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 		s := d.sessions[action.Worker]
 		switch {
 		case action.Kind == scheduler.ActionRejectInput:
-			rejected = append(rejected, action.Job.ID)
+			rejected = append(rejected, action.Jobs[0].ID)
 		case s == nil:
 		case action.Kind == scheduler.ActionAssign:
-			s.queueAssignment(action.Job)
+			s.queueAssignment(action)
 		case action.Kind == scheduler.ActionCancel:
-			s.queueCancellation(action.Job.ID)
+			s.queueCancellation(action.Bundle)
 		case action.Kind == scheduler.ActionRelease:
 			view, _ := d.options.Membership.GetView()
 			target, _ := view.FindServer(action.Server)
@@ -198,8 +193,16 @@ func (d *Dispatcher) runScheduler() (rejected []job.ID) {
 	return rejected
 }
 
+// findWorker returns the ID of a worker that is attached, or 0. The caller holds the mutex.
+func (d *Dispatcher) findWorker(identity workerproto.Identity) scheduler.WorkerID {
+	if s := d.sessionsByIdentity[identity]; s != nil {
+		return s.id
+	}
+	return 0
+}
+
 func (d *Dispatcher) rejectInput(ctx context.Context, id job.ID) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := context.WithTimeout(ctx, workerproto.TransferTimeout)
 	defer cancel()
 	if err := d.owner.RejectInput(ctx, id); err != nil {
 		d.logger.Debug("input rejection was not recorded; the job's deadline decides it", "job", id, "error", err)

@@ -69,18 +69,18 @@ func (l gatedListener) Accept() (net.Conn, error) {
 }
 
 type countingStore struct {
-	objects dispatch.Objects
-	server  *testServer
+	dispatch.Objects
+	server *testServer
 }
 
 func (s countingStore) Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error) {
 	s.server.writeCount.Add(1)
-	return s.objects.Write(ctx, request)
+	return s.Objects.Write(ctx, request)
 }
 
 func (s countingStore) Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {
 	s.server.fetchCount.Add(1)
-	return s.objects.Read(ctx, ref)
+	return s.Objects.Read(ctx, ref)
 }
 
 // testWorker is a real worker whose encodes and network a test controls.

@@ -67,7 +67,7 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	d.sessions[s.id], d.sessionsByIdentity[s.identity] = s, s
 	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Running: appendProgress(nil, heartbeat)}
 	for _, attempt := range heartbeat.Attempts {
-		hello.Held = append(hello.Held, attempt.Job)
+		hello.Held = append(hello.Held, attempt.Bundle)
 	}
 	d.scheduler.AddWorker(s.lastHeard, hello)
 	return true
@@ -86,25 +86,25 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 		s.slots = heartbeat.Slots
 		d.scheduler.SetSlots(now, s.id, s.slots)
 	}
-	previousCount := len(s.encodedJobs)
+	previousCount := len(s.encodedBundles)
 	for _, attempt := range heartbeat.Attempts {
 		if attempt.EncodeTime > 0 {
-			if !slices.Contains(s.encodedJobs[:previousCount], attempt.Job) {
-				d.scheduler.FinishEncode(now, s.id, attempt.Job, attempt.EncodeTime)
+			if !slices.Contains(s.encodedBundles[:previousCount], attempt.Bundle) {
+				d.scheduler.FinishEncode(now, s.id, attempt.Bundle, attempt.EncodeTime)
 			}
-			s.encodedJobs = append(s.encodedJobs, attempt.Job)
+			s.encodedBundles = append(s.encodedBundles, attempt.Bundle)
 		}
 		switch attempt.State {
 		case workerproto.StateFailed:
-			d.scheduler.FailAttempt(now, s.id, attempt.Job, scheduler.FailureWorker)
+			d.scheduler.FailAttempt(now, s.id, attempt.Bundle, scheduler.FailureWorker)
 		case workerproto.StateInvalidInput:
-			d.scheduler.FailAttempt(now, s.id, attempt.Job, scheduler.FailureInput)
+			d.scheduler.FailAttempt(now, s.id, attempt.Bundle, scheduler.FailureInput)
 		case workerproto.StateFinished:
 			// The scheduler still holds a finished attempt only if another server had assigned it.
-			d.scheduler.ReturnJob(now, s.id, attempt.Job)
+			d.scheduler.ReturnBundle(now, s.id, attempt.Bundle)
 		}
 	}
-	s.encodedJobs = slices.Delete(s.encodedJobs, 0, previousCount)
+	s.encodedBundles = slices.Delete(s.encodedBundles, 0, previousCount)
 	s.progress = appendProgress(s.progress[:0], heartbeat)
 	d.scheduler.RecordHeartbeat(now, s.id, s.progress)
 	if heartbeat.GracePeriod > 0 && !s.isLeaving {
@@ -117,7 +117,7 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 func appendProgress(progress []scheduler.Progress, heartbeat *workerproto.Heartbeat) []scheduler.Progress {
 	for _, attempt := range heartbeat.Attempts {
 		if attempt.State < workerproto.StateUploading {
-			progress = append(progress, scheduler.Progress{Job: attempt.Job, Fraction: float64(attempt.Progress) / workerproto.ProgressScale})
+			progress = append(progress, scheduler.Progress{Bundle: attempt.Bundle, Fraction: float64(attempt.Progress) / workerproto.ProgressScale})
 		}
 	}
 	return progress

@@ -28,18 +28,20 @@ func TestSyntheticEncoderProducesAcceptedResultAndCapacity(t *testing.T) {
 	require.EqualValues(t, 1, server.sumCounter(t, "sparecast_jobs_assigned_total"))
 }
 
-func TestJobsOfOneSegmentShareOneFetch(t *testing.T) {
+func TestJobsOfOneSegmentShareOneFetchAndEncode(t *testing.T) {
 	c := startCluster(t)
 	server := c.servers[0]
-	c.startWorker("one", &testWorker{}, func(o *worker.Options) { o.Slots = 4 })
-	jobs := c.createJobs(server, 4)
-	for _, added := range jobs {
-		server.AddJob(added)
-	}
+	w := c.startWorker("one", &testWorker{})
+	c.requireResult(c.addJob(server), "one") // A new worker's first slice is short.
+	w.SetSlots(0)
+	c.waitUntil("the slot is withdrawn", func() bool { return server.GetStatus().Load.SlotCount == 0 })
+	jobs := c.addJobs(server, 4)
+	w.SetSlots(4)
 	for _, added := range jobs {
 		c.requireResult(added, "one")
 	}
-	require.EqualValues(t, 1, server.fetchCount.Load())
+	require.EqualValues(t, 2, server.fetchCount.Load())
+	require.EqualValues(t, 2, w.startedCount.Load())
 }
 
 func TestEncoderReceivesPrerollInOrder(t *testing.T) {
@@ -128,13 +130,13 @@ func TestNoticeFinishesJobThatFits(t *testing.T) {
 	c.waitForEncodes(w, 1)
 	w.Preempt(time.Hour)
 	c.waitUntil("the worker is no longer capacity", func() bool { return c.servers[0].countWorkers() == 0 })
+	c.startWorker("successor", &testWorker{})
+	c.waitUntil("the successor is capacity", func() bool { return c.servers[0].countWorkers() == 1 })
 	later := c.addJob(c.servers[0])
 	w.encodes.open()
 	require.NoError(t, <-w.stopped)
 	c.requireResult(running, "leaving")
 	require.EqualValues(t, 1, w.startedCount.Load())
-
-	c.startWorker("successor", &testWorker{})
 	c.requireResult(later, "successor")
 }
 

@@ -53,7 +53,8 @@ func (c schedulerCollector) Collect(samples chan<- prometheus.Metric) {
 		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, float64(value))
 	}
 	addCounter("sparecast_jobs_added_total", "Jobs given to the scheduler.", counters.AddedJobs)
-	addCounter("sparecast_jobs_assigned_total", "Leases given to workers, including retries and hedges.", counters.Assignments)
+	addCounter("sparecast_jobs_assigned_total", "Bundles leased to workers, including retries and hedges.", counters.Assignments)
+	addCounter("sparecast_slices_assigned_total", "Leases of a time slice of a segment.", counters.Slices)
 	addCounter("sparecast_jobs_retried_total", "Leases that replace a lost or failed attempt.", counters.Retries)
 	addCounter("sparecast_jobs_hedged_total", "Leases that duplicate an attempt that may be late.", counters.Hedges)
 	addCounter("sparecast_jobs_abandoned_total", "Jobs that no worker could finish in time.", counters.AbandonedJobs)
@@ -62,7 +63,7 @@ func (c schedulerCollector) Collect(samples chan<- prometheus.Metric) {
 	addCounter("sparecast_leases_expired_total", "Leases ended by a worker's silence.", counters.ExpiredLeases)
 	addCounter("sparecast_attempts_failed_total", "Attempts that a worker reported as failed.", counters.FailedAttempts)
 	addCounter("sparecast_attempts_aborted_total", "Attempts cancelled because they would miss their deadline.", counters.AbortedAttempts)
-	addCounter("sparecast_attempts_preempted_total", "Attempts cancelled in favour of a lower rendition.", counters.Preemptions)
+	addCounter("sparecast_attempts_preempted_total", "Attempts cancelled in favour of the lowest rendition.", counters.Preemptions)
 	addCounter("sparecast_attempts_contradicting_total", "Attempts that took far longer than their worker had claimed.", counters.Contradictions)
 	addCounter("sparecast_attempts_adopted_total", "Attempts that continued from an earlier session.", counters.AdoptedAttempts)
 	addGauge("sparecast_workers", "Usable workers attached to this server.", load.WorkerCount)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -29,6 +31,7 @@ type Pools interface {
 
 // Objects is the replicated store.
 type Objects interface {
+	Receive(body io.Reader, size int) (*buffer.Buffer, error)
 	Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error)
 	Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error)
 }
@@ -36,6 +39,8 @@ type Objects interface {
 // JobOwner reaches the current owner of a job's shard, on any server. Its errors wrap job.ErrClosed
 // if the job is decided or past its deadline.
 type JobOwner interface {
+	// GetOwner returns the probable owner, or 0.
+	GetOwner(id channel.ID) cluster.ServerID
 	CheckJob(ctx context.Context, id job.ID) error
 	AcceptResult(ctx context.Context, result job.Result) error
 	RejectInput(ctx context.Context, id job.ID) error
@@ -46,7 +51,7 @@ type Options struct {
 	// Secret signs job capabilities. It is the same on all servers, and has at least 16 bytes.
 	Secret     []byte
 	Encoder    encoder.Settings
-	Validate   encoder.Validator // For Encoder.Kind.
+	Results    encoder.Format // For Encoder.Kind.
 	Membership cluster.Membership
 	Pools      Pools
 	Objects    Objects
@@ -65,8 +70,8 @@ type Options struct {
 
 func (o *Options) applyDefaults() error {
 	switch {
-	case o.Validate == nil || o.Membership == nil || o.Pools == nil || o.Objects == nil || o.PeerClient == nil:
-		return errors.New("options Validate, Membership, Pools, Objects and PeerClient are required")
+	case o.Results.Validate == nil || o.Membership == nil || o.Pools == nil || o.Objects == nil || o.PeerClient == nil:
+		return errors.New("options Results, Membership, Pools, Objects and PeerClient are required")
 	case o.Encoder.Kind == "":
 		return errors.New("option Encoder.Kind is empty")
 	case o.MaxWorkers < 0:

@@ -23,9 +23,9 @@ type session struct {
 	lastHeard time.Duration
 	slots     int
 	isLeaving bool
-	// encodedJobs are the attempts of the previous heartbeat whose encode had finished.
-	encodedJobs []job.ID
-	progress    []scheduler.Progress // Reused for each heartbeat.
+	// encodedBundles are the attempts of the previous heartbeat whose encode had finished.
+	encodedBundles []job.Bundle
+	progress       []scheduler.Progress // Reused for each heartbeat.
 
 	mutex      sync.Mutex // Guards the fields below.
 	outbox     outbox
@@ -35,28 +35,31 @@ type session struct {
 // outbox is the next Update. The scheduler bounds it, because it assigns only a few jobs per slot.
 type outbox struct {
 	isDue         bool
-	cancellations []job.ID
+	cancellations []job.Bundle
 	grants        []workerproto.Grant
 	moveTo        workerproto.Server
 }
 
-func (s *session) queueAssignment(assigned *job.Job) {
+func (s *session) queueAssignment(action scheduler.Action) {
+	first := action.Jobs[0]
+	grant := workerproto.Grant{
+		Bundle: action.Bundle, Source: first.Source, Preroll: first.Preroll, Info: first.Info, Threads: action.Threads, Holder: s.identity,
+	}
+	for _, assigned := range action.Jobs {
+		grant.Outputs = append(grant.Outputs, assigned.Output)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.outbox.isDue = true
-	s.outbox.grants = append(s.outbox.grants, workerproto.Grant{
-		Job: assigned.ID, Source: assigned.Source, Preroll: assigned.Preroll,
-		Info: assigned.Info, Output: assigned.Output, Holder: s.identity,
-	})
+	s.outbox.isDue, s.outbox.grants = true, append(s.outbox.grants, grant)
 }
 
 // queueCancellation also withdraws an unsent assignment, because a worker applies cancellations first.
-func (s *session) queueCancellation(id job.ID) {
+func (s *session) queueCancellation(bundle job.Bundle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.outbox.isDue = true
-	s.outbox.grants = slices.DeleteFunc(s.outbox.grants, func(g workerproto.Grant) bool { return g.Job == id })
-	s.outbox.cancellations = append(s.outbox.cancellations, id)
+	s.outbox.grants = slices.DeleteFunc(s.outbox.grants, func(g workerproto.Grant) bool { return g.Bundle == bundle })
+	s.outbox.cancellations = append(s.outbox.cancellations, bundle)
 }
 
 func (s *session) queueMove(target workerproto.Server) {

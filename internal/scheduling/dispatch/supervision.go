@@ -59,6 +59,11 @@ func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
 	d.quarantine.removeExpired(now)
+	for id := range d.held {
+		if !d.scheduler.HasSegment(id.GetSegment()) {
+			d.held.removeJob(id)
+		}
+	}
 	tokens := make(map[string]struct{})
 	for _, s := range d.sessions {
 		switch {

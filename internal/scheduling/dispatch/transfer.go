@@ -4,36 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 const (
-	// transferTimeout bounds one request; no job's deadline is further away.
-	transferTimeout = 8 * time.Second
 	// maxTransfersPerCapability leaves room for retries beside requests whose connection is dead.
 	maxTransfersPerCapability = 4
 )
 
 var (
 	errForbidden        = errors.New("access is denied")
-	errTooManyTransfers = fmt.Errorf("the job already has %d transfers in progress", maxTransfersPerCapability)
+	errTooManyTransfers = fmt.Errorf("the bundle already has %d transfers in progress", maxTransfersPerCapability)
 	errBadRequest       = errors.New("invalid request")
 )
 
 type transferKey struct {
-	job      job.ID
+	bundle   job.Bundle
 	instance uint64
 }
 
@@ -59,9 +55,8 @@ func classifyError(err error) (status int, outcome string) {
 }
 
 // runTransfer authorizes a request by its capability, and calls transfer under a time limit.
-// isLocal tells transfer that the job is open in a shard of this server.
-func (d *Dispatcher) runTransfer(r *http.Request, transfer func(ctx context.Context, grant *workerproto.Grant, isLocal bool) error) error {
-	grant, err := d.signer.Verify(httpapi.GetBearerToken(r))
+func (d *Dispatcher) runTransfer(ctx context.Context, capability string, transfer func(context.Context, *workerproto.Grant) error) error {
+	grant, err := d.signer.Verify(capability)
 	if err != nil {
 		return err
 	}
@@ -71,39 +66,52 @@ func (d *Dispatcher) runTransfer(r *http.Request, transfer func(ctx context.Cont
 	if !d.options.Pools.IsPoolEnabled(grant.Holder.Pool) {
 		return fmt.Errorf("%w: pool %q is disabled", errForbidden, grant.Holder.Pool)
 	}
-	key := transferKey{job: grant.Job, instance: grant.Holder.Instance}
-	isLocal, err := d.beginTransfer(key, grant.Holder)
-	if err != nil {
+	key := transferKey{bundle: grant.Bundle, instance: grant.Holder.Instance}
+	if err := d.beginTransfer(key, grant.Holder); err != nil {
 		return err
 	}
 	defer d.endTransfer(key)
-	ctx, cancel := context.WithTimeout(r.Context(), transferTimeout)
+	ctx, cancel := context.WithTimeout(ctx, workerproto.TransferTimeout)
 	defer cancel()
-	if grant.Job.Rendition > 0 && d.options.IsOverloaded != nil && d.options.IsOverloaded() {
-		// The cut line affects only new segments, and each transfer takes its share of the link from the sources.
-		err = fmt.Errorf("%w: server is overloaded", job.ErrClosed)
-	} else {
-		err = transfer(ctx, grant, isLocal)
-	}
-	if errors.Is(err, job.ErrClosed) {
-		// If another server owns the job, nothing else tells the scheduler not to retry it.
-		d.CloseJob(grant.Job)
-	}
-	return err
+	return transfer(ctx, grant)
 }
 
-func (d *Dispatcher) beginTransfer(key transferKey, holder workerproto.Identity) (isLocal bool, err error) {
+// findOpenJobs returns those of the grant's jobs that the owner still needs, or an error if there is none.
+func (d *Dispatcher) findOpenJobs(ctx context.Context, grant *workerproto.Grant) (open job.RenditionSet, err error) {
+	for rendition := range grant.Bundle.Renditions.All() {
+		id := grant.Bundle.GetJob(rendition)
+		if rendition > 0 && d.options.IsOverloaded != nil && d.options.IsOverloaded() {
+			// The cut line affects only new segments, and each transfer takes its share of the link from the sources.
+			err = fmt.Errorf("%w: server is overloaded", job.ErrClosed)
+		} else {
+			err = d.owner.CheckJob(ctx, id)
+		}
+		switch {
+		case err == nil:
+			open |= job.NewRenditionSet(rendition)
+		case errors.Is(err, job.ErrClosed):
+			d.CloseJob(id) // If another server owns the job, nothing else tells the scheduler not to retry it.
+		default:
+			return 0, err
+		}
+	}
+	if open == 0 {
+		return 0, err
+	}
+	return open, nil
+}
+
+func (d *Dispatcher) beginTransfer(key transferKey, holder workerproto.Identity) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err := d.quarantine.checkWorker(holder); err != nil {
-		return false, fmt.Errorf("%w: %w", errForbidden, err)
+		return fmt.Errorf("%w: %w", errForbidden, err)
 	}
 	if d.transferCounts[key] >= maxTransfersPerCapability {
-		return false, errTooManyTransfers
+		return errTooManyTransfers
 	}
 	d.transferCounts[key]++
-	_, isLocal = d.openJobs[key.job]
-	return isLocal, nil
+	return nil
 }
 
 func (d *Dispatcher) endTransfer(key transferKey) {
@@ -114,16 +122,16 @@ func (d *Dispatcher) endTransfer(key transferKey) {
 	}
 }
 
-// serveInput sends one input of a job that is still open.
+// serveInput sends one input of a bundle that is still open. Of the source, it sends what the slice needs.
 func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
-	err := d.runTransfer(r, func(ctx context.Context, grant *workerproto.Grant, isLocal bool) error {
+	err := d.runTransfer(r.Context(), httpapi.GetBearerToken(r), func(ctx context.Context, grant *workerproto.Grant) error {
 		inputs := grant.ListInputs()
 		index, err := strconv.Atoi(r.PathValue("index"))
 		if err != nil || index < 0 || index >= len(inputs) {
 			return fmt.Errorf("%w: input index is %.20q, expected 0 to %d", errBadRequest, r.PathValue("index"), len(inputs)-1)
 		}
-		if !isLocal {
-			if err := d.owner.CheckJob(ctx, grant.Job); err != nil {
+		if !d.hasSegment(grant.Bundle.SegmentID) || d.options.IsOverloaded != nil && d.options.IsOverloaded() {
+			if _, err := d.findOpenJobs(ctx, grant); err != nil {
 				return err
 			}
 		}
@@ -132,104 +140,22 @@ func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
 			return err
 		}
 		defer input.Release()
+		data, checksum := input.Bytes(), inputs[index].Checksum
+		if index == len(inputs)-1 && !grant.Bundle.Slice.IsWhole() {
+			data = d.options.Results.SelectInput(grant.Info, data, grant.Bundle.Slice)
+			checksum = object.ComputeChecksum(data)
+		}
 		header := w.Header()
+		header.Set(workerproto.ChecksumHeader, strconv.FormatUint(checksum, 16))
 		header.Set("Content-Type", "application/octet-stream")
 		header.Set("Cache-Control", "no-store")
 		// Either call fails only if the connection is broken; the worker then retries.
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
-		_ = socket.WriteBody(w, r, input.Bytes())
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(workerproto.TransferTimeout))
+		_ = socket.WriteBody(w, r, data)
 		return nil
 	})
 	if err != nil {
 		status, _ := classifyError(err)
 		httpapi.WriteError(w, status, err)
-	}
-}
-
-// serveResult answers 201 once a result is listed.
-func (d *Dispatcher) serveResult(w http.ResponseWriter, r *http.Request) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only if the connection is broken.
-	err := d.runTransfer(r, func(ctx context.Context, grant *workerproto.Grant, _ bool) error {
-		err := d.receiveResult(ctx, r, grant)
-		if errors.Is(err, replica.ErrInvalid) {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			d.quarantineWorker(grant.Holder, err)
-		}
-		return err
-	})
-	if err != nil {
-		status, outcome := classifyError(err)
-		d.metrics.results.WithLabelValues(outcome).Inc()
-		httpapi.WriteError(w, status, err)
-		return
-	}
-	d.metrics.acceptedResults.Inc()
-	w.WriteHeader(http.StatusCreated)
-}
-
-// receiveResult keeps the order that makes late results harmless: the owner confirms that the job is
-// open, the bytes are validated and stored under a new key, and only the owner's commit lists them.
-func (d *Dispatcher) receiveResult(ctx context.Context, r *http.Request, grant *workerproto.Grant) error {
-	declared, err := strconv.ParseUint(r.Header.Get(workerproto.ChecksumHeader), 16, 64)
-	if err != nil || r.ContentLength < 0 {
-		return fmt.Errorf("%w: headers Content-Length and %s (hexadecimal) are required", errBadRequest, workerproto.ChecksumHeader)
-	}
-	if r.ContentLength == 0 || r.ContentLength > media.MaxSegmentSize {
-		return fmt.Errorf("%w: result has %d bytes, expected 1 to %d", replica.ErrInvalid, r.ContentLength, media.MaxSegmentSize)
-	}
-	if err := d.owner.CheckJob(ctx, grant.Job); err != nil {
-		// With the body unread, the connection would be reset and the worker might miss the refusal.
-		_, _ = io.Copy(io.Discard, r.Body)
-		return err
-	}
-	body := socket.NewBodyReader(r)
-	defer body.Close()
-	ref, err := d.options.Objects.Write(ctx, replica.WriteRequest{
-		Channel:   grant.Job.Channel,
-		Rendition: grant.Job.Rendition,
-		Body:      body,
-		Size:      int(r.ContentLength),
-		Validate: func(data []byte, checksum uint64) error {
-			if checksum != declared {
-				return fmt.Errorf("result has checksum %016x, but header %s declares %016x", checksum, workerproto.ChecksumHeader, declared)
-			}
-			return d.options.Validate(grant.Describe(), data)
-		},
-	})
-	if err != nil {
-		return err
-	}
-	d.beginDelivery(grant)
-	err = d.owner.AcceptResult(ctx, job.Result{ID: grant.Job, Object: ref, Pool: grant.Holder.Pool, Worker: grant.Holder.Name})
-	d.endDelivery(grant, err == nil)
-	return err
-}
-
-// beginDelivery names the worker that CloseJob credits. The first of several stays, as at the owner.
-func (d *Dispatcher) beginDelivery(grant *workerproto.Grant) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if s := d.sessionsByIdentity[grant.Holder]; s != nil {
-		d.scheduler.RecordDelivery(monotonic.Now(), s.id, grant.Job)
-		if deliveringWorker, isOpen := d.openJobs[grant.Job]; isOpen && deliveringWorker == 0 {
-			d.openJobs[grant.Job] = s.id
-		}
-	}
-}
-
-// endDelivery credits the worker for a job that CloseJob has not closed, such as another server's.
-func (d *Dispatcher) endDelivery(grant *workerproto.Grant, isAccepted bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	s := d.sessionsByIdentity[grant.Holder]
-	if s == nil {
-		return
-	}
-	if d.openJobs[grant.Job] == s.id {
-		d.openJobs[grant.Job] = 0
-	}
-	if isAccepted {
-		d.scheduler.AcceptResult(monotonic.Now(), s.id, grant.Job)
 	}
 }

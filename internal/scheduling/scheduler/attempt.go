@@ -4,25 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
-)
-
-// Failure says whose fault a failed attempt is.
-type Failure uint8
-
-// The kinds of failure.
-const (
-	// FailureWorker is a fault of the worker or its network. Repeated ones suspend the worker.
-	FailureWorker Failure = iota
-	// FailureInput is a source that the encoder cannot process. It does not count against the worker.
-	FailureInput
-)
-
-const (
-	// toleratedFailureCount is the number of consecutive failures that do not suspend a worker.
-	toleratedFailureCount = 2
-	minSuspension         = 250 * time.Millisecond
-	maxSuspension         = 30 * time.Second
 )
 
 type phase uint8
@@ -33,91 +16,106 @@ const (
 	uploading
 )
 
-// attempt is one job on one worker.
+// attempt is one bundle on one worker, from its assignment until its results have arrived.
 type attempt struct {
-	id   job.ID
-	task *task // Nil for an inherited attempt whose job is not open here.
-	// pixels and deadline are copies from task, so that a heartbeat need not load it.
-	pixels     float64
-	deadline   time.Duration
-	worker     *worker
-	phase      phase
+	assignment
+	segment *segment // Nil for an inherited attempt whose jobs are not open here.
+	worker  *worker
+	phase   phase
+	prediction
+	// work is what the attempt takes of each of its slots. It is a copy, so that a heartbeat need not load usage.
+	work       float64
 	assignedAt time.Duration
 	// claimedEnd is the end of the encode that the worker's claims predicted; 0 if it had made none.
-	claimedEnd  time.Duration
-	encodeTime  time.Duration // As reported.
-	deliveredAt time.Duration
-	isDelivered bool
+	claimedEnd time.Duration
+	encodeTime time.Duration // As reported.
 	// isInherited attempts began under another server, so their timing measures nothing.
 	isInherited bool
-	// isExploration is set if the job was assigned although it looked infeasible.
+	// isExploration is set if the bundle was assigned although it looked infeasible.
 	isExploration bool
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
 	hadFreeSlot bool
-	// isContended is set if the job had to wait for a worker.
+	// isContended is set if the segment had to wait for a worker.
 	isContended bool
 	meterStart  meterReading
-	prediction
+	usage       usage
 }
 
-func (s *Scheduler) assignTask(t *task, w *worker) {
-	if len(t.attempts) > 0 {
+// Completion names a job whose slices have all been delivered.
+type Completion struct {
+	Rendition int
+	Slices    []media.Slice // They tile the segment, in order.
+}
+
+func (s *Scheduler) startAttempt(g *segment, sized assignment, w *worker) *attempt {
+	s.counters.Assignments++
+	if slices.ContainsFunc(g.attempts, func(other *attempt) bool { return !s.isReliable(other, sized.Renditions.GetFirst()) }) {
 		s.counters.Hedges++
-	} else if t.attemptCount > 0 {
+	} else if g.hasLostPart {
 		s.counters.Retries++
 	}
-	s.counters.Assignments++
-	a := s.addAttempt(w, t.ID)
-	a.hadFreeSlot, a.isContended = w.freeAt <= s.now, s.now-t.queuedAt > minContendedWait
-	a.isInherited = slices.Contains(w.heldJobs, t.ID)
-	if w.isMeasured() {
-		a.claimedEnd = s.estimateClaimedEnd(t, w)
+	if !sized.Slice.IsWhole() {
+		s.counters.Slices++
 	}
-	a.bindTask(t)
-	t.segment.holders = append(t.segment.holders, w)
+	a := s.addAttempt(w, sized)
+	a.hadFreeSlot, a.isContended = w.freeAt <= s.now, s.now-g.queuedAt > minContendedWait
+	a.isInherited = slices.Contains(w.heldBundles, sized.Bundle)
+	s.bindAttempt(a, g)
+	if w.isMeasured() {
+		a.claimedEnd = s.estimateClaimedEnd(a)
+	}
 	w.lastAssignedAt = s.now
-	s.actions = append(s.actions, Action{Kind: ActionAssign, Worker: w.id, Job: &t.Job})
-	s.updateTask(t)
+	action := Action{Kind: ActionAssign, Worker: w.id, Bundle: a.Bundle, Threads: a.threads}
+	for rendition := range a.Renditions.All() {
+		action.Jobs = append(action.Jobs, &g.tasks[rendition].Job)
+	}
+	s.actions = append(s.actions, action)
+	s.updateSegment(g)
 	s.updateWorker(w)
+	return a
 }
 
-func (s *Scheduler) addAttempt(w *worker, id job.ID) *attempt {
-	a := &attempt{id: id, worker: w, assignedAt: s.now, meterStart: w.readMeter(s.now)}
+func (s *Scheduler) addAttempt(w *worker, sized assignment) *attempt {
+	a := &attempt{assignment: sized, worker: w, assignedAt: s.now, meterStart: w.readMeter(s.now)}
 	w.attempts = append(w.attempts, a)
 	return a
 }
 
-func (a *attempt) bindTask(t *task) {
-	a.task, a.pixels, a.deadline = t, t.pixels, t.Deadline
-	t.attempts = append(t.attempts, a)
-	t.attemptCount++
+func (s *Scheduler) bindAttempt(a *attempt, g *segment) {
+	if a.segment == nil {
+		a.segment, g.attempts = g, append(g.attempts, a)
+	}
+	a.usage = g.measureUsage(a.Renditions, a.Slice)
+	a.work = s.getWork(a)
 }
 
-// inheritAttempt is the only path by which a job ID that a worker chose enters the state.
+// inheritAttempt is the only path by which a bundle that a worker chose enters the state.
 func (s *Scheduler) inheritAttempt(w *worker, progress Progress) {
-	if !isValidRendition(progress.Job) || s.inherited[progress.Job] != nil || w.findAttempt(progress.Job) != nil {
+	if slice := progress.Bundle.Slice; slice.Validate() != nil || slice.End == 0 || w.findAttempt(progress.Bundle) != nil {
 		return
 	}
-	a := s.addAttempt(w, progress.Job)
+	a := s.addAttempt(w, assignment{Bundle: progress.Bundle, threads: 1})
 	a.isInherited, a.phase = true, encoding
 	a.prediction = prediction{observedAt: s.now, fraction: clampFraction(progress.Fraction)}
-	s.inherited[a.id] = a
-	if t := s.tasks[a.id]; t != nil {
-		s.adoptAttempt(t)
-		s.updateTask(t)
+	s.inherited[a.SegmentID] = append(s.inherited[a.SegmentID], a)
+	if g := s.segments[a.SegmentID]; g != nil {
+		s.adoptAttempts(g)
+		s.updateSegment(g)
 	}
 }
 
-func (s *Scheduler) adoptAttempt(t *task) {
-	if a := s.inherited[t.ID]; a != nil {
-		delete(s.inherited, t.ID)
-		a.bindTask(t)
-		s.counters.AdoptedAttempts++
+// adoptAttempts binds the inherited attempts of a segment, again for each job that is added.
+func (s *Scheduler) adoptAttempts(g *segment) {
+	for _, a := range s.inherited[g.SegmentID] {
+		if a.segment == nil {
+			s.counters.AdoptedAttempts++
+		}
+		s.bindAttempt(a, g)
 		s.updateWorker(a.worker)
 	}
 }
 
-// endAttempt forgets an attempt, and queues its job again if necessary. The caller updates the worker.
+// endAttempt forgets an attempt, and queues its slice again if necessary. The caller updates the worker.
 func (s *Scheduler) endAttempt(a *attempt) {
 	isEnded := func(other *attempt) bool { return other == a }
 	if a.phase == uploading {
@@ -126,153 +124,114 @@ func (s *Scheduler) endAttempt(a *attempt) {
 		s.checkEncode(a, 0)
 	}
 	a.worker.readMeter(s.now)
-	if a.isDelivered {
-		a.worker.deliveredCount--
-	}
 	a.worker.attempts = slices.DeleteFunc(a.worker.attempts, isEnded)
-	if a.task == nil {
-		delete(s.inherited, a.id)
+	if a.isInherited {
+		if s.inherited[a.SegmentID] = slices.DeleteFunc(s.inherited[a.SegmentID], isEnded); len(s.inherited[a.SegmentID]) == 0 {
+			delete(s.inherited, a.SegmentID)
+		}
+	}
+	g := a.segment
+	if g == nil {
 		return
 	}
-	a.task.attempts = slices.DeleteFunc(a.task.attempts, isEnded)
-	s.updateTask(a.task)
+	g.attempts = slices.DeleteFunc(g.attempts, isEnded)
+	for rendition := range (a.Renditions & g.open).All() {
+		if t := g.tasks[rendition]; findTiling(a.Slice, t.delivered).missing != 0 {
+			t.lostAttemptCount++
+			g.hasLostPart = true
+		}
+	}
+	s.updateSegment(g)
 }
 
-// cancelAttempt ends an attempt and tells the worker, unless the job belongs to another server.
+// cancelAttempt ends an attempt and tells the worker, unless the jobs belong to another server.
 func (s *Scheduler) cancelAttempt(a *attempt) {
-	if a.task != nil {
-		s.actions = append(s.actions, Action{Kind: ActionCancel, Worker: a.worker.id, Job: &a.task.Job})
+	if a.segment != nil {
+		s.actions = append(s.actions, Action{Kind: ActionCancel, Worker: a.worker.id, Bundle: a.Bundle})
 	}
 	s.endAttempt(a)
 }
 
-// findReportedAttempt renews the lease of a worker that reports on a job, and returns its attempt.
-func (s *Scheduler) findReportedAttempt(now time.Duration, workerID WorkerID, id job.ID) *attempt {
+// findReportedAttempt renews the lease of a worker that reports on a bundle, and returns its attempt.
+func (s *Scheduler) findReportedAttempt(now time.Duration, workerID WorkerID, bundle job.Bundle) *attempt {
 	if w := s.renewLease(now, workerID); w != nil {
-		return w.findAttempt(id)
+		return w.findAttempt(bundle)
 	}
 	return nil
 }
 
-// FinishEncode reports that a job has left its slot after encodeTime, and is being uploaded.
+// FinishEncode reports that a bundle has left its slots after encodeTime, and is being uploaded.
 // The worker's statement guides matching; only a delivery adds to its capacity.
-func (s *Scheduler) FinishEncode(now time.Duration, workerID WorkerID, id job.ID, encodeTime time.Duration) {
-	a := s.findReportedAttempt(now, workerID, id)
-	if a == nil || a.phase == uploading {
+func (s *Scheduler) FinishEncode(now time.Duration, workerID WorkerID, bundle job.Bundle, encodeTime time.Duration) {
+	if a := s.findReportedAttempt(now, workerID, bundle); a != nil {
+		s.finishEncode(a, encodeTime)
+		if a.segment == nil {
+			s.endAttempt(a)
+		}
+		s.reviewAttempts(a.worker)
+	}
+}
+
+func (s *Scheduler) finishEncode(a *attempt, encodeTime time.Duration) {
+	if a.phase == uploading {
 		return
 	}
 	a.encodeTime = min(max(encodeTime, time.Microsecond), max(s.now-a.assignedAt, time.Microsecond))
 	s.checkEncode(a, a.encodeTime)
 	if !a.isInherited && !a.worker.isPenalized {
-		s.recordEncode(a, a.encodeTime)
+		s.recordEncode(a)
 	}
 	a.phase, a.endsAt = uploading, s.now
-	if a.task == nil {
-		s.endAttempt(a)
-	}
-	s.reviewAttempts(a.worker)
 }
 
-// RecordDelivery reports that an attempt's result is valid, stored, and waits for the owner's commit.
-// The deadline does not apply to that wait, so it is no part of the worker's measurements.
-func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, id job.ID) {
+// RecordDelivery reports that a bundle's results have arrived and are valid, and returns the jobs that
+// they complete. The caller stores and commits those, and then calls CloseJob or DiscardDelivery.
+// The worker need not be attached, or hold a lease. encodeTime repeats that of FinishEncode, which the
+// upload may have overtaken.
+func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle job.Bundle, encodeTime time.Duration) (completed []Completion) {
 	s.advanceClock(now)
+	g := s.segments[bundle.SegmentID]
+	if g != nil {
+		completed = g.addSlice(bundle)
+	}
 	if w := s.workersByID[workerID]; w != nil {
-		if a := w.findAttempt(id); a != nil {
-			s.markDelivered(a)
-		}
-	}
-}
-
-func (s *Scheduler) markDelivered(a *attempt) {
-	if a.isDelivered || a.task == nil {
-		return
-	}
-	w := a.worker
-	if end := w.readMeter(s.now); !a.isInherited {
-		w.meter.recordAttempt(a, s.getWork(a.task), end)
-	}
-	a.isDelivered, a.deliveredAt = true, s.now
-	w.deliveredCount++
-}
-
-// getUploadTime returns the time from the end of the encode to the delivery, or until now.
-func (a *attempt) getUploadTime(now time.Duration) time.Duration {
-	if a.isDelivered {
-		now = a.deliveredAt
-	}
-	return max(0, now-a.endsAt)
-}
-
-// AcceptResult reports that the owner has accepted a job's result, and closes the job. workerID
-// is 0 if the result came from a worker that is not attached here.
-func (s *Scheduler) AcceptResult(now time.Duration, workerID WorkerID, id job.ID) {
-	s.advanceClock(now)
-	t := s.tasks[id]
-	if t == nil {
-		return
-	}
-	t.isClosed = true
-	s.counters.AcceptedResults++
-	if w := s.workersByID[workerID]; w != nil {
-		if a := w.findAttempt(id); a != nil {
-			s.recordAcceptance(a)
+		if a := w.findAttempt(bundle); a != nil {
+			if s.finishEncode(a, encodeTime); a.segment != nil {
+				s.recordSuccess(a)
+			}
 			s.endAttempt(a)
 			s.updateWorker(w)
 		}
 	}
-	s.closeTask(t)
+	if g != nil {
+		s.cancelRedundantAttempts(g)
+		s.updateSegment(g)
+	}
+	return completed
 }
 
-// ReturnJob reports that a worker has given up a job, or that its result was refused as too late.
-func (s *Scheduler) ReturnJob(now time.Duration, workerID WorkerID, id job.ID) {
-	a := s.findReportedAttempt(now, workerID, id)
-	if a == nil {
-		return
-	}
-	if a.task != nil {
-		a.task.failedWorkers = append(a.task.failedWorkers, workerID)
-		s.recordUnproductiveTime(a)
-	}
-	s.endAttempt(a)
-	s.updateWorker(a.worker)
-}
-
-// FailAttempt reports that an attempt has ended with an error.
-func (s *Scheduler) FailAttempt(now time.Duration, workerID WorkerID, id job.ID, failure Failure) {
-	a := s.findReportedAttempt(now, workerID, id)
-	if a == nil {
-		return
-	}
-	w, t := a.worker, a.task
-	s.endAttempt(a)
-	if t != nil {
-		s.counters.FailedAttempts++
-		t.failedWorkers = append(t.failedWorkers, workerID)
-		if failure == FailureWorker {
-			s.recordUnproductiveTime(a)
-			s.recordFailure(a)
-		} else if t.inputFailureCount++; t.inputFailureCount >= min(maxInputFailureCount, len(s.workers)) {
-			s.counters.RejectedInputs++
-			s.closeTask(t)
-			s.actions = append(s.actions, Action{Kind: ActionRejectInput, Job: &t.Job})
+func (g *segment) addSlice(bundle job.Bundle) (completed []Completion) {
+	for rendition := range (bundle.Renditions & g.open).All() {
+		t := g.tasks[rendition]
+		if !slices.Contains(t.delivered, bundle.Slice) {
+			t.delivered = append(t.delivered, bundle.Slice)
+		}
+		if covered := findTiling(wholeSegment, t.delivered); covered.missing == 0 {
+			t.isComplete = true
+			completed = append(completed, Completion{Rendition: rendition, Slices: covered.listSlices()})
 		}
 	}
-	s.updateWorker(w)
+	return completed
 }
 
-// recordFailure suspends a worker that keeps failing, with exponential backoff. Otherwise a worker
-// that fails instantly would always be available, and attract every job. Concurrent attempts
-// count once, or a single event would suspend a worker with many slots for maxSuspension.
-func (s *Scheduler) recordFailure(a *attempt) (isCounted bool) {
-	w := a.worker
-	if a.assignedAt < w.failedAt {
-		return false
+// DiscardDelivery reports that a job's result could not be stored or committed. The slice that had
+// completed it needs another delivery.
+func (s *Scheduler) DiscardDelivery(now time.Duration, id job.ID, slice media.Slice) {
+	s.advanceClock(now)
+	if g, t := s.findTask(id); t != nil {
+		t.delivered = slices.DeleteFunc(t.delivered, func(other media.Slice) bool { return other == slice })
+		t.isComplete, g.hasLostPart = false, true
+		t.lostAttemptCount++
+		s.updateSegment(g)
 	}
-	w.failedAt = s.now
-	if w.failureCount++; w.failureCount > toleratedFailureCount {
-		suspension := min(minSuspension<<min(w.failureCount-toleratedFailureCount-1, 10), maxSuspension)
-		w.suspendedUntil = max(w.suspendedUntil, s.now+suspension)
-	}
-	return true
 }

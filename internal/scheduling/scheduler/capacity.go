@@ -17,7 +17,7 @@ const (
 	// maxUnprovenFactor is the factor by which capacity may exceed the highest throughput delivered.
 	maxUnprovenFactor = 2
 	// minContendedWait is the queueing time which shows that no worker had room for a job.
-	minContendedWait = 100 * time.Millisecond
+	minContendedWait = 2 * sweepInterval
 	// contendedWindow is the busy time, in seconds, over which contended throughput is averaged.
 	// With transferAllowance, it leaves a tolerance of about 5%.
 	contendedWindow = 5.0
@@ -42,19 +42,19 @@ type capacityMeter struct {
 // meterReading holds integrals over the time during which the worker had attempts, in seconds.
 type meterReading struct {
 	at           time.Duration
-	attemptShare float64 // Of the fraction of a slot that one attempt holds.
-	workerShare  float64 // Of the fraction of the whole worker that one attempt holds.
+	attemptShare float64 // Of the fraction of a slot that one thread holds.
+	workerShare  float64 // Of the fraction of the whole worker that one thread holds.
 	busySeconds  float64
 }
 
 // readMeter advances the integrals. It must be called before the number of attempts changes.
 func (w *worker) readMeter(now time.Duration) meterReading {
 	reading := &w.meter.reading
-	if attemptCount := len(w.attempts) - w.deliveredCount; attemptCount > 0 {
+	if occupiedCount := w.countOccupiedSlots(); occupiedCount > 0 {
 		seconds := (now - reading.at).Seconds()
 		reading.busySeconds += seconds
-		reading.workerShare += seconds / float64(attemptCount)
-		reading.attemptShare += seconds * min(1, float64(max(1, w.getUsableSlots()))/float64(attemptCount))
+		reading.workerShare += seconds / float64(occupiedCount)
+		reading.attemptShare += seconds * min(1, float64(max(1, w.getUsableSlots()))/float64(occupiedCount))
 	}
 	reading.at = now
 	return *reading
@@ -62,7 +62,7 @@ func (w *worker) readMeter(now time.Duration) meterReading {
 
 func (m *capacityMeter) recordAttempt(a *attempt, acceptedWork float64, end meterReading) {
 	start := a.meterStart
-	slotSeconds := end.attemptShare - start.attemptShare
+	slotSeconds := float64(a.threads) * (end.attemptShare - start.attemptShare)
 	if slotSeconds <= 0 {
 		return
 	}
@@ -71,7 +71,7 @@ func (m *capacityMeter) recordAttempt(a *attempt, acceptedWork float64, end mete
 	m.slotSeconds = m.slotSeconds*decay + slotSeconds
 	m.deliveredSpeed = computeRate(m.work, m.slotSeconds)
 
-	workerSeconds := end.workerShare - start.workerShare
+	workerSeconds := float64(a.threads) * (end.workerShare - start.workerShare)
 	decay = math.Exp(-workerSeconds / contendedWindow)
 	m.contendedWork, m.contendedSeconds = m.contendedWork*decay, m.contendedSeconds*decay
 	if a.isContended {

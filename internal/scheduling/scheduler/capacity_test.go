@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 func TestCapacityNeedsAnAcceptedResult(t *testing.T) {
@@ -23,7 +25,7 @@ func TestResultThatOvertakesItsEncodeReportProvesCapacity(t *testing.T) {
 	id := f.addJob(0, time.Second, timeout)
 	f.requireAssignment(f.takeActions(), 1, id)
 	f.advance(time.Second)
-	f.AcceptResult(f.time, 1, id)
+	f.RecordDelivery(f.time, 1, id, time.Second)
 	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
 }
 
@@ -33,20 +35,22 @@ func TestFalseSpeedAndSlotsHaveBoundedEffect(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1, 200)
 	var held []Action
+	var deliveredCount int
 	for range 200 {
 		f.addJob(0, encodeTime, timeout)
 		f.addJob(0, encodeTime, timeout)
 		for _, action := range append(f.takeActions(), f.advance(encodeTime)...) {
 			if action.Kind == ActionAssign {
-				f.FinishEncode(f.time, 1, action.Job.ID, time.Nanosecond)
+				f.FinishEncode(f.time, 1, action.Bundle, time.Nanosecond)
 				held = append(held, action)
 			}
 		}
-		for len(held) > 0 && f.workers[0].findAttempt(held[0].Job.ID) == nil {
+		for len(held) > 0 && f.workers[0].findAttempt(held[0].Bundle) == nil {
 			held = held[1:]
 		}
 		if len(held) > 0 {
-			f.AcceptResult(f.time, 1, held[0].Job.ID)
+			f.deliverResult(1, held[0].Bundle, time.Nanosecond)
+			deliveredCount++
 		}
 		if f.time > 2*time.Second {
 			require.Less(t, f.GetLoad(f.time).Capacity, 1.2*maxUnprovenFactor*unitSpeed, "at %v", f.time)
@@ -55,7 +59,7 @@ func TestFalseSpeedAndSlotsHaveBoundedEffect(t *testing.T) {
 			require.Less(t, f.GetLoad(f.time).Capacity, 1.1*unitSpeed, "at %v", f.time)
 		}
 	}
-	require.Positive(t, f.GetCounters().AcceptedResults)
+	require.Positive(t, deliveredCount)
 }
 
 func TestRenditionCostsAreLearned(t *testing.T) {
@@ -69,5 +73,21 @@ func TestRenditionCostsAreLearned(t *testing.T) {
 		f.deliverResult(1, id, encodeTime)
 	}
 	costs := f.GetLoad(f.time).Costs
-	require.InEpsilon(t, 3, costs[0]/costs[1], 0.1)
+	require.InEpsilon(t, 3, costs[encodeIndex]/costs[encodeIndex+1], 0.1)
+}
+
+func TestResultThatWasEncodedForAnEarlierServerProvesNoCapacity(t *testing.T) {
+	f := newFixture(t)
+	j := f.newJob(0, 2*time.Second, time.Minute)
+	held := job.NewBundle(j.ID)
+	f.AddWorker(f.time, Worker{ID: 1, Slots: 1, Held: []job.Bundle{held}})
+	f.heartbeats[1] = nil
+	f.AddJob(f.time, j)
+	f.requireAssignment(f.advance(TickInterval), 1, held)
+	f.advance(TickInterval)
+	f.deliverResult(1, held, TickInterval)
+	require.Zero(t, f.GetLoad(f.time).Capacity)
+
+	f.runJob(2*time.Second, 2*time.Second)
+	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
 }

@@ -14,7 +14,7 @@ func TestDelegatedJobWaitsUntilItIsRecalled(t *testing.T) {
 	require.Empty(t, f.DelegateJobs(f.time))
 	f.addWorker(1, 2)
 	require.Empty(t, f.advance(time.Second))
-	f.CloseJob(f.time, closed)
+	f.CloseJob(f.time, closed.GetJob(0))
 	f.RecallJobs(f.time)
 	f.requireAssignment(f.takeActions(), 1, open)
 }

@@ -48,20 +48,20 @@ func (f *fixture) advance(interval time.Duration) (actions []Action) {
 
 func (f *fixture) takeActions() []Action { return slices.Clone(f.TakeActions(f.time)) }
 
-// newJob returns a job of a new channel that takes encodeTime at speed 1.
+// newJob returns a job of a new channel that takes encodeTime at speed 1. Its media is too short for slices.
 func (f *fixture) newJob(rendition int, encodeTime, timeout time.Duration) job.Job {
 	f.lastChannel++
 	return job.Job{
 		ID: job.ID{Channel: f.lastChannel, Rendition: rendition}, Deadline: f.time + timeout,
-		Info:   media.SegmentInfo{Duration: media.TargetDuration, FrameCount: int(encodeTime.Milliseconds())},
+		Info:   media.SegmentInfo{FrameCount: int(encodeTime.Milliseconds())},
 		Output: media.Output{Width: unitSpeed / 1000, Height: 1, FrameDivisor: 1},
 	}
 }
 
-func (f *fixture) addJob(rendition int, encodeTime, timeout time.Duration) job.ID {
+func (f *fixture) addJob(rendition int, encodeTime, timeout time.Duration) job.Bundle {
 	j := f.newJob(rendition, encodeTime, timeout)
 	f.AddJob(f.time, j)
-	return j.ID
+	return job.NewBundle(j.ID)
 }
 
 func (f *fixture) addWorker(id WorkerID, slots int) {
@@ -79,16 +79,17 @@ func (f *fixture) addMeasuredWorkers(speeds ...float64) {
 		f.advance(2 * time.Second)
 		f.deliverResult(id, probe, 2*time.Second)
 	}
-	clear(f.tiers.demand[:]) // The probes are not typical demand.
-	require.Empty(f.t, f.advance(tierUpdateInterval+sweepInterval))
+	require.Empty(f.t, f.advance(DefaultHeartbeatInterval+sweepInterval))
 }
 
-func (f *fixture) deliverResult(worker WorkerID, id job.ID, encodeTime time.Duration) {
+func (f *fixture) deliverResult(worker WorkerID, id job.Bundle, encodeTime time.Duration) {
 	f.FinishEncode(f.time, worker, id, encodeTime)
-	f.AcceptResult(f.time, worker, id)
+	for _, completion := range f.RecordDelivery(f.time, worker, id, encodeTime) {
+		f.CloseJob(f.time, id.GetJob(completion.Rendition))
+	}
 }
 
-func (f *fixture) requireAssignment(actions []Action, worker WorkerID, id job.ID) {
+func (f *fixture) requireAssignment(actions []Action, worker WorkerID, id job.Bundle) {
 	f.t.Helper()
 	require.Equal(f.t, []step{{ActionAssign, worker, id}}, summarizeActions(actions))
 }
@@ -96,14 +97,14 @@ func (f *fixture) requireAssignment(actions []Action, worker WorkerID, id job.ID
 type step struct {
 	kind   ActionKind
 	worker WorkerID
-	job    job.ID
+	bundle job.Bundle
 }
 
 func summarizeActions(actions []Action) (steps []step) {
 	for _, action := range actions {
-		steps = append(steps, step{kind: action.Kind, worker: action.Worker})
-		if action.Job != nil {
-			steps[len(steps)-1].job = action.Job.ID
+		steps = append(steps, step{kind: action.Kind, worker: action.Worker, bundle: action.Bundle})
+		if action.Kind == ActionRejectInput {
+			steps[len(steps)-1].bundle = job.NewBundle(action.Jobs[0].ID)
 		}
 	}
 	return steps

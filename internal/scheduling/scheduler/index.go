@@ -14,9 +14,10 @@ const (
 	// minSpeed and maxSpeed, in work per second, bound every estimate.
 	minSpeed = 1 << 10
 	maxSpeed = 1 << 41
-	// probeBucket holds the workers whose speed is unknown or stale. It sorts before every speed,
-	// so these workers are measured on small jobs.
-	probeBucket = 0
+	// leavingBucket holds the workers under notice. It sorts before every speed.
+	leavingBucket = 0
+	// probeBucket holds the workers whose speed is unknown or stale. It sorts after every speed.
+	probeBucket = bucketCount - 1
 )
 
 func computeBucket(speed float64) int {
@@ -48,27 +49,15 @@ func (x *speedIndex) removeWorker(w *worker) {
 	x.workerCount--
 }
 
-// iterateUpward yields the workers of the given bucket and all above it, slowest first.
-func (x *speedIndex) iterateUpward(bucket int) iter.Seq[*worker] {
+// iterateDownward yields the workers of firstBucket and below, fastest first, and then those above it.
+func (x *speedIndex) iterateDownward(firstBucket int) iter.Seq[*worker] {
 	return func(yield func(*worker) bool) {
-		mask := ^uint64(0) << (bucket % 64)
-		for word := bucket / 64; word < len(x.occupied); word, mask = word+1, ^uint64(0) {
-			for set := x.occupied[word] & mask; set != 0; set &= set - 1 {
-				if !x.yieldBucket(word*64+bits.TrailingZeros64(set), yield) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// iterateDownward yields all workers, fastest first.
-func (x *speedIndex) iterateDownward() iter.Seq[*worker] {
-	return func(yield func(*worker) bool) {
-		for word := len(x.occupied) - 1; word >= 0; word-- {
-			for set := x.occupied[word]; set != 0; set &^= 1 << (bits.Len64(set) - 1) {
-				if !x.yieldBucket(word*64+bits.Len64(set)-1, yield) {
-					return
+		for _, isAbove := range [...]bool{false, true} {
+			for word := len(x.occupied) - 1; word >= 0; word-- {
+				for set := x.occupied[word]; set != 0; set &^= 1 << (bits.Len64(set) - 1) {
+					if bucket := word*64 + bits.Len64(set) - 1; bucket > firstBucket == isAbove && !x.yieldBucket(bucket, yield) {
+						return
+					}
 				}
 			}
 		}

@@ -18,7 +18,7 @@ const (
 )
 
 // maxLeaseExtension bounds the extra silence that irregular heartbeats earn.
-const maxLeaseExtension = 1500 * time.Millisecond
+const maxLeaseExtension = 6 * DefaultHeartbeatInterval
 
 // lease covers all attempts of one worker. Its instants are on Scheduler.leaseClock.
 type lease struct {
@@ -36,11 +36,11 @@ func (s *Scheduler) RecordHeartbeat(now time.Duration, id WorkerID, running []Pr
 		return
 	}
 	w.jitter -= w.jitter / 64
-	if len(w.attempts) == 0 && w.indexElement != nil && (w.indexBucket == probeBucket || !w.isSpeedStale(s.now)) {
+	if len(w.attempts) == 0 && w.indexElement != nil && (w.indexBucket == probeBucket || w.isLeaving || !w.isSpeedStale(s.now)) {
 		return // Nothing to predict, and the worker is filed correctly.
 	}
 	for _, progress := range running {
-		if a := w.findAttempt(progress.Job); a != nil {
+		if a := w.findAttempt(progress.Bundle); a != nil {
 			s.recordProgress(a, progress.Fraction)
 		}
 	}
@@ -88,8 +88,9 @@ func (s *Scheduler) setLiveness(w *worker, state liveness) {
 		return
 	}
 	for _, a := range w.attempts {
-		if a.task != nil {
-			s.updateTask(a.task)
+		if a.segment != nil {
+			a.segment.hasLostPart = true
+			s.updateSegment(a.segment)
 		}
 	}
 	s.updateWorker(w)

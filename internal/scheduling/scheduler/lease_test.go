@@ -9,12 +9,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-// startLargeJob returns a job that has just started on the slower of two workers.
-func startLargeJob(t *testing.T) (*fixture, job.ID) {
+// startLargeJob returns a job that has just started on the slower of two workers, because the faster one was busy.
+func startLargeJob(t *testing.T) (*fixture, job.Bundle) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1, 1.4)
+	f.SetSlots(f.time, 2, 0)
 	id := f.addJob(3, 4*time.Second, timeout)
 	f.requireAssignment(f.takeActions(), 1, id)
+	f.SetSlots(f.time, 2, 1)
 	return f, id
 }
 

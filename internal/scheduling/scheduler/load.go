@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // Load is what shedding needs to know about one server's scheduler.
@@ -17,14 +16,13 @@ type Load struct {
 	UnprovenCapacity float64 `json:"unproven_capacity"`
 	// Outgoing is the capacity on its way to other servers. It is not part of Capacity.
 	Outgoing map[cluster.ServerID]float64 `json:"outgoing,omitempty"`
-	// Backlog is the work of the jobs that wait for a worker, without those of bursting channels.
+	// Backlog is the work of the jobs that wait for a worker.
 	Backlog float64 `json:"backlog"`
-	// AbandonedWork is the total work of the jobs that never got an attempt. It only grows.
+	// AbandonedWork is the total work for which no worker had room before its deadline. It only grows.
 	AbandonedWork float64 `json:"abandoned_work"`
-	// MissedWork is the total work of the jobs that reached their deadline, likewise without bursts.
+	// MissedWork is the total work of the jobs that reached their deadline.
 	MissedWork float64 `json:"missed_work"`
-	// Costs are the work per output pixel of each rendition.
-	Costs [media.MaxRenditionCount]float64 `json:"costs"`
+	Costs      Costs   `json:"cost_model"`
 
 	WorkerCount     int `json:"worker_count"`
 	BusyWorkerCount int `json:"busy_worker_count"`
@@ -48,11 +46,11 @@ type PoolStatus struct {
 // Counters are totals since the scheduler was created.
 type Counters struct {
 	AddedJobs       uint64
-	AcceptedResults uint64
 	AbandonedJobs   uint64 // No worker could finish them in time.
 	DelegatedJobs   uint64
 	RejectedInputs  uint64
 	Assignments     uint64 // Retries and hedges included.
+	Slices          uint64 // Assignments of a part of a segment.
 	Retries         uint64
 	Hedges          uint64
 	ExpiredLeases   uint64
@@ -72,32 +70,36 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 	s.advanceClock(now)
 	load := Load{
 		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs,
-		QueuedJobCount: len(s.burstQueue.tasks), OpenJobCount: len(s.tasks),
+		OpenJobCount: s.openJobCount,
 	}
 	var total PoolStatus
+	var leavingCapacity float64
+	efficiency := s.model.getEfficiency()
 	for _, w := range s.workers {
 		switch {
 		case w.destination != 0:
-			load.Outgoing[w.destination] += w.getCapacity()
+			load.Outgoing[w.destination] += w.getCapacity() * efficiency
+		case w.isLeaving:
+			leavingCapacity += w.getBusyCapacity() * efficiency
 		case w.isUsable(s.now):
-			total.addWorker(w)
+			total.addWorker(w, efficiency)
 			load.UsableSlotCount += w.getUsableSlots()
 			load.BusyWorkerCount += min(len(w.attempts), 1)
 			if w.meter.slotSeconds == 0 {
-				load.UnprovenCapacity += s.model.typicalSpeed
+				load.UnprovenCapacity += s.model.typicalSpeed * efficiency * float64(w.getUsableSlots())
 			}
 		}
 	}
 	load.Capacity, load.WorkerCount, load.SlotCount, load.BusySlotCount = total.Capacity, total.WorkerCount, total.SlotCount, total.BusySlotCount
-	load.Capacity += min(s.sumLeavingCapacity(), maxLeavingShare*total.Capacity)
+	load.Capacity += min(leavingCapacity, maxLeavingShare*total.Capacity)
 	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return t.endsAt <= s.now })
 	for _, t := range s.transfers {
 		load.Outgoing[t.destination] += t.capacity
 	}
-	for _, queue := range s.queues {
-		load.QueuedJobCount += len(queue.tasks)
-		for _, t := range queue.tasks {
-			load.Backlog += s.getWork(t)
+	for _, g := range s.queue {
+		load.QueuedJobCount += g.pending.Count()
+		for rendition := range g.pending.All() {
+			load.Backlog += s.estimateMissingWork(g, rendition)
 		}
 	}
 	return load
@@ -105,13 +107,13 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 
 // GetPools returns the pools that have usable workers, sorted by name.
 func (s *Scheduler) GetPools() []PoolStatus {
-	byName := map[string]*PoolStatus{}
+	byName, efficiency := map[string]*PoolStatus{}, s.model.getEfficiency()
 	for _, w := range s.workers {
 		if w.isUsable(s.now) {
 			if byName[w.pool] == nil {
 				byName[w.pool] = &PoolStatus{Name: w.pool}
 			}
-			byName[w.pool].addWorker(w)
+			byName[w.pool].addWorker(w, efficiency)
 		}
 	}
 	pools := make([]PoolStatus, 0, len(byName))
@@ -121,13 +123,13 @@ func (s *Scheduler) GetPools() []PoolStatus {
 	return pools
 }
 
-func (p *PoolStatus) addWorker(w *worker) {
+func (p *PoolStatus) addWorker(w *worker, efficiency float64) {
 	p.WorkerCount++
 	p.SlotCount += w.slots
-	p.Capacity += w.getCapacity()
+	p.Capacity += w.getCapacity() * efficiency
 	for _, a := range w.attempts {
 		if a.phase == encoding {
-			p.BusySlotCount++
+			p.BusySlotCount += a.threads
 		}
 	}
 }

@@ -14,29 +14,30 @@ const timeout = 7500 * time.Millisecond
 func TestNewRejectsInvalidOptions(t *testing.T) {
 	_, err := New(Options{HeartbeatInterval: time.Second, LeaseDuration: time.Second})
 	require.ErrorContains(t, err, "lease duration 1s")
-	_, err = New(Options{Tuning: &Tuning{PriorityWait: -1}})
+	_, err = New(Options{Tuning: &Tuning{UrgentTime: -1}})
 	require.ErrorContains(t, err, "negative")
 }
 
-func TestWaitingJobsRunByRenditionThenDeadline(t *testing.T) {
+func TestWaitingSegmentsRunByDeadlineExceptForAnUrgentLowestRendition(t *testing.T) {
 	f := newFixture(t)
-	high := f.addJob(2, time.Millisecond, 5*time.Second)
-	late := f.addJob(1, time.Millisecond, 7*time.Second)
-	early := f.addJob(1, time.Millisecond, 6*time.Second)
-	lowest := f.addJob(0, time.Millisecond, timeout)
-	f.advance(f.tuning.PriorityWait)
+	late := f.addJob(0, time.Millisecond, timeout)
+	early := f.addJob(2, time.Millisecond, 6*time.Second)
+	earliest := f.addJob(1, time.Millisecond, time.Second)
+	urgent := f.addJob(0, time.Millisecond, 1500*time.Millisecond)
 	f.addWorker(1, 4)
-	require.Equal(t, []step{{ActionAssign, 1, lowest}, {ActionAssign, 1, early}, {ActionAssign, 1, late}, {ActionAssign, 1, high}},
+	require.Equal(t, []step{{ActionAssign, 1, urgent}, {ActionAssign, 1, earliest}, {ActionAssign, 1, early}, {ActionAssign, 1, late}},
 		summarizeActions(f.takeActions()))
 }
 
-func TestFirstAttemptTakesSlowestComfortableWorkerAndRetryTakesFastest(t *testing.T) {
+func TestFirstAttemptMeasuresANewWorkerAndRetryTakesTheFastest(t *testing.T) {
 	f := newFixture(t)
-	f.addMeasuredWorkers(0.6, 1, 1.2, 1.4)
+	f.addMeasuredWorkers(1, 1.4, 1.2)
+	f.addWorker(4, 1)
+	f.addWorker(5, 1)
 	id := f.addJob(3, 4*time.Second, timeout)
-	f.requireAssignment(f.takeActions(), 2, id)
-	f.RemoveWorker(f.time, 2)
 	f.requireAssignment(f.takeActions(), 4, id)
+	f.RemoveWorker(f.time, 4)
+	f.requireAssignment(f.takeActions(), 2, id)
 }
 
 func TestInfeasibleJobIsAbandonedWithoutBlockingOthers(t *testing.T) {
@@ -45,6 +46,7 @@ func TestInfeasibleJobIsAbandonedWithoutBlockingOthers(t *testing.T) {
 	f.addJob(3, 4*time.Second, 3*time.Second)
 	feasible := f.addJob(3, 4*time.Second, timeout)
 	f.requireAssignment(f.advance(100*time.Millisecond), 1, feasible)
+	f.advance(3 * time.Second)
 	require.InDelta(t, 4*unitSpeed, f.GetLoad(f.time).AbandonedWork, 1)
 }
 
@@ -56,31 +58,6 @@ func TestNextJobIsAssignedJustBeforeTheSlotIsFree(t *testing.T) {
 	f.requireAssignment(f.advance(40*time.Millisecond), 1, second)
 }
 
-func TestJobsOfOneSegmentShareAWorker(t *testing.T) {
-	f := newFixture(t)
-	f.addMeasuredWorkers(1, 1, 1)
-	j := f.newJob(0, 200*time.Millisecond, timeout)
-	f.AddJob(f.time, j)
-	j.ID.Rendition = 1
-	f.AddJob(f.time, j)
-	actions := f.takeActions()
-	require.Len(t, actions, 2)
-	require.Equal(t, actions[0].Worker, actions[1].Worker)
-}
-
-func TestAffinityDoesNotOvertakeAWaitingLowerRendition(t *testing.T) {
-	f := newFixture(t)
-	f.addMeasuredWorkers(1)
-	j := f.newJob(0, 800*time.Millisecond, timeout)
-	f.AddJob(f.time, j)
-	f.requireAssignment(f.takeActions(), 1, j.ID)
-	lower := f.addJob(1, 100*time.Millisecond, timeout)
-	require.Empty(t, f.advance(200*time.Millisecond))
-	j.ID.Rendition = 2
-	f.AddJob(f.time, j)
-	require.Equal(t, lower, f.advance(600 * time.Millisecond)[0].Job.ID)
-}
-
 func TestResultsThatWaitForTheirCommitDoNotBlockTheWorker(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)
@@ -88,7 +65,7 @@ func TestResultsThatWaitForTheirCommitDoNotBlockTheWorker(t *testing.T) {
 		id := f.addJob(0, TickInterval, timeout)
 		f.requireAssignment(f.advance(TickInterval), 1, id)
 		f.FinishEncode(f.time, 1, id, TickInterval)
-		f.RecordDelivery(f.time, 1, id)
+		f.RecordDelivery(f.time, 1, id, TickInterval)
 	}
 }
 
@@ -107,21 +84,6 @@ func TestLowestRenditionPreemptsBeforeItsDeadline(t *testing.T) {
 	require.Equal(t, []step{{ActionCancel, 1, large}, {ActionAssign, 1, small}}, summarizeActions(actions))
 }
 
-func TestBurstingChannelYieldsToOthers(t *testing.T) {
-	f := newFixture(t)
-	burst := f.newJob(1, time.Millisecond, 5*time.Second)
-	for burst.ID.Sequence = range 20 {
-		f.AddJob(f.time, burst)
-	}
-	other := f.addJob(3, time.Millisecond, timeout)
-	f.advance(time.Second)
-	f.addWorker(1, 4)
-	actions := f.takeActions()
-	require.Len(t, actions, 4)
-	require.Equal(t, other, actions[3].Job.ID, "three segments are within the allowance")
-	require.Zero(t, f.GetLoad(f.time).Backlog, "a burst must not cause shedding")
-}
-
 func TestInputErrorsRejectTheJobWithoutPenalty(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1, 1, 1, 1)
@@ -136,7 +98,7 @@ func TestInputErrorsRejectTheJobWithoutPenalty(t *testing.T) {
 			f.FailAttempt(f.time, worker, id, FailureInput)
 		}
 		require.Len(t, workers, maxInputFailureCount)
-		require.Equal(t, []step{{kind: ActionRejectInput, job: id}}, summarizeActions(f.takeActions()))
+		require.Equal(t, []step{{kind: ActionRejectInput, bundle: id}}, summarizeActions(f.takeActions()))
 	}
 	require.InDelta(t, capacity, f.GetLoad(f.time).Capacity, 1)
 }
@@ -149,7 +111,7 @@ func TestWorkerThatKeepsFailingIsSuspended(t *testing.T) {
 		f.requireAssignment(f.takeActions(), 1, id)
 		f.FailAttempt(f.time, 1, id, FailureWorker)
 	}
-	require.Empty(t, f.advance(minSuspension-TickInterval))
+	require.Empty(t, f.advance(DefaultHeartbeatInterval-TickInterval))
 	f.requireAssignment(f.advance(DefaultHeartbeatInterval), 1, id)
 }
 
@@ -163,7 +125,7 @@ func TestConcurrentFailuresCountOnce(t *testing.T) {
 	require.Len(t, assignments, initialSlotLimit)
 	f.advance(TickInterval)
 	for _, assignment := range assignments {
-		f.FailAttempt(f.time, 1, assignment.Job.ID, FailureWorker)
+		f.FailAttempt(f.time, 1, assignment.Bundle, FailureWorker)
 	}
 	require.Len(t, f.takeActions(), initialSlotLimit, "the worker is suspended")
 }
@@ -173,7 +135,7 @@ func TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce(t *testing.T) {
 	f.addMeasuredWorkers(1)
 	f.SetSlots(f.time, 1, initialSlotLimit)
 	for range initialSlotLimit {
-		f.heartbeats[1] = append(f.heartbeats[1], Progress{Job: f.addJob(0, 4*time.Second, 5*time.Second), Fraction: 0.01})
+		f.heartbeats[1] = append(f.heartbeats[1], Progress{Bundle: f.addJob(0, 4*time.Second, 5*time.Second), Fraction: 0.01})
 	}
 	require.Len(t, f.takeActions(), initialSlotLimit)
 	for f.GetCounters().AbortedAttempts == 0 && f.time < time.Minute {
@@ -181,23 +143,24 @@ func TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce(t *testing.T) {
 	}
 	require.EqualValues(t, initialSlotLimit, f.GetCounters().AbortedAttempts)
 	require.Equal(t, initialSlotLimit*3/4, f.GetLoad(f.time).UsableSlotCount)
-	require.InEpsilon(t, minSpeedStep*unitSpeed, f.workersByID[1].speed, 0.01)
+	require.Less(t, f.workersByID[1].speed, unitSpeed/2)
+	require.GreaterOrEqual(t, f.workersByID[1].speed, minSpeedStep*unitSpeed)
 }
 
 func TestRunningJobSurvivesAChangeOfOwner(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)
 	j := f.newJob(3, 4*time.Second, timeout)
-	f.AddWorker(f.time, Worker{ID: 2, Slots: 1, Running: []Progress{{j.ID, 0.5}}})
+	f.AddWorker(f.time, Worker{ID: 2, Slots: 1, Running: []Progress{{job.NewBundle(j.ID), 0.5}}})
 	f.AddJob(f.time, j)
 	require.Empty(t, f.takeActions(), "the idle worker must not repeat the job")
 	f.RemoveWorker(f.time, 2)
-	f.requireAssignment(f.takeActions(), 1, j.ID)
+	f.requireAssignment(f.takeActions(), 1, job.NewBundle(j.ID))
 }
 
 func TestAnotherServersJobOccupiesItsSlot(t *testing.T) {
 	f := newFixture(t)
-	foreign := job.ID{Channel: 99}
+	foreign := job.NewBundle(job.ID{Channel: 99})
 	f.AddWorker(f.time, Worker{ID: 1, Slots: 1, Running: []Progress{{foreign, 0.5}}})
 	id := f.addJob(0, time.Second, timeout)
 	require.Empty(t, f.takeActions())

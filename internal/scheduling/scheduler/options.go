@@ -12,7 +12,7 @@ const (
 	// DefaultHeartbeatInterval is the period of a worker's heartbeats unless one is configured.
 	DefaultHeartbeatInterval = 250 * time.Millisecond
 	// DefaultLeaseDuration is the shortest silence that ends a worker's leases unless one is configured.
-	DefaultLeaseDuration = time.Second
+	DefaultLeaseDuration = 4 * DefaultHeartbeatInterval
 	// MaxSlotCount is the largest slot count of one worker. A larger claim is reduced to it.
 	MaxSlotCount = 256
 )
@@ -23,44 +23,51 @@ type Options struct {
 	// LeaseDuration is at least two heartbeat intervals. It is extended for a worker whose
 	// heartbeats are irregular.
 	LeaseDuration time.Duration
-	Tuning        *Tuning
+	// Costs are assumed until they are learned. The default is NewPixelCosts.
+	Costs  *Costs
+	Tuning *Tuning
 }
 
 // Tuning holds the policy parameters. The simulator varies them to measure each mechanism;
-// journal/scheduling.md has the results.
+// journal/bundles-and-slices.md has the results.
 type Tuning struct {
-	// RetryReserve is the time that a first attempt should leave before the deadline, so that
-	// the job survives the loss of its worker.
-	RetryReserve time.Duration `yaml:"retry_reserve"`
-	// DeadlineMargin is the time that every attempt must be predicted to leave before the deadline.
+	// AttemptShare is the share of the time until the deadline that an attempt should take. The rest is for a retry.
+	AttemptShare float64 `yaml:"attempt_share"`
+	// DelayCost is the share of extra work that is worth spending to save one second beyond that.
+	DelayCost float64 `yaml:"delay_cost"`
+	// PlanShare is the share of the time until its deadline in which a waiting job must fit, or be deferred.
+	PlanShare float64 `yaml:"plan_share"`
+	// DeadlineMargin is the time that every attempt must be predicted to leave for storing its results.
 	DeadlineMargin time.Duration `yaml:"deadline_margin"`
-	// PriorityWait is the queueing time after which a job takes any worker ahead of higher renditions.
-	PriorityWait time.Duration `yaml:"priority_wait"`
-	// AffinityWait is how long a job may wait for a slot on a worker that already has its source.
-	AffinityWait time.Duration `yaml:"affinity_wait"`
-	// SpeedTiers reserves the faster workers for the higher renditions.
-	SpeedTiers bool `yaml:"speed_tiers"`
-	// Feasibility starts a job only on a worker that is predicted to finish it in time.
-	Feasibility bool `yaml:"feasibility"`
+	// UrgentTime is the time before its deadline from which the lowest rendition runs alone and first.
+	UrgentTime time.Duration `yaml:"urgent_time"`
+	// MaxThreads is the largest number of slots of one attempt, 1 to MaxThreadCount.
+	MaxThreads int `yaml:"max_threads"`
+	// Bundling lets the jobs of a segment share an attempt.
+	Bundling bool `yaml:"bundling"`
+	// Slicing divides a job among attempts by time.
+	Slicing bool `yaml:"slicing"`
 	// AssignAhead assigns a job shortly before a slot is free, so that its transfer overlaps an encode.
 	AssignAhead bool `yaml:"assign_ahead"`
 	// Hedging starts a second attempt when the first is predicted late or its worker misses a heartbeat.
 	Hedging bool `yaml:"hedging"`
-	// Preemption cancels a higher rendition when a lower one would otherwise miss its deadline.
+	// Preemption cancels a higher rendition when the lowest would otherwise miss its deadline.
 	Preemption bool `yaml:"preemption"`
-	// CostLearning learns each rendition's cost per pixel.
+	// CostLearning learns the costs of decoding, of each rendition and of each channel's content.
 	CostLearning bool `yaml:"cost_learning"`
 }
 
 // NewDefaultTuning returns the parameters that the product uses.
 func NewDefaultTuning() Tuning {
 	return Tuning{
-		RetryReserve:   3 * time.Second,
-		DeadlineMargin: 100 * time.Millisecond,
-		PriorityWait:   1500 * time.Millisecond,
-		AffinityWait:   time.Second,
-		SpeedTiers:     true,
-		Feasibility:    true,
+		AttemptShare:   0.55,
+		DelayCost:      0.1,
+		PlanShare:      0.65,
+		DeadlineMargin: 15 * TickInterval,
+		UrgentTime:     2 * DefaultLeaseDuration,
+		MaxThreads:     MaxThreadCount,
+		Bundling:       true,
+		Slicing:        true,
 		AssignAhead:    true,
 		Hedging:        true,
 		Preemption:     true,
@@ -71,6 +78,9 @@ func NewDefaultTuning() Tuning {
 func (o *Options) applyDefaults() error {
 	o.HeartbeatInterval = cmp.Or(o.HeartbeatInterval, DefaultHeartbeatInterval)
 	o.LeaseDuration = cmp.Or(o.LeaseDuration, DefaultLeaseDuration)
+	if o.Costs == nil {
+		o.Costs = new(NewPixelCosts())
+	}
 	if o.Tuning == nil {
 		o.Tuning = new(NewDefaultTuning())
 	}
@@ -80,8 +90,11 @@ func (o *Options) applyDefaults() error {
 	if o.LeaseDuration < 2*o.HeartbeatInterval {
 		return fmt.Errorf("lease duration %v is below twice the heartbeat interval %v", o.LeaseDuration, o.HeartbeatInterval)
 	}
-	if t := o.Tuning; min(t.RetryReserve, t.DeadlineMargin, t.PriorityWait, t.AffinityWait) < 0 {
-		return fmt.Errorf("scheduler tuning %+v has a negative duration", *t)
+	switch t := o.Tuning; {
+	case min(t.DeadlineMargin, t.UrgentTime) < 0 || !(min(t.AttemptShare, t.DelayCost, t.PlanShare) >= 0):
+		return fmt.Errorf("scheduler tuning %+v has a negative value", *t)
+	case t.MaxThreads < 1 || t.MaxThreads > MaxThreadCount:
+		return fmt.Errorf("max_threads is %d, expected 1 to %d", t.MaxThreads, MaxThreadCount)
 	}
 	return nil
 }

@@ -5,22 +5,17 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 const (
 	// progressDecay is the weight that older progress keeps at each heartbeat.
 	progressDecay = 0.75
-	// progressPrior is the evidence, in seconds, that an attempt runs at its worker's usual speed.
-	// It keeps an encoder's start-up delay from looking like a stall.
-	progressPrior = 0.5
+	// initialEvidence is the time, in seconds, for which an attempt is assumed to have run at its worker's
+	// usual speed. It keeps an encoder's start-up delay from looking like a stall, and decays to minEvidence.
+	initialEvidence, minEvidence = 0.5, 0.1
 	// abortLateness is the predicted lateness at which an attempt is cancelled rather than hedged.
-	abortLateness = 500 * time.Millisecond
-	// minUploadTimeout is the shortest time after which an unfinished upload is hedged.
-	minUploadTimeout = time.Second
-	// maxCommitWait is the time after which a delivered result that is not accepted is hedged.
-	maxCommitWait = 3 * time.Second
-	// inheritedLifetime bounds how long another server's job occupies a slot: no deadline is later.
-	inheritedLifetime = 2 * media.TargetDuration
+	abortLateness = 2 * DefaultHeartbeatInterval
 )
 
 // prediction estimates when an attempt's encode ends. All instants are arrival times at the server.
@@ -30,18 +25,17 @@ type prediction struct {
 	// recentElapsed and recentExpected are decaying sums, in seconds, of the time that has passed
 	// and of the time that the progress made in it should have taken.
 	recentElapsed, recentExpected float64
-	endsAt                        time.Duration
-	isLate                        bool
+	startsAt, endsAt              time.Duration
+	// isLate is set if the attempt is predicted to miss its deadline, and isAtRisk if it may.
+	isLate, isAtRisk bool
 }
 
 // getSlowdown returns the ratio of the attempt's recent pace to the expected one.
 func (p *prediction) getSlowdown() float64 {
-	return (p.recentElapsed + progressPrior) / (p.recentExpected + progressPrior)
+	return (p.recentElapsed + minEvidence) / (p.recentExpected + minEvidence)
 }
 
-func (a *attempt) predictAcceptance() time.Duration {
-	return a.endsAt + a.worker.estimateUpload(a.id.Rendition)
-}
+func (a *attempt) predictDelivery() time.Duration { return a.endsAt + a.worker.estimateUpload() }
 
 // clampFraction also maps NaN to 0.
 func clampFraction(fraction float64) float64 {
@@ -53,10 +47,10 @@ func clampFraction(fraction float64) float64 {
 
 // estimateEncodeSeconds returns the whole encode time of an attempt at its worker's usual speed.
 func (s *Scheduler) estimateEncodeSeconds(a *attempt) float64 {
-	if a.task == nil {
+	if a.segment == nil {
 		return media.TargetDuration.Seconds()
 	}
-	return a.pixels * s.model.costs[a.id.Rendition] / s.getSpeed(a.worker)
+	return a.work / s.getSpeed(a.worker)
 }
 
 func (s *Scheduler) recordProgress(a *attempt, fraction float64) {
@@ -78,20 +72,25 @@ func (s *Scheduler) predictAttempts(w *worker) {
 		}
 		if a.phase == waiting && len(ends) < slotCount {
 			a.phase, a.observedAt = encoding, max(s.now, a.assignedAt+w.fetchTime)
+			a.recentElapsed, a.recentExpected = initialEvidence, initialEvidence
 		}
 		if a.phase == encoding {
 			a.endsAt = a.observedAt + toDuration((1-a.fraction)*s.estimateEncodeSeconds(a)*a.getSlowdown())
 			if a.endsAt <= s.now { // An overdue encode is expected to take as long again.
 				a.endsAt = s.now + max(s.now-a.endsAt, TickInterval)
 			}
-			ends = append(ends, a.endsAt)
+			a.startsAt = s.now
+			for range a.threads {
+				ends = append(ends, a.endsAt)
+			}
 			continue
 		}
 		slot := slices.Index(ends, slices.Min(ends))
-		a.endsAt = max(ends[slot], a.assignedAt+w.fetchTime) + toDuration(s.estimateEncodeSeconds(a))
+		a.startsAt = max(ends[slot], a.assignedAt+w.fetchTime)
+		a.endsAt = a.startsAt + toDuration(s.estimateEncodeSeconds(a))
 		ends[slot] = a.endsAt
 	}
-	w.freeAt = s.now
+	w.freeAt, w.freeSlotCount = s.now, slotCount-len(ends)
 	if len(ends) >= slotCount {
 		slices.Sort(ends)
 		w.freeAt = ends[len(ends)-slotCount]
@@ -104,28 +103,27 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 	s.predictAttempts(w)
 	attemptCount := len(w.attempts)
 	for _, a := range slices.Backward(w.attempts) {
-		if a.task == nil {
-			if s.now-a.assignedAt > inheritedLifetime {
+		if a.segment == nil {
+			if s.now-a.assignedAt > maxJobLifetime {
 				s.endAttempt(a)
 			}
 			continue
 		}
-		lateness := a.predictAcceptance() - a.deadline
-		isLate := lateness > 0
+		lateness := a.predictDelivery() - a.segment.deadline
+		isLate, isAtRisk := lateness > 0, lateness > -s.leaseDuration/2 && a.Renditions != job.LowestRendition
 		if a.phase == uploading {
-			isLate = a.isDelivered && s.now-a.deliveredAt > maxCommitWait ||
-				a.getUploadTime(s.now) > max(minUploadTimeout, 3*w.estimateUpload(a.id.Rendition))
+			isLate = s.now-a.endsAt > max(s.leaseDuration, 3*w.estimateUpload())
 		}
 		switch {
 		case a.phase == waiting && isLate:
 			s.cancelAttempt(a)
-		case a.phase == encoding && s.tuning.Feasibility && s.shouldAbort(a, lateness):
+		case a.phase == encoding && s.shouldAbort(a, lateness):
 			s.counters.AbortedAttempts++
 			s.recordLateAttempt(a)
 			s.cancelAttempt(a)
-		case isLate != a.isLate:
-			a.isLate = isLate
-			s.updateTask(a.task)
+		case isLate != a.isLate || isAtRisk != a.isAtRisk:
+			a.isLate, a.isAtRisk, a.segment.hasLostPart = isLate, isAtRisk, true
+			s.updateSegment(a.segment)
 		}
 	}
 	if len(w.attempts) < attemptCount {

@@ -3,56 +3,70 @@ package scheduler
 import (
 	"cmp"
 	"slices"
-	"time"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-// preemptionSlack is the spare time below which a waiting job preempts a higher rendition.
-const preemptionSlack = 1500 * time.Millisecond
-
-// preemptForUrgentJobs frees slots for lower renditions. After a mass loss the surviving slots
-// may all hold large jobs for seconds, while the lost small jobs have the earliest deadlines.
-func (s *Scheduler) preemptForUrgentJobs() {
-	for rendition := range s.queues {
-		if s.tuning.Preemption && len(s.queues[rendition].tasks) > 0 {
-			s.preemptForRendition(rendition)
+// preemptForLowestRendition frees slots for the lowest rendition shortly before it would miss its
+// deadline. After a mass loss, the surviving slots may all hold long attempts.
+func (s *Scheduler) preemptForLowestRendition() {
+	var urgent []*segment
+	for _, g := range s.queue[:s.queue.findIndex(s.now+s.tuning.UrgentTime)] {
+		if g.pending.Contains(0) && g.deadline-s.now < s.leaseDuration+toDuration(s.estimateMissingWork(g, 0)/s.model.typicalSpeed) {
+			urgent = append(urgent, g)
+		}
+	}
+	if len(urgent) == 0 || !s.tuning.Preemption {
+		return
+	}
+	for _, victim := range s.listVictims() {
+		g, w := urgent[0], victim.worker
+		// Sizing assumes that the victim's slot is free, and an earlier victim's worker has its lease already.
+		if !s.canAttempt(g, w) || !slices.Contains(w.attempts, victim) {
+			continue
+		}
+		freeAt := w.freeAt
+		w.freeAt = s.now
+		sized, found := s.sizeAssignment(g, job.LowestRendition, w)
+		if w.freeAt = freeAt; !found {
+			continue
+		}
+		s.counters.Preemptions++
+		s.cancelAttempts(w, func(a *attempt) bool { return a == victim || a.phase == waiting && a.Renditions != job.LowestRendition })
+		if w.findAttempt(sized.Bundle) == nil {
+			s.startAttempt(g, sized, w)
+		}
+		if !g.pending.Contains(0) {
+			urgent = urgent[1:]
+		}
+		if len(urgent) == 0 {
+			return
 		}
 	}
 }
 
-// preemptForRendition cancels the highest renditions first, and among them those with the least progress.
-func (s *Scheduler) preemptForRendition(rendition int) {
-	queue := &s.queues[rendition]
-	urgentAt := s.now + preemptionSlack + toDuration(s.getWork(queue.tasks[0])/s.model.typicalSpeed)
-	if queue.tasks[0].Deadline >= urgentAt {
-		return
-	}
-	var victims []*attempt
+// listVictims returns the attempts that hold a slot for long and whose own lowest rendition, if any,
+// has time for a retry. Unprotected ones come first, and among them those with the least progress.
+func (s *Scheduler) listVictims() (victims []*attempt) {
 	for _, w := range s.workers {
-		if !w.isUsable(s.now) || w.liveness != responsive || w.freeAt-s.now < preemptionSlack/3 {
+		if !w.isUsable(s.now) || w.liveness != responsive || w.freeAt-s.now < s.heartbeatInterval {
 			continue
 		}
 		for _, a := range w.attempts {
-			if a.task != nil && a.phase == encoding && a.id.Rendition > rendition {
+			if a.segment == nil || a.phase != encoding || a.Renditions == job.LowestRendition {
+				continue
+			}
+			if !a.Renditions.Contains(0) || a.segment.deadline-s.now > s.tuning.UrgentTime {
 				victims = append(victims, a)
 			}
 		}
 	}
-	slices.SortStableFunc(victims, func(a, b *attempt) int {
-		return cmp.Or(b.id.Rendition-a.id.Rendition, cmp.Compare(a.fraction, b.fraction))
-	})
-	for _, victim := range victims {
-		if len(queue.tasks) == 0 || queue.tasks[0].Deadline >= urgentAt {
-			return
+	getRank := func(a *attempt) float64 {
+		if a.segment.isProtected {
+			return 1 + a.fraction
 		}
-		w := victim.worker
-		start := s.now + w.fetchTime
-		index := slices.IndexFunc(queue.tasks[:min(len(queue.tasks), maxSkipCount)], func(t *task) bool {
-			return s.canAttempt(t, w) && s.isFeasible(t, start+s.estimateDelivery(t, w))
-		})
-		if index >= 0 {
-			s.counters.Preemptions++
-			s.cancelAttempts(w, func(a *attempt) bool { return a == victim || a.phase == waiting && a.id.Rendition > rendition })
-			s.assignTask(queue.tasks[index], w)
-		}
+		return a.fraction
 	}
+	slices.SortStableFunc(victims, func(a, b *attempt) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return victims
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // transferDuration is how long a released worker takes to reconnect and be measured elsewhere.
-const transferDuration = time.Second
+const transferDuration = DefaultLeaseDuration
 
 // transfer is the capacity of a released worker that its destination does not report yet.
 type transfer struct {
@@ -64,12 +64,12 @@ func (s *Scheduler) estimateDrain(w *worker) time.Duration {
 
 // estimateCapacity values a worker without accepted results as one typical slot.
 func (s *Scheduler) estimateCapacity(w *worker) float64 {
-	return cmp.Or(w.getCapacity(), s.model.typicalSpeed)
+	return cmp.Or(w.getCapacity(), s.model.typicalSpeed) * s.model.getEfficiency()
 }
 
 func (s *Scheduler) releaseWorker(w *worker) {
 	s.counters.ReleasedWorkers++
-	s.transfers = append(s.transfers, transfer{w.destination, w.getCapacity(), s.now + transferDuration})
+	s.transfers = append(s.transfers, transfer{w.destination, w.getCapacity() * s.model.getEfficiency(), s.now + transferDuration})
 	s.actions = append(s.actions, Action{Kind: ActionRelease, Worker: w.id, Server: w.destination})
 	s.removeWorker(w)
 }

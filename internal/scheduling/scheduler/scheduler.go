@@ -1,5 +1,10 @@
 // Package scheduler assigns one server's jobs to the workers attached to it.
 //
+// A worker is leased a bundle: one time slice of several jobs of a segment, which it fetches and decodes
+// once. Each bundle is sized for the worker that takes it (sizing.go), so slow cores take short slices, and
+// a lost slice is retried in shorter ones. Segments wait in one queue by deadline (match.go). If they do
+// not all fit, the highest renditions are left out of the bundles (plan.go).
+//
 // A Scheduler is a state machine with no clock, lock or goroutine. The caller reports events, each
 // with the current monotonic instant, and then calls TakeActions. Events that name an unknown worker,
 // job or attempt are ignored, because they may cross a cancellation on the network.
@@ -13,7 +18,6 @@ package scheduler
 import (
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -24,12 +28,12 @@ type ActionKind uint8
 
 // The kinds of action.
 const (
-	// ActionAssign gives Job to Worker. A worker may hold more jobs than it has slots: it fetches
+	// ActionAssign gives Bundle to Worker. A worker may hold more bundles than it has slots: it fetches
 	// each source at once, and encodes in the order of assignment.
 	ActionAssign ActionKind = iota + 1
-	// ActionCancel tells Worker to stop Job and free its slot.
+	// ActionCancel tells Worker to stop Bundle and free its slots.
 	ActionCancel
-	// ActionRejectInput reports that no encoder can process Job. The scheduler has closed the job.
+	// ActionRejectInput reports that no encoder can process the one element of Jobs. The scheduler has closed it.
 	ActionRejectInput
 	// ActionRelease tells the idle Worker to reconnect to Server. The scheduler has removed the worker.
 	ActionRelease
@@ -37,19 +41,26 @@ const (
 
 // Action is one output of the state machine.
 type Action struct {
-	Kind   ActionKind
-	Worker WorkerID
-	Job    *job.Job // Read-only; nil for ActionRelease.
-	Server cluster.ServerID
+	Kind    ActionKind
+	Worker  WorkerID
+	Bundle  job.Bundle
+	Jobs    []*job.Job // Read-only; of Bundle, lowest first.
+	Threads int        // The slots that Bundle occupies.
+	Server  cluster.ServerID
 }
 
 const (
 	// sweepInterval is the period of the scan for silent workers and late attempts. A scan visits a
 	// worker five times per heartbeat, so its amortized cost per event is constant.
-	sweepInterval = 50 * time.Millisecond
+	sweepInterval = 5 * TickInterval
 	// maxLeaseClockStep is the most that one interval between events counts against a lease. After a
 	// longer interval the server itself was stalled, and heartbeats are waiting in its sockets.
 	maxLeaseClockStep = 5 * TickInterval
+	// expiryDelay is how long a job outlives its deadline if the caller does not close it. A result
+	// that was accepted in time is reported only after its commit.
+	expiryDelay = media.TargetDuration / 2
+	// staleAge is the idle time after which a worker is measured again, and a channel's cost is forgotten.
+	staleAge = 3 * media.TargetDuration
 )
 
 // Scheduler holds the jobs and workers of one server. It is not safe for concurrent use.
@@ -61,25 +72,21 @@ type Scheduler struct {
 	leaseClock        time.Duration // Advances with now, except while the server is stalled.
 	nextExplorationAt time.Duration
 	nextSweepAt       time.Duration
+	nextDecayAt       time.Duration
 
 	workersByID map[WorkerID]*worker
 	workers     []*worker // Gives scans a deterministic order.
-	leaving     []*worker
 	available   speedIndex
 	busy        availabilityHeap
-	slotEnds    []time.Duration // Scratch space of predictAttempts.
 
-	tasks    map[job.ID]*task
-	expiries []*task // In order of arrival.
-	channels map[channel.ID]*channelJobs
-	queues   [media.MaxRenditionCount]taskQueue
-	// burstQueue holds the jobs of channels that exceed their share. They only use idle workers.
-	burstQueue taskQueue
-	// inherited holds the attempts that workers brought from another server, until their job is added here.
-	inherited map[job.ID]*attempt
+	segments     map[job.SegmentID]*segment
+	openJobCount int
+	expiries     []*segment // In order of arrival.
+	queue        segmentQueue
+	// inherited holds the attempts that workers brought from another server.
+	inherited map[job.SegmentID][]*attempt
 
 	model      costModel
-	tiers      speedTiers
 	transfers  []transfer
 	needsMatch bool
 
@@ -88,6 +95,12 @@ type Scheduler struct {
 	counters      Counters
 	actions       []Action
 	takenActions  []Action
+
+	// Scratch space.
+	slotEnds      []time.Duration
+	slacks        []float64
+	sliceBuffer   []media.Slice
+	segmentBuffer []*segment
 }
 
 // New returns a scheduler with no jobs and no workers.
@@ -100,10 +113,9 @@ func New(options Options) (*Scheduler, error) {
 		leaseDuration:     options.LeaseDuration,
 		tuning:            *options.Tuning,
 		workersByID:       map[WorkerID]*worker{},
-		tasks:             map[job.ID]*task{},
-		channels:          map[channel.ID]*channelJobs{},
-		inherited:         map[job.ID]*attempt{},
-		model:             newCostModel(),
+		segments:          map[job.SegmentID]*segment{},
+		inherited:         map[job.SegmentID][]*attempt{},
+		model:             newCostModel(*options.Costs),
 	}, nil
 }
 
@@ -114,17 +126,19 @@ func (s *Scheduler) Tick(now time.Duration) {
 		return
 	}
 	s.nextSweepAt = s.now + sweepInterval
-	s.expireTasks()
+	s.expireSegments()
+	if s.now >= s.nextDecayAt {
+		s.nextDecayAt = s.now + media.TargetDuration
+		s.model.forgetPast(s.now)
+	}
 	// A review may remove the worker, which moves the last one to its index.
 	for index := len(s.workers) - 1; index >= 0; index-- {
 		s.reviewWorker(s.workers[index])
 	}
-	s.tiers.updateThresholds(s.now, s.workers)
+	s.planQueue()
 	s.matchJobs()
-	s.fillGracePeriods()
-	s.preemptForUrgentJobs()
+	s.preemptForLowestRendition()
 	s.exploreIdleWorker()
-	s.abandonInfeasibleJobs()
 }
 
 // TakeActions matches waiting jobs with available workers, and returns the actions that have

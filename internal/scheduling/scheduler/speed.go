@@ -53,7 +53,7 @@ func (s *Scheduler) recordSpeed(w *worker, speed, seconds float64) {
 // recordProvenSpeed is called for a delivered attempt that began under this server.
 func (s *Scheduler) recordProvenSpeed(a *attempt) {
 	w := a.worker
-	w.provenSpeed = max(w.provenSpeed, s.getWork(a.task)/max(a.deliveredAt-a.assignedAt, time.Microsecond).Seconds())
+	w.provenSpeed = max(w.provenSpeed, a.work/max(s.now-a.assignedAt, time.Microsecond).Seconds())
 	if w.isMeasured() {
 		s.updateSpeed(w)
 	}

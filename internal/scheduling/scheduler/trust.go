@@ -5,12 +5,12 @@ import "time"
 const (
 	// maxUnexplainedDelay is how much later than predicted a worker may be, beyond the extra encode
 	// time that it reports, without contradicting its claims.
-	maxUnexplainedDelay = time.Second
+	maxUnexplainedDelay = DefaultLeaseDuration
 	// maxClaimedTransferTime bounds the learned time of a transfer in that prediction. Otherwise an
 	// encode time that is reported too short would pass as a slow link.
-	maxClaimedTransferTime = 250 * time.Millisecond
+	maxClaimedTransferTime = DefaultHeartbeatInterval
 	// The shortest penalty grows fourfold with each repetition within trustMemory.
-	minPenaltyDuration = 2 * time.Second
+	minPenaltyDuration = 2 * DefaultLeaseDuration
 	trustMemory        = 10 * time.Minute
 	// lateUploadMemory is the time within which a second late upload is a contradiction. A single
 	// one is more likely a stall of the servers.
@@ -27,9 +27,10 @@ type trust struct {
 	lateUploadAt    time.Duration
 }
 
-// estimateClaimedEnd returns when a job's encode ends if the worker's claims are true.
-func (s *Scheduler) estimateClaimedEnd(t *task, w *worker) time.Duration {
-	return max(w.freeAt, s.now+min(w.fetchTime, maxClaimedTransferTime)) + toDuration(s.getWork(t)/w.reportedSpeed)
+// estimateClaimedEnd returns when a new attempt's encode ends if the worker's claims are true.
+func (s *Scheduler) estimateClaimedEnd(a *attempt) time.Duration {
+	w := a.worker
+	return max(w.freeAt, s.now+min(w.fetchTime, maxClaimedTransferTime)) + toDuration(a.work/w.reportedSpeed)
 }
 
 // checkEncode is called when an attempt leaves its slot. encodeTime is 0 if it has not finished.
@@ -46,7 +47,7 @@ func (s *Scheduler) checkEncode(a *attempt, encodeTime time.Duration) {
 // checkUpload is called when an uploading attempt ends.
 func (s *Scheduler) checkUpload(a *attempt) {
 	w := a.worker
-	if a.getUploadTime(s.now) > maxClaimedTransferTime+maxUnexplainedDelay && a.assignedAt >= w.lateUploadAt {
+	if s.now-a.endsAt > maxClaimedTransferTime+maxUnexplainedDelay && a.assignedAt >= w.lateUploadAt {
 		if w.lateUploadAt > 0 && s.now-w.lateUploadAt < lateUploadMemory {
 			s.recordContradiction(a)
 		}
@@ -81,8 +82,7 @@ func (s *Scheduler) reviewPenalty(a *attempt) {
 // replaceEstimates takes a speed that includes the transfers.
 func (s *Scheduler) replaceEstimates(w *worker, speed float64) {
 	if speed > 0 {
-		w.fetchTime, w.evidence = 0, 0
-		clear(w.uploadTimes[:])
+		w.fetchTime, w.uploadTime, w.evidence = 0, 0, 0
 		s.recordSpeed(w, speed, speedWindow/4)
 	}
 }

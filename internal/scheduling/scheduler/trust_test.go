@@ -43,7 +43,7 @@ func TestOnlyRepeatedLateUploadsAreAContradiction(t *testing.T) {
 		f.advance(time.Second)
 		f.FinishEncode(f.time, 1, id, time.Second)
 		f.advance(2 * time.Second)
-		f.AcceptResult(f.time, 1, id)
+		f.deliverResult(1, id, time.Second)
 		require.EqualValues(t, expectedCount, f.GetCounters().Contradictions)
 	}
 }
@@ -55,12 +55,12 @@ func TestSlowCommitIsNotBlamedOnTheWorker(t *testing.T) {
 		id := f.addJob(0, time.Second, time.Minute)
 		f.advance(time.Second)
 		f.FinishEncode(f.time, 1, id, time.Second)
-		f.RecordDelivery(f.time, 1, id)
+		f.RecordDelivery(f.time, 1, id, time.Second)
 		f.advance(2 * time.Second)
 		require.Zero(t, f.GetLoad(f.time).QueuedJobCount, "the job is not hedged")
-		f.AcceptResult(f.time, 1, id)
+		f.CloseJob(f.time, id.GetJob(0))
 	}
 	require.Zero(t, f.GetCounters().Contradictions)
-	require.Zero(t, f.workers[0].estimateUpload(0))
+	require.Zero(t, f.workers[0].estimateUpload())
 	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
 }

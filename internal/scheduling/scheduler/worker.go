@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
@@ -19,15 +18,15 @@ type Worker struct {
 	ID    WorkerID
 	Pool  string
 	Slots int
-	// Running lists the jobs that the worker received from an earlier server and is still encoding.
+	// Running lists the bundles that the worker received from an earlier server and is still encoding.
 	Running []Progress
-	// Held lists all jobs that it has from an earlier server, including those that it is uploading.
-	Held []job.ID
+	// Held lists all bundles that it has from an earlier server, including those that it is uploading.
+	Held []job.Bundle
 }
 
 // Progress says how far one encode is.
 type Progress struct {
-	Job      job.ID
+	Bundle   job.Bundle
 	Fraction float64 // In [0, 1].
 }
 
@@ -35,10 +34,8 @@ const (
 	// initialSlotLimit is the number of slots that a worker may use before it has delivered results.
 	initialSlotLimit = 4
 	// assignAheadMargin is added to a worker's transfer time to absorb prediction errors.
-	assignAheadMargin = 40 * time.Millisecond
-	// staleSpeedAge is the idle time after which a worker is measured again.
-	staleSpeedAge = 10 * time.Second
-	// maxAssignmentsPerSlot bounds the jobs that one worker has not delivered, uploads included.
+	assignAheadMargin = 4 * TickInterval
+	// maxAssignmentsPerSlot bounds the bundles that one worker has not delivered, uploads included.
 	maxAssignmentsPerSlot = 8
 )
 
@@ -48,13 +45,12 @@ type worker struct {
 	slots int // As claimed.
 	// slotLimit grows with accepted results and shrinks with late ones, like a congestion window,
 	// so a false slot count captures few jobs.
-	slotLimit      int
-	attempts       []*attempt // In order of assignment.
-	deliveredCount int        // Of attempts.
+	slotLimit int
+	attempts  []*attempt // In order of assignment.
 	// attemptStorage backs attempts for most workers, which saves a cache miss per heartbeat.
 	attemptStorage [4]*attempt
-	// heldJobs is Worker.Held. If one of them is assigned here too, its result may arrive at once.
-	heldJobs []job.ID
+	// heldBundles is Worker.Held. If one of them is assigned here too, its result may arrive at once.
+	heldBundles []job.Bundle
 
 	lease
 	trust
@@ -62,8 +58,8 @@ type worker struct {
 	meter capacityMeter
 	// fetchTime is the delay from an assignment to the start of its encode, as seen by the server.
 	fetchTime time.Duration
-	// uploadTimes are the delays from the end of an encode to the delivery of its result.
-	uploadTimes [media.MaxRenditionCount]time.Duration
+	// uploadTime is the delay from the end of an encode to the delivery of its results.
+	uploadTime time.Duration
 
 	failureCount   int           // Consecutive.
 	failedAt       time.Duration // Of the last one counted.
@@ -75,6 +71,7 @@ type worker struct {
 
 	lastAssignedAt time.Duration
 	freeAt         time.Duration // When the next slot is predicted to be free.
+	freeSlotCount  int
 	availableAt    time.Duration // When to check next whether a job should be assigned.
 
 	// A worker is in at most one of Scheduler.available and Scheduler.busy.
@@ -86,24 +83,32 @@ type worker struct {
 
 func (w *worker) getUsableSlots() int { return min(w.slots, w.slotLimit) }
 
-// hasRoom does not count the results that wait for their commit, or the commit interval would limit
-// the rate of short jobs.
-func (w *worker) hasRoom() bool {
-	return len(w.attempts)-w.deliveredCount < maxAssignmentsPerSlot*w.getUsableSlots()
+func (w *worker) hasRoom() bool { return len(w.attempts) < maxAssignmentsPerSlot*w.getUsableSlots() }
+
+// countOccupiedSlots may exceed the number of slots, because it includes the transfers.
+func (w *worker) countOccupiedSlots() (count int) {
+	for _, a := range w.attempts {
+		count += a.threads
+	}
+	return count
 }
 
 func (w *worker) isSpeedStale(now time.Duration) bool {
-	return len(w.attempts) == 0 && now-w.lastAssignedAt > staleSpeedAge
+	return len(w.attempts) == 0 && now-w.lastAssignedAt > staleAge
 }
 
 // isUsable reports whether the worker counts as capacity of this server.
 func (w *worker) isUsable(now time.Duration) bool {
-	return w.liveness != expired && !w.isLeaving && !w.isRemoved && w.destination == 0 && now >= w.suspendedUntil && w.slots > 0
+	return w.isActive(now) && !w.isLeaving
 }
 
-func (w *worker) findAttempt(id job.ID) *attempt {
+func (w *worker) isActive(now time.Duration) bool {
+	return w.liveness != expired && !w.isRemoved && w.destination == 0 && now >= w.suspendedUntil && w.slots > 0
+}
+
+func (w *worker) findAttempt(bundle job.Bundle) *attempt {
 	for _, a := range w.attempts {
-		if a.id == id {
+		if a.Bundle == bundle {
 			return a
 		}
 	}
@@ -116,7 +121,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	s.RemoveWorker(now, hello.ID)
 	w := &worker{
 		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
-		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), heldJobs: hello.Held,
+		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), heldBundles: hello.Held,
 	}
 	w.attempts = w.attemptStorage[:0]
 	s.workersByID[w.id] = w
@@ -142,9 +147,6 @@ func (s *Scheduler) removeWorker(w *worker) {
 	}
 	s.updateWorker(w)
 	delete(s.workersByID, w.id)
-	if w.isLeaving {
-		s.leaving = slices.DeleteFunc(s.leaving, func(other *worker) bool { return other == w })
-	}
 	last := len(s.workers) - 1
 	s.workers[w.listIndex], s.workers[last].listIndex = s.workers[last], w.listIndex
 	s.workers = slices.Delete(s.workers, last, last+1)
@@ -166,7 +168,7 @@ func (s *Scheduler) updateWorker(w *worker) {
 }
 
 func (s *Scheduler) indexWorker(w *worker) {
-	acceptsJobs := w.isUsable(s.now) && w.liveness == responsive && w.hasRoom()
+	acceptsJobs := w.isActive(s.now) && w.liveness == responsive && w.hasRoom()
 	availableAt := w.freeAt
 	if s.tuning.AssignAhead && w.isMeasured() {
 		availableAt -= w.fetchTime + assignAheadMargin
@@ -192,7 +194,9 @@ func (s *Scheduler) indexWorker(w *worker) {
 	}
 
 	bucket := w.bucket
-	if w.isSpeedStale(s.now) {
+	if w.isLeaving {
+		bucket = leavingBucket
+	} else if !w.isMeasured() || w.isSpeedStale(s.now) {
 		bucket = probeBucket
 	}
 	if !isAvailable || bucket != w.indexBucket {

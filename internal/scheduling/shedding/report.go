@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
@@ -47,7 +46,7 @@ type Directive struct {
 type Delegate struct {
 	Server cluster.ServerID `json:"server"`
 	// Costs are the delegate's Load.Costs, which give demand the same unit as capacity.
-	Costs [media.MaxRenditionCount]float64 `json:"costs"`
+	Costs scheduler.Costs `json:"cost_model"`
 }
 
 // Move asks the reporting server to release workers to another server.

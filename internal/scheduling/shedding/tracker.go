@@ -118,7 +118,7 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load sch
 	})
 	slices.SortFunc(t.channels, func(a, b *channelDemand) int { return a.rank.Compare(b.rank) })
 
-	if t.delegate.Server != 0 && t.delegate.Server != self {
+	if t.delegate.Server != self && t.delegate.Costs != (scheduler.Costs{}) {
 		load.Costs = t.delegate.Costs
 	}
 	report := Report{Server: self, Load: load, Line: t.line, Delegate: t.delegate, ChannelCount: len(t.channels)}
@@ -167,13 +167,14 @@ func (t *Tracker) addGroup(report *Report, members []*channelDemand) {
 
 // estimateWork appends the work per second that each rendition adds to the lower ones.
 func (c *channelDemand) estimateWork(work []float64, load *scheduler.Load, isEconomy bool) []float64 {
-	for rendition, output := range c.outputs {
-		cost := load.Costs[rendition]
-		if isEconomy {
-			cost *= 0.65
-		}
+	outputs := append(make([]media.Output, 0, media.MaxRenditionCount), c.outputs...)
+	for rendition := range outputs {
+		outputs[rendition].IsEconomy = isEconomy
+	}
+	work = load.Costs.EstimateWork(work, c.info, outputs)
+	for rendition := range work {
 		// The lower bound keeps a segment of a few frames from claiming an absurd rate.
-		work = append(work, cost*float64(output.CountPixels(c.info.FrameCount))/max(c.info.Duration.Seconds(), 0.5))
+		work[rendition] /= max(c.info.Duration.Seconds(), 0.5)
 	}
 	return work
 }

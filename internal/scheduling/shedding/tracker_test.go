@@ -24,7 +24,7 @@ var (
 )
 
 func newLoad(capacity, backlog float64) scheduler.Load {
-	return scheduler.Load{Capacity: capacity, Backlog: backlog, WorkerCount: 1000, UsableSlotCount: 1000, Costs: [media.MaxRenditionCount]float64{1, 1, 1, 1}}
+	return scheduler.Load{Capacity: capacity, Backlog: backlog, WorkerCount: 1000, UsableSlotCount: 1000, Costs: scheduler.NewPixelCosts()}
 }
 
 func countSelectedJobs(tracker *Tracker, now time.Duration, id, viewers int) int {

@@ -35,6 +35,8 @@ type WriteRequest struct {
 	Body io.Reader
 	// Size is the length of Body, or -1 if unknown.
 	Size int
+	// Content, if set, is a buffer from Receive, and replaces Body and Size. The caller keeps its reference.
+	Content *buffer.Buffer
 	// Preferred, if not 0, gets the second copy when it is eligible, responsive and in another zone.
 	Preferred cluster.ServerID
 	// Rendition is a result's ladder index, and 0 for a source. The lowest goes first, at every disk and peer.
@@ -48,11 +50,14 @@ type WriteRequest struct {
 // copies, which expire like any other.
 func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, error) {
 	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: cmp.Or(request.Revision, r.options.GetRevision()), Nonce: rand.Uint64()}}
-	content, err := receiveBody(r.pool, request.Body, request.Size)
-	if err != nil {
-		return object.Ref{}, err
+	content := request.Content
+	if content == nil {
+		var err error
+		if content, err = r.Receive(request.Body, request.Size); err != nil {
+			return object.Ref{}, err
+		}
+		defer content.Release()
 	}
-	defer content.Release()
 	ref.Size, ref.Checksum = len(content.Bytes()), object.ComputeChecksum(content.Bytes())
 	if request.Validate != nil {
 		if err := request.Validate(content.Bytes(), ref.Checksum); err != nil {
@@ -69,6 +74,11 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 		r.repair.reportLoss(ref) // That copy is about to leave, and no change of the view may follow.
 	}
 	return ref, nil
+}
+
+// Receive reads a body of the given size, or -1, into the bounded memory, with the errors of Write.
+func (r *Replica) Receive(body io.Reader, size int) (*buffer.Buffer, error) {
+	return receiveBody(r.pool, body, size)
 }
 
 type putOutcome struct {

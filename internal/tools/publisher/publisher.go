@@ -58,7 +58,7 @@ type Segment struct {
 	Duration time.Duration
 	// Discontinuity marks a break that the format and the timestamps do not show.
 	Discontinuity bool
-	// KeyframeInterval, if positive, is shown in the channel's status.
+	// KeyframeInterval, if positive, is shown in the channel's status, and locates the keyframes of an opaque segment.
 	KeyframeInterval time.Duration
 	// EndsInGOP announces that the next segment does not start with an IDR picture.
 	EndsInGOP bool
@@ -79,8 +79,8 @@ func (s Segment) encodeQuery() string {
 		setSeconds("duration", s.Duration)
 	} else {
 		setSeconds("exact_duration", s.Duration)
-		setSeconds("keyframe_interval", s.KeyframeInterval)
 	}
+	setSeconds("keyframe_interval", s.KeyframeInterval)
 	if s.Discontinuity {
 		query.Set("discontinuity", "true")
 	}

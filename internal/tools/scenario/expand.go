@@ -23,11 +23,12 @@ type Options struct {
 // Expand makes every random draw of a valid scenario. Equal arguments give equal plans.
 func Expand(s *Scenario, options Options) (*Plan, error) {
 	p := &Plan{
-		Duration: cmp.Or(options.Duration, time.Duration(s.Duration)),
-		Seed:     int64(s.Seed),
-		Scale:    cmp.Or(options.Scale, 1),
-		Ladder:   options.Ladder,
-		viewers:  s.Viewers,
+		Duration:   cmp.Or(options.Duration, time.Duration(s.Duration)),
+		Seed:       int64(s.Seed),
+		Scale:      cmp.Or(options.Scale, 1),
+		Ladder:     options.Ladder,
+		viewers:    s.Viewers,
+		DecodeCost: s.DecodeCost,
 	}
 	if options.Seed != nil {
 		p.Seed = *options.Seed
@@ -121,6 +122,7 @@ func (p *Plan) expandChannels(s *Scenario) (initialDemand float64, err error) {
 			c := Channel{
 				Name: fmt.Sprintf("%s-%d", group.Name, index), Group: group.Name, Rank: firstRank + m.position,
 				Source: group.Source, Format: format, Outputs: outputs, IsProtected: group.Protected,
+				KeyframeInterval: cmp.Or(time.Duration(group.KeyframeInterval), defaultKeyframeInterval), DecodeCost: s.DecodeCost,
 				Bitrate: group.BitrateMbps.draw(members.random) * 1e6, Jitter: time.Duration(group.Jitter),
 			}
 			if m.position >= members.initialCount {

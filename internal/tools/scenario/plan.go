@@ -12,6 +12,9 @@ import (
 // Never is later than the end of every run, and small enough to add durations to.
 const Never = time.Duration(math.MaxInt64 / 4)
 
+// defaultKeyframeInterval is what streaming sites ask of broadcasters.
+const defaultKeyframeInterval = 2 * time.Second
+
 // Interval is the half-open span [Start, End) of run time. End may be Never.
 type Interval struct{ Start, End time.Duration }
 
@@ -26,6 +29,7 @@ type Plan struct {
 	Ladder   media.Ladder
 	// SlotPixelRate is the output pixels per second of one slot of speed 1.
 	SlotPixelRate float64
+	DecodeCost    float64       // See Scenario.DecodeCost.
 	Channels      []Channel     // Ordered by start time.
 	Workers       []Worker      // Ordered by start time.
 	ServerEvents  []ServerEvent // Ordered by time.
@@ -39,16 +43,18 @@ type Plan struct {
 
 // Channel is one identity that publishes. A replacement is another Channel with the same Rank.
 type Channel struct {
-	Index       int // In Plan.Channels.
-	Name        string
-	Group       string
-	Rank        int    // 1 is the most popular.
-	Source      string // Name of Format, such as 1080p60.
-	Format      media.Format
-	Outputs     []media.Output // The renditions that it demands: a prefix of the ladder.
-	Bitrate     float64        // Source bits per second.
-	Jitter      time.Duration  // Mean delay of an upload.
-	IsProtected bool
+	Index            int // In Plan.Channels.
+	Name             string
+	Group            string
+	Rank             int    // 1 is the most popular.
+	Source           string // Name of Format, such as 1080p60.
+	Format           media.Format
+	Outputs          []media.Output // The renditions that it demands: a prefix of the ladder.
+	Bitrate          float64        // Source bits per second.
+	Jitter           time.Duration  // Mean delay of an upload.
+	IsProtected      bool
+	KeyframeInterval time.Duration
+	DecodeCost       float64 // That of the plan.
 	// Broadcasts has at least one element; each restart adds one.
 	Broadcasts []Broadcast
 	Pauses     []Interval
@@ -66,11 +72,29 @@ func (c *Channel) GetFrameCount() int {
 	return int(c.Format.FrameRate * media.TargetDuration.Seconds())
 }
 
-// GetDemand returns the output pixels per second of the channel's full ladder.
+// GetSegmentInfo describes each of the channel's segments.
+func (c *Channel) GetSegmentInfo() media.SegmentInfo {
+	frameCount, keyframeDistance := c.GetFrameCount(), max(1, int(c.Format.FrameRate*c.KeyframeInterval.Seconds()))
+	return media.SegmentInfo{
+		Format: c.Format, Duration: media.TargetDuration, FrameCount: frameCount, Opaque: true,
+		Keyframes: media.SelectKeyframes(frameCount, func(frameIndex int) bool { return frameIndex%keyframeDistance == 0 }),
+	}
+}
+
+// CountWork returns what one segment of a rendition demands, in output pixels. The lowest includes the one decode.
+func (c *Channel) CountWork(rendition int) int64 {
+	work := c.Outputs[rendition].CountPixels(c.GetFrameCount())
+	if rendition == 0 {
+		work += int64(c.DecodeCost * float64(c.Format.Width*c.Format.Height*c.GetFrameCount()))
+	}
+	return work
+}
+
+// GetDemand returns the work per second of the channel's full ladder.
 func (c *Channel) GetDemand() float64 {
 	var pixelCount int64
-	for _, output := range c.Outputs {
-		pixelCount += output.CountPixels(c.GetFrameCount())
+	for rendition := range c.Outputs {
+		pixelCount += c.CountWork(rendition)
 	}
 	return float64(pixelCount) / media.TargetDuration.Seconds()
 }

@@ -52,13 +52,15 @@ const (
 
 // Scenario is the content of a scenario file; docs/scenarios.md describes each key.
 type Scenario struct {
-	Duration Duration       `yaml:"duration"`
-	Seed     Integer        `yaml:"seed"`
-	Load     float64        `yaml:"load"`
-	Channels []ChannelGroup `yaml:"channels"`
-	Workers  []WorkerPool   `yaml:"workers"`
-	Viewers  Viewers        `yaml:"viewers"`
-	Events   []Event        `yaml:"events"`
+	Duration Duration `yaml:"duration"`
+	Seed     Integer  `yaml:"seed"`
+	Load     float64  `yaml:"load"`
+	// DecodeCost is the work of decoding one source pixel, relative to encoding one output pixel.
+	DecodeCost float64        `yaml:"decode_cost"`
+	Channels   []ChannelGroup `yaml:"channels"`
+	Workers    []WorkerPool   `yaml:"workers"`
+	Viewers    Viewers        `yaml:"viewers"`
+	Events     []Event        `yaml:"events"`
 }
 
 // Group holds the keys that channel groups and worker pools share.
@@ -76,7 +78,9 @@ type ChannelGroup struct {
 	BitrateMbps Range    `yaml:"bitrate_mbps"`
 	Phase       string   `yaml:"phase"`
 	Jitter      Duration `yaml:"jitter"`
-	Protected   bool     `yaml:"protected"`
+	// KeyframeInterval is that of the source; 0 selects 2 s.
+	KeyframeInterval Duration `yaml:"keyframe_interval"`
+	Protected        bool     `yaml:"protected"`
 }
 
 // WorkerPool describes workers that are drawn from the same distributions.

@@ -76,6 +76,7 @@ func (s *Scenario) Validate() error {
 	}}
 	v.require(s.Duration >= Duration(time.Second) && s.Duration <= maxDuration, "duration is required, from 1s to %v; got %v", maxDuration, s.Duration)
 	v.require(s.Load >= 0.001 && s.Load <= 1000, "load is required, from 0.001 to 1000; got %v", s.Load)
+	requireBetween(v, "decode_cost", s.DecodeCost, 0, 10)
 	v.require(len(s.Channels) > 0, "channels is empty; expected at least one group")
 	v.require(len(s.Workers) > 0, "workers is empty; expected at least one pool")
 	for index, group := range s.Channels {

@@ -116,7 +116,7 @@ func (b *baseline) CloseJob(_ time.Duration, id job.ID) {
 		delete(b.jobs, id)
 		b.dequeueJob(j)
 		if j.worker != nil && b.freeSlot(j.worker, id) {
-			b.actions = append(b.actions, scheduler.Action{Kind: scheduler.ActionCancel, Worker: j.worker.ID, Job: &j.Job})
+			b.actions = append(b.actions, scheduler.Action{Kind: scheduler.ActionCancel, Worker: j.worker.ID, Bundle: job.NewBundle(id)})
 		}
 	}
 }
@@ -178,21 +178,19 @@ func (b *baseline) RecordHeartbeat(now time.Duration, id scheduler.WorkerID, _ [
 	}
 }
 
-func (b *baseline) FinishEncode(_ time.Duration, workerID scheduler.WorkerID, id job.ID, _ time.Duration) {
+func (b *baseline) FinishEncode(_ time.Duration, workerID scheduler.WorkerID, bundle job.Bundle, _ time.Duration) {
 	if w := b.workersByID[workerID]; w != nil {
-		b.freeSlot(w, id)
+		b.freeSlot(w, bundle.GetJob(bundle.Renditions.GetFirst()))
 	}
 }
 
-func (b *baseline) RecordDelivery(now time.Duration, _ scheduler.WorkerID, id job.ID) {
-	b.CloseJob(now, id)
+// RecordDelivery gets only bundles of one whole job, which need no completion.
+func (b *baseline) RecordDelivery(now time.Duration, _ scheduler.WorkerID, bundle job.Bundle, _ time.Duration) []scheduler.Completion {
+	b.CloseJob(now, bundle.GetJob(bundle.Renditions.GetFirst()))
+	return nil
 }
 
-// AcceptResult has nothing to do: RecordDelivery has closed the job.
-func (b *baseline) AcceptResult(time.Duration, scheduler.WorkerID, job.ID) {}
-
-// ReturnJob has nothing to do: a simulated worker returns only jobs that are already decided.
-func (b *baseline) ReturnJob(time.Duration, scheduler.WorkerID, job.ID) {}
+func (b *baseline) HasSegment(job.SegmentID) bool { return true }
 
 func (b *baseline) Tick(now time.Duration) {
 	for len(b.assignments) > 0 && b.assignments[0].expiresAt <= now {
@@ -218,7 +216,7 @@ func (b *baseline) TakeActions(now time.Duration) []scheduler.Action {
 		} else if j := heap.Pop(&b.queue).(*baselineJob); j.isQueued {
 			b.dequeueJob(j)
 			b.freeSlots, j.worker, w.jobs = b.freeSlots[1:], w, append(w.jobs, j)
-			b.actions = append(b.actions, scheduler.Action{Kind: scheduler.ActionAssign, Worker: w.ID, Job: &j.Job})
+			b.actions = append(b.actions, scheduler.Action{Kind: scheduler.ActionAssign, Worker: w.ID, Bundle: job.NewBundle(j.ID), Jobs: []*job.Job{&j.Job}, Threads: 1})
 			if b.name == PolicyFIFO {
 				b.assignments = append(b.assignments, baselineAssignment{j, now + b.tuning.VisibilityTimeout})
 			}

@@ -26,14 +26,8 @@ type simulatedChannel struct {
 	uploads      []playlist.Source // Stored, and waiting for their commit.
 	isCommitting bool
 	batchAt      time.Duration // The earliest scheduled batch.
-	deliveries   []delivery    // Accepted results that wait for their commit.
 	// outcomes holds the segments that have unlisted entries, oldest first.
 	outcomes []history.SegmentOutcome
-}
-
-type delivery struct {
-	id         job.ID
-	connection *connection
 }
 
 func (s *simulation) scheduleChannel(spec *scenario.Channel) {
@@ -41,7 +35,7 @@ func (s *simulation) scheduleChannel(spec *scenario.Channel) {
 	c.home = c.getOwner().partition
 	c.log = playlist.NewChannel(&s.playlistSettings, c.id)
 	s.channels, s.channelsByID[c.id] = append(s.channels, c), c
-	info := media.SegmentInfo{Format: spec.Format, Duration: media.TargetDuration, FrameCount: spec.GetFrameCount(), Opaque: true}
+	info := spec.GetSegmentInfo()
 	ref := object.Ref{Key: object.Key{Channel: c.id}, Size: int(spec.Bitrate * info.Duration.Seconds() / 8)}
 	for index, broadcast := range spec.Broadcasts {
 		uploads := slices.Collect(s.plan.ListUploads(spec, index))
@@ -140,12 +134,13 @@ func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.
 			UploadedAt: commit.SentAt, SavedAt: c.home.now, ListedAt: c.home.now, Entries: make([]history.EntryOutcome, len(c.Outputs)),
 		}
 		for rendition, output := range c.Outputs {
-			outcome.Entries[rendition].Pixels = int64(float64(output.CountPixels(c.GetFrameCount())) * s.costFactors[rendition])
+			outcome.Entries[rendition].Pixels = c.CountWork(rendition) + int64(float64(output.CountPixels(c.GetFrameCount()))*(s.costFactors[rendition]-1))
 		}
 		c.outcomes = append(c.outcomes, outcome)
+		c.home.statistics.segmentCount++
 		c.addJobs(c.log.GetJobs(record.Sequence))
 	case playlist.KindEntry:
-		c.closeJob(record.GetJobID())
+		c.getOwner().usePolicy().CloseJob(c.home.now, record.GetJobID())
 		if record.Rendition < len(c.Outputs) {
 			c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition].State = stateByGapReason[record.GetGapReason()]
 		}
@@ -153,21 +148,6 @@ func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.
 	case playlist.KindDue:
 		c.recordListings()
 	}
-}
-
-// closeJob credits the worker whose result has been committed, and ends all other attempts.
-func (c *simulatedChannel) closeJob(id job.ID) {
-	if index := slices.IndexFunc(c.deliveries, func(d delivery) bool { return d.id == id }); index >= 0 {
-		sender := c.deliveries[index].connection
-		c.deliveries = slices.Delete(c.deliveries, index, index+1)
-		creditWorker := func() { sender.server.usePolicy().AcceptResult(sender.server.now, sender.id, id) }
-		if sender.server.partition == c.home {
-			creditWorker()
-		} else {
-			c.home.deferToBarrier(creditWorker)
-		}
-	}
-	c.getOwner().usePolicy().CloseJob(c.home.now, id)
 }
 
 func (c *simulatedChannel) addJobs(jobs []job.Job) {
@@ -207,13 +187,10 @@ func (c *simulatedChannel) recoverJobs() {
 	c.requestBatch(c.home.now)
 }
 
-// acceptResult reports whether the owner accepts a stored result.
-func (c *simulatedChannel) acceptResult(id job.ID, sender *connection) bool {
+// offerResult gives a stored result to the owner.
+func (c *simulatedChannel) offerResult(id job.ID) {
 	ref := object.Ref{Key: object.Key{Channel: c.id, Nonce: c.home.random.Uint64()}}
-	if c.log.AcceptResult(job.Result{ID: id, Object: ref}, c.home.now) != nil {
-		return false
+	if c.log.AcceptResult(job.Result{ID: id, Object: ref}, c.home.now) == nil {
+		c.requestBatch(c.home.now)
 	}
-	c.deliveries = append(c.deliveries, delivery{id, sender})
-	c.requestBatch(c.home.now)
-	return true
 }

@@ -17,10 +17,11 @@ const window = 50 * time.Millisecond
 // goroutine scheduling.
 type partition struct {
 	clock
-	random   *rand.Rand
-	slowdown float64              // Multiplies the drawn delays.
-	deferred []func()             // To run at the next barrier.
-	progress []scheduler.Progress // Scratch space of deliverHeartbeat.
+	random     *rand.Rand
+	statistics attemptStatistics
+	slowdown   float64              // Multiplies the drawn delays.
+	deferred   []func()             // To run at the next barrier.
+	progress   []scheduler.Progress // Scratch space of deliverHeartbeat.
 }
 
 func newPartition(seed int64, index int) *partition {

@@ -17,10 +17,9 @@ type policy interface {
 	RemoveWorker(now time.Duration, id scheduler.WorkerID)
 	RecordHeartbeat(now time.Duration, id scheduler.WorkerID, running []scheduler.Progress)
 	NotifyPreemption(now time.Duration, id scheduler.WorkerID, grace time.Duration)
-	FinishEncode(now time.Duration, workerID scheduler.WorkerID, id job.ID, encodeTime time.Duration)
-	RecordDelivery(now time.Duration, workerID scheduler.WorkerID, id job.ID)
-	AcceptResult(now time.Duration, workerID scheduler.WorkerID, id job.ID)
-	ReturnJob(now time.Duration, workerID scheduler.WorkerID, id job.ID)
+	FinishEncode(now time.Duration, workerID scheduler.WorkerID, bundle job.Bundle, encodeTime time.Duration)
+	RecordDelivery(now time.Duration, workerID scheduler.WorkerID, bundle job.Bundle, encodeTime time.Duration) []scheduler.Completion
+	HasSegment(id job.SegmentID) bool
 	AddJob(now time.Duration, j job.Job)
 	CloseJob(now time.Duration, id job.ID)
 	Tick(now time.Duration)
@@ -91,9 +90,9 @@ func (v *server) runPolicy() {
 	for _, action := range v.policy.TakeActions(v.now) {
 		switch action.Kind {
 		case scheduler.ActionAssign:
-			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.startJob(action.Job) })
+			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.startAttempt(action) })
 		case scheduler.ActionCancel:
-			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.cancelJob(action.Job.ID) })
+			s.getConnection(action.Worker).sendToWorker(func(w *worker) { w.cancelAttempt(action.Bundle) })
 		case scheduler.ActionRelease:
 			s.getConnection(action.Worker).sendToWorker(func(w *worker) {
 				v.deferToBarrier(func() { w.connect(s.servers[action.Server-1]) })

@@ -144,10 +144,18 @@ func (s *simulation) getConnection(id scheduler.WorkerID) *connection { return s
 func (s *simulation) buildReport() *report.Report {
 	timeline := s.plan.ComputeTimeline()
 	getSecond := func(at time.Duration) scenario.Second { return timeline[min(int(at/time.Second), len(timeline)-1)] }
-	return report.Build(s.accumulator.GetTotals(), report.Run{
+	built := report.Build(s.accumulator.GetTotals(), report.Run{
 		Settings: report.Settings{Tool: "sim", Scenario: s.ScenarioName, Seed: s.plan.Seed, Policy: s.Policy, Scale: s.plan.Scale, Encoder: "model"},
 		Capacity: func(at time.Duration) float64 { return getSecond(at).Capacity },
 		Demand:   func(at time.Duration) float64 { return getSecond(at).Demand },
 		Verdict:  s.shedOrder.buildVerdict(s.plan.Ladder),
 	})
+	var total attemptStatistics
+	for _, p := range s.partitions {
+		total.segmentCount += p.statistics.segmentCount
+		total.attemptCount += p.statistics.attemptCount
+		total.fetchCount += p.statistics.fetchCount
+	}
+	built.AttemptsPerSegment, built.FetchesPerSegment = total.attemptCount/max(1, total.segmentCount), total.fetchCount/max(1, total.segmentCount)
+	return built
 }

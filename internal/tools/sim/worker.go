@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,23 +23,21 @@ type worker struct {
 	scenario.Worker
 	sim               *simulation
 	connection        *connection
-	claimFactor       float64      // Of its reported slots and speed; 1 unless it lies.
-	jobs              []*workerJob // Not yet encoded, in order of assignment.
-	jobStorage        [4]*workerJob
-	uploads           []job.ID // Encoded, and neither accepted nor refused.
+	claimFactor       float64    // Of its reported slots and speed; 1 unless it lies.
+	attempts          []*attempt // Not yet encoded, in order of assignment.
+	attemptStorage    [4]*attempt
+	uploads           []job.Bundle // Encoded, and not yet delivered.
 	heartbeatDueAt    time.Duration
 	heartbeatCallback func()
 	downlink, uplink  link
-	// The newest source fetch, which later jobs of the same segment share.
-	fetchedSegment job.ID
-	fetchedAt      time.Duration
 }
 
-type workerJob struct {
-	id                    job.ID
+type attempt struct {
+	job.Bundle
+	threads               int
 	isFetched, isEncoding bool
-	work                  float64 // In pixels of a slot of speed 1.
-	startedAt             time.Duration
+	work                  float64 // Of each thread, in pixels of a slot of speed 1.
+	startedAt, encodeTime time.Duration
 	resultSize            int
 }
 
@@ -49,7 +46,7 @@ func (s *simulation) scheduleWorker(spec *scenario.Worker) {
 	if share := s.model.LyingShare; int(float64(spec.Index+1)*share) > int(float64(spec.Index)*share) {
 		w.claimFactor = s.model.LieFactor
 	}
-	w.jobs = w.jobStorage[:0]
+	w.attempts = w.attemptStorage[:0]
 	w.scheduleAtBarrier(spec.Start, func() {
 		w.connect(nil)
 		w.heartbeatDueAt = w.home.now + w.RoundTrip/2 - w.home.drawOffset(scheduler.DefaultHeartbeatInterval)
@@ -101,11 +98,11 @@ func (w *worker) connect(destination *server) {
 	c := &connection{id: scheduler.WorkerID(len(s.connections) + 1), worker: w, server: destination}
 	c.serverDeliveryAt = w.home.now + connectRoundTrips*(w.RoundTrip+2*s.model.MessageDelay)
 	s.connections, w.connection = append(s.connections, c), c
-	w.jobs = slices.DeleteFunc(w.jobs, func(j *workerJob) bool { return !j.isEncoding })
+	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool { return !a.isEncoding })
 	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: int(float64(w.Slots) * w.claimFactor), Running: w.appendProgress(nil, w.home.now)}
 	hello.Held = slices.Clone(w.uploads)
-	for _, j := range w.jobs {
-		hello.Held = append(hello.Held, j.id)
+	for _, a := range w.attempts {
+		hello.Held = append(hello.Held, a.Bundle)
 	}
 	c.sendToServer(func(p policy, now time.Duration) { p.AddWorker(now, hello) })
 }
@@ -147,85 +144,15 @@ func (w *worker) deliverHeartbeat() {
 }
 
 func (w *worker) appendProgress(running []scheduler.Progress, at time.Duration) []scheduler.Progress {
-	for _, j := range w.jobs {
-		if !j.isEncoding {
+	for _, a := range w.attempts {
+		if !a.isEncoding {
 			continue
 		}
-		seconds := (at - j.startedAt).Seconds()
+		seconds := (at - a.startedAt).Seconds()
 		for _, change := range w.Changes {
-			seconds -= (1 - change.Factor) * max(0, min(change.End, at)-max(change.Start, j.startedAt)).Seconds()
+			seconds -= (1 - change.Factor) * max(0, min(change.End, at)-max(change.Start, a.startedAt)).Seconds()
 		}
-		running = append(running, scheduler.Progress{Job: j.id, Fraction: seconds * w.Speed * w.sim.plan.SlotPixelRate / j.work})
+		running = append(running, scheduler.Progress{Bundle: a.Bundle, Fraction: seconds * w.Speed * w.sim.plan.SlotPixelRate / a.work})
 	}
 	return running
-}
-
-func (w *worker) startJob(assigned *job.Job) {
-	s := w.sim
-	noise := s.model.EncodeNoise
-	j := &workerJob{id: assigned.ID, resultSize: int(float64(assigned.Output.Bitrate) * assigned.Info.Duration.Seconds() / 8)}
-	j.work = float64(assigned.Output.CountPixels(assigned.Info.FrameCount)) * s.costFactors[j.id.Rendition]
-	if noise > 0 {
-		j.work *= math.Exp(noise*w.home.random.NormFloat64() - noise*noise/2)
-	}
-	w.jobs = append(w.jobs, j)
-	if segment := (job.ID{Channel: j.id.Channel, Sequence: j.id.Sequence}); segment != w.fetchedSegment {
-		w.fetchedSegment = segment
-		w.fetchedAt = w.downlink.reserveTransfer(w.home.now+w.RoundTrip+2*w.home.drawDelay(s.model.MessageDelay), assigned.Source.Size, w.LinkRate)
-	}
-	w.scheduleAt(max(w.home.now, w.fetchedAt), func() {
-		j.isFetched = true
-		w.startEncodes()
-	})
-}
-
-func (w *worker) cancelJob(id job.ID) {
-	w.jobs = slices.DeleteFunc(w.jobs, func(j *workerJob) bool { return j.id == id })
-	w.startEncodes()
-}
-
-func (w *worker) startEncodes() {
-	for _, j := range w.jobs[:min(len(w.jobs), w.Slots)] {
-		if j.isFetched && !j.isEncoding {
-			startedAt := w.home.now
-			j.isEncoding, j.startedAt = true, startedAt
-			endsAt := w.sim.plan.GetEncodeEnd(&w.Worker, startedAt, int64(j.work))
-			w.scheduleAt(endsAt, func() { w.finishEncode(j, time.Duration(float64(endsAt-startedAt)/w.claimFactor)) })
-		}
-	}
-}
-
-func (w *worker) finishEncode(j *workerJob, encodeTime time.Duration) {
-	if !slices.Contains(w.jobs, j) {
-		return
-	}
-	c := w.connection
-	w.cancelJob(j.id)
-	w.uploads = append(w.uploads, j.id)
-	c.sendToServer(func(p policy, now time.Duration) { p.FinishEncode(now, c.id, j.id, encodeTime) })
-	w.scheduleAt(w.uplink.reserveTransfer(w.home.now, j.resultSize, w.LinkRate), func() { w.deliverResult(j) })
-}
-
-// deliverResult stores an uploaded result through the worker's server, and offers it to the owner.
-func (w *worker) deliverResult(j *workerJob) {
-	c, p, channel := w.connection, w.home, w.sim.channelsByID[j.id.Channel]
-	offerResult := func() {
-		if !c.server.isRunning || !channel.getOwner().isRunning {
-			w.scheduleAt(p.now+uploadRetryDelay, func() { w.deliverResult(j) })
-			return
-		}
-		w.uploads = slices.DeleteFunc(w.uploads, func(id job.ID) bool { return id == j.id })
-		if channel.acceptResult(j.id, c) {
-			c.server.usePolicy().RecordDelivery(p.now, c.id, j.id)
-		} else {
-			c.server.usePolicy().ReturnJob(p.now, c.id, j.id)
-		}
-	}
-	p.scheduleAt(max(c.serverDeliveryAt, p.now+w.RoundTrip/2)+p.drawServiceTime(w.sim.model.StoreTime), func() {
-		if channel.home == p && w.home == p {
-			offerResult()
-		} else {
-			p.deferToBarrier(offerResult)
-		}
-	})
 }

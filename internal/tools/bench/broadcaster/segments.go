@@ -47,8 +47,8 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 		},
 		upload: history.Upload{Channel: channel.Name, Broadcast: broadcast, Duration: media.TargetDuration, IsProtected: planned.IsProtected},
 	}
-	for _, output := range planned.Outputs {
-		s.upload.Pixels = append(s.upload.Pixels, output.CountPixels(planned.GetFrameCount()))
+	for rendition := range planned.Outputs {
+		s.upload.Pixels = append(s.upload.Pixels, planned.CountWork(rendition))
 	}
 	var err error
 	s.publisher, err = publisher.New(publisher.Options{
@@ -71,7 +71,7 @@ func (s *segmentSender) sendSegment(ctx context.Context) error {
 	buffer := segmentBuffers.Get().(*[]byte)
 	defer segmentBuffers.Put(buffer)
 	segment := s.source.GenerateSegment(*buffer, index)
-	*buffer = segment.Data
+	*buffer, segment.KeyframeInterval = segment.Data, s.channel.Planned.KeyframeInterval
 	s.upload.Index, s.upload.Hash, s.upload.Size = index, xxh3.Hash(segment.Data), len(segment.Data)
 	_, err := s.publisher.Publish(ctx, segment)
 	if errors.Is(context.Cause(ctx), channel.ErrOverloaded) {

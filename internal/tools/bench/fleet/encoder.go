@@ -23,14 +23,12 @@ type timerEncoder struct {
 	plan   *scenario.Plan
 	worker *scenario.Worker
 	clock  *runclock.Clock
-	// decodeCost is synthetic.Options.DecodeCost.
-	decodeCost float64
 }
 
 // Encode implements encoder.Encoder. Each worker salts its results, so that two results of one job
 // are both valid but differ, and an overwrite changes the published bytes.
 func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
-	start, pixelCount := e.clock.Now(), synthetic.ModelWorkPerThread(request, e.decodeCost)
+	start, pixelCount := e.clock.Now(), synthetic.ModelWorkPerThread(request, e.plan.DecodeCost)
 	end := e.computeEnd(start, pixelCount)
 	ticker, timer := time.NewTicker(progressInterval), time.NewTimer(end-start)
 	defer ticker.Stop()

@@ -1,6 +1,7 @@
 package part
 
 import (
+	"net/http"
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
@@ -50,16 +51,23 @@ func (l *activityLog) addAssignment(assignment worker.Assignment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.activity.JobsByServer[assignment.Server]++
-	if location, isKnown := l.directory[assignment.Job.Channel]; isKnown {
-		events := &l.activity.EventsByPart[location.PartIndex]
+	location, isKnown := l.directory[assignment.Bundle.Channel]
+	if !isKnown {
+		return
+	}
+	events := &l.activity.EventsByPart[location.PartIndex]
+	for rendition := range assignment.Bundle.Renditions.All() {
 		events.JobStarts = append(events.JobStarts, history.JobStart{
-			Channel: location.Name, Rendition: l.assignment.Ladder[assignment.Job.Rendition].Name,
-			Sequence: assignment.Job.Sequence, Time: l.clock.Convert(assignment.Time),
+			Channel: location.Name, Rendition: l.assignment.Ladder[rendition].Name,
+			Sequence: assignment.Bundle.Sequence, Time: l.clock.Convert(assignment.Time),
 		})
 	}
 }
 
 func (l *activityLog) addUpload(upload worker.Upload) {
+	if upload.Status == http.StatusAccepted {
+		upload.Status = 0 // A slice's outcome depends on the job's other slices.
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if location, isKnown := l.directory[upload.Job.Channel]; isKnown {

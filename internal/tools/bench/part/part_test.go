@@ -23,8 +23,8 @@ func TestWorkerEventsGoToThePartOfTheirChannel(t *testing.T) {
 	log := activityLog{assignment: &Assignment{Index: 0, Count: 2, Ladder: media.NewDefaultLadder()}, clock: runclock.New(), recorder: &recorded}
 	log.takeActivity()
 	log.setDirectory(ChannelDirectory{1: {Name: "own", PartIndex: 0}, 2: {Name: "other", PartIndex: 1}})
-	log.addAssignment(worker.Assignment{Job: job.ID{Channel: 1, Sequence: 5}, Server: "a"})
-	log.addAssignment(worker.Assignment{Job: job.ID{Channel: 3}, Server: "a"}) // Not a channel of the run.
+	log.addAssignment(worker.Assignment{Bundle: job.NewBundle(job.ID{Channel: 1, Sequence: 5}), Server: "a"})
+	log.addAssignment(worker.Assignment{Bundle: job.NewBundle(job.ID{Channel: 3}), Server: "a"}) // Not a channel of the run.
 	log.addUpload(worker.Upload{Job: job.ID{Channel: 2, Rendition: 3}, Checksum: 9, Status: 410})
 
 	received := history.ResultUpload{Channel: "own", Rendition: "360p30", Status: 201}

@@ -1,0 +1,189 @@
+package dispatch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
+)
+
+// result is one job's part of an upload.
+type result struct {
+	id job.ID
+	// index is that in the grant's outputs and in the receipt.
+	index int
+	// slices are the bytes that make up the whole job, in order; nil while some are missing.
+	slices []*buffer.Buffer
+}
+
+func (d *Dispatcher) serveResults(w http.ResponseWriter, r *http.Request) {
+	d.answerResults(w, r, httpapi.GetBearerToken(r), d.routeResults)
+}
+
+// answerResults responds once the jobs that the request completes are committed.
+func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capability string,
+	handle func(context.Context, *http.Request, *workerproto.Grant) (workerproto.Receipt, error),
+) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(workerproto.TransferTimeout)) // Fails only if the connection is broken.
+	var receipt workerproto.Receipt
+	err := d.runTransfer(r.Context(), capability, func(ctx context.Context, grant *workerproto.Grant) (err error) {
+		if receipt, err = handle(ctx, r, grant); errors.Is(err, replica.ErrInvalid) {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.quarantineWorker(grant.Holder, err)
+		}
+		return err
+	})
+	if err != nil {
+		status, outcome := classifyError(err)
+		d.metrics.results.WithLabelValues(outcome).Inc()
+		if status == http.StatusGone {
+			// With the body unread, the connection would be reset and the worker might miss the refusal.
+			_, _ = io.CopyN(io.Discard, r.Body, media.MaxRenditionCount*media.MaxSegmentSize)
+		}
+		httpapi.WriteError(w, status, err)
+		return
+	}
+	httpapi.WriteJSON(w, http.StatusOK, receipt)
+}
+
+// receiveResults keeps the order that makes late results harmless: the owner confirms that a job is
+// open, the bytes are validated and stored under a new key, and only the owner's commit lists them.
+func (d *Dispatcher) receiveResults(ctx context.Context, r *http.Request, grant *workerproto.Grant) (receipt workerproto.Receipt, err error) {
+	manifest, err := workerproto.ParseManifest(r.Header, len(grant.Outputs))
+	if err != nil {
+		return receipt, fmt.Errorf("%w: %w", errBadRequest, err)
+	}
+	open, err := d.findOpenJobs(ctx, grant)
+	if err != nil {
+		return receipt, err
+	}
+	contents, err := d.readResults(r, grant, manifest.Results)
+	defer releaseAll(contents)
+	if err != nil {
+		return receipt, err
+	}
+
+	receipt.Outcomes = slices.Repeat([]workerproto.Outcome{{Status: http.StatusGone}}, len(contents))
+	failures := make([]error, len(contents))
+	var commits sync.WaitGroup
+	for _, delivered := range d.recordDelivery(grant, open, contents, manifest.EncodeTime) {
+		if delivered.slices == nil {
+			receipt.Outcomes[delivered.index].Status = http.StatusAccepted
+			continue
+		}
+		commits.Go(func() {
+			receipt.Outcomes[delivered.index], failures[delivered.index] = d.commitResult(ctx, grant, delivered)
+		})
+	}
+	commits.Wait()
+	return receipt, errors.Join(failures...)
+}
+
+// readResults returns the validated results. The caller releases them, also after an error.
+func (d *Dispatcher) readResults(r *http.Request, grant *workerproto.Grant, digests []workerproto.Digest) (contents []*buffer.Buffer, err error) {
+	body := socket.NewBodyReader(r)
+	defer body.Close()
+	for index, digest := range digests {
+		if digest.Size == 0 || digest.Size > media.MaxSegmentSize {
+			return contents, fmt.Errorf("%w: result has %d bytes, expected 1 to %d", replica.ErrInvalid, digest.Size, media.MaxSegmentSize)
+		}
+		content, err := d.options.Objects.Receive(io.LimitReader(body, int64(digest.Size)), digest.Size)
+		if err != nil {
+			return contents, err
+		}
+		contents = append(contents, content)
+		if checksum := object.ComputeChecksum(content.Bytes()); checksum != digest.Checksum {
+			return contents, fmt.Errorf("%w: result has checksum %016x, but header %s declares %016x", replica.ErrInvalid, checksum, workerproto.ResultsHeader, digest.Checksum)
+		}
+		if err := d.options.Results.Validate(grant.Describe(index), content.Bytes()); err != nil {
+			return contents, fmt.Errorf("%w: %w", replica.ErrInvalid, err)
+		}
+	}
+	return contents, nil
+}
+
+// recordDelivery tells the scheduler, holds the slices of jobs that are incomplete, and returns the results of the open jobs.
+func (d *Dispatcher) recordDelivery(grant *workerproto.Grant, open job.RenditionSet, contents []*buffer.Buffer, encodeTime time.Duration) (results []result) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	completed := d.scheduler.RecordDelivery(monotonic.Now(), d.findWorker(grant.Holder), grant.Bundle, encodeTime)
+	for index, rendition := range slices.Collect(grant.Bundle.Renditions.All()) {
+		if !open.Contains(rendition) {
+			continue
+		}
+		delivered := result{id: grant.Bundle.GetJob(rendition), index: index}
+		if grant.Bundle.Slice.IsWhole() { // Any server can store it, without the job's other attempts.
+			delivered.slices = append(delivered.slices, contents[index].Retain())
+		} else {
+			d.held.addSlice(delivered.id, grant.Bundle.Slice, contents[index])
+			for _, completion := range completed {
+				if completion.Rendition == rendition {
+					delivered.slices = d.held.retainSlices(delivered.id, completion.Slices)
+				}
+			}
+		}
+		results = append(results, delivered)
+	}
+	return results
+}
+
+// commitResult stores a complete job and offers it to the owner. It returns an error if that is worth repeating.
+func (d *Dispatcher) commitResult(ctx context.Context, grant *workerproto.Grant, complete result) (workerproto.Outcome, error) {
+	ref, err := d.storeResult(ctx, grant, complete)
+	if err == nil {
+		err = d.owner.AcceptResult(ctx, job.Result{ID: complete.id, Object: ref, Pool: grant.Holder.Pool, Worker: grant.Holder.Name})
+	}
+	switch {
+	case err == nil:
+		d.metrics.acceptedResults.Inc()
+		d.CloseJob(complete.id) // The owner has done that only if it is this server.
+		return workerproto.Outcome{Status: http.StatusCreated, Checksum: ref.Checksum}, nil
+	case errors.Is(err, job.ErrClosed):
+		d.metrics.results.WithLabelValues("closed").Inc()
+		d.CloseJob(complete.id)
+		return workerproto.Outcome{Status: http.StatusGone}, nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.scheduler.DiscardDelivery(monotonic.Now(), complete.id, grant.Bundle.Slice)
+	return workerproto.Outcome{}, err
+}
+
+func (d *Dispatcher) storeResult(ctx context.Context, grant *workerproto.Grant, complete result) (object.Ref, error) {
+	defer releaseAll(complete.slices)
+	request := replica.WriteRequest{Channel: complete.id.Channel, Rendition: complete.id.Rendition, Content: complete.slices[0]}
+	if len(complete.slices) > 1 {
+		var parts [][]byte
+		for _, slice := range complete.slices {
+			parts = append(parts, slice.Bytes())
+		}
+		joined, err := d.options.Results.Join(grant.Describe(complete.index), parts)
+		if err != nil {
+			return object.Ref{}, fmt.Errorf("join the slices of job %v: %w", complete.id, err)
+		}
+		request.Content, request.Body, request.Size = nil, bytes.NewReader(joined), len(joined)
+	}
+	return d.options.Objects.Write(ctx, request)
+}
+
+func releaseAll(buffers []*buffer.Buffer) {
+	for _, b := range buffers {
+		b.Release()
+	}
+}
