@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -22,8 +21,6 @@ import (
 const (
 	joinTokenVariable = "SPARECAST_JOIN_TOKEN"
 	idleCommandName   = "idle-encoder"
-	// A 720p60 job takes about 5 s of its 7.5 s on one core, which leaves no time for a retry.
-	defaultFFmpegCoresPerSlot = 2
 )
 
 type workerFlags struct {
@@ -57,12 +54,12 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&settings.joinTokenFile, "join-token-file", "", "file that holds the join token (default: $"+joinTokenVariable+")")
 	flags.StringVar(&settings.caFile, "ca-file", "", "PEM certificate of the cluster's authority (default: the system's authorities)")
 	flags.StringVar(&settings.name, "name", "", "name in logs and segment records (default: the host name with a random suffix)")
-	flags.IntVar(&settings.slots, "slots", 0, "number of concurrent encodes (default: one per two cores for FFmpeg, within the memory limit)")
+	flags.IntVar(&settings.slots, "slots", 0, "number of cores to lend (default: all, within the memory limit)")
 	flags.DurationVar(&settings.gracePeriod, "grace-period", 5*time.Second, "time between SIGTERM and the loss of the machine")
 	flags.BoolVar(&settings.allowPlaintext, "allow-plaintext", false, "allow http:// addresses other than loopback, which exposes the join token")
 	flags.StringVar(&settings.ffmpeg.Program, "ffmpeg-program", ffmpeg.DefaultProgram, "path of FFmpeg 5.1 or later")
 	flags.StringVar(&settings.ffmpeg.Codec, "ffmpeg-codec", ffmpeg.DefaultCodec, "FFmpeg's H.264 encoder, such as h264_nvenc")
-	flags.IntVar(&settings.ffmpeg.Threads, "ffmpeg-threads", 0, "threads per encode (default: the cores per slot, at most 4)")
+	flags.IntVar(&settings.ffmpeg.Threads, "ffmpeg-threads", 0, "most threads of one encode (default: as the server assigns, at most 4)")
 	flags.StringSliceVar(&settings.ffmpeg.InputArguments, "ffmpeg-input-args", nil, "comma-separated arguments before -i")
 	flags.StringSliceVar(&settings.ffmpeg.OutputArguments, "ffmpeg-output-args", nil, "comma-separated output arguments, which override the built-in ones")
 	flags.StringVar(&settings.ffmpeg.Filter, "ffmpeg-filter", "", "video filters after scaling, such as format=nv12,hwupload")
@@ -86,30 +83,19 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 	if err != nil {
 		return err
 	}
-	options.Slots = settings.planBudget(machine, encoder.KindSynthetic).Slots
-	options.Logger = logger.With("worker", options.Name)
-	var role *worker.Worker
-	stopGovernor := func() {}
-	// The budget depends on the cluster's encoder, which is known only after joining.
-	options.NewEncoder = func(encoderSettings encoder.Settings) (encoder.Encoder, error) {
-		stopGovernor()
-		budget := settings.planBudget(machine, encoderSettings.Kind)
-		options.Logger.Info("budget planned", "slots", budget.Slots, "cores", machine.GetCores(), "threads", budget.Threads)
-		role.SetSlots(budget.Slots)
-		if !settings.isDedicated {
-			governorContext, cancel := context.WithCancel(ctx)
-			stopGovernor = cancel
-			go machine.GovernSlots(governorContext, budget, func(slots int) {
-				options.Logger.Info("host load changed", "slots", slots)
-				role.SetSlots(slots)
-			})
-		}
-		return settings.newEncoder(encoderSettings, budget.Threads)
-	}
-	if role, err = worker.New(options); err != nil {
+	budget := host.PlanBudget(machine.GetCores(), machine.ReadMemoryLimit(), settings.slots)
+	options.Slots, options.NewEncoder, options.Logger = budget.Slots, settings.newEncoder, logger.With("worker", options.Name)
+	role, err := worker.New(options)
+	if err != nil {
 		return err
 	}
-	options.Logger.Info("worker started", "dedicated", settings.isDedicated)
+	options.Logger.Info("worker started", "slots", budget.Slots, "cores", machine.GetCores(), "dedicated", settings.isDedicated)
+	if !settings.isDedicated {
+		go machine.GovernSlots(ctx, budget, func(slots int) {
+			options.Logger.Info("host load changed", "slots", slots)
+			role.SetSlots(slots)
+		})
+	}
 	defer context.AfterFunc(ctx, func() { role.Preempt(settings.gracePeriod) })()
 	return role.Run(context.WithoutCancel(ctx))
 }
@@ -137,20 +123,10 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	return options, nil
 }
 
-func (f *workerFlags) planBudget(machine *host.Host, encoderKind string) host.Budget {
-	minCoresPerSlot := 1
-	if encoderKind == encoder.KindFFmpeg {
-		minCoresPerSlot = cmp.Or(max(f.ffmpeg.Threads, 0), defaultFFmpegCoresPerSlot)
-	}
-	return host.PlanBudget(machine.GetCores(), machine.ReadMemoryLimit(), minCoresPerSlot, f.slots, f.ffmpeg.Threads)
-}
-
-func (f *workerFlags) newEncoder(settings encoder.Settings, threads int) (encoder.Encoder, error) {
+func (f *workerFlags) newEncoder(settings encoder.Settings) (encoder.Encoder, error) {
 	switch {
 	case settings.Kind == encoder.KindFFmpeg:
-		options := f.ffmpeg
-		options.Threads = threads
-		return ffmpeg.NewFromSettings(settings, options)
+		return ffmpeg.NewFromSettings(settings, f.ffmpeg)
 	case f.isDedicated:
 		return synthetic.NewFromSettings(settings)
 	}

@@ -55,15 +55,12 @@ func TestLimits(t *testing.T) {
 }
 
 func TestPlanBudget(t *testing.T) {
-	require.Equal(t, Budget{Slots: 8, Threads: 1, CoresPerSlot: 1}, PlanBudget(8, 16<<30, 1, 0, 0))
-	require.Equal(t, Budget{Slots: 1, Threads: 1, CoresPerSlot: 0.5}, PlanBudget(0.5, 1<<20, 1, 0, 0))
-	require.Equal(t, Budget{Slots: 2, Threads: 1, CoresPerSlot: 1}, PlanBudget(2.5, 16<<30, 1, 0, 0))
-	require.Equal(t, Budget{Slots: 3, Threads: 2, CoresPerSlot: 2}, PlanBudget(8, 1<<30, 1, 0, 0), "memory is the limit")
-	require.Equal(t, Budget{Slots: 2, Threads: 4, CoresPerSlot: 4}, PlanBudget(32, 16<<30, 1, 2, 0))
-	require.Equal(t, Budget{Slots: 16, Threads: 2, CoresPerSlot: 0.25}, PlanBudget(4, 1<<30, 1, 16, 2), "explicit values stand")
-	require.Equal(t, Budget{Slots: 4, Threads: 2, CoresPerSlot: 2}, PlanBudget(8, 16<<30, 2, 0, 0))
-	require.Equal(t, Budget{Slots: 1, Threads: 1, CoresPerSlot: 1}, PlanBudget(1, 16<<30, 2, 0, 0))
-	require.Equal(t, 256, PlanBudget(512, 1<<40, 1, 0, 0).Slots)
+	require.Equal(t, Budget{Slots: 8, CoresPerSlot: 1}, PlanBudget(8, 16<<30, 0))
+	require.Equal(t, Budget{Slots: 1, CoresPerSlot: 0.5}, PlanBudget(0.5, 1<<20, 0))
+	require.Equal(t, Budget{Slots: 2, CoresPerSlot: 1}, PlanBudget(2.5, 16<<30, 0))
+	require.Equal(t, Budget{Slots: 3, CoresPerSlot: 1}, PlanBudget(8, 1<<30, 0), "memory is the limit")
+	require.Equal(t, Budget{Slots: 16, CoresPerSlot: 0.25}, PlanBudget(4, 1<<30, 16), "an explicit value stands")
+	require.Equal(t, 256, PlanBudget(512, 1<<40, 0).Slots)
 }
 
 func TestSpareCores(t *testing.T) {
