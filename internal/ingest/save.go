@@ -81,7 +81,7 @@ func (s *session) saveSegments() {
 // saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
 func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Receipt, err error) {
 	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
-	isStale := false
+	var isStale, wasPaced bool
 	err = s.retryUntilFinal(func() (err error) {
 		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) {
 			return errReplaced // Index 0 would take the channel back.
@@ -99,9 +99,10 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 			}
 		}
 		receipt, err = s.service.options.Router.AppendSource(ctx, source)
-		isStale = errors.Is(err, playlist.ErrStaleObject)
+		isStale, wasPaced = errors.Is(err, playlist.ErrStaleObject), wasPaced || errors.Is(err, playlist.ErrRateExceeded)
 		return err
 	})
+	receipt.IsAhead = receipt.IsAhead || wasPaced
 	return receipt, err
 }
 

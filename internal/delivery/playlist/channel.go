@@ -65,6 +65,8 @@ type Channel struct {
 	wakeAt   time.Duration
 	// mediaClock is when a real-time publisher would have sent the newest segment.
 	mediaClock time.Duration
+	// initialLead is how far mediaClock was ahead at the start of the broadcast.
+	initialLead time.Duration
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.

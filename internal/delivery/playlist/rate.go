@@ -11,16 +11,18 @@ import (
 // clock. In the long run a channel therefore stores and transcodes no more than a real-time one.
 const (
 	// maxLead is how far the media clock may be ahead, as when a broadcast starts with a backlog.
-	maxLead = 15 * media.TargetDuration
+	maxLead = 75 * media.TargetDuration
 	// maxBacklog is how far it may be behind. A publisher that was delayed may catch up by that much at once.
-	maxBacklog = 5 * maxLead
+	maxBacklog = maxLead
+	// reportedLead is what a broadcast must gain before its status says that it is too fast.
+	reportedLead = maxLead / 10
 	// maxDriftPercent allows for a publisher whose clock is fast.
 	maxDriftPercent = 1
 )
 
-// advanceMediaClock returns the media clock after source, if that is saved at now. A segment above the
+// computeMediaClock returns the media clock after source, if that is saved at now. A segment above the
 // bitrate limit, which a short one may be, counts for as long as its bytes take at the limit.
-func (c *Channel) advanceMediaClock(source *Source, now time.Duration) time.Duration {
+func (c *Channel) computeMediaClock(source *Source, now time.Duration) time.Duration {
 	earliest := now - maxBacklog
 	if source.Index == 0 {
 		earliest = now // A new broadcast inherits the channel's lead, but not its backlog.
@@ -29,9 +31,15 @@ func (c *Channel) advanceMediaClock(source *Source, now time.Duration) time.Dura
 	return max(c.mediaClock, earliest) + duration*(100-maxDriftPercent)/100
 }
 
-// checkRate refuses a source that comes too early, and reports whether it has used half of maxLead.
+func (c *Channel) advanceMediaClock(source *Source, now time.Duration) {
+	if c.mediaClock = c.computeMediaClock(source, now); source.Index == 0 {
+		c.initialLead = c.mediaClock - now
+	}
+}
+
+// checkRate refuses a source that comes too early, and reports whether its broadcast has gained reportedLead.
 func (c *Channel) checkRate(source *Source, now time.Duration) (isAhead bool, err error) {
-	lead := c.advanceMediaClock(source, now) - now
+	lead := c.computeMediaClock(source, now) - now
 	switch {
 	case lead > maxLead:
 		return true, fmt.Errorf("%w: the channel would be %v ahead of real time; the limit is %v", ErrRateExceeded, lead.Round(time.Millisecond), maxLead)
@@ -39,7 +47,7 @@ func (c *Channel) checkRate(source *Source, now time.Duration) (isAhead bool, er
 		c.wakeAt = 0 // Propose trims the window when it can.
 		return true, fmt.Errorf("%w: the limit is %d segments in %v", ErrRateExceeded, maxWindowLength, minListingDuration)
 	}
-	return lead > maxLead/2, nil
+	return source.Index > 0 && lead-c.initialLead > reportedLead, nil
 }
 
 // GetSegmentSize returns the bytes of source per target duration in the window.

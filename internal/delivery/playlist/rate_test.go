@@ -28,7 +28,7 @@ func (o *owner) uploadUntilRefused(newSource func(index int64) Source) (count in
 func TestFastPublisherIsPacedToRealTime(t *testing.T) {
 	o := newOwner(t)
 	newSource := func(index int64) Source { return o.newSource("a", index) }
-	require.Equal(t, 15, o.uploadUntilRefused(newSource))
+	require.Equal(t, 75, o.uploadUntilRefused(newSource))
 	_, err := o.upload(o.newSource("b", 0), 1)
 	require.ErrorContains(t, err, "ahead of real time", "a new broadcast has no new allowance")
 	for range 50 {
@@ -36,18 +36,30 @@ func TestFastPublisherIsPacedToRealTime(t *testing.T) {
 		receipt, err := o.upload(newSource(o.GetNextSequence()), 1)
 		require.NoError(t, err)
 		require.True(t, receipt.IsAhead)
-		require.Zero(t, o.uploadUntilRefused(newSource))
+		o.uploadUntilRefused(newSource)
+	}
+	require.EqualValues(t, 75+50+1, o.GetNextSequence(), "the last one is the allowance for drift")
+	for index := range int64(5) {
+		o.advance(media.TargetDuration)
+		receipt, err := o.upload(o.newSource("b", index), 1)
+		require.NoError(t, err)
+		require.False(t, receipt.IsAhead, "the publisher has returned at real time")
 	}
 }
 
 func TestShortSegmentsCannotSustainMoreThanTheBitrateLimit(t *testing.T) {
-	const size = media.MaxSegmentBitrate / 8
+	const size, duration = media.MaxSegmentBitrate / 8, 2 * time.Minute
 	o := newOwner(t)
-	require.Equal(t, 60, o.uploadUntilRefused(func(index int64) Source {
-		source := o.newShortSource(index)
-		source.Object.Size = size
-		return source
-	}))
+	var count int
+	for range duration / time.Second {
+		count += o.uploadUntilRefused(func(index int64) Source {
+			source := o.newShortSource(index)
+			source.Object.Size = size
+			return source
+		})
+		o.advance(time.Second)
+	}
+	require.InEpsilon(t, (maxLead + duration).Seconds(), count, 0.02)
 }
 
 func TestDelayedPublisherCatchesUpAtOnce(t *testing.T) {

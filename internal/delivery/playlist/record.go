@@ -169,7 +169,7 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 	}
 	c.broadcast.nextIndex, c.broadcast.lastInfo = source.Index+1, source.Info
 	c.isEnded, c.activeAt = false, commit.ConfirmedAt
-	c.mediaClock = c.advanceMediaClock(&source.Source, commit.SentAt)
+	c.advanceMediaClock(&source.Source, commit.SentAt)
 
 	s := &segment{
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,

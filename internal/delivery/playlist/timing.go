@@ -84,7 +84,7 @@ type FindInstantFunc func(revision int64) (instant time.Duration, isKnown bool)
 // If findInstant cannot date a save, its deadline counts as passed.
 func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs []job.Job) {
 	c.EndOutage(now)
-	c.mediaClock = now - maxBacklog // It is not stored, and the outage may have been long.
+	c.mediaClock, c.initialLead = now-maxBacklog, 0 // They are not stored, and the outage may have been long.
 	for _, s := range c.segments {
 		var isKnown bool
 		if s.savedAt, isKnown = findInstant(s.savedRevision); !isKnown {
