@@ -89,7 +89,7 @@ func runHost(ctx context.Context, arguments []string) (err error) {
 }
 
 // CountCores replies with the CPU time per second that the host may use.
-func (h *Host) CountCores(_ Empty, cores *float64) error {
+func (h *Host) CountCores(_ Empty, cores *float64) error { //nolint:unparam // net/rpc requires the result.
 	*cores = h.machine.GetCores()
 	return nil
 }

@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"os/signal"
 	"regexp"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,8 +98,25 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 			role.SetSlots(slots)
 		})
 	}
+	go logTotalsOnSignal(ctx, role, options.Logger)
 	defer context.AfterFunc(ctx, func() { role.Preempt(settings.gracePeriod) })()
 	return role.Run(context.WithoutCancel(ctx))
+}
+
+func logTotalsOnSignal(ctx context.Context, role *worker.Worker, logger *slog.Logger) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	defer signal.Stop(signals)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-signals:
+			totals := role.GetTotals()
+			logger.Info("worker totals", "accepted_core_seconds", totals.AcceptedTime.Seconds(),
+				"discarded_core_seconds", totals.DiscardedTime.Seconds(), "decoded_frames", totals.DecodedFrameCount)
+		}
+	}
 }
 
 func (f *workerFlags) buildOptions() (options worker.Options, err error) {

@@ -113,6 +113,7 @@ func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.totals.addAttempt(a, err == nil)
 	w.setState(a, state)
 }
 

@@ -41,6 +41,7 @@ type Worker struct {
 	stopDeadline time.Time  // The end of the grace period; zero before a preemption notice.
 	route        *route     // Nil between sessions.
 	routeReady   chan struct{}
+	totals       Totals
 }
 
 // New validates the options and returns a worker that is not yet connected.
