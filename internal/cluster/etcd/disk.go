@@ -25,6 +25,15 @@ func isCurrentFormat(directory string) bool {
 	return strings.HasPrefix(filepath.Base(directory), currentDirectoryPrefix)
 }
 
+// getLogDirectory returns the directory of the write-ahead log. In the current format it is one level below
+// etcd's usual one, so that an earlier release finds the log unreadable, and neither runs on it nor takes it for empty.
+func getLogDirectory(directory string) string {
+	if isCurrentFormat(directory) {
+		return filepath.Join(datadir.ToWALDir(directory), "v2")
+	}
+	return datadir.ToWALDir(directory)
+}
+
 // disk manages a member's directory, which holds one etcd data directory per identity. An older one
 // remains until its successor has caught up and been verified, so a failure during a rejoin loses nothing.
 type disk struct {
@@ -74,7 +83,7 @@ func (d *disk) findNewestLog() (newest raftLog, unreadable error) {
 }
 
 func (d *disk) readDirectory(directory string) (raftLog, error) {
-	if _, err := os.Stat(datadir.ToWALDir(directory)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(getLogDirectory(directory)); errors.Is(err, fs.ErrNotExist) {
 		return raftLog{}, nil // Its creation or removal was interrupted.
 	}
 	var log raftLog
@@ -115,7 +124,7 @@ func (d *disk) createDirectory() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := os.MkdirAll(datadir.ToSnapDir(directory), 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(datadir.ToSnapDir(directory), 0o700), os.Mkdir(datadir.ToWALDir(directory), 0o700)); err != nil {
 		return "", err
 	}
 	return directory, syncPaths(datadir.ToMemberDir(directory), directory, d.root, filepath.Dir(d.root))

@@ -99,7 +99,7 @@ func TestClusterRestartsWithOneDamagedDisk(t *testing.T) {
 	for _, damage := range []func(int){
 		func(int) {},
 		c.wipeDisk,
-		func(index int) { corrupt(index, "*/member/wal/*.wal", 200) },
+		func(index int) { corrupt(index, "*/member/wal/v2/*.wal", 200) },
 		func(index int) { // Both meta pages of the checkpoint.
 			corrupt(index, "*/member/snap/db", 16)
 			corrupt(index, "*/member/snap/db", int64(os.Getpagesize())+16)
@@ -124,7 +124,7 @@ func TestClusterRestartsWithTornLogs(t *testing.T) {
 	c.waitUntilVerified()
 	c.kill(c.listAll()...)
 	for _, spec := range c.specs {
-		paths, err := filepath.Glob(filepath.Join(spec.Directory, "*/member/wal/*.wal"))
+		paths, err := filepath.Glob(filepath.Join(spec.Directory, "*/member/wal/v2/*.wal"))
 		require.NoError(t, err)
 		require.Len(t, paths, 1)
 		data, err := os.ReadFile(paths[0])

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,7 +23,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
 	"golang.org/x/crypto/bcrypt"
 	"golang.org/x/net/netutil"
@@ -71,7 +71,7 @@ func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) con
 	return config.ServerConfig{
 		Name:            options.Name,
 		DataDir:         getRuntimeDirectory(directory),
-		DedicatedWALDir: datadir.ToWALDir(directory),
+		DedicatedWALDir: getLogDirectory(directory),
 		PeerURLs:        types.MustNewURLs([]string{self.EtcdPeerURL}),
 		ClientURLs:      types.MustNewURLs([]string{self.EtcdClientURL}),
 		PeerTLSInfo:     options.getTLSInfo(),
@@ -85,7 +85,7 @@ func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) con
 		// StrictReconfigCheck is off: it delays every rejoin by 5 s, and replaceMember checks the quorum itself.
 
 		SnapshotCount:          5000,
-		SnapshotCatchUpEntries: 2000, // Kept in memory. A member that lags further receives a snapshot.
+		SnapshotCatchUpEntries: cmp.Or(options.retainedEntryCount, 2000), // Kept in memory. A member that lags further receives a snapshot.
 		MaxSnapFiles:           2,
 		MaxWALFiles:            0,                       // truncateLog removes them, once a checkpoint covers them.
 		BackendBatchInterval:   time.Second,             // The write-ahead log is what makes a commit durable.

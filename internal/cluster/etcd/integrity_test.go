@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,7 +83,7 @@ func requireValueOnEachMember(t *testing.T, servers []*testServer) {
 
 func TestDamageOnTheLeadersDiskIsRepairedAndDoesNotSpread(t *testing.T) {
 	t.Parallel()
-	for name, pattern := range map[string]string{"checkpoint": "*/member/snap/db", "log": "*/member/wal/*.wal"} {
+	for name, pattern := range map[string]string{"checkpoint": "*/member/snap/db", "log": "*/member/wal/v2/*.wal"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			specs, servers, damaged := startServersWithValue(t)
@@ -134,12 +135,20 @@ func TestMemberThatDiffersFromTheMajorityRejoins(t *testing.T) {
 	}
 }
 
+// listDatabaseFiles returns the regular files that etcd may have opened as its database.
+func listDatabaseFiles(t *testing.T, spec serverSpec) []string {
+	paths, err := filepath.Glob(filepath.Join(spec.Directory, "*/run/member/snap/*db"))
+	require.NoError(t, err)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		info, err := os.Lstat(path)
+		return err != nil || !info.Mode().IsRegular()
+	})
+}
+
 func TestRunningMemberKeepsNoDatabaseOnDisk(t *testing.T) {
 	t.Parallel()
 	specs, _, _ := startServersWithValue(t)
-	paths, err := filepath.Glob(filepath.Join(specs[0].Directory, "*/run/member/snap/*db"))
-	require.NoError(t, err)
-	require.Empty(t, paths)
+	require.Empty(t, listDatabaseFiles(t, specs[0]))
 }
 
 // A log that has lost its end is as harmless as an old disk. Any other change must be an error.
@@ -181,7 +190,7 @@ func TestLogFilesAreRemovedOnceACheckpointCoversThem(t *testing.T) {
 	}
 	directory := server.supervisor.instance.Load().directory
 	testenv.WaitUntil(t, testTimeout, "the first file is removed", func() bool {
-		_, err := os.Stat(filepath.Join(datadir.ToWALDir(directory), "0000000000000000-0000000000000000.wal"))
+		_, err := os.Stat(filepath.Join(getLogDirectory(directory), "0000000000000000-0000000000000000.wal"))
 		return os.IsNotExist(err)
 	})
 	server.stop()

@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,9 +82,10 @@ func (s *supervisor) compactHistory(i *instance) {
 		ctx, cancel := context.WithTimeout(i.ctx, compactionInterval)
 		defer cancel()
 		if previous > compacted {
-			// A failure, such as a newer compaction by another leader, is covered by the next call.
-			_, _ = i.server.Compact(ctx, &pb.CompactionRequest{Revision: previous})
-			compacted = previous
+			// Another leader may have compacted further. After any other error, the next call retries.
+			if _, err := i.server.Compact(ctx, &pb.CompactionRequest{Revision: previous}); err == nil || errors.Is(err, mvcc.ErrCompacted) {
+				compacted = previous
+			}
 		}
 		// Only a member of format version 1 raises an alarm, when it reaches its quota. It stops all writes until disarmed.
 		for _, alarm := range i.server.Alarms() {

@@ -48,8 +48,9 @@ type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // Optional.
 
-	extraSyncLatency func() time.Duration // Lets tests simulate a slow disk.
-	scrubInterval    time.Duration        // Lets tests replace minScrubInterval.
+	extraSyncLatency   func() time.Duration // Lets tests simulate a slow disk.
+	scrubInterval      time.Duration        // Lets tests replace minScrubInterval.
+	retainedEntryCount uint64               // Lets tests reach a snapshot with few entries.
 }
 
 func (o *Options) validate() error {

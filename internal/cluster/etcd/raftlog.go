@@ -12,7 +12,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -105,9 +104,9 @@ func (c configuration) apply(change *raftpb.ConfChange) {
 }
 
 func listLogFiles(directory string) ([]string, error) {
-	names, err := fileutil.ReadDir(datadir.ToWALDir(directory), fileutil.WithExt(".wal"))
+	names, err := fileutil.ReadDir(getLogDirectory(directory), fileutil.WithExt(".wal"))
 	for index, name := range names {
-		names[index] = filepath.Join(datadir.ToWALDir(directory), name)
+		names[index] = filepath.Join(getLogDirectory(directory), name)
 	}
 	return names, err
 }

@@ -12,7 +12,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -126,7 +125,7 @@ func (l *raftLog) copyTo(logger *zap.Logger, directory string, clusterID uint64,
 		}
 	}
 	metadata, _ := proto.Marshal(&pb.Metadata{NodeID: new(uint64(l.id)), ClusterID: &clusterID}) // No field can fail.
-	file, err := wal.Create(logger, datadir.ToWALDir(directory), metadata)
+	file, err := wal.Create(logger, getLogDirectory(directory), metadata)
 	if err != nil {
 		return fmt.Errorf("create the log in %s: %w", directory, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -118,53 +119,50 @@ func TestLeadershipLeavesSlowDisk(t *testing.T) {
 // The log is longer than what the leader retains, so a rejoin needs a snapshot, and a recovery starts from one.
 func TestSnapshotsAndCompaction(t *testing.T) {
 	t.Parallel()
+	const writerCount, commitCount = 20, 10 // etcd shortens the log in its memory every 100 entries.
+	retainFew := func(o *Options) { o.retainedEntryCount = 10 }
 	specs := createSpecs(t, 3)
-	servers := startServers(t, specs)
+	servers := startServers(t, specs, retainFew)
 	leader := waitUntilHealthy(t, servers[0].Store)
-	const writerCount, commitCount = 100, 55
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	failures := make(chan error)
+	var writers sync.WaitGroup
 	for writer := range writerCount {
-		go func() {
-			var err error
-			for index := 0; index < commitCount && err == nil; index++ {
-				// On a busy machine a commit can time out. The put is conditional, so it is applied once.
-				for err = kv.ErrUnavailable; errors.Is(err, kv.ErrUnavailable) && ctx.Err() == nil; {
-					_, _, err = servers[leader].Commit(ctx, kvtest.NewPut(fmt.Sprintf("key/%d/%d", writer, index), 0, "value"))
-				}
+		writers.Go(func() {
+			for index := range commitCount {
+				commitUntilApplied(t, servers[leader], kvtest.NewPut(fmt.Sprintf("key/%d/%d", writer, index), 0, "value"))
 			}
-			failures <- err
-		}()
+		})
 	}
-	for range writerCount {
-		require.NoError(t, <-failures)
-	}
+	writers.Wait()
 	follower := (leader + 1) % 3
 	servers[follower].stop()
-	servers[follower] = startServer(t, specs[follower])
+	servers[follower] = startServer(t, specs[follower], retainFew)
 	waitUntilHealthy(t, servers[follower].Store)
+	testenv.WaitUntil(t, testTimeout, "the member has received a snapshot", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(specs[follower].Directory, "*/run/member/snap/*.snap"))
+		return len(paths) > 0
+	})
+	require.Empty(t, listDatabaseFiles(t, specs[follower]))
 	for _, server := range servers {
 		server.stop()
 	}
-	require.NoError(t, os.RemoveAll(specs[leader].Directory))
-	servers = startServers(t, specs)
+	for _, index := range []int{leader, (leader + 2) % 3} { // Only the snapshot remains.
+		require.NoError(t, os.RemoveAll(specs[index].Directory))
+	}
+	servers = startServers(t, specs, retainFew)
 	waitUntilHealthy(t, servers[0].Store)
 	for index, server := range servers {
-		entries, _, err := server.List(t.Context(), "key/")
-		require.NoError(t, err)
-		require.Len(t, entries, writerCount*commitCount)
+		require.Len(t, listUntilAnswered(t, server, "key/"), writerCount*commitCount)
 		testenv.WaitUntil(t, testTimeout, "superseded directories are removed", func() bool {
 			directories, err := os.ReadDir(specs[index].Directory)
 			return err == nil && len(directories) == 1
 		})
 	}
-	testenv.WaitUntil(t, testTimeout, "the history is compacted", func() bool {
-		_, err := servers[0].endpoints[0].readRange(t.Context(), &pb.RangeRequest{Key: []byte("key/"), Revision: writerCount * commitCount})
-		return err != nil && strings.Contains(err.Error(), "compacted")
+	testenv.WaitUntil(t, testTimeout, "a watch from an old revision learns that it is compacted", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		lagging := &watcher{store: servers[0].Store, prefix: "key/", revision: writerCount * commitCount, stalledLimit: maxStalledCount, apply: func(kv.Change) {}}
+		return errors.Is(lagging.follow(ctx, servers[0].endpoints[0]), errCompacted)
 	})
-	lagging := &watcher{store: servers[0].Store, prefix: "key/", revision: 2, stalledLimit: maxStalledCount}
-	require.ErrorIs(t, lagging.follow(t.Context(), servers[0].endpoints[0]), errCompacted)
 }
 
 func TestChangingMembers(t *testing.T) {
