@@ -1,4 +1,4 @@
-.PHONY: build demo test test-race test-faults-short test-faults test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files dist clean
+.PHONY: build demo test test-race test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -60,6 +60,22 @@ test-faults:
 	go test ./internal/cluster/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
 	go test ./internal/cluster/etcd -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
 	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)
+
+# Damages one server's files under load, in CASES clusters. Each needs a third of a core for a minute.
+test-damage: SEED = 1
+test-damage: CASES = 200
+test-damage:
+	go test ./test/faults -count 1 -v -timeout 3h -faults short -run TestRandomDamage -fault-seed $(SEED) -damage-cases $(CASES)
+
+# Upgrades a cluster under load from the previous release, which it builds from the git history.
+RELEASE_COMMIT = 90693ca
+RELEASE_BINARY = $(CURDIR)/bin/$(RELEASE_COMMIT)
+test-upgrade: $(RELEASE_BINARY)
+	go test ./test/faults ./test/integration -count 1 -v -p 1 -run 'Upgrade|EarlierReleases' -release-binary $(RELEASE_BINARY)
+
+$(RELEASE_BINARY):
+	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && git archive $(RELEASE_COMMIT) | tar -x -C "$$directory" && \
+		go build -C "$$directory" -o $@ ./cmd/sparecast
 
 # Needs root, cgroup v1, tc, mkfs.ext4, 4 idle cores and 20 GB free in TMPDIR, which should be a tmpfs. It takes about 10 minutes.
 test-overload:

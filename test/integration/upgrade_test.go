@@ -4,20 +4,26 @@ import (
 	"encoding/json"
 	"flag"
 	"net/http"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-var releaseBinary = flag.String("release-binary", "", "absolute path of a release's binary; its data is archived as testdata/releases/<file name>.tar.gz")
+var releaseBinary = flag.String("release-binary", "", "absolute path of a release's binary; TestWriteReleaseArchive archives its data as testdata/releases/<file name>.tar.gz")
 
 // releaseState is what a release answered before it was stopped. It is stored in the archive.
 type releaseState struct {
@@ -55,15 +61,78 @@ func TestDataOfEarlierReleasesOpens(t *testing.T) {
 			c.uploadSegment(baseURL, "finals", state.StreamKey, savedCount) // The broadcast continues.
 			require.Equal(t, state.SegmentPaths, c.waitForSegments(baseURL, "finals", savedCount+1)[:savedCount])
 			require.Equal(t, state.SegmentChecksums, c.fetchChecksums(baseURL, state.SegmentPaths))
+			c.waitForLatestFormat()
+
+			backup, err := json.Marshal(state.Backup)
+			require.NoError(t, err)
+			empty := startCluster(t, localcluster.Options{})
+			empty.runCommand("restore", empty.writeFile("backup.json", string(backup)))
+			restored := empty.readBackup()
+			require.Equal(t, state.Backup["channels"], restored["channels"])
+			require.Equal(t, state.Backup["pools"], restored["pools"])
+			require.Subset(t, restored["tokens"], state.Backup["tokens"])
+			empty.uploadSegment(empty.GetURLs()[0], "finals", state.StreamKey, 0)
 		})
 	}
+}
+
+func (c *testCluster) waitForLatestFormat() {
+	c.waitUntil("the cluster writes the latest format", func() bool { return c.getStatus().FormatVersion == wire.LatestVersion })
+}
+
+// One broadcast spans the upgrade of two servers. The next, on the last server, is transcoded by the new release alone.
+func TestVideoPlaysAfterARollingUpgrade(t *testing.T) {
+	if *releaseBinary == "" {
+		t.Skip("pass -release-binary to upgrade from a release")
+	}
+	c := startCluster(t, localcluster.Options{Binary: *releaseBinary, OmitsDefaults: true, Encoder: encoder.KindFFmpeg})
+	servers, streamKey := c.GetServers(), c.createChannel("finals")
+	startWorker := func() *localcluster.Process {
+		worker, err := c.AddWorker("--slots", "2")
+		require.NoError(t, err)
+		c.stopAtCleanup(worker)
+		return worker
+	}
+	upgrade := func(server *localcluster.Server) {
+		require.NoError(t, server.Stop(t.Context()))
+		require.NoError(t, server.Start())
+		require.NoError(t, server.WaitUntilReady(t.Context()))
+	}
+	requireNewVideo := func(server *localcluster.Server) {
+		playlistURL := server.URL + getPlaylistPath("finals", smallLadder[0].Name)
+		previous, uri := c.fetchURL(playlistURL).body, ""
+		c.waitUntil("a new rendition segment is listed", func() bool {
+			lines := strings.Fields(c.fetchURL(playlistURL).body)
+			uri = lines[len(lines)-1]
+			isGap := slices.ContainsFunc(lines[max(0, len(lines)-4):], func(line string) bool { return strings.Contains(line, "GAP") })
+			return strings.HasSuffix(uri, ".ts") && !strings.Contains(previous, uri) && !isGap
+		})
+		segment := c.fetchURL(server.URL + path.Join(path.Dir(getPlaylistPath("finals", smallLadder[0].Name)), uri))
+		require.Positive(t, mpegtstest.CountDecodedFrames(t, []byte(segment.body)))
+	}
+	oldWorker := startWorker()
+	c.publishRTMP(servers[2].RTMPURL, streamKey)
+	requireNewVideo(servers[0])
+	c.SetBinary(binaryPath)
+	startWorker()
+	for _, server := range servers[:2] {
+		upgrade(server)
+		requireNewVideo(server)
+	}
+	upgrade(servers[2])
+	oldWorker.Kill()
+	c.waitForLatestFormat()
+	c.publishRTMP(servers[2].RTMPURL, streamKey)
+	requireNewVideo(servers[0])
+	getPlayback := c.startPlayer(servers[1].URL+"/hls/finals/master.m3u8", 0)
+	c.waitUntil("a player decodes 8 s", func() bool { return getPlayback().position > 8*time.Second })
 }
 
 func TestWriteReleaseArchive(t *testing.T) {
 	if *releaseBinary == "" {
 		t.Skip("pass -release-binary to archive the data of a release")
 	}
-	c := startCluster(t, localcluster.Options{Binary: *releaseBinary, MemberCount: releaseMemberCount})
+	c := startCluster(t, localcluster.Options{Binary: *releaseBinary, OmitsDefaults: true, MemberCount: releaseMemberCount})
 	servers, ctx := c.GetServers(), t.Context()
 	requireSuccess := func(_ any, err error) { require.NoError(t, err) }
 	createToken := func(request admin.TokenRequest) admin.CreatedToken {

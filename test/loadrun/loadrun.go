@@ -26,7 +26,10 @@ const maxLogSize = 20_000
 // Options configure a Run.
 type Options struct {
 	// Cluster needs no Directory. Its Binary defaults to the test's, which must use testenv.RunTestsOrMain.
-	Cluster      localcluster.Options
+	Cluster    localcluster.Options
+	LoadBinary string // Runs the load; the default is Cluster.Binary.
+	// StartWorkers, if set, starts processes in place of the scenario's workers.
+	StartWorkers func(*localcluster.Cluster)
 	ScenarioText []byte
 	PayloadScale float64
 	// AllowsServerExits is for a test that stops and starts servers. Otherwise an exit fails the load.
@@ -58,6 +61,9 @@ func Start(t *testing.T, options Options) *Run {
 	r.Cluster, err = localcluster.Start(t.Context(), options.Cluster)
 	require.NoError(t, err)
 	t.Cleanup(r.closeCluster)
+	if options.StartWorkers != nil {
+		options.StartWorkers(r.Cluster)
+	}
 
 	started := make(chan struct{})
 	benchOptions := r.buildBenchOptions(options)
@@ -91,11 +97,11 @@ func (r *Run) buildBenchOptions(options Options) bench.Options {
 	return bench.Options{
 		Load: bench.Load{
 			ScenarioName: r.t.Name(), ScenarioText: options.ScenarioText, Plan: plan,
-			PayloadScale: options.PayloadScale, ViewerSample: new(1.0), AllowsRefusals: true,
+			PayloadScale: options.PayloadScale, ViewerSample: new(1.0), AllowsRefusals: true, ExternalWorkers: options.StartWorkers != nil,
 		},
 		Cluster: cluster, TLSConfig: r.TLSConfig, Output: io.Discard,
 		PartCommand: []string{
-			options.Cluster.Binary, "bench", "part", "--server", strings.Join(r.GetURLs(), ","),
+			cmp.Or(options.LoadBinary, options.Cluster.Binary), "bench", "part", "--server", strings.Join(r.GetURLs(), ","),
 			"--ca-file=" + r.CAFile, "--history-dir=" + options.HistoryDirectory,
 			"--join-token-file", r.JoinTokenFile, "--admin-token-file", r.GetServers()[0].Config.Secrets.AdminTokenFile,
 		},

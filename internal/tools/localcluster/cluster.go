@@ -36,6 +36,8 @@ type Options struct {
 	Partitionable bool
 	// ConfigureServer may change a server's configuration before it is written.
 	ConfigureServer func(index int, configuration *config.Config)
+	// OmitsDefaults writes configurations that an earlier release can read too, since they lack the newer keys.
+	OmitsDefaults bool
 	// GetServerCPUs returns the CPUs on which a server may run; nil means all.
 	GetServerCPUs func(index int) []int
 	// Environment holds additional NAME=value entries for every process.

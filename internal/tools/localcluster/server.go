@@ -38,7 +38,7 @@ func (c *Cluster) AddServer() (*Server, error) {
 		return nil, err
 	}
 	path, listen := c.getPath(getServerName(index)+".yaml"), configuration.Listen
-	if err := writeConfig(path, configuration); err != nil {
+	if err := c.writeConfig(path, configuration); err != nil {
 		return nil, err
 	}
 	server := &Server{
@@ -73,15 +73,18 @@ func (c *Cluster) SetMembers(servers ...*Server) error {
 	c.template.Members = members
 	for _, server := range c.servers {
 		server.Config.Members = members
-		if err := writeConfig(server.ConfigPath, server.Config); err != nil {
+		if err := c.writeConfig(server.ConfigPath, server.Config); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func writeConfig(path string, configuration config.Config) error {
+func (c *Cluster) writeConfig(path string, configuration config.Config) error {
 	data, err := configuration.Render()
+	if err == nil && c.options.OmitsDefaults {
+		data, err = removeDefaults(data)
+	}
 	if err != nil {
 		return err
 	}

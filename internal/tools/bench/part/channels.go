@@ -65,7 +65,10 @@ func (p *Part) createChannels() (ChannelDirectory, error) {
 		}
 	}
 	err := p.visitChannels(p.ctx, func(ctx context.Context, client *admin.Client, c *liveChannel) error {
-		created, err := client.PutChannel(ctx, c.name, registry.ChannelUpdate{Viewers: &c.viewerCount, Protected: &c.planned.IsProtected, StreamKey: &c.streamKey})
+		created, err := client.PutChannel(ctx, c.name, registry.ChannelUpdate{Viewers: &c.viewerCount, StreamKey: &c.streamKey})
+		if err == nil && created.Protected != c.planned.IsProtected { // Only then, so that an earlier release can be loaded too.
+			_, err = client.PutChannel(ctx, c.name, registry.ChannelUpdate{Protected: &c.planned.IsProtected})
+		}
 		if err != nil {
 			return fmt.Errorf("create channel %q: %w", c.name, err)
 		}

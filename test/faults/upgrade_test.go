@@ -1,0 +1,149 @@
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/test/loadrun"
+)
+
+var releaseBinary = flag.String("release-binary", "", "absolute path of the previous release's binary, for the upgrade tests; see 'make test-upgrade'")
+
+// The workers are processes of either release, which really use their CPUs, so the channels are few.
+const upgradeScenarioFormat = `
+duration: %v
+seed: %d
+load: 0.5
+channels: [{name: streams, count: 6}]
+workers: [{name: unused, count: 12}]
+viewers: {count: 24, link_mbps: [2, 30]}
+`
+
+// upgradeRun is a cluster of the previous release under load.
+type upgradeRun struct {
+	*loadRun
+	currentBinary string
+	oldWorker     *localcluster.Process
+}
+
+func startUpgradeRun(t *testing.T, options localcluster.Options, duration time.Duration) *upgradeRun {
+	if *releaseBinary == "" {
+		t.Skip("pass -release-binary to run this test")
+	}
+	t.Parallel()
+	self, err := os.Executable()
+	require.NoError(t, err)
+	r := &upgradeRun{currentBinary: self}
+	options.Binary, options.OmitsDefaults = *releaseBinary, true
+	run := loadrun.Start(t, loadrun.Options{
+		Cluster: options, LoadBinary: self, PayloadScale: 0.01, AllowsServerExits: true, ScenarioText: fmt.Appendf(nil, upgradeScenarioFormat, duration, *faultSeed),
+		StartWorkers: func(c *localcluster.Cluster) {
+			r.oldWorker, err = c.AddWorker("--slots", "6")
+			require.NoError(t, err)
+		},
+	})
+	r.loadRun = &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration)}
+	time.Sleep(2 * warmUp)
+	r.SetBinary(self)
+	_, err = r.AddWorker("--slots", "6")
+	require.NoError(t, err)
+	return r
+}
+
+func (r *upgradeRun) getFormatVersion(server *localcluster.Server) int {
+	status, err := r.newAdminClient(server).GetStatus(r.t.Context())
+	require.NoError(r.t, err)
+	return status.FormatVersion
+}
+
+func (r *upgradeRun) waitForLatestFormat() {
+	for _, server := range r.GetServers() {
+		r.waitUntil(server.Name+" writes the latest format", func() bool { return r.getFormatVersion(server) == wire.LatestVersion })
+	}
+}
+
+// The steps are those of "Upgrade" in docs/operations.md, with a rollback of the first server.
+func TestRollingUpgrade(t *testing.T) {
+	r := startUpgradeRun(t, localcluster.Options{ServerCount: 4, MemberCount: 3}, 110*time.Second)
+	servers, stopWrites := r.GetServers(), r.startTokenWrites()
+	sources := r.fetchSources(servers[0])
+	restartWith := func(binary string, server *localcluster.Server) {
+		r.SetBinary(binary)
+		r.restartInTurn([]*localcluster.Server{server})
+		r.waitUntilRepaired()
+		time.Sleep(warmUp) // It takes shards from the other release.
+	}
+	restartWith(r.currentBinary, servers[0])
+	restartWith(*releaseBinary, servers[0])
+	for _, server := range servers[:3] {
+		restartWith(r.currentBinary, server)
+		require.Equal(t, 1, r.getFormatVersion(server), "while %s runs the previous release", servers[3].Name)
+	}
+	restartWith(r.currentBinary, servers[3])
+	r.waitForLatestFormat()
+	r.oldWorker.Kill()
+	r.requireSources(servers[3], sources)
+	r.requireTokens(servers[0], stopWrites())
+
+	r.SetBinary(*releaseBinary)
+	recordRecovery := r.recordFault(servers[0].URL, "start of the previous release")
+	require.NoError(t, restart.inject(r.loadRun, servers[0])())
+	r.waitUntil("the previous release refuses to start", func() bool { return !servers[0].IsRunning() })
+	require.Contains(t, servers[0].DescribeLog(), "but the cluster was created with")
+	r.SetBinary(r.currentBinary)
+	require.NoError(t, servers[0].Start())
+	require.NoError(t, servers[0].WaitUntilReady(t.Context()))
+	recordRecovery()
+	r.waitUntilRepaired()
+
+	result := r.finish()
+	require.NoError(t, result.Err())
+	require.Zero(t, result.StallSeconds)
+	require.Positive(t, result.Timeline[len(result.Timeline)-12].PublishedPixels+result.Timeline[len(result.Timeline)-13].PublishedPixels)
+}
+
+func (r *upgradeRun) restartAll(binary string) {
+	r.SetBinary(binary)
+	for _, server := range r.GetServers() {
+		server.Kill()
+	}
+	for _, server := range r.GetServers() {
+		require.NoError(r.t, server.Start())
+	}
+}
+
+// The new release finds only directories of the previous one, with a log that was cut off under load.
+func TestUpgradeAfterAClusterCrash(t *testing.T) {
+	r := startUpgradeRun(t, localcluster.Options{}, 60*time.Second)
+	servers, stopWrites := r.GetServers(), r.startTokenWrites()
+	sources := r.fetchSources(servers[0])
+	time.Sleep(warmUp)
+	recordRecovery := r.recordFault("", "cluster crash")
+	r.restartAll(r.currentBinary)
+	require.NoError(t, r.WaitUntilReady(t.Context()))
+	recordRecovery()
+	r.waitUntilRepaired()
+	r.waitForLatestFormat()
+
+	// The previous release can neither open the converted data nor harm it.
+	recordRecovery = r.recordFault("", "start of the previous release")
+	r.restartAll(*releaseBinary)
+	for _, server := range servers {
+		r.waitUntil("the previous release finds no log", func() bool { return strings.Contains(server.DescribeLog(), "no member has a readable log") })
+	}
+	r.restartAll(r.currentBinary)
+	require.NoError(t, r.WaitUntilReady(t.Context()))
+	recordRecovery()
+	r.waitUntilRepaired()
+	r.requireSources(servers[1], sources)
+	r.requireTokens(servers[1], stopWrites())
+	r.requireOnlyDelays(r.finish())
+}
