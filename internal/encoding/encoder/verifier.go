@@ -8,12 +8,12 @@ import (
 // ErrWrongPictures is wrapped by Verify if a result does not show its source.
 var ErrWrongPictures = errors.New("result has wrong pictures")
 
-// Sample is another worker's result, with the input of its encode.
+// Sample is a published rendition segment, of which another worker encoded Description.Slice.
 type Sample struct {
 	Description
 	Preroll [][]byte
-	Source  []byte
-	Result  []byte // It has passed the kind's Validator.
+	Source  []byte // As Request.Source for the slice.
+	Result  []byte // The whole segment. It has passed the kind's Validator.
 	// Seed selects the compared frames. The worker that made the result cannot predict it.
 	Seed uint64
 }

@@ -39,12 +39,13 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	if frames.Count() == 0 {
 		return errors.New("result has no frame to compare")
 	}
-	// The window is in the result's frames. Its bounds are even, or the result's.
+	// The window is in the slice's output frames. Its bounds are even, or the slice's.
 	end := min(frames.Count(), int(sample.Seed%uint64(frames.Count()))&^1+2)
 	window := media.FrameRange{Start: max(0, (end+1)&^1-comparedFrameCount), End: end}
-	sourceWindow := media.FrameRange{Start: (frames.Start + window.Start) * output.FrameDivisor, End: (frames.Start+window.End-1)*output.FrameDivisor + 1}
+	segmentWindow := media.FrameRange{Start: frames.Start + window.Start, End: frames.Start + window.End}
+	sourceWindow := media.FrameRange{Start: segmentWindow.Start * output.FrameDivisor, End: (segmentWindow.End-1)*output.FrameDivisor + 1}
 	if output.IsFieldRate {
-		sourceWindow = media.FrameRange{Start: (frames.Start + window.Start) / 2, End: (frames.Start + window.End) / 2}
+		sourceWindow = media.FrameRange{Start: segmentWindow.Start / 2, End: segmentWindow.End / 2}
 	}
 	source, err := openTrack(sample.Info, sample.Preroll, sample.Source)
 	if err != nil {
@@ -54,7 +55,9 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
-	difference, resultErr := e.compareResult(ctx, sample.Description, sample.Result, window, expected)
+	whole := sample.Description
+	whole.Slice = media.Slice{}
+	difference, resultErr := e.compareResult(ctx, whole, sample.Result, segmentWindow, expected)
 	if (resultErr == nil && difference <= maxDifference) || (resultErr != nil && !errors.Is(resultErr, errUndecodable)) {
 		return resultErr
 	}
@@ -73,7 +76,7 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
 	case difference > maxDifference+2*ownDifference:
 		return fmt.Errorf("%w: frames %d to %d differ from the source by %.1f levels, expected about %.1f", encoder.ErrWrongPictures,
-			frames.Start+window.Start, frames.Start+window.End-1, difference, ownDifference)
+			segmentWindow.Start, segmentWindow.End-1, difference, ownDifference)
 	case ownDifference > maxDifference:
 		return fmt.Errorf("own result differs from the source by %.1f levels, and the checked one by %.1f", ownDifference, difference)
 	}

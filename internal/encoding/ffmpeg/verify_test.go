@@ -10,11 +10,20 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
+// buildSample has e encode the request's slice, which ends the segment, and a right worker the rest.
 func buildSample(t *testing.T, e *Encoder, request encoder.Request) encoder.Sample {
 	t.Helper()
 	results, err := e.transcode(t.Context(), request)
 	require.NoError(t, err)
-	return encoder.Sample{Description: request.Describe(0), Preroll: request.Preroll, Source: request.Source, Result: results[0]}
+	sample := encoder.Sample{Description: request.Describe(0), Preroll: request.Preroll, Source: request.Source, Result: results[0]}
+	if !request.Slice.IsWhole() {
+		request.Slice = media.Slice{End: request.Slice.Start}
+		first, err := newEncoder(t).encodeOutput(t.Context(), request)
+		require.NoError(t, err)
+		sample.Result, err = Join(sample.Description, [][]byte{first, results[0]})
+		require.NoError(t, err)
+	}
+	return sample
 }
 
 func buildMotionRequest(t *testing.T, arguments string) encoder.Request {
@@ -57,8 +66,8 @@ func TestVerifyFindsWrongResults(t *testing.T) {
 			sample.Seed = 9
 			require.ErrorIs(t, newOtherEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures)
 
-			right := buildSample(t, newEncoder(t), request)
-			require.NotErrorIs(t, wrong.Verify(t.Context(), right), encoder.ErrWrongPictures, "a wrong worker accuses no right one")
+			sample.Slice = media.Slice{End: sample.Slice.Start}
+			require.NoError(t, wrong.Verify(t.Context(), sample), "the other slice's worker is not accused")
 		})
 	}
 }
@@ -68,10 +77,9 @@ func TestVerifyFindsAnUndecodableResult(t *testing.T) {
 	sample := buildSample(t, newEncoder(t), buildMotionRequest(t, ""))
 	stream, err := mpegts.Demux(sample.Result)
 	require.NoError(t, err)
-	damageFrames(stream.Video[1:2])
+	damageFrames(stream.Video[findResultFrames(sample.Description).Start+1:][:1])
 	sample.Seed = 9
-	sample.Result, err = buildResult(sample.Description, stream)
-	require.NoError(t, err)
+	sample.Result = mpegts.Mux(nil, stream)
 	err = newOtherEncoder(t).Verify(t.Context(), sample)
 	require.ErrorIs(t, err, encoder.ErrWrongPictures)
 	require.ErrorIs(t, err, errUndecodable)

@@ -101,6 +101,19 @@ func TestJoinedBytesDoNotDependOnDivision(t *testing.T) {
 	}
 }
 
+func TestVerifyBlamesOnlyTheWrongSlice(t *testing.T) {
+	sample := encoder.Sample{Description: describeRendition(1, 30_000)}
+	first, second := sample.Description, sample.Description
+	first.Slice, second.Slice = media.Slice{End: 3}, media.Slice{Start: 3, End: 8}
+	var err error
+	sample.Result, err = Join(sample.Description, [][]byte{Generate(first, 1), GenerateWrong(second, 2)})
+	require.NoError(t, err, "a server cannot tell")
+	for slice, expected := range map[media.Slice]error{{}: encoder.ErrWrongPictures, first.Slice: nil, second.Slice: encoder.ErrWrongPictures} {
+		sample.Slice = slice
+		require.ErrorIs(t, Verify(sample), expected)
+	}
+}
+
 func TestWorkCountsOneDecodePerCall(t *testing.T) {
 	info := describeRendition(0, 1).Info
 	outputs := media.NewDefaultLadder().Fit(info.Format)[:2]

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// clip is a file, cut as ingest would cut it.
+type clip struct {
+	path     string
+	segments []segmenter.Segment
+	format   media.Format
+	duration time.Duration
+	outputs  []media.Output
+}
+
+func loadClip(path string) (*clip, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	c := &clip{path: path}
+	cutter, err := segmenter.New(segmenter.Options{OnSegment: func(segment segmenter.Segment) error {
+		c.segments, c.duration = append(c.segments, segment), c.duration+segment.Info.Duration
+		return nil
+	}})
+	if err != nil {
+		return nil, err
+	}
+	demuxer := mpegts.NewDemuxer(cutter)
+	_, err = demuxer.Write(data)
+	if err := errors.Join(err, demuxer.Flush(), cutter.Flush()); err != nil {
+		return nil, err
+	}
+	c.format = c.segments[0].Info.Format
+	if c.outputs = media.NewDefaultLadder().Fit(c.format); len(c.outputs) == 0 || c.format.Interlaced {
+		return nil, fmt.Errorf("format is %+v, expected progressive video above the lowest rendition", c.format)
+	}
+	c.outputs = c.outputs[:min(len(c.outputs), *renditionCount)]
+	return c, nil
+}
+
+func newEncoder() (*ffmpeg.Encoder, error) {
+	return ffmpeg.New(ffmpeg.Options{Program: *program, KeepsPriority: true})
+}
+
+func getSlice(index int) media.Slice {
+	return media.Slice{Start: index * media.PartCount / *sliceCount, End: (index + 1) * media.PartCount / *sliceCount}
+}
+
+// encodeClip does the work of workers and of a server's Join. It names its files as FFmpeg's HLS muxer does.
+func encodeClip(path, outputDirectory string, isEconomy bool) error {
+	c, err := loadClip(path)
+	if err != nil {
+		return err
+	}
+	e, err := newEncoder()
+	if err != nil {
+		return err
+	}
+	for index := range c.outputs {
+		c.outputs[index].IsEconomy = isEconomy
+	}
+	var preroll [][]byte
+	for sequence, segment := range c.segments {
+		if !segment.Info.Dependent {
+			preroll = nil
+		}
+		results, err := encodeSegment(e, encoder.Request{
+			Info: segment.Info, Outputs: c.outputs, Threads: *threadCount, Preroll: preroll, Source: segment.Data, ReportProgress: func(float64) {},
+		})
+		if err != nil {
+			return fmt.Errorf("segment %d: %w", sequence, err)
+		}
+		for index, result := range results {
+			if err := os.WriteFile(filepath.Join(outputDirectory, fmt.Sprintf("output%d-%d.ts", index, sequence)), result, 0o600); err != nil {
+				return err
+			}
+		}
+		preroll = append(preroll, segment.Data)
+	}
+	return nil
+}
+
+func encodeSegment(e *ffmpeg.Encoder, request encoder.Request) (results [][]byte, err error) {
+	parts := make([][][]byte, len(request.Outputs))
+	for sliceIndex := range *sliceCount {
+		request.Slice = getSlice(sliceIndex)
+		if results, err = e.Encode(context.Background(), request); err != nil || request.Slice.IsWhole() {
+			return results, err
+		}
+		for index, part := range results {
+			parts[index] = append(parts[index], part)
+		}
+	}
+	for index := range results {
+		if results[index], err = ffmpeg.Join(request.Describe(index), parts[index]); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}

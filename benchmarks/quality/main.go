@@ -1,0 +1,140 @@
+// Command quality compares the FFmpeg encoder's CPU time and picture with those of one long-running
+// FFmpeg per channel. Its arguments are progressive MPEG-TS clips. See docs/ffmpeg.md.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pocket-arena/sparecast/benchmarks/internal/reference"
+	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+var (
+	program        = flag.String("ffmpeg", ffmpeg.DefaultProgram, "path of the FFmpeg under test")
+	sliceCount     = flag.Int("slices", 2, "slices of each segment, 1 to 8")
+	threadCount    = flag.Int("threads", 1, "threads of each encode")
+	renditionCount = flag.Int("renditions", 4, "renditions of the default ladder, from the lowest")
+	repeatCount    = flag.Int("repeats", 3, "timed runs")
+	isCostOnly     = flag.Bool("cost-only", false, "do not compare pictures")
+	isUpscaled     = flag.Bool("upscale", false, "compare at the source's size, not at each rendition's")
+	childVariant   = flag.String("child", "", "internal: encode CLIP into DIRECTORY as this variant")
+)
+
+// variantNames starts with the reference. "continuous" is a long-running FFmpeg with the settings of "full".
+var variantNames = []string{"reference", "continuous", "full", "economy"}
+
+func main() {
+	flag.Parse()
+	if flag.NArg() == 0 || *sliceCount < 1 || *sliceCount > media.PartCount || *repeatCount < 1 || *renditionCount < 1 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if *childVariant != "" {
+		if err := encodeClip(flag.Arg(0), flag.Arg(1), *childVariant == "economy"); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	for _, path := range flag.Args() {
+		if err := compareVariants(path); err != nil {
+			log.Fatalf("%s: %v", path, err)
+		}
+	}
+}
+
+func compareVariants(path string) error {
+	c, err := loadClip(path)
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "quality")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	defer func() { _ = table.Flush() }()
+
+	costs, err := measureCosts(c, directory)
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintf(table, "\n%s\tcore-seconds per 4 s\tof the reference\n", filepath.Base(path))
+	for index, name := range variantNames {
+		shares := slices.Clone(costs[index])
+		for run := range shares {
+			shares[run] /= costs[0][run]
+		}
+		_, _ = fmt.Fprintf(table, "%s\t%.2f\t%.2f\n", name, costs[index], shares)
+	}
+	if *isCostOnly {
+		return nil
+	}
+	points, curves, err := measureQuality(c, directory)
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintln(table, "\nvariant\trendition\tkbit/s\tSSIM, dB\textra bitrate\tstep at a boundary, dB")
+	for index, name := range variantNames {
+		for rendition, p := range points[index] {
+			_, _ = fmt.Fprintf(table, "%s\t%s\t%.0f\t%.2f\t%+.1f%%\t%+.2f\n", name, media.NewDefaultLadder()[rendition].Name,
+				p.bitrate/1000, p.decibels, 100*(p.bitrate/findBitrate(curves[rendition], p.decibels)-1), p.step)
+		}
+	}
+	return nil
+}
+
+// measureCosts runs the variants side by side, so that all meet the same neighbors on a shared machine.
+// It returns each variant's core-seconds per segment in each run, and leaves the output in its subdirectory.
+func measureCosts(c *clip, directory string) ([][]float64, error) {
+	e, err := newEncoder()
+	if err != nil {
+		return nil, err
+	}
+	costs := make([][]float64, len(variantNames))
+	for range *repeatCount {
+		var group errgroup.Group
+		for index, name := range variantNames {
+			outputDirectory := filepath.Join(directory, name)
+			command := slices.Concat(os.Args[:1], []string{"-child", name}, os.Args[1:len(os.Args)-flag.NArg()], []string{c.path, outputDirectory})
+			switch name {
+			case "reference":
+				command = reference.BuildCommand(*program, c.path, c.format, c.outputs, outputDirectory)
+			case "continuous":
+				command = e.BuildContinuousCommand(c.path, c.format, c.outputs, *threadCount, outputDirectory)
+			}
+			group.Go(func() error {
+				seconds, err := runCommand(command, outputDirectory)
+				costs[index] = append(costs[index], seconds*media.TargetDuration.Seconds()/c.duration.Seconds())
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return costs, nil
+}
+
+// runCommand returns the CPU seconds of a command and its children.
+func runCommand(arguments []string, outputDirectory string) (float64, error) {
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return 0, err
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return 0, fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), nil
+}

@@ -1,0 +1,149 @@
+// Package verification decides which results other workers compare with their sources, who does
+// that, and when their verdicts remove a worker. It is a state machine without network or clock.
+//
+// Only published results are checked, so a check delays no job. A check starts with one verifier. If
+// that one finds wrong pictures, a panel of others compares the same frames.
+package verification
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+const (
+	// MinWorkerCount is the smallest pool in which a worker can be removed.
+	MinWorkerCount = 1 + minAgreeingCount
+	// Interval is the mean time between two checks of a worker. With FFmpeg that costs 2% of one core.
+	Interval = 6 * media.TargetDuration
+	// VerdictTimeout allows for the jobs that a verifier holds already, which run first.
+	VerdictTimeout = 3 * media.TargetDuration
+
+	// intervalJitter is the share of Interval by which each one varies, so that no worker can predict its check.
+	intervalJitter = 0.25
+	// retryDelay follows a check without a verdict.
+	retryDelay = media.TargetDuration / 2
+	// peakRateFactor limits the rate of checks, relative to the usual one, when many workers join together.
+	peakRateFactor = 2
+	// minBurst is the number of checks that can start at once in a small pool.
+	minBurst = 8
+)
+
+// WorkerID names one connection of a worker, as in the scheduler.
+type WorkerID uint64
+
+type worker struct {
+	id   WorkerID
+	name string // The same across servers and connections.
+	// isVerified is set while the latest verdict on the worker says that its pictures are right.
+	isVerified bool
+	hasCheck   bool // A check of its result is running.
+	dueAt      time.Duration
+	listIndex  int
+}
+
+// Policy holds the state of one server's workers. It is not safe for concurrent use.
+type Policy struct {
+	random      *rand.Rand
+	workersByID map[WorkerID]*worker
+	workers     []*worker
+	// nextVerifier is an index in workers. It rotates, so that all bear the same share of the cost.
+	nextVerifier int
+
+	tokens     float64 // Checks that may start now.
+	refilledAt time.Duration
+	// alertUntil ends the shorter intervals after a removal. Faults are correlated, as after a bad update.
+	alertUntil time.Duration
+}
+
+// New returns a policy without workers. Workers must not be able to predict random.
+func New(random *rand.Rand) *Policy {
+	return &Policy{random: random, workersByID: make(map[WorkerID]*worker), tokens: minBurst}
+}
+
+// AddWorker attaches a worker, whose first result is due for a check.
+func (p *Policy) AddWorker(id WorkerID, name string) {
+	w := &worker{id: id, name: name, listIndex: len(p.workers)}
+	p.workersByID[id], p.workers = w, append(p.workers, w)
+}
+
+// RemoveWorker detaches a worker.
+func (p *Policy) RemoveWorker(id WorkerID) {
+	w, last := p.workersByID[id], len(p.workers)-1
+	if w == nil {
+		return
+	}
+	delete(p.workersByID, id)
+	p.workers[w.listIndex], p.workers[last].listIndex = p.workers[last], w.listIndex
+	p.workers = slices.Delete(p.workers, last, last+1)
+}
+
+// CountVerified returns the number of workers whose latest verdict is good.
+func (p *Policy) CountVerified() (count int) {
+	for _, w := range p.workers {
+		if w.isVerified {
+			count++
+		}
+	}
+	return count
+}
+
+// StartCheck is called when a worker's result is published. It returns nil unless that result is to
+// be checked; the caller then collects the verdicts and calls FinishCheck.
+func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
+	w := p.workersByID[id]
+	if w == nil || w.hasCheck || now < w.dueAt {
+		return nil
+	}
+	rate := peakRateFactor * float64(max(len(p.workers), minBurst)) / Interval.Seconds()
+	burst := max(minBurst, rate)
+	p.tokens, p.refilledAt = min(burst, p.tokens+rate*(now-p.refilledAt).Seconds()), now
+	// Workers that are new or accused go first: the others leave them half of the burst.
+	if p.tokens < 1 || (w.isVerified && p.tokens < burst/2) {
+		return nil
+	}
+	p.tokens--
+	w.hasCheck = true
+	return &Check{Seed: p.random.Int64(), startedAt: now, suspect: id, participants: []string{w.name}}
+}
+
+// SelectVerifiers returns up to count workers, with distinct names that are not excluded, for which
+// isUsable holds. It takes unverified ones only if too few others are usable, as in a new cluster.
+func (p *Policy) SelectVerifiers(count int, excluded []string, isUsable func(WorkerID) bool) (selected []WorkerID) {
+	excluded = slices.Clip(excluded)
+	for _, isVerified := range []bool{true, false} {
+		for step := 0; step < len(p.workers) && len(selected) < count; step++ {
+			p.nextVerifier = (p.nextVerifier + 1) % len(p.workers)
+			if w := p.workers[p.nextVerifier]; w.isVerified == isVerified && !slices.Contains(excluded, w.name) && isUsable(w.id) {
+				selected, excluded = append(selected, w.id), append(excluded, w.name)
+			}
+		}
+	}
+	return selected
+}
+
+// FinishCheck returns the outcome of a check. After OutcomeWrong the caller removes the worker.
+func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
+	outcome := check.getOutcome()
+	if outcome == OutcomeWrong {
+		p.alertUntil = now + 2*Interval
+	}
+	w := p.workersByID[check.suspect]
+	if w == nil {
+		return outcome
+	}
+	w.hasCheck, w.dueAt = false, now+retryDelay
+	switch outcome {
+	case OutcomeRight:
+		interval := float64(Interval) * (1 + intervalJitter*(2*p.random.Float64()-1))
+		if now < p.alertUntil {
+			interval /= peakRateFactor
+		}
+		w.isVerified, w.dueAt = true, check.startedAt+time.Duration(interval)
+	case OutcomeWrong, OutcomeDisputed:
+		w.isVerified = false
+	}
+	return outcome
+}

@@ -1,0 +1,137 @@
+package verification
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// pool is workers that each publish a result every 2 s. A wrong worker also inverts its verdicts.
+type pool struct {
+	*Policy
+	now        time.Duration
+	count      int
+	isWrong    map[WorkerID]bool
+	removedAt  map[WorkerID]time.Duration
+	checkTimes map[WorkerID][]time.Duration
+}
+
+func newPool(workerCount int) *pool {
+	p := &pool{
+		Policy: New(rand.New(rand.NewPCG(1, 2))), isWrong: map[WorkerID]bool{}, removedAt: map[WorkerID]time.Duration{}, checkTimes: map[WorkerID][]time.Duration{},
+	}
+	p.addWorkers(workerCount)
+	return p
+}
+
+func (p *pool) addWorkers(count int) {
+	for range count {
+		p.count++
+		p.AddWorker(WorkerID(p.count), fmt.Sprint(p.count))
+	}
+}
+
+func (p *pool) runFor(duration time.Duration) {
+	const resultInterval = 2 * time.Second
+	for end := p.now + duration; p.now < end; {
+		for _, index := range p.random.Perm(p.count) {
+			p.now += resultInterval / time.Duration(p.count)
+			p.publishResult(WorkerID(index + 1))
+		}
+	}
+}
+
+func (p *pool) publishResult(id WorkerID) {
+	check := p.StartCheck(p.now, id)
+	if check == nil {
+		return
+	}
+	p.checkTimes[id] = append(p.checkTimes[id], p.now)
+	for count, excluded := check.StartRound(); count > 0; count, excluded = check.StartRound() {
+		for _, verifier := range p.SelectVerifiers(count, excluded, func(WorkerID) bool { return true }) {
+			isWrong := p.isWrong[id] != p.isWrong[verifier]
+			check.RecordVerdict(Verdict{Verifier: fmt.Sprint(verifier), IsRight: !isWrong, IsWrong: isWrong})
+		}
+	}
+	if p.FinishCheck(p.now, check) == OutcomeWrong {
+		p.RemoveWorker(id)
+		p.removedAt[id] = p.now
+	}
+}
+
+func TestWrongWorkersAreRemovedAndNoOthers(t *testing.T) {
+	for _, workerCount := range []int{3, 4, 20, 2000} {
+		p := newPool(workerCount)
+		p.runFor(time.Minute)
+		require.Equal(t, workerCount, p.CountVerified())
+		start := p.now
+		for id := WorkerID(1); int(id) <= workerCount; id += 20 {
+			p.isWrong[id] = true
+		}
+		p.runFor(5 * time.Minute)
+		require.Len(t, p.removedAt, len(p.isWrong), "%d workers", workerCount)
+		for id := range p.isWrong {
+			require.Less(t, p.removedAt[id]-start, time.Minute)
+			require.Greater(t, p.removedAt[id], start)
+		}
+	}
+}
+
+func TestTwoWorkersCannotRemoveEachOther(t *testing.T) {
+	p := newPool(MinWorkerCount - 1)
+	p.isWrong[1] = true
+	p.runFor(5 * time.Minute)
+	require.Empty(t, p.removedAt)
+	require.Zero(t, p.CountVerified())
+}
+
+func TestChecksAreRareAndIrregular(t *testing.T) {
+	p := newPool(100)
+	p.runFor(20 * Interval)
+	intervals := map[time.Duration]bool{}
+	for _, times := range p.checkTimes {
+		require.InDelta(t, 20, len(times), 3)
+		intervals[(times[2] - times[1]).Round(time.Second)] = true
+	}
+	require.Greater(t, len(intervals), 8)
+}
+
+func TestNewWorkersAreCheckedFirstAtALimitedRate(t *testing.T) {
+	p := newPool(1000)
+	p.runFor(time.Minute)
+	p.addWorkers(1)
+	p.runFor(time.Second)
+	require.Len(t, p.checkTimes[1001], 1, "the first result is checked")
+
+	p.addWorkers(1000)
+	p.runFor(time.Second)
+	require.Less(t, p.CountVerified(), 1600)
+	p.runFor(Interval / 3)
+	require.Equal(t, 2001, p.CountVerified())
+}
+
+func TestOneNameHasOneVerdict(t *testing.T) {
+	p := newPool(1)
+	for id := WorkerID(2); id <= 5; id++ {
+		p.AddWorker(id, "twin")
+	}
+	require.Len(t, p.SelectVerifiers(5, []string{"1"}, func(WorkerID) bool { return true }), 1)
+	check := p.StartCheck(0, 1)
+	require.Nil(t, p.StartCheck(0, 1), "a check is running")
+	for _, name := range []string{"1", "twin", "twin"} {
+		check.RecordVerdict(Verdict{Verifier: name, IsWrong: true})
+	}
+	require.Equal(t, OutcomeDisputed, p.FinishCheck(0, check))
+}
+
+func TestInconclusiveCheckIsRepeated(t *testing.T) {
+	p := newPool(3)
+	check := p.StartCheck(0, 1)
+	check.RecordVerdict(Verdict{Verifier: "2"})
+	require.Equal(t, OutcomeInconclusive, p.FinishCheck(0, check))
+	require.Nil(t, p.StartCheck(retryDelay-1, 1))
+	require.NotNil(t, p.StartCheck(retryDelay, 1))
+}
