@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -57,12 +58,16 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 }
 
 // findPermanentRefusal returns a refusal of the token or the protocol version if every server that
-// answered gave one. A single server may lag behind a new token or an upgrade.
+// answered gave one. A single server may lag behind a new token or an upgrade. A worker keeps trying
+// older servers, so that the first upgraded one has workers at once.
 func findPermanentRefusal(failures []error) (permanent error) {
 	for _, failure := range failures {
 		switch httpapi.GetErrorStatus(failure) {
 		case 0:
 		case http.StatusUnauthorized, http.StatusUpgradeRequired:
+			if strings.Contains(failure.Error(), workerproto.OlderServerAdvice) {
+				return nil
+			}
 			permanent = failure
 		default:
 			return nil

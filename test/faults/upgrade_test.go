@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/test/loadrun"
 )
 
@@ -107,7 +110,12 @@ func TestRollingUpgrade(t *testing.T) {
 	result := r.finish()
 	require.NoError(t, result.Err())
 	require.Zero(t, result.StallSeconds)
-	require.Positive(t, result.Timeline[len(result.Timeline)-12].PublishedPixels+result.Timeline[len(result.Timeline)-13].PublishedPixels)
+	requireTranscodingAtEnd(t, result)
+}
+
+func requireTranscodingAtEnd(t *testing.T, result *bench.Result) {
+	last := result.Timeline[len(result.Timeline)-8:]
+	require.True(t, slices.ContainsFunc(last, func(row report.Row) bool { return row.PublishedPixels > 0 }), "the new workers publish renditions")
 }
 
 func (r *upgradeRun) restartAll(binary string) {
@@ -145,5 +153,7 @@ func TestUpgradeAfterAClusterCrash(t *testing.T) {
 	r.waitUntilRepaired()
 	r.requireSources(servers[1], sources)
 	r.requireTokens(servers[1], stopWrites())
-	r.requireOnlyDelays(r.finish())
+	result := r.finish()
+	r.requireOnlyDelays(result)
+	requireTranscodingAtEnd(t, result)
 }

@@ -35,9 +35,15 @@ func TestIncompatibleWorkerSaysWhatToUpgrade(t *testing.T) {
 		}})
 		t.Cleanup(proxy.Close)
 		worker := c.startProcess("worker", binaryPath, "worker", "--server", proxy.URL, "--join-token-file", c.JoinTokenFile)
+		refusal := fmt.Sprintf("versions %s and this server %s: %s", versions, workerproto.SupportedVersions, advice)
+		if advice == "upgrade the server" {
+			c.waitUntil("the worker waits for the upgrade", func() bool { return strings.Count(c.readFile(worker.LogPath), refusal) >= 3 })
+			require.True(t, worker.IsRunning())
+			continue
+		}
 		c.waitUntil("the worker has exited", func() bool { return !worker.IsRunning() })
 		require.False(t, worker.GetExitState().Success())
-		require.Contains(t, c.readFile(worker.LogPath), fmt.Sprintf("versions %s and this server %s: %s", versions, workerproto.SupportedVersions, advice))
+		require.Contains(t, c.readFile(worker.LogPath), refusal)
 	}
 }
 

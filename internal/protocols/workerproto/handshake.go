@@ -57,6 +57,9 @@ var SupportedVersions = VersionRange{Min: 2, Max: 2}
 
 func (r VersionRange) String() string { return fmt.Sprintf("%d-%d", r.Min, r.Max) }
 
+// OlderServerAdvice ends the refusal of a server that is older than the worker, in every release.
+const OlderServerAdvice = "upgrade the server, or run an older worker"
+
 // Negotiate returns the highest version that a server with range r shares with a worker that sent
 // the given ProtocolHeader.
 func (r VersionRange) Negotiate(header string) (byte, error) {
@@ -68,7 +71,7 @@ func (r VersionRange) Negotiate(header string) (byte, error) {
 	case offered.Max < r.Min:
 		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: upgrade the worker", offered, r)
 	case offered.Min > r.Max:
-		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: upgrade the server, or run an older worker", offered, r)
+		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: %s", offered, r, OlderServerAdvice)
 	}
 	return min(offered.Max, r.Max), nil
 }
