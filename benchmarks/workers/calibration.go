@@ -7,13 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pocket-arena/sparecast/benchmarks/internal/reference"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
@@ -56,7 +56,7 @@ func (c *Calibration) measureSynthetic(ctx context.Context, coreCount int) (Cost
 	}
 	var encodeCount float64
 	startCPUTime := readOwnCPUTime()
-	for start := time.Now(); time.Since(start) < 3*time.Second; encodeCount++ {
+	for start := time.Now(); time.Since(start) < 4*time.Second; encodeCount++ {
 		if _, err := e.Encode(ctx, request); err != nil {
 			return Costs{}, err
 		}
@@ -104,7 +104,7 @@ func (c *Calibration) measureFFmpeg(ctx context.Context, coreCount int) (result 
 	}{
 		// The reference has two threads per codec, without which it could not keep up with a live source.
 		{&result.Reference, int(math.Ceil(float64(coreCount) / 2)), func(outputDirectory string) []string {
-			return buildReferenceCommand(clipPath, c.Info.Format, outputs, outputDirectory)
+			return reference.BuildCommand(ffmpeg.DefaultProgram, clipPath, c.Info.Format, outputs, outputDirectory)
 		}},
 		{&result.Full, coreCount, buildOwnCommand(false)},
 		{&result.Economy, coreCount, buildOwnCommand(true)},
@@ -142,23 +142,4 @@ func runConcurrently(ctx context.Context, parentDirectory string, processCount i
 	}
 	err := group.Wait()
 	return time.Duration(cpuTime.Load()), err
-}
-
-// buildReferenceCommand returns what a site would run for each channel without Sparecast: one decode,
-// FFmpeg's default scaler, and x264 at veryfast with a buffer of 2 s, writing HLS.
-func buildReferenceCommand(clipPath string, format media.Format, outputs []media.Output, outputDirectory string) []string {
-	var labels, branches, outputArguments []string
-	for index, output := range outputs {
-		labels = append(labels, fmt.Sprintf("[in%d]", index))
-		branches = append(branches, fmt.Sprintf("[in%d]framestep=%d,scale=%d:%d[out%[1]d]", index, output.FrameDivisor, output.Width, output.Height))
-		keyframeInterval := int(math.Round(format.FrameRate * media.TargetDuration.Seconds() / float64(output.FrameDivisor)))
-		outputArguments = append(outputArguments, strings.Fields(fmt.Sprintf(
-			"-map [out%d] -map 0:a? -c:a copy -fps_mode passthrough -c:v libx264 -preset veryfast -threads 2 -g %d -sc_threshold 0 "+
-				"-b:v %d -maxrate %[3]d -bufsize %d -f hls -hls_time 4 -hls_list_size 0", index, keyframeInterval, output.Bitrate, 2*output.Bitrate))...)
-		outputArguments = append(outputArguments, filepath.Join(outputDirectory, fmt.Sprintf("rendition%d-.m3u8", index)))
-	}
-	graph := fmt.Sprintf("split=%d%s;%s", len(outputs), strings.Join(labels, ""), strings.Join(branches, ";"))
-	return append([]string{
-		ffmpeg.DefaultProgram, "-v", "error", "-nostdin", "-threads", "2", "-i", clipPath, "-filter_complex_threads", "1", "-filter_complex", graph,
-	}, outputArguments...)
 }

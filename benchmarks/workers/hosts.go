@@ -81,8 +81,18 @@ func (s hostSet) close() {
 	}
 }
 
-func (s hostSet) calibrate(request Calibration) error {
-	return s.visit(func(_ int, h *hostClient) error { return h.Call("Host.Calibrate", request, &h.costs) })
+// calibrate moves each host's costs toward a new measurement, by a weight in (0, 1].
+func (s hostSet) calibrate(request Calibration, weight float64) error {
+	return s.visit(func(_ int, h *hostClient) error {
+		var measured Costs
+		err := h.Call("Host.Calibrate", request, &measured)
+		blend := func(previous, next float64) float64 { return previous + weight*(next-previous) }
+		h.costs = Costs{
+			Reference: blend(h.costs.Reference, measured.Reference), Full: blend(h.costs.Full, measured.Full),
+			Economy: blend(h.costs.Economy, measured.Economy), Decode: blend(h.costs.Decode, measured.Decode),
+		}
+		return err
+	})
 }
 
 func (s hostSet) startWorkers(request WorkerStart) error {

@@ -134,9 +134,13 @@ func runCoordinator(ctx context.Context, o options) (err error) {
 	return nil
 }
 
+func (b *benchmark) buildCalibration() Calibration {
+	return Calibration{Encoder: b.encoder, Clip: b.source.clip, Info: b.source.info}
+}
+
 // measure calibrates anew, because the speed of a shared machine drifts.
 func (b *benchmark) measure(ctx context.Context, effort string) error {
-	if err := b.hosts.calibrate(Calibration{Encoder: b.encoder, Clip: b.source.clip, Info: b.source.info}); err != nil {
+	if err := b.hosts.calibrate(b.buildCalibration(), 1); err != nil {
 		return err
 	}
 	capacity := b.hosts.sumCapacity()

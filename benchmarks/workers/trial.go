@@ -88,6 +88,12 @@ func (b *benchmark) runTrial(ctx context.Context, effort string, channelCount in
 		return nil, err
 	}
 	result.CheckedResultCount, result.DecodedResultCount, result.resultError = results.finish()
+	if b.encoder.Kind == encoder.KindSynthetic { // Its calibration is brief, and so needs a second sample.
+		if err := errors.Join(b.hosts.stopWorkers(), b.hosts.calibrate(b.buildCalibration(), 0.5)); err != nil {
+			return nil, err
+		}
+		result.Capacity = b.hosts.sumCapacity()
+	}
 	verdict, err := checker.Merge(historyChecker.Finish())
 	if err != nil {
 		return nil, err
