@@ -27,7 +27,7 @@ const (
 	// reportTimeout also bounds the age of a directive that a server applies.
 	reportTimeout = 2 * shedding.ReportInterval
 	// statusInterval separates exchanges of the cluster status, whose size grows with the cluster.
-	statusInterval = time.Second - shedding.ReportInterval/2
+	statusInterval = 4*shedding.ReportInterval - shedding.ReportInterval/2
 )
 
 var errNoController = errors.New("no server is eligible as controller")

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
@@ -16,11 +18,11 @@ const (
 	// startupHold is how long a new controller collects reports before it changes the line or the delegate, or moves a worker.
 	startupHold = 2 * ReportInterval
 	// failoverHold is how long the line stays while a failed or draining server's workers and shards move.
-	failoverHold = 4 * time.Second
+	failoverHold = timing.Failover + serverTimeout
 	// A shed that removes much work within reversalWindow of a restore postpones the next restore by reversalHold.
 	// Whatever makes the measurements noisy, a channel then keeps its renditions for several segments.
-	reversalWindow = 2 * time.Second
-	reversalHold   = 8 * time.Second
+	reversalWindow = media.TargetDuration / 2
+	reversalHold   = settlingTime
 )
 
 // Options configures a Controller. A zero field selects its default.
@@ -33,8 +35,8 @@ type Options struct {
 type Tuning struct {
 	// Utilization is the share of the capacity that is admitted while jobs do not queue up, in (0, 1].
 	Utilization float64 `yaml:"utilization"`
-	// SafetyFactor, divided by the square root of the slots per server, is left unused besides. It is in [0, 1).
-	SafetyFactor float64 `yaml:"safety_factor"`
+	// Rounding is the share of the capacity by which the line may round up to a whole channel, in [0, 1].
+	Rounding float64 `yaml:"rounding"`
 	// RestoreHold is how long capacity must have lasted before it is used, once it has proven unstable.
 	RestoreHold time.Duration `yaml:"restore_hold"`
 	// FastRestoreHold applies instead while capacity has not proven unstable.
@@ -54,13 +56,13 @@ type Tuning struct {
 // NewDefaultTuning returns the parameters that the product uses.
 func NewDefaultTuning() Tuning {
 	return Tuning{
-		Utilization:     0.992,
-		SafetyFactor:    0.25,
-		RestoreHold:     20 * time.Second,
+		Utilization:     1,
+		Rounding:        0.03,
+		RestoreHold:     5 * media.TargetDuration,
 		FastRestoreHold: ReportInterval,
 		Overcommit:      0.5,
-		TargetBacklog:   400 * time.Millisecond,
-		DrainTime:       5 * time.Second,
+		TargetBacklog:   media.TargetDuration / 10,
+		DrainTime:       5 * media.TargetDuration / 4,
 		Rebalancing:     true,
 		Delegation:      true,
 	}
@@ -90,15 +92,15 @@ type Controller struct {
 	saturation saturationLimit
 	delegate   Delegate
 
-	hasDecided                bool
-	startupEndsAt             time.Duration
-	delegateHoldUntil         time.Duration
-	holdUntil                 time.Duration
-	decidedAt                 time.Duration
-	nextRebalanceAt           time.Duration
-	restoredAt, nextRestoreAt time.Duration
-	budgetUsedAt              time.Duration // The last decision without room for a restore.
-	previousSupply            float64
+	hasDecided                        bool
+	startupEndsAt                     time.Duration
+	delegateHoldUntil                 time.Duration
+	holdUntil                         time.Duration
+	decidedAt                         time.Duration
+	nextRebalanceAt                   time.Duration
+	shedAt, restoredAt, nextRestoreAt time.Duration
+	budgetUsedAt                      time.Duration // The last decision without room for a restore.
+	previousSupply                    float64
 }
 
 // NewController returns a controller that continues from the lines that the servers report.
@@ -107,8 +109,8 @@ func NewController(options Options) (*Controller, error) {
 	if !(t.Utilization > 0 && t.Utilization <= 1 && t.Overcommit >= 0 && t.Overcommit <= 1) {
 		return nil, fmt.Errorf("utilization %v must be in (0, 1], and overcommit %v in [0, 1]", t.Utilization, t.Overcommit)
 	}
-	if !(t.SafetyFactor >= 0 && t.SafetyFactor < 1) {
-		return nil, fmt.Errorf("safety factor %v is outside [0, 1)", t.SafetyFactor)
+	if !(t.Rounding >= 0 && t.Rounding <= 1) {
+		return nil, fmt.Errorf("rounding %v is outside [0, 1]", t.Rounding)
 	}
 	if min(t.RestoreHold, t.FastRestoreHold, t.TargetBacklog, t.DrainTime) < 0 {
 		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)
@@ -181,16 +183,13 @@ func (c *Controller) decide(now time.Duration) {
 	if c.tuning.Delegation && hasAllReports {
 		c.selectDelegate(now)
 	}
-	if c.delegate.Server != 0 {
-		total.slotsPerServer *= float64(len(c.servers))
-	}
 	c.saturation.update(now, elapsed, c.servers, total)
 	if now >= c.holdUntil {
 		if !c.hasDecided && c.line.IsActive() {
-			c.budget.inheritLimit(now, total)
+			c.budget.stability.inheritLimit(now, total.admitted)
 		}
 		c.hasDecided = true
-		c.moveLine(now, total, c.saturation.limitBudget(c.budget.computeBudget(now, elapsed, total, c.line.IsActive())))
+		c.moveLine(now, total, c.saturation.limitBudget(c.budget.computeBudget(now, now-c.shedAt, total, c.line.IsActive())))
 	} else if c.saturation.isActive { // Saturation also delays reports, and would prolong the hold for ever.
 		c.moveLine(now, total, c.saturation.limitBudget(budgetRange{target: total.admitted, shedAbove: math.Inf(1)}))
 	}
@@ -206,44 +205,6 @@ func (c *Controller) decide(now time.Duration) {
 			c.planMoves(now, total)
 		}
 	}
-}
-
-// totals sums the latest reports.
-type totals struct {
-	capacity, unprovenCapacity  float64
-	demand, admitted            float64
-	backlog, abandonedWork      float64
-	workerCount, slotsPerServer float64
-	busyWorkerCount             float64
-	isLineApplied               bool // Whether admitted was measured under the current line.
-}
-
-func (c *Controller) sumReports() totals {
-	total := totals{isLineApplied: true}
-	for _, server := range c.servers {
-		server.incoming = 0
-	}
-	for _, server := range c.servers {
-		for destination, capacity := range server.Load.Outgoing {
-			if index, found := c.findServer(destination); found {
-				c.servers[index].incoming += capacity
-			}
-		}
-	}
-	for _, server := range c.servers {
-		total.capacity += server.Load.Capacity + server.incoming
-		total.unprovenCapacity += server.Load.UnprovenCapacity
-		total.demand += server.Demand
-		total.admitted += server.Admitted
-		total.backlog += server.Load.Backlog
-		total.abandonedWork += server.abandonedWork
-		total.slotsPerServer += float64(server.Load.UsableSlotCount) / float64(len(c.servers))
-		total.workerCount += float64(server.Load.WorkerCount)
-		total.busyWorkerCount += float64(server.Load.BusyWorkerCount)
-		total.isLineApplied = total.isLineApplied && server.Line == c.line
-		server.abandonedWork, server.missedWork = 0, 0
-	}
-	return total
 }
 
 // moveLine moves the line if the admitted work has left the budget's range.
@@ -268,7 +229,7 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 	}
 	if c.line = line; !mustShed {
 		c.restoredAt = now
-	} else if c.restoredAt > 0 && now-c.restoredAt < reversalWindow && total.admitted > budget.target*swingFactor {
+	} else if c.shedAt = now; c.restoredAt > 0 && now-c.restoredAt < reversalWindow && total.admitted > budget.target*swingFactor {
 		c.nextRestoreAt = now + reversalHold
 	}
 }

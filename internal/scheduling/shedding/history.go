@@ -43,6 +43,14 @@ func (h *history) findMinimum(since time.Duration) float64 {
 	return minimum
 }
 
+// findFirst returns the oldest sample since the given instant, or 0 if there is none.
+func (h *history) findFirst(since time.Duration) float64 {
+	if index := slices.IndexFunc(h.samples, func(s sample) bool { return s.at >= since }); index >= 0 {
+		return h.samples[index].value
+	}
+	return 0
+}
+
 func (h *history) findMaximum() (maximum float64) {
 	for _, sample := range h.samples {
 		maximum = max(maximum, sample.value)

@@ -5,17 +5,20 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// rebalanceInterval lets released workers appear in their destination's reports before the next plan.
-	rebalanceInterval = 1500 * time.Millisecond
+	rebalanceInterval = 6 * ReportInterval
 	// minImbalance is the smallest shortfall, relative to a server's fair share, that is corrected.
 	minImbalance = 0.005
 	// maxSupplyChange is the relative change of capacity between two decisions that postpones moves.
 	maxSupplyChange = 0.1
 	// backlogHorizon is the time in which a server should work off its backlog with borrowed workers.
-	backlogHorizon = 20 * time.Second
+	backlogHorizon = 5 * media.TargetDuration
 	// standbyShare is the demand assumed for a server with less, relative to the mean.
 	standbyShare = 0.4
 	// A server with ampleSupplyRatio times the capacity that it needs gets no more, whatever its share.
@@ -28,7 +31,7 @@ const (
 	maxDemandWeight  = 0.3
 	// maxDemandWeightRate is the fastest increase per second.
 	maxDemandWeightRate = 0.02
-	demandWeightMemory  = time.Minute
+	demandWeightMemory  = timing.Housekeeping
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to

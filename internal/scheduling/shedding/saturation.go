@@ -3,16 +3,18 @@ package shedding
 import (
 	"math"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
 	// saturationHalfLife is the time in which a saturated cluster halves its admitted work. Results
 	// follow their jobs by seconds, so a faster decrease would only overshoot further.
-	saturationHalfLife = 2 * time.Second
+	saturationHalfLife = media.TargetDuration / 2
 	// After saturationHold without saturation the limit rises: slowly at first, because the capacity
 	// is probably near, and by the whole demand within saturationRecovery.
-	saturationHold     = 8 * time.Second
-	saturationRecovery = 24 * time.Second
+	saturationHold     = settlingTime
+	saturationRecovery = 3 * saturationHold
 )
 
 // saturationLimit bounds the admitted work when the servers' disks, links or cores cannot carry the

@@ -8,6 +8,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
@@ -20,9 +21,9 @@ const (
 	// A channel's ranked viewer count follows the real one only after a change by rankChangeFactor,
 	// and at most once in rankHold. Otherwise channels near the line would keep crossing it.
 	rankChangeFactor = 1.25
-	rankHold         = 20 * time.Second
+	rankHold         = 5 * media.TargetDuration
 	// controllerTimeout is the time without a directive after which a server sheds by itself.
-	controllerTimeout = 3 * time.Second
+	controllerTimeout = timing.Failover
 	// localUtilization is the share of its capacity that a server then admits.
 	localUtilization = 0.92
 )

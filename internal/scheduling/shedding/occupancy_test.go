@@ -8,10 +8,12 @@ import (
 )
 
 func TestIdleWorkersCountAsCapacity(t *testing.T) {
-	meter, now := newIdleWorkerMeter(), time.Duration(0)
+	const idleWindow = 12 * time.Second
+	meter, now := newOccupancyMeter(), time.Duration(0)
 	observe := func(interval time.Duration, total totals) (capacity float64) {
 		for end := now + interval; now < end; now += ReportInterval {
-			capacity = meter.estimateCapacity(now, total)
+			meter.addSample(now, total)
+			capacity = meter.estimateFromIdleWorkers(now)
 		}
 		return capacity
 	}

@@ -1,0 +1,111 @@
+package shedding
+
+import (
+	"time"
+)
+
+const (
+	// overloadFactor is the ratio of admitted work to capacity that indicates a loss of workers.
+	overloadFactor = 1.05
+	// swingFactor is the ratio by which capacity must rise and then fall to count as unstable.
+	swingFactor = 1.12
+	// swingWorkerCount is added to that amplitude, because one moving worker is a large part of a small pool.
+	swingWorkerCount = 4
+	// noiseFactor replaces both while the number of workers is constant. Nothing averages out the
+	// measurement noise of a few workers, or the other load on their hosts.
+	noiseFactor = 1.05
+	// farFactor is the ratio beyond which capacity has left the range of the recent loss or swings.
+	farFactor = 1.6
+	// maxOvercommit bounds the capacity that is assumed beyond the recent minimum.
+	maxOvercommit = 1.15
+	// instabilityHoldCount is the number of Tuning.RestoreHold periods for which one swing keeps capacity unstable.
+	instabilityHoldCount = 3
+	// spikeDuration is how long a moving worker may be counted on two servers.
+	spikeDuration = 3 * ReportInterval
+)
+
+// stabilityFilter estimates the capacity that will last. It follows a loss at once, and a gain after a
+// hold: a short one normally, and a long one after a loss or while the capacity swings.
+type stabilityFilter struct {
+	tuning Tuning
+	// capacities is sampled only during a shortfall. At other times idle and unmeasured workers
+	// make the capacity an underestimate.
+	capacities      history
+	recent, demands history
+	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
+	cautiousUntil, unstableUntil time.Duration
+	// swingPeak is the top of the latest swing.
+	swingPeak        float64
+	workerCount      float64
+	workerCountSince time.Duration
+}
+
+func newStabilityFilter(tuning Tuning) stabilityFilter {
+	return stabilityFilter{
+		tuning: tuning, capacities: history{retention: tuning.RestoreHold},
+		recent: history{retention: max(spikeDuration, tuning.FastRestoreHold)}, demands: history{retention: settlingTime},
+	}
+}
+
+func (f *stabilityFilter) isUnstable(now time.Duration) bool { return now < f.unstableUntil }
+
+func (f *stabilityFilter) hasConstantWorkerCount(now time.Duration) bool {
+	return now-f.workerCountSince > settlingTime
+}
+
+// inheritLimit makes a new controller as cautious as its predecessor may have been.
+func (f *stabilityFilter) inheritLimit(now time.Duration, admitted float64) {
+	f.capacities.addSample(now, admitted)
+	f.cautiousUntil = now + f.tuning.RestoreHold/2
+}
+
+func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActive bool) {
+	f.recent.addSample(now, total.capacity)
+	f.demands.addSample(now, total.demand)
+	// While a cluster starts, the figures change because costs and speeds are being learned.
+	isStarting := f.demands.findMinimum(now-settlingTime) < total.demand/4
+	if isStarting || total.workerCount != f.workerCount {
+		f.workerCount, f.workerCountSince = total.workerCount, now
+	}
+	// A new low is a loss, and what preceded it says nothing about the swings that may follow.
+	if isNewLow := total.capacity*swingFactor*swingFactor < f.capacities.findMinimum(0); isStarting || isNewLow {
+		f.capacities.removeBefore(now)
+		f.unstableUntil = 0
+	}
+	if isStarting {
+		return
+	}
+	if total.hasBacklog() && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor {
+		f.cautiousUntil = now + f.tuning.RestoreHold
+	}
+	if !isLineActive && !total.hasBacklog() {
+		return
+	}
+	f.capacities.addSample(now, f.recent.findMinimum(now-spikeDuration))
+	hasSwing := f.capacities.hasSwing(0, total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) ||
+		f.capacities.hasSwing(f.workerCountSince, total.capacity, noiseFactor)
+	if hasSwing && total.capacity+total.unprovenCapacity < total.demand {
+		if !f.isUnstable(now) {
+			// A much lower sample is from an earlier shortfall, and would become the minimum of these swings.
+			f.capacities.removeBelow(total.capacity / swingFactor)
+		}
+		f.unstableUntil, f.swingPeak = now+instabilityHoldCount*f.tuning.RestoreHold, f.capacities.findMaximum()
+	}
+}
+
+func (f *stabilityFilter) estimateLastingCapacity(now time.Duration, total totals, isLineActive bool) float64 {
+	f.addSample(now, total, isLineActive)
+	lowest := min(total.capacity, f.capacities.findMinimum(now-f.tuning.RestoreHold))
+	switch {
+	case f.isUnstable(now) && total.capacity < f.swingPeak*farFactor:
+		// The queue absorbs the excess over the minimum during a dip, and drains during the next peak.
+		mean := f.capacities.computeMean(now - f.tuning.RestoreHold)
+		return min(lowest+f.tuning.Overcommit*max(0, mean-lowest), lowest*maxOvercommit)
+	case now < f.cautiousUntil && min(total.capacity, total.demand) < lowest*farFactor:
+		return lowest
+	default:
+		// After a large gain, a small dip must not bring the earlier minimum back.
+		f.cautiousUntil, f.unstableUntil = 0, 0
+		return f.recent.findMinimum(now - f.tuning.FastRestoreHold)
+	}
+}

@@ -1,0 +1,51 @@
+package shedding
+
+// totals sums the latest reports.
+type totals struct {
+	capacity, unprovenCapacity   float64
+	demand, admitted             float64
+	backlog, abandonedWork       float64
+	workerCount, busyWorkerCount float64
+	busyCapacity                 float64 // Of the slots that encode, or that waiting jobs cannot use.
+	largestStep                  float64 // The work of the highest rendition of an average channel.
+	isLineApplied                bool    // Whether admitted was measured under the current line.
+}
+
+func (c *Controller) sumReports() totals {
+	total, channelCount := totals{isLineApplied: true}, 0
+	for _, server := range c.servers {
+		server.incoming = 0
+	}
+	for _, server := range c.servers {
+		for destination, capacity := range server.Load.Outgoing {
+			if index, found := c.findServer(destination); found {
+				c.servers[index].incoming += capacity
+			}
+		}
+	}
+	for _, server := range c.servers {
+		total.capacity += server.Load.Capacity + server.incoming
+		total.unprovenCapacity += server.Load.UnprovenCapacity
+		total.demand += server.Demand
+		total.admitted += server.Admitted
+		total.backlog += server.Load.Backlog
+		total.abandonedWork += server.abandonedWork
+		busyShare := 1.0
+		if load := &server.Load; load.QueuedJobCount == 0 {
+			busyShare = min(1, float64(load.BusySlotCount)/float64(max(1, load.UsableSlotCount)))
+		}
+		total.busyCapacity += busyShare * (server.Load.Capacity + server.incoming)
+		channelCount += server.ChannelCount
+		for _, group := range server.Groups {
+			if work := group.getCheapestWork(); len(work) > 0 {
+				total.largestStep += float64(work[len(work)-1])
+			}
+		}
+		total.workerCount += float64(server.Load.WorkerCount)
+		total.busyWorkerCount += float64(server.Load.BusyWorkerCount)
+		total.isLineApplied = total.isLineApplied && server.Line == c.line
+		server.abandonedWork, server.missedWork = 0, 0
+	}
+	total.largestStep /= float64(max(1, channelCount))
+	return total
+}
