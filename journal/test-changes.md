@@ -94,3 +94,13 @@ The reviewer made two changes to the audit, which nobody else has checked. It ha
 `TestFailuresOfTheDelegate` was added after the third check. It changes no other test, and two of its five cases fail.
 
 `TestOverloadedServerGivesUpAllButTheLowestRendition` read the worker's uploads as soon as the server had the result, and failed when the answer had not arrived yet. It now waits for the first, and then expects exactly one, as before.
+
+## Metadata, for format version 2
+
+| Change | Reason |
+| --- | --- |
+| `TestSnapshotsAndCompaction` makes 200 commits with a short retained log instead of 5,500, repeats calls that time out, and checks that a snapshot arrived and suffices alone. | With 32 copies on one core, 29 failed because the commits took over a minute; now none does. A compaction that timed out was also never repeated, which is fixed. |
+| `TestChangingMembers` no longer calls `RemoveMember`, and `TestLearnerWithStaleLeaderDoesNotBlockRecovery` no longer calls `isLeaderless`. | Both are gone. A member loses its vote without a request, and a majority may stop for a recovery. |
+| `TestClusterRestartsWithOneDamagedDisk` and `TestClusterRestartsWithTornLogs` first wait for a checkpoint. | The files that they damage exist only then. |
+| `TestIncompatibleWorkerSaysWhatToUpgrade` expects a worker that is newer than the server to keep trying. | It exited, so the first upgraded server had no workers: viewers stalled for 20 s in `TestRollingUpgrade`, and now for none. |
+| `TestDecodeAcceptsOnlyTheWholeMessage` expects a higher version to be refused, instead of any other. | Earlier versions are read. |

@@ -1,0 +1,47 @@
+# Restarts beside a dead member
+
+## The problem
+
+A recovery needed all members, because an old disk cannot be recognized ([metadata-safe-start.md](metadata-safe-start.md)). With one member dead,
+any restart stopped the cluster until an operator edited the member lists, even with four of five members.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Finding |
+| --- | --- |
+| Resume the old identity after a recorded graceful stop | A second way to start, with its own checks. It does nothing for a crash, or for the restart of both survivors. |
+| Remove the dead member, and trust the log's list of voters | etcd changes the quorum when it applies a removal, not when it commits it. Entries in between can still be committed by the removed member and the leader alone. |
+| **Replace it by a learner that never runs** | Chosen. It is the request that a rejoin already sends. Raft accepts the second change only after the leader has applied the first, so a committed learner proves that the old quorum has ended, also in a checkpoint. |
+
+A graceful stop sends the same request for itself. One rule then covers every case: the newest reachable log is complete if the members that
+could hide a later commit are no majority of its voters. A member that has kept running cannot have an old disk; one of the others may.
+
+Time from the restart to the first saved segment, on loopback on a busy 32 vCPU machine, one run each. Release 0.2.3 stayed down in all.
+
+| Case | Time |
+| --- | --- |
+| One survivor restarts | 2.2 s |
+| Both restart | 4.6 s |
+| Four of five restart | 4.8 s |
+| A member dies during another's planned restart | 4.0 s |
+| Power loss, and one of three never returns | No proof; `sparecast server recover` |
+
+2.5 s of that is the wait for the missing member.
+
+## Races that shaped it
+
+- With only the reachable members as the new voters, two recoveries among five members could both commit after partitions alone. The missing members therefore get
+  voters that never run, so the first commit needs a majority of all. The leader then demotes them.
+- A recovery that fails raises its log's term without any vote, and could outrank one that succeeded. A log that ends in a recovery's entries now counts as empty, and its source directory remains.
+- A running member can now be removed, so its log may hold its own removal. The leader of a recovery takes a new identity too.
+- A machine that replaces a lost one at a new address is unreachable for the others until they restart. Its own polls count as a sign of life, or it would lose its vote every 2.5 s.
+
+## What remains
+
+With voters B and C cut off from each other, A can resume with B and commit. If A then returns with its earlier disk and reaches only C, that looks exactly like
+B's death during A's restart. No record that C could hold distinguishes them. Requiring A's disk to have data narrows it to an old copy and three other faults.
+
+The rejoin code did not get smaller: the rule, the demotions and the forced recovery add about 200 lines, and the manual removal of a member and the in-place recovery, about 100, are gone.
+A member that was away for over 2.5 s now copies the database instead of catching up from the log.
