@@ -50,28 +50,37 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 		w.attempts = slices.Delete(w.attempts, index, index+1)
 	}
 	a := &attempt{capability: capability, grant: grant, slotGranted: make(chan struct{})}
-	ctx, a.cancel = context.WithCancel(ctx)
+	attemptCtx, cancel := context.WithCancel(ctx)
+	a.cancel = cancel
 	w.attempts = append(w.attempts, a)
 	jobEncoder := w.encoder
-	w.attemptRoutines.Go(func() { w.finishAttempt(ctx, a, w.runAttempt(ctx, a, jobEncoder)) })
+	w.attemptRoutines.Go(func() {
+		var holder *route
+		results, err := w.runEncode(attemptCtx, a, jobEncoder)
+		if err == nil {
+			holder, err = w.uploadResults(attemptCtx, a, results, false)
+		}
+		w.finishAttempt(attemptCtx, a, err)
+		w.guardSlices(ctx, a, results, holder)
+	})
 	return nil
 }
 
-func (w *Worker) runAttempt(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) error {
+func (w *Worker) runEncode(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) ([][]byte, error) {
 	results, err := w.encodeBundle(ctx, a, jobEncoder)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, result := range results {
 		if len(result) == 0 || len(result) > media.MaxSegmentSize {
-			return fmt.Errorf("encoder returned %d bytes, expected 1 to %d", len(result), media.MaxSegmentSize)
+			return nil, fmt.Errorf("encoder returned %d bytes, expected 1 to %d", len(result), media.MaxSegmentSize)
 		}
 	}
 	w.mutex.Lock()
 	a.encodeTime = max(time.Since(a.encodeStart), 1)
 	w.setState(a, workerproto.StateUploading)
 	w.mutex.Unlock()
-	return w.uploadResults(ctx, a, results)
+	return results, nil
 }
 
 // encodeBundle fetches the inputs, waits for a slot and encodes.

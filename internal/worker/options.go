@@ -78,13 +78,14 @@ func (o *Options) newTransport() *http.Transport {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Transport{
-		Protocols:           &protocols,
-		Proxy:               o.Proxy,
-		DialContext:         o.DialContext,
-		TLSClientConfig:     o.TLSConfig.Clone(),
-		TLSHandshakeTimeout: workerproto.TransferTimeout,
-		DisableCompression:  true,
-		IdleConnTimeout:     30 * time.Second,
+		Protocols:             &protocols,
+		Proxy:                 o.Proxy,
+		DialContext:           o.DialContext,
+		TLSClientConfig:       o.TLSConfig.Clone(),
+		TLSHandshakeTimeout:   workerproto.TransferTimeout,
+		ExpectContinueTimeout: workerproto.TransferTimeout,
+		DisableCompression:    true,
+		IdleConnTimeout:       30 * time.Second,
 		// A slot usually has one fetch and one upload. But an upload lasts until its commit, so jobs
 		// that are shorter than the commit interval need more, or the connections limit the throughput.
 		MaxConnsPerHost:     8 * o.Slots,

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -31,16 +32,21 @@ type route struct {
 	// ctx is cancelled if the session fails. After a move, transfers in progress complete.
 	ctx     context.Context
 	abandon context.CancelCauseFunc
+	// ended is closed when the session ends for any reason.
+	ended chan struct{}
 }
 
 func (w *Worker) setRoute(current *route) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.route = current; current != nil {
+	if current != nil {
+		current.ended = make(chan struct{})
 		close(w.routeReady)
 	} else {
+		close(w.route.ended)
 		w.routeReady = make(chan struct{})
 	}
+	w.route = current
 }
 
 func (w *Worker) waitForRoute(ctx context.Context) (*route, error) {
@@ -60,7 +66,7 @@ func (w *Worker) waitForRoute(ctx context.Context) (*route, error) {
 }
 
 // retryTransfer runs transfer on the current route until it succeeds or a server answers with 4xx.
-func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Context, endpoint) error) error {
+func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Context, *route) error) error {
 	for tryCount, backoff := 1, minTransferBackoff; ; tryCount, backoff = tryCount+1, min(2*backoff, maxTransferBackoff) {
 		current, err := w.waitForRoute(ctx)
 		if err != nil {
@@ -68,7 +74,7 @@ func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Contex
 		}
 		requestCtx, cancel := context.WithTimeout(ctx, workerproto.TransferTimeout)
 		stop := context.AfterFunc(current.ctx, cancel)
-		err = transfer(requestCtx, current.endpoint)
+		err = transfer(requestCtx, current)
 		stop()
 		cancel()
 		if err == nil || httpapi.GetErrorStatus(err)/100 == 4 || tryCount == maxTransferTries {
@@ -79,12 +85,12 @@ func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Contex
 }
 
 func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int) (data []byte, err error) {
-	err = w.retryTransfer(ctx, func(ctx context.Context, server endpoint) error {
+	err = w.retryTransfer(ctx, func(ctx context.Context, server *route) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, server.url+workerproto.InputPath+strconv.Itoa(index), nil)
 		if err != nil {
 			return err
 		}
-		request.Header = newRequestHeader(server, a.capability)
+		request.Header = newRequestHeader(server.endpoint, a.capability)
 		return w.doRequest(request, func(response *http.Response) error {
 			if response.ContentLength < 0 || response.ContentLength > int64(maxSize) {
 				return fmt.Errorf("input has Content-Length %d, expected 0 to %d", response.ContentLength, maxSize)
@@ -103,28 +109,51 @@ func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int)
 	return data, err
 }
 
-// uploadResults sends all results of a bundle in one request.
-func (w *Worker) uploadResults(ctx context.Context, a *attempt, results [][]byte) error {
+// uploadResults sends all results of a bundle in one request. If a server keeps a slice in
+// memory for its job's other slices, it returns the route to that server.
+func (w *Worker) uploadResults(ctx context.Context, a *attempt, results [][]byte, isRepeated bool) (holder *route, err error) {
 	manifest, size := workerproto.Manifest{EncodeTime: a.encodeTime}, 0
 	for _, result := range results {
 		manifest.Results = append(manifest.Results, workerproto.Digest{Size: len(result), Checksum: object.ComputeChecksum(result)})
 		size += len(result)
 	}
-	return w.retryTransfer(ctx, func(ctx context.Context, server endpoint) error {
+	err = w.retryTransfer(ctx, func(ctx context.Context, server *route) error {
 		body := net.Buffers(slices.Clone(results))
 		request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.url+workerproto.ResultPath, &body)
 		if err != nil {
 			return err
 		}
-		request.Header, request.ContentLength = newRequestHeader(server, a.capability), int64(size)
+		request.Header, request.ContentLength = newRequestHeader(server.endpoint, a.capability), int64(size)
 		manifest.SetHeaders(request.Header)
+		if isRepeated { // Most of these jobs are complete, and the cluster has just lost a link.
+			request.Header.Set("Expect", "100-continue")
+		}
 		upload := Upload{Server: server.name, Start: time.Now()}
 		var receipt workerproto.Receipt
 		err = w.doRequest(request, func(response *http.Response) error { return json.NewDecoder(response.Body).Decode(&receipt) })
 		upload.End, upload.Status = time.Now(), httpapi.GetErrorStatus(err)
 		w.observeUpload(upload, a.grant.Bundle, manifest.Results, receipt.Outcomes)
+		if slices.ContainsFunc(receipt.Outcomes, func(o workerproto.Outcome) bool { return o.Status == http.StatusAccepted }) {
+			holder = server
+		}
 		return err
 	})
+	return holder, err
+}
+
+// guardSlices uploads a bundle's results again if the session through which they went ends before
+// their jobs' deadline. The server may have been lost with them, and encoding them again would take too long.
+func (w *Worker) guardSlices(ctx context.Context, a *attempt, results [][]byte, holder *route) {
+	ctx, cancel := context.WithTimeout(ctx, media.TargetDuration)
+	defer cancel()
+	for holder != nil {
+		select {
+		case <-holder.ended:
+			holder, _ = w.uploadResults(ctx, a, results, true) // The scheduler retries a slice that does not arrive.
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (w *Worker) observeUpload(upload Upload, bundle job.Bundle, digests []workerproto.Digest, outcomes []workerproto.Outcome) {

@@ -40,7 +40,7 @@ load: 0.6
 channels: [{name: streams, count: %d}]
 workers: [{name: runners, count: %d, slots: %d, speed: [0.6, 1.4]}]
 viewers: {count: %[3]d, link_mbps: [2, 30]}
-`, l.Duration, seed, channelCount, cmp.Or(l.WorkerCount, 3*channelCount), cmp.Or(l.SlotsPerWorker, 1)))
+`, l.Duration, seed, channelCount, cmp.Or(l.WorkerCount, 4*channelCount), cmp.Or(l.SlotsPerWorker, 1)))
 }
 
 // Run is a load on a cluster.

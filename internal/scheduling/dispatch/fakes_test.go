@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -87,6 +88,8 @@ func (s countingStore) Read(ctx context.Context, ref object.Ref) (*buffer.Buffer
 type testWorker struct {
 	*worker.Worker
 	salt                       uint64
+	maxEncodeCount             int64 // If positive, further encodes never end.
+	firstSlice                 atomic.Pointer[media.Slice]
 	encodeError                error
 	network, encodes           gate
 	startedCount, runningCount atomic.Int64
@@ -101,7 +104,10 @@ func (w *testWorker) Encode(ctx context.Context, request encoder.Request) ([][]b
 	w.lastRequest.Store(&request)
 	w.runningCount.Add(1)
 	defer w.runningCount.Add(-1)
-	w.startedCount.Add(1)
+	w.firstSlice.CompareAndSwap(nil, &request.Slice)
+	if w.startedCount.Add(1) > w.maxEncodeCount && w.maxEncodeCount > 0 {
+		<-ctx.Done()
+	}
 	request.ReportProgress(0.9)
 	if err := w.encodes.wait(ctx); err != nil {
 		return nil, err

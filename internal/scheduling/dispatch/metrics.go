@@ -58,7 +58,7 @@ func (c schedulerCollector) Collect(samples chan<- prometheus.Metric) {
 	addCounter("sparecast_jobs_retried_total", "Leases that replace a lost or failed attempt.", counters.Retries)
 	addCounter("sparecast_jobs_hedged_total", "Leases that duplicate an attempt that may be late.", counters.Hedges)
 	addCounter("sparecast_jobs_abandoned_total", "Jobs that no worker could finish in time.", counters.AbandonedJobs)
-	addCounter("sparecast_jobs_delegated_total", "Jobs sent to another server's workers: a small pool's delegate, or a substitute.", counters.DelegatedJobs)
+	addCounter("sparecast_jobs_delegated_total", "Jobs sent to another server's workers, in a small pool or while this server has none.", counters.DelegatedJobs)
 	addCounter("sparecast_jobs_input_rejected_total", "Jobs whose source no encoder could process.", counters.RejectedInputs)
 	addCounter("sparecast_leases_expired_total", "Leases ended by a worker's silence.", counters.ExpiredLeases)
 	addCounter("sparecast_attempts_failed_total", "Attempts that a worker reported as failed.", counters.FailedAttempts)

@@ -52,7 +52,7 @@ func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capab
 	if err != nil {
 		status, outcome := classifyError(err)
 		d.metrics.results.WithLabelValues(outcome).Inc()
-		if status == http.StatusGone {
+		if status == http.StatusGone && r.Header.Get("Expect") == "" {
 			// With the body unread, the connection would be reset and the worker might miss the refusal.
 			_, _ = io.CopyN(io.Discard, r.Body, media.MaxRenditionCount*media.MaxSegmentSize)
 		}

@@ -1,16 +1,21 @@
 package dispatch
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 const (
@@ -21,7 +26,7 @@ const (
 )
 
 // heldSlices keeps the valid slices of open jobs in memory until the rest arrive. They are not worth
-// storing: if this server fails, they are encoded again.
+// storing: if this server fails, their workers send them again.
 type heldSlices map[job.ID]map[media.Slice]*buffer.Buffer
 
 // addSlice keeps the first of two results for the same slice.
@@ -53,7 +58,7 @@ func (h heldSlices) removeJob(id job.ID) {
 	delete(h, id)
 }
 
-// routeResults receives a request here, unless it has slices that must meet others at the job's owner.
+// routeResults receives a request here, unless it has slices that must meet others at the server that schedules the job.
 // That is so after a failover or a move, when the worker has outlived the session of its lease.
 func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *workerproto.Grant) (receipt workerproto.Receipt, err error) {
 	if grant.Bundle.Slice.IsWhole() || d.hasSegment(grant.Bundle.SegmentID) {
@@ -64,15 +69,21 @@ func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *w
 		return receipt, err
 	}
 	view, _ := d.options.Membership.GetView()
-	owner, found := view.FindServer(d.owner.GetOwner(grant.Bundle.Channel))
-	if !found || owner.ID == view.Self {
+	target := d.findScheduler(view, grant.Bundle.Channel)
+	if target.ID == 0 || target.ID == view.Self {
 		return d.receiveResults(ctx, r, grant)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, owner.PeerURL+forwardedResultPath, r.Body)
+	// The transport may read a body after the call has failed, and the worker's link may be slow.
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, media.MaxSegmentSize))
+	if err != nil {
+		return receipt, fmt.Errorf("%w: %w", replica.ErrTruncated, err)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, target.PeerURL+forwardedResultPath, bytes.NewReader(body))
 	if err != nil {
 		return receipt, err
 	}
-	request.Header, request.ContentLength = r.Header.Clone(), r.ContentLength
+	request.Header = r.Header.Clone()
+	request.Header.Del("Expect")
 	request.Header.Set(capabilityHeader, httpapi.GetBearerToken(r))
 	response, err := d.options.PeerClient.Do(request)
 	if err != nil {
@@ -80,13 +91,24 @@ func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *w
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return receipt, fmt.Errorf("forward the slices to server %s: %w", owner.Name, httpapi.ReadError(response))
+		return receipt, fmt.Errorf("forward the slices to server %s: %w", target.Name, httpapi.ReadError(response))
 	}
 	return receipt, json.NewDecoder(response.Body).Decode(&receipt)
 }
 
 func (d *Dispatcher) serveForwardedResults(w http.ResponseWriter, r *http.Request) {
 	d.answerResults(w, r, r.Header.Get(capabilityHeader), d.receiveResults)
+}
+
+// findScheduler returns the server that probably schedules a channel's jobs, or the zero Server.
+func (d *Dispatcher) findScheduler(view *cluster.View, id channel.ID) cluster.Server {
+	owner, _ := view.FindServer(d.owner.GetOwner(id))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.tracker.GetDelegate() != 0 {
+		return d.findDelegate(view)
+	}
+	return owner
 }
 
 func (d *Dispatcher) hasSegment(id job.SegmentID) bool {

@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/worker"
 )
 
 // uploadSlice sends a slice of the jobs as a worker does, and returns the response.
@@ -98,4 +100,25 @@ func TestReclaimedJobGetsItsNewDeadline(t *testing.T) {
 	server.AddJob(added)
 	c.startWorker("one", &testWorker{})
 	c.requireResult(added, "one")
+}
+
+func TestWorkerSendsItsSliceAgainAfterTheLossOfItsServer(t *testing.T) {
+	c := startCluster(t)
+	lost, successor := c.servers[1], c.servers[0]
+	lost.setDelegate(lost)
+	jobs := c.addJobs(lost, 4)
+	w := &testWorker{maxEncodeCount: 1}
+	c.launchWorker("one", w, func(o *worker.Options) { o.Servers = []string{lost.identity.PublicURL} })
+	c.waitUntil("the first slice is held", func() bool { return len(w.listUploads()) == len(jobs) })
+	first := w.firstSlice.Load()
+	require.False(t, first.IsWhole())
+
+	for _, added := range jobs {
+		successor.AddJob(added)
+	}
+	successor.uploadSlice(t, jobs, media.Slice{Start: first.End, End: media.PartCount}, 0)
+	lost.changeView(func(v *cluster.View) { v.HasQuorum = false })
+	for _, added := range jobs {
+		c.requireResult(added, "one")
+	}
 }

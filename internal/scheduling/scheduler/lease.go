@@ -10,10 +10,10 @@ type liveness uint8
 
 const (
 	responsive liveness = iota
-	// suspected workers have missed a heartbeat. They get no jobs and their jobs are hedged, but
-	// their attempts continue, so a false suspicion loses no work.
+	// suspected workers have missed a heartbeat. They get no jobs, are no capacity and their jobs
+	// are hedged, but their attempts continue, so a false suspicion loses no work.
 	suspected
-	// expired workers have lost their attempts and do not count as capacity.
+	// expired workers have lost their attempts.
 	expired
 )
 

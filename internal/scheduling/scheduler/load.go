@@ -126,7 +126,9 @@ func (s *Scheduler) GetPools() []PoolStatus {
 func (p *PoolStatus) addWorker(w *worker, efficiency float64) {
 	p.WorkerCount++
 	p.SlotCount += w.slots
-	p.Capacity += w.getCapacity() * efficiency
+	if w.liveness == responsive { // After a mass loss, this moves the cut line before the leases expire.
+		p.Capacity += w.getCapacity() * efficiency
+	}
 	for _, a := range w.attempts {
 		if a.phase == encoding {
 			p.BusySlotCount += a.threads

@@ -7,15 +7,15 @@ import (
 )
 
 const (
-	// maxCandidateCount bounds the workers examined for one assignment.
-	maxCandidateCount = 8
+	// maxCandidateCount bounds the workers that are sized for one assignment.
+	maxCandidateCount = 3
 	// maxSkipCount bounds the segments for which one pass finds no worker.
-	maxSkipCount = 32
+	maxSkipCount = 256
 )
 
 // matchJobs gives waiting jobs to available workers, in three passes:
 //
-//  1. The lowest rendition alone, where its deadline is near.
+//  1. The lowest rendition alone, where it should wait no longer.
 //  2. The jobs that planQueue has not deferred, by earliest deadline. A retry has no other priority.
 //  3. The deferred jobs, in case the plan was pessimistic, starting with those that have the most time.
 func (s *Scheduler) matchJobs() {
@@ -23,13 +23,23 @@ func (s *Scheduler) matchJobs() {
 	if s.available.workerCount == 0 {
 		return
 	}
-	s.matchSegments(s.queue[:s.queue.findIndex(s.now+s.tuning.UrgentTime)], func(*segment) job.RenditionSet { return job.LowestRendition })
+	s.matchSegments(s.queue, s.selectUrgentJobs)
 	s.matchSegments(s.queue, func(g *segment) job.RenditionSet { return ^g.deferred })
 	if s.available.workerCount > 0 {
 		latestFirst := slices.Clone(s.queue)
 		slices.Reverse(latestFirst)
 		s.matchSegments(latestFirst, func(g *segment) job.RenditionSet { return g.deferred })
 	}
+}
+
+// selectUrgentJobs returns the lowest rendition if its deadline is near. If a second decode is cheaper
+// than that job itself, it does not wait behind a backlog at all.
+func (s *Scheduler) selectUrgentJobs(g *segment) job.RenditionSet {
+	if g.deadline-s.now < s.tuning.UrgentTime || s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) &&
+		2*s.model.costs[decodeIndex]*countSourcePixels(g.info) < s.model.estimateUsefulWork(g, job.LowestRendition, wholeSegment) {
+		return job.LowestRendition
+	}
+	return 0
 }
 
 func (s *Scheduler) matchSegments(segments []*segment, selectJobs func(*segment) job.RenditionSet) {
@@ -58,11 +68,11 @@ func (s *Scheduler) assignFastestWorker(g *segment, renditions job.RenditionSet)
 	}
 	candidateCount := 0
 	for w := range s.available.iterateDownward(firstBucket) {
-		if candidateCount++; candidateCount > maxCandidateCount {
-			break
-		}
 		if !s.canAttempt(g, w) {
 			continue
+		}
+		if candidateCount++; candidateCount > maxCandidateCount {
+			break
 		}
 		if sized, found := s.sizeAssignment(g, renditions, w); found && w.findAttempt(sized.Bundle) == nil {
 			s.startAttempt(g, sized, w)

@@ -183,16 +183,14 @@ func TestReleasedWorkerDrainsFirst(t *testing.T) {
 	require.InEpsilon(t, unitSpeed, load.Outgoing[7], 0.01)
 }
 
-func TestWorkerWhoseReleaseIsCancelledGetsJobsAgain(t *testing.T) {
+func TestReleaseOfAllWorkersDoesNotWaitForTheirAttempts(t *testing.T) {
 	f := newFixture(t)
 	f.addMeasuredWorkers(1)
-	f.ReleaseWorkers(f.time, 7, unitSpeed)
 	id := f.addJob(1, time.Second, timeout)
-	f.CancelReleases(f.time, 8)
-	require.Empty(t, f.takeActions())
-	f.CancelReleases(f.time, 7)
 	f.requireAssignment(f.takeActions(), 1, id)
-	require.Empty(t, f.GetLoad(f.time).Outgoing)
+	f.ReleaseWorkers(f.time, 7, AllCapacity)
+	require.Equal(t, []Action{{Kind: ActionRelease, Worker: 1, Server: 7}}, f.takeActions())
+	require.Len(t, f.DelegateJobs(f.time), 1)
 }
 
 func TestIdleWorkerCorrectsAPessimisticEstimate(t *testing.T) {

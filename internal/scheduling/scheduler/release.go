@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 // transferDuration is how long a released worker takes to reconnect and be measured elsewhere.
 const transferDuration = DefaultLeaseDuration
 
+// AllCapacity makes ReleaseWorkers release every worker.
+const AllCapacity = math.MaxFloat32
+
 // transfer is the capacity of a released worker that its destination does not report yet.
 type transfer struct {
 	destination cluster.ServerID
@@ -19,7 +23,8 @@ type transfer struct {
 }
 
 // ReleaseWorkers moves workers with about the given capacity to another server. They get no new
-// jobs, and each is released when it has delivered the ones it holds. An infinite capacity moves all.
+// jobs, and each is released when it has delivered the ones it holds. With AllCapacity they leave at
+// once, because the jobs go with them.
 func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.ServerID, capacity float64) {
 	s.advanceClock(now)
 	var candidates []*worker
@@ -27,6 +32,13 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 		if w.isUsable(s.now) && w.liveness == responsive {
 			candidates = append(candidates, w)
 		}
+	}
+	if capacity >= AllCapacity {
+		for _, w := range candidates {
+			w.destination = destination
+			s.releaseWorker(w)
+		}
+		return
 	}
 	// Those that drain first move first, so that the destination gets them soon. Those with a
 	// contradiction move last, because the destination would believe their claims again.
@@ -38,17 +50,6 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 		if workerCapacity := s.estimateCapacity(w); workerCapacity < 1.5*capacity {
 			capacity -= workerCapacity
 			w.destination = destination
-			s.updateWorker(w)
-		}
-	}
-}
-
-// CancelReleases keeps the workers that have not yet left for destination, and gives them jobs again.
-func (s *Scheduler) CancelReleases(now time.Duration, destination cluster.ServerID) {
-	s.advanceClock(now)
-	for _, w := range s.workers {
-		if w.destination == destination {
-			w.destination = 0
 			s.updateWorker(w)
 		}
 	}

@@ -67,6 +67,9 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 			continue
 		}
 		work, divisionWork := s.estimateWork(g, bundle), s.estimateDivisionWork(g, run.Slice, bundle.Slice.End-run.Slice.Start)
+		if divisionWork > runWork && s.available.workerCount < len(s.queue) {
+			break // Saving this job would cost the time of another that waits.
+		}
 		for threads := 1; threads <= maxThreads; threads++ {
 			deliveredAt := start + toDuration(work/(speed*speedups[threads])) + w.estimateUpload()
 			cost := divisionWork + runWork*(float64(threads)/speedups[threads]-1+s.tuning.DelayCost*max(0, deliveredAt-target).Seconds())

@@ -12,15 +12,16 @@ import (
 
 // poolFixture reports worker counts by server index. A negative count is a failed server.
 type poolFixture struct {
-	controller *Controller
-	now        time.Duration
-	directives [3]Directive
+	controller     *Controller
+	now            time.Duration
+	directives     [3]Directive
+	slotsPerWorker int
 }
 
 func newPoolFixture(t *testing.T) *poolFixture {
 	controller, err := NewController(Options{})
 	require.NoError(t, err)
-	return &poolFixture{controller: controller}
+	return &poolFixture{controller: controller, slotsPerWorker: 64}
 }
 
 func (f *poolFixture) reportWorkers(interval time.Duration, workerCounts ...int) (delegate cluster.ServerID) {
@@ -28,7 +29,7 @@ func (f *poolFixture) reportWorkers(interval time.Duration, workerCounts ...int)
 		for index, workerCount := range workerCounts {
 			if workerCount >= 0 {
 				report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Delegate: f.directives[index].Delegate}
-				report.Load.WorkerCount = workerCount
+				report.Load.WorkerCount, report.Load.SlotCount = workerCount, workerCount*f.slotsPerWorker
 				f.directives[index] = f.controller.HandleReport(f.now, report)
 				delegate = f.directives[index].Delegate.Server
 			}
@@ -56,6 +57,16 @@ func TestDelegationEndsWithHysteresis(t *testing.T) {
 	require.EqualValues(t, 1, f.reportWorkers(time.Second, 23, 0, 0))
 	require.Zero(t, f.reportWorkers(ReportInterval, 23, 1000, 0))
 	require.Empty(t, f.directives[1].Moves)
+}
+
+func TestPoolOfFewSlotsIsDelegatedUpToMoreWorkers(t *testing.T) {
+	f := newPoolFixture(t)
+	f.slotsPerWorker = 8
+	require.Zero(t, f.reportWorkers(time.Second, 14, 13, 13))
+	require.EqualValues(t, 1, f.reportWorkers(time.Second, 13, 13, 13))
+	require.EqualValues(t, 1, f.reportWorkers(time.Second, 39, 0, 0))
+	require.EqualValues(t, 1, f.reportWorkers(time.Second, 79, 0, 0))
+	require.Zero(t, f.reportWorkers(ReportInterval, 80, 0, 0))
 }
 
 func TestConnectingPoolIsNotDelegated(t *testing.T) {

@@ -31,6 +31,7 @@ func newMoveFixture(t *testing.T, workerCounts ...int) *moveFixture {
 
 func (f *moveFixture) setWorkerCount(index, workerCount int) {
 	f.reports[index].Load.WorkerCount, f.reports[index].Load.Capacity = workerCount, workerCapacity*float64(workerCount)
+	f.reports[index].Load.SlotCount = 64 * workerCount // Too many for a delegate.
 }
 
 // collectMoves returns the capacity that is moved to each server.

@@ -55,6 +55,7 @@ func (s *simulation) failServer(event scenario.ServerEvent) {
 		workerDelay = serverSilenceTimeout
 	case scenario.ActionRestart:
 		peerDelay = 2 * s.model.CommitInterval
+		failed.reportDrain()
 	}
 	for _, c := range s.connections {
 		if w := c.worker; c.server == failed && w.connection == c {

@@ -113,14 +113,16 @@ func (v *server) runPolicy() {
 
 // updateDelegate runs at a barrier.
 func (v *server) updateDelegate() {
-	var delegate *server
-	if id := v.tracker.GetDelegate(); id != 0 && id != v.id && v.sim.servers[id-1].isRunning {
+	delegate := v
+	if id := v.tracker.GetDelegate(); id != 0 && v.sim.servers[id-1].isRunning {
 		delegate = v.sim.servers[id-1]
+	} else if id != 0 || v.scheduler.GetLoad(v.now).WorkerCount == 0 {
+		delegate = v.sim.controllerServer
+	}
+	if delegate == v || !delegate.isRunning {
+		delegate = nil
 	}
 	if delegate != v.delegate {
-		if v.delegate != nil {
-			v.scheduler.CancelReleases(v.now, v.delegate.id)
-		}
 		v.delegate = delegate
 		v.scheduler.RecallJobs(v.now)
 	}
@@ -152,4 +154,13 @@ func (v *server) sendReport() {
 			v.scheduler.ReleaseWorkers(v.now, move.To, move.Capacity)
 		}
 	})
+}
+
+// reportDrain is the last report of a server that stops gracefully. It runs at a barrier.
+func (v *server) reportDrain() {
+	if s := v.sim; v.scheduler != nil && s.controllerServer.isRunning {
+		report := v.tracker.BuildReport(v.now, v.id, scheduler.Load{})
+		report.Draining = true
+		s.controllerServer.controller.HandleReport(v.now, report)
+	}
 }
