@@ -762,6 +762,13 @@ components:
                   state: {type: string, enum: [unreachable, stopped, starting, running]}
                   role: {type: string, enum: [leader, follower, learner, lagging]}
                   error: {type: string}
+        verification:
+          type: object
+          required: [pool_too_small, verified_workers]
+          properties:
+            pool_too_small: {type: boolean, description: "Fewer than three workers are attached, so one with wrong pictures cannot be removed."}
+            verified_workers: {type: integer, description: Workers whose latest checked result was right.}
+            quarantined: {type: array, items: {type: string}, description: "Workers that are refused for wrong pictures or invalid data, as pool/name."}
         format_version: {type: integer, description: The format version that the servers write. It rises once all of them have been upgraded.}
         shard_count: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}

@@ -32,6 +32,7 @@ func printStatus(w io.Writer, status admin.Status) {
 	printProblems(w, status)
 	fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
 	fmt.Fprintf(w, "Workers\t%d, %s\n", status.CountWorkers(), status.DescribeLoad())
+	fmt.Fprintf(w, "Pictures\t%s\n", describeVerification(status.Verification))
 	fmt.Fprintf(w, "Shed\t%s\n", status.DescribeCutLine())
 	fmt.Fprintln(w, "\nSERVER\tSTATE\tZONE\tETCD\tSHARDS\tWORKERS\tURL")
 	for _, server := range status.Servers {
@@ -79,4 +80,18 @@ func describeServerState(server admin.ServerStatus, controller string) string {
 		return "live, controller"
 	}
 	return "live"
+}
+
+func describeVerification(status admin.VerificationStatus) string {
+	const maxNameCount = 5
+	text := fmt.Sprintf("%d workers verified", status.VerifiedWorkerCount)
+	if status.IsPoolTooSmall {
+		text = "too few workers to verify: removing a wrong one takes two others"
+	}
+	if names := status.Quarantined; len(names) > maxNameCount {
+		text += fmt.Sprintf("; %d quarantined, such as %s", len(names), strings.Join(names[:maxNameCount], ", "))
+	} else if len(names) > 0 {
+		text += "; quarantined: " + strings.Join(names, ", ")
+	}
+	return text
 }

@@ -35,7 +35,7 @@ type SegmentInfo struct {
 	// Opaque is set if the bytes are not MPEG-TS. Only the synthetic encoder accepts them.
 	Opaque bool `json:"opaque,omitempty"`
 	// Keyframes tells where a time slice can start without decoding earlier frames.
-	Keyframes Keyframes `json:"-"`
+	Keyframes Keyframes `json:"keyframes,omitzero"`
 	// Recovers is set on a Dependent segment that starts at a recovery point and outlasts the recovery.
 	Recovers bool `json:"recovers,omitempty"`
 	// EndsInGOP is set if the next segment is known to be Dependent.

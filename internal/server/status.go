@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -12,6 +13,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
+	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 // serverReport is what one server contributes to the cluster's status.
@@ -54,6 +57,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
+	status.Verification = describeVerification(load, status.CountWorkers())
 	status.CutLine = admin.CutLine{
 		IsProtected: load.Line.Rank.IsProtected, Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
 		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount,
@@ -153,4 +157,14 @@ func getEtcdRole(status etcd.Status, name string) string {
 		}
 	}
 	return admin.EtcdClient
+}
+
+func describeVerification(load controller.Status, workerCount int) admin.VerificationStatus {
+	described := admin.VerificationStatus{IsPoolTooSmall: workerCount < verification.MinWorkerCount, VerifiedWorkerCount: load.VerifiedWorkerCount}
+	for _, worker := range load.Quarantined {
+		described.Quarantined = append(described.Quarantined, worker.Pool+"/"+worker.Name)
+	}
+	slices.Sort(described.Quarantined)
+	described.Quarantined = slices.Compact(described.Quarantined)
+	return described
 }

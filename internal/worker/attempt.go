@@ -38,7 +38,7 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 	if err != nil {
 		return err
 	}
-	if w.options.OnAssignment != nil {
+	if w.options.OnAssignment != nil && !grant.IsCheck() {
 		w.options.OnAssignment(Assignment{Bundle: grant.Bundle, Server: server, Time: time.Now()})
 	}
 
@@ -54,6 +54,10 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 	a.cancel = cancel
 	w.attempts = append(w.attempts, a)
 	jobEncoder := w.encoder
+	if grant.IsCheck() {
+		w.attemptRoutines.Go(func() { w.runCheck(attemptCtx, a, jobEncoder) })
+		return nil
+	}
 	w.attemptRoutines.Go(func() {
 		var holder *route
 		results, err := w.runEncode(attemptCtx, a, jobEncoder)
@@ -83,9 +87,8 @@ func (w *Worker) runEncode(ctx context.Context, a *attempt, jobEncoder encoder.E
 	return results, nil
 }
 
-// encodeBundle fetches the inputs, waits for a slot and encodes.
-func (w *Worker) encodeBundle(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) ([][]byte, error) {
-	var inputs [][]byte
+// prepareAttempt fetches the inputs and waits for a slot.
+func (w *Worker) prepareAttempt(ctx context.Context, a *attempt) (inputs [][]byte, err error) {
 	for index, ref := range a.grant.ListInputs() {
 		data, err := w.fetchInput(ctx, a, index, ref.Size)
 		if err != nil {
@@ -100,8 +103,16 @@ func (w *Worker) encodeBundle(ctx context.Context, a *attempt, jobEncoder encode
 	w.mutex.Unlock()
 	select {
 	case <-a.slotGranted:
+		return inputs, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+}
+
+func (w *Worker) encodeBundle(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) ([][]byte, error) {
+	inputs, err := w.prepareAttempt(ctx, a)
+	if err != nil {
+		return nil, err
 	}
 	request := a.grant.BuildRequest()
 	request.Preroll, request.Source = inputs[:len(inputs)-1], inputs[len(inputs)-1]

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,6 +48,12 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 		}
 		if err := findPermanentRefusal(failures); err != nil {
 			return nil, err
+		}
+		if slices.ContainsFunc(failures, func(failure error) bool { return httpapi.GetErrorStatus(failure) == http.StatusForbidden }) {
+			w.encoder = nil // A quarantined worker checks its own pictures again before it returns.
+			if w.options.OnRefusal != nil {
+				w.options.OnRefusal()
+			}
 		}
 		if ctx.Err() == nil {
 			w.logger.Warn("no server accepted the worker; retrying", "error", errors.Join(failures...))

@@ -38,7 +38,9 @@ type Options struct {
 	// OnAssignment and OnUpload observe the worker. They are called concurrently and must not block.
 	OnAssignment func(Assignment)
 	OnUpload     func(Upload)
-	Logger       *slog.Logger
+	// OnRefusal is called each time that the cluster refuses the worker as quarantined, or its pool as disabled.
+	OnRefusal func()
+	Logger    *slog.Logger
 }
 
 // Assignment records that a server leased a bundle to the worker.

@@ -3,6 +3,8 @@ package encoder
 import (
 	"context"
 	"errors"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // ErrWrongPictures is wrapped by Verify if a result does not show its source.
@@ -23,4 +25,10 @@ type Verifier interface {
 	// Verify uses one core. It returns nil if the frames are right and wraps ErrWrongPictures if they
 	// are wrong. Any other error says nothing about the result.
 	Verify(ctx context.Context, sample Sample) error
+}
+
+// CountCheckPixels returns the number of source pixels whose decoding costs as much as FFmpeg's Verify.
+func CountCheckPixels(info media.SegmentInfo) float64 {
+	const decodeShare = 0.3
+	return decodeShare * float64(info.Width) * float64(info.Height) * float64(info.FrameCount)
 }

@@ -27,8 +27,7 @@ type outputPlan struct {
 	media.Output
 	source       media.Format
 	reorderDepth int
-	// keyframeSeconds is how many seconds of the bitrate the first frame is expected to need.
-	keyframeSeconds float64
+	contentHints
 }
 
 // buildArguments returns the command line of a bundle. Output n goes to the n-th pipe of runProcess.

@@ -88,7 +88,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })
 	})
 	line.format.FrameRate = request.Info.FrameRate
-	keyframeSeconds := source.measureKeyframeShare(frames) * request.Info.Duration.Seconds() * float64(frames.Count()) / float64(request.Info.FrameCount)
+	hints := source.measureContent(frames)
 
 	var plans []outputPlan
 	var writers []io.Writer
@@ -97,7 +97,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	for index, output := range request.Outputs {
 		if count := output.SelectFrames(frames).Count(); count > 0 {
 			reorderDepth := source.selectTimestamps(output).findReorderDepth()
-			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, keyframeSeconds: keyframeSeconds})
+			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, contentHints: hints})
 			lastCollector = newOutputCollector(count)
 			collectors[index], writers = lastCollector, append(writers, lastCollector)
 		}

@@ -1,7 +1,6 @@
 package ffmpeg
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,6 +29,8 @@ type track struct {
 	presented []mpegts.Frame
 	// durationTicks is the time from the first DTS to the next segment's.
 	durationTicks int64
+	// stepTicks is the mean frame duration, so that rate control sees the true segment duration.
+	stepTicks int64
 }
 
 // openTrack takes the picture format from the SPS, which a description of format version 1 lacks.
@@ -45,6 +46,7 @@ func openTrack(info media.SegmentInfo, preroll [][]byte, segment []byte) (*track
 	if t.format, err = mpegts.ParseSPS(findSPS(stream.Video[0])); err != nil {
 		return nil, err
 	}
+	t.stepTicks = max(1, t.durationTicks/int64(info.FrameCount))
 	t.format.Interlaced = t.format.Interlaced || info.Interlaced
 	if t.frames, err = mpegts.CollectPreroll(preroll, stream.Video[0]); err != nil {
 		return nil, err
@@ -78,13 +80,13 @@ type timeline struct {
 	input  []mpegts.Frame
 	// prerollCount is the number of input frames that are presented before the range.
 	prerollCount int
-	stepTicks    int64 // The mean frame duration, so that rate control sees the true segment duration.
+	stepTicks    int64
 	startTicks   int64 // The PTS of the range's first frame.
 }
 
 // newTimeline omits each frame that no other refers to and for which isNeeded(rank) is false.
 func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) bool) *timeline {
-	line := &timeline{format: t.format, frames: frames, stepTicks: max(1, t.durationTicks/int64(len(t.presented)))}
+	line := &timeline{format: t.format, frames: frames, stepTicks: t.stepTicks}
 	start, end := t.findKeyframe(frames.Start), len(t.frames)
 	for t.ranks[end-1] >= frames.End {
 		end--
@@ -152,16 +154,4 @@ func (s timestamps) apply(frames []mpegts.Frame, first int) error {
 		}
 	}
 	return nil
-}
-
-// measureKeyframeShare returns the share of the range's source bytes that a keyframe would take. It
-// is near 1 for a still picture and near 0 for fast motion.
-func (t *track) measureKeyframeShare(frames media.FrameRange) float64 {
-	keyframeSize, otherSize := measurePictureSize(t.frames[t.findKeyframe(frames.Start)]), 0
-	for _, frame := range t.presented[frames.Start+1 : frames.End] {
-		if !frame.IsKeyframe {
-			otherSize += measurePictureSize(frame)
-		}
-	}
-	return float64(keyframeSize) / float64(cmp.Or(keyframeSize+otherSize, 1))
 }

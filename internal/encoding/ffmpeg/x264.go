@@ -3,6 +3,9 @@ package ffmpeg
 import (
 	"fmt"
 	"strconv"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // journal/bundled-encoding.md has the measurements behind each value.
@@ -17,11 +20,42 @@ const (
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
 	constantRateFactor = 23
 	minBufferSeconds   = 0.6
-	// minKeyframeSeconds is the least initial credit of a keyframe, in seconds of the bitrate.
-	minKeyframeSeconds = 0.06
-	// calmKeyframeSeconds is the keyframe size above which frames are predictable enough for runs of B-frames.
-	calmKeyframeSeconds = 0.25
+	// A keyframe gets the credit that it needs beyond refillSeconds, which x264 lends it from the next
+	// frames anyway. All are seconds of the bitrate.
+	refillSeconds, minCreditSeconds = 0.08, 0.03
+
+	// Runs of three B-frames cost a fifth more CPU than single ones. They gain nothing in fast motion,
+	// and up to 20% of the bitrate in calm pictures. Those have a keyframe of more than
+	// calmKeyframeSeconds, or a share of B-frames above calmBFrameShare in the source.
+	calmKeyframeSeconds, calmBFrameShare = 0.25, 0.73
 )
+
+// contentHints are what the source's own encoding says about its pictures. They replace a first pass.
+type contentHints struct {
+	// keyframeSeconds is how many seconds of the bitrate the first frame is expected to need.
+	keyframeSeconds float64
+	bFrameShare     float64
+}
+
+func (t *track) measureContent(frames media.FrameRange) contentHints {
+	keyframeSize, otherSize := measurePictureSize(t.frames[t.findKeyframe(frames.Start)]), 0
+	for _, frame := range t.presented[frames.Start+1 : frames.End] {
+		if !frame.IsKeyframe {
+			otherSize += measurePictureSize(frame)
+		}
+	}
+	bFrameCount, latestPTS := 0, t.stream.Video[0].PTS
+	for _, frame := range t.stream.Video {
+		if latestPTS = max(latestPTS, frame.PTS); frame.PTS < latestPTS {
+			bFrameCount++
+		}
+	}
+	seconds := mpegts.ConvertToDuration(t.stepTicks * int64(frames.Count())).Seconds()
+	return contentHints{
+		keyframeSeconds: seconds * float64(keyframeSize) / float64(max(1, keyframeSize+otherSize)),
+		bFrameShare:     float64(bFrameCount) / float64(len(t.stream.Video)),
+	}
+}
 
 // buildX264Arguments caps a constant quality, because an average bitrate starts each segment with a
 // guess, which shows as a pulse.
@@ -29,7 +63,7 @@ const (
 // x264 steers its buffer toward half full, so the first frames may spend what it holds above that.
 // More than the keyframe needs would make them better than the rest, and less would make them worse.
 func buildX264Arguments(preset string, plan outputPlan) []string {
-	creditSeconds := max(minKeyframeSeconds, plan.keyframeSeconds)
+	creditSeconds := max(minCreditSeconds, plan.keyframeSeconds-refillSeconds)
 	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
 	switch {
@@ -52,9 +86,9 @@ func selectAnalysis(plan outputPlan) string {
 	case isSmall && !plan.IsEconomy:
 		analysis, bFrameCount = "rc-lookahead=10:subme=3:me=hex:partitions=p8x8,i8x8,i4x4", 2
 	case plan.IsEconomy && !isSmall:
-		analysis, bFrameCount = "rc-lookahead=5:subme=1:partitions=i8x8", 0
+		analysis, bFrameCount = "rc-lookahead=4:subme=1:partitions=i8x8", 0
 	}
-	if plan.keyframeSeconds > calmKeyframeSeconds {
+	if !plan.IsEconomy && (plan.keyframeSeconds > calmKeyframeSeconds || plan.bFrameShare > calmBFrameShare) {
 		bFrameCount = 3
 	}
 	if plan.reorderDepth < maxOutputReorderDepth {

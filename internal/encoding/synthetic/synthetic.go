@@ -72,8 +72,15 @@ func parseSettings(settings encoder.Settings) (*Encoder, error) {
 
 // Encode implements encoder.Encoder.
 func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
-	totalRounds := CountWork(request.Info, request.Outputs, request.Slice, e.decodeCost) * e.roundsPerPixel
-	threadCount := int64(max(request.Threads, 1))
+	work := CountWork(request.Info, request.Outputs, request.Slice, e.decodeCost)
+	if err := e.computeWork(ctx, work, int64(max(request.Threads, 1)), request.ReportProgress); err != nil {
+		return nil, err
+	}
+	return GenerateAll(request, 0), nil
+}
+
+func (e *Encoder) computeWork(ctx context.Context, work, threadCount int64, reportProgress func(fraction float64)) error {
+	totalRounds := work * e.roundsPerPixel
 	roundsPerCall := min(e.roundsPerCall, totalRounds/threadCount+1)
 	var (
 		claimed   atomic.Int64
@@ -93,15 +100,12 @@ func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte
 				}
 				mutex.Lock()
 				completed += roundCount
-				request.ReportProgress(float64(completed) / float64(totalRounds))
+				reportProgress(float64(completed) / float64(totalRounds))
 				mutex.Unlock()
 			}
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return GenerateAll(request, 0), nil
+	return group.Wait()
 }
 
 // GenerateAll calls Generate for each output of a request.

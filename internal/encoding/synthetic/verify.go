@@ -31,5 +31,10 @@ func Verify(sample encoder.Sample) error {
 	return nil
 }
 
-// Verify implements encoder.Verifier.
-func (*Encoder) Verify(_ context.Context, sample encoder.Sample) error { return Verify(sample) }
+// Verify implements encoder.Verifier. Its computation is a share of the decode cost, as FFmpeg's is.
+func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
+	if err := e.computeWork(ctx, int64(e.decodeCost*encoder.CountCheckPixels(sample.Info)), 1, func(float64) {}); err != nil {
+		return err
+	}
+	return Verify(sample)
+}

@@ -33,12 +33,23 @@ type Status struct {
 	Metadata      MetadataStatus `json:"metadata"`
 	// Capacity is what the workers can encode, Demand what the full ladder of every live channel
 	// needs, and Admitted the part of Demand that is not shed, in cost-weighted pixels per second.
-	Capacity   float64           `json:"capacity"`
-	Demand     float64           `json:"demand"`
-	Admitted   float64           `json:"admitted"`
-	CutLine    CutLine           `json:"cut_line"`
-	Renditions []RenditionStatus `json:"renditions"` // Lowest first.
-	Pools      []PoolStatus      `json:"pools"`
+	Capacity     float64            `json:"capacity"`
+	Demand       float64            `json:"demand"`
+	Admitted     float64            `json:"admitted"`
+	CutLine      CutLine            `json:"cut_line"`
+	Renditions   []RenditionStatus  `json:"renditions"` // Lowest first.
+	Pools        []PoolStatus       `json:"pools"`
+	Verification VerificationStatus `json:"verification"`
+}
+
+// VerificationStatus describes the checks of the workers' pictures.
+type VerificationStatus struct {
+	// IsPoolTooSmall says that too few workers are attached for two of them to remove a third.
+	IsPoolTooSmall bool `json:"pool_too_small"`
+	// VerifiedWorkerCount is the number of workers whose latest checked result was right.
+	VerifiedWorkerCount int `json:"verified_workers"`
+	// Quarantined lists, as pool/name, the workers that are refused for wrong pictures or invalid data.
+	Quarantined []string `json:"quarantined,omitempty"`
 }
 
 // MetadataStatus describes the etcd members. It is current even without a quorum.

@@ -43,7 +43,13 @@ type Grant struct {
 	Outputs []media.Output // Of Bundle.Renditions.
 	Threads int            // The slots that the encode occupies.
 	Holder  Identity
+	// Result is set for a check, which compares Bundle.Slice of this published segment with the source.
+	// Its Bundle has no channel, and its Sequence is the encoder.Sample.Seed.
+	Result object.Ref
 }
+
+// IsCheck reports whether the grant asks for a verdict instead of results.
+func (g *Grant) IsCheck() bool { return g.Bundle.Channel == 0 }
 
 // CodeFields implements wire.Message.
 func (g *Grant) CodeFields(c *wire.Codec) {
@@ -56,10 +62,19 @@ func (g *Grant) CodeFields(c *wire.Codec) {
 	wire.Bytes(c, &g.Holder.Pool)
 	wire.Bytes(c, &g.Holder.Name)
 	wire.Fixed(c, &g.Holder.Instance)
+	if g.IsCheck() {
+		g.Result.CodeFields(c)
+	}
 }
 
-// ListInputs returns the preroll segments, oldest first, followed by the source.
-func (g *Grant) ListInputs() []object.Ref { return append(slices.Clip(g.Preroll), g.Source) }
+// ListInputs returns the preroll segments, oldest first, followed by the source and a check's result.
+func (g *Grant) ListInputs() []object.Ref {
+	inputs := append(slices.Clip(g.Preroll), g.Source)
+	if g.IsCheck() {
+		return append(inputs, g.Result)
+	}
+	return inputs
+}
 
 // BuildRequest returns the encoder's request, without its input bytes and ReportProgress.
 func (g *Grant) BuildRequest() encoder.Request {

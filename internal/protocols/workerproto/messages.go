@@ -54,12 +54,14 @@ type State uint8
 
 // The states from StateFinished on are final: a heartbeat lists each such attempt once.
 const (
-	StateWaiting      State = iota // Fetching the input, or waiting for a slot.
-	StateEncoding                  // Occupying a slot.
-	StateUploading                 // Encoded.
-	StateFinished                  // The results have arrived, or the bundle is closed or cancelled.
-	StateFailed                    // Another worker may succeed.
-	StateInvalidInput              // The encoder returned encoder.ErrInput.
+	StateWaiting       State = iota // Fetching the input, or waiting for a slot.
+	StateEncoding                   // Occupying a slot.
+	StateUploading                  // Encoded.
+	StateFinished                   // The results have arrived, or the bundle is closed or cancelled.
+	StateFailed                     // Another worker may succeed.
+	StateInvalidInput               // The encoder returned encoder.ErrInput.
+	StateRightPictures              // The verdicts of a check, which otherwise ends in StateFinished.
+	StateWrongPictures
 )
 
 // IsFinal reports whether the attempt has ended.
@@ -83,8 +85,8 @@ func (a *Attempt) CodeFields(c *wire.Codec) {
 	wire.Int(c, &a.State)
 	wire.Int(c, &a.Progress)
 	wire.Int(c, &a.EncodeTime)
-	if c.IsDecoding() && (a.State > StateInvalidInput || a.Progress > ProgressScale) {
-		c.Fail("attempt has state %d and progress %d, expected at most %d and %d", a.State, a.Progress, StateInvalidInput, ProgressScale)
+	if c.IsDecoding() && (a.State > StateWrongPictures || a.Progress > ProgressScale) {
+		c.Fail("attempt has state %d and progress %d, expected at most %d and %d", a.State, a.Progress, StateWrongPictures, ProgressScale)
 	}
 }
 

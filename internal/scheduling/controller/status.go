@@ -26,6 +26,7 @@ type Status struct {
 	ProtectedChannelCount int `json:"protected_channel_count"`
 	EconomyChannelCount   int `json:"economy_channel_count"`
 	WorkerCount           int `json:"worker_count"`
+	VerifiedWorkerCount   int `json:"verified_worker_count"`
 	SlotCount             int `json:"slot_count"`
 	BusySlotCount         int `json:"busy_slot_count"`
 	QueuedJobCount        int `json:"queued_job_count"`
@@ -61,6 +62,7 @@ func buildStatus(view *cluster.View, totals shedding.Status, servers map[cluster
 		})
 		status.BusySlotCount += load.BusySlotCount
 		status.QueuedJobCount += load.QueuedJobCount
+		status.VerifiedWorkerCount += details.VerifiedCount
 		status.Quarantined = append(status.Quarantined, details.Quarantined...)
 		for _, pool := range details.Pools {
 			status.addPool(pool)

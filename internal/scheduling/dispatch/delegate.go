@@ -28,9 +28,10 @@ type delegation struct {
 	retryAt time.Duration
 }
 
-// RegisterPeerRoutes registers the routes to which other servers delegate jobs and forward slices.
+// RegisterPeerRoutes registers the routes to which other servers delegate jobs and checks, and forward slices.
 func (d *Dispatcher) RegisterPeerRoutes(router httpapi.Router) {
 	delegateMethod.Handle(router, d.addDelegatedJobs)
+	verifyMethod.Handle(router, d.serveVerifyRequest)
 	router.HandleFunc("PUT "+forwardedResultPath, d.serveForwardedResults)
 }
 

@@ -8,6 +8,7 @@ package dispatch
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
+	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 // Dispatcher schedules one server's jobs on the workers that are attached to it.
@@ -36,6 +38,8 @@ type Dispatcher struct {
 	scheduler          *scheduler.Scheduler
 	tracker            *shedding.Tracker
 	held               heldSlices
+	verification       *verification.Policy
+	dueChecks          []dueCheck
 	sessions           map[scheduler.WorkerID]*session
 	sessionsByIdentity map[workerproto.Identity]*session
 	lastWorkerID       scheduler.WorkerID
@@ -74,6 +78,7 @@ func New(options Options) (*Dispatcher, error) {
 		scheduler:          jobScheduler,
 		tracker:            shedding.NewTracker(),
 		held:               heldSlices{},
+		verification:       verification.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		sessions:           make(map[scheduler.WorkerID]*session),
 		sessionsByIdentity: make(map[workerproto.Identity]*session),
 		transferCounts:     make(map[transferKey]int),
@@ -110,6 +115,9 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			d.poller.Poll() // Heartbeats have no effect between ticks, so they need no wake-ups of their own.
 			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
+			}
+			for _, check := range d.takeDueChecks() {
+				routines.Go(func() { d.runCheck(ctx, check) })
 			}
 			if target, request := d.takeDelegation(); request != nil {
 				routines.Go(func() { d.sendDelegation(ctx, target, *request) })

@@ -11,7 +11,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 // heartbeatBurst lets the heartbeats that queued during a stall of the server pass at once.
@@ -70,6 +72,8 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 		hello.Held = append(hello.Held, attempt.Bundle)
 	}
 	d.scheduler.AddWorker(s.lastHeard, hello)
+	s.checks = make(map[job.Bundle]chan workerproto.State)
+	d.verification.AddWorker(verification.WorkerID(s.id), formatWorkerName(s.identity))
 	return true
 }
 
@@ -99,8 +103,9 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 			d.scheduler.FailAttempt(now, s.id, attempt.Bundle, scheduler.FailureWorker)
 		case workerproto.StateInvalidInput:
 			d.scheduler.FailAttempt(now, s.id, attempt.Bundle, scheduler.FailureInput)
-		case workerproto.StateFinished:
-			// The scheduler still holds a finished attempt only if another server had assigned it.
+		case workerproto.StateFinished, workerproto.StateRightPictures, workerproto.StateWrongPictures:
+			s.endCheck(attempt.Bundle, attempt.State)
+			// The scheduler still holds a finished attempt only if it is a check, or another server had assigned it.
 			d.scheduler.ReturnBundle(now, s.id, attempt.Bundle)
 		}
 	}

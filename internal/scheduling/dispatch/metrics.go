@@ -11,6 +11,7 @@ type metrics struct {
 	results         *prometheus.CounterVec
 	acceptedResults prometheus.Counter
 	endedSessions   *prometheus.CounterVec
+	checks          *prometheus.CounterVec
 }
 
 func newMetrics(d *Dispatcher) *metrics {
@@ -24,6 +25,10 @@ func newMetrics(d *Dispatcher) *metrics {
 			Name: "sparecast_worker_sessions_ended_total",
 			Help: "Worker sessions by the reason for their end: disconnected, silent, moved, released, revoked or quarantined.",
 		}, []string{"reason"}),
+		checks: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "sparecast_picture_checks_total",
+			Help: "Published results that other workers compared with their source, by outcome: right, wrong, disputed or inconclusive.",
+		}, []string{"outcome"}),
 	}
 	m.acceptedResults = m.results.WithLabelValues("accepted")
 	if d.options.Registerer != nil {

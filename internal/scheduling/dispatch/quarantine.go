@@ -21,8 +21,7 @@ type WorkerName struct {
 	Name string `json:"name"`
 }
 
-// quarantine lists the workers that sent an invalid result or message. It protects capacity from
-// faulty machines; correctness does not depend on it, because every result is validated.
+// quarantine lists the workers that sent an invalid result or message, or whose pictures are wrong.
 type quarantine struct {
 	localEndTimes map[WorkerName]time.Duration
 	remote        map[WorkerName]bool // Quarantined by other servers.
@@ -31,7 +30,7 @@ type quarantine struct {
 func (q *quarantine) checkWorker(identity workerproto.Identity) error {
 	name := WorkerName{Pool: identity.Pool, Name: identity.Name}
 	if _, isLocal := q.localEndTimes[name]; isLocal || q.remote[name] {
-		return fmt.Errorf("worker %q of pool %q is quarantined for up to %v after sending invalid data", name.Name, name.Pool, quarantineDuration)
+		return fmt.Errorf("worker %q of pool %q is quarantined for up to %v after sending invalid data or wrong pictures", name.Name, name.Pool, quarantineDuration)
 	}
 	return nil
 }

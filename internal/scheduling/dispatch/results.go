@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -28,7 +29,8 @@ type result struct {
 	// index is that in the grant's outputs and in the receipt.
 	index int
 	// slices are the bytes that make up the whole job, in order; nil while some are missing.
-	slices []*buffer.Buffer
+	slices        []*buffer.Buffer
+	contributions []contribution
 }
 
 func (d *Dispatcher) serveResults(w http.ResponseWriter, r *http.Request) {
@@ -122,19 +124,25 @@ func (d *Dispatcher) readResults(r *http.Request, grant *workerproto.Grant, dige
 func (d *Dispatcher) recordDelivery(grant *workerproto.Grant, open job.RenditionSet, contents []*buffer.Buffer, encodeTime time.Duration) (results []result) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	completed := d.scheduler.RecordDelivery(monotonic.Now(), d.findWorker(grant.Holder), grant.Bundle, encodeTime)
+	// One result of a bundle may be checked. The first to be published would always be the smallest.
+	workerID, checkedIndex := d.findWorker(grant.Holder), rand.N(len(contents))
+	completed := d.scheduler.RecordDelivery(monotonic.Now(), workerID, grant.Bundle, encodeTime)
 	for index, rendition := range slices.Collect(grant.Bundle.Renditions.All()) {
 		if !open.Contains(rendition) {
 			continue
 		}
 		delivered := result{id: grant.Bundle.GetJob(rendition), index: index}
+		own := contribution{slice: grant.Bundle.Slice}
+		if index == checkedIndex {
+			own.author = workerID
+		}
 		if grant.Bundle.Slice.IsWhole() { // Any server can store it, without the job's other attempts.
-			delivered.slices = append(delivered.slices, contents[index].Retain())
+			delivered.slices, delivered.contributions = []*buffer.Buffer{contents[index].Retain()}, []contribution{own}
 		} else {
-			d.held.addSlice(delivered.id, grant.Bundle.Slice, contents[index])
+			d.held.addSlice(delivered.id, grant.Bundle.Slice, contents[index], own.author)
 			for _, completion := range completed {
 				if completion.Rendition == rendition {
-					delivered.slices = d.held.retainSlices(delivered.id, completion.Slices)
+					delivered.slices, delivered.contributions = d.held.retainSlices(delivered.id, completion.Slices)
 				}
 			}
 		}
@@ -152,6 +160,7 @@ func (d *Dispatcher) commitResult(ctx context.Context, grant *workerproto.Grant,
 	switch {
 	case err == nil:
 		d.metrics.acceptedResults.Inc()
+		d.queueChecks(grant, complete, ref)
 		d.CloseJob(complete.id) // The owner has done that only if it is this server.
 		return workerproto.Outcome{Status: http.StatusCreated, Checksum: ref.Checksum}, nil
 	case errors.Is(err, job.ErrClosed):

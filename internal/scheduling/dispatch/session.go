@@ -26,6 +26,8 @@ type session struct {
 	// encodedBundles are the attempts of the previous heartbeat whose encode had finished.
 	encodedBundles []job.Bundle
 	progress       []scheduler.Progress // Reused for each heartbeat.
+	// checks receive the final states of the checks that the worker has been sent.
+	checks map[job.Bundle]chan workerproto.State
 
 	mutex      sync.Mutex // Guards the fields below.
 	outbox     outbox
@@ -48,6 +50,10 @@ func (s *session) queueAssignment(action scheduler.Action) {
 	for _, assigned := range action.Jobs {
 		grant.Outputs = append(grant.Outputs, assigned.Output)
 	}
+	s.queueGrant(grant)
+}
+
+func (s *session) queueGrant(grant workerproto.Grant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.outbox.isDue, s.outbox.grants = true, append(s.outbox.grants, grant)

@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -27,33 +28,39 @@ const (
 
 // heldSlices keeps the valid slices of open jobs in memory until the rest arrive. They are not worth
 // storing: if this server fails, their workers send them again.
-type heldSlices map[job.ID]map[media.Slice]*buffer.Buffer
+type heldSlices map[job.ID]map[media.Slice]heldSlice
+
+type heldSlice struct {
+	content *buffer.Buffer
+	author  scheduler.WorkerID // As in contribution.
+}
 
 // addSlice keeps the first of two results for the same slice.
-func (h heldSlices) addSlice(id job.ID, slice media.Slice, content *buffer.Buffer) {
+func (h heldSlices) addSlice(id job.ID, slice media.Slice, content *buffer.Buffer, author scheduler.WorkerID) {
 	if h[id] == nil {
-		h[id] = map[media.Slice]*buffer.Buffer{}
+		h[id] = map[media.Slice]heldSlice{}
 	}
-	if h[id][slice] == nil {
-		h[id][slice] = content.Retain()
+	if h[id][slice].content == nil {
+		h[id][slice] = heldSlice{content: content.Retain(), author: author}
 	}
 }
 
 // retainSlices returns the given slices of a job, or nil if one is not held.
-func (h heldSlices) retainSlices(id job.ID, slices []media.Slice) (contents []*buffer.Buffer) {
+func (h heldSlices) retainSlices(id job.ID, slices []media.Slice) (contents []*buffer.Buffer, contributions []contribution) {
 	for _, slice := range slices {
-		if h[id][slice] == nil {
+		held := h[id][slice]
+		if held.content == nil {
 			releaseAll(contents)
-			return nil
+			return nil, nil
 		}
-		contents = append(contents, h[id][slice].Retain())
+		contents, contributions = append(contents, held.content.Retain()), append(contributions, contribution{author: held.author, slice: slice})
 	}
-	return contents
+	return contents, contributions
 }
 
 func (h heldSlices) removeJob(id job.ID) {
-	for _, content := range h[id] {
-		content.Release()
+	for _, held := range h[id] {
+		held.content.Release()
 	}
 	delete(h, id)
 }

@@ -16,6 +16,8 @@ type Status struct {
 	Load         scheduler.Load         `json:"load"`
 	Pools        []scheduler.PoolStatus `json:"pools"`
 	Line         shedding.Line          `json:"line"`
+	// VerifiedCount is the number of workers whose latest checked result was right.
+	VerifiedCount int `json:"verified_count"`
 	// Quarantined lists the workers that this server has quarantined.
 	Quarantined []WorkerName `json:"quarantined,omitempty"`
 }
@@ -25,11 +27,12 @@ func (d *Dispatcher) GetStatus() Status {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return Status{
-		SessionCount: len(d.sessions),
-		Load:         d.scheduler.GetLoad(monotonic.Now()),
-		Pools:        d.scheduler.GetPools(),
-		Line:         d.tracker.GetLine(),
-		Quarantined:  slices.Collect(maps.Keys(d.quarantine.localEndTimes)),
+		SessionCount:  len(d.sessions),
+		Load:          d.scheduler.GetLoad(monotonic.Now()),
+		Pools:         d.scheduler.GetPools(),
+		Line:          d.tracker.GetLine(),
+		VerifiedCount: d.verification.CountVerified(),
+		Quarantined:   slices.Collect(maps.Keys(d.quarantine.localEndTimes)),
 	}
 }
 

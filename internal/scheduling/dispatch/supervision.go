@@ -8,6 +8,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 const (
@@ -137,5 +138,9 @@ func (d *Dispatcher) removeSession(s *session, reason endReason) {
 	delete(d.sessions, s.id)
 	delete(d.sessionsByIdentity, s.identity)
 	d.scheduler.RemoveWorker(monotonic.Now(), s.id)
+	d.verification.RemoveWorker(verification.WorkerID(s.id))
+	for bundle := range s.checks {
+		s.endCheck(bundle, workerproto.StateFinished)
+	}
 	d.metrics.endedSessions.WithLabelValues(string(reason)).Inc()
 }

@@ -33,6 +33,8 @@ type attempt struct {
 	isInherited bool
 	// isExploration is set if the bundle was assigned although it looked infeasible.
 	isExploration bool
+	// isCheck is set if the worker verifies a result. Such an attempt has no segment.
+	isCheck bool
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
 	hadFreeSlot bool
 	// isContended is set if the segment had to wait for a worker.

@@ -47,7 +47,7 @@ func clampFraction(fraction float64) float64 {
 
 // estimateEncodeSeconds returns the whole encode time of an attempt at its worker's usual speed.
 func (s *Scheduler) estimateEncodeSeconds(a *attempt) float64 {
-	if a.segment == nil {
+	if a.segment == nil && !a.isCheck {
 		return media.TargetDuration.Seconds()
 	}
 	return a.work / s.getSpeed(a.worker)

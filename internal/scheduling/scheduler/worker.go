@@ -85,10 +85,13 @@ func (w *worker) getUsableSlots() int { return min(w.slots, w.slotLimit) }
 
 func (w *worker) hasRoom() bool { return len(w.attempts) < maxAssignmentsPerSlot*w.getUsableSlots() }
 
-// countOccupiedSlots may exceed the number of slots, because it includes the transfers.
+// countOccupiedSlots may exceed the number of slots, because it includes the transfers. It leaves out
+// a check, whose time the capacity meter thereby charges to the jobs.
 func (w *worker) countOccupiedSlots() (count int) {
 	for _, a := range w.attempts {
-		count += a.threads
+		if !a.isCheck {
+			count += a.threads
+		}
 	}
 	return count
 }

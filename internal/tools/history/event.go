@@ -13,7 +13,7 @@ import "time"
 const SourceName = "source"
 
 // Event is an Upload, BroadcastEnd, PlaylistResponse, ObjectFetch, JobStart, ResultUpload,
-// ViewerStall or ServerFault, passed by value.
+// ViewerStall, ServerFault or WorkerFault, passed by value.
 type Event interface {
 	getKind() byte
 }
@@ -125,6 +125,16 @@ type ServerFault struct {
 	IsRecovery bool
 }
 
+// WorkerFault is recorded at the end of a worker that had wrong pictures, or that the cluster removed.
+type WorkerFault struct {
+	Worker    string
+	IsWrong   bool
+	WrongFrom time.Duration
+	// WrongResultCount counts its results and slices with wrong pictures that a server accepted.
+	WrongResultCount int64
+	RemovedAt        time.Duration // When every server first refused it; 0 if that never happened.
+}
+
 // The kinds are stored in history files and never change.
 const (
 	kindUpload byte = iota + 1
@@ -135,6 +145,7 @@ const (
 	kindResultUpload
 	kindViewerStall
 	kindServerFault
+	kindWorkerFault
 )
 
 func (Upload) getKind() byte           { return kindUpload }
@@ -145,3 +156,4 @@ func (JobStart) getKind() byte         { return kindJobStart }
 func (ResultUpload) getKind() byte     { return kindResultUpload }
 func (ViewerStall) getKind() byte      { return kindViewerStall }
 func (ServerFault) getKind() byte      { return kindServerFault }
+func (WorkerFault) getKind() byte      { return kindWorkerFault }

@@ -58,6 +58,7 @@ var decodersByKind = map[byte]func(*gob.Decoder) (Event, error){
 	kindResultUpload:     decodeEvent[ResultUpload],
 	kindViewerStall:      decodeEvent[ViewerStall],
 	kindServerFault:      decodeEvent[ServerFault],
+	kindWorkerFault:      decodeEvent[WorkerFault],
 }
 
 func decodeEvent[T Event](decoder *gob.Decoder) (Event, error) {

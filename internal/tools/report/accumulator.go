@@ -60,6 +60,10 @@ func (a *Accumulator) Record(event history.Event) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.totals.StallSeconds += event.Weight * (event.End - event.Start).Seconds()
+	case history.WorkerFault:
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.totals.WorkerFaults = append(a.totals.WorkerFaults, event)
 	case history.ServerFault:
 		a.mutex.Lock()
 		defer a.mutex.Unlock()

@@ -125,6 +125,7 @@ func buildClusterFigures(totals *Totals, run Run) *ClusterFigures {
 		ServerRSSMBMax:         float64(usage.MaxRSSBytes) / 1e6,
 		UploadAttemptCount:     totals.UploadAttemptCount,
 		FailedUploadsByStatus:  totals.FailedUploadCounts,
+		Verification:           buildVerification(totals.WorkerFaults),
 		Coverage:               run.Verdict.Coverage,
 	}
 	for _, count := range totals.FailedUploadCounts {

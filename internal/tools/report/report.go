@@ -69,6 +69,7 @@ type ClusterFigures struct {
 	FailedUploadCount     int64            `json:"failed_upload_attempts"`
 	FailedUploadsByStatus map[int]int64    `json:"failed_upload_attempts_by_status"`
 	Faults                []Fault          `json:"faults,omitempty"`
+	Verification          *Verification    `json:"verification,omitempty"` // Nil if no worker was wrong or removed.
 	Coverage              history.Coverage `json:"coverage"`
 }
 

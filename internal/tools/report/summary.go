@@ -45,6 +45,7 @@ func (r *Report) listFigures() []figure {
 	if r.ClusterFigures == nil {
 		return figures
 	}
+	figures = append(figures, r.Verification.listFigures()...)
 	return append(figures, []figure{
 		{"source_publish_ms_p99", fmt.Sprint(r.SourcePublishMsP99)},
 		{"source_publish_ms_max", fmt.Sprint(r.SourcePublishMsMax)},

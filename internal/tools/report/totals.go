@@ -76,6 +76,7 @@ type Totals struct {
 	UploadAttemptCount int64
 	FailedUploadCounts map[int]int64 // By status.
 	Faults             []history.ServerFault
+	WorkerFaults       []history.WorkerFault
 }
 
 func newTotals(renditionNames []string, duration time.Duration) *Totals {
@@ -116,6 +117,7 @@ func (t *Totals) Merge(part *Totals) error {
 	t.StallSeconds += part.StallSeconds
 	t.LowestGapCount += part.LowestGapCount
 	t.UploadAttemptCount += part.UploadAttemptCount
+	t.WorkerFaults = append(t.WorkerFaults, part.WorkerFaults...)
 	// Every part records every fault.
 	if len(t.Faults) == 0 {
 		t.Faults = slices.Clone(part.Faults)

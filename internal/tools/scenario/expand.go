@@ -168,6 +168,9 @@ func (p *Plan) expandWorkers(s *Scenario) (initialSpeed float64, err error) {
 				LinkRate: pool.LinkMbps.draw(members.random) * 1e6, RoundTrip: time.Duration(pool.RoundTrip),
 				Changes: m.changes,
 			}
+			if pool.WrongFrom != nil {
+				w.Wrong = Interval{Start: max(w.Start, time.Duration(*pool.WrongFrom)), End: Never}
+			}
 			if index < members.initialCount {
 				initialSpeed += float64(w.Slots) * w.Speed
 			}

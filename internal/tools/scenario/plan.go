@@ -111,6 +111,8 @@ type Worker struct {
 	Speed     float64
 	LinkRate  float64 // Bits per second in each direction.
 	RoundTrip time.Duration
+	// Wrong is the time in which its pictures and verdicts are wrong. It is empty for most workers.
+	Wrong Interval
 	// Changes lists its pauses and slowdowns in order. They do not overlap.
 	Changes []SpeedChange
 }

@@ -91,6 +91,8 @@ type WorkerPool struct {
 	LinkMbps  Range    `yaml:"link_mbps"`
 	RoundTrip Duration `yaml:"round_trip"`
 	Notice    Duration `yaml:"notice"`
+	// WrongFrom is the time from which the workers return wrong pictures and inverted verdicts. Nil is never.
+	WrongFrom *Duration `yaml:"wrong_from"`
 }
 
 // Viewers describes the initial audience.

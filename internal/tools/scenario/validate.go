@@ -96,6 +96,9 @@ func (s *Scenario) Validate() error {
 		v.requireRange("link_mbps", pool.LinkMbps, 1e6)
 		requireBetween(v, "round_trip", pool.RoundTrip, 0, Duration(time.Minute))
 		requireBetween(v, "notice", pool.Notice, 0, maxDuration)
+		if pool.WrongFrom != nil {
+			requireBetween(v, "wrong_from", *pool.WrongFrom, 0, maxDuration)
+		}
 	}
 	v.prefix = "viewers."
 	requireBetween(v, "count", s.Viewers.Count, 0, maxViewerCount)

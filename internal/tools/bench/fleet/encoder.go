@@ -38,11 +38,37 @@ func (e *timerEncoder) Encode(ctx context.Context, request encoder.Request) ([][
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:
-			return synthetic.GenerateAll(request, uint64(e.worker.Index)+1), nil
+			return e.generateResults(request), nil
 		case <-ticker.C:
 			request.ReportProgress(e.plan.CountEncodedPixels(e.worker, start, e.clock.Now()) / float64(pixelCount))
 		}
 	}
+}
+
+func (e *timerEncoder) generateResults(request encoder.Request) [][]byte {
+	salt := uint64(e.worker.Index) + 1
+	results := synthetic.GenerateAll(request, salt)
+	if e.worker.Wrong.Contains(e.clock.Now()) {
+		for index := range results {
+			results[index] = synthetic.GenerateWrong(request.Describe(index), salt)
+		}
+	}
+	return results
+}
+
+// Verify implements encoder.Verifier. A wrong worker says the opposite of the truth, which is the worst case.
+func (e *timerEncoder) Verify(ctx context.Context, sample encoder.Sample) error {
+	if !e.clock.SleepUntil(ctx, e.plan.GetEncodeEnd(e.worker, e.clock.Now(), int64(e.plan.DecodeCost*encoder.CountCheckPixels(sample.Info)))) {
+		return ctx.Err()
+	}
+	err := synthetic.Verify(sample)
+	switch {
+	case !e.worker.Wrong.Contains(e.clock.Now()):
+		return err
+	case err == nil:
+		return encoder.ErrWrongPictures
+	}
+	return nil
 }
 
 // computeEnd follows the plan, except that an encode that a long pause interrupts completes just

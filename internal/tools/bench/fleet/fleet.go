@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
@@ -40,6 +41,8 @@ type Options struct {
 	OnUpload     func(worker.Upload)
 	// OnError receives the error of a worker that stopped before its planned exit.
 	OnError func(error)
+	// Recorder is optional. It receives each history.WorkerFault.
+	Recorder history.Recorder
 }
 
 // Fleet is the set of workers of one process.
@@ -101,10 +104,12 @@ func (f *Fleet) Wait() { f.routines.Wait() }
 func (f *Fleet) runWorker(ctx context.Context, planned *scenario.Worker, onJoin func()) error {
 	options := &f.options
 	network := link.New(link.Options{Rate: planned.LinkRate * options.PayloadScale, RoundTrip: planned.RoundTrip, Dial: options.Dial})
+	fault := &faultRecord{planned: planned, options: options}
+	defer fault.recordEvent()
 	w, err := worker.New(worker.Options{
 		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig,
 		Name: options.NamePrefix + planned.Name, Slots: planned.Slots, DialContext: network.DialContext,
-		OnAssignment: options.OnAssignment, OnUpload: options.OnUpload,
+		OnAssignment: options.OnAssignment, OnUpload: fault.observeUpload, OnRefusal: fault.observeRefusal,
 		NewEncoder: func(settings encoder.Settings) (encoder.Encoder, error) {
 			if settings.Kind != encoder.KindSynthetic {
 				return nil, fmt.Errorf("the load tool needs encoder.kind %s", encoder.KindSynthetic)

@@ -35,7 +35,7 @@ func (p *Part) prepareLoad() (err error) {
 	p.fleet, err = fleet.New(fleet.Options{
 		Plan: p.plan, Workers: workers, NamePrefix: assignment.NamePrefix, PayloadScale: assignment.PayloadScale,
 		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock,
-		OnAssignment: p.activity.addAssignment, OnUpload: p.activity.addUpload, OnError: p.health.addError,
+		OnAssignment: p.activity.addAssignment, OnUpload: p.activity.addUpload, OnError: p.health.addError, Recorder: p.recorder,
 	})
 	if err != nil {
 		return err

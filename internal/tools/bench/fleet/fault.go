@@ -1,0 +1,40 @@
+package fleet
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
+	"github.com/pocket-arena/sparecast/internal/worker"
+)
+
+// faultRecord follows one worker's wrong results and its removal.
+type faultRecord struct {
+	planned          *scenario.Worker
+	options          *Options
+	wrongResultCount atomic.Int64
+	removedAt        atomic.Int64 // A time.Duration.
+}
+
+func (r *faultRecord) observeUpload(upload worker.Upload) {
+	if isAccepted := upload.Status == http.StatusCreated || upload.Status == http.StatusAccepted; isAccepted && r.planned.Wrong.Contains(r.options.Clock.Convert(upload.Start)) {
+		r.wrongResultCount.Add(1)
+	}
+	if r.options.OnUpload != nil {
+		r.options.OnUpload(upload)
+	}
+}
+
+func (r *faultRecord) observeRefusal() { r.removedAt.CompareAndSwap(0, int64(r.options.Clock.Now())) }
+
+func (r *faultRecord) recordEvent() {
+	event := history.WorkerFault{
+		Worker: r.planned.Name, IsWrong: r.planned.Wrong.Contains(r.options.Clock.Now()), WrongFrom: r.planned.Wrong.Start,
+		WrongResultCount: r.wrongResultCount.Load(), RemovedAt: time.Duration(r.removedAt.Load()),
+	}
+	if r.options.Recorder != nil && (event.IsWrong || event.RemovedAt > 0) {
+		r.options.Recorder.Record(event)
+	}
+}

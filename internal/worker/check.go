@@ -1,0 +1,34 @@
+package worker
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+)
+
+// runCheck compares another worker's result with its source, and ends the attempt with the verdict.
+func (w *Worker) runCheck(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) {
+	inputs, err := w.prepareAttempt(ctx, a)
+	if verifier, canVerify := jobEncoder.(encoder.Verifier); err == nil && canVerify {
+		sourceIndex := len(a.grant.Preroll)
+		err = verifier.Verify(ctx, encoder.Sample{
+			Description: a.grant.Describe(0), Seed: uint64(a.grant.Bundle.Sequence),
+			Preroll: inputs[:sourceIndex], Source: inputs[sourceIndex], Result: inputs[sourceIndex+1],
+		})
+	} else if err == nil {
+		err = errors.ErrUnsupported
+	}
+	state := workerproto.StateRightPictures
+	if errors.Is(err, encoder.ErrWrongPictures) {
+		state = workerproto.StateWrongPictures
+		w.logger.Warn("another worker's result is wrong", "result", a.grant.Result.Key, "error", err)
+	} else if err != nil {
+		state = workerproto.StateFinished
+		w.logger.Debug("check has no verdict", "result", a.grant.Result.Key, "error", err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.setState(a, state)
+}
