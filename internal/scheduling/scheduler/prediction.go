@@ -110,7 +110,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 			continue
 		}
 		lateness := a.predictDelivery() - a.segment.deadline
-		isLate, isAtRisk := lateness > 0, lateness > -s.leaseDuration/2 && a.Renditions != job.LowestRendition
+		isLate, isAtRisk := lateness > 0, lateness > -s.leaseDuration/4 && a.Renditions != job.LowestRendition
 		if a.phase == uploading {
 			isLate = s.now-a.endsAt > max(s.leaseDuration, 3*w.estimateUpload())
 		}

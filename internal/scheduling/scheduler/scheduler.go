@@ -99,6 +99,7 @@ type Scheduler struct {
 	// Scratch space.
 	slotEnds      []time.Duration
 	slacks        []float64
+	optionBuffer  []option
 	sliceBuffer   []media.Slice
 	segmentBuffer []*segment
 }

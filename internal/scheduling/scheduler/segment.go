@@ -37,10 +37,10 @@ type segment struct {
 	// deferred jobs do not fit into the capacity before the deadline; see planQueue.
 	deferred job.RenditionSet
 
-	queuedAt      time.Duration
-	failedWorkers []WorkerID
-	hasLostPart   bool
-	isDelegated   bool
+	addedAt, queuedAt time.Duration
+	failedWorkers     []WorkerID
+	hasLostPart       bool
+	isDelegated       bool
 }
 
 // AddJob opens a job, unless it is past its deadline. If it is open already, it gets the new deadline,
@@ -53,7 +53,7 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	}
 	g := s.segments[j.ID.GetSegment()]
 	if g == nil {
-		g = &segment{SegmentID: j.ID.GetSegment(), content: s.model.useContent(s.now, j.ID.Channel), isProtected: j.IsProtected}
+		g = &segment{SegmentID: j.ID.GetSegment(), content: s.model.useContent(s.now, j.ID.Channel), isProtected: j.IsProtected, addedAt: s.now}
 		s.segments[g.SegmentID] = g
 	}
 	if g.tasks[rendition] == nil {

@@ -14,9 +14,13 @@ const MaxThreadCount = 4
 // speedups are FFmpeg's gains from each thread count (journal/bundles-and-slices.md).
 var speedups = [MaxThreadCount + 1]float64{1, 1, 1.75, 2.4, 3}
 
-// fetchCost is the work that sizing charges per source pixel that is fetched twice. Workers pay nothing
-// for it, but the servers do, so slices end at keyframes even if decoding is free.
-const fetchCost = 0.03
+const (
+	// fetchCost is the work that sizing charges per source pixel that is fetched twice. Workers pay nothing
+	// for it, but the servers do, so slices end at keyframes even if decoding is free.
+	fetchCost = 0.03
+	// maxBacklogWaste is the share of extra work with which a segment may make up for its wait, while others wait too.
+	maxBacklogWaste = 0.04
+)
 
 // assignment is a bundle with the number of slots that it occupies.
 type assignment struct {
@@ -52,44 +56,92 @@ func (s *Scheduler) findMissingRun(g *segment, renditions job.RenditionSet) job.
 	return run
 }
 
+// option is one way to run the start of a run on a worker.
+type option struct {
+	assignment
+	duration time.Duration // From the start of the encode to the delivery.
+	// waste is the extra work of running the whole run in this way, and fetchWork what it adds for the servers.
+	waste, fetchWork float64
+}
+
 // sizeSlice chooses where the worker's slice of a run ends, and its threads. Both shorten the attempt
 // and both cost work, so it minimizes that work plus a charge for the time beyond the attempt's target.
 func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assignment, found bool) {
-	speed, start := s.getSpeed(w), max(w.freeAt, s.now+w.fetchTime)
-	limit, target := s.computeLimit(g, run.Renditions, w), s.now+time.Duration(s.tuning.AttemptShare*float64(g.deadline-s.now))
+	start, runWork := max(w.freeAt, s.now+w.fetchTime), s.estimateWork(g, run)
+	target := s.now + time.Duration(s.tuning.AttemptShare*float64(g.deadline-s.now))
 	if !w.isMeasured() && len(w.attempts) == 0 { // Its speed is a guess, and it counts as capacity only after a result.
 		target = s.now
 	}
-	runWork, maxThreads := s.estimateWork(g, run), min(max(w.freeSlotCount, 1), s.tuning.MaxThreads)
+	hasBacklog := len(s.queue) > s.available.workerCount
+	options, limit := s.listOptions(g, run, w), s.computeLimit(g, run.Renditions, w, hasBacklog)
+	maxWaste := math.Inf(1)
+	if hasBacklog {
+		maxWaste = s.computeMaxWaste(g, run, options, limit-g.addedAt-w.fetchTime)
+	}
 	leastCost := math.Inf(1)
-	for bundle := run; bundle.Slice.End > run.Slice.Start; bundle.Slice.End-- {
-		if bundle != run && (!s.tuning.Slicing || !g.info.IsBoundaryUsable(bundle.Slice.End)) {
-			continue
-		}
-		work, divisionWork := s.estimateWork(g, bundle), s.estimateDivisionWork(g, run.Slice, bundle.Slice.End-run.Slice.Start)
-		if divisionWork > runWork && s.available.workerCount < len(s.queue) {
-			break // Saving this job would cost the time of another that waits.
-		}
-		for threads := 1; threads <= maxThreads; threads++ {
-			deliveredAt := start + toDuration(work/(speed*speedups[threads])) + w.estimateUpload()
-			cost := divisionWork + runWork*(float64(threads)/speedups[threads]-1+s.tuning.DelayCost*max(0, deliveredAt-target).Seconds())
-			if deliveredAt <= limit && cost < leastCost {
-				best, found, leastCost = assignment{Bundle: bundle, threads: threads}, true, cost
-			}
+	for _, o := range options {
+		cost := o.waste + o.fetchWork + runWork*s.tuning.DelayCost*max(0, start+o.duration-target).Seconds()
+		if start+o.duration <= limit && o.waste <= maxWaste && cost < leastCost {
+			best, found, leastCost = o.assignment, true, cost
 		}
 	}
 	return best, found
 }
 
+// listOptions returns a slice that is valid until the next call.
+func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option {
+	options, runWork := s.optionBuffer[:0], s.estimateWork(g, run)
+	for bundle := run; bundle.Slice.End > run.Slice.Start; bundle.Slice.End-- {
+		if bundle != run && (!s.tuning.Slicing || !g.info.IsBoundaryUsable(bundle.Slice.End)) {
+			continue
+		}
+		cutCount, repeatedPixels := measureDivision(g.info, run.Slice, bundle.Slice.End-run.Slice.Start)
+		waste := (max(s.model.costs[sliceIndex], 1)*slicePixels*cutCount + s.model.costs[decodeIndex]*repeatedPixels) * g.content.factor
+		seconds := s.estimateWork(g, bundle) / s.getSpeed(w)
+		for threads := 1; threads <= min(max(w.freeSlotCount, 1), s.tuning.MaxThreads); threads++ {
+			options = append(options, option{
+				assignment: assignment{Bundle: bundle, threads: threads}, duration: toDuration(seconds/speedups[threads]) + w.estimateUpload(),
+				waste: waste + runWork*(float64(threads)/speedups[threads]-1), fetchWork: fetchCost * repeatedPixels,
+			})
+		}
+	}
+	s.optionBuffer = options
+	return options
+}
+
+// computeMaxWaste keeps a backlog from sustaining itself. If late segments made up for their wait with
+// extra work, the next ones would be later still, and the pool would stay at a fraction of its capacity.
+// So a run may waste little more than it would have without a wait, unless that saves work which is
+// done already. Otherwise it loses its highest rendition, and the backlog shrinks.
+func (s *Scheduler) computeMaxWaste(g *segment, run job.Bundle, options []option, unwaitedDuration time.Duration) float64 {
+	runWork, highest := s.estimateWork(g, run), g.tasks[run.Renditions.GetLast()]
+	if highest.ID.Rendition == 0 || highest.missing != allParts {
+		return runWork
+	}
+	maxWaste := runWork
+	for _, o := range options {
+		if o.duration <= unwaitedDuration {
+			maxWaste = min(maxWaste, o.waste+maxBacklogWaste*runWork)
+		}
+	}
+	if s.tuning.Bundling && !run.Renditions.Contains(0) {
+		maxWaste -= s.model.costs[decodeIndex] * countSourcePixels(g.info) * g.content.factor
+	}
+	return maxWaste
+}
+
 // computeLimit returns the latest instant for which an attempt is started.
-func (s *Scheduler) computeLimit(g *segment, renditions job.RenditionSet, w *worker) time.Duration {
+func (s *Scheduler) computeLimit(g *segment, renditions job.RenditionSet, w *worker, hasBacklog bool) time.Duration {
 	limit := g.deadline - s.tuning.DeadlineMargin
 	if w.isLeaving {
 		limit = min(limit, w.stopAt-s.tuning.DeadlineMargin)
 	}
-	// Other jobs must not delay the lowest rendition so far that it cannot survive the loss of its worker.
-	if renditions.Contains(0) && renditions != job.LowestRendition {
-		limit = min(limit, g.deadline-s.leaseDuration)
+	// Other jobs should not delay the lowest rendition so far that it cannot survive the loss of its worker.
+	if reserve := s.leaseDuration; renditions.Contains(0) && renditions != job.LowestRendition {
+		if hasBacklog {
+			reserve /= 2
+		}
+		limit = min(limit, g.deadline-reserve)
 	}
 	return limit
 }
@@ -99,14 +151,13 @@ func (s *Scheduler) estimateWork(g *segment, bundle job.Bundle) float64 {
 	return s.model.costs.computeWork(&u) * g.content.factor
 }
 
-// estimateDivisionWork returns the extra work of dividing a run into slices of partCount parts. Each
-// pays for its start, and for fetching and decoding the frames since the previous keyframe.
-func (s *Scheduler) estimateDivisionWork(g *segment, run media.Slice, partCount int) (work float64) {
-	costs, framePixels := &s.model.costs, float64(g.info.Width)*float64(g.info.Height)
+// measureDivision returns the cuts that divide a run into slices of partCount parts, and the pixels
+// that those slices fetch and decode again, from their previous keyframes.
+func measureDivision(info *media.SegmentInfo, run media.Slice, partCount int) (cutCount, repeatedPixels float64) {
 	for start := run.Start + partCount; start < run.End; start += partCount {
 		rest := media.Slice{Start: start, End: run.End}
-		repeatedFrameCount := g.info.FindDecodedFrames(rest).Count() - g.info.FindFrames(rest).Count()
-		work += max(costs[sliceIndex], 1)*slicePixels + (costs[decodeIndex]+fetchCost)*framePixels*float64(repeatedFrameCount)
+		cutCount++
+		repeatedPixels += float64(info.Width) * float64(info.Height) * float64(info.FindDecodedFrames(rest).Count()-info.FindFrames(rest).Count())
 	}
-	return work * g.content.factor
+	return cutCount, repeatedPixels
 }

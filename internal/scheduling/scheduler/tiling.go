@@ -10,6 +10,8 @@ import (
 // partSet has one bit per part of a segment.
 type partSet uint8
 
+const allParts partSet = 1<<media.PartCount - 1
+
 func (p partSet) count() int { return bits.OnesCount8(uint8(p)) }
 
 func (p partSet) getShare() float64 { return float64(p.count()) / media.PartCount }
