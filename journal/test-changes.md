@@ -104,3 +104,13 @@ The reviewer made two changes to the audit, which nobody else has checked. It ha
 | `TestClusterRestartsWithOneDamagedDisk` and `TestClusterRestartsWithTornLogs` first wait for a checkpoint. | The files that they damage exist only then. |
 | `TestIncompatibleWorkerSaysWhatToUpgrade` expects a worker that is newer than the server to keep trying. | It exited, so the first upgraded server had no workers: viewers stalled for 20 s in `TestRollingUpgrade`, and now for none. |
 | `TestDecodeAcceptsOnlyTheWholeMessage` expects a higher version to be refused, instead of any other. | Earlier versions are read. |
+
+## Input repair
+
+| Change | Why |
+| --- | --- |
+| A jump inside a GOP keeps its frames; open GOPs, and frames before a sequence header or an SPS, are no longer refused at once. | The expected results changed. New tests decode each of these inputs. |
+| `compareFrames` expects each PTS 80 ms later relative to its DTS. | Renditions need that lead for B-frames. The tolerance is the same. |
+| The SRT aligner's test moved to the demuxer, which now resynchronizes. | Same losses, same expected frame count. |
+| Synthetic test frames have a valid `first_mb_in_slice` and an invalid slice type. | Frames are now found, and ordered, by their slice headers. |
+| The version 1 playlist comparison ignores `NAME`; a rendition above the source is described as `not_applicable`. | Both are new. Media playlists are still compared exactly. |

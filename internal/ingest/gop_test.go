@@ -33,6 +33,7 @@ func TestStreamsWithoutFurtherIDRFramesGetAllRenditions(t *testing.T) {
 		"no IDR frame at all":  {options: "-g 30 -x264-params open-gop=1", skippedCount: 10},
 		"intra refresh":        {options: "-intra-refresh 1 -tune zerolatency"},
 		"refresh and B-frames": {options: "-intra-refresh 1"},
+		"slow intra refresh":   {options: "-intra-refresh 1 -bf 0 -vf scale=1280:160 -g 75"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -51,6 +52,7 @@ func TestStreamsWithoutFurtherIDRFramesGetAllRenditions(t *testing.T) {
 				require.True(t, slices.ContainsFunc(server.getState().saved, func(s playlist.Source) bool { return s.Info.Recovers }), protocol)
 				require.NotEmpty(t, server.getState().status.Warnings, protocol)
 			}
+			requireSufficientPreroll(t, servers["rtmp"], expected)
 			_, renditions := transcodeSegments(t, servers["rtmp"])
 			require.Len(t, renditions, 2)
 			for _, rendition := range renditions {
@@ -61,6 +63,25 @@ func TestStreamsWithoutFurtherIDRFramesGetAllRenditions(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// requireSufficientPreroll decodes each segment after only the frames that a job would decode first.
+func requireSufficientPreroll(t *testing.T, server *testServer, expected []byte) {
+	segments := server.getSegments()
+	for index, segment := range segments {
+		stream, err := mpegts.Demux(segment)
+		require.NoError(t, err)
+		size := len(stream.Video) * thumbnailSize
+		preroll, err := mpegts.CollectPreroll(segments[:index], stream.Video[0])
+		require.NoError(t, err)
+		stream.Video = append(preroll, stream.Video...)
+		actual := decodeThumbnails(t, mpegts.Mux(nil, stream))
+		require.GreaterOrEqual(t, len(actual), size, "segment %d", index)
+		for offset, luma := range actual[len(actual)-size:] {
+			require.Equal(t, expected[offset], luma, "segment %d, frame %d", index, offset/thumbnailSize)
+		}
+		expected = expected[size:]
 	}
 }
 

@@ -280,6 +280,7 @@ func TestUnsupportedInputIsRefusedWithItsName(t *testing.T) {
 		{"mpegts rtmp srt", "-t 1 -vn -c:a aac", "audio only (AAC)"},
 		{"mpegts rtmp srt", "-an -c:v libx264 -g 160", "keyframe interval is at least 15.10 s; the limit is 15 s"},
 		{"rtmp", "-an -c:v libx264 -vf scale=1024:64 -g 60 -intra-refresh 1", "intra refresh takes"},
+		{"mpegts", "-an -c:v libx264 -vf scale=1024:64 -g 25 -bf 3 -b_strategy 0 -intra-refresh 1", "use no B-frames"},
 		{"mpegts rtmp srt", "-t 1 -c:v libx264 -c:a aac -af aformat=channel_layouts=5.1(side)", "send stereo (FFmpeg: -ac 2)"},
 		{"mpegts rtmp", "-t 1 -c:v libx264 -c:a aac -af aformat=channel_layouts=2.1", "channel configuration 0"},
 	} {

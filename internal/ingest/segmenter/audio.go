@@ -17,9 +17,6 @@ const (
 	timestampBias = second / 4
 )
 
-// skewWindow is the number of audio frames over which the skew is averaged.
-const skewWindow = 64
-
 // audioTrack queues the audio frames that no segment has taken yet, and maps them to the timeline.
 //
 // The tracks share the video's offset until one of them jumps alone. The only evidence of their
@@ -37,8 +34,7 @@ type audioTrack struct {
 
 	isMapped      bool // Some frame has been mapped.
 	offset        int64
-	usualSkew     int64
-	skewCount     int // The frames that usualSkew has averaged.
+	skew          skewEstimator
 	checkedGapEnd int64
 	mappedPTS     int64 // The highest so far.
 	mappedEnd     int64
@@ -63,14 +59,14 @@ func (a *audioTrack) dateEarlyFrames(now int64) {
 func (a *audioTrack) mapFrames(clock *videoClock, isFinal bool) {
 	for ; a.mappedCount < len(a.frames); a.mappedCount++ {
 		frame := &a.frames[a.mappedCount]
-		hasStep, skewError := getDistance(frame.step, 0) > maxJitter, frame.PTS+a.offset-frame.arrivalTime-a.usualSkew
+		hasStep, skewError := getDistance(frame.step, 0) > maxJitter, frame.PTS+a.offset-frame.arrivalTime-a.skew.getMean()
 		previousOffset := a.offset
-		if !a.isMapped || hasStep || getDistance(skewError, 0) > maxAudioSkew/2 {
+		if !a.isMapped || hasStep || getDistance(skewError, 0) > maxAudioSkew/2 && !isFinal {
 			if !isFinal && clock.getTime()-frame.arrivalTime < maxAudioWait && (a.isMapped || getDistance(skewError, 0) > maxAudioWait) {
 				return
 			}
 			a.offset = a.chooseOffset(clock, hasStep || !a.isMapped)
-		} else if a.skewCount >= skewWindow && clock.hasGap() && frame.arrivalTime >= clock.gapEnd && a.checkedGapEnd != clock.gapEnd {
+		} else if a.skew.isReliable() && clock.hasGap() && frame.arrivalTime >= clock.gapEnd && a.checkedGapEnd != clock.gapEnd {
 			if !isFinal && clock.getTime()-frame.arrivalTime < maxAudioWait && skewError < -clock.gapTicks/2 {
 				return
 			}
@@ -80,11 +76,12 @@ func (a *audioTrack) mapFrames(clock *videoClock, isFinal bool) {
 		ticks, skew := mpegts.GetAudioTicks(frame.Data), frame.PTS-frame.arrivalTime
 		switch {
 		case !a.isMapped:
-			a.isMapped, a.usualSkew, a.mappedPTS = true, skew, frame.PTS-1
+			a.isMapped, a.mappedPTS = true, frame.PTS-1
+			a.skew.start(skew)
 		case frame.PTS <= a.mappedPTS && frame.step <= -ticks && !hasStep && a.offset == previousOffset && a.mappedPTS-frame.PTS < maxJitter:
 			frame.PTS = a.mappedPTS + ticks/4 // An inversion loses no sound.
-		case !clock.hasGap() && getDistance(skew, a.usualSkew) < maxAudioWait:
-			a.usualSkew, a.skewCount = a.usualSkew+(skew-a.usualSkew)/skewWindow, a.skewCount+1
+		case getDistance(skew, a.skew.getMean()) < maxAudioWait:
+			a.skew.addSample(skew)
 		}
 		if frame.DTS = frame.PTS; frame.PTS > a.mappedPTS {
 			a.mappedPTS, a.mappedEnd = frame.PTS, frame.PTS+ticks
@@ -103,7 +100,7 @@ func (a *audioTrack) chooseOffset(clock *videoClock, hasStep bool) int64 {
 	if !hasStep {
 		sample = run[len(run)-1] // Frames that were only delayed have caught up by now.
 	}
-	arrivalOffset := sample.arrivalTime + a.usualSkew - sample.PTS
+	arrivalOffset := sample.arrivalTime + a.skew.getMean() - sample.PTS
 	getError := func(offset int64) int64 { return getDistance(offset, arrivalOffset) }
 	// A frame may have arrived at any time during a gap in the video, which reaches this package late.
 	slack, maxError := 2*clock.gapTicks, int64(maxAudioSkew/2)
@@ -111,7 +108,7 @@ func (a *audioTrack) chooseOffset(clock *videoClock, hasStep bool) int64 {
 		maxError, arrivalOffset = maxAudioSkew, arrivalOffset+clock.frameTicks
 	}
 	offset := clock.offset
-	if getError(a.offset)+timestampBias < getError(offset) || !hasStep && getError(a.offset) <= maxError+slack {
+	if getError(a.offset)+timestampBias+slack < getError(offset) || !hasStep && getError(a.offset) <= maxError+slack {
 		offset = a.offset
 	}
 	if continuing := a.mappedEnd - run[0].PTS; a.isMapped && hasStep && getError(continuing)+timestampBias+slack < getError(offset) {
@@ -129,7 +126,7 @@ func (a *audioTrack) followVideoGap(clock *videoClock) {
 	a.checkedGapEnd = clock.gapEnd
 	frames, totalError := a.frames[a.mappedCount:], int64(0)
 	for _, frame := range frames {
-		totalError += frame.PTS + a.offset - frame.arrivalTime - a.usualSkew
+		totalError += frame.PTS + a.offset - frame.arrivalTime - a.skew.getMean()
 	}
 	const minFrameCount = skewWindow / 4
 	if gap := clock.gapTicks - clock.frameTicks; len(frames) >= minFrameCount && getDistance(totalError/int64(len(frames)), -gap) < gap/3 {
@@ -137,10 +134,10 @@ func (a *audioTrack) followVideoGap(clock *videoClock) {
 	}
 }
 
-// isMissingAt reports whether the stream has audio that has not played up to time.
-func (a *audioTrack) isMissingAt(time int64) bool {
+// isMissingAt reports whether audio was arriving at now, but has not played up to time.
+func (a *audioTrack) isMissingAt(now, time int64) bool {
 	isStep := func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxSilentGap }
-	return a.isMapped && (a.inputPTS+a.offset-min(0, a.usualSkew) < time || slices.ContainsFunc(a.frames[a.mappedCount:], isStep))
+	return a.skew.isReliable() && now-a.arrivalTime < maxAudioWait && (a.inputPTS+a.offset-min(0, a.skew.getMean()) < time || slices.ContainsFunc(a.frames[a.mappedCount:], isStep))
 }
 
 // isComplete reports whether a cut segment need not wait for more audio.

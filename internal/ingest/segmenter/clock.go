@@ -26,7 +26,7 @@ type videoClock struct {
 	frameTicks    int64 // The latest ordinary step.
 	keyframeDelay int64 // PTS minus DTS of the latest keyframe.
 	previousJump  int64 // The step of the previous frame, if that was a jump.
-	// gapTicks is the longest recent step that was not a jump, and gapEnd is where it ended.
+	// gapTicks is the longest recent step up to maxFrameGap, and gapEnd is where it ended.
 	gapTicks, gapEnd int64
 }
 
@@ -60,13 +60,14 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR bool, audio *audioTrack) 
 	}
 	step := dts - now
 	isBackward := dts < c.latest[0]-maxJitter || (isIDR && step < -maxJitter/2)
-	isForward := step > maxFrameGap || (step > maxSilentGap && audio.isMissingAt(dts-step/2))
+	isForward := step > maxFrameGap || (step > maxSilentGap && !c.hasGap() && audio.isMissingAt(now, dts-step/2))
 	isReturn := c.previousJump < 0 && getDistance(step, -c.previousJump) <= 3*c.frameTicks // After one wrong timestamp.
 	isJump, c.previousJump = isBackward || isForward || isReturn, 0
 	if isJump {
 		shift := c.frameTicks - step
 		c.offset, c.previousJump, pts, dts = c.offset+shift, step, pts+shift, dts+shift
-	} else if step >= c.gapTicks || now-c.gapEnd > maxFrameGap {
+	}
+	if step <= maxFrameGap && (step >= c.gapTicks || now-c.gapEnd > maxFrameGap) {
 		c.gapTicks, c.gapEnd = max(0, step), dts
 	}
 	if isIDR {

@@ -2,6 +2,7 @@ package segmenter
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -41,6 +42,7 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	}
 	for len(s.cuts) > 0 && (isFinal || s.audio.isComplete(s.cuts[0], s.clock.getTime())) {
 		s.cutAtAudioChange()
+		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint
 		segment := s.buildSegment(s.cuts[0])
 		s.cuts = s.cuts[1:]
 		if len(segment.Data) > media.MaxSegmentSize {
@@ -50,6 +52,10 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 		}
 		if err := s.options.OnSegment(segment); err != nil {
 			return err
+		}
+		// A segment in which the picture does not recover cannot end the preroll of later jobs.
+		if info := segment.Info; startsRefresh && !info.Recovers && info.EndsInGOP && info.Duration >= media.TargetDuration/2 && !isFinal {
+			return fmt.Errorf("intra refresh takes longer than a segment of %.1f s; turn it off, or use no B-frames and a keyframe interval of 2 s", info.Duration.Seconds())
 		}
 	}
 	return nil

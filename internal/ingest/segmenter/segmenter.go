@@ -136,6 +136,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	}
 	pts, dts, isJump := s.clock.advance(frame, picture.IsIDR, &s.audio)
 	s.hasJumped = s.hasJumped || isJump
+	s.audio.skew.endVideoFrame(s.clock.hasGap())
 	if err := s.checkKeyframeInterval(picture); err != nil {
 		return err
 	}
@@ -174,10 +175,6 @@ func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
 			return fmt.Errorf("%v of H.264 video held no SPS; repeat the headers at each keyframe (FFmpeg: -bsf:v dump_extra)", MaxKeyframeInterval)
 		}
 		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
-	}
-	if recoveryTicks := int64(picture.RecoveryFrameCount) * s.clock.frameTicks; recoveryTicks >= minKeyframeCutTicks && s.output.index > 0 {
-		return fmt.Errorf("intra refresh takes %.1f s; the limit is %.1f s, so turn it off or set a keyframe interval of 2 s",
-			mpegts.ConvertToDuration(recoveryTicks).Seconds(), mpegts.ConvertToDuration(minKeyframeCutTicks).Seconds())
 	}
 	if picture.IsRandomAccess() {
 		s.previousGOPTicks, s.keyframeTime = now-s.keyframeTime, now

@@ -11,9 +11,10 @@ import (
 type Picture struct {
 	IsIDR bool
 	// IsRecoveryPoint is set if decoding can start at this picture, which is not an IDR picture. The
-	// output is correct after RecoveryFrameCount frames: 0 in an open GOP, more with intra refresh.
-	IsRecoveryPoint    bool
-	RecoveryFrameCount int
+	// output is correct after recoveryCount reference frames: 0 in an open GOP, more with intra refresh.
+	IsRecoveryPoint bool
+	recoveryCount   int
+	isReference     bool
 	// IsSecondField is set if the picture completes the frame of the previous access unit.
 	IsSecondField bool
 	// HasFieldOrder is set if the picture timing SEI describes exactly two fields.
@@ -32,6 +33,17 @@ func (p Picture) IsRandomAccess() bool { return p.IsIDR || p.IsRecoveryPoint }
 // Precedes reports whether the picture is known to be presented before other.
 func (p Picture) Precedes(other Picture) bool {
 	return p.hasOrder && other.hasOrder && p.order < other.order
+}
+
+// isRecovered reports whether a decoder that starts at the first picture is correct after the last.
+func isRecovered(pictures []Picture) bool {
+	referenceCount := 0
+	for _, picture := range pictures {
+		if picture.isReference {
+			referenceCount++
+		}
+	}
+	return pictures[0].IsIDR || pictures[0].IsRecoveryPoint && pictures[0].recoveryCount < referenceCount
 }
 
 // PictureParser reads the access units of one stream in decode order. The zero value is ready for use.
@@ -61,7 +73,7 @@ func (p *PictureParser) Parse(accessUnit []byte) Picture {
 		case unitType == h264.NALUTypeSEI:
 			p.readSEI(&picture, unit)
 		case IsSlice(unitType):
-			picture.IsIDR = unitType == h264.NALUTypeIDR
+			picture.IsIDR, picture.isReference = unitType == h264.NALUTypeIDR, unit[0]&referenceMask != 0
 			picture.IsRecoveryPoint = picture.IsRecoveryPoint && !picture.IsIDR
 			if p.sps != nil {
 				p.readSliceHeader(&picture, unit)
@@ -81,7 +93,7 @@ func (p *PictureParser) readSEI(picture *Picture, unit []byte) {
 		switch {
 		case reader.hasOverrun:
 		case payloadType == recoveryPoint:
-			picture.IsRecoveryPoint, picture.RecoveryFrameCount = true, payload.readGolomb()
+			picture.IsRecoveryPoint, picture.recoveryCount = true, payload.readGolomb()
 		case payloadType == pictureTiming && p.sps != nil && p.sps.VUI != nil && p.sps.VUI.PicStructPresentFlag:
 			if hrd := cmp.Or(p.sps.VUI.NalHRD, p.sps.VUI.VclHRD); hrd != nil {
 				payload.readBits(int(hrd.CpbRemovalDelayLengthMinus1) + 1)
@@ -128,7 +140,7 @@ func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
 		lsb, shift := int64(reader.readBits(lsbLength)), 64-lsbLength
 		// A difference of half of the range counts as forward.
 		picture.order, picture.hasOrder = p.referenceOrder-(p.referenceLSB-lsb)<<shift>>shift, !reader.hasOverrun
-		if unit[0]&referenceMask != 0 {
+		if picture.isReference {
 			p.referenceOrder, p.referenceLSB = picture.order, lsb
 		}
 	}

@@ -111,7 +111,7 @@ func DescribePictures(format media.Format, pictures []Picture) media.SegmentInfo
 	first := pictures[0]
 	return media.SegmentInfo{
 		Format: format, FrameCount: len(pictures),
-		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && first.RecoveryFrameCount < len(pictures),
+		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && isRecovered(pictures),
 		Keyframes: media.SelectKeyframes(len(pictures), func(index int) bool { return pictures[index].IsIDR }),
 	}
 }

@@ -48,6 +48,31 @@ function listQualities() {
   quality.disabled = false;
 }
 
+/**
+ * A MediaSource cannot gain a track. Where audio appears in a video-only stream, this plays what is
+ * buffered and then continues with a new MediaSource.
+ */
+function resetMediaAtNewTrack(hls) {
+  let isVideoOnly = false;
+  hls.on(Hls.Events.BUFFER_CREATED, (_, {tracks}) => isVideoOnly = !tracks.audio);
+  hls.on(Hls.Events.FRAG_PARSING_INIT_SEGMENT, (_, {tracks, frag}) => {
+    if (!isVideoOnly || !tracks.audio) {
+      return;
+    }
+    isVideoOnly = false;
+    hls.stopLoad();
+    const startSeconds = frag.start + 0.2; // A position at the boundary may select the earlier segment.
+    video.addEventListener('waiting', () => {
+      if (player === hls) {
+        hls.detachMedia();
+        hls.attachMedia(video);
+        hls.startLoad(startSeconds);
+        video.play().catch(() => {});
+      }
+    }, {once: true});
+  });
+}
+
 function startPlayer() {
   if (!Hls.isSupported()) {
     video.src = playlistURL;
@@ -62,6 +87,7 @@ function startPlayer() {
     showRendition();
   });
   player.on(Hls.Events.ERROR, (_, {fatal}) => fatal && restartLater('Reconnecting'));
+  resetMediaAtNewTrack(player);
   player.loadSource(playlistURL);
   player.attachMedia(video);
 }

@@ -1,0 +1,73 @@
+# Repairing inputs at ingest
+
+**Problem.** Valid broadcasts came out damaged, out of sync or frozen: PES packets that do not hold one frame each, B-frames
+without composition times, one track that restarts alone, audio that stops, open GOPs. Each was reproduced with FFmpeg or a
+test publisher. Renditions copy the source's audio and timestamps, so a repair at ingest fixes every variant once.
+
+The tests decode a signal that flashes and beeps each second (`TestSoundAndPictureStayTogether`, 37 faults;
+`TestAnyFramingGivesIntactPictures`, 8), and allow 45 ms between the two.
+
+## Decisions
+
+- **Frames are found by start codes, not by PES packets.** That scans every byte. `BenchmarkSegment/Probe`, 3 MB, two runs each on a
+  shared EPYC VM: 0.55 ms before, 1.13 and 1.24 ms after. `BenchmarkStreams`, CPU ms per MB, on the same machine under heavy load:
+  RTMP 2.3 before, 2.1 and 2.3 after; MPEG-TS 2.1 before, 2.3 and 2.9 after.
+- **A packet is read once the byte after it is known.** A stray byte may be 0x47. This replaced SRT's own aligner.
+- **Presentation order comes from the slice headers.** If the PTS contradict it, each PTS becomes the DTS of a later frame. One rule covers
+  missing PTS, missing DTS and inversions, and it runs per segment, so it delays nothing. mediacommon's `DTSExtractor` solves only the
+  opposite problem, and not for interlaced video. Adding a constant delay instead failed: across a gap it put a PTS 0.5 s before its DTS.
+- **A jump inside a GOP drops nothing.** The timeline continues and the next keyframe gets the discontinuity. Before, video resumed at that
+  keyframe, up to 8 s later with x264's default, which drains a viewer's buffer.
+- **A track that jumps alone is realigned by its order of arrival.** Nothing else relates the tracks then. See below.
+- **Missing audio becomes silence,** also after a reconnect and in numbered segments. A silent AAC frame is 4 to 16 bytes and needs no encoder.
+- **An irregular numbered segment is remuxed before it is stored.** The repair is deterministic, so retries stay idempotent. Regular ones stay
+  unchanged. Segments are independent requests, so a lone jump in one is refused.
+- **An open GOP is a Dependent segment that `Recovers`.** Its jobs decode the last GOP of the previous segment first. Dropping the leading
+  B-frames instead would lose up to three frames at every cut.
+- **Channel configuration 0 is refused.** Its layout is in a program config element that browsers do not accept.
+- **Renditions stay below 75% of the source's peak video bitrate,** times the fourth root of their pixel share. The bitrate of the segment itself
+  was rejected: a Dependent segment has no keyframe, but its rendition needs one.
+
+## Realigning by arrival
+
+`TestRandomPublishersStayInSync` simulates 10 to 60 fps, audio in groups of up to 0.4 s and up to 0.7 s late, and still periods with up to 2 s
+between frames. The first version lost sync in 66 of 300 runs with still periods *and no fault*: audio that arrives during a gap in the
+video inflated the measured skew, which then looked like a jump.
+
+| Change | Failures of 300 with still periods: no fault; audio dropped; both dropped |
+| --- | --- |
+| First version | 66; 86; 71 |
+| Skew samples count only between closely spaced frames, and only those allow a jump under 4 s | 0; 4; 2 |
+| A collapsed gap still widens the tolerance | 0; 0; 0 |
+
+Then 1,000 new seeds per case, with nothing tuned afterward:
+
+| Case | Out of sync, of 1,000 |
+| --- | --- |
+| Constant rate: no fault, either or both tracks dropped, delayed audio, jumps from 1.5 s in either or both | 0 in each |
+| Still periods: no fault; audio dropped; both dropped | 0; 0; 5 |
+| Constant rate, a jump of 0.3 to 1.25 s in audio; video; both | 78; 33; 2 |
+| Still periods, a jump from 1.5 s in audio; video; both | 159; 414; 28 |
+
+A small jump hides in the interleaving's jitter. A jump between frames that are 2 s apart cannot be dated more exactly than that.
+
+## In Chromium with hls.js 1.7.5
+
+The longest time without a new frame, sampled every 0.25 s, one run each with FFmpeg workers:
+
+| Input | Stall |
+| --- | --- |
+| Audio stops for 9 s; is missing after a reconnect; changes from 48 to 44.1 kHz | 0.3 to 0.5 s (24 s or for good before, for the first two) |
+| Open GOP; intra refresh; 250-frame GOP; PTS equal to DTS | 0.3 s |
+| Audio appears in a video-only stream; at a reconnect | 10.7 s; 8.3 s |
+| The same, once the page replaces its MediaSource there | 1.0 s; 1.5 s |
+
+A MediaSource cannot gain a track. A silent track in every video-only stream would avoid the last case in all players. It was not built,
+because such a stream would declare audio that it lacks, and its numbered segments would no longer be stored unchanged. A track that the
+PMT, the RTMP metadata or a sequence header declares does get silence from the start.
+
+## Wrong guesses
+
+- `recovery_frame_cnt` counts reference frames, not frames. With intra refresh and B-frames the decoder withheld a job's first picture.
+  Only a test that decodes each segment from its preroll alone showed it; the comparison of renditions had passed.
+- A PES packet that starts two bytes into a start code does not own that frame's timestamps.
