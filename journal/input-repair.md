@@ -11,7 +11,7 @@ The tests decode a signal that flashes and beeps each second (`TestSoundAndPictu
 
 - **Frames are found by start codes, not by PES packets.** That scans every byte. `BenchmarkSegment/Probe`, 3 MB, two runs each on a
   shared EPYC VM: 0.55 ms before, 1.13 and 1.24 ms after. `BenchmarkStreams`, CPU ms per MB, on the same machine under heavy load:
-  RTMP 2.3 before, 2.1 and 2.3 after; MPEG-TS 2.1 before, 2.3 and 2.9 after.
+  RTMP 2.3 and 2.1 before, 2.1 and 2.3 after; MPEG-TS 2.1 and 1.9 before, 2.3 and 2.9 after.
 - **A packet is read once the byte after it is known.** A stray byte may be 0x47. This replaced SRT's own aligner.
 - **Presentation order comes from the slice headers.** If the PTS contradict it, each PTS becomes the DTS of a later frame. One rule covers
   missing PTS, missing DTS and inversions, and it runs per segment, so it delays nothing. mediacommon's `DTSExtractor` solves only the

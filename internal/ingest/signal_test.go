@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,11 +24,19 @@ const (
 	maxSyncError = 45 * second / 1000
 )
 
+// signals caches the encoded signal by its options.
+var signals sync.Map
+
 func encodeSignal(t testing.TB, options string) []byte {
-	return mpegtstest.RunFFmpeg(t, nil, fmt.Sprintf(
+	if data, exists := signals.Load(options); exists {
+		return data.([]byte)
+	}
+	data := mpegtstest.RunFFmpeg(t, nil, fmt.Sprintf(
 		`-f lavfi -i testsrc2=size=160x90:rate=30,drawbox=w=80:h=90:c=white:t=fill:enable=between(mod(n\,30)\,15\,17) `+
 			`-f lavfi -i aevalsrc=sin(6283*t)*between(mod(t\,1)\,0.5\,0.6):s=48000 -t %d -threads 1 -c:v libx264 -preset superfast -crf 35 `+
 			"-g 60 -sc_threshold 0 -b_strategy 0 -c:a aac -aac_coder fast -b:a 24k %s -f mpegts -", signalSeconds, options))
+	signals.Store(options, data)
+	return data
 }
 
 // sentFrame is a frame with the time at which a live publisher would send it.
@@ -84,13 +93,25 @@ func findFlashes(t testing.TB, data []byte) (times []int64) {
 	return times
 }
 
-// findBeeps decodes each segment's audio and returns the time of each beep. The track must have no gap.
+// findBeeps decodes the audio and returns the time of each beep. The track must have no gap.
 func findBeeps(t testing.TB, segments [][]byte) (times []int64) {
 	var end, loudTime int64
+	var runs [][]mpegts.Frame // Each has one configuration.
 	for _, segment := range segments {
 		audio := mpegtstest.ReadFrames(t, segment).Audio
 		require.NotEmpty(t, audio)
-		samples := mpegtstest.RunFFmpeg(t, segment, "-f mpegts -i - -vn -af asetpts=N/SR/TB -ac 1 -f s16le -")
+		if last := len(runs) - 1; last >= 0 && mpegts.GetAudioConfig(runs[last][0].Data) == mpegts.GetAudioConfig(audio[0].Data) {
+			runs[last] = append(runs[last], audio...)
+		} else {
+			runs = append(runs, audio)
+		}
+	}
+	for _, audio := range runs {
+		var data []byte
+		for _, frame := range audio {
+			data = append(data, frame.Data...)
+		}
+		samples := mpegtstest.RunFFmpeg(t, data, "-f aac -i - -ac 1 -f s16le -")
 		require.Len(t, samples, len(audio)*1024*2)
 		for index, frame := range audio {
 			require.Equal(t, mpegts.GetAudioConfig(audio[0].Data), mpegts.GetAudioConfig(frame.Data))
