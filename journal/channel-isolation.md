@@ -17,7 +17,8 @@ Each bound now sits where the whole of the resource's use is visible.
 Only the owner sees all of a channel's servers and broadcasts. Its media clock (`playlist/rate.go`) allows a lead or a backlog of 5 minutes. A stream that exceeds the lead is
 read more slowly, so FFmpeg without `-re` becomes a playable real-time channel. A segment counts for at least the time that its bytes take at the bitrate limit, which closes the gap that short segments had.
 
-An allowance that large is a burst of 75 segments or more, so the shard dispatches three of a channel's segments at a time (`shard/jobs.go`). With both, 0 of 33 160p30 entries were gaps. They were not measured separately.
+An allowance that large is a burst of 75 segments or more, so the shard dispatches three of a channel's segments at a time (`shard/jobs.go`). They were not measured separately.
+With both, 0 of 34 160p30 entries were gaps in each of three runs on idle 8-core machines. One run on a 32-core machine at a load average of 400 had 6 of 59.
 
 | Not chosen | Why |
 | --- | --- |
@@ -48,7 +49,8 @@ The owner refuses a duplicate or an early segment after its two copies are writt
 | 110 kB/s | 0 of 51 | 1,613 MB |
 | 2.9 MB, then nothing | 0 of 39 | 1,898 MB |
 
-The spool's limit was 1 GiB, which these runs stayed just below; only the unit test covers eviction.
+The spool's limit was 1 GiB, which these runs did not reach. With `storage.memory_limit: 256MiB`, the second case evicted slow uploads and 0 of 52 healthy ones failed.
+In the third, healthy uploads got 503 until the stalled ones were 4.5 s old. Until then a stalled upload looks like one on a full link, so this remains.
 
 ## Disk: in the window
 
