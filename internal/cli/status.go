@@ -25,11 +25,17 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printStatus(w io.Writer, status admin.Status) {
-	fmt.Fprintf(w, "Cluster\t%s, %s encoder, format version %d, as seen by %s\n", status.ClusterID, status.Encoder, status.FormatVersion, status.Server)
+	fmt.Fprintf(w, "Cluster\t%s, %s encoder, as seen by %s\n", status.ClusterID, status.Encoder, status.Server)
+	if status.FormatVersion > 0 {
+		fmt.Fprintf(w, "Format\tversion %d\n", status.FormatVersion)
+	}
 	if !status.HasQuorum {
 		fmt.Fprintf(w, "Quorum\tLOST: %s cannot reach etcd, so the rest may be outdated\n", status.Server)
 	}
 	printProblems(w, status)
+	if !status.HasQuorum && len(status.Servers) == 0 {
+		return // The server has loaded nothing yet, so its counts would be 0.
+	}
 	fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
 	fmt.Fprintf(w, "Workers\t%d, %s\n", status.CountWorkers(), status.DescribeLoad())
 	fmt.Fprintf(w, "Pictures\t%s\n", describeVerification(status.Verification))

@@ -105,10 +105,13 @@ func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
 // serveRemoval forgets a stopped server. Its etcd member, if any, loses its vote without a request.
 func (s *server) serveRemoval(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("name")
-	isMember := slices.ContainsFunc(s.metadata.GetStatus().Members, func(m etcd.MemberStatus) bool { return m.Name == name })
+	members := s.metadata.GetStatus().Members
+	index := slices.IndexFunc(members, func(m etcd.MemberStatus) bool { return m.Name == name })
 	err := s.membership.RemoveServer(r.Context(), name)
-	if isMember && errors.Is(err, membership.ErrUnknownServer) { // A server with only an etcd member never registers.
-		err = nil
+	if index >= 0 && errors.Is(err, membership.ErrUnknownServer) { // A server with only an etcd member never registers.
+		if err = nil; members[index].State != etcd.StateUnreachable {
+			err = fmt.Errorf("remove server %q: %w", name, membership.ErrServerLive)
+		}
 	}
 	switch {
 	case errors.Is(err, membership.ErrUnknownServer):

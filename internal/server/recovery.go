@@ -9,16 +9,16 @@ import (
 	"io/fs"
 	"net/http"
 	"path/filepath"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 // recoveryTimeout covers the copy of a large database to the other members.
-const recoveryTimeout = 30 * time.Second
+const recoveryTimeout = 3 * timing.Session
 
 func (s *server) getSavedTokensPath() string {
 	return filepath.Join(s.config.DataDirectory, "admin-tokens-v2.json")

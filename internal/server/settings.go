@@ -5,19 +5,19 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 const (
 	clusterSettingsKey = "v1/cluster-settings"
-	settingsRetryDelay = 100 * time.Millisecond
+	settingsRetryDelay = timing.Poll
 )
 
 // getLatestVersion does not exist on a server that reads only format version 1.

@@ -53,7 +53,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: s.config.ShardCount, Channels: s.registry.CountChannels(),
-		FormatVersion: int(s.format.GetVersion()), Metadata: s.describeMetadata(),
+		Metadata: s.describeMetadata(),
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}

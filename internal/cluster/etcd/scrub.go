@@ -10,12 +10,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// A member verifies its files and writes a checkpoint every minScrubInterval, or less often if that
 	// would exceed maxCheckpointRate bytes per second.
-	minScrubInterval  = 15 * time.Second
+	minScrubInterval  = timing.Housekeeping / 4
 	maxCheckpointRate = 4 << 20
 )
 

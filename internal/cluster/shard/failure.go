@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // failureDelay is how long a server waits before it claims a shard again that it could not load or commit.
-const failureDelay = time.Second
+const failureDelay = timing.Failure
 
 // failure is an error that repeating the operation does not remove.
 type failure struct {

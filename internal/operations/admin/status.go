@@ -29,7 +29,7 @@ type Status struct {
 	Servers    []ServerStatus         `json:"servers"`
 	Channels   registry.ChannelCounts `json:"channels"`
 	// FormatVersion is the one that the servers write. It rises once all of them run a release that reads the next.
-	FormatVersion int            `json:"format_version"`
+	FormatVersion int            `json:"format_version,omitempty"` // Unknown until the server has started.
 	Metadata      MetadataStatus `json:"metadata"`
 	// Capacity is what the workers can encode, Demand what the full ladder of every live channel
 	// needs, and Admitted the part of Demand that is not shed, in cost-weighted pixels per second.
