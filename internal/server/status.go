@@ -58,6 +58,9 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
 	status.Verification = describeVerification(load, status.CountWorkers())
+	if s.isStarted.Load() {
+		status.FormatVersion = int(s.format.GetVersion())
+	}
 	status.CutLine = admin.CutLine{
 		IsProtected: load.Line.Rank.IsProtected, Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
 		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount,

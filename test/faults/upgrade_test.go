@@ -18,7 +18,10 @@ import (
 	"github.com/pocket-arena/sparecast/test/loadrun"
 )
 
-var releaseBinary = flag.String("release-binary", "", "absolute path of the previous release's binary, for the upgrade tests; see 'make test-upgrade'")
+var (
+	upgradeWorkerCount = flag.Int("upgrade-workers", 1, "number of workers of each release in the upgrade tests")
+	releaseBinary      = flag.String("release-binary", "", "absolute path of the previous release's binary, for the upgrade tests; see 'make test-upgrade'")
+)
 
 // The workers are processes of either release, which really use their CPUs, so the channels are few.
 const upgradeScenarioFormat = `
@@ -34,7 +37,7 @@ viewers: {count: 24, link_mbps: [2, 30]}
 type upgradeRun struct {
 	*loadRun
 	currentBinary string
-	oldWorker     *localcluster.Process
+	oldWorkers    []*localcluster.Process
 }
 
 func startUpgradeRun(t *testing.T, options localcluster.Options, duration time.Duration) *upgradeRun {
@@ -49,16 +52,23 @@ func startUpgradeRun(t *testing.T, options localcluster.Options, duration time.D
 	run := loadrun.Start(t, loadrun.Options{
 		Cluster: options, LoadBinary: self, PayloadScale: 0.01, AllowsServerExits: true, ScenarioText: fmt.Appendf(nil, upgradeScenarioFormat, duration, *faultSeed),
 		StartWorkers: func(c *localcluster.Cluster) {
-			r.oldWorker, err = c.AddWorker("--slots", "6")
-			require.NoError(t, err)
+			r.oldWorkers = startWorkers(t, c)
 		},
 	})
 	r.loadRun = &loadRun{Run: run, t: t, endTime: run.StartTime.Add(duration)}
 	time.Sleep(2 * warmUp)
 	r.SetBinary(self)
-	_, err = r.AddWorker("--slots", "6")
-	require.NoError(t, err)
+	startWorkers(t, r.Cluster)
 	return r
+}
+
+func startWorkers(t *testing.T, c *localcluster.Cluster) (workers []*localcluster.Process) {
+	for range *upgradeWorkerCount {
+		worker, err := c.AddWorker("--slots", fmt.Sprint(max(1, 6 / *upgradeWorkerCount)))
+		require.NoError(t, err)
+		workers = append(workers, worker)
+	}
+	return workers
 }
 
 func (r *upgradeRun) getFormatVersion(server *localcluster.Server) int {
@@ -92,7 +102,9 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	restartWith(r.currentBinary, servers[3])
 	r.waitForLatestFormat()
-	r.oldWorker.Kill()
+	for _, worker := range r.oldWorkers {
+		worker.Kill()
+	}
 	r.requireSources(servers[3], sources)
 	r.requireTokens(servers[0], stopWrites())
 
