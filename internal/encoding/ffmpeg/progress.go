@@ -10,16 +10,17 @@ import (
 // prerollFrameCost is the time to decode a frame, relative to that of a frame that is also encoded.
 const prerollFrameCost = 0.3
 
-// progressReader is FFmpeg's standard input. It derives the progress from the preroll that was read,
-// and then from the frames that were written.
+// progressReader is FFmpeg's standard input. It derives the progress from the preroll that was read, and
+// then equally from the input that was read and the frames that were written. A frame is decoded and scaled
+// long before the codec's lookahead lets it out, so the output alone would show none for the first second.
 type progressReader struct {
 	input        *bytes.Reader
 	prerollSize  int     // Approximate.
 	prerollShare float64 // Of the whole encode.
 
-	mutex          sync.Mutex
-	progress       float64
-	reportProgress func(float64)
+	mutex                   sync.Mutex
+	readShare, writtenShare float64 // readShare includes the preroll.
+	reportProgress          func(float64)
 }
 
 func newProgressReader(line *timeline, reportProgress func(float64)) *progressReader {
@@ -36,21 +37,22 @@ func (t *timeline) muxInput() *bytes.Reader {
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
-	if readSize := int(r.input.Size()) - r.input.Len(); readSize < r.prerollSize {
-		r.advanceProgress(r.prerollShare * float64(readSize) / float64(r.prerollSize))
+	size := float64(r.input.Size())
+	readSize, prerollSize := size-float64(r.input.Len()), float64(r.prerollSize)
+	r.mutex.Lock()
+	if readSize < prerollSize {
+		r.readShare = r.prerollShare * readSize / prerollSize
+	} else {
+		r.readShare = r.prerollShare + (1-r.prerollShare)/2*(readSize-prerollSize)/(size-prerollSize)
 	}
+	r.reportProgress(min(r.readShare+r.writtenShare, 1))
+	r.mutex.Unlock()
 	return r.input.Read(buffer)
 }
 
 func (r *progressReader) recordOutput(fraction float64) {
-	r.advanceProgress(r.prerollShare + (1-r.prerollShare)*fraction)
-}
-
-func (r *progressReader) advanceProgress(fraction float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if fraction > r.progress {
-		r.progress = fraction
-		r.reportProgress(min(fraction, 1))
-	}
+	r.writtenShare = (1 - r.prerollShare) / 2 * fraction
+	r.reportProgress(min(r.readShare+r.writtenShare, 1))
 }

@@ -80,7 +80,7 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 		w.slotLimit = max(1, w.getUsableSlots()*3/4)
 		if a.phase == encoding && a.recentExpected < a.recentElapsed {
 			w.evidence = 0
-			s.recordSpeed(w, s.getSpeed(w)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
+			s.recordSpeed(w, a.work/s.estimateEncodeSeconds(a)*max(a.recentExpected/a.recentElapsed, minSpeedStep), a.recentElapsed)
 		}
 	}
 	s.recordUnproductiveTime(a)

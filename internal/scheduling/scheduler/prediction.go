@@ -25,7 +25,10 @@ type prediction struct {
 	// recentElapsed and recentExpected are decaying sums, in seconds, of the time that has passed
 	// and of the time that the progress made in it should have taken.
 	recentElapsed, recentExpected float64
-	startsAt, endsAt              time.Duration
+	// expectedSeconds is the whole encode time that they refer to. It stays when the worker's speed
+	// estimate changes, or one slowdown would count twice.
+	expectedSeconds  float64
+	startsAt, endsAt time.Duration
 	// isLate is set if the attempt is predicted to miss its deadline, and isAtRisk if it may.
 	isLate, isAtRisk bool
 }
@@ -47,6 +50,9 @@ func clampFraction(fraction float64) float64 {
 
 // estimateEncodeSeconds returns the whole encode time of an attempt at its worker's usual speed.
 func (s *Scheduler) estimateEncodeSeconds(a *attempt) float64 {
+	if a.expectedSeconds > 0 && a.segment != nil {
+		return a.expectedSeconds
+	}
 	if a.segment == nil && !a.isCheck {
 		return media.TargetDuration.Seconds()
 	}
@@ -72,7 +78,7 @@ func (s *Scheduler) predictAttempts(w *worker) {
 		}
 		if a.phase == waiting && len(ends) < slotCount {
 			a.phase, a.observedAt = encoding, max(s.now, a.assignedAt+w.fetchTime)
-			a.recentElapsed, a.recentExpected = initialEvidence, initialEvidence
+			a.recentElapsed, a.recentExpected, a.expectedSeconds = initialEvidence, initialEvidence, s.estimateEncodeSeconds(a)
 		}
 		if a.phase == encoding {
 			a.endsAt = a.observedAt + toDuration((1-a.fraction)*s.estimateEncodeSeconds(a)*a.getSlowdown())
