@@ -32,7 +32,7 @@ type Progress struct {
 
 const (
 	// initialSlotLimit is the number of slots that a worker may use before it has delivered results.
-	initialSlotLimit = 8
+	initialSlotLimit = 4
 	// assignAheadMargin is added to a worker's transfer time to absorb prediction errors.
 	assignAheadMargin = 4 * TickInterval
 	// maxAssignmentsPerSlot bounds the bundles that one worker has not delivered, uploads included.
