@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
 	"github.com/pocket-arena/sparecast/test/virtual/network"
 )
@@ -75,6 +76,24 @@ var (
 	blocked = network.Rule{LossShare: 1}
 	distant = network.Rule{Delay: 700 * time.Millisecond}
 )
+
+// Faults of a server's access to etcd, which its probes do not show.
+var (
+	MetadataPartition = Fault{"partition from etcd", func(_ *Cluster, s *Server) func() {
+		s.Metadata.SetPartitioned(true)
+		return func() { s.Metadata.SetPartitioned(false) }
+	}}
+	SlowMetadata = newMetadataFault("slow etcd calls", kvtest.Fault{RequestDelay: 1300 * time.Millisecond})
+	// DuplicateCommits makes a hedged duplicate answer each commit, and another arrive long afterwards.
+	DuplicateCommits = newMetadataFault("duplicate commits", kvtest.Fault{ApplyTwice: true, ApplyAfter: 2 * time.Second})
+)
+
+func newMetadataFault(name string, fault kvtest.Fault) Fault {
+	return Fault{name, func(_ *Cluster, s *Server) func() {
+		s.Metadata.SetFaultHook(func(kvtest.Call) kvtest.Fault { return fault })
+		return func() { s.Metadata.SetFaultHook(nil) }
+	}}
+}
 
 // NewSlowLink limits a server's link to rate bits per second in each direction.
 func NewSlowLink(rate float64) Fault {

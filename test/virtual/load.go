@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/part"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -134,4 +138,32 @@ func (r *Run) RequirePromises() *bench.Result {
 	require.Zero(r.t, result.LowestGapCount, "gaps in the lowest rendition of channels whose owner did not fail")
 	require.Zero(r.t, result.StallSeconds, "seconds for which viewers stalled")
 	return result
+}
+
+// FetchSources returns the content of the listed source segments by path.
+func (r *Run) FetchSources(s *Server) map[string]string {
+	page, err := r.Admin.ListChannels(r.t.Context(), admin.ChannelQuery{})
+	require.NoError(r.t, err)
+	contents := map[string]string{}
+	for _, channel := range page.Channels {
+		directory := "/hls/" + channel.Name + "/source/"
+		_, text := r.FetchURL(s.URL+directory+"index.m3u8", conditionTimeout)
+		for line := range strings.FieldsSeq(text) {
+			if line[0] != '#' {
+				status, content := r.FetchURL(s.URL+path.Join(directory, line), conditionTimeout)
+				require.Equal(r.t, http.StatusOK, status, content)
+				contents[path.Join(directory, line)] = content
+			}
+		}
+	}
+	require.NotEmpty(r.t, contents)
+	return contents
+}
+
+// RequireSources checks that a result of FetchSources is still served.
+func (r *Run) RequireSources(s *Server, contents map[string]string) {
+	for objectPath, expected := range contents {
+		status, content := r.FetchURL(s.URL+objectPath, conditionTimeout)
+		require.True(r.t, status == http.StatusOK && content == expected, "%s has status %d or other bytes", objectPath, status)
+	}
 }

@@ -150,8 +150,8 @@ type metadataClient struct {
 	client         *kvtest.Client
 }
 
-func (g *group) connect(options etcd.Options, process *network.Process, getSyncLatency func() time.Duration) *metadataClient {
-	c := &metadataClient{group: g, name: options.Name, isSlow: options.IsSlow, process: process, getSyncLatency: getSyncLatency, startTime: time.Now(), client: g.store.NewClient()}
+func (g *group) connect(options etcd.Options, client *kvtest.Client, process *network.Process, getSyncLatency func() time.Duration) *metadataClient {
+	c := &metadataClient{group: g, name: options.Name, isSlow: options.IsSlow, process: process, getSyncLatency: getSyncLatency, startTime: time.Now(), client: client}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.members[c.name] = c

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/server"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
@@ -27,6 +28,9 @@ type Server struct {
 	Process   *network.Process
 	Disk      *vfstest.Disk // Start mounts it.
 
+	// Metadata injects faults into the calls and watches of the latest process.
+	Metadata *kvtest.Client
+
 	cluster     *Cluster
 	syncLatency atomic.Int64
 	diskError   atomic.Pointer[error]
@@ -38,6 +42,7 @@ type Server struct {
 func (s *Server) Start() {
 	process, disk := s.Host.StartProcess(), s.Disk.Mount()
 	s.Disk.SetHook(s.impairDisk)
+	metadata := s.cluster.group.store.NewClient()
 	environment := server.Environment{
 		Listen:        func(address string, _ int) (net.Listener, error) { return process.Listen(address) },
 		DialContext:   process.DialContext,
@@ -45,13 +50,13 @@ func (s *Server) Start() {
 		ReadFile:      func(string) ([]byte, error) { return nil, fs.ErrNotExist },
 		ReplaceFile:   func(string, []byte) error { return nil },
 		OpenMetadata: func(options etcd.Options) (server.Metadata, error) {
-			return s.cluster.group.connect(options, process, s.getSyncLatency), nil
+			return s.cluster.group.connect(options, metadata, process, s.getSyncLatency), nil
 		},
 		Machine: idleMachine{},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	stopped, configuration := make(chan struct{}), s.Config
-	s.Process, s.stop, s.stopped = process, stop, stopped
+	s.Process, s.Metadata, s.stop, s.stopped = process, metadata, stop, stopped
 	s.cluster.tasks.Go(func() {
 		defer close(stopped)
 		defer process.Kill()

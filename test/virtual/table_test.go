@@ -31,7 +31,7 @@ func TestOneFault(t *testing.T) {
 					}
 					t.Logf("%-50s slowest source %5d ms, longest append interval %5d ms, 720p60 gaps %3d", t.Name(), result.SourcePublishMsMax, result.AppendIntervalMsMax, gapCount)
 					r.RequirePromises()
-					assert.LessOrEqual(t, result.SourcePublishMsMax, int64(3000))
+					assert.LessOrEqual(t, result.SourcePublishMsMax, int64(maxSourceMs))
 					assert.LessOrEqual(t, result.AppendIntervalMsMax, int64(8000))
 				})
 			})
