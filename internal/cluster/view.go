@@ -30,7 +30,7 @@ type Server struct {
 	PublicURL string   `json:"public_url"` // Base URL for workers, publishers and operators.
 	// StartRevision is the metadata revision at which this process registered. It changes with every start.
 	StartRevision int64 `json:"start_revision"`
-	// RecoveryRevision is the last revision that this process knew during its latest outage, or 0.
+	// RecoveryRevision is the last revision that this process knew at the end of its latest outage or slowness, or 0.
 	RecoveryRevision int64 `json:"recovery_revision,omitempty"`
 	// Live is false once the server has been silent while the metadata store made progress.
 	Live bool `json:"live"`

@@ -205,14 +205,14 @@ func (c *Cluster) WaitUntilRepaired() {
 	isDegraded := func(s admin.ServerStatus) bool {
 		return !s.Live || s.Draining || s.Error != "" || s.DiskFailing || s.UnderReplicated > 0
 	}
-	// A status can predate the registration of a server that has just become ready, so one is not enough.
+	// The effects of a short fault can begin after its end, so the cluster must stay healthy for a second.
 	healthyCount := 0
 	c.WaitUntil("the cluster is repaired", func() bool {
 		healthyCount++
 		if slices.ContainsFunc(c.Servers, func(s *Server) bool { return !c.IsReady(s) }) || slices.ContainsFunc(c.GetStatus().Servers, isDegraded) {
 			healthyCount = 0
 		}
-		return healthyCount > 2
+		return healthyCount > int(time.Second/pollInterval)
 	})
 }
 

@@ -34,7 +34,7 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	for isPeriodic := true; ; {
 		// The interval restarts with each write, so heartbeats never burst after a stall.
 		next := time.After(timing.Heartbeat)
-		if view, _ := t.GetView(); t.IsInOrAfterOutage(0) || view.GetSelf().Slow {
+		if t.IsInOrAfterOutage(0) {
 			// A controller that returns must not take the role back: its state is outdated.
 			t.update(func() { t.self.server.RecoveryRevision = t.GetRevision() })
 		}

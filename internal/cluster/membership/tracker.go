@@ -219,6 +219,7 @@ func (t *Tracker) update(modify func()) {
 	}
 	slices.SortFunc(view.Servers, func(a, b cluster.Server) int { return strings.Compare(a.Name, b.Name) })
 	if isSlow := view.GetSelf().Slow; isSlow != t.view.GetSelf().Slow {
+		t.self.server.RecoveryRevision = t.GetRevision() // Another server has become the controller.
 		t.logger.Warn("slowness changed; the others take over the work of a slow server", "slow", isSlow)
 	}
 	close(t.replaced)
@@ -227,8 +228,11 @@ func (t *Tracker) update(modify func()) {
 
 func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.ServerID]int) cluster.Server {
 	stored.server.Live = t.isLiveLocked(stored)
-	// This server runs, even if its heartbeats are late.
-	stored.server.Slow = (stored.server.Live || stored.server.ID == t.view.Self) && accuserCounts[stored.server.ID] >= health.MinAccuserCount
+	if stored.server.Live {
+		stored.server.Slow = accuserCounts[stored.server.ID] >= health.MinAccuserCount
+	} else { // This process runs, so it only appears silent, because its heartbeats are late.
+		stored.server.Slow = stored.processID == t.self.processID && !stored.hasLeft
+	}
 	stored.server.Draining = stored.server.Draining || stored.server.Slow
 	return stored.server
 }

@@ -110,7 +110,10 @@ func TestPartitionedServerLosesQuorumAndAccusesNobody(t *testing.T) {
 		require.False(t, servers[1].getSettledView().Servers[0].Live)
 		servers[0].client.SetPartitioned(false)
 		time.Sleep(time.Second)
-		require.Equal(t, before, servers[0].getSettledView())
+		after := servers[0].getSettledView()
+		require.Positive(t, after.Servers[0].RecoveryRevision, "a server that was silent loses its seniority")
+		before.Servers[0].RecoveryRevision = after.Servers[0].RecoveryRevision
+		require.Equal(t, before, after)
 	})
 }
 

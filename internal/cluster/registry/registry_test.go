@@ -57,6 +57,7 @@ func (s testServer) putChannel(t *testing.T, name string, update ChannelUpdate) 
 
 // countCalls gives every call a latency, and counts the calls of one method.
 func (s testServer) countCalls(method kvtest.Method) *atomic.Int64 {
+	synctest.Wait() // A periodic call of this instant must not count.
 	var count atomic.Int64
 	s.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
 		if call.Method == method {

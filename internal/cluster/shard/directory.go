@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -16,7 +17,7 @@ import (
 type Ownership struct {
 	ownerRecord
 	epoch int64
-	// Context ends with cause ErrNotOwner when a later epoch is known.
+	// Context ends with cause ErrNotOwner when a later epoch is known, or this server loses its quorum.
 	Context context.Context
 	cancel  context.CancelCauseFunc
 }
@@ -32,6 +33,7 @@ func (o *Ownership) GetServer() cluster.ServerID { return o.server }
 
 // directory mirrors the owner keys. It may lag, so it is only a hint for routing and placement.
 type directory struct {
+	mutex   sync.Mutex // Serializes the replacement of owners.
 	owners  atomic.Pointer[[]*Ownership]
 	changed chan struct{} // Holds one pending notification.
 }
@@ -48,24 +50,42 @@ func newDirectory(shardCount int) *directory {
 
 func (d *directory) watch(ctx context.Context, store kv.Store, logger *slog.Logger) {
 	store.Watch(ctx, ownerPrefix, func(change kv.Change) {
-		previous := *d.owners.Load()
-		owners := slices.Clone(previous)
-		for _, entry := range change.Entries {
-			var owner ownerRecord
-			if index, err := decodeEntry(entry, ownerPrefix, len(owners), &owner); err != nil {
-				logger.Error("owner record is invalid", "error", err)
-			} else if entry.Revision > owners[index].epoch {
-				owners[index] = newOwnership(owner, entry.Revision)
+		d.update(func(owners []*Ownership) {
+			for _, entry := range change.Entries {
+				var owner ownerRecord
+				if index, err := decodeEntry(entry, ownerPrefix, len(owners), &owner); err != nil {
+					logger.Error("owner record is invalid", "error", err)
+				} else if entry.Revision > owners[index].epoch {
+					owners[index] = newOwnership(owner, entry.Revision)
+				}
 			}
-		}
-		d.owners.Store(&owners)
-		for index, ownership := range previous {
-			if ownership != owners[index] {
-				ownership.cancel(ErrNotOwner)
-			}
-		}
-		notify.Send(d.changed)
+		})
 	})
+}
+
+// interruptRequests ends the requests that wait for any owner, of whose successor this server would not hear.
+func (d *directory) interruptRequests() {
+	d.update(func(owners []*Ownership) {
+		for index, previous := range owners {
+			owners[index] = newOwnership(previous.ownerRecord, previous.epoch)
+		}
+	})
+}
+
+// update ends the context of each element that modify replaces.
+func (d *directory) update(modify func(owners []*Ownership)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous := *d.owners.Load()
+	owners := slices.Clone(previous)
+	modify(owners)
+	d.owners.Store(&owners)
+	for index, ownership := range previous {
+		if ownership != owners[index] {
+			ownership.cancel(ErrNotOwner)
+		}
+	}
+	notify.Send(d.changed)
 }
 
 // GetOwnership returns the newest known epoch of the channel's shard.

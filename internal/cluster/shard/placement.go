@@ -33,8 +33,12 @@ func (m *Manager) runPlacement(ctx context.Context) {
 	defer ticker.Stop()
 	previousRun := m.options.Now()
 	firstClaimAt, nextRebalanceAt := previousRun+startupDelay, previousRun+rebalanceDelay
-	for {
+	for hadQuorum := false; ; {
 		view, viewChanged := m.options.Membership.GetView()
+		if hadQuorum && !view.HasQuorum {
+			m.directory.interruptRequests()
+		}
+		hadQuorum = view.HasQuorum
 		now := m.options.Now()
 		if !view.GetSelf().IsEligible() || !view.HasQuorum || now-previousRun > pauseThreshold {
 			nextRebalanceAt = now + rebalanceDelay
