@@ -162,6 +162,9 @@ func (w *Worker) observeUpload(upload Upload, bundle job.Bundle, digests []worke
 	}
 	for index, rendition := range slices.Collect(bundle.Renditions.All()) {
 		upload.Job, upload.Checksum = bundle.GetJob(rendition), digests[index].Checksum
+		if !bundle.Slice.IsWhole() {
+			upload.Checksum = 0 // Only the server knows that of the joined result.
+		}
 		if len(outcomes) == len(digests) {
 			upload.Status, upload.Checksum = outcomes[index].Status, cmp.Or(outcomes[index].Checksum, upload.Checksum)
 		}

@@ -104,7 +104,7 @@ type JobStart struct {
 type ResultUpload struct {
 	Channel, Rendition string
 	Sequence           int64
-	Hash               uint64
+	Hash               uint64 // 0 for a slice, unless the server has named the hash of the joined result.
 	Start, End         time.Duration
 	Status             int
 }
