@@ -100,6 +100,8 @@ type Viewers struct {
 	Count    Integer `yaml:"count"`
 	Zipf     float64 `yaml:"zipf"`
 	LinkMbps Range   `yaml:"link_mbps"`
+	// CappedShare is the share of the viewers that never select the source.
+	CappedShare float64 `yaml:"capped_share"`
 }
 
 // Event is one timed action. A pointer is nil if its key is absent.

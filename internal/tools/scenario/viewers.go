@@ -26,6 +26,7 @@ func (c viewerCohort) countJoined(at time.Duration) float64 {
 type Viewer struct {
 	Interval
 	LinkRate float64 // Bits per second.
+	IsCapped bool    // It never selects the source.
 }
 
 // getRankShare returns a rank's viewers relative to the audience. The shares of the initial ranks
@@ -59,6 +60,7 @@ func (p *Plan) SampleViewers(rank int, fraction float64) []Viewer {
 			viewers = append(viewers, Viewer{
 				Interval: Interval{Start: start, End: min(Never, start+cohort.duration)},
 				LinkRate: p.viewers.LinkMbps.draw(random) * 1e6,
+				IsCapped: p.viewers.CappedShare > 0 && random.Float64() < p.viewers.CappedShare,
 			})
 		}
 	}

@@ -151,12 +151,24 @@ func TestViewerStartsBehindTheLiveEdgeAndStallsOnAFrozenPlaylist(t *testing.T) {
 	require.Equal(t, 7.0, stall.Weight)
 }
 
+func TestWaitingViewerStartsWithWhateverIsListed(t *testing.T) {
+	origin := &fakeOrigin{}
+	origin.entryCount.Store(1)
+	_, log := startAudience(t, origin, func(ctx context.Context, a *Audience) {
+		a.Watch(ctx, Viewer{Channel: "c", LinkRate: 1e8, IsCapped: true})
+	})
+	testenv.WaitUntil(t, time.Minute, "a segment is fetched", func() bool { return len(listEvents[history.ObjectFetch](log)) > 0 })
+	require.Equal(t, "/hls/c/segments/480p30-0.ts", listEvents[history.ObjectFetch](log)[0].Path)
+}
+
 func TestSelectVariant(t *testing.T) {
 	for maxBandwidth, expected := range map[float64]string{7e6: "source", 1.4e6: "480p30", 1e6: "160p30", 1: "160p30"} {
-		selected, isFound := selectVariant(multivariantText, maxBandwidth)
+		selected, isFound := selectVariant(multivariantText, maxBandwidth, false)
 		require.True(t, isFound)
 		require.Equal(t, expected, selected.rendition)
 	}
+	selected, _ := selectVariant(multivariantText, 7e6, true)
+	require.Equal(t, "480p30", selected.rendition)
 }
 
 func TestDigestReadsTheClaimOfASyntheticResult(t *testing.T) {

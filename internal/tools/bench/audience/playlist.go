@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // The parsers here extract only what a client needs to continue. The checker judges the syntax.
@@ -16,9 +18,9 @@ type mediaPlaylist struct {
 }
 
 type entry struct {
-	uri      string
-	duration time.Duration
-	isGap    bool
+	uri                    string
+	duration               time.Duration
+	isGap, isDiscontinuity bool
 }
 
 func (p mediaPlaylist) getNextSequence() int64 { return p.firstSequence + int64(len(p.entries)) }
@@ -42,6 +44,8 @@ func parseMediaPlaylist(text string) mediaPlaylist {
 			p.firstSequence, _ = strconv.ParseInt(value, 10, 64)
 		case tag == "#EXT-X-GAP":
 			next.isGap = true
+		case tag == "#EXT-X-DISCONTINUITY":
+			next.isDiscontinuity = true
 		case tag == "#EXTINF":
 			seconds, _, _ := strings.Cut(value, ",")
 			next.duration, _ = time.ParseDuration(seconds + "s")
@@ -63,8 +67,13 @@ type variant struct {
 }
 
 // selectVariant returns the highest variant within maxBandwidth, otherwise the lowest one.
-func selectVariant(multivariantPlaylist string, maxBandwidth float64) (selected variant, isFound bool) {
-	for _, match := range variantPattern.FindAllStringSubmatch(multivariantPlaylist, -1) {
+// With isCapped, it returns the source only if that is the only variant.
+func selectVariant(multivariantPlaylist string, maxBandwidth float64, isCapped bool) (selected variant, isFound bool) {
+	matches := variantPattern.FindAllStringSubmatch(multivariantPlaylist, -1)
+	for _, match := range matches {
+		if isCapped && match[2] == media.SourceName && len(matches) > 1 {
+			continue
+		}
 		bandwidth, _ := strconv.ParseFloat(match[1], 64)
 		isUpgrade := bandwidth > selected.bandwidth && bandwidth <= maxBandwidth
 		isNeededDowngrade := bandwidth < selected.bandwidth && selected.bandwidth > maxBandwidth

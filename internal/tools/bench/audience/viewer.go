@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// StartSegmentCount is how far behind the live edge a viewer starts.
-	StartSegmentCount = 3
+	// startSegmentCount is how far behind the live edge a viewer starts, if the playlist is that long.
+	startSegmentCount = 3
 	// usableLinkShare is the part of its link that a viewer's variant may need.
 	usableLinkShare = 0.8
-	// startTimeout is how long a viewer may wait for its first segment before that counts as a stall.
-	startTimeout = 20 * time.Second
+	// decoderStartTime is the time from the first segment's arrival to its first picture, as hls.js has it.
+	decoderStartTime = 200 * time.Millisecond
+	// StartTimeout is how long a viewer may wait for its first segment before that counts as a stall.
+	StartTimeout = 20 * time.Second
 )
 
 // Viewer describes one modelled player.
@@ -23,6 +25,8 @@ type Viewer struct {
 	Channel  string
 	LinkRate float64 // Bits per second, scaled as the payloads are.
 	Weight   float64 // The number of viewers that it represents.
+	// IsCapped keeps the viewer on a transcoded rendition, as a small screen or a quality menu does.
+	IsCapped bool
 }
 
 // player is the state of a Viewer that is watching.
@@ -34,10 +38,11 @@ type player struct {
 	bufferEnd    time.Duration // When the buffer will be empty.
 }
 
-// Watch plays a channel until ctx ends, and records each stall.
+// Watch waits for a channel, plays it until ctx ends, and records each stall. The wait for a
+// broadcaster who reconnects is none, but the viewer resumes with only the buffer that it has then.
 func (a *Audience) Watch(ctx context.Context, viewer Viewer) {
 	clock := a.options.Clock
-	p := &player{Viewer: viewer, audience: a, bufferEnd: clock.Now() + startTimeout}
+	p := &player{Viewer: viewer, audience: a, bufferEnd: clock.Now() + StartTimeout}
 	defer p.recordStall()
 	selected, isFound := p.loadVariant(ctx)
 	if !isFound {
@@ -68,7 +73,7 @@ func (p *player) loadVariant(ctx context.Context) (variant, bool) {
 	for {
 		r.server = a.selectServer(r.server)
 		if text, status := fetchText(ctx, r); status == http.StatusOK {
-			if selected, isFound := selectVariant(string(text), usableLinkShare*p.LinkRate); isFound {
+			if selected, isFound := selectVariant(string(text), usableLinkShare*p.LinkRate, p.IsCapped); isFound {
 				return selected, true
 			}
 		}
@@ -81,10 +86,7 @@ func (p *player) loadVariant(ctx context.Context) (variant, bool) {
 // playEntries downloads the entries that are new to the player, and reports whether there were any.
 func (p *player) playEntries(ctx context.Context, playlist mediaPlaylist, rendition string) bool {
 	if !p.isPlaying {
-		if len(playlist.entries) < StartSegmentCount {
-			return false
-		}
-		p.nextSequence = playlist.getNextSequence() - StartSegmentCount
+		p.nextSequence = playlist.getNextSequence() - startSegmentCount
 	}
 	a := p.audience
 	entries := playlist.listFrom(p.nextSequence)
@@ -99,9 +101,13 @@ func (p *player) playEntries(ctx context.Context, playlist mediaPlaylist, rendit
 		if !a.options.Clock.SleepUntil(ctx, start+linkTime) {
 			break
 		}
-		p.recordStall()
+		if e.isDiscontinuity && p.isPlaying {
+			p.bufferEnd = max(p.bufferEnd, a.options.Clock.Now())
+		} else {
+			p.recordStall()
+		}
 		if !p.isPlaying {
-			p.isPlaying, p.bufferEnd = true, a.options.Clock.Now()
+			p.isPlaying, p.bufferEnd = true, a.options.Clock.Now()+decoderStartTime
 		}
 		p.bufferEnd += e.duration
 	}

@@ -3,8 +3,8 @@ package part
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/audience"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/broadcaster"
@@ -80,18 +80,23 @@ func (p *Part) runChannel(c *liveChannel) {
 	p.clock.SleepUntil(p.ctx, p.clock.Now()+TailDuration)
 }
 
-// runViewer watches each of the channel's broadcasts while the viewer is present.
+// runViewer watches a channel while the viewer is present. It waits for the first broadcast, and sits
+// through each reconnect after which it has time to resume.
 func (p *Part) runViewer(c *liveChannel, viewer scenario.Viewer) {
+	leaveTime := min(viewer.End, p.plan.Duration)
+	var start, end time.Duration
 	for _, broadcast := range c.planned.Broadcasts {
-		// A random phase keeps the viewers of a channel from reloading in step with its publisher.
-		playableTime := broadcast.FirstSegment + (audience.StartSegmentCount-1)*media.TargetDuration
-		start, end := max(viewer.Start, playableTime)+rand.N(media.TargetDuration), min(viewer.End, broadcast.End, p.plan.Duration)
-		if start < end && p.clock.SleepUntil(p.ctx, start) {
-			ctx, cancel := p.clock.WithDeadline(p.ctx, end)
-			p.audience.Watch(ctx, audience.Viewer{
-				Channel: c.name, LinkRate: viewer.LinkRate * p.assignment.PayloadScale, Weight: 1 / p.assignment.ViewerSample,
-			})
-			cancel()
+		if end == 0 && viewer.Start < broadcast.End {
+			start, end = max(viewer.Start, broadcast.FirstSegment)+rand.N(time.Second), broadcast.End
+		} else if end > 0 && broadcast.FirstSegment+audience.StartTimeout < min(leaveTime, broadcast.End) {
+			end = broadcast.End
 		}
+	}
+	if end = min(end, leaveTime); start < end && p.clock.SleepUntil(p.ctx, start) {
+		ctx, cancel := p.clock.WithDeadline(p.ctx, end)
+		defer cancel()
+		p.audience.Watch(ctx, audience.Viewer{
+			Channel: c.name, LinkRate: viewer.LinkRate * p.assignment.PayloadScale, Weight: 1 / p.assignment.ViewerSample, IsCapped: viewer.IsCapped,
+		})
 	}
 }
