@@ -288,6 +288,7 @@ paths:
       security: []
       responses:
         "200": {description: The page., content: {text/html: {}}}
+        "404": {description: The name is not valid., content: {text/html: {}}}
         default: {$ref: "#/components/responses/Error"}
   /watch/assets/{file}:
     parameters: [{name: file, in: path, required: true, schema: {type: string}}]

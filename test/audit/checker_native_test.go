@@ -62,7 +62,7 @@ func (c *channelChecker) checkNativePlaylists() {
 		}
 		// The player changes from the start playlist to an aligned one, and between all renditions.
 		next, earlierNext := p.getNextSequence(), start.getNextBefore(r.Start)
-		minNext := ordinary[sourceLevel].getNextBefore(r.Start) - 1
+		minNext := ordinary[sourceLevel].getNextBefore(r.Start)
 		for _, rendition := range ordinary[:sourceLevel] {
 			minNext = min(minNext, rendition.getNextBefore(r.Start))
 		}

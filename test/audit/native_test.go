@@ -60,12 +60,12 @@ func TestAPINativePlayer(t *testing.T) {
 	assert.NotContains(t, master, "filled.m3u8")
 	for _, name := range renditions {
 		assert.Contains(t, master, name+"/aligned.m3u8")
-		assert.Equal(t, savedCount-1, countEntries(getFile(name+"/aligned.m3u8", nativeHeaders)), name)
-		assert.Equal(t, savedCount-2, countEntries(getFile(name+"/start.m3u8", nativeHeaders)), name)
+		assert.Equal(t, savedCount, countEntries(getFile(name+"/aligned.m3u8", nativeHeaders)), name)
+		assert.Equal(t, savedCount-1, countEntries(getFile(name+"/start.m3u8", nativeHeaders)), name)
 	}
 
 	first := getFile("source/filled.m3u8", nativeHeaders)
-	assert.Equal(t, savedCount-2, countEntries(first))
+	assert.Equal(t, savedCount-1, countEntries(first))
 	assert.Contains(t, first.header.Get("Cache-Control"), "private")
 	reload := getFile("source/filled.m3u8", map[string]string{"Accept-Encoding": nativeEncoding, "If-None-Match": first.header.Get("ETag")})
 	assert.Equal(t, []any{307, "aligned.m3u8"}, []any{reload.status, path.Base(reload.header.Get("Location"))})

@@ -1,12 +1,11 @@
 // Chromium's native player starts before and after it has filled its buffer, at each phase of the
 // segment clock. JOIN_COUNT sets the number of viewers for each URL.
 import assert from 'node:assert/strict';
-import {writeFileSync} from 'node:fs';
 import {join} from 'node:path';
 import test from 'node:test';
 import {launchChromium, startBrowserPlayer} from './harness/browser.js';
 import {Cluster} from './harness/cluster.js';
-import {originSecret, startEdge} from './harness/edge.js';
+import {startEdge} from './harness/edge.js';
 import {fastWorker, ladder, ladderArguments, source} from './harness/ladder.js';
 import {measurePlayback} from './harness/measure.js';
 import {sleepSeconds, waitUntil} from './harness/processes.js';
@@ -38,9 +37,7 @@ test("Chromium's native player", async (t) => {
   const directory = createCaseDirectory('native');
   const cluster = new Cluster(directory);
   t.after(() => cluster.stop());
-  const secretPath = join(directory, 'origin.secret');
-  writeFileSync(secretPath, originSecret);
-  await cluster.start([...ladderArguments, '--set', `secrets.origin_secret_file=${secretPath}`]);
+  await cluster.start(ladderArguments);
   for (let count = 0; count < 3; count++) cluster.addWorker(fastWorker);
   const edge = await startEdge(cluster.servers.map((server) => server.viewer_url), directory);
   t.after(() => edge.stop());

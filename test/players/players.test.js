@@ -1,13 +1,11 @@
 // Real players watch a real cluster through faults. CASES (a regular expression) and PLAYERS (a
 // comma-separated list) select a part of the matrix; PARALLEL_CASES sets how many run at once.
 import assert from 'node:assert/strict';
-import {writeFileSync} from 'node:fs';
 import {availableParallelism} from 'node:os';
-import {join} from 'node:path';
 import test from 'node:test';
 import {Audience} from './harness/audience.js';
 import {Cluster} from './harness/cluster.js';
-import {originSecret, startEdge} from './harness/edge.js';
+import {startEdge} from './harness/edge.js';
 import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
 import {isRunning, killProcess, sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
 import {createCaseDirectory, prepareSource} from './harness/source.js';
@@ -17,7 +15,8 @@ const maxInterruptionSeconds = 0.5;
 const drainSeconds = 30;
 /** The time for which a broadcaster is away; OBS retries after 2 s by default. */
 const reconnectDelaySeconds = 2;
-const maxReconnectStallSeconds = 12;
+/** How much longer than the broadcaster's absence a player may stall. */
+const maxReconnectOverheadSeconds = 10;
 
 const [lowest, middle, highest] = ladder;
 
@@ -97,6 +96,27 @@ const cases = {
     return waitForDiscontinuity(cluster);
   },
 
+  /** The viewers join as soon as the broadcast's first segment is saved. */
+  async 'waiting'({cluster, joinAudience}) {
+    await joinAudience();
+    await cluster.pauseWorkers(lowest.name);
+    await cluster.waitForOutcome(highest.name, 'published');
+    return {expectedHeights: [source.height]};
+  },
+
+  /** The reconnect empties every buffer. The viewers must resume with enough for missed deadlines. */
+  async 'long-reconnect'({cluster, audience, joinAudience, broadcaster}) {
+    const absenceSeconds = 12;
+    await joinAudience();
+    await broadcaster.restart(broadcaster.server, absenceSeconds);
+    await waitForDiscontinuity(cluster);
+    await audience.waitForAll(20, ({isPlaying}) => isPlaying);
+    await audience.markTime();
+    await cluster.pauseWorkers(lowest.name);
+    await cluster.waitForOutcome(highest.name, 'published');
+    return {absenceSeconds};
+  },
+
   async 'rtmp-server-killed'({cluster, joinAudience, broadcaster}) {
     await joinAudience();
     cluster.killServer(broadcaster.server);
@@ -113,7 +133,7 @@ function waitForSegments(cluster, count) {
 async function waitForDiscontinuity(cluster) {
   await waitUntil('the playlists have a discontinuity', 30, () => cluster.discontinuitySequences.size > 0);
   await waitForSegments(cluster, 3);
-  return {isInterrupted: true};
+  return {absenceSeconds: reconnectDelaySeconds};
 }
 
 function createBroadcaster(cluster, path, usesPush) {
@@ -129,45 +149,44 @@ function createBroadcaster(cluster, path, usesPush) {
 /** A source whose GOPs span segments is not in the viewers' multivariant playlist. */
 const getBestHeight = (mode, keyframeInterval) => mode === 'capped' || keyframeInterval > 4 * source.frameRate ? highest.height : source.height;
 
-function listFailures(result, keyframeInterval, {expectedHeights = [], isInterrupted = false}) {
+function listFailures(result, keyframeInterval, {expectedHeights = [], absenceSeconds = 0}) {
   const checks = {
     'had a fatal error': result.errors.length > 0,
     'is not playing': !result.isPlaying || result.playedSeconds < drainSeconds,
-    'stalled': result.stallSeconds >= (isInterrupted ? maxReconnectStallSeconds : maxInterruptionSeconds),
-    'skipped or repeated media': (isInterrupted ? 0 : result.skippedSeconds) + result.rewoundSeconds >= maxInterruptionSeconds,
+    'stalled': result.stallSeconds >= (absenceSeconds ? absenceSeconds + maxReconnectOverheadSeconds : maxInterruptionSeconds),
+    'stalled after it had resumed': result.laterStallSeconds >= maxInterruptionSeconds,
+    'skipped or repeated media': (absenceSeconds ? 0 : result.skippedSeconds) + result.rewoundSeconds >= maxInterruptionSeconds,
     'did not show the fallbacks': result.mode === 'capped' && !expectedHeights.every((height) => result.heights.includes(height)),
     'is not at its original quality': result.heights.at(-1) !== getBestHeight(result.mode, keyframeInterval),
   };
   return Object.keys(checks).filter((failure) => checks[failure]).map((failure) => `${result.name} ${failure}`);
 }
 
-function formatResult({name, playedSeconds, stallSeconds, skippedSeconds, rewoundSeconds, heights, errors}) {
-  const times = Object.entries({played: playedSeconds, stalled: stallSeconds, skipped: skippedSeconds, rewound: rewoundSeconds});
+function formatResult({name, playedSeconds, stallSeconds, laterStallSeconds, skippedSeconds, rewoundSeconds, heights, errors}) {
+  const times = Object.entries({played: playedSeconds, stalled: stallSeconds, later: laterStallSeconds, skipped: skippedSeconds, rewound: rewoundSeconds});
   return `${name.padEnd(22)}${times.map(([label, seconds]) => `${label} ${seconds.toFixed(2).padStart(6)}`).join('  ')}  heights ${heights}  ${errors.join('; ')}`;
 }
 
-async function runCase(t, {play, keyframeInterval, workers, usesEdge, usesPush, size = source}) {
+async function runCase(t, {play, keyframeInterval, workers, usesEdge, usesPush, joinsEarly, size = source}) {
   const path = await prepareSource({...source, width: size.width, height: size.height, keyframeInterval, container: usesPush ? 'mpegts' : 'flv'});
   const directory = createCaseDirectory(t.name);
   const cluster = new Cluster(directory);
   const audience = new Audience(directory);
   t.after(() => audience.stop().finally(() => cluster.stop()));
 
-  const secretPath = join(directory, 'origin.secret');
-  writeFileSync(secretPath, originSecret);
-  await cluster.start([...ladderArguments, '--set', `secrets.origin_secret_file=${secretPath}`]);
+  await cluster.start(ladderArguments);
   workers.forEach((workerArguments) => cluster.addWorker(workerArguments));
   const edge = usesEdge ? await startEdge(cluster.servers.map((server) => server.viewer_url), directory) : undefined;
   t.after(() => edge?.stop());
   const broadcaster = createBroadcaster(cluster, path, usesPush);
   await broadcaster.restart(cluster.servers[0]);
-  await cluster.waitForOutcome(highest.name, 'published', 4);
+  await (joinsEarly ? waitForSegments(cluster, 1) : cluster.waitForOutcome(highest.name, 'published', 4));
 
   const joinAudience = async (group) => {
     await audience.join(cluster.getChannelURL(edge?.url), highest, group);
     await audience.waitForAll(30, ({playedSeconds}) => playedSeconds > 2);
   };
-  const expectations = await play({cluster, broadcaster, joinAudience}).finally(() => cluster.formatOutcomes().forEach((line) => t.diagnostic(line)));
+  const expectations = await play({cluster, audience, broadcaster, joinAudience}).finally(() => cluster.formatOutcomes().forEach((line) => t.diagnostic(line)));
   await sleepSeconds(drainSeconds);
   await audience.waitForAll(22, ({mode, heights, isPlaying}) => isPlaying && heights.at(-1) === getBestHeight(mode, keyframeInterval));
 
@@ -184,6 +203,7 @@ const matrix = [
   ['missed-deadlines', 60, slowWorkers], ['missed-deadlines', 250, slowWorkers],
   ['owner-killed', 60, fastWorkers, {usesEdge: true}], ['rtmp-server-killed', 60, fastWorkers, {usesEdge: true}],
   ['reconnect', 60, fastWorkers], ['reconnect', 60, fastWorkers, {usesPush: true, suffix: '-push'}],
+  ['waiting', 60, fastWorkers, {joinsEarly: true}], ['long-reconnect', 60, fastWorkers],
   ['worker-killed', 60, slowWorkers],
   // The highest rendition has the source's size, so it exists only because the source is not offered.
   ['worker-killed', 250, slowWorkers, {size: highest, suffix: '-source-size'}],

@@ -1,38 +1,222 @@
-// The watch page, from before a broadcast to its end.
+// The watch page in Chromium. CASES (a regular expression) selects cases. With FOOTAGE, the path of a
+// 1080p60 video, the case "faults" plays that through the default ladder.
 import assert from 'node:assert/strict';
-import {join} from 'node:path';
+import {availableParallelism} from 'node:os';
 import test from 'node:test';
 import {launchChromium} from './harness/browser.js';
 import {Cluster} from './harness/cluster.js';
-import {ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
+import {startEdge} from './harness/edge.js';
+import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
+import {killProcess, sendSignal, sleepSeconds} from './harness/processes.js';
 import {createCaseDirectory, prepareSource} from './harness/source.js';
+import {getUnixTime, WatchPage} from './harness/watch.js';
 
-test('the watch page names the rendition that is playing', async (t) => {
-  const path = await prepareSource({...source, keyframeInterval: 60});
-  const cluster = new Cluster(createCaseDirectory('watch'));
-  t.after(() => cluster.stop());
-  await cluster.start(ladderArguments);
-  for (let count = 0; count < 4; count++) cluster.addWorker(slowWorker);
+const maxInterruptionSeconds = 0.5;
+const maxDelaySeconds = 12;
+const [lowest, middle, highest] = ladder;
+const phone = {viewport: {width: 360, height: 640}, deviceScaleFactor: 2, isMobile: true, hasTouch: true};
+const desktop = {viewport: {width: 1280, height: 800}};
+const prepareSmallSource = (overrides) => prepareSource({...source, keyframeInterval: 60, ...overrides});
+
+async function requireSmoothPlayback(t, viewer, since, broadcaster, {frameRate = source.frameRate, maxDelay = maxDelaySeconds} = {}) {
+  const {playedSeconds, stallSeconds, skippedSeconds, rewoundSeconds, heights, delays} = await viewer.measure(since, broadcaster, frameRate);
+  const range = [Math.min(...delays), delays.slice().sort((a, b) => a - b)[delays.length >> 1], Math.max(...delays)];
+  t.diagnostic(`${viewer.name}: played ${playedSeconds.toFixed(0)} s, stalled ${stallSeconds.toFixed(2)} s, delay ${range.map((delay) => delay.toFixed(2)).join(' / ')} s, heights ${heights}`);
+  assert.ok(stallSeconds + skippedSeconds + rewoundSeconds < maxInterruptionSeconds, `${viewer.name} stalled for ${stallSeconds} s and skipped ${skippedSeconds} s`);
+  assert.ok(range[2] <= maxDelay, `${viewer.name} was ${range[2]} s behind the broadcaster`);
+}
+
+const cases = {
+  /** Viewers who waited for the broadcast, one on each variant, see paused workers, a killed worker and a killed server. */
+  async faults({t, cluster, openPage}) {
+    const footage = process.env.FOOTAGE;
+    const format = footage ? {width: 1920, height: 1080, frameRate: 60, bitrate: '6M', keyframeInterval: 120, seconds: 150, footage} : {};
+    const [names, height] = footage ? [['160p30', '360p30', '480p30', '720p60'], 720] : [ladder.map(({name}) => name), highest.height];
+    const path = await prepareSmallSource(format);
+    await cluster.start(footage ? ['--workers', '0'] : ladderArguments);
+    for (let count = 0; count < 4; count++) cluster.addWorker(footage ? ['--dedicated'] : slowWorker);
+    const edge = await startEdge(cluster.servers.map((server) => server.viewer_url), cluster.directory);
+    t.after(edge.stop);
+    const viewers = await Promise.all([...names, 'source'].map((name) => openPage(name, undefined, cluster.getWatchURL(edge.url))));
+    await viewers[0].waitForText('This channel is offline');
+
+    // The owner's loss must not also end the broadcast.
+    const probe = cluster.startBroadcaster(path);
+    const owner = await cluster.findOwner();
+    probe.kill('SIGINT');
+    await Promise.all(viewers.map((viewer) => viewer.waitForText('The broadcast has ended')));
+    const since = getUnixTime();
+    const broadcaster = cluster.startBroadcaster(path, cluster.servers.find((server) => server !== owner));
+    await Promise.all(viewers.map((viewer) => viewer.waitForText(/^Live$/).then(() => viewer.selectQuality(viewer.name))));
+    await Promise.all(viewers.map((viewer) => viewer.waitForText(`Playing ${viewer.name} `)));
+
+    await cluster.pauseWorkers(names[0]);
+    await cluster.waitForOutcome(names.at(-1), 'published', 2);
+    await cluster.killWorkerInJob(height);
+    await viewers[0].waitForPlayback(12);
+    cluster.killServer(await cluster.findOwner());
+    await viewers[0].waitForPlayback(25);
+    cluster.formatOutcomes().forEach((line) => t.diagnostic(line));
+    await Promise.all(viewers.map((viewer) => requireSmoothPlayback(t, viewer, since, broadcaster, format)));
+  },
+
+  async fallback({cluster, openPage}) {
+    await cluster.start(ladderArguments);
+    for (let count = 0; count < 4; count++) cluster.addWorker(slowWorker);
+    cluster.startBroadcaster(await prepareSmallSource());
+    const viewer = await openPage('phone', phone);
+    await viewer.selectQuality(highest.name);
+    await viewer.waitForText('Playing 144p30 (256×144)');
+    while (cluster.workers.length > 1) cluster.removeWorker('SIGTERM');
+    await viewer.waitForText('Playing 72p30 (128×72) instead of 144p30: encoders are in short supply');
+    await viewer.saveScreenshot('fallback');
+    for (const control of await viewer.page.locator('button:visible, select').all()) assert.ok((await control.boundingBox()).height >= 44);
+    await viewer.page.getByRole('button', {name: 'Sound is muted'}).click();
+    assert.equal((await viewer.readVideo()).muted, false);
+  },
+
+  /** The broadcaster stops cleanly, and returns after 10 s with another size. Later, a viewer's connection is cut for 2 s. */
+  async restart({t, cluster, openPage, startFastCluster}) {
+    const [firstPath, secondPath] = await Promise.all([prepareSmallSource(), prepareSmallSource({width: 512, height: 288})]);
+    await startFastCluster();
+    const first = cluster.startBroadcaster(firstPath);
+    const [viewer, pausedViewer] = await Promise.all([openPage('playing', desktop), openPage('paused')]);
+    await viewer.selectQuality(middle.name);
+    await pausedViewer.waitForPlayback(8);
+    await pausedViewer.page.evaluate(() => Object.assign(document.querySelector('video'), {muted: false}).pause());
+    first.kill('SIGINT');
+    await sleepSeconds(10);
+    const broadcaster = cluster.startBroadcaster(secondPath);
+    await viewer.waitForText('The broadcast has ended');
+    await viewer.saveScreenshot('ended');
+    const since = getUnixTime();
+    await viewer.waitForPlayback(6);
+    await viewer.waitForText(`Playing ${middle.name} (192×108)`);
+    await viewer.saveScreenshot('live');
+
+    await viewer.page.context().setOffline(true);
+    await sleepSeconds(2);
+    await viewer.page.context().setOffline(false);
+    await viewer.waitForPlayback(12);
+    assert.deepEqual((await viewer.measure(since)).heights, [middle.height]);
+    await viewer.selectQuality('source');
+    await viewer.waitForText('Playing source (512×288)');
+    await requireSmoothPlayback(t, viewer, since, broadcaster); // A replay of the first broadcast would have another delay.
+
+    assert.equal((await pausedViewer.readVideo()).paused, true);
+    await pausedViewer.page.getByRole('button', {name: 'Go live'}).click();
+    await pausedViewer.waitForText('Playing source (512×288)');
+    assert.equal((await pausedViewer.readVideo()).muted, false);
+  },
+
+  /** The broadcaster's connection breaks twice. It has no audio, then audio that drops out for 9 s, then none again. */
+  async reconnect({t, cluster, openPage, startFastCluster}) {
+    const paths = await Promise.all([null, 'aselect=not(between(t\\,14\\,23))'].map((audioFilter) => prepareSmallSource({audioFilter})));
+    await startFastCluster();
+    let broadcaster = cluster.startBroadcaster(paths[0]);
+    const viewer = await openPage('viewer');
+    await viewer.selectQuality(middle.name);
+    await viewer.waitForPlayback(8);
+    const reconnect = async (path, absenceSeconds) => {
+      await killProcess(broadcaster);
+      await sleepSeconds(absenceSeconds);
+      broadcaster = cluster.startBroadcaster(path);
+      await viewer.waitForText('Waiting for the broadcaster');
+      await viewer.waitForText(/^Live$/);
+      return getUnixTime();
+    };
+    assert.equal((await viewer.readVideo()).hasAudio, false);
+
+    let since = await reconnect(paths[1], 2);
+    await viewer.waitForPlayback(30);
+    await requireSmoothPlayback(t, viewer, since, broadcaster);
+    assert.equal((await viewer.readVideo()).hasAudio, true);
+
+    since = await reconnect(paths[0], 10);
+    await cluster.pauseWorkers(middle.name);
+    await viewer.waitForPlayback(8);
+    await requireSmoothPlayback(t, viewer, since, broadcaster);
+  },
+
+  async pause({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster();
+    const broadcaster = cluster.startBroadcaster(await prepareSmallSource());
+    const viewers = await Promise.all([openPage('go-live', phone), openPage('quality')]);
+    await Promise.all(viewers.map(async (viewer) => {
+      await viewer.waitForPlayback(4);
+      await viewer.page.evaluate(() => document.querySelector('video').pause());
+      await sleepSeconds(120);
+      await viewer.page.evaluate(() => document.querySelector('video').play());
+      await viewer.waitForText(/^2:0\d behind live$/);
+      await viewer.waitForText(/^Behind$/);
+    }));
+    await viewers[0].saveScreenshot('behind');
+    assert.equal(await viewers[0].page.evaluate(() => document.querySelector('video').duration), Infinity, 'the controls offer a timeline');
+    await viewers[0].page.getByRole('button', {name: 'Go live'}).click();
+    await viewers[1].selectQuality(lowest.name);
+    await sleepSeconds(2);
+    const since = getUnixTime();
+    await Promise.all(viewers.map((viewer) => viewer.waitForPlayback(6).then(() => requireSmoothPlayback(t, viewer, since, broadcaster))));
+    assert.deepEqual((await viewers[1].measure(since)).heights, [lowest.height]);
+  },
+
+  /** A link that stops for some seconds in every 24 may cause one stall, but no second. */
+  async 'unsteady-links'({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster();
+    const broadcaster = cluster.startBroadcaster(await prepareSmallSource());
+    const viewer = await openPage('viewer');
+    await viewer.selectQuality(highest.name);
+    await viewer.waitForPlayback(10);
+    const repeatOutage = async (name, seconds, setStopped) => {
+      let since;
+      for (let count = 0; count < 3; count++) {
+        const startTime = getUnixTime();
+        await setStopped(true);
+        await sleepSeconds(seconds);
+        await setStopped(false);
+        await sleepSeconds(24 - seconds);
+        if (count === 0) t.diagnostic(`${name}: the first outage stalled ${(await viewer.measure(startTime)).stallSeconds.toFixed(2)} s`);
+        since ??= getUnixTime();
+      }
+      await requireSmoothPlayback(t, viewer, since, broadcaster, {maxDelay: 22.5});
+    };
+    await repeatOutage('broadcaster', 7, (isStopped) => sendSignal(broadcaster.pid, isStopped ? 'SIGSTOP' : 'SIGCONT'));
+    await repeatOutage('viewer', 11, (isStopped) => viewer.page.context().setOffline(isStopped));
+  },
+
+  async addresses({cluster, openPage}) {
+    await cluster.start(ladderArguments);
+    const url = cluster.getWatchURL();
+    for (const [name, suffix] of [['unknown', 'x'], ['invalid', ' x'], ['nested', '/x']]) {
+      const viewer = await openPage(name, phone, url + suffix);
+      await viewer.waitForText('There is no channel with this name');
+      await viewer.saveScreenshot('page');
+    }
+    const viewer = await openPage('slash', desktop, `${url}/`);
+    await viewer.waitForText('This channel is offline');
+    await cluster.deleteChannel();
+    await viewer.waitForText('This channel has been deleted or disabled');
+  },
+};
+
+async function runCase(t, play) {
+  const cluster = new Cluster(createCaseDirectory(`watch-${t.name}`));
   const browser = await launchChromium();
-  t.after(() => browser.close());
-  const page = await browser.newPage();
-  const errors = [];
-  page.on('pageerror', (error) => errors.push(error.message));
-  page.on('console', (message) => message.text().includes('Content Security Policy') && errors.push(message.text()));
-  const waitForText = (text) => page.getByText(text).waitFor({timeout: 90_000});
+  t.after(() => browser.close().finally(() => cluster.stop()));
+  const viewers = [];
+  const openPage = async (name, options, url = cluster.getWatchURL()) => {
+    const viewer = await WatchPage.open(browser, url, cluster.directory, name, options);
+    viewers.push(viewer);
+    return viewer;
+  };
+  const startFastCluster = async () => {
+    await cluster.start(ladderArguments);
+    for (let count = 0; count < 2; count++) cluster.addWorker(fastWorker);
+  };
+  await play({t, cluster, openPage, startFastCluster});
+  assert.deepEqual(viewers.flatMap(({errors}) => errors), []);
+}
 
-  await page.goto(cluster.getWatchURL());
-  await waitForText('Offline');
-  const broadcaster = cluster.startBroadcaster(path);
-  await waitForText(/^Live$/);
-  await page.getByLabel('Quality').selectOption({label: ladder[2].name});
-  await waitForText('Playing 144p30 (256×144)');
-
-  while (cluster.workers.length > 1) cluster.removeWorker('SIGTERM');
-  await waitForText('Playing 72p30 (128×72) instead of 144p30: encoders are in short supply');
-  await page.screenshot({path: join(cluster.directory, 'fallback.png')});
-
-  broadcaster.kill('SIGINT');
-  await waitForText('Offline');
-  assert.deepEqual(errors, []);
-});
+const concurrency = Number(process.env.PARALLEL_CASES ?? Math.ceil(availableParallelism() / 3));
+test('watch page', {concurrency}, (t) => Promise.all(Object.entries(cases).map(([name, play]) =>
+  name.match(process.env.CASES ?? '') && t.test(name, (t) => runCase(t, play)))));

@@ -18,18 +18,37 @@ const contentSecurityPolicy = "default-src 'self'; media-src 'self' blob:; worke
 //go:embed assets
 var assets embed.FS
 
+//go:embed not-found.html
+var notFoundPage []byte
+
 // RegisterRoutes adds /watch/{channel} and its assets. The page is the same for all channels, and
 // uses relative URLs, so that it works behind an edge cache and under a path prefix.
 func RegisterRoutes(router httpapi.Router) {
 	files := httpapi.NewAssets(assets, map[string]string{"Cache-Control": "max-age=300", "Content-Security-Policy": contentSecurityPolicy})
-	router.HandleFunc("GET /watch/{channel}", func(w http.ResponseWriter, r *http.Request) {
-		if err := channel.ValidateName("channel", r.PathValue("channel")); err != nil {
-			httpapi.WriteError(w, http.StatusNotFound, err)
-			return
-		}
-		files.ServeFile(w, r, "page.html")
-	})
+	router.HandleFunc("GET /watch/{channel}", requireChannelName(func(w http.ResponseWriter, r *http.Request) { files.ServeFile(w, r, "page.html") }))
+	router.HandleFunc("GET /watch/{channel}/{$}", requireChannelName(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Location", "../"+r.PathValue("channel")) // http.Redirect would drop a path prefix.
+		w.WriteHeader(http.StatusMovedPermanently)
+	}))
+	router.HandleFunc("GET /watch/", serveNotFound)
 	router.HandleFunc("GET /watch/assets/{file}", func(w http.ResponseWriter, r *http.Request) {
 		files.ServeFile(w, r, r.PathValue("file"))
 	})
+}
+
+func requireChannelName(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if channel.ValidateName("channel", r.PathValue("channel")) != nil {
+			serveNotFound(w, r)
+			return
+		}
+		next(w, r)
+	}
+}
+
+func serveNotFound(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(http.StatusNotFound)
+	_, _ = w.Write(notFoundPage) // A failure means that the client has disconnected.
 }

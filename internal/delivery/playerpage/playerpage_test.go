@@ -2,6 +2,7 @@ package playerpage
 
 import (
 	"encoding/json"
+	"fmt"
 	"mime"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 )
 
 func requestPath(path, etag string) *httptest.ResponseRecorder {
@@ -34,12 +37,19 @@ func TestPageAndItsAssetsAreServed(t *testing.T) {
 	}
 }
 
-func TestInvalidNamesAreRefused(t *testing.T) {
-	for _, path := range []string{"/watch/%3Cb%3E", "/watch/assets/missing.js"} {
+func TestWrongAddressesGetAPage(t *testing.T) {
+	for _, path := range []string{"/watch/%3Cb%3E", "/watch/%3Cb%3E/", "/watch/", "/watch/arena/extra"} {
 		response := requestPath(path, "")
-		require.Equal(t, http.StatusNotFound, response.Code)
-		require.Equal(t, "application/json", response.Header().Get("Content-Type"))
+		require.Equal(t, http.StatusNotFound, response.Code, path)
+		require.Equal(t, notFoundPage, response.Body.Bytes(), path)
 	}
+	require.Equal(t, "../arena", requestPath("/watch/arena/", "").Header().Get("Location"))
+	require.Equal(t, http.StatusNotFound, requestPath("/watch/assets/missing.js", "").Code)
+}
+
+func TestPageKnowsTheListingOffset(t *testing.T) {
+	expected := fmt.Sprintf("listingOffsetSeconds = %v;", playlist.NewDefaultTiming().ListingOffset.Seconds())
+	require.Contains(t, requestPath("/watch/assets/timeline.js", "").Body.String(), expected)
 }
 
 func TestEmbeddedPlayerIsTheTestedVersion(t *testing.T) {

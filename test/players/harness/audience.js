@@ -39,8 +39,17 @@ export class Audience {
     }
   }
 
+  /** From now on, measure also returns laterStallSeconds, which counts from this call. */
+  async markTime() {
+    await Promise.all(this.viewers.map(async (viewer) => viewer.markedTime = (await viewer.readRecording()).endTime));
+  }
+
   measure() {
-    return Promise.all(this.viewers.map(async ({name, mode, readRecording}) => ({name, mode, ...measurePlayback(await readRecording())})));
+    return Promise.all(this.viewers.map(async ({name, mode, markedTime, readRecording}) => {
+      const recording = await readRecording();
+      const later = measurePlayback({...recording, frames: recording.frames.filter(({time}) => time >= markedTime)});
+      return {name, mode, ...measurePlayback(recording), laterStallSeconds: later.stallSeconds};
+    }));
   }
 
   /** Waits until each viewer meets the condition or has failed. The final assertions judge a timeout. */

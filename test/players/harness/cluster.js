@@ -1,11 +1,12 @@
 // A cluster of real processes with one channel, driven through the commands and the HTTP API.
-import {existsSync, readFileSync, rmSync} from 'node:fs';
+import {existsSync, readFileSync, rmSync, writeFileSync} from 'node:fs';
 import {join} from 'node:path';
 import {fileURLToPath} from 'node:url';
 import {killProcess, listChildren, sendSignal, startProcess, waitUntil} from './processes.js';
 
 export const repositoryDirectory = fileURLToPath(new URL('../../..', import.meta.url));
 const binary = process.env.SPARECAST_BINARY ?? join(repositoryDirectory, 'bin/sparecast');
+export const originSecret = 'secret-of-the-test-edge';
 const channelName = 'arena';
 
 export class Cluster {
@@ -22,8 +23,11 @@ export class Cluster {
   }
 
   async start(devArguments) {
+    const secretPath = join(this.directory, 'origin.secret');
+    writeFileSync(secretPath, originSecret);
     const manifestPath = join(this.dataDirectory, 'cluster.json');
-    this.dev = this.startChild('dev', [binary, 'dev', '--encoder', 'ffmpeg', '--channels', '0', '--base-port', '0', '--data-dir', this.dataDirectory, ...devArguments]);
+    this.dev = this.startChild('dev', [binary, 'dev', '--encoder', 'ffmpeg', '--channels', '0', '--base-port', '0', '--data-dir', this.dataDirectory,
+      '--set', `secrets.origin_secret_file=${secretPath}`, ...devArguments]);
     await waitUntil('the cluster is ready', 90, () => {
       if (this.dev.exitCode !== null) throw new Error(`sparecast dev has exited; see ${this.directory}/dev.log`);
       return existsSync(manifestPath);
@@ -46,7 +50,11 @@ export class Cluster {
       method, body: JSON.stringify(body), headers: {Authorization: `Bearer ${this.adminToken}`}, signal: AbortSignal.timeout(10_000),
     });
     if (!response.ok) throw new Error(`${method} ${path} has status ${response.status}: ${await response.text()}`);
-    return response.json();
+    return response.status === 204 ? undefined : response.json();
+  }
+
+  deleteChannel() {
+    return this.callAPI('DELETE', `/v1/channels/${channelName}`);
   }
 
   async recordOutcomes() {
@@ -82,8 +90,8 @@ export class Cluster {
     return `${baseURL}/hls/${channelName}`;
   }
 
-  getWatchURL() {
-    return `${this.servers[0].url}/watch/${channelName}`;
+  getWatchURL(baseURL = this.servers[0].url) {
+    return `${baseURL}/watch/${channelName}`;
   }
 
   addWorker(workerArguments) {
@@ -98,9 +106,18 @@ export class Cluster {
     sendSignal(worker.pid, signal);
   }
 
+  /** Suspends all workers until a rendition has two more gaps. */
+  async pauseWorkers(rendition) {
+    const countGaps = () => this.listOutcomes(rendition).filter((outcome) => outcome !== 'published').length;
+    const expectedCount = countGaps() + 2;
+    this.workers.forEach(({pid}) => sendSignal(pid, 'SIGSTOP'));
+    await waitUntil(`${rendition} has two more gaps`, 40, () => countGaps() >= expectedCount)
+      .finally(() => this.workers.forEach(({pid}) => sendSignal(pid, 'SIGCONT')));
+  }
+
   /** Returns the running FFmpeg processes that make one of the picture heights, each with its worker. */
   listEncodes(heights) {
-    const pattern = new RegExp(`scale=\\d+:(${heights.join('|')}),`);
+    const pattern = new RegExp(`scale=\\d+:(${heights.join('|')})\\D`);
     return this.workers.flatMap((worker) => listChildren(worker.pid).map((child) => ({...child, worker}))).filter(({command}) => pattern.test(command));
   }
 
@@ -125,11 +142,18 @@ export class Cluster {
     sendSignal(server.pid, 'SIGKILL');
   }
 
-  /** Publishes a file over RTMP in real time. */
+  /** Publishes a file over RTMP in real time. The process's startTime is when the file's time 0 was due, in Unix seconds. */
   startBroadcaster(path, server = this.servers[0]) {
-    return this.startChild('broadcaster', [
-      'ffmpeg', '-nostdin', '-loglevel', 'warning', '-re', '-i', path, '-c', 'copy', '-f', 'flv', `${server.rtmp_url}/live/${this.streamKey}`,
-    ]);
+    const recordProgress = (line) => {
+      const sentMicroseconds = Number(line.match(/^out_time_us=(\d+)/)?.[1]);
+      if (sentMicroseconds > 0) broadcaster.startTime = Math.min(broadcaster.startTime ?? Infinity, Date.now() / 1e3 - sentMicroseconds / 1e6);
+      return /^\w+=/.test(line);
+    };
+    const broadcaster = this.startChild('broadcaster', [
+      'ffmpeg', '-nostdin', '-loglevel', 'warning', '-progress', 'pipe:1', '-re', '-i', path, '-c', 'copy',
+      '-max_interleave_delta', '100000', '-f', 'flv', `${server.rtmp_url}/live/${this.streamKey}`,
+    ], {onLine: recordProgress});
+    return broadcaster;
   }
 
   /** Publishes an MPEG-TS file as numbered segments in real time. */

@@ -1,4 +1,5 @@
 // A source and a ladder that are small enough for many players at once.
+import {fileURLToPath} from 'node:url';
 
 export const source = {width: 384, height: 216, frameRate: 30, bitrate: '700k', seconds: 420};
 export const ladder = [[72, 60_000], [108, 130_000], [144, 250_000]].map(([height, bitrate]) =>
@@ -7,4 +8,5 @@ export const ladderArguments = ['--workers', '0', '--set', `ladder=${JSON.string
 
 export const fastWorker = ['--slots', '2', '--ffmpeg-threads', '1', '--dedicated'];
 /** Needs 2.5 s per job without using the CPU for it: enough for one rendition, but not for two. */
-export const slowWorker = ['--slots', '1', '--ffmpeg-threads', '1', '--dedicated', '--ffmpeg-filter', 'realtime=speed=1.6'];
+export const slowWorker = ['--slots', '1', '--ffmpeg-threads', '1', '--dedicated', '--ffmpeg-filter', 'realtime=speed=1.6',
+  '--ffmpeg-program', fileURLToPath(new URL('slow-ffmpeg', import.meta.url))];

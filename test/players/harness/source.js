@@ -1,4 +1,5 @@
 // Test videos and output directories.
+import {createHash} from 'node:crypto';
 import {existsSync, mkdirSync, renameSync, rmSync} from 'node:fs';
 import {join} from 'node:path';
 import {repositoryDirectory} from './cluster.js';
@@ -16,16 +17,25 @@ export function createCaseDirectory(name) {
 
 const pathsByName = new Map();
 
-/** Returns the path of a moving test pattern with B-frames and a tone. It is encoded once. */
-export function prepareSource({width, height, frameRate, bitrate, keyframeInterval, seconds, container = 'flv'}) {
-  const name = `source-${width}x${height}-${frameRate}-${bitrate}-${keyframeInterval}-${seconds}.${container}`;
+export const barcodeBitCount = 16;
+
+/**
+ * Returns the path of a moving test pattern with B-frames and a tone, or of the video file footage. Its top
+ * eighth shows the frame's index in binary. It is encoded once.
+ */
+export function prepareSource({width, height, frameRate, bitrate, keyframeInterval, seconds, container = 'flv', audioFilter = 'anull', footage}) {
+  const picture = footage ? ['-stream_loop', '-1', '-i', footage] : ['-f', 'lavfi', '-i', `testsrc2=size=${width}x${height}:rate=${frameRate}`];
+  const barcode = `color=size=${barcodeBitCount}x2:rate=${frameRate},format=gray,geq='255*mod(floor(N/pow(2,X)),2)',scale=${width}:${height / 8}:flags=neighbor`;
+  const options = [...picture, ...`-f lavfi -i sine=sample_rate=48000 -t ${seconds}
+    -filter_complex [0:v]setpts=PTS-STARTPTS[picture];${barcode}[barcode];[picture][barcode]overlay[video] -map [video]
+    -c:v libx264 -preset superfast -threads 6 -g ${keyframeInterval} -sc_threshold 0 -b:v ${bitrate} -maxrate ${bitrate} -bufsize ${bitrate}
+    ${audioFilter ? `-map 1:a -af ${audioFilter} -c:a aac -aac_coder fast -b:a 64k` : ''} -f ${container}`.split(/\s+/)];
+  const name = `source-${createHash('sha256').update(options.join(' ')).digest('hex').slice(0, 12)}.${container}`;
   const encodeSource = async (path) => {
     if (existsSync(path)) return path;
     mkdirSync(outputDirectory, {recursive: true});
     const partialPath = `${path}.${process.pid}`;
-    await runProgram('ffmpeg', `-v error -y -f lavfi -i testsrc2=size=${width}x${height}:rate=${frameRate} -f lavfi -i sine=sample_rate=48000 -t ${seconds}
-      -c:v libx264 -preset superfast -threads 6 -g ${keyframeInterval} -sc_threshold 0 -b:v ${bitrate} -maxrate ${bitrate} -bufsize ${bitrate}
-      -c:a aac -aac_coder fast -b:a 64k -f ${container}`.split(/\s+/).concat(partialPath));
+    await runProgram('ffmpeg', ['-v', 'error', '-y', ...options, partialPath]);
     renameSync(partialPath, path);
     return path;
   };

@@ -1,28 +1,86 @@
 // Plays the channel that the last element of the page's path names.
+import {Channel} from './channel.js';
+import {getLevelID, NativeSession, Session} from './session.js';
+import {segmentSeconds} from './timeline.js';
 
-const retryMilliseconds = 2000;
+const updateMilliseconds = 100;
 const gapExplanations = {
   shed: 'encoders are in short supply',
   deadline: 'this segment was not encoded in time',
   input: 'this segment could not be encoded',
 };
+/** The state and its explanation, for each reason why nothing plays. */
+const notices = {
+  connecting: ['Connecting', ''],
+  offline: ['Offline', 'This channel is offline. The video starts by itself when it goes live.'],
+  starting: ['Starting', 'The broadcast is about to start.'],
+  interrupted: ['Interrupted', 'Waiting for the broadcaster. The video continues by itself.'],
+  ended: ['Ended', 'The broadcast has ended. The next one starts here by itself.'],
+  unknown: ['Not found', 'There is no channel with this name. Check the address.'],
+  gone: ['Unavailable', 'This channel has been deleted or disabled.'],
+  unreachable: ['Reconnecting', 'The connection was lost. Trying again…'],
+  buffering: ['Buffering', ''],
+};
 
 const getElement = (id) => document.getElementById(id);
 const video = getElement('video');
-const quality = getElement('quality');
-const channel = decodeURIComponent(location.pathname.split('/').at(-1));
-const playlistURL = new URL(`../hls/${encodeURIComponent(channel)}/master.m3u8`, location.href).href;
+const qualityMenu = getElement('quality');
+const name = decodeURIComponent(location.pathname.split('/').at(-1));
+const channel = new Channel(new URL(`../hls/${encodeURIComponent(name)}/master.m3u8`, location.href).href);
 
-let player; // The Hls instance. Absent while offline, and in a browser without Media Source Extensions.
-let fragment; // The playlist entry at the playback position.
-let retryTimer;
+/** The viewer's choices, and the measured bandwidth, outlive each session. */
+const preferences = {quality: '', isPaused: false, bandwidth: undefined};
+let session;
+/** What the viewer last saw of the channel: nothing, a broadcast, or its end. */
+let progress = 'nothing';
 
-function showState(text) {
-  getElement('state').textContent = text;
-  getElement('state').classList.toggle('live', text === 'Live');
+function closeSession() {
+  preferences.bandwidth = session?.getBandwidth() ?? preferences.bandwidth;
+  session?.close();
+  session = undefined;
 }
 
-const getLevelName = (level) => level.name || level.uri.split('/').at(-2);
+/** Starts a session once the target position is listed. Until then, the previous one's last picture stays. */
+function startSessionIfReady() {
+  const canStart = channel.status === 'live' || (channel.status === 'ended' && session);
+  const start = canStart && channel.timeline.findTarget(session?.timeline === channel.timeline ? session.nextSequence : 0);
+  if (!start) return;
+  closeSession();
+  session = new (Hls.isSupported() ? Session : NativeSession)(video, channel, start, preferences);
+  if (!preferences.isPaused) video.play().catch(() => {}); // If autoplay is refused, the controls remain.
+}
+
+/** Returns a key of notices, or undefined while the video plays or the viewer has paused it. */
+function findObstacle() {
+  const isPlayable = session && session.nextSequence === undefined;
+  if (isPlayable && (video.paused || video.readyState >= video.HAVE_FUTURE_DATA)) return undefined;
+  const {status, timeline} = channel;
+  if (status === 'offline') return progress === 'nothing' ? status : 'ended';
+  if (status === 'connecting' && timeline.entries.length === 0) return status;
+  if (status !== 'live' && status !== 'connecting') return status;
+  if (isPlayable && session.levels.length === 0 && progress !== 'broadcast') return 'starting';
+  if (isPlayable) return timeline.getBroadcasterPosition() - timeline.getEnd() > 2 * segmentSeconds ? 'interrupted' : 'buffering';
+  return progress === 'broadcast' ? 'interrupted' : 'starting';
+}
+
+function setText(id, text) {
+  if (getElement(id).textContent !== text) getElement(id).textContent = text; // A screen reader announces each change.
+}
+
+const formatSeconds = (seconds) => `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, '0')}`;
+const getLevelName = (level) => level.name || getLevelID(level);
+
+function showState(obstacle) {
+  const isBehind = !obstacle && session.isBehind();
+  const [state, notice] = notices[obstacle] ?? [video.paused ? 'Paused' : isBehind ? 'Behind' : 'Live', ''];
+  setText('state', state);
+  setText('notice', notice);
+  setText('delay', isBehind ? `${formatSeconds(session.timeline.getTargetPosition() - session.getPosition())} behind live` : '');
+  getElement('state').classList.toggle('live', state === 'Live');
+  getElement('go-live').hidden = !isBehind;
+  getElement('unmute').hidden = !video.muted || notice !== '' || !session;
+  video.controls = notice === '' && session !== undefined;
+}
 
 /**
  * Returns the variant that stands in for a gap. Its size is that of the decoded picture. Of two
@@ -30,100 +88,63 @@ const getLevelName = (level) => level.name || level.uri.split('/').at(-2);
  */
 function findFallback(selected) {
   const getDistance = (level) => Math.abs(level.width - video.videoWidth) + Math.abs(level.height - video.videoHeight) + (level === selected ? 0.5 : 0);
-  return player.levels.reduce((best, level) => getDistance(level) < getDistance(best) ? level : best);
+  return session.levels.reduce((best, level) => getDistance(level) < getDistance(best) ? level : best);
 }
 
-function showRendition() {
-  const size = video.videoWidth ? `${video.videoWidth}×${video.videoHeight}` : 'nothing yet';
-  const selected = fragment && player?.levels[fragment.level];
-  const reason = fragment?.tagList.find(([name]) => name === 'EXT-X-SPARECAST-GAP')?.[1].replace('REASON=', '');
+function showRendition(hasPicture) {
+  const fragment = hasPicture ? session.fragment : undefined;
+  const selected = fragment && session.levels[fragment.level];
+  const reason = fragment?.tagList.find(([tag]) => tag === 'EXT-X-SPARECAST-GAP')?.[1].replace('REASON=', '');
   const playing = selected && reason ? findFallback(selected) : selected;
-  getElement('rendition').textContent = playing ? `${getLevelName(playing)} (${playing.width}×${playing.height})` : size;
-  getElement('fallback').textContent = playing === selected ? '' : `instead of ${getLevelName(selected)}: ${gapExplanations[reason] ?? reason}`;
+  const size = `${video.videoWidth}×${video.videoHeight}`;
+  getElement('playing').hidden = !hasPicture;
+  setText('rendition', playing ? `${getLevelName(playing)} (${size})` : size);
+  setText('fallback', playing === selected ? '' : `instead of ${getLevelName(selected)}: ${gapExplanations[reason] ?? reason}`);
 }
 
-function listQualities() {
-  const options = player.levels.map((level, index) => new Option(getLevelName(level), index));
-  quality.replaceChildren(new Option('Auto', -1), ...options.reverse());
-  quality.disabled = false;
+function showQualities() {
+  const levels = session?.levels ?? [];
+  qualityMenu.disabled = levels.length === 0;
+  if (levels.length === 0 || qualityMenu.levels === levels) return;
+  qualityMenu.levels = levels;
+  const createOption = (level) => new Option(getLevelName(level), getLevelID(level), false, getLevelID(level) === preferences.quality);
+  qualityMenu.replaceChildren(new Option('Auto', ''), ...levels.map(createOption).reverse());
 }
 
-/**
- * A MediaSource cannot gain a track. Where audio appears in a video-only stream, this plays what is
- * buffered and then continues with a new MediaSource.
- */
-function resetMediaAtNewTrack(hls) {
-  let isVideoOnly = false;
-  hls.on(Hls.Events.BUFFER_CREATED, (_, {tracks}) => isVideoOnly = !tracks.audio);
-  hls.on(Hls.Events.FRAG_PARSING_INIT_SEGMENT, (_, {tracks, frag}) => {
-    if (!isVideoOnly || !tracks.audio) {
-      return;
-    }
-    isVideoOnly = false;
-    hls.stopLoad();
-    const startSeconds = frag.start + 0.2; // A position at the boundary may select the earlier segment.
-    video.addEventListener('waiting', () => {
-      if (player === hls) {
-        hls.detachMedia();
-        hls.attachMedia(video);
-        hls.startLoad(startSeconds);
-        video.play().catch(() => {});
-      }
-    }, {once: true});
-  });
+function update() {
+  session?.update();
+  if (channel.status === 'gone') closeSession();
+  if (!session || session.nextSequence !== undefined) startSessionIfReady();
+  const obstacle = findObstacle();
+  if (obstacle === 'ended') progress = 'end';
+  showState(obstacle);
+  showRendition(video.videoWidth > 0 && !notices[obstacle]?.[1] && session !== undefined);
+  showQualities();
 }
 
-function startPlayer() {
-  if (!Hls.isSupported()) {
-    video.src = playlistURL;
-    // Chromium can fail on a live playlist that loads while paused. If autoplay is refused, the controls remain.
-    video.play().catch(() => {});
-    return;
-  }
-  player = new Hls({backBufferLength: 30});
-  player.on(Hls.Events.MANIFEST_PARSED, listQualities);
-  player.on(Hls.Events.FRAG_CHANGED, (_, {frag}) => {
-    fragment = frag;
-    showRendition();
-  });
-  player.on(Hls.Events.ERROR, (_, {fatal}) => fatal && restartLater('Reconnecting'));
-  resetMediaAtNewTrack(player);
-  player.loadSource(playlistURL);
-  player.attachMedia(video);
+function goLive() {
+  closeSession();
+  update();
 }
 
-function restartLater(state) {
-  player?.destroy();
-  player = fragment = undefined;
-  quality.disabled = true;
-  showState(state);
-  showRendition();
-  clearTimeout(retryTimer);
-  retryTimer = setTimeout(startWhenLive, retryMilliseconds);
-}
-
-/** The playlists of an ended broadcast remain for a while; they are not played again. */
-async function startWhenLive() {
-  try {
-    const response = await fetch(new URL('source/filled.m3u8', playlistURL));
-    if (response.ok && !(await response.text()).includes('#EXT-X-ENDLIST')) {
-      startPlayer();
-    } else {
-      restartLater({200: 'Offline', 404: 'Offline', 410: 'Disabled'}[response.status] ?? 'Reconnecting');
-    }
-  } catch {
-    restartLater('Reconnecting');
-  }
-}
-
-document.title = `${channel} · Sparecast`;
-getElement('channel').textContent = channel;
-getElement('playlist').href = playlistURL;
-quality.addEventListener('change', () => player.nextLevel = Number(quality.value));
-video.addEventListener('resize', showRendition);
-video.addEventListener('playing', () => showState('Live'));
-video.addEventListener('waiting', () => showState('Buffering'));
-video.addEventListener('pause', () => video.ended || showState('Paused'));
-video.addEventListener('ended', () => restartLater('Offline'));
-video.addEventListener('error', () => restartLater('Reconnecting'));
-startWhenLive();
+document.title = `${name} · Sparecast`;
+getElement('channel').textContent = name;
+getElement('playlist').href = channel.masterURL;
+getElement('unmute').addEventListener('click', () => video.muted = false);
+getElement('go-live').addEventListener('click', () => {
+  preferences.isPaused = false;
+  goLive();
+});
+qualityMenu.addEventListener('change', () => {
+  preferences.quality = qualityMenu.value;
+  // Other variants of media that has left the playlists cannot be loaded.
+  if (session.timeline !== channel.timeline || session.getPosition() < session.timeline.entries[0].start) goLive();
+  else session.selectQuality(preferences.quality);
+});
+video.addEventListener('play', () => preferences.isPaused = false);
+// The element also pauses at a session's end.
+video.addEventListener('pause', () => preferences.isPaused ||= video.paused && !video.ended && !video.error && video.readyState > video.HAVE_NOTHING);
+video.addEventListener('loadeddata', () => progress = 'broadcast');
+video.addEventListener('ended', update);
+setInterval(update, updateMilliseconds);
+channel.follow(() => session?.isReloading);

@@ -1,0 +1,53 @@
+// Follows a channel: whether it is live, and its timeline.
+import {parsePlaylist} from './playlist.js';
+import {Timeline} from './timeline.js';
+
+const retryMilliseconds = 1000;
+/** A server answers a blocking reload within 12 s. */
+const timeoutMilliseconds = 15_000;
+
+const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
+export class Channel {
+  /** One of connecting, live, ended, offline, unknown, gone and unreachable. */
+  status = 'connecting';
+  timeline = new Timeline();
+
+  constructor(masterURL) {
+    this.masterURL = masterURL;
+  }
+
+  addPlaylist(playlist, delaySeconds) {
+    this.status = playlist.isEnded ? 'ended' : 'live';
+    this.timeline.addPlaylist(playlist, delaySeconds);
+  }
+
+  /** Reloads the source playlist for ever, except while isPlayerReloading: a browser has few connections per host. */
+  async follow(isPlayerReloading) {
+    for (;;) {
+      if (isPlayerReloading() || !await this.#reloadSource()) await sleep(retryMilliseconds);
+    }
+  }
+
+  /** Returns whether the next reload can block. */
+  async #reloadSource() {
+    const url = new URL('source/index.m3u8', this.masterURL);
+    const newestSequence = this.timeline.entries.at(-1)?.sequence;
+    if (this.status === 'live') url.searchParams.set('_HLS_msn', newestSequence + 1);
+    try {
+      const response = await fetch(url, {cache: 'no-store', signal: AbortSignal.timeout(timeoutMilliseconds)});
+      const text = await response.text();
+      if (response.ok) {
+        this.addPlaylist(parsePlaylist(text), 0);
+        return this.status === 'live';
+      }
+      if (response.status < 500) this.timeline = new Timeline(); // A channel that is created again counts from 0.
+      // A blocking reload also gets 503 while the broadcaster is away.
+      const otherStatus = url.search ? 'connecting' : 'unreachable';
+      this.status = {404: text.includes('offline') ? 'offline' : 'unknown', 410: 'gone'}[response.status] ?? otherStatus;
+    } catch {
+      this.status = 'unreachable';
+    }
+    return false;
+  }
+}

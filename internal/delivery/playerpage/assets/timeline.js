@@ -1,0 +1,101 @@
+// Relates a channel's media to the page's monotonic clock. Times and positions are in seconds.
+
+export const segmentSeconds = 4;
+/** The servers list a rendition this long after its source. */
+export const listingOffsetSeconds = 3.7;
+/** Covers a segment, its deadline and its download, or else its listing offset and a server's failure. */
+const baseDelaySeconds = 10.8;
+/** Playback stays this far behind the latest recent download, up to maxDelaySeconds behind the broadcaster. */
+const downloadMarginSeconds = 1;
+const maxDelaySeconds = 22;
+const sampleLifetimeSeconds = 120;
+
+export const getTime = () => performance.now() / 1000;
+
+/** Holds recent differences between a position and the clock. */
+class OffsetSamples {
+  #samples = [];
+
+  add(position) {
+    const time = getTime();
+    this.#samples = [...this.#samples.filter((sample) => time - sample.time < sampleLifetimeSeconds), {time, offset: position - time}];
+  }
+
+  /** Returns each sample's position, advanced to the present. */
+  listPositions() {
+    return this.#samples.map(({offset}) => offset + getTime());
+  }
+}
+
+export class Timeline {
+  /** The newest entries in order, each with the position of its start. */
+  entries = [];
+  /** The broadcaster had reached each listing, so the earliest one locates it. */
+  #listings = new OffsetSamples();
+  /** Playback could have reached each download, so the latest one limits it. */
+  #downloads = new OffsetSamples();
+  /** The listing time of the first playlist is a guess, which the next new entry replaces. */
+  #isGuess = true;
+  #runSequence = -1;
+
+  /** Adds a playlist that has just arrived, and whose entries are listed delaySeconds after their source. */
+  addPlaylist({entries}, delaySeconds) {
+    const newest = entries.at(-1);
+    const isFirst = this.entries.length === 0;
+    const newEntries = entries.filter(({sequence}) => !(sequence <= this.entries.at(-1)?.sequence));
+    newEntries.forEach((entry) => this.#appendEntry(entry));
+    if (!newest || newest.sequence < this.#runSequence) return;
+    if (isFirst) {
+      // The viewer's wall clock may be wrong, and dates lag after a reconnect.
+      const age = Date.now() / 1000 - newest.date - newest.duration;
+      delaySeconds += age >= 0 && age <= segmentSeconds + 0.5 ? age : segmentSeconds / 2;
+    } else if (this.#isGuess && newEntries.length > 0) {
+      this.#isGuess = false;
+      this.#listings = new OffsetSamples();
+    }
+    this.#listings.add(this.findEntry(newest.sequence).start + newest.duration + delaySeconds);
+    this.entries = this.entries.filter(({sequence}) => sequence >= entries[0].sequence);
+  }
+
+  #appendEntry(entry) {
+    const missingCount = entry.sequence - 1 - (this.entries.at(-1)?.sequence ?? entry.sequence - 1);
+    if (entry.isDiscontinuity || missingCount > 0) { // The broadcaster may have been away for any time.
+      this.#runSequence = entry.sequence;
+      this.#listings = new OffsetSamples();
+      this.#downloads = new OffsetSamples();
+    }
+    this.entries.push({...entry, start: this.getEnd() + missingCount * segmentSeconds});
+  }
+
+  /** Adds a segment that the player was waiting for, and can play from now on. */
+  addDownload(sequence) {
+    const entry = this.findEntry(sequence);
+    if (entry && sequence > this.#runSequence) this.#downloads.add(entry.start - downloadMarginSeconds);
+  }
+
+  findEntry(sequence) {
+    return this.entries.find((entry) => entry.sequence === sequence);
+  }
+
+  getEnd() {
+    const newest = this.entries.at(-1);
+    return newest ? newest.start + newest.duration : 0;
+  }
+
+  getBroadcasterPosition() {
+    return Math.max(...this.#listings.listPositions());
+  }
+
+  /** Returns the latest position that is safe to play now. */
+  getTargetPosition() {
+    const broadcaster = this.getBroadcasterPosition();
+    return Math.max(broadcaster - maxDelaySeconds, Math.min(broadcaster - baseDelaySeconds, ...this.#downloads.listPositions()));
+  }
+
+  /** Returns the entry at the target position, unless that precedes minSequence or is not listed. */
+  findTarget(minSequence) {
+    const position = this.getTargetPosition();
+    const entry = this.entries.find(({sequence, start, duration}) => sequence >= minSequence && position >= start && position < start + duration);
+    return entry && {...entry, offset: position - entry.start};
+  }
+}

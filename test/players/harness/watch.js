@@ -1,0 +1,86 @@
+// A viewer of the watch page.
+import {createWriteStream} from 'node:fs';
+import {join} from 'node:path';
+import {measurePlayback} from './measure.js';
+import {getTime, waitUntil} from './processes.js';
+import {barcodeBitCount} from './source.js';
+
+/** Runs in the page. It records every frame's time, each state, and twice a second the index in the picture's barcode. */
+function recordInPage(bitCount) {
+  const recording = window.recording = {frames: [], barcodes: [], states: []};
+  const context = new OffscreenCanvas(bitCount * 4, 32).getContext('2d', {willReadFrequently: true});
+  const getUnixTime = () => Date.now() / 1000;
+  addEventListener('DOMContentLoaded', () => {
+    const video = document.querySelector('video');
+    const recordFrame = (_, {mediaTime, height}) => {
+      const time = getUnixTime();
+      if (!video.paused) recording.frames.push({time, mediaTime, height});
+      if (!video.paused && !(time < recording.barcodes.at(-1)?.time + 0.5)) {
+        context.drawImage(video, 0, 0, bitCount * 4, 32);
+        const {data} = context.getImageData(0, 1, bitCount * 4, 1);
+        recording.barcodes.push({time, frameIndex: Array.from({length: bitCount}).reduce((sum, _, bit) => sum + (data[bit * 16 + 8] > 128) * 2 ** bit, 0)});
+      }
+      video.requestVideoFrameCallback(recordFrame);
+    };
+    video?.requestVideoFrameCallback(recordFrame);
+    const state = document.getElementById('state');
+    if (state) new MutationObserver(() => console.log(`state ${state.textContent}`, recording.states.push(state.textContent))).observe(state, {childList: true});
+  });
+}
+
+export const getUnixTime = () => Date.now() / 1000;
+
+export class WatchPage {
+  errors = [];
+
+  /** Opens url in its own context. options are those of Playwright's newPage. */
+  static async open(browser, url, directory, name, options) {
+    const viewer = Object.assign(new WatchPage(), {directory, name, page: await browser.newPage({viewport: {width: 400, height: 500}, ...options})});
+    const log = createWriteStream(join(directory, `${name}.log`));
+    const writeLog = (text) => log.write(`${getTime().toFixed(2)} ${text}\n`);
+    viewer.page.on('pageerror', (error) => viewer.errors.push(error.stack)).on('response', (response) => writeLog(`${response.status()} ${response.url()}`));
+    viewer.page.on('console', (message) => message.text().includes('Content Security Policy') ? viewer.errors.push(message.text()) : writeLog(message.text()));
+    await viewer.page.addInitScript(recordInPage, barcodeBitCount);
+    await viewer.page.goto(url);
+    return viewer;
+  }
+
+  waitForText(text) {
+    return this.page.getByText(text).waitFor({timeout: 60_000});
+  }
+
+  async selectQuality(name) {
+    await this.page.getByLabel('Quality').selectOption(name, {timeout: 60_000});
+  }
+
+  /** Waits until the page has shown seconds of video from now on. */
+  waitForPlayback(seconds) {
+    const since = getUnixTime();
+    return waitUntil(`${this.name} has played for ${seconds} s`, 60 + seconds, async () => (await this.measure(since)).playedSeconds >= seconds, 1);
+  }
+
+  readVideo() {
+    return this.page.evaluate(() => {
+      const {paused, muted, videoHeight, webkitAudioDecodedByteCount} = document.querySelector('video');
+      return {paused, muted, videoHeight, hasAudio: webkitAudioDecodedByteCount > 0};
+    });
+  }
+
+  listStates() {
+    return this.page.evaluate(() => window.recording.states);
+  }
+
+  saveScreenshot(suffix) {
+    return this.page.screenshot({path: join(this.directory, `${this.name}-${suffix}.png`)});
+  }
+
+  /** Measures playback since a Unix time. With a broadcaster, delays holds how long after it each sampled frame was shown. */
+  async measure(since, broadcaster, frameRate) {
+    const {frames, barcodes, endTime} = JSON.parse(await this.page.evaluate((since) => JSON.stringify({
+      frames: window.recording.frames.filter(({time}) => time >= since), barcodes: window.recording.barcodes.filter(({time}) => time >= since), endTime: Date.now() / 1000,
+    }), since));
+    // The first picture can be that of the segment's start, until the player has reached its position.
+    const delays = barcodes.slice(1).map(({time, frameIndex}) => time - broadcaster?.startTime - frameIndex / frameRate);
+    return {...measurePlayback({frames, errors: this.errors, endTime}), delays};
+  }
+}
