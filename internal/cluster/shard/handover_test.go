@@ -107,6 +107,6 @@ func TestViewersRequestWaitsForTheStartBuffer(t *testing.T) {
 		text, err = owner.readPlaylist(t.Context(), query, 0)
 		require.NoError(t, err)
 		require.Contains(t, text, "source/filled.m3u8")
-		require.WithinDuration(t, savedAt.Add(8*time.Second), time.Now(), 100*time.Millisecond)
+		require.WithinDuration(t, savedAt.Add(8250*time.Millisecond), time.Now(), 100*time.Millisecond)
 	})
 }

@@ -36,10 +36,6 @@ func (o *Origin) serveChromiumMedia(w http.ResponseWriter, r *http.Request, quer
 		w.WriteHeader(http.StatusTemporaryRedirect)
 		return nil
 	}
-	// At a broadcast's start, the two waits together are longer than one may be.
-	if _, err := o.readPlaylist(r, query, -1); err != nil {
-		return err
-	}
 	query.View = playlist.ViewStart
 	text, err := o.readPlaylist(r, query, -1)
 	if err == nil {

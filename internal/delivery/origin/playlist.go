@@ -63,6 +63,11 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 		if text, err := o.options.Playlists.ReadPlaylist(r.Context(), query); err != nil || len(text) > 0 {
 			return text, err
 		}
+		// The multivariant playlist is ready first. A single wait could exceed the limit of a blocking reload.
+		first := shard.Query{Channel: query.Channel, Rendition: playlist.MultivariantIndex}
+		if _, err := o.options.Playlists.WaitForPlaylist(r.Context(), first, 0); err != nil {
+			return nil, err
+		}
 	}
 	text, err := o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
 	if err == nil {

@@ -30,6 +30,8 @@ const (
 	// startEntryCount and startDuration are how far behind the end of a playlist players start.
 	startEntryCount = 3
 	startDuration   = startEntryCount * media.TargetDuration
+	// maxStartHold is how long after its first save a real-time source has reached startDuration, with its jitter.
+	maxStartHold = startDuration - media.TargetDuration + media.TargetDuration/16
 )
 
 // GetFileName returns the last path element of a media playlist in this view.
@@ -98,11 +100,12 @@ func (c *Channel) IsReady(rendition int, view View) bool {
 	entryCount := position.NextSequence - position.FirstSequence
 	// After a reconnect the source is not held: its blocking reloads have already waited longest, and would time out.
 	isHeld := isStarting || (c.isHeld && rendition != SourceIndex && position.NextSequence > c.heldSequence)
-	return !isHeld && entryCount > 0 && (view != ViewStart || entryCount >= startEntryCount)
+	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
+	return !isHeld && hasStartBuffer
 }
 
-// proposeRelease ends the hold of a broadcast's first segment. A new window is held for as long as a
-// real-time source takes to reach startDuration. After a reconnect, the hold lasts until the deadline.
+// proposeRelease ends the hold of a broadcast's first segment. A new window is held until
+// it has startDuration. After a reconnect, the hold lasts until the deadline.
 func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
 	if !c.isHeld {
 		return records
@@ -110,7 +113,7 @@ func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
 	if held := c.findSegment(c.heldSequence); held != nil {
 		releaseAt := c.getDeadline(held)
 		if c.heldSequence == c.firstSequence {
-			releaseAt = held.savedAt + startDuration - media.TargetDuration
+			releaseAt = held.savedAt + maxStartHold
 		}
 		if sumDurations(c.segments[c.heldSequence-c.firstSequence:]) < startDuration && !c.hasReached(releaseAt, now) {
 			return records

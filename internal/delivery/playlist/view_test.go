@@ -84,29 +84,38 @@ func TestDatesAddUpAndAreEqualInAllVariants(t *testing.T) {
 }
 
 func TestPlayersWaitForAStartBuffer(t *testing.T) {
-	requireReady := func(o *owner, expected bool) {
-		t.Helper()
-		for _, o := range []*owner{o, o.restoreSnapshot()} {
-			for rendition := MultivariantIndex; rendition < 4; rendition++ {
-				require.Equal(t, expected, o.IsReady(rendition, ViewFilled), "ladder index %d", rendition)
+	listReady := func(o *owner) (readyIndexes []int) {
+		for rendition := MultivariantIndex; rendition < 4; rendition++ {
+			require.Equal(t, o.IsReady(rendition, ViewFilled), o.restoreSnapshot().IsReady(rendition, ViewFilled))
+			if o.IsReady(rendition, ViewFilled) {
+				readyIndexes = append(readyIndexes, rendition)
 			}
-			require.True(t, o.IsReady(SourceIndex, ViewGaps) && o.IsReady(0, ViewGaps))
 		}
+		require.True(t, o.IsReady(SourceIndex, ViewGaps) && o.IsReady(0, ViewGaps))
+		return readyIndexes
 	}
 	o := newOwner(t)
-	o.broadcastSegments("a", 1)
-	o.advance(4*time.Second - commitInterval)
-	requireReady(o, false)
+	o.broadcastSegments("a", startEntryCount-1)
+	require.Empty(t, listReady(o))
+	o.save(o.newSource("a", startEntryCount-1), 1)
+	o.advance(testTiming.ListingOffset)
+	require.Equal(t, []int{MultivariantIndex, SourceIndex}, listReady(o))
+	require.NoError(t, o.deliver(startEntryCount-1, 0))
+	require.Len(t, listReady(o), 6)
+
+	o = newOwner(t) // Its source stops after one segment.
+	o.save(o.newSource("a", 0), 1)
+	o.advance(maxStartHold - commitInterval)
+	require.Empty(t, listReady(o))
 	o.advance(commitInterval)
-	requireReady(o, true)
+	require.Len(t, listReady(o), 6)
 
 	o = newOwner(t)
 	for index := range int64(startEntryCount) {
 		o.save(o.newSource("burst", index), 1)
 	}
 	o.advance(commitInterval)
-	require.True(t, o.IsReady(MultivariantIndex, ViewFilled) && o.IsReady(SourceIndex, ViewFilled))
-	require.False(t, o.IsReady(0, ViewFilled), "the playlist is empty")
+	require.Equal(t, []int{MultivariantIndex, SourceIndex}, listReady(o))
 }
 
 func TestRenditionResumesAtTheDeadlineAfterAReconnect(t *testing.T) {

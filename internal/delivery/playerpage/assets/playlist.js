@@ -10,12 +10,12 @@ export function parsePlaylist(text) {
   return {entries, isEnded: text.includes('#EXT-X-ENDLIST'), header: text.slice(0, text.indexOf('#EXT-X-MEDIA-SEQUENCE'))};
 }
 
-/** Returns the part of a playlist from startSequence to the next discontinuity, where it ends. */
+/** Returns the part of a playlist from startSequence to the next discontinuity, where it ends. Gaps play their fallbacks. */
 export function clipPlaylist({entries: allEntries, isEnded, header}, startSequence) {
   const nextRun = allEntries.find(({sequence, isDiscontinuity}) => isDiscontinuity && sequence > startSequence);
   const entries = allEntries.filter(({sequence}) => sequence >= startSequence && !(sequence >= nextRun?.sequence));
   const hasEndTag = isEnded || nextRun !== undefined;
   const firstSequence = entries[0]?.sequence ?? nextRun?.sequence ?? startSequence;
-  const text = `${header}#EXT-X-MEDIA-SEQUENCE:${firstSequence}\n${entries.map(({lines}) => lines).join('')}${hasEndTag ? '#EXT-X-ENDLIST\n' : ''}`;
+  const text = `${header}#EXT-X-MEDIA-SEQUENCE:${firstSequence}\n${entries.map(({lines}) => lines.replace('#EXT-X-GAP\n', '')).join('')}${hasEndTag ? '#EXT-X-ENDLIST\n' : ''}`;
   return {text, hasEndTag};
 }

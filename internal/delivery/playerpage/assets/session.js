@@ -81,7 +81,7 @@ export class Session {
     const editResponse = (response, {type, url}) => {
       if (type !== 'level') return;
       const playlist = parsePlaylist(response.data);
-      this.#channel.addPlaylist(playlist, url.includes('/source/filled.m3u8') ? 0 : listingOffsetSeconds);
+      this.#channel.addPlaylist(playlist, url.includes('/source/index.m3u8') ? 0 : listingOffsetSeconds);
       const {text, hasEndTag} = clipPlaylist(playlist, this.#start.sequence);
       response.data = text;
       this.isReloading &&= !hasEndTag;
@@ -91,6 +91,7 @@ export class Session {
     };
     return class extends Hls.DefaultConfig.loader {
       load(context, config, callbacks) {
+        context.url = context.url.replace('/filled.m3u8', '/index.m3u8'); // It is never held: the page chooses its own buffer.
         super.load(context, config, {
           ...callbacks,
           onSuccess: (response, ...rest) => (editResponse(response, context), callbacks.onSuccess(response, ...rest)),
