@@ -61,7 +61,7 @@ test-faults:
 	go test ./internal/cluster/etcd -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
 	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)
 
-# Damages one server's files under load, in CASES clusters. Each needs a third of a core for a minute.
+# Damages one server's files under load, in CASES clusters. Each needs half a core for 75 s.
 test-damage: SEED = 1
 test-damage: CASES = 200
 test-damage:

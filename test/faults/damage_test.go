@@ -27,7 +27,9 @@ const (
 	sectorSize = 512
 	// The channels are few, so that many cases can run side by side.
 	damageChannelCount = 4
-	damageDuration     = 45 * time.Second
+	damageDuration     = time.Minute
+	// maxRoundDuration must remain for a round to begin, so that all of it is under load even on a busy machine.
+	maxRoundDuration = 25 * time.Second
 )
 
 // Each case damages random bytes of any file of one server, while it runs and while it is stopped, and
@@ -44,8 +46,8 @@ func TestRandomDamage(t *testing.T) {
 				d.victim = r.findOther(d.victim)
 			}
 			stopWrites, sources := r.startTokenWrites(), map[string]string{}
-			for range 3 {
-				time.Sleep(time.Duration(d.random.Int64N(int64(8 * time.Second))))
+			for hasTime := true; hasTime; hasTime = time.Until(r.endTime) > maxRoundDuration {
+				time.Sleep(time.Duration(d.random.Int64N(int64(4 * time.Second))))
 				maps.Copy(sources, r.fetchSources(r.findOther(d.victim)))
 				d.damageFiles()
 				time.Sleep(time.Duration(d.random.Int64N(int64(2 * time.Second))))
@@ -141,7 +143,7 @@ func damageFile(random *rand.Rand, path string) (description string, err error) 
 	data, err := os.ReadFile(path)
 	var offsets []int
 	for offset := 0; offset < len(data); offset += sectorSize {
-		if len(bytes.TrimLeft(data[offset:min(offset+sectorSize, len(data))], "\x00")) > 0 {
+		if sector := data[offset:min(offset+sectorSize, len(data))]; bytes.Count(sector, []byte{0}) < len(sector) {
 			offsets = append(offsets, offset)
 		}
 	}

@@ -15,9 +15,9 @@ import (
 
 const (
 	// A member verifies its files and writes a checkpoint every minScrubInterval, or less often if that
-	// would exceed maxCheckpointRate bytes per second.
+	// would exceed maxCheckpointRate bytes per second. A recovery replays the log of one interval.
 	minScrubInterval  = timing.Housekeeping / 4
-	maxCheckpointRate = 4 << 20
+	maxCheckpointRate = 16 << 20
 )
 
 // scrubDisk keeps the member's files verified and its log short. Damage there cannot reach the running
