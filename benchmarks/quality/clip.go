@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -50,6 +51,17 @@ func loadClip(path string) (*clip, error) {
 	return c, nil
 }
 
+func (c *clip) listPreroll(sequence int) (preroll [][]byte) {
+	for ; sequence > 0 && c.segments[sequence].Info.Dependent; sequence-- {
+		preroll = slices.Insert(preroll, 0, c.segments[sequence-1].Data)
+	}
+	return preroll
+}
+
+func formatSegmentPath(directory string, outputIndex, sequence int) string {
+	return filepath.Join(directory, fmt.Sprintf("output%d-%d.ts", outputIndex, sequence))
+}
+
 func newEncoder() (*ffmpeg.Encoder, error) {
 	return ffmpeg.New(ffmpeg.Options{Program: *program, KeepsPriority: true})
 }
@@ -58,7 +70,8 @@ func getSlice(index int) media.Slice {
 	return media.Slice{Start: index * media.PartCount / *sliceCount, End: (index + 1) * media.PartCount / *sliceCount}
 }
 
-// encodeClip does the work of workers and of a server's Join. It names its files as FFmpeg's HLS muxer does.
+// encodeClip does the work of workers and of a server's Join. It names its files as FFmpeg's HLS muxer
+// does, and prints the CPU seconds of its preparation.
 func encodeClip(path, outputDirectory string, isEconomy bool) error {
 	c, err := loadClip(path)
 	if err != nil {
@@ -68,26 +81,22 @@ func encodeClip(path, outputDirectory string, isEconomy bool) error {
 	if err != nil {
 		return err
 	}
+	fmt.Println(readCPUSeconds()) // A worker starts once, and does not cut segments.
 	for index := range c.outputs {
 		c.outputs[index].IsEconomy = isEconomy
 	}
-	var preroll [][]byte
 	for sequence, segment := range c.segments {
-		if !segment.Info.Dependent {
-			preroll = nil
-		}
 		results, err := encodeSegment(e, encoder.Request{
-			Info: segment.Info, Outputs: c.outputs, Threads: *threadCount, Preroll: preroll, Source: segment.Data, ReportProgress: func(float64) {},
+			Info: segment.Info, Outputs: c.outputs, Threads: *threadCount, Preroll: c.listPreroll(sequence), Source: segment.Data, ReportProgress: func(float64) {},
 		})
 		if err != nil {
 			return fmt.Errorf("segment %d: %w", sequence, err)
 		}
 		for index, result := range results {
-			if err := os.WriteFile(filepath.Join(outputDirectory, fmt.Sprintf("output%d-%d.ts", index, sequence)), result, 0o600); err != nil {
+			if err := os.WriteFile(formatSegmentPath(outputDirectory, index, sequence), result, 0o600); err != nil {
 				return err
 			}
 		}
-		preroll = append(preroll, segment.Data)
 	}
 	return nil
 }

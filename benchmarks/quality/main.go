@@ -10,14 +10,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"text/tabwriter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pocket-arena/sparecast/benchmarks/internal/reference"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 var (
@@ -81,6 +85,11 @@ func compareVariants(path string) error {
 	if *isCostOnly {
 		return nil
 	}
+	checkSeconds, err := measureCheck(c, filepath.Join(directory, "economy"))
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintf(table, "one check\t%.2f\t%.1f%% of one core\n", checkSeconds, 100*checkSeconds/verification.Interval.Seconds())
 	points, curves, err := measureQuality(c, directory)
 	if err != nil {
 		return err
@@ -127,14 +136,26 @@ func measureCosts(c *clip, directory string) ([][]float64, error) {
 	return costs, nil
 }
 
-// runCommand returns the CPU seconds of a command and its children.
+// runCommand returns the CPU seconds of a command and its children, less the number that it prints.
 func runCommand(arguments []string, outputDirectory string) (float64, error) {
 	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 		return 0, err
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
-	if output, err := command.CombinedOutput(); err != nil {
+	output, err := command.CombinedOutput()
+	if err != nil {
 		return 0, fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
-	return (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), nil
+	preparationSeconds, _ := strconv.ParseFloat(strings.TrimSpace(string(output)), 64) // FFmpeg prints none.
+	return (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds() - preparationSeconds, nil
+}
+
+// readCPUSeconds returns the CPU time of this process and of its children that have exited.
+func readCPUSeconds() (seconds float64) {
+	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(who, &usage) // It fails only for another value of who.
+		seconds += time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	return seconds
 }

@@ -123,7 +123,7 @@ func measurePoints(c *clip, directory string) ([]point, error) {
 func extractVideo(directory string, outputIndex int, path string) (int, error) {
 	var video []byte
 	for sequence := 0; ; sequence++ {
-		data, err := os.ReadFile(filepath.Join(directory, fmt.Sprintf("output%d-%d.ts", outputIndex, sequence)))
+		data, err := os.ReadFile(formatSegmentPath(directory, outputIndex, sequence))
 		if errors.Is(err, fs.ErrNotExist) && sequence > 0 {
 			return len(video), os.WriteFile(path, video, 0o600)
 		} else if err != nil {

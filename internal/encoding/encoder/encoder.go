@@ -104,8 +104,8 @@ type InputSelector func(info media.SegmentInfo, source []byte, slice media.Slice
 // Format is what a server needs of one kind of encoder.
 type Format struct {
 	SelectInput InputSelector
-	Validate Validator
-	Join Joiner
+	Validate    Validator
+	Join        Joiner
 }
 
 // ValidateParts checks the arguments of a Joiner. readSlice returns the slice that a part names.

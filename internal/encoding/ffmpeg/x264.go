@@ -14,8 +14,8 @@ const (
 	rateParameters = "stitchable=1:scenecut=0:aq-mode=2:qcomp=0.5"
 	// tunedParameters turn the preset superfast into one with the picture of veryfast.
 	tunedParameters = "mbtree=1:b-adapt=0:weightp=0:weightb=0:direct=temporal:deadzone-inter=14:deadzone-intra=14:deblock=-1,-1"
-	// smallOutputPixels is the picture size up to which a wider search costs almost nothing.
-	smallOutputPixels = 320 * 180
+	// A wider search costs almost nothing in a small picture, and gains least in a large one.
+	smallOutputPixels, largeOutputPixels = 320 * 180, 960 * 540
 
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
 	constantRateFactor = 23
@@ -81,15 +81,19 @@ func buildX264Arguments(preset string, plan outputPlan) []string {
 }
 
 func selectAnalysis(plan outputPlan) string {
-	analysis, bFrameCount := "rc-lookahead=10:subme=2:me=hex:partitions=i8x8", 1
-	switch isSmall := plan.Width*plan.Height <= smallOutputPixels; {
-	case isSmall && !plan.IsEconomy:
+	analysis, bFrameCount, calmBFrameCount := "rc-lookahead=10:subme=2:me=hex:partitions=i8x8", 1, 3
+	isCalm := plan.keyframeSeconds > calmKeyframeSeconds || plan.bFrameShare > calmBFrameShare
+	switch pixelCount := plan.Width * plan.Height; {
+	case plan.IsEconomy && pixelCount > smallOutputPixels:
+		analysis, bFrameCount, calmBFrameCount = "rc-lookahead=4:subme=1:partitions=i8x8", 0, 1
+	case plan.IsEconomy:
+	case pixelCount <= smallOutputPixels:
 		analysis, bFrameCount = "rc-lookahead=10:subme=3:me=hex:partitions=p8x8,i8x8,i4x4", 2
-	case plan.IsEconomy && !isSmall:
-		analysis, bFrameCount = "rc-lookahead=4:subme=1:partitions=i8x8", 0
+	case isCalm && pixelCount >= largeOutputPixels: // This pays for the B-frames.
+		analysis = "rc-lookahead=10:subme=1:me=hex:partitions=i8x8,i4x4"
 	}
-	if !plan.IsEconomy && (plan.keyframeSeconds > calmKeyframeSeconds || plan.bFrameShare > calmBFrameShare) {
-		bFrameCount = 3
+	if isCalm {
+		bFrameCount = calmBFrameCount
 	}
 	if plan.reorderDepth < maxOutputReorderDepth {
 		bFrameCount = min(bFrameCount, plan.reorderDepth)

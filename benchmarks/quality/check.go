@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+)
+
+// measureCheck verifies one slice of each result in a directory, and returns the mean CPU seconds.
+// All must be found right.
+func measureCheck(c *clip, directory string) (float64, error) {
+	e, err := newEncoder()
+	if err != nil {
+		return 0, err
+	}
+	start := readCPUSeconds()
+	for sequence, segment := range c.segments {
+		for index, output := range c.outputs {
+			sample := encoder.Sample{
+				Description: encoder.Description{Info: segment.Info, Output: output, Slice: getSlice(rand.N(*sliceCount))},
+				Preroll:     c.listPreroll(sequence), Source: segment.Data, Seed: rand.Uint64(),
+			}
+			if sample.Result, err = os.ReadFile(formatSegmentPath(directory, index, sequence)); err == nil {
+				err = e.Verify(context.Background(), sample)
+			}
+			if err != nil {
+				return 0, fmt.Errorf("verify output %d of segment %d: %w", index, sequence, err)
+			}
+		}
+	}
+	return (readCPUSeconds() - start) / float64(len(c.segments)*len(c.outputs)), nil
+}
