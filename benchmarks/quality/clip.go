@@ -87,7 +87,7 @@ func encodeClip(path, outputDirectory string, isEconomy bool) error {
 	}
 	for sequence, segment := range c.segments {
 		results, err := encodeSegment(e, encoder.Request{
-			Info: segment.Info, Outputs: c.outputs, Threads: *threadCount, Preroll: c.listPreroll(sequence), Source: segment.Data, ReportProgress: func(float64) {},
+			SourceSize: len(segment.Data), Info: segment.Info, Outputs: c.outputs, Threads: *threadCount, Preroll: c.listPreroll(sequence), Source: segment.Data, ReportProgress: func(float64) {},
 		})
 		if err != nil {
 			return fmt.Errorf("segment %d: %w", sequence, err)
@@ -102,9 +102,10 @@ func encodeClip(path, outputDirectory string, isEconomy bool) error {
 }
 
 func encodeSegment(e *ffmpeg.Encoder, request encoder.Request) (results [][]byte, err error) {
-	parts := make([][][]byte, len(request.Outputs))
+	parts, source := make([][][]byte, len(request.Outputs)), request.Source
 	for sliceIndex := range *sliceCount {
 		request.Slice = getSlice(sliceIndex)
+		request.Source = ffmpeg.SelectInput(request.Info, source, request.Slice)
 		if results, err = e.Encode(context.Background(), request); err != nil || request.Slice.IsWhole() {
 			return results, err
 		}

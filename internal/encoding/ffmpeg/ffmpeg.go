@@ -55,7 +55,7 @@ func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte
 }
 
 func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]byte, error) {
-	source, err := openTrack(request.Info, request.Preroll, request.Source)
+	source, err := openSource(request.Describe(0), request.Preroll, request.Source)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
 	}
@@ -63,13 +63,13 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	if err != nil {
 		return nil, err
 	}
-	results, sei := make([][]byte, len(videos)), source.extractSEI()
+	frames := request.Info.FindFrames(request.Slice)
+	results, sei := make([][]byte, len(videos)), source.extractSEI(frames)
 	for index, output := range request.Outputs {
-		first := output.SelectFrames(request.Info.FindFrames(request.Slice)).Start
-		if err := source.selectTimestamps(output).apply(videos[index], first); err != nil {
+		if err := source.selectTimestamps(frames, output).apply(videos[index]); err != nil {
 			return nil, err
 		}
-		sei.apply(videos[index], first, output)
+		sei.apply(videos[index], output)
 		stream := mpegts.Stream{Layout: source.stream.Layout, Video: videos[index], Audio: source.stream.Audio}
 		if results[index], err = buildResult(request.Describe(index), stream); err != nil {
 			return nil, err
@@ -87,7 +87,6 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	line := source.newTimeline(frames, func(rank int) bool {
 		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })
 	})
-	line.format.FrameRate = request.Info.FrameRate
 	hints := source.measureContent(frames)
 
 	var plans []outputPlan
@@ -96,7 +95,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	collectors := make(map[int]*outputCollector)
 	for index, output := range request.Outputs {
 		if count := output.SelectFrames(frames).Count(); count > 0 {
-			reorderDepth := source.selectTimestamps(output).findReorderDepth()
+			reorderDepth := source.selectTimestamps(frames, output).findReorderDepth()
 			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, contentHints: hints})
 			lastCollector = newOutputCollector(count)
 			collectors[index], writers = lastCollector, append(writers, lastCollector)
@@ -119,6 +118,3 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	}
 	return videos, nil
 }
-
-// SelectInput implements encoder.InputSelector. A worker needs the whole source, for its timestamps and audio.
-func SelectInput(_ media.SegmentInfo, source []byte, _ media.Slice) []byte { return source }

@@ -66,9 +66,10 @@ func (e *Encoder) encodeOutput(ctx context.Context, request encoder.Request) ([]
 // encodeInSlices encodes between the boundaries on alternating installations, and joins each output's parts.
 func encodeInSlices(t *testing.T, request encoder.Request, boundaries ...int) (results [][]byte) {
 	t.Helper()
-	parts := make([][][]byte, len(request.Outputs))
+	parts, source := make([][][]byte, len(request.Outputs)), request.Source
 	for index, end := range append(boundaries, media.PartCount) {
 		request.Slice, request.Threads = media.Slice{Start: request.Slice.End, End: end}, 1+index%2
+		request.Source = SelectInput(request.Info, source, request.Slice)
 		outputs, err := []*Encoder{newEncoder(t), newOtherEncoder(t)}[index%2].Encode(t.Context(), request)
 		require.NoError(t, err)
 		for output, part := range outputs {
@@ -117,7 +118,7 @@ func buildRequest(t testing.TB, segments [][]byte, index int, outputs ...media.O
 	info, err := mpegts.Probe(segments[index])
 	require.NoError(t, err)
 	return encoder.Request{
-		SourceChecksum: object.ComputeChecksum(segments[index]), Info: info, Outputs: outputs,
+		SourceChecksum: object.ComputeChecksum(segments[index]), SourceSize: len(segments[index]), Info: info, Outputs: outputs,
 		Preroll: segments[:index], Source: segments[index], ReportProgress: func(float64) {},
 	}
 }

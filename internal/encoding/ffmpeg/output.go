@@ -2,18 +2,17 @@ package ffmpeg
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// outputCollector is an io.Writer that demultiplexes one of FFmpeg's outputs.
+// outputCollector is an io.Writer that demultiplexes one of FFmpeg's outputs, or a part.
 type outputCollector struct {
 	demuxer       *mpegts.Demuxer
 	size          int
-	frames        []mpegts.Frame
+	frames, audio []mpegts.Frame
 	expectedCount int
 	// reportProgress receives the share of the expected frames that have arrived. It may be nil.
 	reportProgress func(fraction float64)
@@ -42,8 +41,10 @@ func (c *outputCollector) WriteVideo(frame mpegts.Frame) error {
 }
 
 // WriteAudio implements mpegts.FrameWriter.
-func (c *outputCollector) WriteAudio(mpegts.Frame) error {
-	return errors.New("output has an audio track")
+func (c *outputCollector) WriteAudio(frame mpegts.Frame) error {
+	frame.Data = bytes.Clone(frame.Data)
+	c.audio = append(c.audio, frame)
+	return nil
 }
 
 // finishOutput returns the encoded frames once the process has exited.

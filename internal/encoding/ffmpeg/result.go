@@ -43,14 +43,10 @@ func findResultFrames(description encoder.Description) media.FrameRange {
 	return description.Output.SelectFrames(description.Info.FindFrames(description.Slice))
 }
 
-// buildResult returns a valid result. Of a segment's parts, the one with the first frame has all the
-// audio, and one without frames is only a trailer.
+// buildResult returns a valid result. A part without video or audio is only a trailer.
 func buildResult(description encoder.Description, stream mpegts.Stream) ([]byte, error) {
-	if findResultFrames(description).Start > 0 {
-		stream.Layout.Audio = mpegts.PID{}
-	}
 	var result []byte
-	if len(stream.Video) > 0 {
+	if len(stream.Video)+len(stream.Audio) > 0 {
 		result = mpegts.Mux(nil, stream)
 	}
 	result = append(result, buildTrailer(len(result), description)...)
@@ -70,21 +66,37 @@ func Join(description encoder.Description, parts [][]byte) ([]byte, error) {
 		if len(part) == mpegts.PacketSize {
 			continue
 		}
-		stream, err := mpegts.Demux(part)
+		var err error
+		if len(joined.Video) == 0 {
+			joined, err = mpegts.Demux(part)
+		} else {
+			err = appendPart(&joined, part)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("part %d: %w", index, err)
-		}
-		if len(joined.Video) == 0 {
-			joined = stream
-			continue
-		}
-		for _, frame := range stream.Video {
-			frame.PTS, frame.DTS = mpegts.UnwrapTimestamp(frame.PTS, joined.Video[0].DTS), mpegts.UnwrapTimestamp(frame.DTS, joined.Video[0].DTS)
-			joined.Video = append(joined.Video, frame)
 		}
 	}
 	description.Slice = media.Slice{}
 	return buildResult(description, joined)
+}
+
+// appendPart does not use mpegts.Demux, because a part of a very slow output may have only audio.
+func appendPart(joined *mpegts.Stream, part []byte) error {
+	collector := newOutputCollector(0)
+	if _, err := collector.Write(part); err != nil {
+		return err
+	}
+	if err := collector.demuxer.Flush(); err != nil {
+		return err
+	}
+	reference := joined.Video[0].DTS
+	for _, frames := range [][]mpegts.Frame{collector.frames, collector.audio} {
+		for index, frame := range frames {
+			frames[index].PTS, frames[index].DTS = mpegts.UnwrapTimestamp(frame.PTS, reference), mpegts.UnwrapTimestamp(frame.DTS, reference)
+		}
+	}
+	joined.Video, joined.Audio = append(joined.Video, collector.frames...), append(joined.Audio, collector.audio...)
+	return nil
 }
 
 // Validate implements encoder.Validator. It reads packet and frame headers, but no picture data.
@@ -97,7 +109,7 @@ func Validate(description encoder.Description, result []byte) error {
 		return fmt.Errorf("result of %d bytes lacks the trailer of source %016x: it is truncated or belongs to another job", len(result), description.SourceChecksum)
 	}
 	frames := findResultFrames(description)
-	if frames.Count() == 0 && len(result) == mpegts.PacketSize {
+	if frames.Count() == 0 {
 		return nil
 	}
 	inspection, err := mpegts.Inspect(result, source.Duration)
@@ -115,7 +127,7 @@ func Validate(description encoder.Description, result []byte) error {
 		return fmt.Errorf("result has %d frames, expected %d", info.FrameCount, expectedCount)
 	case info.Dependent:
 		return errors.New("result does not start with a keyframe")
-	case isFirst && (info.AudioCodec == "") != (source.AudioCodec == ""):
+	case (info.AudioCodec == "") != (source.AudioCodec == ""):
 		return fmt.Errorf("result has audio codec %q, expected %q", info.AudioCodec, source.AudioCodec)
 	case !isDecodableAs(info.VideoCodec, expectedCodec):
 		return fmt.Errorf("result has video codec %s, expected at most %s", info.VideoCodec, expectedCodec)

@@ -31,40 +31,41 @@ func isColorMetadata(payloadType int, _ []byte) bool {
 
 // sourceSEI holds the messages that renditions take over from a source, as Annex B units.
 type sourceSEI struct {
-	captions [][]byte // For each frame, in presentation order.
+	frames   media.FrameRange
+	captions [][]byte // For each of those frames.
 	color    []byte
 }
 
-func (t *track) extractSEI() sourceSEI {
-	var sei sourceSEI
-	for _, frame := range t.presented {
+func (t *track) extractSEI(frames media.FrameRange) sourceSEI {
+	sei := sourceSEI{frames: frames}
+	for _, frame := range t.listPresented(frames) {
 		sei.captions = append(sei.captions, selectMessages(frame, isCaption))
 	}
-	sei.color = selectMessages(t.frames[t.findKeyframe(0)], isColorMetadata)
+	sei.color = selectMessages(t.frames[t.findKeyframe(t.firstRank)], isColorMetadata)
 	return sei
 }
 
-// apply replaces the SEI of an output's frames, which start at index first and are in decode order.
+// apply replaces the SEI of an output's frames, which are in decode order.
 //
 // FFmpeg would lose the captions of dropped frames and repeat those of repeated ones. Here each
 // message goes to the first frame at or after its time that is not reordered. So captions have the
 // same order in the bytes as on the screen, and are at most a run of B-frames late.
-func (s *sourceSEI) apply(frames []mpegts.Frame, first int, output media.Output) {
-	findSourceRank := func(outputRank int) int {
-		if output.IsFieldRate {
-			return (first + outputRank + 1) / 2
-		}
-		return min((first+outputRank)*output.FrameDivisor, len(s.captions))
+func (s *sourceSEI) apply(frames []mpegts.Frame, output media.Output) {
+	countOutputFrames := func(sourceCount int) int {
+		return output.SelectFrames(media.FrameRange{Start: s.frames.Start, End: s.frames.Start + sourceCount}).Count()
 	}
-	nextRank := 0
+	nextRank, takenCount := 0, 0
 	for index, rank := range mpegts.RankByPTS(frames) {
 		var units []byte
 		if frames[index].IsKeyframe {
 			units = s.color
 		}
 		if rank >= nextRank {
-			units = slices.Concat(units, slices.Concat(s.captions[findSourceRank(nextRank):findSourceRank(rank+1)]...))
 			nextRank = rank + 1
+			// The last frame also takes the messages after its time.
+			for ; takenCount < len(s.captions) && (nextRank == len(frames) || countOutputFrames(takenCount) <= rank); takenCount++ {
+				units = slices.Concat(units, s.captions[takenCount])
+			}
 		}
 		frames[index].Data = replaceSEI(frames[index].Data, units)
 	}

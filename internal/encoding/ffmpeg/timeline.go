@@ -17,37 +17,36 @@ const (
 	maxOutputReorderDepth = 2
 )
 
-// track is a demultiplexed segment with the earlier frames that its decoding needs.
+// track is a demultiplexed segment, or some GOPs of one, with the earlier frames that its decoding needs.
 type track struct {
-	stream mpegts.Stream
-	format media.Format
+	stream    mpegts.Stream
+	firstRank int // The index of the first frame in the segment.
+	format    media.Format
 	// frames is the preroll, then stream.Video, in decode order. ranks holds their indexes in
 	// presentation order, which are negative in the preroll.
 	frames []mpegts.Frame
 	ranks  []int
 	// presented is stream.Video in presentation order.
 	presented []mpegts.Frame
-	// durationTicks is the time from the first DTS to the next segment's.
-	durationTicks int64
 	// stepTicks is the mean frame duration, so that rate control sees the true segment duration.
 	stepTicks int64
 }
 
 // openTrack takes the picture format from the SPS, which a description of format version 1 lacks.
-func openTrack(info media.SegmentInfo, preroll [][]byte, segment []byte) (*track, error) {
+func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte, segment []byte) (*track, error) {
 	stream, err := mpegts.Demux(segment)
 	if err != nil {
 		return nil, err
 	}
-	if len(stream.Video) != info.FrameCount {
-		return nil, fmt.Errorf("segment has %d frames, expected %d", len(stream.Video), info.FrameCount)
+	if len(stream.Video) != frames.Count() {
+		return nil, fmt.Errorf("input has %d frames, expected %d", len(stream.Video), frames.Count())
 	}
-	t := &track{stream: stream, presented: make([]mpegts.Frame, info.FrameCount), durationTicks: mpegts.ConvertToTicks(info.Duration)}
+	t := &track{stream: stream, firstRank: frames.Start, presented: make([]mpegts.Frame, frames.Count())}
 	if t.format, err = mpegts.ParseSPS(findSPS(stream.Video[0])); err != nil {
 		return nil, err
 	}
-	t.stepTicks = max(1, t.durationTicks/int64(info.FrameCount))
-	t.format.Interlaced = t.format.Interlaced || info.Interlaced
+	t.stepTicks = max(1, mpegts.ConvertToTicks(info.Duration)/int64(info.FrameCount))
+	t.format.FrameRate, t.format.Interlaced = info.FrameRate, t.format.Interlaced || info.Interlaced
 	if t.frames, err = mpegts.CollectPreroll(preroll, stream.Video[0]); err != nil {
 		return nil, err
 	}
@@ -56,10 +55,15 @@ func openTrack(info media.SegmentInfo, preroll [][]byte, segment []byte) (*track
 		t.ranks = append(t.ranks, rank-prerollCount)
 	}
 	for index, rank := range mpegts.RankByPTS(stream.Video) {
-		t.ranks, t.presented[rank] = append(t.ranks, rank), stream.Video[index]
+		t.ranks, t.presented[rank] = append(t.ranks, t.firstRank+rank), stream.Video[index]
 	}
 	t.frames = append(t.frames, stream.Video...)
 	return t, nil
+}
+
+// listPresented returns a range of the segment's frames.
+func (t *track) listPresented(frames media.FrameRange) []mpegts.Frame {
+	return t.presented[frames.Start-t.firstRank : frames.End-t.firstRank]
 }
 
 // findKeyframe returns the index in t.frames at which decoding starts for the frame at rank.
@@ -110,21 +114,25 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 	return line
 }
 
-// timestamps holds the ascending PTS and DTS of an output's frames in a whole segment.
+// timestamps holds the ascending PTS and DTS of an output's frames.
 type timestamps struct{ pts, dts []int64 }
 
 // selectTimestamps gives output frame n the (n*FrameDivisor)-th smallest PTS and DTS of the source. So a
 // rendition starts with the source's timestamps, and both increase across a switch in either direction.
-func (t *track) selectTimestamps(output media.Output) (selected timestamps) {
+func (t *track) selectTimestamps(frames media.FrameRange, output media.Output) (selected timestamps) {
 	video := t.stream.Video
-	for rank := 0; rank < len(video); rank += output.FrameDivisor {
-		pts, dts := t.presented[rank].PTS, video[rank].DTS
+	for rank := frames.Start; rank < frames.End; rank++ {
+		if rank%output.FrameDivisor != 0 {
+			continue
+		}
+		index := rank - t.firstRank
+		pts, dts := t.presented[index].PTS, video[index].DTS
 		selected.pts, selected.dts = append(selected.pts, pts), append(selected.dts, dts)
 		if output.IsFieldRate {
-			nextDTS := video[0].DTS + t.durationTicks
-			nextPTS := pts + nextDTS - dts
-			if rank+1 < len(video) {
-				nextPTS, nextDTS = t.presented[rank+1].PTS, video[rank+1].DTS
+			step := min(t.stepTicks, int64(mpegts.TicksPerSecond/t.format.FrameRate))
+			nextPTS, nextDTS := pts+step, dts+step
+			if index+1 < len(video) {
+				nextPTS, nextDTS = t.presented[index+1].PTS, video[index+1].DTS
 			}
 			selected.pts, selected.dts = append(selected.pts, (pts+nextPTS)/2), append(selected.dts, (dts+nextDTS)/2)
 		}
@@ -145,10 +153,10 @@ func (s timestamps) findReorderDepth() int {
 	return maxOutputReorderDepth
 }
 
-// apply replaces FFmpeg's timestamps in the output frames that start at index first.
-func (s timestamps) apply(frames []mpegts.Frame, first int) error {
+// apply replaces FFmpeg's timestamps.
+func (s timestamps) apply(frames []mpegts.Frame) error {
 	for index, rank := range mpegts.RankByPTS(frames) {
-		frames[index].PTS, frames[index].DTS = s.pts[first+rank], s.dts[first+index]
+		frames[index].PTS, frames[index].DTS = s.pts[rank], s.dts[index]
 		if rank < index && frames[index].PTS < frames[index].DTS {
 			return errors.New("output has more B-frames than the source's timestamps allow; do not set -bf")
 		}

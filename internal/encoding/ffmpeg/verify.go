@@ -47,7 +47,7 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	if output.IsFieldRate {
 		sourceWindow = media.FrameRange{Start: segmentWindow.Start / 2, End: segmentWindow.End / 2}
 	}
-	source, err := openTrack(sample.Info, sample.Preroll, sample.Source)
+	source, err := openSource(sample.Description, sample.Preroll, sample.Source)
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
@@ -86,7 +86,7 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 // compareResult returns the difference between a window of a result's frames and the expected thumbnails.
 func (e *Encoder) compareResult(ctx context.Context, description encoder.Description, result []byte, window media.FrameRange, expected []byte) (float64, error) {
 	info := media.SegmentInfo{Duration: description.Info.Duration, FrameCount: findResultFrames(description).Count()}
-	rendition, err := openTrack(info, nil, result)
+	rendition, err := openTrack(info, media.FrameRange{End: info.FrameCount}, nil, result)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", errUndecodable, err)
 	}

@@ -15,7 +15,8 @@ func buildSample(t *testing.T, e *Encoder, request encoder.Request) encoder.Samp
 	t.Helper()
 	results, err := e.transcode(t.Context(), request)
 	require.NoError(t, err)
-	sample := encoder.Sample{Description: request.Describe(0), Preroll: request.Preroll, Source: request.Source, Result: results[0]}
+	sample := encoder.Sample{Description: request.Describe(0), Preroll: request.Preroll, Result: results[0]}
+	sample.Source = SelectInput(request.Info, request.Source, request.Slice)
 	if !request.Slice.IsWhole() {
 		request.Slice = media.Slice{End: request.Slice.Start}
 		first, err := newEncoder(t).encodeOutput(t.Context(), request)
@@ -66,7 +67,7 @@ func TestVerifyFindsWrongResults(t *testing.T) {
 			sample.Seed = 9
 			require.ErrorIs(t, newOtherEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures)
 
-			sample.Slice = media.Slice{End: sample.Slice.Start}
+			sample.Slice, sample.Source = media.Slice{End: sample.Slice.Start}, request.Source
 			require.NoError(t, wrong.Verify(t.Context(), sample), "the other slice's worker is not accused")
 		})
 	}

@@ -39,7 +39,7 @@ type contentHints struct {
 
 func (t *track) measureContent(frames media.FrameRange) contentHints {
 	keyframeSize, otherSize := measurePictureSize(t.frames[t.findKeyframe(frames.Start)]), 0
-	for _, frame := range t.presented[frames.Start+1 : frames.End] {
+	for _, frame := range t.listPresented(frames)[1:] {
 		if !frame.IsKeyframe {
 			otherSize += measurePictureSize(frame)
 		}
