@@ -20,7 +20,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -28,9 +27,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
-	"github.com/pocket-arena/sparecast/test/virtual/network"
 )
 
 const (
@@ -55,8 +53,8 @@ type Options struct {
 // Cluster is a set of simulated servers, and one host for all their clients.
 type Cluster struct {
 	Servers    []*Server
-	Network    *network.Network
-	Clients    *network.Process
+	Network    *nettest.Network
+	Clients    *nettest.Process
 	HTTPClient *http.Client
 	Admin      *admin.Client
 	Random     *rand.Rand // For the test's goroutine.
@@ -77,12 +75,9 @@ func Test(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 		return path
 	}
 	secrets := config.SecretFiles{ClusterSecretFile: writeSecret(adminToken), AdminTokenFile: writeSecret(adminToken), JoinTokenFile: writeSecret(joinToken)}
-	var tickCount atomic.Int64
-	defer watchProgress(t.Name(), &tickCount)()
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Hour - monotonic.Now()) // A bubble begins long before the process did.
+	nettest.Run(t, options.Seed, func(t *testing.T, network *nettest.Network) {
 		c := &Cluster{
-			Network: network.New(options.Seed), Random: rand.New(rand.NewPCG(options.Seed, 2)), t: t, seed: options.Seed,
+			Network: network, Random: rand.New(rand.NewPCG(options.Seed, 2)), t: t, seed: options.Seed,
 		}
 		c.logOrigin.Store(new(time.Now()))
 		var log bytes.Buffer
@@ -95,7 +90,6 @@ func Test(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 				t.Logf("log of the cluster:\n%s", log.Bytes()[max(0, log.Len()-maxLogSize):])
 			}
 		})
-		c.tasks.Go(func() { monotonic.Repeat(ctx, time.Second, func() { tickCount.Add(1) }) })
 		c.start(ctx, options, secrets)
 		test(t, c)
 	})
@@ -141,14 +135,13 @@ func (c *Cluster) start(ctx context.Context, options Options, secrets config.Sec
 	c.WaitUntilRepaired()
 }
 
-// close returns once every goroutine of the servers and their clients has ended.
+// close returns once the servers and the load have ended.
 func (c *Cluster) close() {
 	c.Clients.Kill()
 	for _, s := range c.Servers {
 		s.Kill()
 	}
 	c.tasks.Wait()
-	time.Sleep(time.Hour) // Virtual time stops when the test returns, and the last timeouts are still to come.
 }
 
 // ListURLs returns the public URLs of all servers.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
-	"github.com/pocket-arena/sparecast/test/virtual/network"
 )
 
 // Fault is a failure of one machine.
@@ -65,16 +65,16 @@ var (
 // Faults of a link. Those named for peers spare the server's clients.
 var (
 	Partition         = newLinkFault("partition", false, blocked, blocked)
-	InboundPartition  = newLinkFault("inbound partition", false, blocked, network.Rule{})
-	OutboundPartition = newLinkFault("outbound partition", false, network.Rule{}, blocked)
+	InboundPartition  = newLinkFault("inbound partition", false, blocked, nettest.Rule{})
+	OutboundPartition = newLinkFault("outbound partition", false, nettest.Rule{}, blocked)
 	PeerPartition     = newLinkFault("partition from peers", true, blocked, blocked)
-	OneWayToPeers     = newLinkFault("one-way partition from peers", true, network.Rule{}, blocked)
-	Delay             = newLinkFault("300 ms of delay", false, network.Rule{}, network.Rule{Delay: 300 * time.Millisecond})
+	OneWayToPeers     = newLinkFault("one-way partition from peers", true, nettest.Rule{}, blocked)
+	Delay             = newLinkFault("300 ms of delay", false, nettest.Rule{}, nettest.Rule{Delay: 300 * time.Millisecond})
 	PeerDelay         = newLinkFault("700 ms of delay to and from peers", true, distant, distant)
-	PacketLoss        = newLinkFault("15% loss", false, network.Rule{}, network.Rule{LossShare: 0.15})
+	PacketLoss        = newLinkFault("15% loss", false, nettest.Rule{}, nettest.Rule{LossShare: 0.15})
 
-	blocked = network.Rule{LossShare: 1}
-	distant = network.Rule{Delay: 700 * time.Millisecond}
+	blocked = nettest.Rule{LossShare: 1}
+	distant = nettest.Rule{Delay: 700 * time.Millisecond}
 )
 
 // Faults of a server's access to etcd, which its probes do not show.
@@ -118,16 +118,16 @@ func newDiskErrorFault(name string, err error) Fault {
 	}}
 }
 
-func newLinkFault(name string, sparesClients bool, inbound, outbound network.Rule) Fault {
+func newLinkFault(name string, sparesClients bool, inbound, outbound nettest.Rule) Fault {
 	return Fault{name, func(c *Cluster, s *Server) func() {
-		others := []*network.Host{nil}
+		others := []*nettest.Host{nil}
 		if sparesClients {
 			others = nil
 			for _, other := range c.Servers {
 				others = append(others, other.Host)
 			}
 		}
-		var rules []network.Rule
+		var rules []nettest.Rule
 		for _, other := range others {
 			in, out := inbound, outbound
 			in.From, in.To, out.From, out.To = other, s.Host, s.Host, other

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/test/virtual/network"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 )
 
 func listUnready(c *Cluster) (names []string) {
@@ -27,8 +27,8 @@ func requireUnready(t *testing.T, c *Cluster, duration time.Duration, expected .
 }
 
 // impairPeerLinks applies rule to what the given servers send to other servers.
-func impairPeerLinks(c *Cluster, rule network.Rule, servers ...*Server) (revert func()) {
-	var rules []network.Rule
+func impairPeerLinks(c *Cluster, rule nettest.Rule, servers ...*Server) (revert func()) {
+	var rules []nettest.Rule
 	for _, s := range servers {
 		for _, other := range c.Servers {
 			rule.From, rule.To = s.Host, other.Host
@@ -40,11 +40,11 @@ func impairPeerLinks(c *Cluster, rule network.Rule, servers ...*Server) (revert 
 
 func TestOnlyTheFaultyServerIsDrained(t *testing.T) {
 	for name, test := range map[string]struct {
-		rule          network.Rule
+		rule          nettest.Rule
 		detectionTime time.Duration
 	}{
-		"delay":     {network.Rule{Delay: 200 * time.Millisecond}, time.Second},
-		"loss":      {network.Rule{LossShare: 0.3}, 3 * time.Second},
+		"delay":     {nettest.Rule{Delay: 200 * time.Millisecond}, time.Second},
+		"loss":      {nettest.Rule{LossShare: 0.3}, 3 * time.Second},
 		"partition": {blocked, time.Second},
 	} {
 		for _, serverCount := range []int{3, 9} {
@@ -66,7 +66,7 @@ func TestOnlyTheFaultyServerIsDrained(t *testing.T) {
 
 func TestSlowServerReturnsWhenAnotherFails(t *testing.T) {
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
-		impairPeerLinks(c, network.Rule{Delay: 200 * time.Millisecond}, c.Servers[0])
+		impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, c.Servers[0])
 		time.Sleep(time.Second)
 		requireUnready(t, c, time.Second, "s1")
 		c.Servers[1].Kill()
@@ -79,7 +79,7 @@ func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
 	for _, serverCount := range []int{3, 5} {
 		Test(t, Options{ServerCount: serverCount}, func(t *testing.T, c *Cluster) {
 			for index, s := range c.Servers {
-				impairPeerLinks(c, network.Rule{Delay: time.Duration(100+20*index) * time.Millisecond}, s)
+				impairPeerLinks(c, nettest.Rule{Delay: time.Duration(100+20*index) * time.Millisecond}, s)
 			}
 			requireUnready(t, c, 15*time.Second)
 		})
@@ -88,7 +88,7 @@ func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
 
 func TestOneBadLinkDrainsNeitherEnd(t *testing.T) {
 	Test(t, Options{ServerCount: 5}, func(t *testing.T, c *Cluster) {
-		c.Network.AddRules(network.Rule{From: c.Servers[3].Host, To: c.Servers[4].Host, LossShare: 1})
+		c.Network.AddRules(nettest.Rule{From: c.Servers[3].Host, To: c.Servers[4].Host, LossShare: 1})
 		requireUnready(t, c, 10*time.Second)
 	})
 }

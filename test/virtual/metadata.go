@@ -14,9 +14,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
-	"github.com/pocket-arena/sparecast/test/virtual/network"
 )
 
 // The timing of package etcd.
@@ -143,14 +143,14 @@ func (g *group) replaceLeader(previous *metadataClient) {
 type metadataClient struct {
 	group          *group
 	name           string
-	process        *network.Process
+	process        *nettest.Process
 	getSyncLatency func() time.Duration
 	isSlow         func(cluster.ServerID) bool
 	startTime      time.Time
 	client         *kvtest.Client
 }
 
-func (g *group) connect(options etcd.Options, client *kvtest.Client, process *network.Process, getSyncLatency func() time.Duration) *metadataClient {
+func (g *group) connect(options etcd.Options, client *kvtest.Client, process *nettest.Process, getSyncLatency func() time.Duration) *metadataClient {
 	c := &metadataClient{group: g, name: options.Name, isSlow: options.IsSlow, process: process, getSyncLatency: getSyncLatency, startTime: time.Now(), client: client}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -11,10 +11,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/server"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
-	"github.com/pocket-arena/sparecast/test/virtual/network"
 )
 
 // normalSyncLatency is that of a healthy disk.
@@ -24,8 +24,8 @@ const normalSyncLatency = time.Millisecond
 type Server struct {
 	Name, URL string
 	Config    config.Config
-	Host      *network.Host
-	Process   *network.Process
+	Host      *nettest.Host
+	Process   *nettest.Process
 	Disk      *vfstest.Disk // Start mounts it.
 
 	// Metadata injects faults into the calls and watches of the latest process.
@@ -118,7 +118,7 @@ func (idleMachine) Measure(time.Duration) (ownCores, busyShare float64) { return
 // processLog drops what a paused or killed process logs.
 type processLog struct {
 	slog.Handler
-	process *network.Process
+	process *nettest.Process
 }
 
 func (l processLog) Enabled(ctx context.Context, level slog.Level) bool {

@@ -41,62 +41,66 @@ func waitUntilStored(t *testing.T, node *replicatest.Node, objectCount int) {
 func markDead(server *cluster.Server) { server.Live = false }
 
 func TestObjectsSurviveSuccessiveLossOfBothHolders(t *testing.T) {
-	c := replicatest.Start(t, 5)
-	objects := writeObjects(t, c)
-	for index := range 3 {
-		c.Nodes[index].Stop()
-		c.Nodes[index].UpdateServer(markDead)
-		for _, node := range c.Nodes[index+1:] {
-			require.NoError(t, node.WaitUntilReplicated(t.Context()))
+	replicatest.Run(t, replicatest.Options{NodeCount: 5}, func(t *testing.T, c *replicatest.Cluster) {
+		objects := writeObjects(t, c)
+		for index := range 3 {
+			c.Nodes[index].Stop()
+			c.Nodes[index].UpdateServer(markDead)
+			for _, node := range c.Nodes[index+1:] {
+				require.NoError(t, node.WaitUntilReplicated(t.Context()))
+			}
 		}
-	}
-	c.Nodes[0].Disk = vfstest.NewDisk(0)
-	c.Nodes[0].Start()
-	for ref, data := range objects {
-		requireContent(t, c.Nodes[0], ref, data)
-	}
+		c.Nodes[0].Disk = vfstest.NewDisk(0)
+		c.Nodes[0].Start()
+		for ref, data := range objects {
+			requireContent(t, c.Nodes[0], ref, data)
+		}
+	})
 }
 
 func TestServerWithEmptyDiskIsRefilled(t *testing.T) {
-	c := replicatest.Start(t, 2)
-	objects := writeObjects(t, c)
-	c.Nodes[1].Stop()
-	c.Nodes[1].UpdateServer(markDead)
-	testenv.WaitUntil(t, waitTimeout, "the deficit is reported", func() bool { return c.Nodes[0].GetStatus().UnderReplicated == len(objects) })
-	for range 2 { // The second time, only StartRevision and the address change.
+	replicatest.Run(t, replicatest.Options{NodeCount: 2}, func(t *testing.T, c *replicatest.Cluster) {
+		objects := writeObjects(t, c)
 		c.Nodes[1].Stop()
-		c.Nodes[1].Disk = vfstest.NewDisk(0)
-		c.Nodes[1].Start()
-		waitUntilStored(t, c.Nodes[1], len(objects))
-		testenv.WaitUntil(t, waitTimeout, "no deficit is reported", func() bool { return c.Nodes[0].GetStatus().UnderReplicated == 0 })
-	}
-	requireNoBufferLeak(t, c)
+		c.Nodes[1].UpdateServer(markDead)
+		testenv.WaitUntil(t, waitTimeout, "the deficit is reported", func() bool { return c.Nodes[0].GetStatus().UnderReplicated == len(objects) })
+		for range 2 { // The second time, only StartRevision and the address change.
+			c.Nodes[1].Stop()
+			c.Nodes[1].Disk = vfstest.NewDisk(0)
+			c.Nodes[1].Start()
+			waitUntilStored(t, c.Nodes[1], len(objects))
+			testenv.WaitUntil(t, waitTimeout, "no deficit is reported", func() bool { return c.Nodes[0].GetStatus().UnderReplicated == 0 })
+		}
+		requireNoBufferLeak(t, c)
+	})
 }
 
 // The log has a second entry for an object after corruption, and after a repair of a write in progress.
 func TestObjectWithTwoLogEntriesIsOneDeficit(t *testing.T) {
-	c := replicatest.Start(t, 2)
-	node, peer := c.Nodes[0], c.Nodes[1]
-	replaceCorruptCopy(t, node, generateData(0, 50_000))
-	peer.Stop()
-	node.Stop()
-	peer.UpdateServer(markDead)
-	node.Start()
-	require.Greater(t, node.CountLogEntries(), 1)
-	testenv.WaitUntil(t, waitTimeout, "one deficit is reported", func() bool { return node.GetStatus().UnderReplicated == 1 })
+	replicatest.Run(t, replicatest.Options{NodeCount: 2}, func(t *testing.T, c *replicatest.Cluster) {
+		node, peer := c.Nodes[0], c.Nodes[1]
+		replaceCorruptCopy(t, node, generateData(0, 50_000))
+		peer.Stop()
+		node.Stop()
+		peer.UpdateServer(markDead)
+		node.Start()
+		require.Greater(t, node.CountLogEntries(), 1)
+		testenv.WaitUntil(t, waitTimeout, "one deficit is reported", func() bool { return node.GetStatus().UnderReplicated == 1 })
+	})
 }
 
 func TestDrainMovesEveryCopy(t *testing.T) {
-	c := replicatest.Start(t, 3)
-	objects := writeObjects(t, c)
-	c.Nodes[0].UpdateServer(func(server *cluster.Server) { server.Draining = true })
-	require.NoError(t, c.Nodes[0].WaitUntilReplicated(t.Context()))
-	require.Equal(t, len(objects), c.Nodes[1].GetStatus().Objects)
-	require.Equal(t, len(objects), c.Nodes[2].GetStatus().Objects)
-	hedgeCount := c.Nodes[0].GetStatus().Hedges
-	if ref := writeObject(t, c.Nodes[0], []byte("x"), 0); slices.Contains(ref.Holders[:], c.Nodes[0].ID) {
-		require.Greater(t, c.Nodes[0].GetStatus().Hedges, hedgeCount, "a draining server gets a copy only as a hedge")
-	}
+	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+		objects := writeObjects(t, c)
+		c.Nodes[0].UpdateServer(func(server *cluster.Server) { server.Draining = true })
+		require.NoError(t, c.Nodes[0].WaitUntilReplicated(t.Context()))
+		require.Equal(t, len(objects), c.Nodes[1].GetStatus().Objects)
+		require.Equal(t, len(objects), c.Nodes[2].GetStatus().Objects)
+		hedgeCount := c.Nodes[0].GetStatus().Hedges
+		if ref := writeObject(t, c.Nodes[0], []byte("x"), 0); slices.Contains(ref.Holders[:], c.Nodes[0].ID) {
+			require.Greater(t, c.Nodes[0].GetStatus().Hedges, hedgeCount, "a draining server gets a copy only as a hedge")
+		}
+	})
 }
 
 func TestDrainingServerTakesACopyWhileAnotherHasFailed(t *testing.T) {
@@ -107,33 +111,35 @@ func TestDrainingServerTakesACopyWhileAnotherHasFailed(t *testing.T) {
 		"failing disk": {func(n *replicatest.Node) { n.Disk.SetHook(failDisk) }, func(n *replicatest.Node) { n.Disk.SetHook(nil) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := replicatest.Start(t, 3)
-			writer, draining, failed := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-			draining.UpdateServer(func(server *cluster.Server) { server.Draining = true })
-			fault.inject(failed)
-			ref := writeObject(t, writer, []byte("segment"), 0)
-			require.ElementsMatch(t, []cluster.ServerID{writer.ID, draining.ID}, ref.Holders)
-			testenv.WaitUntil(t, waitTimeout, "the deficit is reported", func() bool { return writer.GetStatus().UnderReplicated > 0 })
-			fault.revert(failed)
-			waitUntilStored(t, failed, 1)
+			replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+				writer, draining, failed := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+				draining.UpdateServer(func(server *cluster.Server) { server.Draining = true })
+				fault.inject(failed)
+				ref := writeObject(t, writer, []byte("segment"), 0)
+				require.ElementsMatch(t, []cluster.ServerID{writer.ID, draining.ID}, ref.Holders)
+				testenv.WaitUntil(t, waitTimeout, "the deficit is reported", func() bool { return writer.GetStatus().UnderReplicated > 0 })
+				fault.revert(failed)
+				waitUntilStored(t, failed, 1)
+			})
 		})
 	}
 }
 
 func TestCopiesOnFailingDiskAreReplaced(t *testing.T) {
-	c := replicatest.Start(t, 3)
-	objects := writeObjects(t, c)
-	c.Nodes[0].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
-	testenv.WaitUntil(t, waitTimeout, "the objects are copied to the third server", func() bool {
-		writeObject(t, c.Nodes[0], []byte("traffic"), 0)
-		status := c.Nodes[0].GetStatus()
-		return status.Repairs >= int64(len(objects)) && status.UnderReplicated == 0
+	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+		objects := writeObjects(t, c)
+		c.Nodes[0].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
+		testenv.WaitUntil(t, waitTimeout, "the objects are copied to the third server", func() bool {
+			writeObject(t, c.Nodes[0], []byte("traffic"), 0)
+			status := c.Nodes[0].GetStatus()
+			return status.Repairs >= int64(len(objects)) && status.UnderReplicated == 0
+		})
+		c.Nodes[0].Stop()
+		c.Nodes[1].Stop()
+		for ref, data := range objects {
+			requireContent(t, c.Nodes[2], ref, data)
+		}
 	})
-	c.Nodes[0].Stop()
-	c.Nodes[1].Stop()
-	for ref, data := range objects {
-		requireContent(t, c.Nodes[2], ref, data)
-	}
 }
 
 // replaceCorruptCopy writes data, corrupts node's copy, and reads it, which makes node write it again.
@@ -151,54 +157,56 @@ func replaceCorruptCopy(t *testing.T, node *replicatest.Node, data []byte) objec
 }
 
 func TestCorruptCopyIsReplaced(t *testing.T) {
-	c := replicatest.Start(t, 2)
-	node, data := c.Nodes[0], generateData(0, 50_000)
-	ref := replaceCorruptCopy(t, node, data)
-	c.Nodes[1].Stop()
-	node.Stop()
-	node.Start()
-	requireContent(t, node, ref, data)
+	replicatest.Run(t, replicatest.Options{NodeCount: 2}, func(t *testing.T, c *replicatest.Cluster) {
+		node, data := c.Nodes[0], generateData(0, 50_000)
+		ref := replaceCorruptCopy(t, node, data)
+		c.Nodes[1].Stop()
+		node.Stop()
+		node.Start()
+		requireContent(t, node, ref, data)
+	})
 }
 
 // Every confirmed write must be on two disks, so it survives a power loss of all servers in the
 // middle of the writes together with the loss of any one disk.
 func TestConfirmedWritesSurvivePowerLossAndLossOfOneDisk(t *testing.T) {
 	for seed := range 6 {
-		c := replicatest.Start(t, 3)
-		random := rand.New(rand.NewPCG(uint64(seed), 0))
-		writesBeforeLoss := 20 + random.IntN(100)
-		var mutex sync.Mutex
-		var group sync.WaitGroup
-		objects := map[object.Ref][]byte{}
-		for writerIndex := range 12 {
-			group.Go(func() {
-				for index := writerIndex * 1000; ; index++ {
-					data := generateData(index, 1+index*7919%100_000)
-					ref, err := c.Nodes[writerIndex%3].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader(data), Size: len(data)})
-					if err != nil {
-						return
-					}
-					mutex.Lock()
-					if objects[ref] = data; len(objects) == writesBeforeLoss {
-						for _, node := range c.Nodes {
-							node.Disk.LosePower()
+		replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+			random := rand.New(rand.NewPCG(uint64(seed), 0))
+			writesBeforeLoss := 20 + random.IntN(100)
+			var mutex sync.Mutex
+			var group sync.WaitGroup
+			objects := map[object.Ref][]byte{}
+			for writerIndex := range 12 {
+				group.Go(func() {
+					for index := writerIndex * 1000; ; index++ {
+						data := generateData(index, 1+index*7919%100_000)
+						ref, err := c.Nodes[writerIndex%3].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader(data), Size: len(data)})
+						if err != nil {
+							return
 						}
+						mutex.Lock()
+						if objects[ref] = data; len(objects) == writesBeforeLoss {
+							for _, node := range c.Nodes {
+								node.Disk.LosePower()
+							}
+						}
+						mutex.Unlock()
 					}
-					mutex.Unlock()
-				}
-			})
-		}
-		group.Wait()
-		require.GreaterOrEqual(t, len(objects), writesBeforeLoss)
-		for _, node := range c.Nodes {
-			node.Stop()
-		}
-		c.Nodes[seed%3].Disk = vfstest.NewDisk(0)
-		for _, node := range c.Nodes {
-			node.Start()
-		}
-		for ref, data := range objects {
-			requireContent(t, c.Nodes[random.IntN(3)], ref, data)
-		}
+				})
+			}
+			group.Wait()
+			require.GreaterOrEqual(t, len(objects), writesBeforeLoss)
+			for _, node := range c.Nodes {
+				node.Stop()
+			}
+			c.Nodes[seed%3].Disk = vfstest.NewDisk(0)
+			for _, node := range c.Nodes {
+				node.Start()
+			}
+			for ref, data := range objects {
+				requireContent(t, c.Nodes[random.IntN(3)], ref, data)
+			}
+		})
 	}
 }

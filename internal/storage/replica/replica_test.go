@@ -101,15 +101,16 @@ func TestEveryServerReadsEverySizeAfterPowerLoss(t *testing.T) {
 
 // A slow put is hedged to the third server, so the series may have to be repeated. By chance, one in 2^30 passes.
 func TestSecondCopyGoesToThePreferredServer(t *testing.T) {
-	c := replicatest.Start(t, 3)
-	testenv.WaitUntil(t, waitTimeout, "30 consecutive writes follow their preference", func() bool {
-		for index := range 30 {
-			preferred := c.Nodes[1+index%2].ID
-			if ref := writeObject(t, c.Nodes[0], []byte("x"), preferred); !slices.Contains(ref.Holders[:], preferred) {
-				return false
+	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+		testenv.WaitUntil(t, waitTimeout, "30 consecutive writes follow their preference", func() bool {
+			for index := range 30 {
+				preferred := c.Nodes[1+index%2].ID
+				if ref := writeObject(t, c.Nodes[0], []byte("x"), preferred); !slices.Contains(ref.Holders[:], preferred) {
+					return false
+				}
 			}
-		}
-		return true
+			return true
+		})
 	})
 }
 
@@ -162,122 +163,127 @@ func TestWriteAvoidsFaultyServerAndReturnsToIt(t *testing.T) {
 		"failing local disk": {0, failDisk(syscall.EIO)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := replicatest.Start(t, 3)
-			writer, faulty, data := c.Nodes[0], c.Nodes[test.faultyIndex], generateData(0, 100_000)
-			writeObject(t, writer, data, c.Nodes[1].ID)
-			undo := test.injectFault(t, faulty)
-			const writeCount = 30
-			for range writeCount {
-				require.NotContains(t, writeObject(t, writer, data, c.Nodes[1].ID).Holders, faulty.ID)
-			}
-			require.Less(t, writer.GetStatus().Hedges, int64(writeCount/2), "the slow server is remembered")
-			undo()
-			testenv.WaitUntil(t, waitTimeout, "the server holds copies again", func() bool {
-				holders := writeObject(t, writer, data, c.Nodes[1].ID).Holders
-				return holders[0] == faulty.ID || holders[1] == faulty.ID
+			replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+				writer, faulty, data := c.Nodes[0], c.Nodes[test.faultyIndex], generateData(0, 100_000)
+				writeObject(t, writer, data, c.Nodes[1].ID)
+				undo := test.injectFault(t, faulty)
+				const writeCount = 30
+				for range writeCount {
+					require.NotContains(t, writeObject(t, writer, data, c.Nodes[1].ID).Holders, faulty.ID)
+				}
+				require.Less(t, writer.GetStatus().Hedges, int64(writeCount/2), "the slow server is remembered")
+				undo()
+				testenv.WaitUntil(t, waitTimeout, "the server holds copies again", func() bool {
+					holders := writeObject(t, writer, data, c.Nodes[1].ID).Holders
+					return holders[0] == faulty.ID || holders[1] == faulty.ID
+				})
+				requireNoBufferLeak(t, c)
 			})
-			requireNoBufferLeak(t, c)
 		})
 	}
 }
 
 func TestOneCopyIsNeverConfirmed(t *testing.T) {
-	c := replicatest.Start(t, 3)
-	c.Nodes[1].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
-	// The third server's address now leads to the writer itself.
-	view, _ := c.Nodes[0].GetView()
-	c.Nodes[2].UpdateServer(func(server *cluster.Server) { server.PeerURL = view.Servers[0].PeerURL })
-	_, err := c.Nodes[0].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1})
-	require.ErrorIs(t, err, replica.ErrUnavailable)
-	require.ErrorContains(t, err, "input/output error")
-	require.ErrorContains(t, err, "status 421")
+	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+		c.Nodes[1].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
+		// The third server's address now leads to the writer itself.
+		view, _ := c.Nodes[0].GetView()
+		c.Nodes[2].UpdateServer(func(server *cluster.Server) { server.PeerURL = view.Servers[0].PeerURL })
+		_, err := c.Nodes[0].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1})
+		require.ErrorIs(t, err, replica.ErrUnavailable)
+		require.ErrorContains(t, err, "input/output error")
+		require.ErrorContains(t, err, "status 421")
+	})
 }
 
 func TestReadDistinguishesAbsentFromUnreachable(t *testing.T) {
-	c := replicatest.Start(t, 3)
-	ref := writeObject(t, c.Nodes[0], []byte("content"), c.Nodes[1].ID)
-	for _, change := range []func(*object.Ref){
-		func(r *object.Ref) { r.Nonce++ },
-		func(r *object.Ref) { r.Channel++ },
-		func(r *object.Ref) { r.Checksum++ },
-		func(r *object.Ref) { r.Size = media.MaxSegmentSize },
-		func(r *object.Ref) { r.Size = -1 },
-		func(r *object.Ref) { r.Nonce, r.Holders = 0, [2]cluster.ServerID{7, 8} },
-	} {
-		invented := ref
-		change(&invented)
-		for _, node := range c.Nodes {
-			_, err := node.Read(t.Context(), invented)
-			require.ErrorIs(t, err, replica.ErrNotFound)
+	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+		ref := writeObject(t, c.Nodes[0], []byte("content"), c.Nodes[1].ID)
+		for _, change := range []func(*object.Ref){
+			func(r *object.Ref) { r.Nonce++ },
+			func(r *object.Ref) { r.Channel++ },
+			func(r *object.Ref) { r.Checksum++ },
+			func(r *object.Ref) { r.Size = media.MaxSegmentSize },
+			func(r *object.Ref) { r.Size = -1 },
+			func(r *object.Ref) { r.Nonce, r.Holders = 0, [2]cluster.ServerID{7, 8} },
+		} {
+			invented := ref
+			change(&invented)
+			for _, node := range c.Nodes {
+				_, err := node.Read(t.Context(), invented)
+				require.ErrorIs(t, err, replica.ErrNotFound)
+			}
 		}
-	}
-	require.Zero(t, c.Nodes[0].GetStatus().Corruptions)
+		require.Zero(t, c.Nodes[0].GetStatus().Corruptions)
 
-	c.Nodes[0].Stop()
-	absent := ref
-	absent.Nonce++
-	_, err := c.Nodes[2].Read(t.Context(), absent)
-	require.ErrorIs(t, err, replica.ErrUnavailable)
-	require.NotErrorIs(t, err, replica.ErrNotFound)
-	requireContent(t, c.Nodes[2], ref, []byte("content"))
+		c.Nodes[0].Stop()
+		absent := ref
+		absent.Nonce++
+		_, err := c.Nodes[2].Read(t.Context(), absent)
+		require.ErrorIs(t, err, replica.ErrUnavailable)
+		require.NotErrorIs(t, err, replica.ErrNotFound)
+		requireContent(t, c.Nodes[2], ref, []byte("content"))
 
-	c.Nodes[2].SetFloors([]int64{ref.Revision + 1})
-	_, err = c.Nodes[2].Read(t.Context(), ref)
-	require.ErrorIs(t, err, replica.ErrNotFound)
+		c.Nodes[2].SetFloors([]int64{ref.Revision + 1})
+		_, err = c.Nodes[2].Read(t.Context(), ref)
+		require.ErrorIs(t, err, replica.ErrNotFound)
+	})
 }
 
 func TestReadsShareOneFetchAndHedgeAroundStalledDisk(t *testing.T) {
-	c := replicatest.Start(t, 2)
-	node, data := c.Nodes[0], generateData(0, 50_000)
-	ref := writeObject(t, node, data, 0)
-	node.Stop()
-	node.Start()
-	waitUntilRepaired(t, node, 0)
-	var readCount atomic.Int64
-	node.Disk.SetHook(func(operation vfstest.Operation) error {
-		if operation == vfstest.Read {
-			readCount.Add(1)
-			<-t.Context().Done()
-		}
-		return nil
-	})
-	var group sync.WaitGroup
-	for range 20 {
-		group.Go(func() {
-			if content, err := node.Read(t.Context(), ref); assert.NoError(t, err) {
-				assert.True(t, bytes.Equal(data, content.Bytes()))
-				content.Release()
-			}
-		})
-	}
-	group.Wait()
-	require.EqualValues(t, 1, readCount.Load())
-}
-
-func TestEquallySlowServersGetFewAdditionalCopies(t *testing.T) {
-	c := replicatest.Start(t, 3)
-	for _, node := range c.Nodes {
+	replicatest.Run(t, replicatest.Options{NodeCount: 2}, func(t *testing.T, c *replicatest.Cluster) {
+		node, data := c.Nodes[0], generateData(0, 50_000)
+		ref := writeObject(t, node, data, 0)
+		node.Stop()
+		node.Start()
+		waitUntilRepaired(t, node, 0)
+		var readCount atomic.Int64
 		node.Disk.SetHook(func(operation vfstest.Operation) error {
-			if operation == vfstest.Sync {
-				time.Sleep(400 * time.Millisecond)
+			if operation == vfstest.Read {
+				readCount.Add(1)
+				<-t.Context().Done()
 			}
 			return nil
 		})
-	}
-	const writerCount, roundCount = 16, 3
-	runWriters := func() (hedgeCount int64) {
 		var group sync.WaitGroup
-		for range writerCount {
+		for range 20 {
 			group.Go(func() {
-				for range roundCount {
-					_, err := c.Nodes[0].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1})
-					assert.NoError(t, err)
+				if content, err := node.Read(t.Context(), ref); assert.NoError(t, err) {
+					assert.True(t, bytes.Equal(data, content.Bytes()))
+					content.Release()
 				}
 			})
 		}
 		group.Wait()
-		return c.Nodes[0].GetStatus().Hedges
-	}
-	initialCount := runWriters() // The mean latency rises meanwhile.
-	require.Less(t, runWriters()-initialCount, int64(writerCount*roundCount/10))
+		require.EqualValues(t, 1, readCount.Load())
+	})
+}
+
+func TestEquallySlowServersGetFewAdditionalCopies(t *testing.T) {
+	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+		for _, node := range c.Nodes {
+			node.Disk.SetHook(func(operation vfstest.Operation) error {
+				if operation == vfstest.Sync {
+					time.Sleep(400 * time.Millisecond)
+				}
+				return nil
+			})
+		}
+		const writerCount, roundCount = 16, 3
+		runWriters := func() (hedgeCount int64) {
+			var group sync.WaitGroup
+			for range writerCount {
+				group.Go(func() {
+					for range roundCount {
+						_, err := c.Nodes[0].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1})
+						assert.NoError(t, err)
+					}
+				})
+			}
+			group.Wait()
+			return c.Nodes[0].GetStatus().Hedges
+		}
+		initialCount := runWriters() // The mean latency rises meanwhile.
+		require.Less(t, runWriters()-initialCount, int64(writerCount*roundCount/10))
+	})
 }

@@ -24,18 +24,19 @@ func waitUntilRepaired(t *testing.T, node *replicatest.Node, corruptionCount int
 
 func TestUnreadCorruptCopySurvivesLossOfTheOtherHolder(t *testing.T) {
 	t.Parallel()
-	c := replicatest.Start(t, 2)
-	node, objects := c.Nodes[0], writeObjects(t, c)
-	for _, index := range []int{1, 19} { // A packed object and a page-aligned one.
-		require.Positive(t, node.Disk.Corrupt(generateData(index, 16)))
-	}
-	waitUntilRepaired(t, node, 2)
-	c.Nodes[1].Stop()
-	node.Stop()
-	node.Start()
-	for ref, data := range objects {
-		requireContent(t, node, ref, data)
-	}
+	replicatest.Run(t, replicatest.Options{NodeCount: 2}, func(t *testing.T, c *replicatest.Cluster) {
+		node, objects := c.Nodes[0], writeObjects(t, c)
+		for _, index := range []int{1, 19} { // A packed object and a page-aligned one.
+			require.Positive(t, node.Disk.Corrupt(generateData(index, 16)))
+		}
+		waitUntilRepaired(t, node, 2)
+		c.Nodes[1].Stop()
+		node.Stop()
+		node.Start()
+		for ref, data := range objects {
+			requireContent(t, node, ref, data)
+		}
+	})
 }
 
 func TestCopiesCountAsUnderReplicatedUntilVerifiedAtTheRepairRate(t *testing.T) {
@@ -63,28 +64,29 @@ func TestCopiesCountAsUnderReplicatedUntilVerifiedAtTheRepairRate(t *testing.T) 
 
 func TestUnreadableCopyIsReplacedOnlyFromAnotherCopy(t *testing.T) {
 	t.Parallel()
-	c := replicatest.Start(t, 2)
-	node, peer, data := c.Nodes[0], c.Nodes[1], generateData(0, 50_000)
-	ref := writeObject(t, node, data, 0)
-	node.Stop()
-	node.Start()
-	waitUntilRepaired(t, node, 0)
-	peer.Stop()
-	var failedReadCount atomic.Int64
-	node.Disk.SetHook(func(operation vfstest.Operation) error {
-		if operation != vfstest.Read {
-			return nil
-		}
-		failedReadCount.Add(1)
-		return syscall.EIO
-	})
-	testenv.WaitUntil(t, waitTimeout, "the scrubber has retried", func() bool { return failedReadCount.Load() > 4 })
-	status := node.GetStatus()
-	require.Equal(t, 1, status.Objects)
-	require.Positive(t, status.UnderReplicated)
+	replicatest.Run(t, replicatest.Options{NodeCount: 2}, func(t *testing.T, c *replicatest.Cluster) {
+		node, peer, data := c.Nodes[0], c.Nodes[1], generateData(0, 50_000)
+		ref := writeObject(t, node, data, 0)
+		node.Stop()
+		node.Start()
+		waitUntilRepaired(t, node, 0)
+		peer.Stop()
+		var failedReadCount atomic.Int64
+		node.Disk.SetHook(func(operation vfstest.Operation) error {
+			if operation != vfstest.Read {
+				return nil
+			}
+			failedReadCount.Add(1)
+			return syscall.EIO
+		})
+		testenv.WaitUntil(t, waitTimeout, "the scrubber has retried", func() bool { return failedReadCount.Load() > 4 })
+		status := node.GetStatus()
+		require.Equal(t, 1, status.Objects)
+		require.Positive(t, status.UnderReplicated)
 
-	peer.Start()
-	testenv.WaitUntil(t, waitTimeout, "the copy is written again", func() bool { return node.GetStatus().Writes > 0 })
-	node.Disk.SetHook(nil)
-	requireContent(t, node, ref, data)
+		peer.Start()
+		testenv.WaitUntil(t, waitTimeout, "the copy is written again", func() bool { return node.GetStatus().Writes > 0 })
+		node.Disk.SetHook(nil)
+		requireContent(t, node, ref, data)
+	})
 }

@@ -1,7 +1,8 @@
-// Package replicatest runs replicas in one process, on loopback sockets and in-memory disks.
+// Package replicatest runs replicas in one process, on in-memory disks, and on loopback sockets or in virtual time.
 package replicatest
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
 )
@@ -28,6 +30,8 @@ type Options struct {
 	DisablePause bool
 	// Configure, if set, adjusts a node's options before each start.
 	Configure func(index int, options *replica.Options)
+
+	network *nettest.Network // Set by Run.
 }
 
 // Cluster is a set of servers with a common view. They stop with the test.
@@ -54,7 +58,16 @@ type Node struct {
 	index   int
 	view    *cluster.View // Guarded by cluster.mutex.
 	server  *httptest.Server
+	host    *nettest.Host                 // Nil on real sockets.
 	resumed atomic.Pointer[chan struct{}] // Set while paused.
+}
+
+// Run calls test with a cluster in virtual time.
+func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
+	nettest.Run(t, 1, func(t *testing.T, network *nettest.Network) {
+		options.network = network
+		test(t, StartWithOptions(t, options))
+	})
 }
 
 // Start starts nodeCount servers. Writes need at least two.
@@ -69,6 +82,9 @@ func StartWithOptions(t testing.TB, options Options) *Cluster {
 	for index := range options.NodeCount {
 		name := fmt.Sprintf("server-%02d", index)
 		node := &Node{ID: cluster.ComputeServerID(name), Disk: vfstest.NewDisk(uint64(index)), cluster: c, index: index}
+		if options.network != nil {
+			node.host = options.network.AddHost(name)
+		}
 		c.Nodes, c.servers = append(c.Nodes, node), append(c.servers, cluster.Server{ID: node.ID, Name: name})
 	}
 	for _, node := range c.Nodes {
@@ -103,7 +119,13 @@ func (n *Node) UpdateServer(update func(*cluster.Server)) {
 // Start opens the node's Disk with an empty cache, and registers the node as live.
 func (n *Node) Start() {
 	c, router := n.cluster, http.NewServeMux()
-	n.server = httptest.NewUnstartedServer(router)
+	var dial func(ctx context.Context, network, address string) (net.Conn, error)
+	if n.host == nil {
+		n.server = httptest.NewUnstartedServer(router)
+	} else {
+		process := n.host.StartProcess()
+		n.server, dial = process.NewServer(c.t, router), process.DialContext
+	}
 	n.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	if !c.options.DisablePause {
 		n.server.Listener = pausableListener{n.server.Listener, n}
@@ -112,6 +134,9 @@ func (n *Node) Start() {
 		n.server.StartTLS()
 	} else {
 		n.server.Start()
+	}
+	if dial != nil {
+		n.server.Client().Transport.(*http.Transport).DialContext = dial
 	}
 	// Without peers to probe, the monitor knows only what the replica reports.
 	monitor := health.New(health.Options{

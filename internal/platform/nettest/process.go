@@ -1,11 +1,16 @@
-package network
+package nettest
 
 import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"syscall"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
@@ -25,8 +30,9 @@ type Process struct {
 
 // StartProcess powers the host on, and returns a process without sockets.
 func (h *Host) StartProcess() *Process {
-	h.network.update(func() { h.isPoweredOff = false })
-	return &Process{host: h, conns: map[*conn]struct{}{}}
+	p := &Process{host: h, conns: map[*conn]struct{}{}}
+	h.network.update(func() { h.isPoweredOff, h.network.processes = false, append(h.network.processes, p) })
+	return p
 }
 
 // SetPaused holds or releases everything that the process reads and writes. Its host still accepts connections.
@@ -147,6 +153,18 @@ func (p *Process) sendSYN(address string) (*conn, time.Duration, error) {
 	client.peer, server.peer = server, client
 	l.backlog <- server
 	return client, roundTrip, nil
+}
+
+// NewServer is httptest.NewUnstartedServer on port 80 of the process's host.
+func (p *Process) NewServer(t testing.TB, handler http.Handler) *httptest.Server {
+	listener, err := p.Listen(p.host.name + ":80")
+	require.NoError(t, err)
+	return &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+}
+
+// NewClient returns an HTTP/1.1 client whose connections belong to the process.
+func (p *Process) NewClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{DialContext: p.DialContext}}
 }
 
 // Listen accepts the connections to HOST:PORT.

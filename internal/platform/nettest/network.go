@@ -1,9 +1,9 @@
-// Package network simulates TCP between named hosts, for use inside a testing/synctest bubble.
+// Package nettest simulates TCP between named hosts, in the virtual time of package testing/synctest.
 //
 // It models what makes partial failures slow: a lost packet delays everything behind it on its
 // connection, retransmissions back off and so outlast a partition, and a slow link has one bounded
 // queue for all connections. It has no congestion window.
-package network
+package nettest
 
 import (
 	"math/rand/v2"
@@ -38,11 +38,12 @@ type Network struct {
 	random    *rand.Rand
 	hosts     map[string]*Host
 	listeners map[string]*listener // By HOST:PORT.
+	processes []*Process
 	ruleSets  []*[]Rule
 }
 
-// New returns a network without hosts. The seed decides delays and losses.
-func New(seed uint64) *Network {
+// newNetwork returns a network without hosts. The seed decides delays and losses.
+func newNetwork(seed uint64) *Network {
 	return &Network{random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*Host{}, listeners: map[string]*listener{}}
 }
 
