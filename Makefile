@@ -1,4 +1,4 @@
-.PHONY: build demo test test-race test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files dist clean
+.PHONY: build demo test test-race test-virtual test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files dist clean
 
 PREFIX ?= /usr/local
 NFPM ?= nfpm
@@ -49,6 +49,13 @@ update-hls: test/players/node_modules
 lint:
 	go vet ./...
 	golangci-lint run
+
+# Runs random fault schedules in virtual time. Separate processes use the cores best.
+test-virtual: SEED = 1
+test-virtual: SEEDS = 1000
+test-virtual:
+	go test -c -o bin/virtual.test ./test/virtual
+	seq $(SEED) $$(($(SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 GOGC=400 xargs -P $$(nproc) -n 1 bin/virtual.test -test.run TestRandomFaults -seeds 1 -first-seed
 
 # These two need the machine to themselves, because they check time limits.
 test-faults-short:
