@@ -32,8 +32,8 @@ paths:
         - {name: live, in: query, schema: {type: boolean}}
         - name: sort
           in: query
-          description: With `viewers`, most viewers first; a count that changes between pages may repeat or skip its channel.
-          schema: {type: string, enum: [name, viewers], default: name}
+          description: "`natural` orders the numbers in names by value. With `viewers`, most viewers first; a count that changes between pages may repeat or skip its channel."
+          schema: {type: string, enum: [name, natural, viewers], default: name}
         - {name: after, in: query, description: The `next` of the previous page., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
@@ -86,6 +86,41 @@ paths:
       summary: Delete a channel
       responses:
         "204": {description: The channel is deleted.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/channels/{channel}/history:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: getChannelHistory
+      tags: [channels]
+      summary: Get the outcomes of a channel's segments in the last 15 minutes
+      responses:
+        "200":
+          description: The history, on the clock of the server that answers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, renditions, runs]
+                properties:
+                  from: {type: string, format: date-time}
+                  to: {type: string, format: date-time}
+                  renditions: {type: array, items: {type: string}, description: Lowest first.}
+                  missing_servers: {type: array, items: {type: string}, description: The periods in which these owned the channel are absent.}
+                  runs:
+                    type: array
+                    description: Consecutive segments with one outcome in one rendition or the source, oldest first.
+                    items:
+                      type: object
+                      required: [name, state, first_sequence, count, first_time, last_time]
+                      properties:
+                        name: {type: string}
+                        state: {type: string, enum: [published, gap, not_applicable]}
+                        reason: {type: string, enum: [deadline, shed, input]}
+                        fallback: {type: string}
+                        first_sequence: {type: integer}
+                        count: {type: integer}
+                        first_time: {type: string, format: date-time}
+                        last_time: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels/{channel}/rotate-key:
     parameters: [{$ref: "#/components/parameters/channel"}]
@@ -632,6 +667,7 @@ components:
         broadcast: {type: string}
         segments: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/Segment"}}
         segments_error: {type: string, description: Present if the channel's owner did not answer.}
+        silence_seconds: {type: integer, description: Time since the last segment of a live channel; present only above 8 s.}
     Input:
       type: object
       description: What ingest last observed.
@@ -746,6 +782,18 @@ components:
         controller: {type: string}
         encoder: {type: string, enum: [ffmpeg, synthetic]}
         has_quorum: {type: boolean}
+        starting: {type: boolean, description: "The server has not joined the cluster yet, and its counts are 0."}
+        load_age_seconds: {type: number, description: "The age of the capacity, demand, cut line and pools."}
+        problems:
+          type: array
+          description: What is wrong now, for display. The wording may change.
+          items:
+            type: object
+            required: [severity, title, text]
+            properties:
+              severity: {type: string, enum: [critical, warning, info]}
+              title: {type: string}
+              text: {type: string}
         metadata:
           type: object
           description: The etcd members. Current even without a quorum.
@@ -789,6 +837,7 @@ components:
           properties:
             description: {type: string, description: What is shed on which channels.}
             protected: {type: boolean, description: "If true, the unprotected channels have only their lowest rendition, and the fields below describe the protected ones. Otherwise they describe the unprotected ones."}
+            has_economy: {type: boolean, description: The planned order starts with economy settings.}
             protected_channel_count: {type: integer, description: Live protected channels.}
             economy_channel_count: {type: integer, description: Live channels that are encoded with economy settings.}
             rendition: {type: string, description: All higher renditions are shed on every channel. Absent if nothing is shed.}

@@ -126,7 +126,7 @@ func measureRates(ctx context.Context, o options, cluster *localcluster.Cluster,
 
 // listChannelNames returns the most watched channel first.
 func listChannelNames(ctx context.Context, client *admin.Client) (names []string, err error) {
-	for query := (admin.ChannelQuery{SortsByViewers: true}); ; {
+	for query := (admin.ChannelQuery{Order: admin.OrderByViewers}); ; {
 		page, err := client.ListChannels(ctx, query)
 		if err != nil {
 			return nil, fmt.Errorf("list the channels: %w", err)

@@ -26,6 +26,11 @@ func newChannelCommand() *cobra.Command {
 				return client.GetChannel(ctx, arguments[0])
 			}, printChannelDetail),
 		newOperatorCommand(
+			&cobra.Command{Use: "history NAME", Short: "Show what became of a channel's segments in the last 15 minutes", Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, client *admin.Client, arguments []string) (admin.ChannelHistory, error) {
+				return client.GetChannelHistory(ctx, arguments[0])
+			}, printChannelHistory),
+		newOperatorCommand(
 			&cobra.Command{Use: "rotate-key NAME", Short: "Replace the stream key and disconnect the old key's publisher", Args: cobra.ExactArgs(1)},
 			func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
 				return client.RotateStreamKey(ctx, arguments[0])
@@ -98,16 +103,22 @@ func newChannelListCommand() *cobra.Command {
 	search := command.Flags().String("search", "", "only channels whose name contains this `text`")
 	isLive := command.Flags().Bool("live", false, "only live channels; with --live=false, only the others")
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (admin.ChannelPage, error) {
-		query := admin.ChannelQuery{Search: *search, Limit: admin.MaxPageSize}
+		query := admin.ChannelQuery{Search: *search}
 		if command.Flags().Changed("live") {
 			query.Live = isLive
 		}
-		for channels := []admin.Channel{}; ; {
-			page, err := client.ListChannels(ctx, query)
-			if channels = append(channels, page.Channels...); err != nil || page.Next == "" {
-				return admin.ChannelPage{Channels: channels, Total: len(channels)}, err
-			}
-			query.After = page.Next
-		}
+		channels, err := listAllChannels(ctx, client, query)
+		return admin.ChannelPage{Channels: channels, Total: len(channels)}, err
 	}, printChannelList)
+}
+
+func listAllChannels(ctx context.Context, client *admin.Client, query admin.ChannelQuery) ([]admin.Channel, error) {
+	query.Limit = admin.MaxPageSize
+	for channels := []admin.Channel{}; ; {
+		page, err := client.ListChannels(ctx, query)
+		if channels = append(channels, page.Channels...); err != nil || page.Next == "" {
+			return channels, err
+		}
+		query.After = page.Next
+	}
 }

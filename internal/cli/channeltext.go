@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,7 @@ func describeChannelState(channel admin.Channel) string {
 
 func printChannelList(w io.Writer, page admin.ChannelPage) {
 	fmt.Fprintln(w, "CHANNEL\tSTATE\tVIEWERS\tPRIORITY\tPROTECTED")
+	slices.SortFunc(page.Channels, func(a, b admin.Channel) int { return admin.CompareNames(a.Name, b.Name) })
 	for _, channel := range page.Channels {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%t\n", channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority, channel.Protected)
 	}
@@ -48,6 +50,9 @@ func printChannel(w io.Writer, channel admin.Channel) {
 
 func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {
 	printChannel(w, detail.Channel)
+	if detail.SilenceSeconds > 0 {
+		fmt.Fprintf(w, "Warning\tno segment has arrived for %d s; the broadcast ends unless the publisher returns\n", detail.SilenceSeconds)
+	}
 	if input := detail.Input; input != nil {
 		fmt.Fprintf(w, "Input\t%s to %s: %s %dx%d, %.4g fps, audio %s, %.2f Mbit/s, keyframe interval %.3g s\n",
 			input.Protocol, input.Server, input.VideoCodec, input.Width, input.Height, input.FrameRate,
@@ -71,6 +76,17 @@ func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {
 			fmt.Fprintf(w, "\t%s %s", entry.Name, describeEntry(entry))
 		}
 		fmt.Fprintln(w)
+	}
+}
+
+func printChannelHistory(w io.Writer, history admin.ChannelHistory) {
+	fmt.Fprintln(w, "FIRST\tLAST\tSEQUENCE\tCOUNT\tRENDITION\tOUTCOME")
+	for _, run := range history.Runs {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%s\n", run.FirstTime.Format(time.RFC3339), run.LastTime.Format(time.RFC3339),
+			run.FirstSequence, run.Count, run.Name, describeEntry(run.EntryDescription))
+	}
+	if len(history.MissingServers) > 0 {
+		fmt.Fprintf(w, "\nPeriods may be missing: no answer from %s.\n", strings.Join(history.MissingServers, ", "))
 	}
 }
 

@@ -10,12 +10,16 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/admin/admintest"
+	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // executeLine runs a command line whose arguments hold no spaces, and returns its standard output.
@@ -84,11 +88,43 @@ func TestBackupRestoresIntoANewCluster(t *testing.T) {
 	requireSuccess(t, "backup backup.json")
 	requireFailure(t, "backup backup.json", "exists")
 
+	// Both clusters have the same token, and only its creation time in seconds tells them apart.
+	createdAt := time.Now()
+	testenv.WaitUntil(t, 5*time.Second, "the next second has begun", func() bool { return time.Now().Unix() > createdAt.Unix() })
 	restored := selectNewCluster(t)
 	require.Contains(t, requireSuccess(t, "restore backup.json"), "1 created")
 	found, err := restored.Registry.FindChannelByKey(t.Context(), created.StreamKey)
 	require.NoError(t, err)
 	require.NotEqual(t, created.ID, found.ID.String())
+}
+
+func TestRestoreListsDeletedChannelsFirst(t *testing.T) {
+	t.Chdir(t.TempDir())
+	selectNewCluster(t)
+	for _, line := range []string{"channel create ch-100", "channel create ch-2", "backup backup.json", "restore backup.json"} {
+		requireSuccess(t, line)
+	}
+	require.Regexp(t, `\nch-2 .*\nch-100 `, requireSuccess(t, "channel list"))
+	for _, step := range []struct{ deleted, expected string }{{"ch-2", "ch-2\n"}, {"ch-100", "ch-100\nch-2\n"}} {
+		requireSuccess(t, "channel delete "+step.deleted)
+		var listed bytes.Buffer
+		root := NewRootCommand()
+		root.SetArgs([]string{"restore", "backup.json"})
+		root.SetErr(&listed)
+		require.ErrorContains(t, root.ExecuteContext(t.Context()), "--revive")
+		require.Equal(t, step.expected, listed.String())
+		requireFailure(t, "channel get "+step.deleted, "does not exist")
+	}
+	require.Contains(t, requireSuccess(t, "restore backup.json --revive"), "2 created")
+}
+
+func TestChannelHistory(t *testing.T) {
+	selectNewCluster(t).Runs = []outcomes.Run{
+		{Entry: outcomes.Entry{Sequence: 9, Rendition: 3, Gap: playlist.GapShed, Fallback: 2}, Count: 5},
+		{Entry: outcomes.Entry{Sequence: 1, Rendition: playlist.SourceIndex}, Count: 13, FirstAge: time.Minute},
+	}
+	requireSuccess(t, "channel create news")
+	require.Regexp(t, `Z +1 +13 +source +published\n.*Z +9 +5 +720p60 +gap \(shed; plays 480p30\)\n$`, requireSuccess(t, "channel history news"))
 }
 
 func TestConnectionSettings(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
@@ -16,7 +15,7 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	return newOperatorCommand(
-		&cobra.Command{Use: "status", Short: "Show the servers, the capacity and what is shed", Args: cobra.NoArgs},
+		&cobra.Command{Use: "status", Short: "Show the problems, the servers, the capacity and what is shed", Args: cobra.NoArgs},
 		func(ctx context.Context, client *admin.Client, _ []string) (admin.Status, error) {
 			return client.GetStatus(ctx)
 		},
@@ -29,25 +28,35 @@ func printStatus(w io.Writer, status admin.Status) {
 	if status.FormatVersion > 0 {
 		fmt.Fprintf(w, "Format\tversion %d\n", status.FormatVersion)
 	}
-	if !status.HasQuorum {
-		fmt.Fprintf(w, "Quorum\tLOST: %s cannot reach etcd, so the rest may be outdated\n", status.Server)
+	// A server that is starting has loaded nothing, so its counts would be 0.
+	if !status.IsStarting {
+		fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
+		fmt.Fprintf(w, "Workers\t%s, %s\n", describeWorkers(status), status.DescribeLoad())
+		fmt.Fprintf(w, "Shed\t%s\n", status.DescribeCutLine())
 	}
-	printProblems(w, status)
-	if !status.HasQuorum && len(status.Servers) == 0 {
-		return // The server has loaded nothing yet, so its counts would be 0.
+	for _, problem := range status.Diagnose() {
+		fmt.Fprintf(w, "%s\t%s. %s\n", strings.ToUpper(problem.Severity), problem.Title, escapeText(problem.Text))
 	}
-	fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
-	fmt.Fprintf(w, "Workers\t%d, %s\n", status.CountWorkers(), status.DescribeLoad())
-	fmt.Fprintf(w, "Pictures\t%s\n", describeVerification(status.Verification))
-	fmt.Fprintf(w, "Shed\t%s\n", status.DescribeCutLine())
-	fmt.Fprintln(w, "\nSERVER\tSTATE\tZONE\tETCD\tSHARDS\tWORKERS\tURL")
+	if len(status.Metadata.Members) > 0 {
+		fmt.Fprintln(w, "\nETCD MEMBER\tSTATE\tROLE")
+	}
+	for _, member := range status.Metadata.Members {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", member.Name, member.State, member.Role)
+	}
+	if !status.IsStarting {
+		printStatusTables(w, status)
+	}
+}
+
+func printStatusTables(w io.Writer, status admin.Status) {
+	fmt.Fprintln(w, "\nSERVER\tSTATE\tZONE\tSHARDS\tWORKERS\tURL")
+	slices.SortFunc(status.Servers, func(a, b admin.ServerStatus) int { return admin.CompareNames(a.Name, b.Name) })
 	for _, server := range status.Servers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\n", server.Name, describeServerState(server, status.Controller),
-			cmp.Or(server.Zone, "-"), cmp.Or(server.EtcdRole, "-"), server.ShardCount, server.WorkerCount, server.URL)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\n", server.Name, describeServerState(server, status), cmp.Or(server.Zone, "-"), server.ShardCount, server.WorkerCount, server.URL)
 	}
-	fmt.Fprintln(w, "\nRENDITION\tPUBLISHED\tSHED\tMISSED")
-	for _, rendition := range status.Renditions {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", rendition.Name, rendition.Published, rendition.Shed, rendition.Missed)
+	fmt.Fprintln(w, "\nRENDITION\tPUBLISHED\tSHED\tMISSED\tINPUT ERRORS\tNOT APPLICABLE")
+	for _, counts := range status.Renditions {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\n", counts.Name, counts.Published, counts.Shed, counts.Missed, counts.InputErrors, counts.NotApplicable)
 	}
 	fmt.Fprintln(w, "\nPOOL\tSTATE\tWORKERS\tSLOTS")
 	for _, pool := range status.Pools {
@@ -55,49 +64,28 @@ func printStatus(w io.Writer, status admin.Status) {
 	}
 }
 
-func printProblems(w io.Writer, status admin.Status) {
-	if status.Metadata.Problem != "" {
-		fmt.Fprintf(w, "Metadata\twaiting: %s\n", status.Metadata.Problem)
+func describeWorkers(status admin.Status) string {
+	text := fmt.Sprintf("%d (%d with verified pictures", status.CountWorkers(), status.Verification.VerifiedWorkerCount)
+	if count := status.CountWorkersWithoutSlots(); count > 0 && status.HasQuorum {
+		text += fmt.Sprintf("; %d without a slot: on a busy host, stopping or suspended", count)
 	}
-	if status.Metadata.NeedsOperator {
-		fmt.Fprintln(w, "Action\tstart the unreachable members, or see `sparecast server recover --help`")
-	}
-	for _, member := range status.Metadata.Members {
-		if member.State != "running" || member.Error != "" {
-			fmt.Fprintf(w, "Member\t%s is %s\n", member.Name, strings.TrimSuffix(member.State+": "+member.Error, ": "))
-		}
-	}
-	for _, server := range status.Servers {
-		for _, index := range slices.Sorted(maps.Keys(server.FailedShards)) {
-			fmt.Fprintf(w, "Shard\t%d has FAILED on %s: %s\n", index, server.Name, server.FailedShards[index])
-		}
-	}
+	return text + ")"
 }
 
-func describeServerState(server admin.ServerStatus, controller string) string {
+func describeServerState(server admin.ServerStatus, status admin.Status) string {
 	switch {
+	case server.Name == status.Server && !status.HasQuorum:
+		return "no quorum"
 	case !server.Live:
 		return "down"
 	case server.Error != "":
 		return "unreachable"
+	case server.DiskFailing:
+		return "disk failing"
 	case server.Draining:
 		return "draining"
-	case server.Name == controller:
+	case server.Name == status.Controller:
 		return "live, controller"
 	}
 	return "live"
-}
-
-func describeVerification(status admin.VerificationStatus) string {
-	const maxNameCount = 5
-	text := fmt.Sprintf("%d workers verified", status.VerifiedWorkerCount)
-	if status.IsPoolTooSmall {
-		text = "too few workers to verify: removing a wrong one takes two others"
-	}
-	if names := status.Quarantined; len(names) > maxNameCount {
-		text += fmt.Sprintf("; %d quarantined, such as %s", len(names), strings.Join(names[:maxNameCount], ", "))
-	} else if len(names) > 0 {
-		text += "; quarantined: " + strings.Join(names, ", ")
-	}
-	return text
 }

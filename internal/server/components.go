@@ -116,9 +116,7 @@ func (s *server) buildScheduling() (err error) {
 		PeerClient: s.peerClient,
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
-		HasEconomy: func() bool {
-			return s.config.Encoder.Kind == encoder.KindFFmpeg && s.config.Encoder.Economy && s.format.GetVersion() >= 2
-		},
+		HasEconomy:   s.hasEconomy,
 		IsOverloaded: s.admission.IsOverloaded, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
@@ -136,7 +134,7 @@ func (s *server) buildShards() (err error) {
 		ShardCount: s.config.ShardCount, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
 		Settings: playlist.Settings{Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow, Format: &s.format},
 		Store:    s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,
-		Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
+		OnRecord: s.outcomes.AddRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -144,6 +142,10 @@ func (s *server) buildShards() (err error) {
 	s.router = routing.NewRouter(s.shards, s.membership, s.peerClient, peer.NewStreamClient(s.credentials.NewDataClient()))
 	s.dispatcher.SetJobOwner(s.router)
 	return nil
+}
+
+func (s *server) hasEconomy() bool {
+	return s.config.Encoder.Kind == encoder.KindFFmpeg && s.config.Encoder.Economy && s.format.GetVersion() >= 2
 }
 
 func (s *server) buildHandlers() (err error) {
@@ -156,7 +158,7 @@ func (s *server) buildHandlers() (err error) {
 	if err != nil {
 		return err
 	}
-	s.admin, err = admin.NewHandler(admin.Options{Registry: s.registry, Describer: s.router, Logger: s.logger})
+	s.admin, err = admin.NewHandler(admin.Options{Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder, Logger: s.logger})
 	return err
 }
 

@@ -30,6 +30,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.controller.RegisterPeerRoutes(mux)
 	s.dispatcher.RegisterPeerRoutes(mux)
 	getServerReport.Handle(mux, s.buildReport)
+	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
 	listClockSamples.Handle(mux, s.listClockSamples)
 	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
 	setDraining.Handle(mux, s.setDraining)

@@ -24,6 +24,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
+	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -59,6 +60,7 @@ type server struct {
 	ingest     *ingest.Service
 	admin      *admin.Handler
 	history    dashboard.History
+	outcomes   outcomes.Log
 	webhooks   *webhook.Sender // Nil without a webhook URL.
 
 	isStarted  atomic.Bool
@@ -150,6 +152,7 @@ func (s *server) start(ctx context.Context) error {
 		s.shards.PublishFloors(ctx, s.config.Retention, s.replica.SetFloors)
 	})
 	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.collectStatus) })
+	s.runTask(s.deleteExpiredOutcomes)
 	if s.webhooks != nil {
 		s.runTask(s.webhooks.Run)
 	}

@@ -53,7 +53,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: s.config.ShardCount, Channels: s.registry.CountChannels(),
-		Metadata: s.describeMetadata(),
+		Metadata: s.describeMetadata(), IsStarting: !s.isStarted.Load() && !s.config.MetadataOnly, LoadAgeSeconds: load.AgeSeconds,
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
@@ -63,7 +63,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	}
 	status.CutLine = admin.CutLine{
 		IsProtected: load.Line.Rank.IsProtected, Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
-		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount,
+		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount, HasEconomy: s.hasEconomy(),
 	}
 	if load.Line.Rendition > 0 {
 		status.CutLine.Rendition, status.CutLine.ShedShare = s.config.Ladder.GetName(load.Line.Rendition), load.ShedShare
@@ -83,6 +83,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 			status.Renditions[index].Add(counts)
 		}
 	}
+	status.Problems = status.Diagnose()
 	return status
 }
 

@@ -1,50 +1,19 @@
-// The dashboard in Chromium, against a cluster of real processes. The tests run in order and share the cluster.
+// The dashboard with the synthetic encoder.
 import assert from 'node:assert/strict';
-import {existsSync, mkdtempSync, readFileSync, rmSync} from 'node:fs';
-import {tmpdir} from 'node:os';
 import {join} from 'node:path';
-import {after, before, test} from 'node:test';
-import {fileURLToPath} from 'node:url';
-import {launchChromium} from '../players/harness/browser.js';
-import {sendSignal, startProcess, waitUntil} from '../players/harness/processes.js';
+import {test} from 'node:test';
+import {killProcess, runProgram, sendSignal, startProcess, waitUntil} from '../players/harness/processes.js';
+import {binary, startSession, timeoutSeconds} from './session.js';
 
-const binary = process.env.SPARECAST_BINARY ?? fileURLToPath(new URL('../../bin/sparecast', import.meta.url));
-const directory = mkdtempSync(join(tmpdir(), 'sparecast-dashboard-'));
-const timeoutSeconds = 90;
-const pageErrors = [];
-let dev, manifest, browser, page, baseURL;
-
-async function callAPI(method, path, body) {
-  const response = await fetch(baseURL + path, {method, body: JSON.stringify(body), headers: {Authorization: `Bearer ${manifest.admin_token}`}});
-  const result = await response.json();
-  assert.ok(response.ok, `${method} ${path}: ${result.error}`);
-  return result;
-}
-
-const waitForText = (selector, hasText) => page.locator(selector, {hasText}).first().waitFor();
+const {directory, manifest, baseURL, page, pageErrors, callAPI, waitForText, checkLayout} = await startSession(['--channels', '2', '--workers', '3']);
 const listChannelNames = () => page.locator('#channels a').allTextContents();
+const getOpacity = (selector) => page.locator(selector).evaluate((element) => Number(getComputedStyle(element).opacity));
+const getStatusText = async () => (await runProgram(binary, ['status', '--server', baseURL], {env: {SPARECAST_ADMIN_TOKEN: manifest.admin_token}})).stdout;
 
-before(async () => {
-  const manifestPath = join(directory, 'cluster/cluster.json');
-  dev = startProcess([binary, 'dev', '--base-port', '0', '--channels', '2', '--workers', '3', '--data-dir', join(directory, 'cluster')], join(directory, 'dev.log'));
-  await waitUntil('the cluster is ready', timeoutSeconds, () => existsSync(manifestPath));
-  manifest = JSON.parse(readFileSync(manifestPath));
-  baseURL = manifest.servers[0].url;
-  browser = await launchChromium();
-  page = await browser.newPage();
-  page.setDefaultTimeout(timeoutSeconds * 1000);
-  page.on('pageerror', (error) => pageErrors.push(error.message));
-  // Violations of the content security policy are console errors. Failed requests are provoked below.
-  page.on('console', (message) => message.type() === 'error' && !message.text().startsWith('Failed to load resource') && pageErrors.push(message.text()));
-  page.on('request', (request) => (!request.url().startsWith(baseURL) || request.url().includes(manifest.admin_token)) && pageErrors.push(`request to ${request.url()}`));
-});
-
-after(async () => {
-  await browser?.close();
-  dev.kill('SIGTERM');
-  await dev.exited;
-  rmSync(directory, {recursive: true});
-});
+async function drainServer(name) {
+  await callAPI('POST', `/v1/servers/${name}/drain`);
+  await waitUntil(`${name} has no shard`, timeoutSeconds, async () => (await callAPI('GET', '/v1/status')).servers.find((server) => server.name === name).shard_count === 0);
+}
 
 test('asks for the token, and refuses a wrong one', async () => {
   await page.goto(baseURL);
@@ -59,9 +28,28 @@ test('asks for the token, and refuses a wrong one', async () => {
   await page.getByLabel('Admin token').waitFor();
 });
 
-test('takes the token from the fragment, and removes it from the address', async () => {
+test('shows nothing to a token that no server has accepted', async () => {
   await page.goto(`${baseURL}/#token=${manifest.admin_token}`);
+  await waitForText('#channels', 'demo-1');
+  await page.getByRole('button', {name: 'Sign out'}).click();
+  await page.context().setOffline(true);
+  await page.getByLabel('Admin token').fill('any-token');
+  await page.keyboard.press('Enter');
+  await waitForText('#connection', 'The server cannot be reached.');
+  assert.doesNotMatch(await page.content(), /demo-1|server-1|px\/s/);
+  assert.ok(await page.locator('#dashboard').isHidden());
+  await page.context().setOffline(false);
+  await waitForText('#sign-in-error', 'refused the token');
+});
+
+test('takes the token from the fragment, and removes it from the address', async () => {
+  await page.goto(`${baseURL}/#token=${manifest.admin_token}&channel=demo-2`);
+  await waitForText('dialog h2', 'demo-2');
+  assert.equal(page.url(), `${baseURL}/#channel=demo-2`);
+  await page.keyboard.press('Escape');
   await waitForText('#figures', '3 of 3');
+  await waitForText('#identity', 'format version 2');
+  await waitForText('#members tr', /server-\d\s*running\s*leader/);
   assert.equal(page.url(), `${baseURL}/`);
   await waitForText('#pools tr', /default\s*3\s*3/);
   await waitForText('#channels tr', /demo-2.*Full ladder/);
@@ -81,16 +69,38 @@ test('explains the loss and the return of renditions', async () => {
     await waitForText('#cut-line', '720p60, 480p30, 360p30 on all channels');
     await waitForText('#channels tr', /demo-1.*720p60.* shed: too few workers.*160p30 missed: no worker delivered/);
     await page.getByRole('link', {name: 'demo-1'}).click();
-    await waitForText('dialog tr', /160p30\s*missed: .*source/);
+    await waitForText('dialog tr', /\d\d:\d\d:\d\d\s*160p30\s*\d+ segments? .* missed: .*Viewers got source/);
+    await checkLayout('channel-gaps');
     await waitForText('dialog dd', '1920×1080, 60 fps');
     assert.equal(await page.getByRole('link', {name: 'Watch'}).getAttribute('href'), '/watch/demo-1');
     await page.keyboard.press('Escape');
     await page.locator('#renditions title', {hasText: /[1-9] shed/}).first().waitFor({state: 'attached'});
+    await checkLayout('no-workers');
   } finally {
     manifest.workers.forEach(({pid}) => sendSignal(pid, 'SIGCONT'));
   }
   await waitForText('#cut-line', 'Shed: nothing');
   await waitForText('#channels tr', /demo-1.*Full ladder/);
+});
+
+test('keeps the gaps of a channel after they have left its playlists, and after its shard has moved', async () => {
+  await waitUntil('the window has no gap', timeoutSeconds, async () => !JSON.stringify(await callAPI('GET', '/v1/channels/demo-1')).includes('"shed"'));
+  for (const name of ['server-3', 'server-2', 'server-1']) {
+    await drainServer(name);
+    await callAPI('DELETE', `/v1/servers/${name}/drain`);
+  }
+  await page.getByRole('link', {name: 'demo-1'}).click();
+  await waitForText('dialog tr', /\d\d:\d\d:\d\d\s*720p60\s*\d+ segments? .* shed: /);
+  await page.keyboard.press('Escape');
+});
+
+test('keeps the focus on its channel when the rows change order', async () => {
+  for (const [first, second] of [['demo-2', 'demo-1'], ['demo-1', 'demo-2']]) {
+    await page.getByRole('link', {name: 'demo-2'}).focus();
+    await callAPI('PUT', '/v1/viewers', {viewers: {[first]: 20, [second]: 10}});
+    await waitForText('#channels tbody tr:first-child', first);
+    assert.equal(await page.evaluate(() => document.activeElement.textContent), 'demo-2');
+  }
 });
 
 test('shows markup from a publisher and from the address as text', async () => {
@@ -103,6 +113,26 @@ test('shows markup from a publisher and from the address as text', async () => {
   await waitForText('dialog', 'Cannot read the channel');
   assert.equal(await page.locator('main img, dialog img').count(), 0);
   await page.keyboard.press('Escape');
+});
+
+test('sorts numbers by value, keeps the query over a reload, and leaves an emptied page', async () => {
+  const longName = `ch-200-${'x'.repeat(57)}`;
+  const names = [...Array.from({length: 14}, (_, index) => `ch-${index + 1}`), 'ch-100', longName];
+  for (const name of names) await callAPI('PUT', `/v1/channels/${name}`, {});
+  await page.getByLabel('Search channels').fill('ch-');
+  await page.getByLabel('Order').selectOption('By name');
+  await waitForText('#channel-range', '1–15 of 16');
+  assert.deepEqual(await listChannelNames(), names.slice(0, 15));
+  await page.getByRole('button', {name: 'Next'}).click();
+  await waitForText('#channel-range', '16–16 of 16');
+  await page.reload();
+  await waitForText('#channel-range', '16–16 of 16');
+  assert.equal(await page.getByLabel('Search channels').inputValue(), 'ch-');
+  await checkLayout('long-name');
+  await callAPI('DELETE', `/v1/channels/${longName}`);
+  await waitForText('#channel-range', '1–15 of 15');
+  for (const name of names.slice(0, 15)) await callAPI('DELETE', `/v1/channels/${name}`);
+  await page.goto(baseURL);
 });
 
 test('searches and pages through 30,000 channels', async (t) => {
@@ -144,15 +174,41 @@ async function measureSearch({search, total}) {
   return performance.now() - startTime;
 }
 
-test('reports a stopped server, a lost quorum and a lost connection', async () => {
+test('reports a stopped server, unowned shards, a lost quorum and a lost connection', async () => {
+  await drainServer('server-1');
+  await drainServer('server-2');
   sendSignal(manifest.servers[2].pid, 'SIGKILL');
+  await waitForText('#notices', 'Shards without an owner.');
   await waitForText('#servers tr', /server-3.*Down/);
-  await waitForText('#notices', 'No heartbeat from server-3');
+  await waitForText('#notices', /1 server down.* from server-3/);
   sendSignal(manifest.servers[1].pid, 'SIGKILL');
   await waitForText('#notices', 'No quorum.');
-  await waitForText('#channels', 'Cannot list the channels');
+  await waitForText('#notices', /2 servers down.* from server-2 and server-3/);
+  await waitForText('#figures', '1 of 3');
+  await waitForText('#servers tr', /server-1.*No quorum/);
+  await waitForText('#channels-notice', /Cannot list the channels.*majority.*last current at \d\d:/);
+  await waitForText('#connection', /last current at \d\d:/);
+  assert.ok(await getOpacity('#figures') < 1 && await getOpacity('#channels') < 1);
+  for (const text of [await page.locator('#members tr', {hasText: /server-[12]/}).allInnerTexts(), (await getStatusText()).match(/^server-[12].*/gm)]) {
+    assert.doesNotMatch(text.join(), /learner/);
+  }
+  await checkLayout('no-quorum');
+
+  sendSignal(manifest.servers[0].pid, 'SIGSTOP');
+  await waitForText('#connection', 'did not answer within 6 s');
   sendSignal(manifest.servers[0].pid, 'SIGKILL');
-  await waitForText('#connection', 'does not answer');
+  await waitForText('#connection', /cannot be reached.*last current at \d\d:/);
+  assert.doesNotMatch(await page.locator('main').innerText(), /Healthy|\bUp\b|running/);
+  await checkLayout('no-connection');
+});
+
+test('shows the status of a server that has restarted without a quorum', async () => {
+  const server = startProcess(manifest.servers[0].command, join(directory, 'restart.log'));
+  await waitForText('#notices', 'Starting.');
+  await waitForText('#members tr', /server-2\s*unreachable/);
+  assert.match(await getStatusText(), /Starting\..*server-2 +unreachable/s);
+  await checkLayout('starting');
+  await killProcess(server);
 });
 
 test('had no script error, no policy violation and no request to another origin', () => assert.deepEqual(pageErrors, []));

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"slices"
 	"strings"
 	"time"
 
@@ -113,18 +112,17 @@ func (r *Registry) ReadChannel(ctx context.Context, name string) (channel.Channe
 	})
 }
 
-// ListChannels returns the current channels that isSelected accepts, sorted by name.
-func (r *Registry) ListChannels(ctx context.Context, isSelected func(channel.Channel) bool) ([]channel.Channel, error) {
-	channels, err := readCurrent(ctx, r, func() (selected []channel.Channel, _ error) {
+// VisitChannels calls visit for each current channel, in no order. visit must not write to the registry.
+func (r *Registry) VisitChannels(ctx context.Context, visit func(channel.Channel)) error {
+	_, err := readCurrent(ctx, r, func() (none struct{}, _ error) {
 		for record := range r.mirror.channels.iterate() {
-			if record.exists() && isSelected(record.toChannel()) {
-				selected = append(selected, record.toChannel())
+			if record.exists() {
+				visit(record.toChannel())
 			}
 		}
-		return selected, nil
+		return none, nil
 	})
-	slices.SortFunc(channels, func(a, b channel.Channel) int { return strings.Compare(a.Name, b.Name) })
-	return channels, err
+	return err
 }
 
 // ChannelCounts summarizes the channels.

@@ -265,9 +265,13 @@ func TestBulkWritesUseFewTransactions(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{"missing"}, unknown)
 		require.LessOrEqual(t, commitCount.Load(), int64(7))
-		updated, err := b.ListChannels(t.Context(), func(c channel.Channel) bool { return c.Viewers == viewers[c.Name] })
-		require.NoError(t, err)
-		require.Len(t, updated, channelCount)
+		var updatedCount int
+		require.NoError(t, b.VisitChannels(t.Context(), func(c channel.Channel) {
+			if c.Viewers == viewers[c.Name] {
+				updatedCount++
+			}
+		}))
+		require.Equal(t, channelCount, updatedCount)
 	})
 }
 

@@ -104,6 +104,9 @@ func (m *Manager) applyProposal(p *proposal, commit playlist.Commit) error {
 			return err
 		}
 		m.metrics.countRecord(record)
+		if m.options.OnRecord != nil {
+			m.options.OnRecord(record, commit.ConfirmedAt)
+		}
 		switch record.Kind {
 		case playlist.KindSource:
 			s.addJobs(m.options.Dispatcher, s.channels[record.Channel].log.GetJobs(record.Sequence))

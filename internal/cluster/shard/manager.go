@@ -77,6 +77,8 @@ type Options struct {
 	Registry   Registry
 	Dispatcher Dispatcher
 	Admission  *admission.Controller // If nil, every broadcast is admitted.
+	// OnRecord, if set, receives each record that this server has committed. It must not block.
+	OnRecord func(record *playlist.Record, confirmedAt time.Duration)
 	// Now reads the monotonic clock that Membership and Dispatcher use.
 	Now        func() time.Duration
 	Logger     *slog.Logger

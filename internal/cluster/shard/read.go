@@ -230,7 +230,9 @@ func (c Confirmation) DescribeChannel(id channel.ID) (playlist.Description, erro
 	}
 	defer s.mutex.Unlock()
 	if state := s.channels[id]; state != nil {
-		return state.log.Describe(), nil
+		description := state.log.Describe()
+		description.Silence = state.log.GetSilence(c.manager.options.Now())
+		return description, nil
 	}
 	return playlist.Description{Segments: []playlist.SegmentDescription{}}, nil
 }

@@ -1,6 +1,10 @@
 package playlist
 
-import "github.com/pocket-arena/sparecast/internal/media"
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
 
 // Description is the operator's view of a channel's window.
 type Description struct {
@@ -11,6 +15,8 @@ type Description struct {
 	EndTicks int64 `json:"end_ticks"`
 	// Format is that of the newest segment.
 	Format media.Format `json:"format"`
+	// Silence is the result of GetSilence, which the owner adds.
+	Silence time.Duration `json:"silence,omitempty"`
 }
 
 // SegmentDescription is one source segment with its renditions.
@@ -31,6 +37,9 @@ type EntryDescription struct {
 	Pool     string `json:"pool,omitempty"`
 	Worker   string `json:"worker,omitempty"`
 }
+
+// GetSilence returns the time since a live channel's last source was saved, or since commits resumed.
+func (c *Channel) GetSilence(now time.Duration) time.Duration { return now - c.activeAt }
 
 // Describe returns the committed state of the window.
 func (c *Channel) Describe() Description {

@@ -103,6 +103,9 @@ func (r *Record) GetGapReason() GapReason {
 	return r.decision.gap
 }
 
+// GetFallback returns the ladder index, or SourceIndex, that stands in for the gap of a KindEntry record.
+func (r *Record) GetFallback() int { return r.decision.fallback }
+
 // Commit says when a record was committed.
 type Commit struct {
 	Revision int64

@@ -115,7 +115,7 @@ func TestEveryRouteRequiresAnAdminToken(t *testing.T) {
 	server := admintest.Start(t)
 	_, joinToken, err := server.Registry.CreateToken(t.Context(), registry.Token{Role: registry.RoleJoin, Pool: "ci"})
 	require.NoError(t, err)
-	handler, err := admin.NewHandler(admin.Options{Registry: server.Registry, Describer: server, Logger: slog.Default()})
+	handler, err := admin.NewHandler(admin.Options{Registry: server.Registry, Describer: server, CollectRuns: server.CollectRuns, Logger: slog.Default()})
 	require.NoError(t, err)
 	var patterns patternRecorder
 	handler.RegisterRoutes(&patterns)
@@ -171,6 +171,13 @@ func TestChannelDetailSurvivesAnUnreachableOwner(t *testing.T) {
 	})
 	require.Equal(t, server.Description.Segments, detail.Segments)
 
+	for silence, expected := range map[time.Duration]int{5 * time.Second: 0, 12 * time.Second: 12} {
+		server.Description.Live, server.Description.Silence = true, silence
+		detail, err = client.GetChannel(t.Context(), "a")
+		require.NoError(t, err)
+		require.Equal(t, expected, detail.SilenceSeconds)
+	}
+
 	server.Description, server.DescriptionErr = playlist.Description{}, errors.New("no owner")
 	detail, err = client.GetChannel(t.Context(), "a")
 	require.NoError(t, err)
@@ -203,7 +210,7 @@ func TestListSortsByViewers(t *testing.T) {
 		require.NoError(t, err)
 	}
 	names := ""
-	for query := (admin.ChannelQuery{SortsByViewers: true, Limit: 3}); names == "" || query.After != ""; names += "|" {
+	for query := (admin.ChannelQuery{Order: admin.OrderByViewers, Limit: 3}); names == "" || query.After != ""; names += "|" {
 		page, err := client.ListChannels(t.Context(), query)
 		require.NoError(t, err)
 		for _, c := range page.Channels {

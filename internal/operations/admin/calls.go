@@ -22,6 +22,11 @@ func (c *Client) GetChannel(ctx context.Context, name string) (ChannelDetail, er
 	return callAPI[ChannelDetail](ctx, c, request{method: http.MethodGet, path: getChannelPath(name)})
 }
 
+// GetChannelHistory returns the outcomes of a channel's segments over outcomes.Retention.
+func (c *Client) GetChannelHistory(ctx context.Context, name string) (ChannelHistory, error) {
+	return callAPI[ChannelHistory](ctx, c, request{method: http.MethodGet, path: getChannelPath(name) + "/history"})
+}
+
 // DeleteChannel deletes a channel.
 func (c *Client) DeleteChannel(ctx context.Context, name string) error {
 	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: getChannelPath(name)})

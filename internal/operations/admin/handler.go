@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -38,24 +39,28 @@ type Describer interface {
 
 // Options configures a Handler.
 type Options struct {
-	Registry  *registry.Registry
-	Describer Describer
-	Logger    *slog.Logger
+	Registry    *registry.Registry
+	Describer   Describer
+	CollectRuns RunCollector
+	Ladder      media.Ladder
+	Logger      *slog.Logger
 }
 
 // Handler serves the admin routes that the registry backs.
 type Handler struct {
-	registry  *registry.Registry
-	describer Describer
-	logger    *slog.Logger
+	registry    *registry.Registry
+	describer   Describer
+	collectRuns RunCollector
+	ladder      media.Ladder
+	logger      *slog.Logger
 }
 
 // NewHandler validates options.
 func NewHandler(options Options) (*Handler, error) {
-	if options.Registry == nil || options.Describer == nil || options.Logger == nil {
-		return nil, errors.New("admin options Registry, Describer and Logger are required")
+	if options.Registry == nil || options.Describer == nil || options.CollectRuns == nil || options.Logger == nil {
+		return nil, errors.New("admin options Registry, Describer, CollectRuns and Logger are required")
 	}
-	return &Handler{options.Registry, options.Describer, options.Logger}, nil
+	return &Handler{options.Registry, options.Describer, options.CollectRuns, options.Ladder, options.Logger}, nil
 }
 
 // route returns the status and the JSON body of a success.
@@ -67,6 +72,7 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"GET /v1/channels":                       h.listChannels,
 		"PUT /v1/channels/{channel}":             h.putChannel,
 		"GET /v1/channels/{channel}":             h.getChannel,
+		"GET /v1/channels/{channel}/history":     h.getChannelHistory,
 		"DELETE /v1/channels/{channel}":          h.deleteChannel,
 		"POST /v1/channels/{channel}/rotate-key": h.rotateKey,
 		"PUT /v1/viewers":                        h.updateViewers,

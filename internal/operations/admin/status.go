@@ -20,11 +20,13 @@ const (
 
 // Status is the response of GET /v1/status: the cluster as one server sees it.
 type Status struct {
-	ClusterID  string                 `json:"cluster_id"`
-	Server     string                 `json:"server"` // The server that answered.
-	Controller string                 `json:"controller"`
-	Encoder    string                 `json:"encoder"`
-	HasQuorum  bool                   `json:"has_quorum"`
+	ClusterID  string `json:"cluster_id"`
+	Server     string `json:"server"` // The server that answered.
+	Controller string `json:"controller"`
+	Encoder    string `json:"encoder"`
+	HasQuorum  bool   `json:"has_quorum"`
+	// IsStarting is set until the server has joined the cluster, which takes a quorum.
+	IsStarting bool                   `json:"starting"`
 	ShardCount int                    `json:"shard_count"`
 	Servers    []ServerStatus         `json:"servers"`
 	Channels   registry.ChannelCounts `json:"channels"`
@@ -40,6 +42,9 @@ type Status struct {
 	Renditions   []RenditionStatus  `json:"renditions"` // Lowest first.
 	Pools        []PoolStatus       `json:"pools"`
 	Verification VerificationStatus `json:"verification"`
+	// LoadAgeSeconds is the age of Capacity, Demand, Admitted, CutLine and Pools, which come from the controller.
+	LoadAgeSeconds float64   `json:"load_age_seconds"`
+	Problems       []Problem `json:"problems"` // The result of Diagnose.
 }
 
 // VerificationStatus describes the checks of the workers' pictures.
@@ -100,6 +105,7 @@ type CutLine struct {
 	Description string `json:"description"`
 	// IsProtected implies that the unprotected channels have only their lowest rendition.
 	IsProtected           bool `json:"protected"`
+	HasEconomy            bool `json:"has_economy"`             // The planned order starts with the switch to economy settings.
 	ProtectedChannelCount int  `json:"protected_channel_count"` // Live ones.
 	// EconomyChannelCount counts the live channels that are encoded with the cheaper settings.
 	EconomyChannelCount int     `json:"economy_channel_count"`
@@ -155,6 +161,15 @@ func (s Status) DescribeLoad() string {
 	return fmt.Sprintf("demand %.0f%% of capacity", 100*s.Demand/s.Capacity)
 }
 
+// CountWorkersWithoutSlots returns the number of attached workers that can take no job.
+func (s Status) CountWorkersWithoutSlots() int {
+	workerCount := s.CountWorkers()
+	for _, pool := range s.Pools {
+		workerCount -= pool.WorkerCount
+	}
+	return max(workerCount, 0)
+}
+
 // DescribeCutLine says what is shed, for an operator.
 func (s Status) DescribeCutLine() string {
 	line := s.CutLine
@@ -177,7 +192,7 @@ func (s Status) DescribeCutLine() string {
 			parts = append(parts, strings.Join(names, ", ")+" on all "+class)
 		}
 		if line.ShedShare < 1 {
-			parts = append(parts, fmt.Sprintf("%s on %.0f%% of %s: those below priority %d, and those at priority %[4]d with about %d viewers or fewer",
+			parts = append(parts, fmt.Sprintf("%s on %.0f%% of %s: all below priority %d, and at priority %[4]d those with the fewest viewers, up to about %d",
 				line.Rendition, 100*line.ShedShare, class, line.Priority, line.Viewers))
 		}
 	}

@@ -15,7 +15,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
 )
 
 // Token is the admin token of every Server.
@@ -29,11 +31,18 @@ type Server struct {
 	// Description and DescriptionErr are the answer of every channel's owner.
 	Description    playlist.Description
 	DescriptionErr error
+	// Runs are the history of every channel.
+	Runs []outcomes.Run
 }
 
 // DescribeChannel implements admin.Describer.
 func (s *Server) DescribeChannel(context.Context, channel.ID) (playlist.Description, error) {
 	return s.Description, s.DescriptionErr
+}
+
+// CollectRuns is an admin.RunCollector.
+func (s *Server) CollectRuns(context.Context, channel.ID) ([]outcomes.Run, []string) {
+	return s.Runs, nil
 }
 
 // Start returns a server that runs until the test ends.
@@ -45,7 +54,10 @@ func Start(t *testing.T) *Server {
 	var group sync.WaitGroup
 	group.Go(func() { s.Registry.Run(t.Context()) })
 	t.Cleanup(group.Wait)
-	handler, err := admin.NewHandler(admin.Options{Registry: s.Registry, Describer: s, Logger: logger})
+	handler, err := admin.NewHandler(admin.Options{
+		Registry: s.Registry, Describer: s, Ladder: media.NewDefaultLadder(), Logger: logger,
+		CollectRuns: s.CollectRuns,
+	})
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	handler.RegisterRoutes(mux)

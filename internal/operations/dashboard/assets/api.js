@@ -1,30 +1,38 @@
 // The admin API and the operator's token. The types are the parts of api/openapi.yaml that the page reads.
 
 /**
- * @typedef {{name: string, published: number, shed: number, missed: number, input_errors: number}} RenditionCounts
+ * @typedef {{name: string, published: number, shed: number, missed: number, input_errors: number, not_applicable: number}} RenditionCounts
  * @typedef {{name: string, zone?: string, live: boolean, draining: boolean, etcd_role?: string, shard_count: number,
- *   worker_count: number, publisher_count: number, under_replicated: number, disk_failing: boolean, error?: string}} Server
+ *   worker_count: number, publisher_count: number, under_replicated: number, disk_failing: boolean,
+ *   failed_shards?: Record<string, string>, error?: string}} Server
  * @typedef {{name: string, disabled: boolean, worker_count: number, slot_count: number, capacity: number}} Pool
  * @typedef {{description: string, protected: boolean, protected_channel_count: number, economy_channel_count: number,
- *   rendition?: string, shed_share: number, priority: number, viewers: number}} CutLine
+ *   has_economy: boolean, rendition?: string, shed_share: number, priority: number, viewers: number}} CutLine
  * @typedef {{cluster_id: string, server: string, controller: string, encoder: string, has_quorum: boolean, shard_count: number,
  *   servers: Server[], channels: {total: number, live: number}, capacity: number, demand: number, admitted: number,
- *   cut_line: CutLine, renditions: RenditionCounts[], pools: Pool[]}} Status
+ *   cut_line: CutLine, renditions: RenditionCounts[], pools: Pool[], starting: boolean, load_age_seconds: number,
+ *   format_version?: number, metadata: {members: Member[]}, verification: {verified_workers: number}, problems: Problem[]}} Status
+ * @typedef {{name: string, state: string, role: string, error?: string}} Member
+ * @typedef {{severity: "critical" | "warning" | "info", title: string, text: string}} Problem
  * @typedef {{age_seconds: number, capacity: number, demand: number, admitted: number, worker_count: number,
  *   renditions: RenditionCounts[]}} Sample
  * @typedef {{interval_seconds: number, samples: Sample[]}} Timeline
- * @typedef {{name: string, viewers: number, priority: number, disabled: boolean, live: boolean}} Channel
+ * @typedef {{name: string, viewers: number, priority: number, protected: boolean, disabled: boolean, live: boolean}} Channel
  * @typedef {{channels: Channel[], total: number, next?: string}} ChannelPage
  * @typedef {{name: string, state: string, reason?: string, fallback?: string, pool?: string, worker?: string}} Entry
  * @typedef {{sequence: number, renditions: Entry[]}} Segment
  * @typedef {{protocol?: string, server?: string, width: number, height: number, frame_rate: number, video_codec: string,
  *   audio_codec?: string, bitrate: number, keyframe_interval_seconds: number, warnings?: string[]}} Input
  * @typedef {Channel & {input?: Input, last_disconnect?: {time: string, reason: string}, broadcast?: string,
- *   segments: Segment[], segments_error?: string}} ChannelDetail
+ *   segments: Segment[], segments_error?: string, silence_seconds?: number}} ChannelDetail
+ * @typedef {Entry & {first_sequence: number, count: number, first_time: string, last_time: string}} Run
+ * @typedef {{from: string, to: string, renditions: string[], runs: Run[], missing_servers?: string[]}} ChannelHistory
  */
 
 const TOKEN_KEY = "sparecast-admin-token";
 const REQUEST_TIMEOUT_MS = 6000;
+/** The message of kv.ErrUnavailable, which is followed by details that only a developer can read. */
+const STORE_UNAVAILABLE = "metadata store is unavailable";
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
@@ -35,20 +43,33 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export class AuthenticationError extends Error {}
 
 /**
+ * Every error's message is a sentence for the operator.
  * @param {string} path
  * @param {AbortSignal} signal
  */
 async function fetchJSON(path, signal) {
-  const response = await fetch(path, {
-    // A header cannot hold every character; the server refuses the substitute like any wrong token.
-    headers: { Authorization: `Bearer ${getToken()?.replace(/[^ -~]/g, "?")}` },
-    signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
-  });
-  if (response.ok) {
-    return response.json();
+  let response, body;
+  try {
+    response = await fetch(path, {
+      cache: "no-store",
+      // A header cannot hold every character; the server refuses the substitute like any wrong token.
+      headers: { Authorization: `Bearer ${getToken()?.replace(/[^ -~]/g, "?")}` },
+      signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+    });
+    // A proxy's error page is not JSON.
+    body = response.ok ? await response.json() : await response.json().catch(() => ({}));
+  } catch (cause) {
+    const isTimeout = cause instanceof DOMException && cause.name === "TimeoutError";
+    throw new Error(isTimeout ? `The server did not answer within ${REQUEST_TIMEOUT_MS / 1000} s.` : "The server cannot be reached.", { cause });
   }
-  const body = await response.json().catch(() => ({})); // A proxy's error page is not JSON.
-  throw new (response.status === 401 ? AuthenticationError : Error)(body.error ?? `HTTP status ${response.status}`);
+  if (response.ok) {
+    return body;
+  }
+  if (response.status === 401) {
+    throw new AuthenticationError(`The server refused the token: ${body.error}.`);
+  }
+  const isUnavailable = body.error?.startsWith(STORE_UNAVAILABLE);
+  throw new Error(isUnavailable ? "The server cannot reach a majority of the etcd members." : `The server answered: ${body.error ?? `HTTP status ${response.status}`}.`);
 }
 
 /** @type {(signal: AbortSignal) => Promise<Status>} */
@@ -62,3 +83,6 @@ export const fetchChannels = (query, signal) => fetchJSON(`/v1/channels?${query}
 
 /** @type {(name: string, signal: AbortSignal) => Promise<ChannelDetail>} */
 export const fetchChannel = (name, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}`, signal);
+
+/** @type {(name: string, signal: AbortSignal) => Promise<ChannelHistory>} */
+export const fetchChannelHistory = (name, signal) => fetchJSON(`/v1/channels/${encodeURIComponent(name)}/history`, signal);

@@ -1,17 +1,19 @@
 // The panel that shows one channel, and the parts of it that the channel list shares.
 
 import { describeEntry, diagnoseGaps, getOutcome } from "./diagnosis.js";
-import { createElement, createNotice, createTable } from "./dom.js";
+import { createElement, createNotice } from "./dom.js";
 import { formatCount } from "./format.js";
+import { createHistory } from "./history.js";
 
 /**
- * @import { Channel, ChannelDetail, Input, Segment } from "./api.js"
+ * @import { Channel, ChannelDetail, ChannelHistory, Input, Segment } from "./api.js"
  * @import { Child, Notice } from "./dom.js"
  */
 
-/** @param {Channel} channel */
-export function createChannelState({ disabled, live }) {
-  const [color, label] = disabled ? ["missed", "Disabled"] : live ? ["published", "Live"] : ["inactive", "Offline"];
+/** @param {Channel & {silence_seconds?: number, segments_error?: string}} channel */
+export function createChannelState({ disabled, live, silence_seconds: silenceSeconds, segments_error: segmentsError }) {
+  const [color, label] = disabled ? ["missed", "Disabled"] : live && segmentsError ? ["inactive", "Unknown"]
+    : live && silenceSeconds ? ["missed", "No input"] : live ? ["published", "Live"] : ["inactive", "Offline"];
   return createElement(`span.state.${color}`, {}, label);
 }
 
@@ -22,7 +24,8 @@ export function createChannelState({ disabled, live }) {
 export function diagnoseChannel(channel) {
   const warnings = channel.live ? channel.input?.warnings ?? [] : [];
   return [
-    channel.segments_error ? [{ color: "missed", title: "Segments unknown:", text: channel.segments_error }] : diagnoseGaps(channel),
+    channel.silence_seconds ? [{ color: "missed", title: "Publisher silent:", text: `no segment for ${channel.silence_seconds} s. The broadcast ends unless it returns.` }] : [],
+    channel.segments_error ? [{ color: "missed", title: "Segments unknown:", text: "the channel's shard has no owner that answers." }] : diagnoseGaps(channel),
     warnings.map((text) => ({ color: "input", title: "Input warning:", text })),
     !channel.live && channel.last_disconnect ? [{ color: "inactive", title: "Last disconnect:", text: channel.last_disconnect.reason }] : [],
   ].flat();
@@ -62,26 +65,15 @@ const listInputProperties = (input) => [
 const createPropertyList = (properties) => createElement("dl", {},
   ...properties.filter(([, value]) => value).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]));
 
-/** @param {Segment[]} segments */
-function createGapTable(segments) {
-  const entries = segments.flatMap(({ sequence, renditions }) => renditions.map((entry) => ({ sequence, ...entry })));
-  return createTable([
-    { title: "Segment", createCell: ({ sequence }) => String(sequence) },
-    { title: "Rendition", createCell: (gap) => createElement(`span.state.${getOutcome(gap).color}`, {}, gap.name) },
-    { title: "Reason", createCell: (gap) => `${getOutcome(gap).label}: ${getOutcome(gap).cause}` },
-    { title: "Viewers got", createCell: ({ fallback }) => fallback },
-  ], entries.filter(({ state }) => state === "gap").reverse(), "No recent segment has a gap.");
-}
-
-/** @type {(channel: ChannelDetail) => Child[]} */
-export function createChannelDetail(channel) {
+/** @type {(channel: ChannelDetail, history: ChannelHistory) => Child[]} */
+export function createChannelDetail(channel, history) {
   const { input, segments, last_disconnect: disconnect } = channel;
   return [
     createElement("div", {}, ...diagnoseChannel(channel).map(createNotice)),
     createPropertyList([
       ["State", createChannelState(channel)],
       ["Viewers", formatCount(channel.viewers)],
-      ["Priority", String(channel.priority)],
+      ["Priority", `${channel.priority}${channel.protected ? ", protected" : ""}`],
       ["Broadcast", channel.broadcast],
       ["Last disconnect", disconnect && `${new Date(disconnect.time).toLocaleString()}: ${disconnect.reason}`],
     ]),
@@ -89,7 +81,7 @@ export function createChannelDetail(channel) {
     input ? createPropertyList(listInputProperties(input)) : createElement("p.muted", {}, "Nothing has been received."),
     createElement("h3", {}, "Recent segments"),
     segments.length > 0 ? createSegmentGrid(segments, true) : createElement("p.muted", {}, "None."),
-    createElement("h3", {}, "Gaps"),
-    createGapTable(segments),
+    createElement("h3", {}, "Last 15 minutes"),
+    ...createHistory(history),
   ];
 }

@@ -4,6 +4,7 @@ import { fetchChannel, fetchChannels } from "./api.js";
 import { createChannelState, createSegmentGrid, diagnoseChannel } from "./channel.js";
 import { createElement, createTable, getElement, setContent } from "./dom.js";
 import { formatCount } from "./format.js";
+import { buildAddress, readFragment, updateFragment } from "./fragment.js";
 
 /** @import { Channel, ChannelDetail, ChannelPage } from "./api.js" */
 
@@ -11,37 +12,54 @@ const PAGE_SIZE = 15;
 const SEARCH_DELAY_MS = 60;
 
 const form = /** @type {HTMLFormElement} */ (getElement("channel-query"));
-/** @type {string[]} The cursor of each page after the first, up to the current one. */
-let cursors = [];
+const controls = /** @type {(HTMLInputElement | HTMLSelectElement)[]} */ ([...form.elements]);
 /** @type {string | undefined} Undefined on the last page, and while another page is loading. */
 let nextCursor;
 /** @type {Map<string, ChannelDetail>} The details of the current page, by channel name. */
 let details = new Map();
 
+/** Returns the cursor of each page after the first, up to the current one. */
+const getCursors = () => readFragment().getAll("after");
+
+export const clearChannelDetails = () => details.clear();
+
 /** @param {() => void} reload Called when the query or the page has changed. */
 export function connectChannelControls(reload) {
   let timer = 0;
-  /** @type {(newCursors: string[], delayMs?: number) => void} */
-  function selectPage(newCursors, delayMs = 0) {
-    [cursors, nextCursor] = [newCursors, undefined];
+  /** @type {(cursors: string[], delayMs?: number) => void} */
+  function selectPage(cursors, delayMs = 0) {
+    nextCursor = undefined;
+    updateFragment({ ...Object.fromEntries(controls.map(({ name, value }) => [name, value])), after: cursors });
     clearTimeout(timer);
     timer = setTimeout(reload, delayMs);
   }
   form.addEventListener("submit", (event) => event.preventDefault());
   form.addEventListener("input", () => selectPage([], SEARCH_DELAY_MS));
-  getElement("previous-page").addEventListener("click", () => selectPage(cursors.slice(0, -1)));
-  getElement("next-page").addEventListener("click", () => nextCursor && selectPage([...cursors, nextCursor]));
+  getElement("previous-page").addEventListener("click", () => selectPage(getCursors().slice(0, -1)));
+  getElement("next-page").addEventListener("click", () => nextCursor && selectPage([...getCursors(), nextCursor]));
 }
 
-/** @param {AbortSignal} signal */
+/**
+ * The fragment holds the query, so that it outlasts a reload and can be shared.
+ * @type {(signal: AbortSignal) => Promise<void>}
+ */
 export async function refreshChannels(signal) {
-  const query = new URLSearchParams({ limit: String(PAGE_SIZE), after: cursors.at(-1) ?? "" });
-  for (const [name, value] of new FormData(form)) {
+  const query = new URLSearchParams({ limit: String(PAGE_SIZE), sort: "viewers", after: getCursors().at(-1) ?? "" });
+  for (const control of controls) {
+    const value = readFragment().get(control.name) ?? "";
+    if (control.value !== value) {
+      control.value = value;
+    }
     if (value) {
-      query.set(name, String(value).trim());
+      query.set(control.name, value.trim());
     }
   }
   const page = await fetchChannels(query, signal);
+  signal.throwIfAborted();
+  if (page.channels.length === 0 && getCursors().length > 0) {
+    updateFragment({ after: getCursors().slice(0, -1) });
+    return refreshChannels(signal);
+  }
   nextCursor = page.next;
   renderPage(page);
   // A failure, such as for a channel that has just been deleted, leaves only that row without details.
@@ -56,7 +74,8 @@ function createDiagnosis({ name }) {
   const detail = details.get(name);
   const notices = detail ? diagnoseChannel(detail) : [];
   if (detail?.live && notices.length === 0) {
-    return createElement("span.muted", {}, "Full ladder");
+    const isCapped = detail.segments.at(-1)?.renditions.some(({ state }) => state === "not_applicable");
+    return createElement("span.muted", {}, isCapped ? "Full ladder up to the source's size" : "Full ladder");
   }
   return notices.map(({ color, title, text }) => createElement("div", {}, createElement(`strong.text.${color}`, {}, title), " ", text));
 }
@@ -64,12 +83,14 @@ function createDiagnosis({ name }) {
 /** @param {ChannelPage} page */
 function renderPage({ channels, total, next }) {
   setContent("channels", createTable([
-    { title: "Name", createCell: ({ name }) => createElement("a", { href: `#${new URLSearchParams({ channel: name })}` }, name) },
-    { title: "State", createCell: createChannelState },
+    { title: "Name", createCell: ({ name, protected: isProtected }) =>
+      [createElement("a", { href: buildAddress({ channel: name }) }, name), isProtected && createElement("small", {}, "protected")] },
+    { title: "State", createCell: (channel) => createChannelState({ ...details.get(channel.name), ...channel }) },
     { title: "Viewers", isNumber: true, createCell: ({ viewers }) => formatCount(viewers) },
     { title: "Recent segments", createCell: ({ name }) => createSegmentGrid(details.get(name)?.segments ?? [], false) },
     { title: "Renditions", createCell: createDiagnosis },
-  ], channels, "No channel matches."));
+  ], channels, "No channel matches.", ({ name }) => name));
+  const cursors = getCursors();
   const offset = cursors.length * PAGE_SIZE;
   setContent("channel-range", channels.length > 0 && `${formatCount(offset + 1)}–${formatCount(offset + channels.length)} of ${formatCount(total)}`);
   getElement("previous-page").toggleAttribute("disabled", cursors.length === 0);

@@ -24,11 +24,12 @@ function computeAxisLimit(value) {
  * @param {Timeline} timeline
  * @param {object} options
  * @param {string} options.label The accessible name.
+ * @param {string} options.unit Of the value axis.
  * @param {Series[]} options.areas Stacked from the bottom.
  * @param {Series} [options.line]
  * @param {(sample: Sample) => string} options.describeSample The tooltip.
  */
-export function createChart({ samples, interval_seconds: interval }, { label, areas, line, describeSample }) {
+export function createChart({ samples, interval_seconds: interval }, { label, unit, areas, line, describeSample }) {
   /** @type {(sample: Sample, areaCount: number) => number} */
   const sumAreas = (sample, areaCount) => areas.slice(0, areaCount).reduce((sum, area) => sum + area.getValue(sample), 0);
   const limit = computeAxisLimit(1.02 * Math.max(0, ...samples.map((sample) => Math.max(sumAreas(sample, areas.length), line?.getValue(sample) ?? 0))));
@@ -53,6 +54,7 @@ export function createChart({ samples, interval_seconds: interval }, { label, ar
 
   const ticks = [0, limit / 2, limit];
   return createElement("div.chart", {},
+    createElement("span.unit", {}, unit),
     createElement("div.axis.value", {}, ...ticks.map((tick) => createElement("span", {}, formatCompact(tick)))),
     createElement("svg", { viewBox: `${-duration} 0 ${duration} ${VIEW_HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": label },
       createElement("path.grid", { d: ticks.map((tick) => `M0,${getY(tick)}H${-duration}`).join("") }), ...areaPaths, linePath, ...tooltips),

@@ -1,6 +1,6 @@
 // Explains the state of the cluster and the gaps of a channel in words.
 
-import { formatCount, formatList, formatQuantity, formatShare } from "./format.js";
+import { formatList, formatQuantity, formatShare } from "./format.js";
 
 /**
  * @import { ChannelDetail, Entry, RenditionCounts, Status, Timeline } from "./api.js"
@@ -21,7 +21,7 @@ export function countRecentEntries({ samples }, rendition) {
   /** @param {Exclude<keyof RenditionCounts, "name">} outcome */
   const sumOutcome = (outcome) => counts.reduce((sum, count) => sum + count[outcome], 0);
   const [published, shed, missed, inputErrors] = [sumOutcome("published"), sumOutcome("shed"), sumOutcome("missed"), sumOutcome("input_errors")];
-  return { published, missed, total: published + shed + missed + inputErrors, missedShare: missed / Math.max(1, published + missed + inputErrors) };
+  return { published, missed, inputErrors, notApplicable: sumOutcome("not_applicable"), total: published + shed + missed + inputErrors, missedShare: missed / Math.max(1, published + missed + inputErrors) };
 }
 
 /** @param {Status} status */
@@ -30,55 +30,24 @@ export const countWorkers = (status) => status.servers.reduce((sum, server) => s
 /** @param {Status} status */
 export const describeCutLine = (status) => `Shed: ${status.cut_line.description}.`;
 
-/** @type {(status: Status) => Notice[]} */
-function diagnoseServers(status) {
-  const servers = status.servers;
-  const notices = [];
-  if (!status.has_quorum) {
-    notices.push({ color: "missed", title: "No quorum.", text: `Server ${status.server} cannot reach a majority of the etcd members. It saves and lists nothing, and the figures below may be outdated.` });
-  }
-  const stoppedNames = servers.filter((server) => !server.live).map(({ name }) => name);
-  if (stoppedNames.length > 0) {
-    notices.push({ color: "missed", title: `${formatQuantity(stoppedNames.length, "server")} down.`, text: `No heartbeat from ${formatList(stoppedNames)}.` });
-  }
-  for (const { name } of servers.filter((server) => server.disk_failing)) {
-    notices.push({ color: "missed", title: "Disk failing.", text: `Writes fail on ${name}; its disk is full or broken.` });
-  }
-  const objectCount = servers.reduce((sum, server) => sum + server.under_replicated, 0);
-  if (objectCount > 0) {
-    notices.push({ color: "shed", title: "Copies missing.", text: `${formatCount(objectCount)} stored segments lack their second copy until they are repaired or expire.` });
-  }
-  return notices;
-}
+const SEVERITY_COLORS = { critical: "missed", warning: "shed", info: "inactive" };
 
-/** @type {(status: Status) => Notice | undefined} */
-function diagnoseCapacity(status) {
-  // A worker that is moving between servers is attached to none, but still counts as capacity.
-  if (status.channels.live > 0 && countWorkers(status) === 0 && status.capacity === 0) {
-    return { color: "missed", title: "No workers.", text: "Viewers get only the source, and stall if their link is slower than it." };
-  }
-  if (!status.cut_line.rendition) {
-    return undefined;
-  }
-  const [lowest, secondLowest] = status.renditions;
-  if (status.cut_line.rendition === secondLowest?.name && status.cut_line.shed_share >= 1 && status.admitted > status.capacity) {
-    return { color: "missed", title: `${lowest.name} does not fit.`, text: "Every other rendition is shed already. Add workers." };
-  }
-  const coverage = `Workers cover ${formatShare(status.capacity / Math.max(1, status.demand))} of the demand.`;
-  return status.capacity * 0.9 > status.demand
-    ? { color: "shed", title: "Recovering.", text: `${coverage} Renditions return once that has been stable for up to 20 s.` }
-    : { color: "shed", title: "Shedding.", text: `${coverage} ${describeCutLine(status)}` };
-}
-
-/** @type {(status: Status, timeline: Timeline) => Notice[]} */
+/**
+ * Adds what only the history shows to the problems that the server has found.
+ * @type {(status: Status, timeline: Timeline) => Notice[]}
+ */
 export function diagnoseCluster(status, timeline) {
-  const notices = [...diagnoseServers(status), diagnoseCapacity(status)].filter((notice) => notice !== undefined);
-  const { missed, missedShare } = countRecentEntries(timeline);
+  const notices = status.problems.map(({ severity, title, text }) => ({ color: SEVERITY_COLORS[severity], title: `${title}.`, text }));
+  const { missed, missedShare, inputErrors } = countRecentEntries(timeline);
   if (missedShare > MISSED_SHARE_THRESHOLD) {
     notices.push({ color: "missed", title: "Deadlines missed.", text: `${formatQuantity(missed, "segment")} (${formatShare(missedShare)}) became gaps in the last minute because no worker delivered in time.` });
   }
+  if (inputErrors > 0) {
+    notices.push({ color: "input", title: "Undecodable input.", text: `${formatQuantity(inputErrors, "segment")} became gaps in the last minute because no encoder could process the source. Their channels say "failed".` });
+  }
+  const isHealthy = notices.every(({ color }) => color === SEVERITY_COLORS.info);
   const text = status.channels.live > 0 ? describeCutLine(status) : "No channel is live.";
-  return notices.length > 0 ? notices : [{ color: "published", title: "Healthy.", text }];
+  return isHealthy ? [{ color: "published", title: "Healthy.", text }, ...notices] : notices;
 }
 
 /**
@@ -89,7 +58,7 @@ const OUTCOMES = {
   published: { color: "published", label: "published", cause: "" },
   pending: { color: "pending", label: "pending", cause: "not decided yet" },
   not_applicable: { color: "inactive", label: "not applicable", cause: "the source is no larger than this rendition" },
-  shed: { color: "shed", label: "shed", cause: "too few workers for this channel's priority and viewer count" },
+  shed: { color: "shed", label: "shed", cause: "too few workers for this channel's rank" },
   deadline: { color: "missed", label: "missed", cause: "no worker delivered before the deadline" },
   input: { color: "input", label: "failed", cause: "no encoder could process the source segment" },
 };

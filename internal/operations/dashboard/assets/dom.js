@@ -6,6 +6,8 @@
  */
 
 const SVG_TAGS = new Set(["svg", "path", "rect", "title"]);
+/** @type {Set<string>} */
+const contentIds = new Set();
 
 /**
  * An attribute whose name starts with "--" sets a CSS variable, because the content security policy
@@ -34,21 +36,33 @@ export const getElement = (id) => /** @type {HTMLElement} */ (document.getElemen
 
 /**
  * Replaces the content of the element with the given id. Nodes are reused where possible, so focus,
- * selection, tooltips and a click in progress outlast a refresh.
+ * selection, tooltips and a click in progress outlast a refresh. A node with data-key is reused only for that key.
  * @param {string} id
  * @param {...Child} children
  */
 export function setContent(id, ...children) {
+  const focused = document.activeElement;
+  contentIds.add(id);
   patchChildren(getElement(id), createElement("div", {}, ...children));
+  if (focused instanceof HTMLElement && focused !== document.activeElement) {
+    focused.focus({ preventScroll: true }); // Its row has moved.
+  }
 }
+
+/** Removes everything that setContent has written. */
+export const clearAllContent = () => contentIds.forEach((id) => getElement(id).replaceChildren());
+
+/** @param {Node} node */
+const getKey = (node) => (node instanceof Element ? node.getAttribute("data-key") : null);
 
 /** @type {(target: Node, source: Node) => void} */
 function patchChildren(target, source) {
   const replacements = [...source.childNodes];
-  while (target.childNodes.length > replacements.length) {
-    target.lastChild?.remove();
-  }
   replacements.forEach((replacement, index) => {
+    const key = getKey(replacement);
+    if (key !== null && target.childNodes[index] && getKey(target.childNodes[index]) !== key) {
+      target.insertBefore([...target.childNodes].find((child) => getKey(child) === key) ?? replacement.cloneNode(), target.childNodes[index]);
+    }
     const node = target.childNodes[index];
     if (!node) {
       target.appendChild(replacement);
@@ -61,6 +75,9 @@ function patchChildren(target, source) {
       node.nodeValue = replacement.nodeValue;
     }
   });
+  while (target.childNodes.length > replacements.length) {
+    target.lastChild?.remove();
+  }
 }
 
 /** @type {(target: Element, source: Element) => void} */
@@ -82,8 +99,9 @@ function patchAttributes(target, source) {
  * @param {{title: string, isNumber?: boolean, createCell: (row: Row) => Child | Child[]}[]} columns
  * @param {Row[]} rows
  * @param {string} emptyText Shown instead of a table without rows.
+ * @param {(row: Row) => string} [getRowKey]
  */
-export function createTable(columns, rows, emptyText) {
+export function createTable(columns, rows, emptyText, getRowKey) {
   if (rows.length === 0) {
     return createElement("p.empty", {}, emptyText);
   }
@@ -92,7 +110,7 @@ export function createTable(columns, rows, emptyText) {
   const createCells = (row) => columns.map((column) => createElement(column.isNumber ? "td.number" : "td", {}, ...[column.createCell(row)].flat()));
   return createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, ...headings)),
-    createElement("tbody", {}, ...rows.map((row) => createElement("tr", {}, ...createCells(row)))));
+    createElement("tbody", {}, ...rows.map((row) => createElement("tr", getRowKey ? { "data-key": getRowKey(row) } : {}, ...createCells(row)))));
 }
 
 /** @typedef {{color: string, title: string, text: string}} Notice The color is a class in widgets.css. */

@@ -26,5 +26,8 @@ export function formatAge(seconds) {
   return parts.length > 0 ? `${parts.join(" ")} ago` : "now";
 }
 
+/** @param {Date} time Is shown in the browser's time zone. */
+export const formatTime = (time) => time.toLocaleTimeString("en-US", { hourCycle: "h23" });
+
 /** @param {string[]} names */
 export const formatList = (names) => new Intl.ListFormat("en-US").format(names);

@@ -1,44 +1,58 @@
-// Sign-in, navigation and polling. The URL fragment holds #channel=NAME, or #token=TOKEN until it has been read.
+// Sign-in, navigation and polling.
 
-import { AuthenticationError, deleteToken, fetchChannel, fetchStatus, fetchTimeline, getToken, setToken } from "./api.js";
+import { AuthenticationError, deleteToken, fetchChannel, fetchChannelHistory, fetchStatus, fetchTimeline, getToken, setToken } from "./api.js";
 import { createChannelDetail } from "./channel.js";
-import { connectChannelControls, refreshChannels } from "./channels.js";
-import { renderCluster } from "./cluster.js";
-import { createNotice, getElement, setContent } from "./dom.js";
+import { clearChannelDetails, connectChannelControls, refreshChannels } from "./channels.js";
+import { renderCluster, renderLostConnection } from "./cluster.js";
+import { clearAllContent, getElement, setContent } from "./dom.js";
+import { readFragment, updateFragment } from "./fragment.js";
+import { Freshness } from "./freshness.js";
 import { Poller } from "./poller.js";
 
 const POLL_INTERVAL_MS = 2000;
+/** Above this age of the controller's figures, the server reports a problem. */
+const MAX_LOAD_AGE_SECONDS = 3;
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("channel"));
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
-
-/** @param {string} name */
-const getFragmentValue = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
-const clearFragment = () => history.replaceState(null, "", location.pathname);
-
-/** @type {(id: string, title: string) => (error: Error) => void} */
-const createErrorHandler = (id, title) => (error) => setContent(id, createNotice({ color: "missed", title, text: error.message }));
+const clusterFreshness = new Freshness("dashboard", "connection");
+const listFreshness = new Freshness("channels", "channels-notice");
+const detailFreshness = new Freshness("channel-detail", "channel-notice");
 
 const clusterPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
-  renderCluster(...await Promise.all([fetchStatus(signal), fetchTimeline(signal)]));
-  getElement("connection").hidden = true;
+  const [status, timeline] = await Promise.all([fetchStatus(signal), fetchTimeline(signal)]);
+  signal.throwIfAborted();
+  renderCluster(status, timeline);
+  getElement("dashboard").hidden = false;
+  if (status.has_quorum && !status.starting && status.load_age_seconds <= MAX_LOAD_AGE_SECONDS) {
+    clusterFreshness.markCurrent();
+  } else {
+    clusterFreshness.markStale("Outdated figures.", `Server ${status.server} cannot refresh them.`);
+  }
 }, (error) => {
   if (error instanceof AuthenticationError) {
-    signOut(`The server refused the token: ${error.message}.`);
+    signOut(error.message);
   } else {
-    getElement("connection").hidden = false;
-    setContent("connection", `This server does not answer (${error.message}). The figures below are outdated; every other server has the same dashboard.`);
+    renderLostConnection();
+    clusterFreshness.markStale("No status from this server.", `${error.message} Every other server has the same dashboard.`);
   }
 });
 
-const listPoller = new Poller(POLL_INTERVAL_MS, refreshChannels, createErrorHandler("channels", "Cannot list the channels:"));
+const listPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
+  await refreshChannels(signal);
+  listFreshness.markCurrent();
+}, (error) => listFreshness.markStale("Cannot list the channels.", error.message));
 
 const detailPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
-  setContent("channel-detail", ...createChannelDetail(await fetchChannel(getFragmentValue("channel") ?? "", signal)));
-}, createErrorHandler("channel-detail", "Cannot read the channel:"));
+  const name = readFragment().get("channel") ?? "";
+  const [channel, history] = await Promise.all([fetchChannel(name, signal), fetchChannelHistory(name, signal)]);
+  signal.throwIfAborted();
+  setContent("channel-detail", ...createChannelDetail(channel, history));
+  detailFreshness.markCurrent();
+}, (error) => detailFreshness.markStale("Cannot read the channel.", error.message));
 
 function showSelectedChannel() {
-  const name = getToken() && getFragmentValue("channel");
+  const name = getToken() && readFragment().get("channel");
   if (!name) {
     detailPoller.stop();
     dialog.close();
@@ -46,15 +60,22 @@ function showSelectedChannel() {
   }
   setContent("channel-name", name);
   setContent("channel-detail");
+  detailFreshness.reset();
   getElement("watch").setAttribute("href", `/watch/${encodeURIComponent(name)}`);
   dialog.showModal();
   detailPoller.restart();
 }
 
+/** Removes everything that an earlier token has read. The figures appear once the server has accepted the current one. */
 function applySession() {
   const isSignedIn = Boolean(getToken());
+  clearAllContent();
+  clearChannelDetails();
+  clusterFreshness.reset();
+  listFreshness.reset();
+  getElement("dashboard").hidden = true;
   getElement("sign-in").hidden = isSignedIn;
-  getElement("dashboard").hidden = getElement("sign-out").hidden = !isSignedIn;
+  getElement("sign-out").hidden = !isSignedIn;
   for (const poller of [clusterPoller, listPoller]) {
     if (isSignedIn) {
       poller.restart();
@@ -71,17 +92,16 @@ function applySession() {
 /** @param {string} message */
 function signOut(message) {
   deleteToken();
-  setContent("sign-in-error", message);
-  setContent("identity");
   applySession();
+  setContent("sign-in-error", message);
 }
 
 /** Returns whether the fragment held a token, which then leaves the address bar. */
 function takeFragmentToken() {
-  const token = getFragmentValue("token");
+  const token = readFragment().get("token");
   if (token) {
     setToken(token);
-    clearFragment();
+    updateFragment({ token: "" });
   }
   return Boolean(token);
 }
@@ -92,11 +112,14 @@ getElement("sign-in").addEventListener("submit", (event) => {
   tokenInput.value = "";
   applySession();
 });
-getElement("sign-out").addEventListener("click", () => signOut(""));
+getElement("sign-out").addEventListener("click", () => {
+  history.replaceState(null, "", location.pathname);
+  signOut("");
+});
 // The event is asynchronous, so another channel may be open by then.
 dialog.addEventListener("close", () => {
   if (!dialog.open && getToken()) {
-    clearFragment();
+    updateFragment({ channel: "" });
     detailPoller.stop();
   }
 });

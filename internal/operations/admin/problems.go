@@ -1,0 +1,154 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+// Values of Problem.Severity.
+const (
+	SeverityCritical = "critical"
+	SeverityWarning  = "warning"
+	SeverityInfo     = "info"
+)
+
+// maxNameCount bounds the names that one problem lists.
+const maxNameCount = 5
+
+// Problem is one finding about the cluster, for an operator. Programs should read the other fields of Status.
+type Problem struct {
+	Severity string `json:"severity"`
+	Title    string `json:"title"`
+	Text     string `json:"text"`
+}
+
+type diagnosis struct {
+	Status
+	problems []Problem
+}
+
+// Diagnose lists what is wrong now. The dashboard and the command line both show it.
+func (s Status) Diagnose() []Problem {
+	d := diagnosis{Status: s, problems: []Problem{}}
+	d.checkMetadata()
+	d.checkServers()
+	if s.HasQuorum && !s.IsStarting { // Otherwise these figures are outdated or absent.
+		d.checkShards()
+		d.checkCapacity()
+		d.checkVerification()
+	}
+	return d.problems
+}
+
+func (d *diagnosis) addProblem(severity, title, format string, arguments ...any) {
+	d.problems = append(d.problems, Problem{severity, title, fmt.Sprintf(format, arguments...)})
+}
+
+func joinNames(names []string) string {
+	if len(names) > maxNameCount {
+		names = append(slices.Clone(names[:maxNameCount]), fmt.Sprintf("%d more", len(names)-maxNameCount))
+	}
+	return english.WordSeries(names, "and")
+}
+
+func (d *diagnosis) checkMetadata() {
+	switch {
+	case d.IsStarting:
+		d.addProblem(SeverityWarning, "Starting", "Server %s serves nothing until it has joined a majority of the etcd members.", d.Server)
+	case !d.HasQuorum:
+		d.addProblem(SeverityCritical, "No quorum", "Server %s cannot reach a majority of the etcd members. It saves and lists nothing, and its figures are outdated.", d.Server)
+	}
+	if d.Metadata.NeedsOperator {
+		d.addProblem(SeverityCritical, "Operator needed", "Start the unreachable etcd members, or see `sparecast server recover --help`: %s.", d.Metadata.Problem)
+	} else if d.Metadata.Problem != "" {
+		d.addProblem(SeverityWarning, "Metadata store waits", "It has no leader: %s.", d.Metadata.Problem)
+	}
+	for _, member := range d.Metadata.Members {
+		isServerDown := slices.ContainsFunc(d.Servers, func(server ServerStatus) bool { return server.Name == member.Name && server.isDown() })
+		if member.State != "running" && !isServerDown {
+			d.addProblem(SeverityWarning, "Member "+member.State, "The etcd member on %s is %s.", member.Name, strings.TrimSuffix(member.State+": "+member.Error, ": "))
+		}
+	}
+}
+
+// isDown includes a server that does not answer, because heartbeats are not observed without a quorum.
+func (s ServerStatus) isDown() bool { return !s.Live || s.Error != "" }
+
+func (d *diagnosis) checkServers() {
+	var downNames []string
+	var objectCount int
+	for _, server := range d.Servers {
+		if server.isDown() && server.Name != d.Server {
+			downNames = append(downNames, server.Name)
+		}
+		if server.DiskFailing {
+			d.addProblem(SeverityCritical, "Disk failing", "Writes fail on %s; its disk is full or broken.", server.Name)
+		}
+		objectCount += server.UnderReplicated
+	}
+	if len(downNames) > 0 {
+		slices.SortFunc(downNames, CompareNames)
+		d.addProblem(SeverityCritical, english.Plural(len(downNames), "server", "")+" down", "No heartbeat or no answer from %s.", joinNames(downNames))
+	}
+	if objectCount > 0 {
+		d.addProblem(SeverityWarning, "Copies missing or unverified", "Two verified copies are lacking for %s. Stop no further server until repair has ended.",
+			english.Plural(objectCount, "stored segment", ""))
+	}
+}
+
+func (d *diagnosis) checkShards() {
+	unownedCount := d.ShardCount
+	for _, server := range d.Servers {
+		unownedCount -= server.ShardCount
+		if indexes := slices.Sorted(maps.Keys(server.FailedShards)); len(indexes) > 0 {
+			d.addProblem(SeverityCritical, english.Plural(len(indexes), "shard", "")+" failed", "Server %s cannot load or commit %v, whose channels are stopped. Shard %d: %s.",
+				server.Name, indexes, indexes[0], server.FailedShards[indexes[0]])
+		}
+	}
+	if unownedCount > 0 {
+		d.addProblem(SeverityCritical, "Shards without an owner", "The channels of %d of %d shards save and list nothing until a running server that is not draining claims them.",
+			unownedCount, d.ShardCount)
+	}
+}
+
+func (d *diagnosis) checkCapacity() {
+	const consequence = "Viewers get only the source, and stall if their link is slower than it."
+	line, workerCount := d.CutLine, d.CountWorkers()
+	coverage := math.Floor(100 * d.Capacity / max(d.Demand, 1))
+	switch {
+	case d.LoadAgeSeconds > timing.Failover.Seconds():
+		d.addProblem(SeverityWarning, "No controller", "Capacity, demand and the cut line are %.0f s old, and the shed order across servers is not kept.", d.LoadAgeSeconds)
+	case d.Channels.Live == 0:
+	case d.Capacity == 0 && workerCount == 0: // A worker that is moving between servers is attached to none, but counts as capacity.
+		d.addProblem(SeverityCritical, "No workers", consequence)
+	case d.Capacity == 0 && d.CountWorkersWithoutSlots() == workerCount:
+		d.addProblem(SeverityCritical, "No slots", "None of the workers offers a slot: other work keeps their hosts' cores busy, or they are stopping or suspended. "+consequence)
+	case len(d.Renditions) > 1 && line.Rendition == d.Renditions[1].Name && line.ShedShare >= 1 && d.Admitted > d.Capacity &&
+		(line.IsProtected || line.ProtectedChannelCount == 0):
+		d.addProblem(SeverityCritical, d.Renditions[0].Name+" does not fit", "Every other rendition is shed already. Add workers.")
+	case line.Rendition == "" && !line.IsProtected && line.EconomyChannelCount == 0:
+	case coverage >= 100:
+		d.addProblem(SeverityWarning, "Not yet restored", "The capacity meets the demand. Quality returns once that has been stable for up to 20 s, and jobs and servers keep up. Shed: %s.",
+			d.DescribeCutLine())
+	case line.Rendition == "" && !line.IsProtected:
+		d.addProblem(SeverityWarning, "Economy settings", "Workers cover %.0f%% of the demand. Shed: %s.", coverage, d.DescribeCutLine())
+	default:
+		d.addProblem(SeverityWarning, "Shedding", "Workers cover %.0f%% of the demand. Shed: %s.", coverage, d.DescribeCutLine())
+	}
+}
+
+func (d *diagnosis) checkVerification() {
+	if names := d.Verification.Quarantined; len(names) > 0 {
+		d.addProblem(SeverityWarning, english.Plural(len(names), "worker", "")+" quarantined", "Wrong pictures or invalid data came from %s.", joinNames(names))
+	}
+	if d.Verification.IsPoolTooSmall && d.CountWorkers() > 0 {
+		d.addProblem(SeverityInfo, "Too few workers to verify", "Removing a worker that returns wrong pictures takes two others.")
+	}
+}

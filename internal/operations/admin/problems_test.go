@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+)
+
+func newHealthyStatus() Status {
+	status := Status{
+		Server: "s1", HasQuorum: true, ShardCount: 6, Channels: registry.ChannelCounts{Live: 10}, Capacity: 120, Demand: 100, Admitted: 100,
+		Renditions: []RenditionStatus{{Name: "low", NotApplicable: 5}, {Name: "high"}}, Pools: []PoolStatus{{WorkerCount: 3}},
+	}
+	for _, name := range []string{"s1", "s2", "s3"} {
+		status.Servers = append(status.Servers, ServerStatus{Name: name, Live: true, ShardCount: 2, WorkerCount: 1})
+		status.Metadata.Members = append(status.Metadata.Members, MemberStatus{Name: name, State: "running"})
+	}
+	return status
+}
+
+func TestDiagnoseNamesEachProblem(t *testing.T) {
+	require.Empty(t, newHealthyStatus().Diagnose())
+	for pattern, change := range map[string]func(s *Status){
+		`^warning Starting: [^|]*$`: func(s *Status) { s.HasQuorum, s.IsStarting, s.Servers = false, true, nil },
+		`^critical No quorum: .*\|critical 2 servers down: .* s2 and s3\.$`: func(s *Status) {
+			s.HasQuorum, s.Servers[1].Error, s.Servers[2].Live, s.Metadata.Members[2].State = false, "refused", false, "unreachable"
+		},
+		`^critical Operator needed: .*recover.*s3 may hold`:                  func(s *Status) { s.Metadata.NeedsOperator, s.Metadata.Problem = true, "s3 may hold commits" },
+		`^warning Member stopped: .* s2 is stopped: damaged`:                 func(s *Status) { s.Metadata.Members[1].State, s.Metadata.Members[1].Error = "stopped", "damaged" },
+		`^critical Shards without an owner: .* 2 of 6 `:                      func(s *Status) { s.Servers[0].ShardCount = 0 },
+		`^critical 2 shards failed: Server s2 .*\[3 4\].* Shard 3: checksum`: func(s *Status) { s.Servers[1].FailedShards = map[int]string{3: "checksum", 4: "size"} },
+		`^warning Copies missing or unverified: .* 7 stored segments`:        func(s *Status) { s.Servers[2].UnderReplicated = 7 },
+		`^critical Disk failing: .* s3`:                                      func(s *Status) { s.Servers[2].DiskFailing = true },
+		`^warning No controller: .* 9 s old`:                                 func(s *Status) { s.LoadAgeSeconds = 9 },
+		`^critical No slots: .*busy`:                                         func(s *Status) { s.Capacity, s.Pools = 0, nil },
+		`^warning Economy settings: Workers cover 80%.* 4 of 10`:             func(s *Status) { s.Capacity, s.CutLine.EconomyChannelCount = 80, 4 },
+		`^warning Shedding: Workers cover 99%.*below priority 0`:             func(s *Status) { s.Capacity, s.CutLine = 99.9, CutLine{Rendition: "high", ShedShare: 0.1} },
+		`^warning Not yet restored: `:                                        func(s *Status) { s.Capacity, s.CutLine = 100, CutLine{Rendition: "high", ShedShare: 0.1} },
+		`^critical low does not fit`:                                         func(s *Status) { s.Capacity, s.CutLine = 1, CutLine{Rendition: "high", ShedShare: 1} },
+		`^warning Shedding: .*high on all unprotected`: func(s *Status) {
+			s.Capacity, s.CutLine = 90, CutLine{Rendition: "high", ShedShare: 1, ProtectedChannelCount: 1}
+		},
+		`^warning 1 worker quarantined: .*ci/a\.\|info Too few workers`: func(s *Status) {
+			s.Verification = VerificationStatus{IsPoolTooSmall: true, Quarantined: []string{"ci/a"}}
+		},
+	} {
+		status, text := newHealthyStatus(), ""
+		change(&status)
+		for _, problem := range status.Diagnose() {
+			text += fmt.Sprintf("|%s %s: %s", problem.Severity, problem.Title, problem.Text)
+		}
+		require.NotEmpty(t, text, pattern)
+		require.Regexp(t, pattern, text[1:])
+	}
+}
+
+func TestCompareNamesOrdersNumbersByValue(t *testing.T) {
+	names := []string{"a", "ch-", "ch-002", "ch-2", "ch-2-9", "ch-02-10", "ch-2a", "ch-100", "ch-99999999999999999999", "ch-100000000000000000000", "ch-a", "ch1"}
+	for index, name := range names {
+		require.Zero(t, CompareNames(name, name))
+		for _, later := range names[index+1:] {
+			require.Negative(t, CompareNames(name, later), "%s, %s", name, later)
+			require.Positive(t, CompareNames(later, name), "%s, %s", later, name)
+		}
+	}
+}
