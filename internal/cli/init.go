@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
-	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/operations/provision"
 )
 
@@ -29,7 +28,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringToStringVar(&options.Zones, "zone", nil, "a server's failure domain, as `NAME=ZONE`; repeatable")
 	flags.StringSliceVar(&options.ExtraHosts, "extra-host", nil, "another `host` for the certificates, such as a load balancer's; repeatable")
 	flags.IntVar(&options.MemberCount, "members", 0, "how many of the first servers run etcd (default 3, or 1 with fewer servers)")
-	flags.IntVar(&options.ShardCount, "shards", config.NewDefault().ShardCount, "shard count, which cannot change later")
+	flags.IntVar(&options.ShardCount, "shards", 0, "shard count, which cannot change later (default 6 per server, and at least 64)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "/var/lib/sparecast", "`directory` on the servers, in which each keeps its data under its name")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a configuration key on all servers, as `key=value`; repeatable")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "use no TLS; only for a network that you trust")

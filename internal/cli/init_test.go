@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/x509"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -50,6 +51,23 @@ func TestInitWritesSelfContainedServerDirectories(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Len(t, distinctSecrets, 1)
+}
+
+func TestInitSelectsShardCountFromServerCount(t *testing.T) {
+	t.Chdir(t.TempDir())
+	line := "init --encoder ffmpeg"
+	for index := range 20 {
+		line += fmt.Sprintf(" --server s%d=192.0.2.%d", index, index+1)
+	}
+	for directory, test := range map[string]struct {
+		line          string
+		expectedCount int
+	}{"small": {"init --encoder ffmpeg --server s0=192.0.2.1", 64}, "large": {line, 120}, "given": {line + " --shards 7", 7}} {
+		requireSuccess(t, test.line+" --output-dir "+directory)
+		c, err := config.ReadFile(filepath.Join(directory, "s0", "sparecast.yaml"))
+		require.NoError(t, err)
+		require.Equal(t, test.expectedCount, c.ShardCount, directory)
+	}
 }
 
 func TestInitWritesNothingForInvalidArguments(t *testing.T) {

@@ -12,6 +12,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 )
 
+// MaxShardCount is the largest shard_count.
+const MaxShardCount = 1024
+
 type validator struct{ errs []error }
 
 func (v *validator) require(condition bool, format string, arguments ...any) {
@@ -34,7 +37,7 @@ func (c Config) Validate() error {
 	requireRange(v, "encoder.synthetic.rounds_per_pixel", c.Encoder.Synthetic.RoundsPerPixel, 1, 1000)
 	presetErr := c.Encoder.FFmpeg.Validate()
 	v.require(presetErr == nil, "encoder.ffmpeg.%w", presetErr)
-	requireRange(v, "shard_count", c.ShardCount, 1, 1024)
+	requireRange(v, "shard_count", c.ShardCount, 1, MaxShardCount)
 	requireRange(v, "retention", c.Retention, time.Second, 24*time.Hour)
 	requireRange(v, "reconnect_window", c.ReconnectWindow, time.Second, time.Hour)
 	requireRange(v, "commit_interval", c.CommitInterval, time.Millisecond, time.Second)

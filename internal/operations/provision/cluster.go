@@ -17,6 +17,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
+// shardsPerServer keeps the busiest server within a sixth of the mean, and divides a failed server's
+// channels among as many successors.
+const shardsPerServer = 6
+
 // clusterFiles is the top level of the output directory. The paths in template are as written.
 type clusterFiles struct {
 	template config.Config
@@ -36,7 +40,8 @@ func listSharedFiles(template config.Config) []string {
 
 func createTemplate(options Options, servers []serverLocation) (config.Config, error) {
 	t := config.NewDefault()
-	t.ClusterID, t.ShardCount, t.Encoder.Kind = strings.ToLower(rand.Text()[:16]), options.ShardCount, options.Encoder
+	t.ClusterID, t.Encoder.Kind = strings.ToLower(rand.Text()[:16]), options.Encoder
+	t.ShardCount = cmp.Or(options.ShardCount, min(max(t.ShardCount, shardsPerServer*len(servers)), config.MaxShardCount))
 	t.Secrets = config.SecretFiles{ClusterSecretFile: clusterSecretName, AdminTokenFile: adminTokenName, JoinTokenFile: joinTokenName, WebhookSecretFile: webhookSecretName}
 	if t.AllowPlaintext = options.AllowPlaintext; !t.AllowPlaintext {
 		t.TLS = config.TLS{CA: caCertificateName, Certificate: certificateName, Key: keyName}

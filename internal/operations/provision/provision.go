@@ -22,8 +22,8 @@ type Options struct {
 	IsAddition bool
 
 	Encoder        string
-	MemberCount    int // 0 selects config.GetDefaultMemberCount.
-	ShardCount     int
+	MemberCount    int      // 0 selects config.GetDefaultMemberCount.
+	ShardCount     int      // 0 selects it from the number of servers.
 	Overrides      []string // See config.Config.Set.
 	AllowPlaintext bool
 }
