@@ -32,6 +32,8 @@ var (
 // Registry finds channels by name.
 type Registry interface {
 	FindChannel(ctx context.Context, name string) (channel.Channel, error)
+	// IsLive is a hint, which may lag behind the channel's owner.
+	IsLive(id channel.ID) bool
 }
 
 // Playlists reads playlists from their owners.
@@ -49,6 +51,7 @@ type Objects interface {
 // Pacer delays requests while the server lacks CPU time.
 type Pacer interface {
 	Wait(ctx context.Context, responseSize int) error
+	WaitWhileOffline(ctx context.Context, isLive func() bool) error
 }
 
 // Options configure an Origin.
@@ -74,6 +77,7 @@ type Origin struct {
 	options      Options
 	connections  socket.Quota
 	requestCount atomic.Int64
+	offlineCount atomic.Int64 // The part of requestCount that is in Pacer.WaitWhileOffline.
 	transfers    transferSet
 	joins        chan struct{} // Semaphore.
 

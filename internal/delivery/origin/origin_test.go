@@ -41,6 +41,8 @@ func (b *backend) FindChannel(_ context.Context, name string) (channel.Channel, 
 	return channel.Channel{ID: id, Name: name}, nil
 }
 
+func (b *backend) IsLive(id channel.ID) bool { return id != 2 }
+
 func (b *backend) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, error) {
 	switch {
 	case query.Channel == 2:

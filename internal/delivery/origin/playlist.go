@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -56,6 +57,9 @@ func (o *Origin) servePlaylist(w http.ResponseWriter, r *http.Request, query sha
 
 // readPlaylist returns a playlist once it is ready. Unless minSequence is -1, it also waits for that entry.
 func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence int64) ([]byte, error) {
+	if err := o.waitWhileOffline(r.Context(), query.Channel); err != nil {
+		return nil, err
+	}
 	if o.options.Format.GetVersion() < 2 {
 		query.View = min(query.View, playlist.ViewFilled) // The owner may know no other view.
 	}
@@ -74,6 +78,18 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 		_, err = o.findChannel(r) // The channel may have been banned during the wait.
 	}
 	return text, err
+}
+
+// waitWhileOffline leaves half of MaxRequests to the viewers of live channels.
+func (o *Origin) waitWhileOffline(ctx context.Context, id channel.ID) error {
+	if o.options.Registry.IsLive(id) {
+		return nil
+	}
+	defer o.offlineCount.Add(-1)
+	if limit := (o.options.MaxRequests + 1) / 2; o.offlineCount.Add(1) > int64(limit) {
+		return fmt.Errorf("server has its limit of %d waiting requests for offline channels", limit)
+	}
+	return o.options.Pacer.WaitWhileOffline(ctx, func() bool { return o.options.Registry.IsLive(id) })
 }
 
 func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error) {

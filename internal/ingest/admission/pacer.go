@@ -29,12 +29,16 @@ type Pacer struct {
 	minRate                  float64
 	requestCount, tokenCount atomic.Int64                 // Since the last sample.
 	limiter                  atomic.Pointer[rate.Limiter] // Nil unless requests are paced.
+	offlineLimiter           *rate.Limiter
 	link                     linkPacer
 }
 
 // NewPacer returns a pacer for a machine with the given number of cores.
 func NewPacer(cores float64) *Pacer {
-	return &Pacer{minRate: guaranteedShare * cores / tokenTime.Seconds(), link: linkPacer{semaphore: make(chan struct{}, 1)}}
+	return &Pacer{
+		minRate: guaranteedShare * cores / tokenTime.Seconds(), offlineLimiter: newOfflineLimiter(cores),
+		link: linkPacer{semaphore: make(chan struct{}, 1)},
+	}
 }
 
 // Wait returns when a request may proceed: with size 0 at its start, and again to send size bytes.
