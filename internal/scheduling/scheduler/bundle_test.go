@@ -20,6 +20,7 @@ const (
 func newLadderFixture(t *testing.T, costs Costs, slots int, ladderTimes ...time.Duration) *fixture {
 	f := newFixture(t)
 	f.model = newCostModel(costs)
+	f.model.learnTypicalSpeed(initialSpeed)
 	for index, ladderTime := range ladderTimes {
 		f.addWorker(WorkerID(index+1), slots)
 		w := f.workers[index]

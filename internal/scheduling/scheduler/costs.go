@@ -35,15 +35,15 @@ func NewPixelCosts() (costs Costs) {
 
 // NewCodecCosts returns the costs of x264 behind FFmpeg's decoder, for the default ladder.
 func NewCodecCosts() (costs Costs) {
-	costs[decodeIndex], costs[sliceIndex] = 0.11, 1.4
-	for rendition, cost := range [media.MaxRenditionCount]float64{2.2, 0.95, 0.8, 0.78, 0.78, 0.78, 0.78, 0.78} {
+	costs[decodeIndex], costs[sliceIndex] = 0.135, 2.2
+	for rendition, cost := range [media.MaxRenditionCount]float64{1.25, 0.82, 0.82, 0.69, 0.69, 0.69, 0.69, 0.69} {
 		costs.setEncodeCost(rendition, cost)
 	}
 	return costs
 }
 
 func (c *Costs) setEncodeCost(rendition int, cost float64) {
-	const economyShare = 0.6
+	const economyShare = 0.63
 	c[encodeIndex+rendition], c[economyIndex+rendition] = cost, economyShare*cost
 }
 

@@ -30,7 +30,7 @@ func (s *Scheduler) recordEncode(a *attempt) {
 		s.model.learnCosts(&w.lastSample, &sample)
 		w.lastSample = sample
 		if w.isMeasured() && seconds > timingNoise/encodeNoise {
-			content.learn(seconds * w.reportedSpeed / s.getWork(a))
+			s.model.learnContent(content, seconds*w.reportedSpeed/s.getWork(a))
 		}
 	}
 	a.work = s.getWork(a)

@@ -32,10 +32,10 @@ func (s *Scheduler) matchJobs() {
 	}
 }
 
-// selectUrgentJobs returns the lowest rendition if its deadline is near. If a second decode is cheaper
+// selectUrgentJobs returns the lowest rendition if its deadline is near, or if no speed is known yet. If a second decode is cheaper
 // than that job itself, it does not wait behind a backlog at all.
 func (s *Scheduler) selectUrgentJobs(g *segment) job.RenditionSet {
-	if g.deadline-s.now < s.tuning.UrgentTime || s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) &&
+	if g.deadline-s.now < s.tuning.UrgentTime || s.model.speedSampleCount == 0 || s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) &&
 		2*s.model.costs[decodeIndex]*countSourcePixels(g.info) < s.model.estimateUsefulWork(g, job.LowestRendition, wholeSegment) {
 		return job.LowestRendition
 	}

@@ -20,6 +20,7 @@ func TestNewRejectsInvalidOptions(t *testing.T) {
 
 func TestWaitingSegmentsRunByDeadlineExceptForAnUrgentLowestRendition(t *testing.T) {
 	f := newFixture(t)
+	f.model.learnTypicalSpeed(unitSpeed)
 	late := f.addJob(0, time.Millisecond, timeout)
 	early := f.addJob(2, time.Millisecond, 6*time.Second)
 	earliest := f.addJob(1, time.Millisecond, time.Second)

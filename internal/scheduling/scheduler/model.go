@@ -26,9 +26,8 @@ const (
 	// minEncodeCost keeps an outlier from making a rendition free.
 	minEncodeCost = 0.02
 
-	// contentLearningRate is the weight of one sample in a channel's content cost. contentShrinkage pulls
-	// it toward 1, so that a factor which is common to all channels goes to the workers' speeds.
-	contentLearningRate, contentShrinkage = 0.2, 0.02
+	// contentLearningRate is the weight of one sample in a channel's content cost.
+	contentLearningRate = 0.15
 )
 
 // costModel holds what is learned across workers. An encode takes
@@ -40,8 +39,9 @@ type costModel struct {
 	covariance      [costCount][costCount]float64
 	initialVariance [costCount]float64
 	// noiseVariance is the recent mean of the squared errors of the logarithm of a ratio of two encode times.
-	noiseVariance float64
-	contents      map[channel.ID]*contentCost
+	noiseVariance  float64
+	meanLogContent float64 // Of the recent samples' content factors.
+	contents       map[channel.ID]*contentCost
 
 	// typicalSpeed is assumed for a worker that is not measured yet.
 	typicalSpeed     float64
@@ -145,9 +145,12 @@ func (m *costModel) learnCosts(previous, current *encodeSample) {
 	m.costs.normalize()
 }
 
-// learn takes the ratio of an encode's time to the predicted one.
-func (c *contentCost) learn(timeRatio float64) {
-	c.factor = math.Exp((1-contentShrinkage)*math.Log(c.factor) + contentLearningRate*clampLogError(timeRatio))
+// learnContent takes the ratio of an encode's time to the predicted one. It also pulls the mean of all
+// factors toward 1, so that what all channels have in common goes to the workers' speeds.
+func (m *costModel) learnContent(content *contentCost, timeRatio float64) {
+	logFactor := math.Log(content.factor) + contentLearningRate*(clampLogError(timeRatio)-m.meanLogContent)
+	content.factor = math.Exp(logFactor * (1 - minLearningRate))
+	m.meanLogContent += noiseLearningRate * (logFactor - m.meanLogContent)
 }
 
 func (m *costModel) learnTypicalSpeed(speed float64) {
