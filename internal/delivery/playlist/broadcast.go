@@ -63,6 +63,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		selection := selectJobs(outputs)
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		if c.settings.Format.GetVersion() >= 2 {
+			c.extendTiming(record, selection.Extension)
 			record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
 		}
 	}

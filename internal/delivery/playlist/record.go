@@ -48,7 +48,9 @@ type sourceRecord struct {
 	// resultTimeout is the time from the save to the deadline. It is 0 in version 1, which has neither
 	// KindDue nor KindRelease: such a segment's entries are listed at once.
 	resultTimeout time.Duration
-	date          int64 // Of the segment's start, in Unix nanoseconds, or 0.
+	// extension is job.Selection.Extension, by which the segment is listed later.
+	extension time.Duration
+	date      int64 // Of the segment's start, in Unix nanoseconds, or 0.
 }
 
 // CodeFields implements wire.Message.
@@ -87,6 +89,7 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 		wire.Bool(codec, &s.isProtected)
 		wire.Int(codec, &s.resultTimeout)
 		wire.Int(codec, &s.date)
+		wire.Int(codec, &s.extension)
 	}
 }
 

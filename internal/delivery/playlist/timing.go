@@ -48,12 +48,22 @@ func (c *Channel) computeResultTimeout(source *Source, now time.Duration) time.D
 	return max(timing.ResultTimeout-sourceDelay, timing.ListingOffset)
 }
 
+// extendTiming moves a new segment's listing and deadline later. The deadline follows one segment after the
+// listing, so that appends stay as close together as without an extension.
+func (c *Channel) extendTiming(record *sourceRecord, extension time.Duration) {
+	record.extension = min(extension, MaxResultTimeout-c.getTiming().ResultTimeout)
+	if previous := c.findSegment(c.GetNextSequence() - 1); previous != nil && !c.hasEndTag() {
+		extension = min(extension, previous.extension)
+	}
+	record.resultTimeout = max(record.resultTimeout+min(extension, record.extension), c.getTiming().ListingOffset+record.extension)
+}
+
 func (c *Channel) getDeadline(s *segment) time.Duration {
 	return s.savedAt + cmp.Or(s.resultTimeout, c.getTiming().ResultTimeout)
 }
 
 func (c *Channel) getDueTime(s *segment) time.Duration {
-	return s.savedAt + c.getTiming().ListingOffset
+	return s.savedAt + c.getTiming().ListingOffset + s.extension
 }
 
 // hasReached reports whether instant has come, and otherwise has Propose run then.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 // measureWait advances the clock until a playlist lists sequence.
@@ -108,4 +110,19 @@ func TestUpgradeToVersion2ChangesOnlyLaterSegments(t *testing.T) {
 	require.NoError(t, o.deliver(1, 0))
 	require.Equal(t, testTiming.ListingOffset, o.measureWait(0, 1))
 	require.NotContains(t, string(o.RenderMedia(0, ViewGaps)), "DATE", "a first date in mid-window would move Media3's timeline")
+}
+
+func TestExtensionMovesTheListingFirstAndThenTheDeadline(t *testing.T) {
+	o := newOwner(t)
+	for index, step := range []struct{ extension, expectedDeadlineShift time.Duration }{{0, 0}, {time.Second, 0}, {time.Second, time.Second}, {0, 0}} {
+		sequence, savedAt := int64(index), o.now
+		_, records, err := o.ProposeSource(o.newSource("a", sequence), o.now, func([]media.Output) job.Selection {
+			return job.Selection{Count: 1, Extension: step.extension}
+		})
+		require.NoError(t, err)
+		o.commit(records)
+		require.Equal(t, savedAt+testTiming.ResultTimeout+step.expectedDeadlineShift, o.follower.GetJobs(sequence)[0].Deadline)
+		require.Equal(t, savedAt+testTiming.ListingOffset+step.extension, o.follower.getDueTime(o.follower.findSegment(sequence)))
+		o.advance(media.TargetDuration)
+	}
 }

@@ -106,7 +106,10 @@ func TestWorkerSendsItsSliceAgainAfterTheLossOfItsServer(t *testing.T) {
 	c := startCluster(t)
 	lost, successor := c.servers[1], c.servers[0]
 	lost.setDelegate(lost)
-	jobs := c.addJobs(lost, 4)
+	jobs := c.createJobs(lost, 4)[1:] // A new pool would run the lowest rendition alone and whole.
+	for _, added := range jobs {
+		lost.AddJob(added)
+	}
 	w := &testWorker{maxEncodeCount: 1}
 	c.launchWorker("one", w, func(o *worker.Options) { o.Servers = []string{lost.identity.PublicURL} })
 	c.waitUntil("the first slice is held", func() bool { return len(w.listUploads()) == len(jobs) })

@@ -1,5 +1,10 @@
 package job
 
+import "time"
+
+// MaxExtension keeps the watch page within 12 s of the broadcaster.
+const MaxExtension = time.Second
+
 // Selection is the cut line's decision about one source segment. It is committed with the source, so
 // that every later owner creates the same jobs.
 type Selection struct {
@@ -9,4 +14,6 @@ type Selection struct {
 	IsEconomy bool
 	// IsProtected is set for a protected channel; see Job.IsProtected.
 	IsProtected bool
+	// Extension is the extra time that slow workers get for the jobs, 0 to MaxExtension. Viewers wait for it.
+	Extension time.Duration
 }

@@ -23,6 +23,8 @@ type Load struct {
 	// MissedWork is the total work of the jobs that reached their deadline.
 	MissedWork float64 `json:"missed_work"`
 	Costs      Costs   `json:"cost_model"`
+	// SlotSpeed is the work per second of a typical slot.
+	SlotSpeed float64 `json:"slot_speed"`
 
 	WorkerCount     int `json:"worker_count"`
 	BusyWorkerCount int `json:"busy_worker_count"`
@@ -69,7 +71,7 @@ func (s *Scheduler) GetCounters() Counters { return s.counters }
 func (s *Scheduler) GetLoad(now time.Duration) Load {
 	s.advanceClock(now)
 	load := Load{
-		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs,
+		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs, SlotSpeed: s.model.typicalSpeed,
 		OpenJobCount: s.openJobCount,
 	}
 	var total PoolStatus

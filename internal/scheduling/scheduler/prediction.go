@@ -125,6 +125,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 			s.cancelAttempt(a)
 		case a.phase == encoding && s.shouldAbort(a, lateness):
 			s.counters.AbortedAttempts++
+			a.segment.failedWorkers = append(a.segment.failedWorkers, w.id)
 			s.recordLateAttempt(a)
 			s.cancelAttempt(a)
 		case isLate != a.isLate || isAtRisk != a.isAtRisk:

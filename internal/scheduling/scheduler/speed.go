@@ -61,5 +61,6 @@ func (s *Scheduler) recordProvenSpeed(a *attempt) {
 
 func (s *Scheduler) updateSpeed(w *worker) {
 	w.speed = min(w.reportedSpeed, maxClaimFactor*max(w.provenSpeed, s.model.typicalSpeed))
-	w.bucket = computeBucket(w.speed)
+	// Matching ranks a worker by what it delivers within a lease duration, as a retry must.
+	w.bucket = computeBucket(w.speed / (1 + float64(w.fetchTime+w.estimateUpload())/float64(s.leaseDuration)))
 }

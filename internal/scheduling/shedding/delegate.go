@@ -46,13 +46,17 @@ func (c *Controller) selectDelegate(now time.Duration) {
 		c.delegate, c.delegateHoldUntil = Delegate{}, now+delegationHold
 	case now < c.delegateHoldUntil:
 	case current != nil && (current.Load.WorkerCount > 0 || current.incoming > 0 || largest.Load.WorkerCount == 0):
-		c.delegate.Costs = current.Load.Costs
+		c.delegate = describeDelegate(current)
 	case largest != nil && largest.Load.WorkerCount > 0:
 		if c.delegate.Server != 0 { // The successor has to measure all workers.
 			c.holdUntil = now + failoverHold
 		}
-		c.delegate = Delegate{Server: largest.Server, Costs: largest.Load.Costs}
+		c.delegate = describeDelegate(largest)
 	}
+}
+
+func describeDelegate(server *serverState) Delegate {
+	return Delegate{Server: server.Server, Costs: server.Load.Costs, SlotSpeed: server.Load.SlotSpeed}
 }
 
 // planDelegateMoves returns the move of all of a server's workers to the delegate.

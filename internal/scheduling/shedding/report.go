@@ -46,7 +46,8 @@ type Directive struct {
 type Delegate struct {
 	Server cluster.ServerID `json:"server"`
 	// Costs are the delegate's Load.Costs, which give demand the same unit as capacity.
-	Costs scheduler.Costs `json:"cost_model"`
+	Costs     scheduler.Costs `json:"cost_model"`
+	SlotSpeed float64         `json:"slot_speed"`
 }
 
 // Move asks the reporting server to release workers to another server.

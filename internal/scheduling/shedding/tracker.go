@@ -46,6 +46,7 @@ type Tracker struct {
 	line         Line
 	delegate     Delegate
 	hasEconomy   bool
+	load         scheduler.Load // Of the latest report.
 	// unansweredCount is the number of reports since the last directive.
 	unansweredCount int
 }
@@ -78,7 +79,21 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, info m
 		c.rank.Viewers, c.rankedAt = viewers, now
 	}
 	c.info, c.outputs = info, append(c.outputs[:0], outputs...)
-	return t.applyLine(c)
+	selection := t.applyLine(c)
+	selection.Extension = t.computeExtension(c)
+	return selection
+}
+
+// computeExtension gives a segment the time by which half of its ladder takes longer than unextendedSliceTime
+// on a typical slot. Shorter slices would start between keyframes, and decode frames twice. The
+// extension follows the hardware and not the load, so a viewer's delay stays the same in a shortfall.
+func (t *Tracker) computeExtension(c *channelDemand) time.Duration {
+	const unextendedSliceTime = media.TargetDuration * 7 / 10
+	if t.load.SlotSpeed == 0 {
+		return 0
+	}
+	seconds := sumWork(t.load.Costs.EstimateWork(nil, c.info, c.outputs)) / 2 / t.load.SlotSpeed
+	return min(max(time.Duration(min(seconds, 60)*float64(time.Second))-unextendedSliceTime, 0), job.MaxExtension)
 }
 
 func (t *Tracker) applyLine(c *channelDemand) job.Selection {
@@ -120,8 +135,9 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load sch
 	slices.SortFunc(t.channels, func(a, b *channelDemand) int { return a.rank.Compare(b.rank) })
 
 	if t.delegate.Server != self && t.delegate.Costs != (scheduler.Costs{}) {
-		load.Costs = t.delegate.Costs
+		load.Costs, load.SlotSpeed = t.delegate.Costs, t.delegate.SlotSpeed
 	}
+	t.load = load
 	report := Report{Server: self, Load: load, Line: t.line, Delegate: t.delegate, ChannelCount: len(t.channels)}
 	protectedStart, _ := slices.BinarySearchFunc(t.channels, Rank{IsProtected: true}, func(c *channelDemand, r Rank) int { return compareProtection(c.rank, r) })
 	report.ProtectedChannelCount = len(t.channels) - protectedStart

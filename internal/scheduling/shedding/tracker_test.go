@@ -9,6 +9,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
@@ -104,5 +105,16 @@ func TestLocalSheddingStaysWithinOneRendition(t *testing.T) {
 			require.Equal(t, 3, selectedCount)
 		}
 		tracker.BuildReport(now, 1, newLoad(1, 1000))
+	}
+}
+
+func TestOnlySlowWorkersExtendTheDeadline(t *testing.T) {
+	info := media.SegmentInfo{Format: media.Format{Width: 1920, Height: 1080, FrameRate: 60}, Duration: media.TargetDuration, FrameCount: 240}
+	outputs, load := media.NewDefaultLadder().Fit(info.Format), scheduler.Load{Costs: scheduler.NewPixelCosts()}
+	for ladderSeconds, expected := range map[float64]time.Duration{5: 0, 6.6: 500 * time.Millisecond, 20: job.MaxExtension} {
+		tracker := NewTracker()
+		load.SlotSpeed = sumWork(load.Costs.EstimateWork(nil, info, outputs)) / ladderSeconds
+		tracker.BuildReport(0, 1, load)
+		require.InDelta(t, expected, tracker.SelectJobs(0, channel.Channel{ID: 1}, info, outputs).Extension, float64(time.Millisecond))
 	}
 }

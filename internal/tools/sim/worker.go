@@ -146,6 +146,7 @@ func (w *worker) deliverHeartbeat() {
 func (w *worker) appendProgress(running []scheduler.Progress, at time.Duration) []scheduler.Progress {
 	for _, a := range w.attempts {
 		if !a.isEncoding {
+			running = append(running, scheduler.Progress{Bundle: a.Bundle})
 			continue
 		}
 		seconds := (at - a.startedAt).Seconds()
