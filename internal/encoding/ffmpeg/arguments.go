@@ -18,8 +18,6 @@ const (
 	// Probing would decode the first frames twice. Without it, "-strict strict" is needed for the
 	// decoder to take the reordering depth from the SPS, rather than learn it by dropping a frame.
 	pipeInputArguments = "-copyts -protocol_whitelist pipe -f mpegts -nofind_stream_info -strict strict -noautorotate -c:v h264"
-	// No other picture inherits the blocking of these, and scaling hides it.
-	fastDecodeArguments = "-skip_loop_filter noref"
 )
 
 // outputPlan holds what decides the arguments of one output.
@@ -37,7 +35,7 @@ func (e *Encoder) buildArguments(line *timeline, plans []outputPlan, threads int
 		outputs[index] = plan.Output
 	}
 	arguments := slices.Concat(
-		strings.Fields(globalArguments), strings.Fields(pipeInputArguments), e.buildDecoderArguments(threads),
+		strings.Fields(globalArguments), strings.Fields(pipeInputArguments), e.buildDecoderArguments(outputs, threads),
 		[]string{"-i", "pipe:0", "-filter_complex", e.buildGraph(line.buildSelectionFilters(), line.format, outputs, line.frames.Start)},
 	)
 	for index, plan := range plans {
@@ -55,7 +53,7 @@ func (e *Encoder) buildArguments(line *timeline, plans []outputPlan, threads int
 // BuildContinuousCommand returns a command that encodes a whole file to HLS in one process, with the
 // settings of Encode. Benchmarks compare with it to show what division into jobs costs.
 func (e *Encoder) BuildContinuousCommand(sourcePath string, source media.Format, outputs []media.Output, threads int, outputDirectory string) []string {
-	command := slices.Concat([]string{e.options.Program, "-y"}, strings.Fields(globalArguments), e.buildDecoderArguments(threads),
+	command := slices.Concat([]string{e.options.Program, "-y"}, strings.Fields(globalArguments), e.buildDecoderArguments(outputs, threads),
 		[]string{"-i", sourcePath, "-filter_complex", e.buildGraph("null", source, outputs, 0)})
 	for index, output := range outputs {
 		gopLength := int(math.Round(output.GetFrameRate(source.FrameRate) * media.TargetDuration.Seconds()))
@@ -67,8 +65,13 @@ func (e *Encoder) BuildContinuousCommand(sourcePath string, source media.Format,
 	return command
 }
 
-func (e *Encoder) buildDecoderArguments(threads int) []string {
-	return slices.Concat(strings.Fields(fastDecodeArguments), []string{"-threads", strconv.Itoa(threads)}, e.options.InputArguments)
+func (e *Encoder) buildDecoderArguments(outputs []media.Output, threads int) []string {
+	// Scaling hides the blocking of frames that no other refers to. That of all B-frames costs 1% of the bitrate.
+	unfilteredFrames := "bidir"
+	if slices.ContainsFunc(outputs, func(output media.Output) bool { return !output.IsEconomy }) {
+		unfilteredFrames = "noref"
+	}
+	return slices.Concat([]string{"-skip_loop_filter", unfilteredFrames, "-threads", strconv.Itoa(threads)}, e.options.InputArguments)
 }
 
 // divideThreads returns the threads of one output's codec. Small outputs get one, which means that
@@ -87,11 +90,11 @@ func (e *Encoder) buildOutputArguments(index int, plan outputPlan, gopLength, th
 	arguments := []string{
 		"-map", fmt.Sprintf("[output%d]", index), "-fps_mode", "passthrough", "-c:v", e.options.Codec, "-threads", strconv.Itoa(threads),
 		"-profile:v", "high", "-level:v", fmt.Sprintf("%d.%d", level/10, level%10), "-g", strconv.Itoa(gopLength),
-		"-maxrate", strconv.Itoa(plan.Bitrate), "-bsf:v", buildTagFilter(plan.source),
+		"-bsf:v", buildTagFilter(plan.source),
 	}
 	if e.options.Codec == DefaultCodec {
 		return slices.Concat(arguments, buildX264Arguments(e.options.Preset, plan), e.options.OutputArguments)
 	}
-	bufferSize := strconv.Itoa(int(float64(plan.Bitrate) * minBufferSeconds))
-	return slices.Concat(arguments, []string{"-bf", "0", "-b:v", strconv.Itoa(plan.Bitrate), "-bufsize", bufferSize}, e.options.OutputArguments)
+	bitrate, bufferSize := strconv.Itoa(plan.Bitrate), strconv.Itoa(int(float64(plan.Bitrate)*minBufferSeconds))
+	return slices.Concat(arguments, []string{"-bf", "0", "-b:v", bitrate, "-maxrate", bitrate, "-bufsize", bufferSize}, e.options.OutputArguments)
 }

@@ -282,6 +282,15 @@ func TestNoiseStaysBelowAdvertisedBandwidth(t *testing.T) {
 	}
 }
 
+func TestLargeKeyframeStaysBelowAdvertisedBandwidth(t *testing.T) {
+	t.Parallel()
+	source := runFFmpeg(t, nil, "-f lavfi -i color=gray:s=640x360:r=30,noise=alls=90,noise=alls=9:allf=t -t 2 -c:v libx264 -preset superfast -qp 28 -f mpegts -")
+	request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 640, Height: 360, FrameDivisor: 1, Bitrate: 630_000})
+	result, err := newEncoder(t).encodeOutput(t.Context(), request)
+	require.NoError(t, err)
+	require.InDelta(t, 630_000, float64(8*len(result))/request.Info.Duration.Seconds(), 630_000*0.25+50_000)
+}
+
 func TestValidateRefusesOtherResults(t *testing.T) {
 	t.Parallel()
 	request := buildNoiseRequest(t)

@@ -22,7 +22,10 @@ const (
 	minBufferSeconds   = 0.6
 	// A keyframe gets the credit that it needs beyond refillSeconds, which x264 lends it from the next
 	// frames anyway. All are seconds of the bitrate.
-	refillSeconds, minCreditSeconds = 0.08, 0.03
+	refillSeconds, minCreditSeconds, maxCreditSeconds = 0.08, 0.03, 1
+	// maxExcessShare is how far a keyframe's credit may take a slice above its bitrate. The BANDWIDTH of
+	// a multivariant playlist allows 25% for this and MPEG-TS.
+	maxExcessShare = 0.1
 
 	// Runs of three B-frames cost a fifth more CPU than single ones. They gain nothing in fast motion,
 	// and up to 20% of the bitrate in calm pictures. Those have a keyframe of more than
@@ -34,7 +37,9 @@ const (
 type contentHints struct {
 	// keyframeSeconds is how many seconds of the bitrate the first frame is expected to need.
 	keyframeSeconds float64
-	bFrameShare     float64
+	// keyframeShare is that as a share of the slice.
+	keyframeShare float64
+	bFrameShare   float64
 }
 
 func (t *track) measureContent(frames media.FrameRange) contentHints {
@@ -50,9 +55,10 @@ func (t *track) measureContent(frames media.FrameRange) contentHints {
 			bFrameCount++
 		}
 	}
-	seconds := mpegts.ConvertToDuration(t.stepTicks * int64(frames.Count())).Seconds()
+	keyframeShare := float64(keyframeSize) / float64(max(1, keyframeSize+otherSize))
 	return contentHints{
-		keyframeSeconds: seconds * float64(keyframeSize) / float64(max(1, keyframeSize+otherSize)),
+		keyframeSeconds: keyframeShare * mpegts.ConvertToDuration(t.stepTicks*int64(frames.Count())).Seconds(),
+		keyframeShare:   keyframeShare,
 		bFrameShare:     float64(bFrameCount) / float64(len(t.stream.Video)),
 	}
 }
@@ -63,7 +69,10 @@ func (t *track) measureContent(frames media.FrameRange) contentHints {
 // x264 steers its buffer toward half full, so the first frames may spend what it holds above that.
 // More than the keyframe needs would make them better than the rest, and less would make them worse.
 func buildX264Arguments(preset string, plan outputPlan) []string {
-	creditSeconds := max(minCreditSeconds, plan.keyframeSeconds-refillSeconds)
+	creditSeconds, maxRate := min(max(minCreditSeconds, plan.keyframeSeconds-refillSeconds), maxCreditSeconds), float64(plan.Bitrate)
+	if creditSeconds > minCreditSeconds { // The other frames pay for it.
+		maxRate *= min(1, 1+maxExcessShare-plan.keyframeShare*creditSeconds/plan.keyframeSeconds)
+	}
 	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
 	switch {
@@ -76,7 +85,7 @@ func buildX264Arguments(preset string, plan outputPlan) []string {
 	}
 	return []string{
 		"-preset", preset, "-crf", strconv.Itoa(constantRateFactor), "-bufsize", strconv.Itoa(int(float64(plan.Bitrate) * bufferSeconds)),
-		"-a53cc", "0", "-x264-params", parameters,
+		"-maxrate", strconv.Itoa(int(maxRate)), "-a53cc", "0", "-x264-params", parameters,
 	}
 }
 
