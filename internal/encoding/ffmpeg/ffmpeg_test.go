@@ -284,7 +284,8 @@ func TestNoiseStaysBelowAdvertisedBandwidth(t *testing.T) {
 
 func TestLargeKeyframeStaysBelowAdvertisedBandwidth(t *testing.T) {
 	t.Parallel()
-	source := runFFmpeg(t, nil, "-f lavfi -i color=gray:s=640x360:r=30,noise=alls=90,noise=alls=9:allf=t -t 2 -c:v libx264 -preset superfast -qp 28 -f mpegts -")
+	source := runFFmpeg(t, nil, "-f lavfi -i color=gray:s=640x360:r=30,noise=alls=90 -f lavfi -i color=gray:s=64x48:r=30,noise=alls=90:allf=t"+
+		" -filter_complex overlay -t 2 -c:v libx264 -preset superfast -qp 22 -f mpegts -")
 	request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 640, Height: 360, FrameDivisor: 1, Bitrate: 630_000})
 	result, err := newEncoder(t).encodeOutput(t.Context(), request)
 	require.NoError(t, err)
