@@ -74,6 +74,10 @@ func (s *Scheduler) assignFastestWorker(g *segment, renditions job.RenditionSet)
 		if candidateCount++; candidateCount > maxCandidateCount {
 			break
 		}
+		// A long delay before each encode is more often a hidden queue than a slow link, and then unpredictable.
+		if renditions == job.LowestRendition && w.fetchTime > s.leaseDuration && g.hasLostPart && len(s.workers) > maxCandidateCount {
+			continue
+		}
 		if sized, found := s.sizeAssignment(g, renditions, w); found && w.findAttempt(sized.Bundle) == nil {
 			s.startAttempt(g, sized, w)
 			return true

@@ -148,7 +148,8 @@ func (m *costModel) learnCosts(previous, current *encodeSample) {
 // learnContent takes the ratio of an encode's time to the predicted one. It also pulls the mean of all
 // factors toward 1, so that what all channels have in common goes to the workers' speeds.
 func (m *costModel) learnContent(content *contentCost, timeRatio float64) {
-	logFactor := math.Log(content.factor) + contentLearningRate*(clampLogError(timeRatio)-m.meanLogContent)
+	rate := contentLearningRate * min(1, maxLogError*maxLogError/2/m.noiseVariance)
+	logFactor := math.Log(content.factor) + rate*(clampLogError(timeRatio)-m.meanLogContent)
 	content.factor = math.Exp(logFactor * (1 - minLearningRate))
 	m.meanLogContent += noiseLearningRate * (logFactor - m.meanLogContent)
 }
