@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"reflect"
 	"regexp"
 	"strings"
 
@@ -14,7 +15,16 @@ import (
 // ErrEmpty means that the input holds no document. The target is unchanged.
 var ErrEmpty = errors.New("YAML input is empty")
 
-var unknownKeyPattern = regexp.MustCompile(`field (.*) not found in type \S+`)
+// rewrites replace the decoder's messages that name Go types.
+var rewrites = []struct {
+	pattern     *regexp.Regexp
+	replacement string
+}{
+	{regexp.MustCompile(`field (.*) not found in type \S+`), `unknown key "$1"`},
+	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into time.Duration"), `found "$1", expected a duration with a unit, such as 30s`},
+	{regexp.MustCompile("cannot unmarshal !!str `(.*)` into (u?int|float)\\d*"), `found "$1", expected a number without quotes, separators or a unit`},
+	{regexp.MustCompile("cannot unmarshal !!str `(.*)` into \\w+\\.[A-Z]\\w+"), `found "$1", expected keys, each followed by a colon and an ordinary space`},
+}
 
 // Decode decodes exactly one document over target. Its errors name lines and keys, not Go's field names.
 func Decode(data []byte, target any) error {
@@ -22,7 +32,11 @@ func Decode(data []byte, target any) error {
 	decoder.KnownFields(true)
 	err := decoder.Decode(target)
 	if typeError, found := errors.AsType[*yaml.TypeError](err); found {
-		return errors.New(unknownKeyPattern.ReplaceAllString(strings.Join(typeError.Errors, "\n"), `unknown key "$1"`))
+		message := strings.Join(typeError.Errors, "\n")
+		for _, rewrite := range rewrites {
+			message = rewrite.pattern.ReplaceAllString(message, rewrite.replacement)
+		}
+		return errors.New(message)
 	} else if errors.Is(err, io.EOF) {
 		return ErrEmpty
 	} else if err != nil {
@@ -32,5 +46,9 @@ func Decode(data []byte, target any) error {
 	if err := decoder.Decode(&next); next != nil || (err != nil && !errors.Is(err, io.EOF)) {
 		return errors.New("found a second YAML document, expected one")
 	}
-	return nil
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return err
+	}
+	return checkNumbers(document.Content[0], reflect.TypeOf(target).Elem())
 }

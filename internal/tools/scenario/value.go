@@ -43,16 +43,16 @@ type Range struct{ Min, Max float64 }
 
 // UnmarshalYAML implements yaml.Unmarshaler.
 func (r *Range) UnmarshalYAML(node *yaml.Node) error {
-	var bounds []float64
-	switch {
-	case node.Kind == yaml.ScalarNode && node.Decode(&r.Min) == nil:
-		r.Max = r.Min
-	case node.Decode(&bounds) == nil && len(bounds) == 2:
-		r.Min, r.Max = bounds[0], bounds[1]
-	default:
-		return fmt.Errorf("line %d, column %d: expected a number or [min, max], such as 1.5 or [0.6, 1.4]", node.Line, node.Column)
+	bounds := []string{node.Value, node.Value}
+	if node.Kind == yaml.ScalarNode || (node.Decode(&bounds) == nil && len(bounds) == 2) {
+		// The YAML decoder would read 030 as 24.
+		minimum, minimumErr := strconv.ParseFloat(bounds[0], 64)
+		maximum, maximumErr := strconv.ParseFloat(bounds[1], 64)
+		if *r = (Range{minimum, maximum}); minimumErr == nil && maximumErr == nil {
+			return nil
+		}
 	}
-	return nil
+	return fmt.Errorf("line %d, column %d: expected a number or [min, max], such as 1.5 or [0.6, 1.4]", node.Line, node.Column)
 }
 
 func (r Range) draw(random *rand.Rand) float64 { return r.Min + random.Float64()*(r.Max-r.Min) }
