@@ -1,7 +1,7 @@
 .PHONY: build demo test test-race test-virtual test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files dist clean
 
 PREFIX ?= /usr/local
-NFPM ?= nfpm
+NFPM ?= bin/nfpm
 RELEASE := 0.2.3
 # In a git checkout the commit's time and hash follow, so that a later package has a higher version.
 VERSION ?= $(RELEASE)$(if $(wildcard .git),$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=+git%cd.%h 2>/dev/null))
@@ -27,10 +27,10 @@ PLAYER_TESTS ?= measure edge native players watch fullsize
 test-players: build test/players/node_modules
 	status=0; for name in $(PLAYER_TESTS); do node --test-reporter=spec test/players/$$name.test.js || status=1; done; exit $$status
 
-# Needs Node.js and Chromium.
+# Needs Node.js, Chromium and FFmpeg.
 test-dashboard: build test/players/node_modules
 	test/players/node_modules/.bin/tsc --project test/dashboard
-	node --test-reporter=spec test/dashboard/dashboard.test.js
+	node --test --test-reporter=spec test/dashboard/*.test.js
 
 # Runs the main job from the content of the .deb, outside the checkout.
 test-install: dist
@@ -133,8 +133,10 @@ install-files:
 	  bin/sparecast completion $${entry%:*} > bin/completion && install -D -m 644 bin/completion "$(prefix)/share/$${entry#*:}" || exit; \
 	done
 
-# Needs nfpm: go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
-dist: build
+bin/nfpm:
+	GOBIN=$(CURDIR)/bin go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
+
+dist: build $(filter bin/nfpm,$(NFPM))
 	rm -rf dist
 	set -e; for GOARCH in amd64 arm64; do \
 	  export GOOS=linux GOARCH; \

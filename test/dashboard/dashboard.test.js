@@ -5,15 +5,10 @@ import {test} from 'node:test';
 import {killProcess, runProgram, sendSignal, startProcess, waitUntil} from '../players/harness/processes.js';
 import {binary, startSession, timeoutSeconds} from './session.js';
 
-const {directory, manifest, baseURL, page, pageErrors, callAPI, waitForText, checkLayout} = await startSession(['--channels', '2', '--workers', '3']);
+const {directory, manifest, baseURL, page, pageErrors, callAPI, drainServer, waitForText, checkLayout} = await startSession(['--channels', '2', '--workers', '3']);
 const listChannelNames = () => page.locator('#channels a').allTextContents();
 const getOpacity = (selector) => page.locator(selector).evaluate((element) => Number(getComputedStyle(element).opacity));
 const getStatusText = async () => (await runProgram(binary, ['status', '--server', baseURL], {env: {SPARECAST_ADMIN_TOKEN: manifest.admin_token}})).stdout;
-
-async function drainServer(name) {
-  await callAPI('POST', `/v1/servers/${name}/drain`);
-  await waitUntil(`${name} has no shard`, timeoutSeconds, async () => (await callAPI('GET', '/v1/status')).servers.find((server) => server.name === name).shard_count === 0);
-}
 
 test('asks for the token, and refuses a wrong one', async () => {
   await page.goto(baseURL);
@@ -92,6 +87,20 @@ test('keeps the gaps of a channel after they have left its playlists, and after 
   await page.getByRole('link', {name: 'demo-1'}).click();
   await waitForText('dialog tr', /\d\d:\d\d:\d\d\s*720p60\s*\d+ segments? .* shed: /);
   await page.keyboard.press('Escape');
+});
+
+test('draws the planned order from economy settings to the protected channels', async () => {
+  const status = await callAPI('GET', '/v1/status');
+  const line = {...status.cut_line, has_economy: true, protected_channel_count: 2, economy_channel_count: 8};
+  for (const [change, expected] of [
+    [{economy_channel_count: 2}, /unprotected channelsEconomy25% switched720p600% shed.*protected channelsEconomy0% /],
+    [{rendition: '480p30', shed_share: 0.5}, /Economy100% switched720p60100% shed480p3050% shed360p300% shed.*protected channelsEconomy0% /],
+    [{protected: true, economy_channel_count: 9}, /360p30100% shed160p30never shedThen the protected channelsEconomy50% switched720p600% /],
+  ]) {
+    await page.route('**/v1/status', (route) => route.fulfill({json: {...status, channels: {live: 10, total: 10}, cut_line: {...line, ...change}}}));
+    await waitForText('#cut-line', expected);
+  }
+  await page.unrouteAll();
 });
 
 test('keeps the focus on its channel when the rows change order', async () => {
@@ -174,11 +183,8 @@ async function measureSearch({search, total}) {
   return performance.now() - startTime;
 }
 
-test('reports a stopped server, unowned shards, a lost quorum and a lost connection', async () => {
-  await drainServer('server-1');
-  await drainServer('server-2');
+test('reports a stopped server, a lost quorum and a lost connection', async () => {
   sendSignal(manifest.servers[2].pid, 'SIGKILL');
-  await waitForText('#notices', 'Shards without an owner.');
   await waitForText('#servers tr', /server-3.*Down/);
   await waitForText('#notices', /1 server down.* from server-3/);
   sendSignal(manifest.servers[1].pid, 'SIGKILL');

@@ -125,7 +125,7 @@ func (r *run) buildResult(totals *report.Totals, verdict history.Verdict) *Resul
 		},
 		Capacity: func(at time.Duration) float64 { return timeline[at/time.Second].Capacity },
 		Demand:   func(at time.Duration) float64 { return timeline[at/time.Second].Demand },
-		Verdict:  verdict, Servers: &r.meter.usage,
+		Verdict:  verdict, Servers: &r.meter.usage, Events: plan.Events,
 	}
 	capacitySource := "scenario"
 	if options.ExternalWorkers {

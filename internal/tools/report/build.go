@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
 
 const (
@@ -22,6 +23,7 @@ type Run struct {
 	// produce, and what the full ladders of the live channels need. They cover all parts of the run.
 	Capacity, Demand func(at time.Duration) float64
 	Verdict          history.Verdict
+	Events           []scenario.EventSummary
 	Servers          *ServerUsage // Nil for a simulation.
 }
 
@@ -62,6 +64,13 @@ func Build(totals *Totals, run Run) *Report {
 	}
 	for index, name := range totals.RenditionNames {
 		r.Renditions[name] = Rendition{Counts: measured.Renditions[index], PublishMsP99: totals.RenditionPublish[index].findQuantile(0.99)}
+	}
+	for _, summary := range run.Events {
+		event := Event{Description: summary.Description}
+		for _, start := range summary.StartTimes {
+			event.StartSeconds = append(event.StartSeconds, start.Seconds())
+		}
+		r.Events = append(r.Events, event)
 	}
 	if run.Servers != nil {
 		r.ClusterFigures = buildClusterFigures(totals, run)

@@ -5,6 +5,7 @@ package report
 import (
 	"encoding/json"
 	"io"
+	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
@@ -50,7 +51,8 @@ type Report struct {
 
 	*ClusterFigures // Nil for a simulation.
 
-	Timeline []Row `json:"timeline"`
+	Events   []Event `json:"events,omitempty"`
+	Timeline []Row   `json:"timeline"`
 }
 
 // ClusterFigures holds the figures that need real servers.
@@ -71,6 +73,25 @@ type ClusterFigures struct {
 	Faults                []Fault          `json:"faults,omitempty"`
 	Verification          *Verification    `json:"verification,omitempty"` // Nil if no worker was wrong or removed.
 	Coverage              history.Coverage `json:"coverage"`
+}
+
+// Event is an event of the scenario.
+type Event struct {
+	StartSeconds []float64 `json:"start_seconds"` // One for each repetition.
+	Description  string    `json:"description"`
+}
+
+// listEvents returns the scenario's events, and then the faults that they caused on named servers.
+func (r *Report) listEvents() []Event {
+	events := slices.Clone(r.Events)
+	if r.ClusterFigures != nil {
+		for _, fault := range r.Faults {
+			if !fault.IsRecovery {
+				events = append(events, Event{[]float64{fault.TimeSeconds}, fault.Action + " " + fault.Server})
+			}
+		}
+	}
+	return events
 }
 
 // Fault is a server fault or its recovery.

@@ -106,6 +106,19 @@ func TestPageEscapesText(t *testing.T) {
 	require.NoError(t, xml.Unmarshal(image.Bytes(), new(struct{})))
 }
 
+func TestPageExplainsFiguresAndShowsEventsAndShares(t *testing.T) {
+	var page bytes.Buffer
+	r := buildReport(t, testUsage)
+	r.Verification, r.Events = &Verification{}, []Event{{[]float64{10, 40}, "kill 20% of workers"}}
+	for _, f := range r.listFigures() {
+		require.NotEmpty(t, f.GetExplanation(), f.Name)
+	}
+	require.NoError(t, r.WriteHTML(&page))
+	for _, expected := range []string{"At 10, 40 s: kill 20% of workers", "<td>75.00%<small>15</small>", ">50%</text>"} {
+		require.Contains(t, page.String(), expected)
+	}
+}
+
 func TestRunShorterThanWarmUp(t *testing.T) {
 	a, err := NewAccumulator(Options{RenditionNames: []string{"low"}, Duration: 2500 * time.Millisecond})
 	require.NoError(t, err)

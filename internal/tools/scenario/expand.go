@@ -56,6 +56,7 @@ func Expand(s *Scenario, options Options) (*Plan, error) {
 	p.SlotPixelRate = initialDemand / (s.Load * initialSpeed)
 	p.expandViewers(s)
 	p.expandServerEvents(s)
+	p.summarizeEvents(s)
 	return p, nil
 }
 

@@ -29,10 +29,11 @@ type Plan struct {
 	Ladder   media.Ladder
 	// SlotPixelRate is the output pixels per second of one slot of speed 1.
 	SlotPixelRate float64
-	DecodeCost    float64       // See Scenario.DecodeCost.
-	Channels      []Channel     // Ordered by start time.
-	Workers       []Worker      // Ordered by start time.
-	ServerEvents  []ServerEvent // Ordered by time.
+	DecodeCost    float64        // See Scenario.DecodeCost.
+	Channels      []Channel      // Ordered by start time.
+	Workers       []Worker       // Ordered by start time.
+	ServerEvents  []ServerEvent  // Ordered by time.
+	Events        []EventSummary // In the scenario's order.
 	// RankCount is the number of popularity ranks: the initial channels and the added ones.
 	RankCount int
 

@@ -148,6 +148,7 @@ func (s *simulation) buildReport() *report.Report {
 		Settings: report.Settings{Tool: "sim", Scenario: s.ScenarioName, Seed: s.plan.Seed, Policy: s.Policy, Scale: s.plan.Scale, Encoder: "model"},
 		Capacity: func(at time.Duration) float64 { return getSecond(at).Capacity },
 		Demand:   func(at time.Duration) float64 { return getSecond(at).Demand },
+		Events:   s.plan.Events,
 		Verdict:  s.shedOrder.buildVerdict(s.plan.Ladder),
 	})
 	var total attemptStatistics

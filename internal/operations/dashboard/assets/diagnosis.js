@@ -40,14 +40,14 @@ export function diagnoseCluster(status, timeline) {
   const notices = status.problems.map(({ severity, title, text }) => ({ color: SEVERITY_COLORS[severity], title: `${title}.`, text }));
   const { missed, missedShare, inputErrors } = countRecentEntries(timeline);
   if (missedShare > MISSED_SHARE_THRESHOLD) {
-    notices.push({ color: "missed", title: "Deadlines missed.", text: `${formatQuantity(missed, "segment")} (${formatShare(missedShare)}) became gaps in the last minute because no worker delivered in time.` });
+    notices.push({ color: "missed", title: "Deadlines missed.", text: `${formatQuantity(missed, "gap")} (${formatShare(missedShare)} of the jobs) in the last minute, because no worker delivered in time.` });
   }
   if (inputErrors > 0) {
-    notices.push({ color: "input", title: "Undecodable input.", text: `${formatQuantity(inputErrors, "segment")} became gaps in the last minute because no encoder could process the source. Their channels say "failed".` });
+    notices.push({ color: "input", title: "Undecodable input.", text: `${formatQuantity(inputErrors, "gap")} in the last minute, because no encoder could process the source. The channel list marks them as "failed".` });
   }
-  const isHealthy = notices.every(({ color }) => color === SEVERITY_COLORS.info);
+  const { faults = [], remarks = [] } = Object.groupBy(notices, ({ color }) => (color === SEVERITY_COLORS.info ? "remarks" : "faults"));
   const text = status.channels.live > 0 ? describeCutLine(status) : "No channel is live.";
-  return isHealthy ? [{ color: "published", title: "Healthy.", text }, ...notices] : notices;
+  return [...(faults.length > 0 ? faults : [{ color: "published", title: "Healthy.", text }]), ...remarks];
 }
 
 /**
