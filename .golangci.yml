@@ -29,6 +29,7 @@ linters:
             - github.com/pocket-arena/sparecast/internal/storage/object
             - github.com/pocket-arena/sparecast/internal/scheduling/scheduler
             - github.com/pocket-arena/sparecast/internal/protocols/wire
+            - github.com/pocket-arena/sparecast/internal/platform/timing
           deny:
             - {pkg: net, desc: state machines use no network}
             - {pkg: os, desc: state machines use no files}

@@ -35,11 +35,16 @@ func (s *Scheduler) matchJobs() {
 // selectUrgentJobs returns the lowest rendition if its deadline is near, or if no speed is known yet. If a second decode is cheaper
 // than that job itself, it does not wait behind a backlog at all.
 func (s *Scheduler) selectUrgentJobs(g *segment) job.RenditionSet {
-	if g.deadline-s.now < s.tuning.UrgentTime || s.model.speedSampleCount == 0 || s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) &&
-		2*s.model.costs[decodeIndex]*countSourcePixels(g.info) < s.model.estimateUsefulWork(g, job.LowestRendition, wholeSegment) {
+	if g.deadline-s.now < s.tuning.UrgentTime || s.model.speedSampleCount == 0 ||
+		s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) && s.isDecodingCheap(g) {
 		return job.LowestRendition
 	}
 	return 0
+}
+
+// isDecodingCheap reports whether a decode costs less than the rest of the lowest rendition's job.
+func (s *Scheduler) isDecodingCheap(g *segment) bool {
+	return g.lowestOutput.Width > 0 && 2*s.model.costs[decodeIndex]*countSourcePixels(g.info) < s.model.costs.estimateJobWork(g.info, 0, g.lowestOutput)
 }
 
 func (s *Scheduler) matchSegments(segments []*segment, selectJobs func(*segment) job.RenditionSet) {

@@ -24,12 +24,13 @@ type task struct {
 // segment holds the open jobs of one source segment.
 type segment struct {
 	job.SegmentID
-	info        *media.SegmentInfo
-	content     *contentCost
-	isProtected bool
-	deadline    time.Duration
-	tasks       [media.MaxRenditionCount]*task
-	attempts    []*attempt
+	info         *media.SegmentInfo
+	lowestOutput media.Output // Zero if that job was never open here.
+	content      *contentCost
+	isProtected  bool
+	deadline     time.Duration
+	tasks        [media.MaxRenditionCount]*task
+	attempts     []*attempt
 
 	open job.RenditionSet
 	// pending jobs have missing parts. The segment is queued exactly while it has any.
@@ -58,6 +59,9 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	}
 	if g.tasks[rendition] == nil {
 		g.tasks[rendition] = &task{Job: j}
+		if rendition == 0 {
+			g.lowestOutput = j.Output
+		}
 		g.open |= job.NewRenditionSet(rendition)
 		s.counters.AddedJobs++
 		s.openJobCount++

@@ -124,7 +124,7 @@ func (s *Scheduler) computeMaxWaste(g *segment, run job.Bundle, options []option
 			maxWaste = min(maxWaste, o.waste+maxBacklogWaste*runWork)
 		}
 	}
-	if s.tuning.Bundling && !run.Renditions.Contains(0) {
+	if s.tuning.Bundling && !run.Renditions.Contains(0) && !s.isDecodingCheap(g) {
 		maxWaste -= s.model.costs[decodeIndex] * countSourcePixels(g.info) * g.content.factor
 	}
 	return maxWaste

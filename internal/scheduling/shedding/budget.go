@@ -27,11 +27,12 @@ type budgetRange struct {
 	restoreDelay time.Duration
 }
 
-// budgetState turns measured capacity into a budget. It holds no reserve: a short queue keeps every
+// budgetState turns measured capacity into a budget. It holds no reserve unless the pool is noisy: a short queue keeps every
 // core busy, and a loss is answered by shedding. Two feedback terms correct the measurement. Idle
 // slots raise the budget (occupancy.go), and a standing queue lowers it.
 type budgetState struct {
 	tuning    Tuning
+	noise     noiseFilter
 	stability stabilityFilter
 	occupancy occupancyMeter
 	backlogs  history
@@ -39,7 +40,7 @@ type budgetState struct {
 
 func newBudgetState(tuning Tuning) budgetState {
 	return budgetState{
-		tuning: tuning, stability: newStabilityFilter(tuning), occupancy: newOccupancyMeter(),
+		tuning: tuning, noise: noiseFilter{speeds: history{retention: speedWindow}}, stability: newStabilityFilter(tuning), occupancy: newOccupancyMeter(),
 		backlogs: history{retention: max(tuning.RestoreHold, media.TargetDuration)},
 	}
 }
@@ -50,22 +51,31 @@ func (t *totals) hasBacklog() bool {
 
 // computeBudget takes the time since the line last shed more.
 func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, isLineActive bool) budgetRange {
-	b.occupancy.addSample(now, total)
-	capacity := b.stability.estimateLastingCapacity(now, total, isLineActive)
-	target := b.tuning.Utilization * max(capacity*b.occupancy.correction, b.occupancy.estimateFromIdleWorkers(now))
-
 	// Channels with aligned phases fill the queue once per segment. Only the part that outlasts
 	// a segment duration, or a swing of unstable capacity, is overload.
 	var budget budgetRange
 	backlogWindow, tolerance := media.TargetDuration, deadband
 	if b.stability.isUnstable(now) {
 		backlogWindow, tolerance = max(backlogWindow, b.tuning.RestoreHold/2), unstableDeadband
-		if b.stability.hasConstantWorkerCount(now) {
-			budget.restoreDelay = settlingTime // A small, noisy pool would otherwise also follow each broadcast that restarts.
-		}
+	}
+	if b.noise.isNoisy(now) {
+		tolerance, budget.restoreDelay = 2*unstableDeadband, settlingTime // The line would otherwise also follow each broadcast that restarts.
 	}
 	b.backlogs.addSample(now, total.backlog)
-	if excess := b.backlogs.findMinimum(now-backlogWindow) - total.capacity*b.tuning.TargetBacklog.Seconds(); excess > 0 && b.tuning.DrainTime > 0 {
+	excess := b.backlogs.findMinimum(now-backlogWindow) - total.capacity*b.tuning.TargetBacklog.Seconds()
+	switch smoothed := b.noise.smoothCapacity(now, total); {
+	case b.noise.isNoisy(now):
+		b.stability.markUnstable(now)
+	case excess <= 0 || smoothed < total.capacity: // A fall that has left a standing queue is no noise.
+		total.capacity = smoothed
+	}
+	b.occupancy.addSample(now, total)
+	capacity := b.stability.estimateLastingCapacity(now, total, isLineActive)
+	target := b.tuning.Utilization * max(capacity*b.occupancy.correction, b.occupancy.estimateFromIdleWorkers(now))
+	if b.noise.isNoisy(now) {
+		target *= 1 - unstableDeadband
+	}
+	if excess > 0 && b.tuning.DrainTime > 0 {
 		target -= min(excess/b.tuning.DrainTime.Seconds(), maxDrainShare*target)
 	}
 
@@ -75,7 +85,9 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 	if budget.shedAbove = math.Inf(1); total.hasBacklog() {
 		budget.shedAbove = (target + total.unprovenCapacity + rounding) * (1 + tolerance)
 	}
-	if budget.target = target; sinceShed > b.tuning.RestoreHold/2 && total.admitted <= budget.shedAbove {
+	if budget.target = target; total.admitted > budget.shedAbove {
+		budget.target += total.unprovenCapacity
+	} else if sinceShed > b.tuning.RestoreHold/2 {
 		budget.target += rounding
 	}
 	budget.restoreBelow = budget.target * (1 - tolerance)

@@ -62,7 +62,7 @@ func NewDefaultTuning() Tuning {
 		FastRestoreHold: ReportInterval,
 		Overcommit:      0.5,
 		TargetBacklog:   media.TargetDuration / 10,
-		DrainTime:       5 * media.TargetDuration / 4,
+		DrainTime:       3 * media.TargetDuration / 2,
 		Rebalancing:     true,
 		Delegation:      true,
 	}
@@ -229,7 +229,7 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 	}
 	if c.line = line; !mustShed {
 		c.restoredAt = now
-	} else if c.shedAt = now; c.restoredAt > 0 && now-c.restoredAt < reversalWindow && total.admitted > budget.target*swingFactor {
+	} else if c.shedAt = now; c.restoredAt > 0 && now-c.restoredAt < reversalWindow && total.admitted > total.capacity*swingFactor {
 		c.nextRestoreAt = now + reversalHold
 	}
 }

@@ -69,13 +69,10 @@ func (h *history) computeMean(since time.Duration) float64 {
 	return sum / max(1, count)
 }
 
-// hasSwing reports whether, since the given instant, the signal has risen by factor and fallen by factor to current.
-func (h *history) hasSwing(since time.Duration, current, factor float64) bool {
+// hasSwing reports whether the signal has risen by factor and fallen by factor to current.
+func (h *history) hasSwing(current, factor float64) bool {
 	lowest := math.Inf(1)
 	for _, sample := range h.samples {
-		if sample.at < since {
-			continue
-		}
 		if lowest = min(lowest, sample.value); sample.value > factor*max(lowest, current) {
 			return true
 		}

@@ -7,6 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestIdleSlotsCorrectTheCreditedCapacity(t *testing.T) {
+	for name, test := range map[string]struct{ busyCapacity, backlogRate, expected float64 }{
+		"idle slots":      {busyCapacity: 90, expected: 100.0 / 90},
+		"growing queue":   {busyCapacity: 100, backlogRate: 5, expected: 1},
+		"too many unused": {busyCapacity: 20, expected: maxCorrection},
+	} {
+		meter := newOccupancyMeter()
+		for now := time.Duration(0); now < time.Minute; now += ReportInterval {
+			meter.addSample(now, totals{admitted: 100, capacity: 100, busyCapacity: test.busyCapacity, backlog: test.backlogRate * now.Seconds()})
+		}
+		require.InDelta(t, test.expected, meter.correction, 0.001, name)
+	}
+}
+
 func TestIdleWorkersCountAsCapacity(t *testing.T) {
 	const idleWindow = 12 * time.Second
 	meter, now := newOccupancyMeter(), time.Duration(0)

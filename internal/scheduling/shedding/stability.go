@@ -11,9 +11,6 @@ const (
 	swingFactor = 1.12
 	// swingWorkerCount is added to that amplitude, because one moving worker is a large part of a small pool.
 	swingWorkerCount = 4
-	// noiseFactor replaces both while the number of workers is constant. Nothing averages out the
-	// measurement noise of a few workers, or the other load on their hosts.
-	noiseFactor = 1.05
 	// farFactor is the ratio beyond which capacity has left the range of the recent loss or swings.
 	farFactor = 1.6
 	// maxOvercommit bounds the capacity that is assumed beyond the recent minimum.
@@ -35,9 +32,7 @@ type stabilityFilter struct {
 	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
 	cautiousUntil, unstableUntil time.Duration
 	// swingPeak is the top of the latest swing.
-	swingPeak        float64
-	workerCount      float64
-	workerCountSince time.Duration
+	swingPeak float64
 }
 
 func newStabilityFilter(tuning Tuning) stabilityFilter {
@@ -48,10 +43,6 @@ func newStabilityFilter(tuning Tuning) stabilityFilter {
 }
 
 func (f *stabilityFilter) isUnstable(now time.Duration) bool { return now < f.unstableUntil }
-
-func (f *stabilityFilter) hasConstantWorkerCount(now time.Duration) bool {
-	return now-f.workerCountSince > settlingTime
-}
 
 // inheritLimit makes a new controller as cautious as its predecessor may have been.
 func (f *stabilityFilter) inheritLimit(now time.Duration, admitted float64) {
@@ -64,9 +55,6 @@ func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActiv
 	f.demands.addSample(now, total.demand)
 	// While a cluster starts, the figures change because costs and speeds are being learned.
 	isStarting := f.demands.findMinimum(now-settlingTime) < total.demand/4
-	if isStarting || total.workerCount != f.workerCount {
-		f.workerCount, f.workerCountSince = total.workerCount, now
-	}
 	// A new low is a loss, and what preceded it says nothing about the swings that may follow.
 	if isNewLow := total.capacity*swingFactor*swingFactor < f.capacities.findMinimum(0); isStarting || isNewLow {
 		f.capacities.removeBefore(now)
@@ -82,15 +70,18 @@ func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActiv
 		return
 	}
 	f.capacities.addSample(now, f.recent.findMinimum(now-spikeDuration))
-	hasSwing := f.capacities.hasSwing(0, total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount)) ||
-		f.capacities.hasSwing(f.workerCountSince, total.capacity, noiseFactor)
+	hasSwing := f.capacities.hasSwing(total.capacity, swingFactor+swingWorkerCount/max(1, total.workerCount))
 	if hasSwing && total.capacity+total.unprovenCapacity < total.demand {
-		if !f.isUnstable(now) {
-			// A much lower sample is from an earlier shortfall, and would become the minimum of these swings.
-			f.capacities.removeBelow(total.capacity / swingFactor)
-		}
-		f.unstableUntil, f.swingPeak = now+instabilityHoldCount*f.tuning.RestoreHold, f.capacities.findMaximum()
+		f.markUnstable(now)
 	}
+}
+
+func (f *stabilityFilter) markUnstable(now time.Duration) {
+	if !f.isUnstable(now) {
+		// A much lower sample is from an earlier shortfall, and would become the minimum of these swings.
+		f.capacities.removeBelow(f.recent.findMinimum(0) / swingFactor)
+	}
+	f.unstableUntil, f.swingPeak = now+instabilityHoldCount*f.tuning.RestoreHold, max(f.capacities.findMaximum(), f.recent.findMaximum())
 }
 
 func (f *stabilityFilter) estimateLastingCapacity(now time.Duration, total totals, isLineActive bool) float64 {

@@ -8,11 +8,13 @@ type totals struct {
 	workerCount, busyWorkerCount float64
 	busyCapacity                 float64 // Of the slots that encode, or that waiting jobs cannot use.
 	largestStep                  float64 // The work of the highest rendition of an average channel.
+	slotSpeed                    float64 // The mean capacity of a usable slot.
 	isLineApplied                bool    // Whether admitted was measured under the current line.
 }
 
 func (c *Controller) sumReports() totals {
 	total, channelCount := totals{isLineApplied: true}, 0
+	var slotCount int
 	for _, server := range c.servers {
 		server.incoming = 0
 	}
@@ -35,6 +37,8 @@ func (c *Controller) sumReports() totals {
 			busyShare = min(1, float64(load.BusySlotCount)/float64(max(1, load.UsableSlotCount)))
 		}
 		total.busyCapacity += busyShare * (server.Load.Capacity + server.incoming)
+		total.slotSpeed += server.Load.Capacity + server.Load.UnprovenCapacity
+		slotCount += server.Load.UsableSlotCount
 		channelCount += server.ChannelCount
 		for _, group := range server.Groups {
 			if work := group.getCheapestWork(); len(work) > 0 {
@@ -46,6 +50,7 @@ func (c *Controller) sumReports() totals {
 		total.isLineApplied = total.isLineApplied && server.Line == c.line
 		server.abandonedWork, server.missedWork = 0, 0
 	}
+	total.slotSpeed /= float64(max(1, slotCount))
 	total.largestStep /= float64(max(1, channelCount))
 	return total
 }

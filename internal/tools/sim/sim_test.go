@@ -40,6 +40,7 @@ func TestScenariosMeetTheirTargetsAtSmallScale(t *testing.T) {
 	}{
 		{"steady", 0.995, 0.0005}, {"preempt-800", 0.92, 0.001}, {"preempt-half", 0.90, 0.004}, {"preempt-most", 0.85, 0.016},
 		{"lease-storm", 0.88, 0.008}, {"noisy-capacity", 0.83, 0.005}, {"decline", 0.84, 0.018}, {"zombies", 0.95, 0.001},
+		{"slow-hosts", 0.97, 0.002},
 	} {
 		t.Run(target.name, func(t *testing.T) {
 			t.Parallel()
@@ -117,6 +118,7 @@ func TestPoolWithFewerWorkersThanServersKeepsTheLowestRendition(t *testing.T) {
 	require.Empty(t, result.Violations)
 	require.Zero(t, result.Renditions["160p30"].Missed)
 	require.Less(t, result.MissedShare, 0.01)
+	require.Greater(t, result.CapacityShare, 0.95)
 }
 
 func TestRestartsInASmallPoolShedNothing(t *testing.T) {
