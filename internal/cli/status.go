@@ -30,8 +30,10 @@ func printStatus(w io.Writer, status admin.Status) {
 	}
 	// A server that is starting has loaded nothing, so its counts would be 0.
 	if !status.IsStarting {
-		fmt.Fprintf(w, "Channels\t%d live, %d disabled, %d total\n", status.Channels.Live, status.Channels.Disabled, status.Channels.Total)
+		fmt.Fprintf(w, "Channels\t%d live (%d protected), %d disabled, %d total\n",
+			status.Channels.Live, status.CutLine.ProtectedChannelCount, status.Channels.Disabled, status.Channels.Total)
 		fmt.Fprintf(w, "Workers\t%s, %s\n", describeWorkers(status), status.DescribeLoad())
+		fmt.Fprintf(w, "Order\t%s\n", describeShedOrder(status))
 		fmt.Fprintf(w, "Shed\t%s\n", status.DescribeCutLine())
 	}
 	for _, problem := range status.Diagnose() {
@@ -62,6 +64,21 @@ func printStatusTables(w io.Writer, status admin.Status) {
 	for _, pool := range status.Pools {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", pool.Name, describePoolState(pool.Pool), pool.WorkerCount, pool.SlotCount)
 	}
+}
+
+func describeShedOrder(status admin.Status) string {
+	var steps []string
+	if status.CutLine.HasEconomy {
+		steps = append(steps, "economy settings")
+	}
+	for index := len(status.Renditions) - 1; index > 0; index-- {
+		steps = append(steps, status.Renditions[index].Name)
+	}
+	text := cmp.Or(strings.Join(steps, ", then "), "nothing can be shed")
+	if status.CutLine.ProtectedChannelCount > 0 && len(steps) > 0 {
+		text += "; then the same on protected channels"
+	}
+	return text
 }
 
 func describeWorkers(status admin.Status) string {

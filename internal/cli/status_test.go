@@ -34,3 +34,9 @@ func TestStatusNamesABusyHost(t *testing.T) {
 	require.Contains(t, formatStatus(status), "1 without a slot")
 	require.NotContains(t, formatStatus(status), "CRITICAL")
 }
+
+func TestStatusStartsThePlannedOrderWithEconomy(t *testing.T) {
+	require.Contains(t, formatStatus(admin.Status{
+		CutLine: admin.CutLine{HasEconomy: true, ProtectedChannelCount: 1}, Renditions: []admin.RenditionStatus{{Name: "low"}, {Name: "middle"}, {Name: "high"}},
+	}), "Order\teconomy settings, then high, then middle; then the same on protected channels\n")
+}
