@@ -59,11 +59,11 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
 	}
-	videos, err := e.encodeVideos(ctx, request, source)
+	frames := request.Info.FindFrames(request.Slice)
+	videos, err := e.encodeVideos(ctx, request, source, frames)
 	if err != nil {
 		return nil, err
 	}
-	frames := request.Info.FindFrames(request.Slice)
 	results, sei := make([][]byte, len(videos)), source.extractSEI(frames)
 	for index, output := range request.Outputs {
 		if err := source.selectTimestamps(frames, output).apply(videos[index]); err != nil {
@@ -79,8 +79,8 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 }
 
 // encodeVideos returns each output's frames, with FFmpeg's timestamps.
-func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, source *track) ([][]mpegts.Frame, error) {
-	frames, videos := request.Info.FindFrames(request.Slice), make([][]mpegts.Frame, len(request.Outputs))
+func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, source *track, frames media.FrameRange) ([][]mpegts.Frame, error) {
+	videos := make([][]mpegts.Frame, len(request.Outputs))
 	if frames.Count() == 0 {
 		return videos, nil
 	}

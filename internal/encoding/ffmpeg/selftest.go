@@ -53,7 +53,7 @@ func (e *Encoder) encodeSample(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	difference, err := e.compareResult(ctx, description, results[0], media.FrameRange{End: info.FrameCount}, drawSampleThumbnails(info.FrameCount))
+	difference, err := e.compareResult(ctx, results[0], info.FrameCount, media.FrameRange{End: info.FrameCount}, drawSampleThumbnails(info.FrameCount))
 	if err == nil && difference > maxDifference {
 		return fmt.Errorf("its pictures are wrong by %.1f levels, expected at most %d", difference, maxDifference)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 const (
@@ -23,6 +24,9 @@ const (
 	comparedFrameCount = 4
 	// maxDifference is the root mean square, in 8-bit levels, up to which two thumbnails are the same picture.
 	maxDifference = 5
+	// A verifier's own encode starts ownLeadFrameCount frames before those that it compares, so that they
+	// are no keyframe's direct successors. The count is even. A wrong result differs ownDifferenceFactor times as much.
+	ownLeadFrameCount, ownDifferenceFactor = 16, 3
 )
 
 // errUndecodable marks a track for which the decoder logged an error or gave no picture.
@@ -31,62 +35,63 @@ var errUndecodable = errors.New("video does not decode cleanly")
 // Verify implements encoder.Verifier.
 //
 // A result that differs from its source may still be right: noise at a low bitrate has no better
-// encoding. So Verify then encodes the slice itself, and calls the result wrong only if its own is far
-// closer. For the same reason, a worker whose own pictures are wrong accuses no other.
+// encoding. So Verify then encodes those frames itself, and calls the result wrong only if its own are
+// far closer. For the same reason, a worker whose own pictures are wrong accuses no other.
 func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
-	output := sample.Output
-	frames := output.SelectFrames(sample.Info.FindFrames(sample.Slice))
+	output, frames := sample.Output, findResultFrames(sample.Description)
 	if frames.Count() == 0 {
 		return errors.New("result has no frame to compare")
 	}
-	// The window is in the slice's output frames. Its bounds are even, or the slice's.
-	end := min(frames.Count(), int(sample.Seed%uint64(frames.Count()))&^1+2)
-	window := media.FrameRange{Start: max(0, (end+1)&^1-comparedFrameCount), End: end}
-	segmentWindow := media.FrameRange{Start: frames.Start + window.Start, End: frames.Start + window.End}
-	sourceWindow := media.FrameRange{Start: segmentWindow.Start * output.FrameDivisor, End: (segmentWindow.End-1)*output.FrameDivisor + 1}
-	if output.IsFieldRate {
-		sourceWindow = media.FrameRange{Start: segmentWindow.Start / 2, End: segmentWindow.End / 2}
-	}
+	// The window is in output frames. Its bounds are even offsets in the slice, or the slice's end.
+	end := frames.Start + int(sample.Seed%uint64(frames.Count()))&^1 + 2
+	window := media.FrameRange{Start: max(frames.Start, end-comparedFrameCount), End: min(frames.End, end)}
 	source, err := openSource(sample.Description, sample.Preroll, sample.Source)
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
-	expected, err := e.decodeThumbnails(ctx, source, sourceWindow, output)
+	expected, err := e.decodeThumbnails(ctx, source, findSourceFrames(window, output), output)
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
-	whole := sample.Description
-	whole.Slice = media.Slice{}
-	difference, resultErr := e.compareResult(ctx, whole, sample.Result, segmentWindow, expected)
+	frameCount := output.SelectFrames(sample.Info.FindFrames(media.Slice{})).Count()
+	difference, resultErr := e.compareResult(ctx, sample.Result, frameCount, window, expected)
 	if (resultErr == nil && difference <= maxDifference) || (resultErr != nil && !errors.Is(resultErr, errUndecodable)) {
 		return resultErr
 	}
 
-	request := encoder.NewRequest(sample.Description)
-	request.Preroll, request.Source = sample.Preroll, sample.Source
-	ownResults, err := e.transcode(ctx, request)
+	ownFrames := media.FrameRange{Start: max(frames.Start, window.Start-ownLeadFrameCount), End: window.End}
+	videos, err := e.encodeVideos(ctx, encoder.NewRequest(sample.Description), source, findSourceFrames(ownFrames, output))
 	if err != nil {
 		return fmt.Errorf("own result: %w", err)
 	}
-	ownDifference, err := e.compareResult(ctx, sample.Description, ownResults[0], window, expected)
+	ownResult := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: videos[0]})
+	ownWindow := media.FrameRange{Start: window.Start - ownFrames.Start, End: ownFrames.Count()}
+	ownDifference, err := e.compareResult(ctx, ownResult, ownFrames.Count(), ownWindow, expected)
 	switch {
 	case err != nil:
 		return fmt.Errorf("own result: %w", err)
-	case resultErr != nil:
-		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
-	case difference > maxDifference+2*ownDifference:
-		return fmt.Errorf("%w: frames %d to %d differ from the source by %.1f levels, expected about %.1f", encoder.ErrWrongPictures,
-			segmentWindow.Start, segmentWindow.End-1, difference, ownDifference)
 	case ownDifference > maxDifference:
 		return fmt.Errorf("own result differs from the source by %.1f levels, and the checked one by %.1f", ownDifference, difference)
+	case resultErr != nil:
+		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
+	case difference > maxDifference+ownDifferenceFactor*ownDifference:
+		return fmt.Errorf("%w: frames %d to %d differ from the source by %.1f levels, expected about %.1f",
+			encoder.ErrWrongPictures, window.Start, window.End-1, difference, ownDifference)
 	}
 	return nil
 }
 
+// findSourceFrames is the inverse of media.Output.SelectFrames.
+func findSourceFrames(frames media.FrameRange, output media.Output) media.FrameRange {
+	if output.IsFieldRate {
+		return media.FrameRange{Start: frames.Start / 2, End: frames.End / 2}
+	}
+	return media.FrameRange{Start: frames.Start * output.FrameDivisor, End: (frames.End-1)*output.FrameDivisor + 1}
+}
+
 // compareResult returns the difference between a window of a result's frames and the expected thumbnails.
-func (e *Encoder) compareResult(ctx context.Context, description encoder.Description, result []byte, window media.FrameRange, expected []byte) (float64, error) {
-	info := media.SegmentInfo{Duration: description.Info.Duration, FrameCount: findResultFrames(description).Count()}
-	rendition, err := openTrack(info, media.FrameRange{End: info.FrameCount}, nil, result)
+func (e *Encoder) compareResult(ctx context.Context, result []byte, frameCount int, window media.FrameRange, expected []byte) (float64, error) {
+	rendition, err := openTrack(media.SegmentInfo{Duration: media.TargetDuration, FrameCount: frameCount}, media.FrameRange{End: frameCount}, nil, result)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", errUndecodable, err)
 	}

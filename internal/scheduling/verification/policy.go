@@ -23,7 +23,7 @@ const (
 
 	// intervalJitter is the share of Interval by which each one varies, so that no worker can predict its check.
 	intervalJitter = 0.25
-	// retryDelay follows a check without a verdict.
+	// retryDelay follows a check without a decision. It doubles up to Interval, because such checks cost more.
 	retryDelay = media.TargetDuration / 2
 	// peakRateFactor limits the rate of checks, relative to the usual one, when many workers join together.
 	peakRateFactor = 2
@@ -40,6 +40,7 @@ type worker struct {
 	// isVerified is set while the latest verdict on the worker says that its pictures are right.
 	isVerified bool
 	hasCheck   bool // A check of its result is running.
+	retryDelay time.Duration
 	dueAt      time.Duration
 	listIndex  int
 }
@@ -134,14 +135,15 @@ func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
 	if w == nil {
 		return outcome
 	}
-	w.hasCheck, w.dueAt = false, now+retryDelay
+	w.retryDelay = min(max(retryDelay, 2*w.retryDelay), Interval)
+	w.hasCheck, w.dueAt = false, now+w.retryDelay
 	switch outcome {
 	case OutcomeRight:
 		interval := float64(Interval) * (1 + intervalJitter*(2*p.random.Float64()-1))
 		if now < p.alertUntil {
 			interval /= peakRateFactor
 		}
-		w.isVerified, w.dueAt = true, check.startedAt+time.Duration(interval)
+		w.isVerified, w.retryDelay, w.dueAt = true, 0, check.startedAt+time.Duration(interval)
 	case OutcomeWrong, OutcomeDisputed:
 		w.isVerified = false
 	}

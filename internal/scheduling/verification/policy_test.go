@@ -127,11 +127,14 @@ func TestOneNameHasOneVerdict(t *testing.T) {
 	require.Equal(t, OutcomeDisputed, p.FinishCheck(0, check))
 }
 
-func TestInconclusiveCheckIsRepeated(t *testing.T) {
+func TestInconclusiveCheckIsRepeatedWithBackoff(t *testing.T) {
 	p := newPool(3)
-	check := p.StartCheck(0, 1)
-	check.RecordVerdict(Verdict{Verifier: "2"})
-	require.Equal(t, OutcomeInconclusive, p.FinishCheck(0, check))
-	require.Nil(t, p.StartCheck(retryDelay-1, 1))
-	require.NotNil(t, p.StartCheck(retryDelay, 1))
+	for _, delay := range []time.Duration{retryDelay, 2 * retryDelay, 4 * retryDelay, 8 * retryDelay, Interval, Interval} {
+		check := p.StartCheck(p.now, 1)
+		require.NotNil(t, check)
+		check.RecordVerdict(Verdict{Verifier: "2"})
+		require.Equal(t, OutcomeInconclusive, p.FinishCheck(p.now, check))
+		p.now += delay
+		require.Nil(t, p.StartCheck(p.now-1, 1))
+	}
 }
