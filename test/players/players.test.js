@@ -106,7 +106,7 @@ const cases = {
 
   /** The reconnect empties every buffer. The viewers must resume with enough for missed deadlines. */
   async 'long-reconnect'({cluster, audience, joinAudience, broadcaster}) {
-    const absenceSeconds = 12;
+    const absenceSeconds = 18;
     await joinAudience();
     await broadcaster.restart(broadcaster.server, absenceSeconds);
     await waitForDiscontinuity(cluster);

@@ -2,7 +2,6 @@ package playerpage
 
 import (
 	"encoding/json"
-	"fmt"
 	"mime"
 	"net/http"
 	"net/http/httptest"
@@ -11,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 )
 
 func requestPath(path, etag string) *httptest.ResponseRecorder {
@@ -45,11 +42,6 @@ func TestWrongAddressesGetAPage(t *testing.T) {
 	}
 	require.Equal(t, "../arena", requestPath("/watch/arena/", "").Header().Get("Location"))
 	require.Equal(t, http.StatusNotFound, requestPath("/watch/assets/missing.js", "").Code)
-}
-
-func TestPageKnowsTheListingOffset(t *testing.T) {
-	expected := fmt.Sprintf("listingOffsetSeconds = %v;", playlist.NewDefaultTiming().ListingOffset.Seconds())
-	require.Contains(t, requestPath("/watch/assets/timeline.js", "").Body.String(), expected)
 }
 
 func TestEmbeddedPlayerIsTheTestedVersion(t *testing.T) {

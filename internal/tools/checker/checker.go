@@ -22,8 +22,9 @@ const (
 	// promiseLimit bounds both the listing of a source segment and the acceptance of a result.
 	promiseLimit = 8 * time.Second
 
-	// listingOffset is the fixed time after the source's save at which an earlier result is listed.
-	listingOffset = 3700 * time.Millisecond
+	// listingOffset is the time after the source's save at which an earlier result is listed, with the
+	// extension for slow workers, which clients cannot see.
+	listingOffset = 4700 * time.Millisecond
 	// listingAllowance is how long listing a decided entry may take while no server fails.
 	listingAllowance = time.Second
 	// deliveryAllowance is how long a response may take from the server to the recorder. It matters

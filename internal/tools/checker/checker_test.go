@@ -86,7 +86,7 @@ func TestHistories(t *testing.T) {
 	rewind := func(r *history.PlaylistResponse) { r.Body = reference.renderPlaylist(segments, 0, 21*second) }
 	refuse := editResponses("source", 22*second, 31*second, func(r *history.PlaylistResponse) { r.Status = 503 })
 	missHigh := func(s []*modelSegment) { s[5].setGaps("deadline", 3) }
-	delayHigh := func(s []*modelSegment) { s[5].entries[3].listedAt += 2500 * millisecond }
+	delayHigh := func(s []*modelSegment) { s[5].entries[3].listedAt += 3500 * millisecond }
 	delaySource := func(s []*modelSegment) { s[5].entries[0].listedAt += 9 * second }
 
 	tests := []struct {

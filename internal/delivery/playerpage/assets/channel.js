@@ -1,10 +1,13 @@
 // Follows a channel: whether it is live, and its timeline.
 import {parsePlaylist} from './playlist.js';
-import {Timeline} from './timeline.js';
+import {getTime, segmentSeconds, Timeline} from './timeline.js';
 
 const retryMilliseconds = 1000;
 /** A server answers a blocking reload within 12 s. */
 const timeoutMilliseconds = 15_000;
+
+/** While a player reloads a playlist, the source is followed for only two segments of each period. */
+const periodSeconds = 40;
 
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
@@ -17,15 +20,16 @@ export class Channel {
     this.masterURL = masterURL;
   }
 
-  addPlaylist(playlist, delaySeconds) {
+  addPlaylist(playlist) {
     this.status = playlist.isEnded ? 'ended' : 'live';
-    this.timeline.addPlaylist(playlist, delaySeconds);
+    this.timeline.addPlaylist(playlist);
   }
 
-  /** Reloads the source playlist for ever, except while isPlayerReloading: a browser has few connections per host. */
+  /** Reloads the source playlist, whose listings locate the broadcaster. It pauses because a browser has few connections per host. */
   async follow(isPlayerReloading) {
     for (;;) {
-      if (isPlayerReloading() || !await this.#reloadSource()) await sleep(retryMilliseconds);
+      if (isPlayerReloading() && getTime() % periodSeconds > 2 * segmentSeconds) await sleep(retryMilliseconds / 10);
+      else if (!await this.#reloadSource()) await sleep(retryMilliseconds);
     }
   }
 
@@ -38,7 +42,7 @@ export class Channel {
       const response = await fetch(url, {cache: 'no-store', signal: AbortSignal.timeout(timeoutMilliseconds)});
       const text = await response.text();
       if (response.ok) {
-        this.addPlaylist(parsePlaylist(text), 0);
+        this.addPlaylist(parsePlaylist(text));
         return this.status === 'live';
       }
       if (response.status < 500) this.timeline = new Timeline(); // A channel that is created again counts from 0.

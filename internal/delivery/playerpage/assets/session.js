@@ -1,13 +1,13 @@
 // Plays a channel from one position to its next discontinuity. Tracks, codecs and picture sizes can
 // change there, which Media Source Extensions cannot follow, so the page starts another session.
 import {clipPlaylist, parsePlaylist} from './playlist.js';
-import {getTime, listingOffsetSeconds} from './timeline.js';
+import {getTime} from './timeline.js';
 
 /** Further behind its target, as after a pause, playback does not catch up by itself. */
 const maxCatchUpSeconds = 5;
 /** The usual time from the multivariant playlist to the first picture. */
 const startupSeconds = 0.4;
-const toleranceSeconds = 0.25;
+const toleranceSeconds = 0.15;
 const maxRateChange = 0.1;
 /** How long the picture may stand still although later media has arrived. */
 const stuckTimeoutSeconds = 1;
@@ -78,10 +78,10 @@ export class Session {
   }
 
   #createPlaylistLoader() {
-    const editResponse = (response, {type, url}) => {
+    const editResponse = (response, {type}) => {
       if (type !== 'level') return;
       const playlist = parsePlaylist(response.data);
-      this.#channel.addPlaylist(playlist, url.includes('/source/index.m3u8') ? 0 : listingOffsetSeconds);
+      this.#channel.addPlaylist(playlist);
       const {text, hasEndTag} = clipPlaylist(playlist, this.#start.sequence);
       response.data = text;
       this.isReloading &&= !hasEndTag;

@@ -1,12 +1,10 @@
 // Relates a channel's media to the page's monotonic clock. Times and positions are in seconds.
 
 export const segmentSeconds = 4;
-/** The servers list a rendition this long after its source. */
-export const listingOffsetSeconds = 3.7;
-/** Covers a segment, its deadline and its download, or else its listing offset and a server's failure. */
-const baseDelaySeconds = 10.8;
+/** Covers a segment, its latest deadline and its download, or else its usual listing and a server's failure. */
+const baseDelaySeconds = 11.1;
 /** Playback stays this far behind the latest recent download, up to maxDelaySeconds behind the broadcaster. */
-const downloadMarginSeconds = 1;
+const downloadMarginSeconds = 0.6;
 const maxDelaySeconds = 22;
 const sampleLifetimeSeconds = 120;
 
@@ -30,7 +28,7 @@ class OffsetSamples {
 export class Timeline {
   /** The newest entries in order, each with the position of its start. */
   entries = [];
-  /** The broadcaster had reached each listing, so the earliest one locates it. */
+  /** The broadcaster had reached each listing, so the earliest one, which is the source's, locates it. */
   #listings = new OffsetSamples();
   /** Playback could have reached each download, so the latest one limits it. */
   #downloads = new OffsetSamples();
@@ -38,22 +36,23 @@ export class Timeline {
   #isGuess = true;
   #runSequence = -1;
 
-  /** Adds a playlist that has just arrived, and whose entries are listed delaySeconds after their source. */
-  addPlaylist({entries}, delaySeconds) {
+  /** Adds a playlist that has just arrived. */
+  addPlaylist({entries}) {
     const newest = entries.at(-1);
     const isFirst = this.entries.length === 0;
     const newEntries = entries.filter(({sequence}) => !(sequence <= this.entries.at(-1)?.sequence));
     newEntries.forEach((entry) => this.#appendEntry(entry));
     if (!newest || newest.sequence < this.#runSequence) return;
+    let listingAge = 0;
     if (isFirst) {
       // The viewer's wall clock may be wrong, and dates lag after a reconnect.
       const age = Date.now() / 1000 - newest.date - newest.duration;
-      delaySeconds += age >= 0 && age <= segmentSeconds + 0.5 ? age : segmentSeconds / 2;
+      listingAge = age >= 0 && age <= segmentSeconds + 0.5 ? age : segmentSeconds / 2;
     } else if (this.#isGuess && newEntries.length > 0) {
       this.#isGuess = false;
       this.#listings = new OffsetSamples();
     }
-    this.#listings.add(this.findEntry(newest.sequence).start + newest.duration + delaySeconds);
+    this.#listings.add(this.findEntry(newest.sequence).start + newest.duration + listingAge);
     this.entries = this.entries.filter(({sequence}) => sequence >= entries[0].sequence);
   }
 
