@@ -37,8 +37,6 @@ type attempt struct {
 	isCheck bool
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
 	hadFreeSlot bool
-	// isContended is set if the segment had to wait for a worker.
-	isContended bool
 	meterStart  meterReading
 	usage       usage
 }
@@ -60,7 +58,7 @@ func (s *Scheduler) startAttempt(g *segment, sized assignment, w *worker) *attem
 		s.counters.Slices++
 	}
 	a := s.addAttempt(w, sized)
-	a.hadFreeSlot, a.isContended = w.freeAt <= s.now, s.now-g.queuedAt > minContendedWait
+	a.hadFreeSlot = w.freeAt <= s.now
 	a.isInherited = slices.Contains(w.heldBundles, sized.Bundle)
 	s.bindAttempt(a, g)
 	if w.isMeasured() {

@@ -49,7 +49,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 		return
 	}
 	slotWork := a.work * float64(a.threads)
-	w.meter.recordAttempt(a, slotWork, w.readMeter(s.now))
+	w.meterAttempt(s.now, a, slotWork)
 	// Retries and late starts need extra slices, but say nothing about the capacity for new segments.
 	if a.Renditions&^g.open == 0 && !g.hasLostPart && !s.isLateStart(g, a.assignedAt) {
 		s.model.usefulWork += s.model.estimateUsefulWork(g, a.Renditions, a.Slice)
@@ -57,7 +57,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	}
 	w.uploadTime = smoothDelay(w.uploadTime, s.now-a.endsAt)
 	s.recordProvenSpeed(a)
-	if w.countOccupiedSlots() >= w.slotLimit && !w.isPenalized && w.isSpeedCredible() {
+	if maxUnprovenFactor*w.countOccupiedSlots() > w.slotLimit && !w.isPenalized && w.isSpeedCredible() {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
 	}
 	if w.isPenalized {
@@ -87,5 +87,5 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 }
 
 func (s *Scheduler) recordUnproductiveTime(a *attempt) {
-	a.worker.meter.recordAttempt(a, 0, a.worker.readMeter(s.now))
+	a.worker.meterAttempt(s.now, a, 0)
 }

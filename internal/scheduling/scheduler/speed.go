@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// speedWindow is the encode time, in seconds, over which a worker's speed is averaged.
+	// speedWindow is the encode time, in seconds per slot, over which a worker's speed is averaged.
 	speedWindow = 2.0
 	// minSpeedEvidence is the part of that window that survives an outlier. One descheduling
 	// multiplies the time of a short encode, and says little about the next.
@@ -46,7 +46,7 @@ func (s *Scheduler) recordSpeed(w *worker, speed, seconds float64) {
 		w.evidence = min(w.evidence, max(seconds, minSpeedEvidence)) // The host's load has changed.
 	}
 	w.reportedSpeed += (speed - w.reportedSpeed) * seconds / (seconds + w.evidence)
-	w.evidence = min(w.evidence+seconds, speedWindow)
+	w.evidence = min(w.evidence+seconds, speedWindow*float64(max(1, w.getUsableSlots())))
 	s.updateSpeed(w)
 }
 
