@@ -26,6 +26,7 @@ func newServerCommand() *cobra.Command {
 			return err
 		}
 		go wakeup.ScaleProcessors(command.Context())
+		go wakeup.LimitCollections(command.Context())
 		return server.Run(command.Context(), configuration, configuration.Log.NewLogger(command.ErrOrStderr()))
 	}
 	command.AddCommand(
