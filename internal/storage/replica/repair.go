@@ -23,8 +23,10 @@ import (
 
 const (
 	repairLevel = priority.Lowest
-	// repairWindow bounds the bytes of the copies in progress, to all peers together. Repair is then about
-	// one TCP flow, which takes an idle link but only a share of a busy one, however many servers there are.
+	// Repair sends to one server at a time. It is then one TCP flow, which takes an idle link but only a
+	// share of a busy one, however many servers there are. A round takes repairRoundSize objects to
+	// their servers, with at most repairWindow bytes in progress.
+	repairRoundSize     = 512
 	repairWindow        = 4 << 20
 	repairRetryInterval = time.Second
 	// minRepairCost is charged for a small object, so that the byte rate also bounds the object rate.
@@ -150,13 +152,32 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	// refs has an object once for each time that it was written or reported.
 	deficits = slices.CompactFunc(deficits, func(a, b placement) bool { return a.ref.Key == b.ref.Key })
 	p.deficitCount.Store(int64(len(deficits)))
-	repaired := make([]bool, len(deficits))
-	var group errgroup.Group
-	window := semaphore.NewWeighted(repairWindow)
-	for index, deficit := range deficits {
-		if deficit.isUncertain || set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders) == nil {
-			continue
+	var lastErr error
+	for round := range slices.Chunk(deficits, repairRoundSize) {
+		deficitsByTarget := map[*target][]placement{}
+		for _, deficit := range round {
+			if t := set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders); t == nil || deficit.isUncertain {
+				remaining = append(remaining, deficit.ref)
+			} else {
+				deficitsByTarget[t] = append(deficitsByTarget[t], deficit)
+			}
 		}
+		for t, deficits := range deficitsByTarget { // The random order keeps the holders from choosing the same server.
+			unrepaired, err := p.copyObjects(ctx, deficits, t)
+			remaining, lastErr = append(remaining, unrepaired...), cmp.Or(err, lastErr)
+		}
+	}
+	if lastErr != nil && ctx.Err() == nil {
+		p.replica.options.Logger.Warn("repair is incomplete", "under_replicated", p.deficitCount.Load(), "error", lastErr)
+	}
+	return remaining
+}
+
+// copyObjects returns the objects that still lack a copy. It stops at the first failure of t.
+func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *target) (remaining []object.Ref, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	window, outcomes := semaphore.NewWeighted(repairWindow), slices.Repeat([]error{context.Canceled}, len(deficits))
+	for index, deficit := range deficits {
 		cost := max(deficit.ref.Size, minRepairCost)
 		weight := int64(min(cost, repairWindow))
 		if waitForTokens(ctx, p.limiter, cost) != nil || window.Acquire(ctx, weight) != nil {
@@ -164,24 +185,23 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 		}
 		group.Go(func() error {
 			defer window.Release(weight)
-			err := p.copyObject(ctx, deficit.ref, set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders))
-			// ErrNotFound means expired, or lost everywhere; either way nothing can be done.
-			if repaired[index] = errors.Is(err, ErrNotFound) || err == nil && len(deficit.holders)+1 >= copyCount; repaired[index] {
-				p.deficitCount.Add(-1)
+			outcomes[index] = p.copyObject(ctx, deficit.ref, t)
+			if errors.Is(outcomes[index], ErrNotFound) || errors.Is(outcomes[index], ErrUnavailable) {
 				return nil
 			}
-			return err
+			return outcomes[index]
 		})
 	}
-	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		p.replica.options.Logger.Warn("repair is incomplete", "under_replicated", p.deficitCount.Load(), "error", err)
-	}
+	err = group.Wait()
 	for index, deficit := range deficits {
-		if !repaired[index] {
-			remaining = append(remaining, deficit.ref)
+		// ErrNotFound means expired, or lost everywhere; either way nothing can be done.
+		if errors.Is(outcomes[index], ErrNotFound) || outcomes[index] == nil && len(deficit.holders)+1 >= copyCount {
+			p.deficitCount.Add(-1)
+		} else {
+			remaining, err = append(remaining, deficit.ref), cmp.Or(err, outcomes[index])
 		}
 	}
-	return remaining
+	return remaining, err
 }
 
 func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error {
