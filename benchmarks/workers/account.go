@@ -25,6 +25,7 @@ type trialResult struct {
 	CheckedResultCount, DecodedResultCount int
 	Report                                 *report.Report
 	Seconds                                []second
+	Pairs                                  []Pair
 
 	resultError error
 }
@@ -150,4 +151,7 @@ func (r *trialResult) print(w io.Writer) {
 		a.Returned*percent, a.Reserve*percent, a.Idle*percent, a.HostWork*percent)
 	fmt.Fprintf(w, "  economy on %.0f%% of channels; %d slot changes; %d results parsed, %d decoded\n",
 		100*r.EconomyShare, r.SlotChangeCount, r.CheckedResultCount, r.DecodedResultCount)
+	if len(r.Pairs) > 1 {
+		printSlowdown(w, r.Pairs)
+	}
 }

@@ -36,6 +36,7 @@ type options struct {
 	load                                         float64
 	duration                                     time.Duration
 	events                                       []event
+	ownWork                                      OwnWork
 	seed                                         uint64
 }
 
@@ -74,6 +75,10 @@ func parseOptions() (o options) {
 	flag.Func("event", "`TIME:vanish|busy:SHARE`, such as 40s:vanish:0.16, with a share of the initial hosts; repeatable", func(text string) error {
 		e, err := parseEvent(text)
 		o.events = append(o.events, e)
+		return err
+	})
+	flag.Func("own-work", "`PROCESSES:PAUSE`, such as 8:0s: each host repeats a brief job of its own, and reports how much the worker slows it", func(text string) (err error) {
+		o.ownWork, err = parseOwnWork(text)
 		return err
 	})
 	flag.Func("set", "server setting as `key=value`; repeatable", appendTo(&o.settings))

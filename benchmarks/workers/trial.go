@@ -31,6 +31,7 @@ type trial struct {
 	observe  func(channel string)
 	// prepared counts the channels that are not ready to publish.
 	prepared sync.WaitGroup
+	pairs    []Pair
 }
 
 // second is what the hosts and the controller reported for one second of a trial.
@@ -87,6 +88,7 @@ func (b *benchmark) runTrial(ctx context.Context, effort string, channelCount in
 	if result.Seconds, err = t.runLoad(ctx, names, channelCount, seed); err != nil {
 		return nil, err
 	}
+	result.Pairs = t.pairs
 	result.CheckedResultCount, result.DecodedResultCount, result.resultError = results.finish()
 	if b.encoder.Kind == encoder.KindSynthetic { // Its calibration is brief, and so needs a second sample.
 		if err := errors.Join(b.hosts.stopWorkers(), b.hosts.calibrate(b.buildCalibration(), 0.5)); err != nil {
@@ -135,6 +137,14 @@ func (t *trial) runLoad(ctx context.Context, renditionNames []string, channelCou
 		t.clock.SleepUntil(ctx, t.duration+part.TailDuration)
 		return err
 	})
+	if work := t.ownWork; work.ProcessCount > 0 {
+		group.Go(func() (err error) {
+			if work.Duration = t.duration - report.WarmUp - report.CoolDown; t.clock.SleepUntil(ctx, report.WarmUp) {
+				t.pairs, err = t.hosts.measureSlowdown(work)
+			}
+			return err
+		})
+	}
 	err = group.Wait()
 	return seconds, err
 }

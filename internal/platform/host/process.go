@@ -32,6 +32,17 @@ func (h *Host) readTreeTimes(pid string) ProcessTimes {
 	}
 }
 
+// ListChildren returns the process IDs of a process's running children.
+func (h *Host) ListChildren(pid int) (children []int) {
+	fields := h.listChildren(strconv.Itoa(pid))
+	for index := range fields {
+		if child := int(parseField(fields, index)); child > 0 {
+			children = append(children, child)
+		}
+	}
+	return children
+}
+
 func (h *Host) listChildren(pid string) (children []string) {
 	for _, list := range h.listThreadFiles(pid, "children") {
 		children = append(children, readFields(h.root, list)...)

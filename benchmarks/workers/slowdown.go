@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+// OwnWork is a job that a host runs again and again beside its worker.
+type OwnWork struct {
+	ProcessCount    int
+	Pause, Duration time.Duration
+}
+
+// Pair holds the times of two consecutive runs of that job, in seconds.
+type Pair struct{ Alone, Beside float64 }
+
+func parseOwnWork(text string) (work OwnWork, err error) {
+	count, pause, _ := strings.Cut(text, ":")
+	var pauseErr error
+	work.ProcessCount, err = strconv.Atoi(count)
+	work.Pause, pauseErr = time.ParseDuration(pause)
+	return work, errors.Join(err, pauseErr)
+}
+
+// MeasureSlowdown times the job in pairs, in random order, with the encoders running and suspended. The runs
+// are too brief for the machine's speed to drift between them, or for the worker to lose its leases.
+func (h *Host) MeasureSlowdown(work OwnWork, pairs *[]Pair) error {
+	for start := time.Now(); time.Since(start) < work.Duration; {
+		var seconds [2]float64
+		for _, index := range rand.Perm(len(seconds)) {
+			monotonic.Sleep(h.ctx, work.Pause)
+			elapsed, err := h.timeOwnWork(work.ProcessCount, index == 0)
+			if seconds[index] = elapsed.Seconds(); err != nil {
+				return err
+			}
+		}
+		*pairs = append(*pairs, Pair{Alone: seconds[0], Beside: seconds[1]})
+	}
+	return nil
+}
+
+// timeOwnWork runs xz in a session of its own. With autogroups that is another scheduling group, as a
+// service or a container is, so the encoders' idle priority does not count.
+func (h *Host) timeOwnWork(processCount int, isAlone bool) (time.Duration, error) {
+	job := exec.CommandContext(h.ctx, "sh", "-ec", strings.Repeat(`head -c 1M "$0" | xz -6 -T1 >/dev/null & `, processCount)+"wait $!; wait", h.program)
+	job.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if isAlone {
+		defer h.suspendEncoders()()
+	}
+	start := time.Now()
+	err := job.Run()
+	return time.Since(start), err
+}
+
+// suspendEncoders also suspends those that start before resume is called.
+func (h *Host) suspendEncoders() (resume func()) {
+	signalEncoders := func(signal syscall.Signal) {
+		for _, pid := range h.machine.ListChildren(h.worker.Process.Pid) {
+			_ = syscall.Kill(pid, signal) // The process may have exited.
+		}
+	}
+	signalEncoders(syscall.SIGSTOP)
+	ctx, cancel := context.WithCancel(h.ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for monotonic.Sleep(ctx, 50*time.Millisecond) {
+			signalEncoders(syscall.SIGSTOP)
+		}
+		signalEncoders(syscall.SIGCONT)
+	}()
+	return func() { cancel(); <-done }
+}
+
+func (s hostSet) measureSlowdown(work OwnWork) (pairs []Pair, err error) {
+	pairsByHost := make([][]Pair, len(s))
+	err = s.visit(func(index int, h *hostClient) error { return h.Call("Host.MeasureSlowdown", work, &pairsByHost[index]) })
+	for _, hostPairs := range pairsByHost {
+		pairs = append(pairs, hostPairs...)
+	}
+	return pairs, err
+}
+
+func printSlowdown(w io.Writer, pairs []Pair) {
+	var alone, difference, squares float64
+	for _, pair := range pairs {
+		alone, difference, squares = alone+pair.Alone, difference+pair.Beside-pair.Alone, squares+math.Pow(pair.Beside-pair.Alone, 2)
+	}
+	count := float64(len(pairs))
+	standardError := math.Sqrt((squares - difference*difference/count) * count / (count - 1))
+	fmt.Fprintf(w, "  the hosts' own job took %+.1f%% more time beside the encoders, with a standard error of %.1f, in %d pairs of %.2f s\n",
+		100*difference/alone, 100*standardError/alone, len(pairs), alone/count)
+}
