@@ -114,7 +114,7 @@ func encodeSegment(e *ffmpeg.Encoder, request encoder.Request) (results [][]byte
 		}
 	}
 	for index := range results {
-		if results[index], err = ffmpeg.Join(request.Describe(index), parts[index]); err != nil {
+		if results[index], err = ffmpeg.Join(nil, request.Describe(index), parts[index]); err != nil {
 			return nil, err
 		}
 	}

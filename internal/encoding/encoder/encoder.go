@@ -96,7 +96,12 @@ type Validator func(description Description, result []byte) error
 // Joiner makes a rendition segment on a server, without decoding video, from the results of slices
 // that tile the segment, in order. It validates each, ignores description.Slice, and returns a result
 // that the kind's Validator accepts for the whole segment.
-type Joiner func(description Description, parts [][]byte) ([]byte, error)
+//
+// The result uses the capacity of buffer, which may be nil. The size of all parts plus JoinMargin is enough.
+type Joiner func(buffer []byte, description Description, parts [][]byte) ([]byte, error)
+
+// JoinMargin is the room that a Joiner may need for tables and padding.
+const JoinMargin = 32 << 10
 
 // InputSelector returns the subslice of source that a worker needs as Request.Source for a slice.
 type InputSelector func(info media.SegmentInfo, source []byte, slice media.Slice) []byte

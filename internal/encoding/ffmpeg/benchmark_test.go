@@ -25,7 +25,7 @@ func BenchmarkServer(b *testing.B) {
 	})
 	b.Run("join", func(b *testing.B) {
 		for b.Loop() {
-			_, err := Join(request.Describe(0), parts)
+			_, err := Join(nil, request.Describe(0), parts)
 			require.NoError(b, err)
 		}
 	})

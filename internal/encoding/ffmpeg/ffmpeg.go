@@ -71,7 +71,7 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 		}
 		sei.apply(videos[index], output)
 		stream := mpegts.Stream{Layout: source.stream.Layout, Video: videos[index], Audio: source.stream.Audio}
-		if results[index], err = buildResult(request.Describe(index), stream); err != nil {
+		if results[index], err = buildResult(nil, request.Describe(index), stream); err != nil {
 			return nil, err
 		}
 	}

@@ -77,7 +77,7 @@ func encodeInSlices(t *testing.T, request encoder.Request, boundaries ...int) (r
 		}
 	}
 	for output := range parts {
-		result, err := Join(request.Describe(output), parts[output])
+		result, err := Join(nil, request.Describe(output), parts[output])
 		require.NoError(t, err)
 		results = append(results, result)
 	}
@@ -256,11 +256,11 @@ func TestJoinRefusesOtherParts(t *testing.T) {
 		parts = append(parts, part)
 	}
 	for _, wrongParts := range [][][]byte{nil, parts[:1], {parts[1], parts[0]}, {parts[0], parts[2]}, {parts[0], parts[1][mpegts.PacketSize:]}, {parts[0], nil}} {
-		_, err := Join(whole, wrongParts)
+		_, err := Join(nil, whole, wrongParts)
 		require.Error(t, err)
 	}
 	whole.SourceChecksum++
-	_, err := Join(whole, parts[:2])
+	_, err := Join(nil, whole, parts[:2])
 	require.ErrorContains(t, err, "another job")
 }
 

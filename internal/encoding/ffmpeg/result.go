@@ -44,10 +44,10 @@ func findResultFrames(description encoder.Description) media.FrameRange {
 }
 
 // buildResult returns a valid result. A part without video or audio is only a trailer.
-func buildResult(description encoder.Description, stream mpegts.Stream) ([]byte, error) {
-	var result []byte
+func buildResult(buffer []byte, description encoder.Description, stream mpegts.Stream) ([]byte, error) {
+	result := buffer[:0]
 	if len(stream.Video)+len(stream.Audio) > 0 {
-		result = mpegts.Mux(nil, stream)
+		result = mpegts.Mux(result, stream)
 	}
 	result = append(result, buildTrailer(len(result), description)...)
 	if err := Validate(description, result); err != nil {
@@ -57,7 +57,7 @@ func buildResult(description encoder.Description, stream mpegts.Stream) ([]byte,
 }
 
 // Join implements encoder.Joiner. Each part starts with a keyframe and its own parameter sets.
-func Join(description encoder.Description, parts [][]byte) ([]byte, error) {
+func Join(buffer []byte, description encoder.Description, parts [][]byte) ([]byte, error) {
 	if err := encoder.ValidateParts(description, parts, readSlice, Validate); err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func Join(description encoder.Description, parts [][]byte) ([]byte, error) {
 		}
 	}
 	description.Slice = media.Slice{}
-	return buildResult(description, joined)
+	return buildResult(buffer, description, joined)
 }
 
 // appendPart does not use mpegts.Demux, because a part of a very slow output may have only audio.

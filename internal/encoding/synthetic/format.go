@@ -127,11 +127,11 @@ func Validate(description encoder.Description, result []byte) error {
 }
 
 // Join implements encoder.Joiner. The result has the salt of the first part.
-func Join(description encoder.Description, parts [][]byte) ([]byte, error) {
+func Join(buffer []byte, description encoder.Description, parts [][]byte) ([]byte, error) {
 	if err := encoder.ValidateParts(description, parts, readSlice, Validate); err != nil {
 		return nil, err
 	}
-	result := append(make([]byte, 0, computeSize(description)), parts[0][:headerSize]...)
+	result := append(slices.Grow(buffer[:0], computeSize(description)), parts[0][:headerSize]...)
 	for _, part := range parts {
 		result = append(result, part[headerSize:len(part)-sliceSize-trailerSize]...)
 	}

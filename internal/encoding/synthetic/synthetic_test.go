@@ -85,17 +85,17 @@ func TestJoinedBytesDoNotDependOnDivision(t *testing.T) {
 				require.Error(t, Validate(whole, results[0]))
 				parts, saltedParts = append(parts, results[0]), append(saltedParts, Generate(request.Describe(0), uint64(index+1)))
 			}
-			joined, err := Join(whole, parts)
+			joined, err := Join(nil, whole, parts)
 			require.NoError(t, err)
 			require.Equal(t, Generate(whole, 0), joined)
-			joined, err = Join(whole, saltedParts)
+			joined, err = Join(nil, whole, saltedParts)
 			require.NoError(t, err)
 			require.Equal(t, Generate(whole, 1), joined)
 
-			_, err = Join(whole, parts[:count-1])
+			_, err = Join(nil, whole, parts[:count-1])
 			require.ErrorContains(t, err, "last slice")
 			slices.Reverse(parts)
-			_, err = Join(whole, parts)
+			_, err = Join(nil, whole, parts)
 			require.ErrorContains(t, err, "part 0")
 		}
 	}
@@ -106,7 +106,7 @@ func TestVerifyBlamesOnlyTheWrongSlice(t *testing.T) {
 	first, second := sample.Description, sample.Description
 	first.Slice, second.Slice = media.Slice{End: 3}, media.Slice{Start: 3, End: 8}
 	var err error
-	sample.Result, err = Join(sample.Description, [][]byte{Generate(first, 1), GenerateWrong(second, 2)})
+	sample.Result, err = Join(nil, sample.Description, [][]byte{Generate(first, 1), GenerateWrong(second, 2)})
 	require.NoError(t, err, "a server cannot tell")
 	for slice, expected := range map[media.Slice]error{{}: encoder.ErrWrongPictures, first.Slice: nil, second.Slice: encoder.ErrWrongPictures} {
 		sample.Slice = slice

@@ -20,13 +20,11 @@ const (
 	sampleInterval = 200 * time.Millisecond
 	// historyLength is the number of samples for which a peak keeps its processors.
 	historyLength = 50
-	// One processor never wakes another, which saves a fifth of a lightly loaded server's CPU time. It is
+	// One processor never wakes another, which saves up to a fifth of a lightly loaded server's CPU time. It is
 	// enough below both limits. The wait also shows a processor that is held by disk calls, or whose
 	// thread gets too little of a shared core.
-	maxSingleBusyCores = 0.6
+	maxSingleBusyCores = 0.9
 	maxSingleWait      = 5 * time.Millisecond
-	// A single processor that uses saturatedCores counts as two, so that a burst does not take a sample longer.
-	saturatedCores = 0.9
 	// headroom is the number of processors per busy core. A saturated process therefore at least
 	// doubles its processors with each sample.
 	headroom = 2.5
@@ -58,8 +56,8 @@ type scaler struct {
 
 // addSample returns the number of processors to use.
 func (s *scaler) addSample(busyCores float64, meanWait time.Duration) int {
-	if busyCores >= saturatedCores && slices.Max(s.counts[:]) == 1 {
-		busyCores *= 2
+	if busyCores >= maxSingleBusyCores && slices.Max(s.counts[:]) == 1 {
+		busyCores *= 2 // A burst then takes one sample less to get its processors.
 	}
 	count := 1
 	if busyCores >= maxSingleBusyCores || meanWait >= maxSingleWait {

@@ -31,6 +31,7 @@ type Pools interface {
 
 // Objects is the replicated store.
 type Objects interface {
+	Allocate(size int) (*buffer.Buffer, error)
 	Receive(body io.Reader, size int) (*buffer.Buffer, error)
 	Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error)
 	Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error)

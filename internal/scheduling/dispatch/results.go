@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -178,17 +178,37 @@ func (d *Dispatcher) storeResult(ctx context.Context, grant *workerproto.Grant, 
 	defer releaseAll(complete.slices)
 	request := replica.WriteRequest{Channel: complete.id.Channel, Rendition: complete.id.Rendition, Content: complete.slices[0]}
 	if len(complete.slices) > 1 {
-		var parts [][]byte
-		for _, slice := range complete.slices {
-			parts = append(parts, slice.Bytes())
-		}
-		joined, err := d.options.Results.Join(grant.Describe(complete.index), parts)
+		joined, err := d.joinSlices(grant.Describe(complete.index), complete.slices)
 		if err != nil {
 			return object.Ref{}, fmt.Errorf("join the slices of job %v: %w", complete.id, err)
 		}
-		request.Content, request.Body, request.Size = nil, bytes.NewReader(joined), len(joined)
+		defer joined.Release()
+		request.Content = joined
 	}
 	return d.options.Objects.Write(ctx, request)
+}
+
+// joinSlices builds the result in the buffer from which it is stored and served.
+func (d *Dispatcher) joinSlices(description encoder.Description, contents []*buffer.Buffer) (*buffer.Buffer, error) {
+	var parts [][]byte
+	capacity := encoder.JoinMargin
+	for _, content := range contents {
+		parts, capacity = append(parts, content.Bytes()), capacity+len(content.Bytes())
+	}
+	content, err := d.options.Objects.Allocate(capacity)
+	if err != nil {
+		return nil, err
+	}
+	joined, err := d.options.Results.Join(content.Bytes(), description, parts)
+	if err == nil && len(joined) > capacity {
+		err = fmt.Errorf("result has %d bytes, expected at most %d", len(joined), capacity)
+	}
+	if err != nil {
+		content.Release()
+		return nil, err
+	}
+	content.Truncate(copy(content.Bytes(), joined)) // The copy is free if the bytes are in place.
+	return content, nil
 }
 
 func releaseAll(buffers []*buffer.Buffer) {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// flushSize is the number of staged bytes that are worth a system call of their own.
-	flushSize = 64 << 10
+	flushSize = 2 * maxRecordSize
 	// An unencrypted payload of at least directSize bytes is sent without a copy.
 	directSize = 16 << 10
 )

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
@@ -35,7 +36,7 @@ type WriteRequest struct {
 	Body io.Reader
 	// Size is the length of Body, or -1 if unknown.
 	Size int
-	// Content, if set, is a buffer from Receive, and replaces Body and Size. The caller keeps its reference.
+	// Content, if set, is a buffer from Receive or Allocate, and replaces Body and Size. The caller keeps its reference.
 	Content *buffer.Buffer
 	// Preferred, if not 0, gets the second copy when it is eligible, responsive and in another zone.
 	Preferred cluster.ServerID
@@ -59,6 +60,9 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 		defer content.Release()
 	}
 	ref.Size, ref.Checksum = len(content.Bytes()), object.ComputeChecksum(content.Bytes())
+	if ref.Size > media.MaxSegmentSize {
+		return object.Ref{}, fmt.Errorf("%w: size is %d bytes, expected at most %d", ErrTooLarge, ref.Size, media.MaxSegmentSize)
+	}
 	if request.Validate != nil {
 		if err := request.Validate(content.Bytes(), ref.Checksum); err != nil {
 			return object.Ref{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -79,6 +83,15 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 // Receive reads a body of the given size, or -1, into the bounded memory, with the errors of Write.
 func (r *Replica) Receive(body io.Reader, size int) (*buffer.Buffer, error) {
 	return receiveBody(r.pool, body, size)
+}
+
+// Allocate returns a buffer of the bounded memory for the caller to fill. Errors wrap ErrUnavailable.
+func (r *Replica) Allocate(size int) (*buffer.Buffer, error) {
+	content, err := r.pool.Allocate(size, buffer.ForWrite)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return content, nil
 }
 
 type putOutcome struct {
