@@ -114,3 +114,17 @@ The reviewer made two changes to the audit, which nobody else has checked. It ha
 | The SRT aligner's test moved to the demuxer, which now resynchronizes. | Same losses, same expected frame count. |
 | Synthetic test frames have a valid `first_mb_in_slice` and an invalid slice type. | Frames are now found, and ordered, by their slice headers. |
 | The version 1 playlist comparison ignores `NAME`; a rendition above the source is described as `not_applicable`. | Both are new. Media playlists are still compared exactly. |
+
+## Bundles and slices
+
+The scheduler's rules changed, and these tests with them.
+
+| Test | Change |
+| --- | --- |
+| `scheduler`: order by rendition, affinity, slowest comfortable worker, bursts, cancelled releases | Removed with their mechanisms. `bundle_test.go` tests their successors; `shard` bounds a burst. |
+| `TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce` | The abort comes earlier, so the one step is between a half and a quarter, not exactly a quarter. |
+| `TestNoticeFinishesJobThatFits` | The successor joins first, because a worker under notice now takes any job that fits while no other has room. |
+| `dispatch`: substitutes, local runs after a failed delegation | Replaced by `TestControllersServerRunsTheJobsOfAServerWithoutWorkersOrDelegate`. |
+| `worker`: a slot is reserved for an attempt without input | The rule is gone: nearly every bundle has the lowest rendition, which was exempt. |
+| `shedding`: pool and move fixtures | Their workers have 64 slots, so that they stay outside the new rule for pools of few slots. |
+| `test/virtual`: the default load | Four workers per channel instead of three, so that the default pool is still divided. |

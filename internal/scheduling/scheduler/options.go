@@ -60,7 +60,7 @@ type Tuning struct {
 // NewDefaultTuning returns the parameters that the product uses.
 func NewDefaultTuning() Tuning {
 	return Tuning{
-		AttemptShare:   0.55,
+		AttemptShare:   0.58,
 		DelayCost:      0.1,
 		PlanShare:      0.65,
 		DeadlineMargin: 15 * TickInterval,

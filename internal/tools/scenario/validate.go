@@ -87,6 +87,7 @@ func (s *Scenario) Validate() error {
 		v.requireRange("bitrate_mbps", group.BitrateMbps, 64)
 		requireOneOf(v, "phase", group.Phase, phaseUniform, phaseAligned)
 		requireBetween(v, "jitter", group.Jitter, 0, maxDuration)
+		requireBetween(v, "keyframe_interval", group.KeyframeInterval, 0, Duration(media.TargetDuration))
 	}
 	for index, pool := range s.Workers {
 		v.prefix = fmt.Sprintf("workers[%d].", index)
