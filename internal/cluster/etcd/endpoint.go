@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
 )
 
 const (
@@ -95,6 +97,8 @@ func (s *Store) rankEndpoints() []*endpoint {
 		switch r, penalty := latest[e.name], int64(e.penaltyEnd.Load().Sub(now)); {
 		case r == nil || r.State != StateRunning:
 			return math.MaxInt64
+		case s.options.IsSlow != nil && e.local == nil && s.options.IsSlow(cluster.ComputeServerID(e.name)):
+			return math.MaxInt64 - 1
 		case penalty > 0:
 			return penalty
 		case !r.isReplicating() || r.LeaderID == 0:

@@ -12,6 +12,8 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
@@ -32,6 +35,8 @@ const (
 	minOutage        = 2 * time.Second
 	probeDialTimeout = 250 * time.Millisecond // A new dial is sooner than TCP's second SYN.
 	probeTimeout     = time.Second
+	writeTimeout     = timing.Failure / 2
+	writeChunkSize   = 64 << 10
 )
 
 // peerListener accepts the connections of other members, and indexes the open ones by remote address.
@@ -50,13 +55,14 @@ func (l *peerListener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
-// peerConnection has the timeouts that etcd expects of an accepted connection.
+// peerConnection is an accepted connection with timeouts.
 type peerConnection struct {
 	net.Conn
 	socket   *net.TCPConn
 	listener *peerListener
 	// While isMonitored is set, monitorStream closes the socket if it is stalled.
 	isMonitored, isClosed atomic.Bool
+	hasWriteFailed        atomic.Bool
 }
 
 func (c *peerConnection) Read(data []byte) (int, error) {
@@ -64,9 +70,21 @@ func (c *peerConnection) Read(data []byte) (int, error) {
 	return c.Conn.Read(data)
 }
 
-func (c *peerConnection) Write(data []byte) (int, error) {
-	_ = c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout))
-	return c.Conn.Write(data)
+// Write fails for good after writeTimeout without progress. When etcd removes a member, it waits for that
+// member's stream writers, and neither applies entries nor sends any message meanwhile.
+func (c *peerConnection) Write(data []byte) (total int, err error) {
+	for chunk := range slices.Chunk(data, writeChunkSize) {
+		if c.hasWriteFailed.Load() { // The closing alert of TLS would wait again.
+			return total, os.ErrDeadlineExceeded
+		}
+		_ = c.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
+		count, err := c.Conn.Write(chunk)
+		if total += count; err != nil {
+			c.hasWriteFailed.Store(true)
+			return total, err
+		}
+	}
+	return total, nil
 }
 
 func (c *peerConnection) Close() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
@@ -105,4 +107,20 @@ func TestMembersReplaceStalledStreamsWithoutARestart(t *testing.T) {
 	for _, i := range instances {
 		require.NoError(t, context.Cause(i.ctx))
 	}
+}
+
+// Under load, the streams to an unreachable member fill up before that member is removed. The whole
+// group would then stand still for as long as their writers wait, and TLS writes once more to close.
+func TestWritesToAFullStreamFailPromptly(t *testing.T) {
+	t.Parallel()
+	sender, _ := openStream(t)
+	defer sender.socket.Close()
+	require.NoError(t, sender.socket.SetWriteBuffer(writeChunkSize))
+	start := time.Now()
+	_, err := sender.Write(make([]byte, 64<<20))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Less(t, time.Since(start), rafthttp.ConnWriteTimeout)
+	require.NoError(t, sender.socket.SetWriteBuffer(64<<20)) // Room for more does not revive the stream.
+	_, err = sender.Write([]byte("alert"))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
