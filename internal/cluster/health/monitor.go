@@ -38,6 +38,9 @@ type Report struct {
 	Accusations map[cluster.ServerID][]cluster.ServerID
 	// IsIsolated is set while nothing arrives from any of at least two peers.
 	IsIsolated bool
+	// IsSelfAtFault is set while most links of this server are bad, and no peer says the same of its own.
+	// The peers' accusations must cross those links, and can take seconds.
+	IsSelfAtFault bool
 }
 
 // Monitor probes this server's peers and answers their probes. It implements cluster.Health.
@@ -50,6 +53,8 @@ type Monitor struct {
 	links     map[cluster.ServerID]*link
 	avoidance map[cluster.ServerID]hold // From ReportLate.
 	report    Report
+	// The latest ticks at which most links of this server worked, and at which a peer said that most of its own did not.
+	unimpairedAt, peerImpairedAt tick
 }
 
 // New returns a monitor that suspects no server.
@@ -67,11 +72,11 @@ func (m *Monitor) Run(ctx context.Context) {
 		m.now++
 		m.updateLinks(peerURLs)
 		m.updateReport()
-		report := m.report
+		report, request := m.report, m.encodeProbe()
 		for id, l := range m.links {
 			if !l.isProbing {
 				l.isProbing = true
-				probes.Go(func() { m.sendProbe(ctx, peerURLs[id], l, report.Accusations[m.options.Self]) })
+				probes.Go(func() { m.sendProbe(ctx, peerURLs[id], l, request) })
 			}
 		}
 		m.mutex.Unlock()
@@ -107,7 +112,13 @@ func (m *Monitor) updateReport() {
 		}
 	}
 	majority := (len(m.links)+1)/2 + 1
-	report := Report{IsIsolated: len(m.links) >= MinAccuserCount && heardCount == 0}
+	if workingCount >= majority || len(m.links) < MinAccuserCount {
+		m.unimpairedAt = m.now
+	}
+	report := Report{
+		IsIsolated:    len(m.links) >= MinAccuserCount && heardCount == 0,
+		IsSelfAtFault: m.now-m.unimpairedAt >= silenceTicks && (m.peerImpairedAt == 0 || m.now-m.peerImpairedAt >= windowTicks),
+	}
 	for id, l := range m.links {
 		wasAccused := l.accusation.isActive(m.now)
 		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || cleanCount >= majority) {

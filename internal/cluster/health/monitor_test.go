@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // Package test/virtual tests the monitors of whole clusters.
@@ -64,4 +65,21 @@ func TestLateRequestMakesAServerSuspectButNotAccused(t *testing.T) {
 	require.False(t, m.IsSuspect(healthy))
 	m.runTicks(1, false)
 	require.False(t, m.IsSuspect(faulty))
+}
+
+func TestServerFindsItselfAtFaultUnlessAPeerIsImpairedToo(t *testing.T) {
+	m := newTestMonitor()
+	isAtFaultAfter := func(count tick) bool {
+		for range count {
+			m.links[healthy].addLateProbe(m.now + 1)
+			m.runTicks(1, true)
+		}
+		return m.report.IsSelfAtFault
+	}
+	require.False(t, isAtFaultAfter(silenceTicks))
+	require.True(t, isAtFaultAfter(maxLateCount))
+	_, err := m.receiveProbe(t.Context(), wire.Append(nil, wire.LatestVersion, &probe{sender: healthy, isImpaired: true}))
+	require.NoError(t, err)
+	require.False(t, isAtFaultAfter(windowTicks-1))
+	require.True(t, isAtFaultAfter(1))
 }

@@ -19,15 +19,17 @@ const (
 )
 
 type probe struct {
-	sender    cluster.ServerID
-	processID uint64
-	accused   []cluster.ServerID
+	sender     cluster.ServerID
+	processID  uint64
+	accused    []cluster.ServerID
+	isImpaired bool // Most of the sender's links are bad.
 }
 
 func (p *probe) CodeFields(c *wire.Codec) {
 	wire.Int(c, &p.sender)
 	wire.Fixed(c, &p.processID)
 	wire.Slice(c, &p.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
+	wire.Bool(c, &p.isImpaired)
 }
 
 // RegisterPeerRoutes registers the route that answers probes.
@@ -35,10 +37,13 @@ func (m *Monitor) RegisterPeerRoutes(router httpapi.Router) {
 	router.HandleFunc("GET "+probePath, peer.Procedures{probeProcedure: m.receiveProbe}.ServeHTTP)
 }
 
-func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, accused []cluster.ServerID) {
+func (m *Monitor) encodeProbe() []byte {
+	return wire.Append(nil, wire.LatestVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.unimpairedAt < m.now})
+}
+
+func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, request []byte) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request := wire.Append(nil, wire.LatestVersion, &probe{m.options.Self, m.processID, accused})
 	_, err := m.options.Client.Call(ctx, peerURL+probePath, probeProcedure, request)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -58,7 +63,9 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 		if l.processID != p.processID { // A new process does not answer for its predecessor.
 			*l = link{isProbing: l.isProbing, processID: p.processID}
 		}
-		l.heardAt, l.accused = m.now, p.accused
+		if l.heardAt, l.accused = m.now, p.accused; p.isImpaired {
+			m.peerImpairedAt = m.now
+		}
 	}
 	return nil, nil
 }

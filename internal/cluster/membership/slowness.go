@@ -13,7 +13,7 @@ import (
 // the servers that are not its neighbors.
 func (t *Tracker) SetHealth(report health.Report) {
 	t.update(func() {
-		t.accusations = report.Accusations
+		t.health = report
 		if accused := report.Accusations[t.view.Self]; !slices.Equal(accused, t.self.accused) {
 			t.self.accused = accused
 			notify.Send(t.wake)
@@ -30,7 +30,7 @@ func (t *Tracker) SetHealth(report health.Report) {
 func (t *Tracker) countAccusersLocked() (counts map[cluster.ServerID]int) {
 	for _, stored := range t.records {
 		// A probe needs no commit, so it is the first to bring an accusation.
-		accused := t.accusations[stored.server.ID]
+		accused := t.health.Accusations[stored.server.ID]
 		if accused == nil {
 			accused = stored.accused
 		}

@@ -51,14 +51,14 @@ type Tracker struct {
 	format *wire.Format
 	wake   chan struct{} // Requests a write ahead of the next heartbeat.
 
-	mutex       sync.Mutex
-	self        record            // What the next heartbeat writes.
-	records     map[string]record // As seen by the watch.
-	horizon     int64             // Maximum over all records seen.
-	hasQuorum   bool
-	accusations map[cluster.ServerID][]cluster.ServerID // As in health.Report.
-	view        *cluster.View
-	replaced    chan struct{}
+	mutex     sync.Mutex
+	self      record            // What the next heartbeat writes.
+	records   map[string]record // As seen by the watch.
+	horizon   int64             // Maximum over all records seen.
+	hasQuorum bool
+	health    health.Report
+	view      *cluster.View
+	replaced  chan struct{}
 
 	confirmedAt time.Time // No later than the last heartbeat's commit.
 	recoveredAt time.Time // The end of the last outage.
@@ -228,10 +228,10 @@ func (t *Tracker) update(modify func()) {
 
 func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.ServerID]int) cluster.Server {
 	stored.server.Live = t.isLiveLocked(stored)
-	if stored.server.Live {
-		stored.server.Slow = accuserCounts[stored.server.ID] >= health.MinAccuserCount
-	} else { // This process runs, so it only appears silent, because its heartbeats are late.
-		stored.server.Slow = stored.processID == t.self.processID && !stored.hasLeft
+	stored.server.Slow = stored.server.Live && accuserCounts[stored.server.ID] >= health.MinAccuserCount
+	if stored.processID == t.self.processID && !stored.hasLeft {
+		// This process runs, so if it appears silent, its heartbeats are late.
+		stored.server.Slow = stored.server.Slow || !stored.server.Live || t.health.IsSelfAtFault
 	}
 	stored.server.Draining = stored.server.Draining || stored.server.Slow
 	return stored.server
