@@ -71,3 +71,17 @@ Each has nine pairs with a default worker, on four CPUs of a 32 vCPU VM that was
 
 The worker's CPU time cannot explain the third row: in its three pairs of +17 to +28% in another group, it used 1 to 2% of the CPUs. The job alone took from 10.4 to 16.7 s.
 The cause was not found. A physical machine that runs nothing else would settle it.
+
+## Returning only what the host needs
+
+On hosts that ran only a network tunnel, the worker changed its slots 6 to 12 times in 4 minutes. There were three causes:
+
+- A child that exited between the reads of the worker's and its children's CPU time was missing from one sample, which looked like many busy cores. The read now repeats.
+- The headroom doubled any load above 0.25 cores, and stolen time counted as load.
+- A burst of 1 s cost a slot for 10 s, although running encodes outlast it anyway.
+
+The headroom existed because usage hides the demand of a host that the encoders slow down. `procs_running`, less the worker's own runnable threads, shows that demand
+directly, so a host with a steady load no longer loses a core. Per-CPU waiting times (`/proc/schedstat`) would be exact, but our kernels lack them. Deriving from the cgroups
+whether idle priority is effective was written and dropped: with autogroups, Debian's default, the answer is nearly always no.
+
+The earlier measurement of the slowdown had an error of 4 points. `bench-workers -own-work` times a job of under a second in pairs, with the encoders suspended in one of them.

@@ -1,0 +1,67 @@
+# Using all of the borrowed cores
+
+## Problem
+
+With timers, `capacity_share` was 0.95 to 1.00. `make bench-workers` was built to see what real workers deliver, and where the rest goes.
+Release 0.2.3 on separate 8 vCPU AMD EPYC VMs, in percent of the capacity:
+
+| Workers | Result | Useful | Repeated decoding | Encoder overhead | Returned slots | Idle while shedding |
+| --- | --- | --- | --- | --- | --- | --- |
+| Synthetic, 24 cores, load 1.2, three runs | `capacity_share` 0.816, 0.845, 0.790 | 79-85 | 0 | -1 to 4 | 1-6 | 12-16 |
+| FFmpeg, 48 cores, 10 channels (0.73 of the reference) | 72% of 720p60 on time | 33 | 25 | 20 | 1 | 19 |
+| The same, 7 channels (0.51 of the reference) | 67% | 22 | 17 | 12 | 2 | 34 |
+
+"Useful" is priced at today's standalone encoder, so the older x264 settings count as overhead. With 7 channels the release shed although two thirds of the
+cores were idle, so it has no channel count at 99% in that range.
+
+## The budget
+
+Simulated at scale 0.1 (small pools at full size), means of 2 to 8 seeds, as `capacity_share`. `24 cores` is three hosts at load 1.2, and `256, losses` is 32 hosts of which
+16% and then 50% vanish while a quarter slow down. The steps are cumulative, on the first scheduler with bundles.
+
+| Step | `preempt-half` | `noisy-capacity` | `busy-hosts` | `small-pool` | `few-machines` | 24 cores | 256, losses |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Release 0.2.3 | 0.976 | 0.958 | 0.956 | 0.904 | 0.939 | 0.921 | 0.924 |
+| Bundles, old budget | 0.964 | 0.927 | 0.945 | 0.899 | 0.947 | 0.919 | 0.889 |
+| No reserve (it was 0.8% + 25% / sqrt(slots)) | 0.978 | 0.949 | 0.956 | 0.941 | 0.975 | 0.962 | 0.900 |
+| Rounding, occupancy, "a new low is no swing", delegation up to 39 workers | 0.982 | 0.976 | 0.969 | 0.977 | 0.987 | 0.991 | 0.941 |
+
+Each mechanism removed from the later code, as `capacity_share` / `missed_share` / transitions per minute:
+
+| Setting | `preempt-half` | `noisy-capacity` | `distant-workers` | `small-pool` | 24 cores |
+| --- | --- | --- | --- | --- | --- |
+| Defaults | 0.982 / 0 / 0.11 | 0.969 / 0.0001 / 0.04 | 0.964 / 0.0001 / 0.12 | 0.976 / 0.0027 / 0.28 | 0.985 / 0 / 0.06 |
+| `rounding=0` | 0.982 / 0 / 0.11 | 0.970 / 0.0001 / 0.05 | 0.963 / 0.0001 / 0.13 | 0.953 / 0.0026 / 0.28 | 0.961 / 0 / 0.00 |
+| `utilization=0.97` | 0.973 / 0 / 0.11 | 0.947 / 0 / 0.04 | 0.959 / 0 / 0.12 | 0.941 / 0.0026 / 0.30 | 0.961 / 0 / 0.00 |
+| `drain_time=0s` | 0.985 / 0.0081 / 0.19 | 0.973 / 0 / 0.04 | 0.926 / 0.0170 / 0.28 | 0.978 / 0.0027 / 0.27 | 0.997 / 0.0012 / 0.02 |
+| `restore_hold=0s` | 0.982 / 0.0001 / 0.11 | 0.977 / 0 / 0.53 | 0.944 / 0.0001 / 0.12 | 0.980 / 0.0030 / 0.30 | 0.984 / 0 / 0.09 |
+
+- **Why no reserve is needed.** Each channel's work repeats every 4 s, so the queue is periodic rather than random, and a fraction of a second of it absorbs the phases.
+- **Rounding up** makes one channel of a small pool alternate about once a minute. That is the price of 2.4 points.
+- **The efficiency term is gone.** It lowered the budget for as long as any work was abandoned, down to 0.3, whether or not shedding helped. That is the likely cause of the
+  0.68 that a run at ten times the peak had with a few overloaded hosts; that run was not repeated with only this change. `slow-hosts` (10% of the workers at 15% of their speed) has 0.999.
+- **Noise.** With `encode_noise=0.12`, 24 cores had 0.921 when the budget followed the minima of the speed, and 0.977 with its mean over 8 s.
+
+Failed:
+
+- Averaging the speed also while workers join and leave: `noisy-capacity` fell from 0.975 to 0.945, because unmeasured workers dilute the mean.
+- The mean with a reserve of 5 to 12% for very noisy pools (`short-jobs`, `encode_noise=0.7`): 0.33 to 0.69 transitions per minute. They need the minimum too (0.14).
+  Half of the transitions that we tuned against were misses from a scheduler fault: once the lowest rendition had run alone, a backlog forbade the second decode that the others needed.
+- Shedding only once the queue is predicted to grow, and caution after every shed: no change beyond the spread of the seeds.
+- Keeping a worker's slots after its first late attempt: workers with false claims caused more gaps in 160p30.
+
+## What real FFmpeg showed
+
+The first run with bundles had 8% of 720p60 on time at 0.9 of the standalone rate; the simulator had predicted 100%. A trace of every attempt showed two causes.
+
+- **Progress was counted at FFmpeg's output**, which is empty for the first 0.6 to 1.2 s because of x264's lookahead. The scheduler took that for a stall, aborted the attempt and
+  quartered the worker's speed, which then condemned its other attempts. Progress is now the mean of the input's and the output's position, and an attempt keeps the expected time that it started with.
+- **The capacity meter** charged a whole host to whichever attempts ran, and averaged over less than one round of them. It credited 24 cores with 70 to 95% of their throughput. Per slot, with
+  windows that grow with the slots, simulated 24 cores with `encode_noise=0.12` went from 0.948 (worst 0.878) to 0.991 (0.980), and the meter lost half of its code.
+
+[Bundles and slices](bundles-and-slices.md) has the third, a backlog that sustained itself.
+
+## Economy and protection
+
+Economy is one more step in the order that the line cuts, so it has the line's stability and needs no controller of its own. A protected channel takes its economy step only after all
+others are down to the lowest rendition. The alternative, economy for everyone first, would save a few cores and lower the quality of exactly the channels that an operator has singled out.
