@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,8 @@ const (
 	attemptTimeout = 10 * time.Second
 	minRetryDelay  = 25 * time.Millisecond
 	maxRetryDelay  = 400 * time.Millisecond
+	// maxImmediateAttempts keeps an outage of a large cluster from costing each server a handshake per publisher.
+	maxImmediateAttempts = 3
 	// overloadRetryDelay keeps a refused broadcast from sending more than an admitted one.
 	overloadRetryDelay = 4 * time.Second
 )
@@ -119,7 +122,17 @@ func New(options Options) (*Publisher, error) {
 	if options.FirstServerIndex < 0 {
 		return nil, fmt.Errorf("first server index is %d, expected at least 0", options.FirstServerIndex)
 	}
-	return &Publisher{options: options, serverIndex: options.FirstServerIndex % len(options.Servers)}, nil
+	options.Servers = orderServers(options.Servers, options.FirstServerIndex)
+	return &Publisher{options: options}, nil
+}
+
+// orderServers returns the servers in the order of the attempts. The quotient of firstIndex selects the
+// second one, so that the publishers of a failed server spread over all others.
+func orderServers(servers []string, firstIndex int) []string {
+	index, quotient := firstIndex%len(servers), firstIndex/len(servers)
+	others := slices.Concat(servers[index+1:], servers[:index])
+	offset := quotient % max(1, len(others))
+	return slices.Concat(servers[index:index+1], others[offset:], others[:offset])
 }
 
 // GetNextIndex returns the index under which Publish sends the next segment.
@@ -232,7 +245,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 				switch {
 				case errors.Is(attempt.Err, channel.ErrOverloaded):
 					timer.Reset(overloadRetryDelay)
-				case attemptCount < serverCount:
+				case attemptCount < min(serverCount, maxImmediateAttempts):
 					timer.Reset(0)
 				default:
 					timer.Reset(retryDelay)

@@ -61,6 +61,28 @@ func newPublisher(t *testing.T, cluster http.RoundTripper) (*publisher.Publisher
 	return broadcast, &log
 }
 
+func TestPublishersOfAFailedServerSpreadAndBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers, countsBySecondServer := []string{"http://a", "http://b", "http://c", "http://d", "http://e"}, map[string]int{}
+		for index := range 8 {
+			var attempts []publisher.Attempt
+			broadcast, err := publisher.New(publisher.Options{
+				Servers: servers, FirstServerIndex: index * len(servers), Channel: "arena", StreamKey: "key",
+				HTTPClient: &http.Client{Transport: fakeCluster{}}, OnAttempt: func(a publisher.Attempt) { attempts = append(attempts, a) },
+			})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+			_, err = broadcast.Publish(ctx, publisher.Segment{Data: []byte("bytes")})
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.Len(t, attempts, 3)
+			require.Equal(t, "http://a", attempts[0].Server)
+			countsBySecondServer[attempts[1].Server]++
+		}
+		require.Equal(t, map[string]int{"http://b": 2, "http://c": 2, "http://d": 2, "http://e": 2}, countsBySecondServer)
+	})
+}
+
 func TestFailover(t *testing.T) {
 	slowServer := fakeServer{delay: 3 * time.Second, status: http.StatusCreated, body: healthyServer.body}
 	for name, scenario := range map[string]struct {
