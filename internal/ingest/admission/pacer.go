@@ -2,42 +2,50 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	// A token is a request, or bytesPerToken of a response. Either takes about tokenTime of CPU.
-	bytesPerToken = 64 << 10
+	// A token stands for tokenTime of CPU, which is also about the cost of sending bytesPerToken.
 	tokenTime     = 40 * time.Microsecond
-	maxBurst      = 256
-	// maxRequestTime is the CPU time of a request that shares its forwarding and its read of etcd with no other.
-	maxRequestTime = 200 * time.Microsecond
-	// guaranteedShare of the cores is never denied to viewers. It covers a CDN that reads everything once.
+	bytesPerToken = 64 << 10
+	// requestTokens is the cost of a request that shares its forwarding and its read of etcd with no other.
+	requestTokens = 5
+	// handshakeTokens is the cost of a new connection with TLS.
+	handshakeTokens = 25
+	maxBurst        = 256 * requestTokens
+	// guaranteedShare of the cores is never denied to viewers, and as much again to handshakes. It covers
+	// a CDN that reads everything once.
 	guaranteedShare = 0.2
 	// Pacing starts when the machine is saturatedShare busy, and aims at targetShare.
 	saturatedShare, targetShare = 0.92, 0.85
 	maxGrowthFactor             = 1.25
 )
 
-// Pacer delays viewers' requests while the machine is saturated. Goroutines have no priorities, so
-// ingest is on time only if there is idle CPU time. A refusal would not free any: it costs as much
-// as a playlist, and the client asks again at once.
+var errHandshakeRate = errors.New("server is saturated, and has its limit of TLS handshakes")
+
+// Pacer delays viewers' requests and new connections while the machine is saturated. Goroutines have no
+// priorities, so ingest and etcd are on time only if there is idle CPU time. A quick refusal would not
+// free any, because the client asks again at once.
 type Pacer struct {
-	minRate                  float64
-	requestCount, tokenCount atomic.Int64                 // Since the last sample.
-	limiter                  atomic.Pointer[rate.Limiter] // Nil unless requests are paced.
-	offlineLimiter           *rate.Limiter
-	link                     linkPacer
+	viewers, handshakes cpuPacer
+	offlineLimiter      *rate.Limiter
+	link                linkPacer
 }
 
 // NewPacer returns a pacer for a machine with the given number of cores.
 func NewPacer(cores float64) *Pacer {
+	minRate := guaranteedShare * cores / tokenTime.Seconds()
 	return &Pacer{
-		minRate: guaranteedShare * cores / tokenTime.Seconds(), offlineLimiter: newOfflineLimiter(cores),
-		link: linkPacer{semaphore: make(chan struct{}, 1)},
+		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: minRate},
+		offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)},
 	}
 }
 
@@ -47,25 +55,66 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 		return err
 	}
 	tokens := 1 + size/bytesPerToken
-	if limiter := p.limiter.Load(); limiter != nil {
+	if size == 0 {
+		tokens = requestTokens
+	}
+	if limiter := p.viewers.limiter.Load(); limiter != nil {
 		if err := limiter.WaitN(ctx, min(tokens, maxBurst)); err != nil {
 			return err
 		}
 	}
-	p.tokenCount.Add(int64(tokens))
-	if size == 0 {
-		p.requestCount.Add(1)
+	p.viewers.tokenCount.Add(int64(tokens))
+	return nil
+}
+
+// WaitForHandshake returns when a client's TLS handshake may proceed. A client whose request is late
+// opens another connection, so without this limit a short overload would sustain itself. The handshakes
+// form no queue: its head would belong to clients that have given up.
+func (p *Pacer) WaitForHandshake(ctx context.Context) error {
+	err := waitUntil(ctx, timing.Failure, errHandshakeRate, func() bool {
+		limiter := p.handshakes.limiter.Load()
+		return limiter == nil || limiter.AllowN(time.Now(), handshakeTokens)
+	})
+	if err == nil {
+		p.handshakes.tokenCount.Add(handshakeTokens)
+	}
+	return err
+}
+
+// waitUntil polls isMet, and returns timeoutErr if it is still false after timeout.
+func waitUntil(ctx context.Context, timeout time.Duration, timeoutErr error, isMet func() bool) error {
+	for waitTime := time.Duration(0); !isMet(); waitTime += timing.Heartbeat {
+		if waitTime >= timeout {
+			return timeoutErr
+		}
+		if !monotonic.Sleep(ctx, timing.Heartbeat) {
+			return context.Cause(ctx)
+		}
 	}
 	return nil
 }
 
-// IsActive reports whether requests are being delayed.
-func (p *Pacer) IsActive() bool { return p.limiter.Load() != nil || p.link.limiter.Load() != nil }
+// IsActive reports whether viewers' requests are being delayed.
+func (p *Pacer) IsActive() bool {
+	return p.viewers.limiter.Load() != nil || p.link.limiter.Load() != nil
+}
 
-// AddSample adapts the rate to the busy share of the machine's cores. It returns an upper
+// AddSample adapts the rates to the busy share of the machine's cores. It returns an upper
 // bound on the cores that viewers used.
 func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (viewerCores float64) {
-	tokenRate := float64(p.tokenCount.Swap(0)) / elapsed.Seconds()
+	p.handshakes.addSample(elapsed, busyShare)
+	return p.viewers.addSample(elapsed, busyShare) * tokenTime.Seconds()
+}
+
+// cpuPacer holds the rate of one kind of work.
+type cpuPacer struct {
+	minRate    float64
+	tokenCount atomic.Int64                 // Since the last sample.
+	limiter    atomic.Pointer[rate.Limiter] // Nil unless the work is paced.
+}
+
+func (p *cpuPacer) addSample(elapsed time.Duration, busyShare float64) (tokenRate float64) {
+	tokenRate = float64(p.tokenCount.Swap(0)) / elapsed.Seconds()
 	factor := min(maxGrowthFactor, targetShare/busyShare)
 	switch limiter := p.limiter.Load(); {
 	case limiter == nil:
@@ -77,6 +126,5 @@ func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (viewerCores
 	default:
 		limiter.SetLimit(rate.Limit(max(p.minRate, float64(limiter.Limit())*factor)))
 	}
-	requestRate := float64(p.requestCount.Swap(0)) / elapsed.Seconds()
-	return tokenRate*tokenTime.Seconds() + requestRate*(maxRequestTime-tokenTime).Seconds()
+	return tokenRate
 }
