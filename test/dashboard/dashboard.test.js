@@ -83,6 +83,7 @@ test('keeps the gaps of a channel after they have left its playlists, and after 
   for (const name of ['server-3', 'server-2', 'server-1']) {
     await drainServer(name);
     await callAPI('DELETE', `/v1/servers/${name}/drain`);
+    await waitUntil(`${name} has resumed`, timeoutSeconds, async () => (await callAPI('GET', '/v1/status')).servers.every((server) => server.shard_count > 0 && !server.draining));
   }
   await page.getByRole('link', {name: 'demo-1'}).click();
   await waitForText('dialog tr', /\d\d:\d\d:\d\d\s*720p60\s*\d+ segments? .* shed: /);
@@ -199,6 +200,8 @@ test('reports a stopped server, a lost quorum and a lost connection', async () =
     assert.doesNotMatch(text.join(), /learner/);
   }
   await checkLayout('no-quorum');
+  await page.reload();
+  await waitForText('#connection', /Outdated figures.*last current at \d\d:/);
 
   sendSignal(manifest.servers[0].pid, 'SIGSTOP');
   await waitForText('#connection', 'did not answer within 6 s');
@@ -208,13 +211,13 @@ test('reports a stopped server, a lost quorum and a lost connection', async () =
   await checkLayout('no-connection');
 });
 
-test('shows the status of a server that has restarted without a quorum', async () => {
+test('shows the status of a server that has restarted without a quorum', async (t) => {
   const server = startProcess(manifest.servers[0].command, join(directory, 'restart.log'));
+  t.after(() => killProcess(server));
   await waitForText('#notices', 'Starting.');
   await waitForText('#members tr', /server-2\s*unreachable/);
   assert.match(await getStatusText(), /Starting\..*server-2 +unreachable/s);
   await checkLayout('starting');
-  await killProcess(server);
 });
 
 test('had no script error, no policy violation and no request to another origin', () => assert.deepEqual(pageErrors, []));

@@ -15,8 +15,8 @@ import (
 
 const (
 	defaultPageSize = 100
-	// MaxPageSize is the largest ChannelQuery.Limit.
-	MaxPageSize = 1000
+	// MaxPageSize is the largest ChannelQuery.Limit. Each page costs a visit of all channels, so a full list needs large ones.
+	MaxPageSize = 25_000
 )
 
 // ChannelOrder is the order of a channel list.
@@ -100,12 +100,13 @@ func CompareNames(a, b string) int {
 	for x, y := a, b; x != "" || y != ""; {
 		xDigits, yDigits := countDigits(x), countDigits(y)
 		var order int
-		if xDigits > 0 && yDigits > 0 {
+		switch {
+		case xDigits > 0 && yDigits > 0:
 			xValue, yValue := strings.TrimLeft(x[:xDigits], "0"), strings.TrimLeft(y[:yDigits], "0")
 			order, x, y = cmp.Or(len(xValue)-len(yValue), strings.Compare(xValue, yValue)), x[xDigits:], y[yDigits:]
-		} else if x == "" || y == "" {
+		case x == "" || y == "":
 			order = len(x) - len(y)
-		} else {
+		default:
 			order, x, y = cmp.Compare(x[0], y[0]), x[1:], y[1:]
 		}
 		if order != 0 {

@@ -44,6 +44,8 @@ func (s Status) Diagnose() []Problem {
 		d.checkCapacity()
 		d.checkVerification()
 	}
+	severities := []string{SeverityCritical, SeverityWarning, SeverityInfo}
+	slices.SortStableFunc(d.problems, func(a, b Problem) int { return slices.Index(severities, a.Severity) - slices.Index(severities, b.Severity) })
 	return d.problems
 }
 
@@ -65,13 +67,19 @@ func (d *diagnosis) checkMetadata() {
 	case !d.HasQuorum:
 		d.addProblem(SeverityCritical, "No quorum", "Server %s cannot reach a majority of the etcd members. It saves and lists nothing, and its figures are outdated.", d.Server)
 	}
+	// While a member runs, the group elects a leader or recovers by itself, and Problem only says so.
+	isWaiting := d.Metadata.Problem != "" && !slices.ContainsFunc(d.Metadata.Members, func(member MemberStatus) bool { return member.State == "running" })
 	if d.Metadata.NeedsOperator {
 		d.addProblem(SeverityCritical, "Operator needed", "Start the unreachable etcd members, or see `sparecast server recover --help`: %s.", d.Metadata.Problem)
-	} else if d.Metadata.Problem != "" {
+	} else if isWaiting {
 		d.addProblem(SeverityWarning, "Metadata store waits", "It has no leader: %s.", d.Metadata.Problem)
 	}
 	for _, member := range d.Metadata.Members {
 		isServerDown := slices.ContainsFunc(d.Servers, func(server ServerStatus) bool { return server.Name == member.Name && server.isDown() })
+		if member.State == "unreachable" {
+			causes := strings.Split(member.Error, ": ")
+			member.Error = causes[len(causes)-1] // Such as "connection refused", without the request.
+		}
 		if member.State != "running" && !isServerDown {
 			d.addProblem(SeverityWarning, "Member "+member.State, "The etcd member on %s is %s.", member.Name, strings.TrimSuffix(member.State+": "+member.Error, ": "))
 		}

@@ -27,6 +27,7 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 		`^warning Starting: [^|]*$`: func(s *Status) { s.HasQuorum, s.IsStarting, s.Servers = false, true, nil },
 		`^critical No quorum: .*\|critical 2 servers down: .* s2 and s3\.$`: func(s *Status) {
 			s.HasQuorum, s.Servers[1].Error, s.Servers[2].Live, s.Metadata.Members[2].State = false, "refused", false, "unreachable"
+			s.Metadata.Problem = `member "s1" is running`
 		},
 		`^critical Operator needed: .*recover.*s3 may hold`:                  func(s *Status) { s.Metadata.NeedsOperator, s.Metadata.Problem = true, "s3 may hold commits" },
 		`^warning Member stopped: .* s2 is stopped: damaged`:                 func(s *Status) { s.Metadata.Members[1].State, s.Metadata.Members[1].Error = "stopped", "damaged" },

@@ -24,7 +24,8 @@ export function renderCluster(status, timeline) {
 /** Withdraws the claims about the present, which dimming alone would leave standing. */
 export function renderLostConnection() {
   setContent("notices");
-  for (const state of document.querySelectorAll("#servers .state, #members .state")) {
+  setContent("members", createElement("p.empty", {}, "Unknown."));
+  for (const state of document.querySelectorAll("#servers .state")) {
     state.replaceWith(createElement("span.state.inactive", {}, "Unknown"));
   }
 }

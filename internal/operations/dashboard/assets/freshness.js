@@ -24,9 +24,9 @@ export class Freshness {
     setContent(this.#noticeId);
   }
 
-  markCurrent() {
+  markCurrent(ageSeconds = 0) {
     this.reset();
-    this.#currentAt = new Date();
+    this.#currentAt = new Date(Date.now() - 1000 * ageSeconds);
   }
 
   /** @type {(title: string, reason: string) => void} */

@@ -24,9 +24,16 @@ const clusterPoller = new Poller(POLL_INTERVAL_MS, async (signal) => {
   signal.throwIfAborted();
   renderCluster(status, timeline);
   getElement("dashboard").hidden = false;
-  if (status.has_quorum && !status.starting && status.load_age_seconds <= MAX_LOAD_AGE_SECONDS) {
-    clusterFreshness.markCurrent();
-  } else {
+  const isLoadOutdated = status.load_age_seconds > MAX_LOAD_AGE_SECONDS;
+  if (status.starting) {
+    clusterFreshness.reset();
+    clusterFreshness.markStale("No figures yet.", `Server ${status.server} has not loaded them.`);
+    return;
+  }
+  if (status.has_quorum || isLoadOutdated) {
+    clusterFreshness.markCurrent(status.load_age_seconds);
+  }
+  if (!status.has_quorum || isLoadOutdated) {
     clusterFreshness.markStale("Outdated figures.", `Server ${status.server} cannot refresh them.`);
   }
 }, (error) => {
