@@ -35,7 +35,7 @@ paths:
           description: "`natural` orders the numbers in names by value. With `viewers`, most viewers first; a count that changes between pages may repeat or skip its channel."
           schema: {type: string, enum: [name, natural, viewers], default: name}
         - {name: after, in: query, description: The `next` of the previous page., schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 25000, default: 100}}
       responses:
         "200":
           description: The page.

@@ -82,7 +82,7 @@ func TestAPIRefusesBadRequests(t *testing.T) {
 		{"PUT", "/v1/channels/a", token, `{"stream_key": "` + otherKey + `"}`, 409},
 		{"PUT", "/v1/channels/a", token, strings.Repeat(" ", 16<<10) + "{}", 413},
 		{"PUT", "/v1/viewers", token, `{"viewers": {"a": 5, "other": -1}}`, 400},
-		{"GET", "/v1/channels?limit=1001", token, "", 400},
+		{"GET", "/v1/channels?limit=25001", token, "", 400},
 		{"GET", "/v1/channels?sort=size", token, "", 400},
 		{"GET", "/v1/channels?live=maybe", token, "", 400},
 		{"POST", "/v1/tokens", token, `{"role": "root"}`, 400},
