@@ -28,7 +28,11 @@ func (s *shard) needsSnapshotPart() bool {
 	if s.snapshot != nil {
 		return len(s.snapshot.remaining) > 0
 	}
-	return int(s.head.nextPosition-s.firstPosition) >= min(minLogLength+batchesPerChannel*len(s.channels), maxLogLength)
+	// Busy shards write one batch per commit. With one limit, all that started together would send their
+	// snapshots in the same second for ever: at 30,000 channels, about 60 MB through etcd's leader.
+	const staggerLength, staggerStep = maxLogLength / 4, 37
+	limit := maxLogLength - s.index*staggerStep%staggerLength
+	return int(s.head.nextPosition-s.firstPosition) >= min(minLogLength+batchesPerChannel*len(s.channels), limit)
 }
 
 func (s *shard) beginSnapshot() {
