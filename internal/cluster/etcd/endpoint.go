@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -90,8 +91,9 @@ func (e *endpoint) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnR
 }
 
 // rankEndpoints orders the members by preference. Among the healthy ones, the local member costs
-// the least CPU, and the leader has the lowest latency.
-func (s *Store) rankEndpoints() []*endpoint {
+// the least CPU, and the leader has the lowest latency. Watches go to the followers instead, in an order
+// that differs between servers: each heartbeat is sent to every server, which would fill the leader's link.
+func (s *Store) rankEndpoints(isWatch bool) []*endpoint {
 	latest, now := s.poller.getReports(), time.Now()
 	computeRank := func(e *endpoint) int64 {
 		switch r, penalty := latest[e.name], int64(e.penaltyEnd.Load().Sub(now)); {
@@ -105,13 +107,16 @@ func (s *Store) rankEndpoints() []*endpoint {
 			return 0
 		case e.local != nil:
 			return -3
-		case r.LeaderID == r.ID:
+		case (r.LeaderID == r.ID) != isWatch:
 			return -2
 		default:
 			return -1
 		}
 	}
 	ranked := slices.Clone(s.endpoints)
+	if isWatch {
+		rand.New(rand.NewPCG(uint64(cluster.ComputeServerID(s.options.Name)), 0)).Shuffle(len(ranked), func(a, b int) { ranked[a], ranked[b] = ranked[b], ranked[a] })
+	}
 	slices.SortStableFunc(ranked, func(a, b *endpoint) int { return cmp.Compare(computeRank(a), computeRank(b)) })
 	return ranked
 }

@@ -47,7 +47,7 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 	}
 	var zero T
 	var lastError error
-	start, endpoints, outcomes := time.Now(), s.rankEndpoints(), make(chan outcome)
+	start, endpoints, outcomes := time.Now(), s.rankEndpoints(false), make(chan outcome)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+4*transferTime)
 	defer cancel()
 	hedgeDelay := s.latency.getHedgeDelay()

@@ -55,7 +55,7 @@ func (s *Store) Watch(ctx context.Context, prefix string, apply func(kv.Change))
 			w.revision, w.appliedRevision = revision, revision
 			apply(kv.Change{Revision: revision, IsSnapshot: true, Entries: entries})
 		}
-		endpoints := s.rankEndpoints()
+		endpoints := s.rankEndpoints(true)
 		if endpoints[0] == previous {
 			endpoints = append(endpoints[1:], previous)
 		}
