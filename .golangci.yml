@@ -25,6 +25,7 @@ linters:
             - github.com/pocket-arena/sparecast/internal/cluster$
             - github.com/pocket-arena/sparecast/internal/scheduling/job
             - github.com/pocket-arena/sparecast/internal/media
+            - github.com/pocket-arena/sparecast/internal/platform/timing
             - github.com/pocket-arena/sparecast/internal/protocols/mpegts$
             - github.com/pocket-arena/sparecast/internal/storage/object
             - github.com/pocket-arena/sparecast/internal/scheduling/scheduler

@@ -11,13 +11,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 const (
 	// discardTimeout bounds the reading of a refused segment.
-	discardTimeout   = 500 * time.Millisecond
+	discardTimeout   = timing.Failure / 2
 	streamBufferSize = 128 << 10
 )
 

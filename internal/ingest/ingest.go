@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -27,7 +28,7 @@ import (
 const (
 	defaultMaxConnections = 10_000
 	defaultUploadBytes    = 8 * media.MaxSegmentSize
-	defaultIdleTimeout    = 10 * time.Second
+	defaultIdleTimeout    = timing.Session
 )
 
 // Protocol names in a channel's status and in metrics.

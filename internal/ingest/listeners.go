@@ -7,12 +7,14 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// handshakeTimeout bounds the time from a connection to its authenticated publish request.
-	handshakeTimeout = 10 * time.Second
-	acceptRetryDelay = 100 * time.Millisecond
+	handshakeTimeout = timing.Session
+	acceptRetryDelay = timing.Poll
 )
 
 // serveListener runs serve for each connection that gets a handshake slot, and reject for the others.

@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
@@ -25,8 +26,8 @@ import (
 
 const (
 	// uploadTimeout bounds the reading of one segment, and commitTimeout the rest of its request.
-	uploadTimeout = 30 * time.Second
-	commitTimeout = 10 * time.Second
+	uploadTimeout = 3 * timing.Session
+	commitTimeout = timing.Session
 
 	// opaqueVideoCodec is what the multivariant playlist declares for an opaque source: High, level 4.2.
 	opaqueVideoCodec = "avc1.64002a"

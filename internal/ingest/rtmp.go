@@ -8,15 +8,16 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/rtmp"
 )
 
 const (
 	// refusalTimeout bounds the delivery of an RTMP refusal.
-	refusalTimeout = 300 * time.Millisecond
+	refusalTimeout = 3 * timing.Poll
 	// closeTimeout bounds the wait for a client that has ended its stream to close the connection.
-	closeTimeout = 5 * time.Second
+	closeTimeout = timing.Session / 2
 )
 
 // ServeRTMP serves RTMP, or RTMPS if listener yields *tls.Conn. When ctx ends it closes the listener

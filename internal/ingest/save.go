@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -19,9 +20,9 @@ import (
 const (
 	// saveTimeout is how long one segment of a stream is retried. After that the publisher is
 	// disconnected, so that it tries another server.
-	saveTimeout   = 20 * time.Second
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
+	saveTimeout   = 2 * timing.Session
+	minRetryDelay = timing.Tick
+	maxRetryDelay = timing.Failure / 2
 )
 
 // segmentBuffers holds *[]byte. A segment's memory is needed only until it is saved, a small part of

@@ -17,12 +17,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 const (
 	// checkInterval is the period of a session's authentication and idle checks.
-	checkInterval = 500 * time.Millisecond
+	checkInterval = timing.Failure / 2
 	// queueLength segments, of maxQueuedBytes in all, may wait for a failover or for the owner's pacing
 	// before the socket is no longer read.
 	queueLength    = 8

@@ -3,7 +3,6 @@ package server
 import (
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -22,6 +21,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
@@ -70,7 +70,7 @@ func (s *server) buildMetadata() (err error) {
 	}
 	s.membership, err = membership.New(membership.Options{
 		Store: s.metadata, Name: s.config.Name, Zone: s.config.Zone, Logger: s.logger,
-		PeerURL: s.config.Advertise.PeerURL, PublicURL: s.config.Advertise.PublicURL, History: s.config.Retention + 2*time.Minute,
+		PeerURL: s.config.Advertise.PeerURL, PublicURL: s.config.Advertise.PublicURL, History: s.config.Retention + 2*timing.Housekeeping,
 		Format: &s.format,
 	})
 	if err != nil {

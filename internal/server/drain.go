@@ -13,14 +13,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 const (
-	handoverTimeout = 3 * time.Second
+	handoverTimeout = timing.Failover
 	// unreadyDuration lets load balancers notice the failing probe, and workers move, before a stop.
-	unreadyDuration = time.Second
-	peerCallTimeout = time.Second
+	unreadyDuration = timing.Failure
+	peerCallTimeout = timing.Failure
 )
 
 var errDraining = errors.New("server is draining; use another server")
@@ -62,7 +63,7 @@ func (s *server) leave() {
 	ctx, cancel := context.WithTimeout(s.lifetime, handoverTimeout)
 	defer cancel()
 	_, _ = s.setDraining(ctx, true)
-	for startTime := time.Now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+	for startTime := time.Now(); ctx.Err() == nil; time.Sleep(timing.Tick / 2) {
 		view, _ := s.membership.GetView()
 		isHandedOver := s.shards.CountShardsByServer()[view.Self] == 0 && time.Since(startTime) > unreadyDuration
 		if isHandedOver || !view.HasQuorum || len(view.ListEligible(view.Self)) == 0 {

@@ -5,21 +5,21 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
 
 const (
 	// tailSaveTimeout is how long disconnected publishers' last segments may take to be saved.
-	tailSaveTimeout = 3 * time.Second
+	tailSaveTimeout = timing.Failover
 	// staleRequestDuration is how long after a pause or outage the requests that waited in sockets may take
 	// to be handled. Their age is unknown, and an abandoned start would replace its own successor.
-	staleRequestDuration = 2 * time.Second
+	staleRequestDuration = 2 * timing.Failure
 	// defaultSegmentSize stands for an unknown one: 4 s at 6 Mbit/s.
 	defaultSegmentSize = 3_000_000
 )

@@ -12,20 +12,21 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
+	headerTimeout = timing.Session
+	idleTimeout   = 2 * timing.Housekeeping
 	// bodyTimeout and responseTimeout count from the end of a client's request header. A handler
 	// whose request lasts longer, such as a stream, replaces the deadlines.
-	bodyTimeout     = 30 * time.Second
-	responseTimeout = time.Minute
+	bodyTimeout     = 3 * timing.Session
+	responseTimeout = timing.Housekeeping
 	maxHeaderBytes  = 16 << 10
 	// maxClientStreams lets a cache hold many blocking reloads on one HTTP/2 connection.
 	maxClientStreams = 2000
 	// shutdownTimeout is how long requests in progress may take once the server stops.
-	shutdownTimeout = 300 * time.Millisecond
+	shutdownTimeout = 3 * timing.Poll
 )
 
 // listen opens every configured listener, so that a taken port fails the start at once.

@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 // startWaitTimeout exceeds a normal start. After it, an upload is refused for the lack of a quorum.
-const startWaitTimeout = 2 * time.Second
+const startWaitTimeout = 2 * timing.Failure
 
 // startupAwareWriter holds an upload that arrives between the opening of the listeners and the server's
 // registration, as in every rolling restart. The first segment of a broadcast is refused before that.

@@ -14,18 +14,19 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 const (
 	// reconnectJitter spreads the handshakes of the thousands of workers that lose a server together.
-	reconnectJitter = 200 * time.Millisecond
-	maxJoinBackoff  = 2 * time.Second
+	reconnectJitter = timing.Heartbeat
+	maxJoinBackoff  = 2 * timing.Failure
 	// The handshake timeout doubles after each pass over the servers, so a silent server is skipped
 	// quickly and a distant worker still connects.
-	minHandshakeTimeout = time.Second
-	maxHandshakeTimeout = 8 * time.Second
+	minHandshakeTimeout = timing.Failure
+	maxHandshakeTimeout = 8 * minHandshakeTimeout
 )
 
 // join tries servers until one accepts the worker. It returns no session if ctx is cancelled or the

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -87,7 +88,7 @@ func (o *Options) newTransport() *http.Transport {
 		TLSHandshakeTimeout:   workerproto.TransferTimeout,
 		ExpectContinueTimeout: workerproto.TransferTimeout,
 		DisableCompression:    true,
-		IdleConnTimeout:       30 * time.Second,
+		IdleConnTimeout:       3 * timing.Session,
 		// A slot usually has one fetch and one upload. But an upload lasts until its commit, so jobs
 		// that are shorter than the commit interval need more, or the connections limit the throughput.
 		MaxConnsPerHost:     8 * o.Slots,

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -21,8 +22,8 @@ import (
 
 const (
 	maxTransferTries   = 8
-	minTransferBackoff = 100 * time.Millisecond
-	maxTransferBackoff = time.Second
+	minTransferBackoff = timing.Poll
+	maxTransferBackoff = timing.Failure
 )
 
 // route is where transfers go: the server of the current session. The control stream thereby

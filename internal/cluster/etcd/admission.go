@@ -7,17 +7,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	replaceMethod    = peer.Method[replacement, struct{}]("/peer/v1/metadata/replace")
-	admissionTimeout = 1500 * time.Millisecond
+	admissionTimeout = 3 * timing.Failure / 2
 	minVoterCount    = 2 // With fewer, a commit would have one copy.
 )
 

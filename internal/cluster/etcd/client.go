@@ -12,10 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	listTransferTime    = 200 * time.Millisecond
+	listTransferTime    = timing.Heartbeat
 	transferTimePerByte = 100 * time.Nanosecond // A pessimistic 10 MB/s.
 	maxCommitSize       = maxRequestSize - 1024 // etcd adds a header.
 )

@@ -28,20 +28,22 @@ import (
 	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	tickInterval      = 50 * time.Millisecond
+	tickInterval      = timing.Tick
 	electionTickCount = 10 // Raft draws each timeout from one to two times this.
 	maxRequestSize    = 16 << 20
-	closeTimeout      = 5 * time.Second
+	closeTimeout      = timing.Session / 2
 )
 
 var errStopped = errors.New("etcd has stopped")
 
 // Limits of each etcd listener. A server opens only a few connections to each member.
 const (
-	handshakeTimeout = 10 * time.Second
+	handshakeTimeout = timing.Session
 	maxConnections   = 4096
 )
 
@@ -88,15 +90,15 @@ func buildEtcdConfig(options *Options, directory string, logger *zap.Logger) con
 		SnapshotCatchUpEntries: cmp.Or(options.retainedEntryCount, 2000), // Kept in memory. A member that lags further receives a snapshot.
 		MaxSnapFiles:           2,
 		MaxWALFiles:            0,                       // truncateLog removes them, once a checkpoint covers them.
-		BackendBatchInterval:   time.Second,             // The write-ahead log is what makes a commit durable.
+		BackendBatchInterval:   timing.Failure,          // The write-ahead log is what makes a commit durable.
 		BackendFreelistType:    bbolt.FreelistArrayType, // The default, a hash map, fragments the file when values are large.
 		QuotaBackendBytes:      -1,                      // etcd's quota stops all writes, including those that would free space. See Store.IsFull.
 		MaxRequestBytes:        maxRequestSize,
 		MaxTxnOps:              1 << 20, // The request size is the effective limit.
 		MaxConcurrentStreams:   math.MaxUint32,
 
-		WarningApplyDuration:        time.Minute,
-		WarningUnaryRequestDuration: time.Minute,
+		WarningApplyDuration:        timing.Housekeeping,
+		WarningUnaryRequestDuration: timing.Housekeeping,
 		BcryptCost:                  uint(bcrypt.DefaultCost),
 		V2Deprecation:               config.V2DeprDefault,
 		ServerFeatureGate:           features.NewDefaultServerFeatureGate(options.Name, logger),

@@ -13,12 +13,13 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	observeInterval    = 100 * time.Millisecond
-	compactionInterval = 5 * time.Second
-	syncProbeInterval  = 500 * time.Millisecond
+	observeInterval    = timing.Poll
+	compactionInterval = timing.Session / 2
+	syncProbeInterval  = timing.Failure / 2
 	syncProbeCount     = 3 // A disk is slow only if this many consecutive probes are.
 )
 

@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	confirmationInterval = 200 * time.Millisecond
-	maxConfirmationAge   = time.Second
+	confirmationInterval = timing.Heartbeat
+	maxConfirmationAge   = timing.Failure
 	// stalledTimeout exceeds the 2.5 s after which a server gives up its quorum by more than
 	// confirmationInterval, so that a failure of the whole group is reported as the loss of the quorum.
-	stalledTimeout = 3 * time.Second
+	stalledTimeout = timing.Failover
 )
 
 // confirmation is a linearizable read that a voter has served itself. It proves that messages passed
@@ -49,7 +50,7 @@ func (s *supervisor) confirmReplication(i *instance) {
 		i.confirmation.Store(&confirmation{start, time.Now()})
 		return true
 	}
-	for i.ctx.Err() == nil && !confirm(time.Second) {
+	for i.ctx.Err() == nil && !confirm(timing.Failure) {
 		monotonic.Sleep(i.ctx, tickInterval)
 	}
 	monotonic.Repeat(i.ctx, confirmationInterval, func() { confirm(stalledTimeout) })

@@ -6,14 +6,15 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	getReportMethod = peer.Method[reportRequest, *report]("/peer/v1/metadata/report")
 
-	reportTimeout      = time.Second
-	fastPollInterval   = 100 * time.Millisecond // While this server is not ready, or the member is slow.
-	steadyPollInterval = 500 * time.Millisecond
+	reportTimeout      = timing.Failure
+	fastPollInterval   = timing.Poll // While this server is not ready, or the member is slow.
+	steadyPollInterval = timing.Failure / 2
 	// absenceTimeout is how long a member is unreachable before it loses its vote, or a recovery proceeds without it.
 	absenceTimeout = 5 * steadyPollInterval
 )

@@ -3,12 +3,14 @@ package etcd
 import (
 	"sync"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	successesPerRetry, reservedRetryCount = 5, 200
 	// unbudgetedRetryDelay applies once every attempt of a call has failed and the retryBudget is spent.
-	unbudgetedRetryDelay = 300 * time.Millisecond
+	unbudgetedRetryDelay = 3 * timing.Poll
 	retryDelay           = 10 * time.Millisecond
 )
 

@@ -32,9 +32,9 @@ const (
 	// retransmission is at least 0.8 s away.
 	minStalledBackoff = 2
 	// minOutage counts from the first failed poll. A shorter outage leaves a backoff of a few seconds at most.
-	minOutage        = 2 * time.Second
-	probeDialTimeout = 250 * time.Millisecond // A new dial is sooner than TCP's second SYN.
-	probeTimeout     = time.Second
+	minOutage        = 2 * timing.Failure
+	probeDialTimeout = timing.Failure / 4 // A new dial is sooner than TCP's second SYN.
+	probeTimeout     = timing.Failure
 	writeTimeout     = timing.Failure / 2
 	writeChunkSize   = 64 << 10
 )

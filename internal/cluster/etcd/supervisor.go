@@ -11,19 +11,21 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	decisionInterval = 25 * time.Millisecond
-	waitLogInterval  = 5 * time.Second
+	decisionInterval = timing.Tick / 2
+	waitLogInterval  = timing.Session / 2
 	// A running member stops once a condition has held for this long, which exceeds the age of a report.
 	noQuorumTimeout   = 3 * fastPollInterval
 	excludedTimeout   = 2 * reportTimeout
-	stuckTimeout      = 3 * time.Second
-	leaderlessTimeout = 10 * time.Second
+	stuckTimeout      = timing.Failover
+	leaderlessTimeout = timing.Session
 	// The delay before a restart doubles with every consecutive local failure.
-	minRestartDelay = 500 * time.Millisecond
-	maxRestartDelay = 30 * time.Second
+	minRestartDelay = timing.Failure / 2
+	maxRestartDelay = 3 * timing.Session
 )
 
 // errMustRestart is wrapped if a member stops although nothing is wrong with it locally.

@@ -9,16 +9,16 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 const (
-	dialTimeout = time.Second
+	dialTimeout = timing.Failure
 	// pingInterval bounds how long calls stay on a connection whose packets are being dropped.
-	pingInterval = time.Second
+	pingInterval = timing.Failure
 	// MaxStreams is the number of calls that may wait on one connection.
 	MaxStreams = 50_000
 )
@@ -73,7 +73,7 @@ func (c Credentials) newTransport(protocols *http.Protocols) *http.Transport {
 		TLSHandshakeTimeout: 2 * dialTimeout,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 256,
-		IdleConnTimeout:     time.Minute,
+		IdleConnTimeout:     timing.Housekeeping,
 	}
 }
 

@@ -4,13 +4,15 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// maxStaleness is how long after a ban a lookup may still return the channel. It exceeds
 	// refreshInterval by more than an election.
-	maxStaleness    = 2 * time.Second
-	refreshInterval = 400 * time.Millisecond
+	maxStaleness    = 2 * timing.Failure
+	refreshInterval = 2 * timing.Heartbeat
 )
 
 // confirmation says that the mirror includes every write that completed before an instant.

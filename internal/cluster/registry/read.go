@@ -3,10 +3,12 @@ package registry
 import (
 	"context"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	readTimeout = 3 * time.Second
+	readTimeout = timing.Failover
 	// minBarrierInterval bounds the load that wrong names and keys can put on the store.
 	minBarrierInterval = 5 * time.Millisecond
 )

@@ -12,18 +12,19 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// All servers together write at most clusterFlushKeyCount status keys per statusFlushInterval, and
 	// one at most maxFlushKeyCount. Statuses change most in a failover, when the store has the least room.
-	statusFlushInterval  = 500 * time.Millisecond
+	statusFlushInterval  = timing.Failure / 2
 	maxFlushKeyCount     = 100
 	clusterFlushKeyCount = 300
 	// inputRefreshInterval is the shortest interval between writes that only change measurements.
-	inputRefreshInterval = time.Minute
+	inputRefreshInterval = timing.Housekeeping
 	// inputIdleTimeout makes a server write a status again if the publisher may have been elsewhere.
-	inputIdleTimeout = 30 * time.Second
+	inputIdleTimeout = 3 * timing.Session
 )
 
 func getInputKey(id channel.ID) string      { return statusPrefix + id.String() + "/input" }

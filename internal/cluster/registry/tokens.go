@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // Token roles.
@@ -21,7 +22,7 @@ const (
 const (
 	tokenIDLength        = 16
 	maxDescriptionLength = 200
-	seedRetryDelay       = 200 * time.Millisecond
+	seedRetryDelay       = timing.Heartbeat
 )
 
 // Token describes an admin token or a worker's join token, without its secret.

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	writeTimeout        = 10 * time.Second
+	writeTimeout        = timing.Session
 	maxQueuedWriteCount = 10_000
 	// maxBatchKeyCount keeps a transaction short enough not to delay the shards' commits.
 	maxBatchKeyCount = 500
@@ -115,7 +115,7 @@ func (r *Registry) commitBatch(ctx context.Context, batch []*writeRequest) (isCo
 		revision = results[0].Actual[receiptIndex].Revision
 	}
 	// The write is durable even if the mirror lags; the wait only lets this server's lookups see it.
-	ctx, cancel = context.WithTimeout(ctx, time.Second)
+	ctx, cancel = context.WithTimeout(ctx, timing.Failure)
 	defer cancel()
 	_ = r.mirror.waitForHead(ctx, revision)
 	return true, nil

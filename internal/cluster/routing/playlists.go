@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/batch"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
@@ -19,9 +19,9 @@ import (
 const (
 	readPlaylistsPath = "/peer/v1/shard/read-playlists"
 	maxReadBatchSize  = 4 << 20
-	readBatchTimeout  = 2 * time.Second
+	readBatchTimeout  = 2 * timing.Failure
 	// maxReadBatchWait keeps a read from waiting for two round trips to a slow owner.
-	maxReadBatchWait = 100 * time.Millisecond
+	maxReadBatchWait = timing.Poll
 	// blockingTimeout is the limit of three target durations that HLS sets for a blocking reload.
 	blockingTimeout = 3 * media.TargetDuration
 )

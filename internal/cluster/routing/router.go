@@ -14,15 +14,16 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// failoverTimeout covers an etcd election followed by a takeover.
-	failoverTimeout = 5 * time.Second
+	failoverTimeout = timing.Session / 2
 	// A change of owner ends every wait at once. The delays can therefore be long, and must be: the
 	// thousands of requests that wait for a failed owner would take the CPU that the takeover needs.
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
+	minRetryDelay = timing.Tick / 2
+	maxRetryDelay = timing.Failure / 2
 )
 
 // errUnreachable wraps the failure of a call to another server.

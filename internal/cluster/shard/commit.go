@@ -9,12 +9,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	commitRetryDelay = 25 * time.Millisecond
+	commitRetryDelay = timing.Tick / 2
 	// outageDuration is the commit time above which publishers cannot be blamed for their silence.
-	outageDuration = 2 * time.Second
+	outageDuration = 2 * timing.Failure
 )
 
 func (m *Manager) runCommits(ctx context.Context) {

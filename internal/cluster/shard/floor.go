@@ -6,9 +6,10 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-const floorPublicationInterval = 2 * time.Second
+const floorPublicationInterval = 2 * timing.Failure
 
 // PublishFloors tells the local store, until ctx ends, below which Key.Revision it may delete
 // each shard's objects. A published floor never exceeds the shard's committed floor, which is what keeps

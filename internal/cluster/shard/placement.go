@@ -11,21 +11,23 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 const (
-	placementInterval = 100 * time.Millisecond
+	placementInterval = timing.Poll
 	// startupDelay lets servers that start together see each other before they divide the shards.
-	startupDelay = time.Second
+	startupDelay = timing.Failure
 	// rebalanceDelay is how long a server follows the store's revisions before it takes shards from a
 	// healthy owner. It can then tell the age of every open job.
-	rebalanceDelay = 8 * time.Second
+	rebalanceDelay = 2 * media.TargetDuration
 	// rebalanceInterval lets workers follow the shards.
-	rebalanceInterval = 400 * time.Millisecond
+	rebalanceInterval = 2 * timing.Heartbeat
 	// pauseThreshold is the delay of the placement loop that means that the process did not run.
-	pauseThreshold = time.Second
+	pauseThreshold = timing.Failure
 )
 
 func (m *Manager) runPlacement(ctx context.Context) {

@@ -10,14 +10,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 const (
-	floorInterval = 4 * time.Second
+	floorInterval = media.TargetDuration
 	// maxUploadAge is how long after its first byte an object can still be committed.
-	maxUploadAge = 30 * time.Second
+	maxUploadAge = 3 * timing.Session
 )
 
 // proposal is one shard's part of a commit. Until its outcome is known, the shard proposes nothing else.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -16,9 +17,9 @@ const (
 	minConfirmationInterval = 10 * time.Millisecond
 	// clusterConfirmationInterval does the same for all servers together.
 	clusterConfirmationInterval = time.Millisecond
-	confirmationTimeout         = 2 * time.Second
+	confirmationTimeout         = 2 * timing.Failure
 	// maxConfirmationWait keeps a request from waiting for two reads of a slow store.
-	maxConfirmationWait = 100 * time.Millisecond
+	maxConfirmationWait = timing.Poll
 	// maxSequenceLead is how far past its last entry a client may ask a playlist to advance.
 	maxSequenceLead = 2
 )

@@ -2,13 +2,13 @@ package shard
 
 import (
 	"context"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-const sweepInterval = time.Second
+const sweepInterval = timing.Failure
 
 // runSweeps ends the broadcasts of disabled channels and removes deleted channels from the logs.
 func (m *Manager) runSweeps(ctx context.Context) {

@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -22,7 +23,7 @@ import (
 )
 
 // segmentWriteTimeout is how long a slow client may hold a segment's memory.
-const segmentWriteTimeout = 30 * time.Second
+const segmentWriteTimeout = 3 * timing.Session
 
 // maxConcurrentJoins bounds the CPU and the memory that segments with a preroll take.
 const maxConcurrentJoins = 4

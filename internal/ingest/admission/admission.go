@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// SampleInterval is the expected time between calls of Controller.AddSample and Pacer.AddSample.
-	SampleInterval = 250 * time.Millisecond
+	SampleInterval = timing.Report
 	// reservationTimeout is how long an admitted broadcast counts as load without having a segment.
-	reservationTimeout = 20 * time.Second
+	reservationTimeout = 2 * timing.Session
 	// priorityRange is the largest share by which a priority raises or lowers the limit.
 	priorityRange = 0.25
 )

@@ -9,9 +9,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-const describeTimeout = 2 * time.Second
+const describeTimeout = 2 * timing.Failure
 
 // Channel is a channel's settings and whether it is playable.
 type Channel struct {

@@ -14,15 +14,16 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 const (
 	// roundCount is how often each server is tried. The timeout doubles with each round.
 	roundCount     = 3
-	roundDelay     = 300 * time.Millisecond
-	defaultTimeout = 4 * time.Second
-	bulkTimeout    = time.Minute
+	roundDelay     = 3 * timing.Poll
+	defaultTimeout = timing.Failover + timing.Failure
+	bulkTimeout    = timing.Housekeeping
 )
 
 // ClientOptions configures a Client.

@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // responseTimeout bounds a request from its headers to the end of its response. A restore needs
 // longer than the listener allows by default.
-const responseTimeout = 5 * time.Minute
+const responseTimeout = 5 * timing.Housekeeping
 
 var errBodyTimeout = errors.New("request body arrived too slowly")
 

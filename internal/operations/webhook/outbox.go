@@ -16,12 +16,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	maxConcurrentRequests = 64
-	minRetryDelay         = time.Second
-	maxRetryDelay         = time.Minute
+	minRetryDelay         = timing.Failure
+	maxRetryDelay         = timing.Housekeeping
 	maxDeleteBatchSize    = 100
 )
 
@@ -51,7 +52,7 @@ func newOutbox(sender *Sender) *outbox {
 	return &outbox{
 		Sender:       sender,
 		requestSlots: semaphore.NewWeighted(maxConcurrentRequests),
-		failureLog:   rate.Sometimes{Interval: 10 * time.Second},
+		failureLog:   rate.Sometimes{Interval: timing.Session},
 		finishedKeys: make(chan string, maxDeleteBatchSize),
 		storedKeys:   map[string]bool{},
 		queues:       map[string][]pendingEvent{},

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // Request headers.
@@ -21,7 +23,7 @@ const (
 )
 
 const (
-	requestTimeout  = 10 * time.Second
+	requestTimeout  = timing.Session
 	maxResponseSize = 64 << 10
 )
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -56,7 +57,7 @@ func New(options Options) (*Sender, error) {
 		return nil, fmt.Errorf("webhook option MaxAge is %v, expected a positive duration", options.MaxAge)
 	}
 	if options.Transport == nil {
-		options.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: time.Minute}
+		options.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: timing.Housekeeping}
 	}
 	metrics := promauto.With(options.Registerer)
 	return &Sender{

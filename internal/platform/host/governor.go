@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	sampleInterval = 250 * time.Millisecond
+	sampleInterval = timing.Report
 	// The mean of briefSampleCount samples hides the granularity of /proc. That of lastingSampleCount
 	// samples is about what one encode experiences.
 	briefSampleCount   = 4

@@ -4,11 +4,13 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// minPause is the shortest time without running that counts as a pause.
-	minPause          = 500 * time.Millisecond
+	minPause          = timing.Failure / 2
 	pauseTickInterval = minPause / 5
 )
 

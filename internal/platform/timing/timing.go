@@ -12,6 +12,8 @@ const (
 	Poll = 2 * Tick
 	// Heartbeat is the period at which a server announces its state.
 	Heartbeat = 4 * Tick
+	// Report is the period at which load is sampled and reported, by workers and by servers.
+	Report = 5 * Tick
 	// Failure is the silence after which another party counts as failed, and so the timeout of one attempt.
 	Failure = 5 * Heartbeat
 	// Failover covers the detection of a failure, an election and a takeover, with a wide margin. It is

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -148,7 +148,7 @@ func (r *tagReader) readVideo(m message) error {
 
 // dropEarlyFrame drops a video frame that precedes the sequence header, as one from a relay's cache may.
 func (r *tagReader) dropEarlyFrame(timestamp uint32) error {
-	const headerTimeout = 10 * time.Second
+	const headerTimeout = timing.Session
 	ticks := r.unwrapTime(timestamp)
 	if !r.hasDroppedVideo {
 		r.hasDroppedVideo, r.firstDropTicks = true, ticks

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // Routes on a server's public listener.
@@ -38,7 +39,7 @@ const (
 
 const (
 	// HeartbeatInterval separates periodic heartbeats. A worker also sends one when an encode ends.
-	HeartbeatInterval = 250 * time.Millisecond
+	HeartbeatInterval = timing.Report
 	// MinHeartbeatInterval is the least time between any two heartbeats.
 	MinHeartbeatInterval = 10 * time.Millisecond
 	// TransferTimeout bounds one request; no job's deadline is further away.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
@@ -16,9 +17,9 @@ const (
 	silenceThreshold = 3 * workerproto.HeartbeatInterval
 	// sessionTimeout is the silence after which a session ends. Its leases have expired long before;
 	// until then the worker can resume with its measured speed.
-	sessionTimeout = 10 * time.Second
+	sessionTimeout = timing.Session
 	// supervisionInterval bounds the time for which a revoked or expired token keeps its sessions.
-	supervisionInterval = 500 * time.Millisecond
+	supervisionInterval = timing.Failure / 2
 )
 
 // endReason is the label of sparecast_worker_sessions_ended_total.

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// TickInterval is the period at which the caller must call Tick.
 	TickInterval = 10 * time.Millisecond
 	// DefaultHeartbeatInterval is the period of a worker's heartbeats unless one is configured.
-	DefaultHeartbeatInterval = 250 * time.Millisecond
+	DefaultHeartbeatInterval = timing.Report
 	// DefaultLeaseDuration is the shortest silence that ends a worker's leases unless one is configured.
 	DefaultLeaseDuration = 4 * DefaultHeartbeatInterval
 	// MaxSlotCount is the largest slot count of one worker. A larger claim is reduced to it.

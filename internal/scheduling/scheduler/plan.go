@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 const (
 	// lateDecodeCount is how often slices of one part decode each frame, with two keyframes per segment.
 	lateDecodeCount = 2.5
-	supplyStep      = 250 * time.Millisecond
+	supplyStep      = timing.Report
 	supplyStepCount = int(maxJobLifetime / supplyStep)
 )
 

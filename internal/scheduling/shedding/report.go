@@ -1,14 +1,13 @@
 package shedding
 
 import (
-	"time"
-
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
 // ReportInterval is the period at which every server builds and sends a Report.
-const ReportInterval = 250 * time.Millisecond
+const ReportInterval = timing.Report
 
 // Report is one server's message to the controller. Its size does not depend on the number of
 // channels. It is complete, so a new controller needs nothing from its predecessor.

@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
@@ -25,7 +26,7 @@ const (
 	// maxStreamCalls bounds the memory that a paused peer holds.
 	maxStreamCalls = 16384
 	// redialDelay is how long calls fail with a stream's last error before it is connected again.
-	redialDelay = 100 * time.Millisecond
+	redialDelay = timing.Poll
 )
 
 var (

@@ -3,10 +3,10 @@ package replica
 import (
 	"crypto/tls"
 	"net"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -25,7 +25,7 @@ const (
 	// refListVersion is the format of a query's payload.
 	refListVersion = 1
 	// streamTimeout is how long a stream may go without progress while work is outstanding.
-	streamTimeout = 5 * time.Second
+	streamTimeout = timing.Session / 2
 )
 
 type frameKind uint8

@@ -3,10 +3,12 @@ package replica
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
-	minHedgeDelay = 100 * time.Millisecond
+	minHedgeDelay = timing.Poll
 	timePerByte   = 10 * time.Nanosecond
 	// An operation is late after latencyFactor times the mean. Each moves the mean by 1/latencyWindow.
 	latencyFactor, latencyWindow = 4, 8

@@ -12,11 +12,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (
-	readTimeout = 3 * time.Second
+	readTimeout = timing.Failover
 	// maxSearches bounds the reads that ask servers other than the holders, as invented refs do.
 	maxSearches = 64
 )

@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -28,7 +29,7 @@ const (
 	// their servers, with at most repairWindow bytes in progress.
 	repairRoundSize     = 512
 	repairWindow        = 4 << 20
-	repairRetryInterval = time.Second
+	repairRetryInterval = timing.Failure
 	// minRepairCost is charged for a small object, so that the byte rate also bounds the object rate.
 	minRepairCost = 32 << 10
 	// repairBurst is the most that the limiter grants at once.

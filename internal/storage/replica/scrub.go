@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
@@ -19,7 +20,7 @@ const (
 	// routineScrubDivisor divides the repair rate into the rate of a routine pass.
 	routineScrubDivisor = 16
 	// scrubInterval is the least time between the starts of two routine passes.
-	scrubInterval = 5 * time.Second
+	scrubInterval = timing.Session / 2
 )
 
 // scrubber reads the local copies back from disk, newest first, and has repair replace the damaged ones.

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (
 	surveyBatchSize = 2048
-	queryTimeout    = time.Second
+	queryTimeout    = timing.Failure
 	// candidateCount servers are asked about an object that its stored holders lack. A copy on any other
 	// server goes unnoticed, which only costs a third one.
 	candidateCount = 3

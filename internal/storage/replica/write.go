@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -24,7 +25,7 @@ const (
 	// maxPutsPerWrite keeps a write that fails everywhere from sending a copy to every server.
 	maxPutsPerWrite = 8
 	// writeTimeout bounds the time from the end of the body to the second durable copy.
-	writeTimeout = 6 * time.Second
+	writeTimeout = 2 * timing.Failover
 )
 
 // WriteRequest describes one object to store.

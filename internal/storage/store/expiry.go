@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // spareLifetime is how long an empty file waits for reuse before it is removed. Files expire in
 // bursts, and overwriting a file is cheaper than filling a new one.
-const spareLifetime = 20 * time.Second
+const spareLifetime = 2 * timing.Session
 
-const unreadableRetryInterval = 10 * time.Second
+const unreadableRetryInterval = timing.Session
 
 // SetFloors allows the deletion of every object whose Key.Revision is below the element for its
 // channel's shard. No other event deletes an intact object.
@@ -30,7 +31,7 @@ func (s *Store) IsExpired(key object.Key) bool {
 }
 
 func (s *Store) runExpiry() {
-	ticker := time.NewTicker(time.Second)
+	ticker := time.NewTicker(timing.Failure)
 	defer ticker.Stop()
 	for retriedAt := (time.Time{}); ; {
 		select {

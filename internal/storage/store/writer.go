@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -21,9 +22,9 @@ const (
 	commitInterval = 20 * time.Millisecond
 	stagingSize    = 2 << 20
 	// failureBackoff is how long writes fail without a disk access after one has failed.
-	failureBackoff = 200 * time.Millisecond
+	failureBackoff = timing.Heartbeat
 	// failingThreshold is how long writes fail before Status.Failing is set.
-	failingThreshold = 2 * time.Second
+	failingThreshold = 2 * timing.Failure
 )
 
 // QueueTimeout is the longest wait of a put for a disk or a peer. A burst of segments that fits takes at
