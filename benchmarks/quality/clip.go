@@ -63,7 +63,7 @@ func formatSegmentPath(directory string, outputIndex, sequence int) string {
 }
 
 func newEncoder() (*ffmpeg.Encoder, error) {
-	return ffmpeg.New(ffmpeg.Options{Program: *program, KeepsPriority: true})
+	return ffmpeg.New(ffmpeg.Options{Program: *program, KeepsPriority: true, Timeout: time.Hour})
 }
 
 func getSlice(index int) media.Slice {

@@ -18,8 +18,9 @@ const (
 	smallOutputPixels, largeOutputPixels = 320 * 180, 960 * 540
 
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
-	constantRateFactor = 23
-	minBufferSeconds   = 0.6
+	// A still picture has most of its bitrate to spare, and viewers have time to read its text.
+	constantRateFactor, stillRateFactor = 23, 19
+	minBufferSeconds                    = 0.6
 	// A keyframe gets the credit that it needs beyond refillSeconds, which x264 lends it from the next
 	// frames anyway. All are seconds of the bitrate.
 	refillSeconds, minCreditSeconds, maxCreditSeconds = 0.08, 0.03, 1
@@ -83,8 +84,12 @@ func buildX264Arguments(preset string, plan outputPlan) []string {
 	case plan.reorderDepth == 1:
 		parameters += ":b-pyramid=none"
 	}
+	rateFactor := constantRateFactor
+	if plan.keyframeSeconds > calmKeyframeSeconds {
+		rateFactor = stillRateFactor
+	}
 	return []string{
-		"-preset", preset, "-crf", strconv.Itoa(constantRateFactor), "-bufsize", strconv.Itoa(int(float64(plan.Bitrate) * bufferSeconds)),
+		"-preset", preset, "-crf", strconv.Itoa(rateFactor), "-bufsize", strconv.Itoa(int(float64(plan.Bitrate) * bufferSeconds)),
 		"-maxrate", strconv.Itoa(int(maxRate)), "-a53cc", "0", "-x264-params", parameters,
 	}
 }

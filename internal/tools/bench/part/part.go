@@ -107,8 +107,8 @@ func (p *Part) Prepare(assignment Assignment, directory *ChannelDirectory) (err 
 	if p.plan, err = assignment.expandPlan(); err != nil {
 		return err
 	}
-	limit := GetDescriptorLimit()
-	if count := CountRequiredParts(p.plan, !assignment.ExternalWorkers, len(p.options.Servers), limit); count > assignment.Count {
+	limit := GetDescriptorLimit() // A simulated network needs none.
+	if count := CountRequiredParts(p.plan, !assignment.ExternalWorkers, len(p.options.Servers), limit); count > assignment.Count && p.options.Dial == nil {
 		return fmt.Errorf("a limit of %d descriptors per process needs at least %d parts, not %d", limit, count, assignment.Count)
 	}
 	if err := p.openRecorders(); err != nil {
