@@ -45,3 +45,79 @@ profiles at minutes 7 and 21 differ mainly by 9 MB in the map of the buffer cach
 - The overloaded runs also reported `source_lost` and `object_missing`. [Overload](overload.md) examines both, and the collapse.
 - Compaction walks etcd's whole index every 5 s, and was 17% of the leader's CPU in one profile. [A longer interval](metadata-safe-start.md#keeping-the-database-level) cost more than it saved.
 - The database was still growing when the 100 s runs ended. A shard's log is cut after 400 batches, and a replay of such writes levels off at 375 MB, but no long run of real servers at this scale shows it.
+
+## Figures of releases 0.1.0 to 0.2.3
+
+These were in the manual, and have not been measured again.
+
+Each is one run, on AMD EPYC virtual machines whose hosts have other load. They are joined by a user-space tunnel that takes one to two cores of a busy machine, and whose round trip
+rises from 3 ms to 30 ms under load. Encoding is a timer, and there is no TLS. The load ran on [separate machines](../docs/bench.md#several-machines), so add `--server` and `--parts` to each command.
+A lost server was stopped with SIGSTOP, and its failed probes counted as a fault, which is more lenient than `--fault-listen`.
+
+### Mass starts and floods
+
+`mass-restart.yaml --payload-scale 0.01 --viewer-sample 0.005` starts 3,000 channels within 4 s, and restarts all after 2 s and after 22 s offline, while viewers poll.
+Three 8-core servers with default settings refused none and violated no promise. Neither did they with TLS and `--scale 1.16`, which is one server's share of 30,000 channels on 26.
+
+Refusals do not make a flood free. When 9,000 channels and their viewers connected to those servers within a second, beside 3,000, live channels had late sources and gaps.
+The load machines were saturated too, so the run was invalid.
+
+### Saturation
+
+`make test-overload` runs these on one machine, here once on eight cores of an AMD EPYC VM: three servers and 60 channels at payload scale 0.25, which need
+830 Mbit/s in all and 15 MB/s of each disk. Every acknowledged source was listed and read back.
+
+| Limit | Slowest source | Outcome |
+| --- | --- | --- |
+| 550 Mbit/s for 56 s | 3.0 s | No violation; no 160p30 gap; new broadcasts refused |
+| 11 MB/s per disk for 56 s | 1.6 s | No violation; no 160p30 gap; new broadcasts refused |
+| 1,500 viewers without a cache, on 1,200 Mbit/s | 2.5 s | No 160p30 gap; viewers stall, and 116 objects could not be fetched for 8 s |
+| For 32 s: 100 Mbit/s, 2 MB/s per disk, a tenth of a core, or no quorum | 35 to 38 s | Sources and entries are late, and the cluster recovers by itself |
+| `limits.memory` of 320 MiB, slow disks, 16,000 connections to one server | 1.3 s | No violation; three 160p30 gaps; at most 315 MiB |
+
+### Half an hour of churn
+
+`churn.yaml --payload-scale 0.01` replaces 1,000 channels every 4 minutes and 1,300 workers every 3. On ten vCPUs of one machine, with three servers and their data on tmpfs, it had no violation or stall.
+These are the maxima of any server, from the report's `server_samples` and the metrics `sparecast_store_disk_bytes` and `sparecast_metadata_database_bytes`:
+
+| Minutes | Memory | Disk | Descriptors | Goroutines | etcd database |
+| --- | --- | --- | --- | --- | --- |
+| 5 to 10 | 1,161 MB | 1,074 MB | 2,176 | 5,123 | 24 MB |
+| 15 to 20 | 1,180 MB | 1,074 MB | 2,141 | 5,029 | 24 MB |
+| 25 to 30 | 1,197 MB | 1,074 MB | 2,227 | 5,179 | 25 MB |
+
+The descriptors follow the clients' connection pools.
+
+### A flood of viewers
+
+One two-core server of three (`steady.yaml --scale 0.1 --payload-scale 0.08`) got 3,000 connections that asked for playlists without pause, and 2,000 that requested segments and
+never read them. It answered 21,500 requests/s. No promise was violated and 0.02% of the deadlines were missed, but the source p99 rose to 880 ms.
+
+### The peak, and ten times the peak
+
+`peak-losses.yaml` loses 16% of the workers after 35 s and a server after 65 s.
+
+| | Peak, small payloads | Peak | Ten times the peak |
+| --- | --- | --- | --- |
+| Flags | `--payload-scale 0.001` | `--payload-scale 0.06` | `--scale 10 --payload-scale 0.001` |
+| Channels / workers | 3,000 / 5,000 | 3,000 / 5,000 | 30,000 / 50,000 |
+| Servers | 5 × 4 cores | 12 × 4 cores | 26 × 8 cores, and 3 × 4 for etcd |
+| Settings | | `shard_count: 120`, `retention: 60s` | `shard_count: 156` |
+| Jobs / storage writes per second | 2,911 / 8,372 | 2,925 / 7,887 | 29,167 / 76,171 |
+| Violations | 0 | 0 | **6** |
+| `capacity_share` / `missed_share` | 0.965 / 0.08% | 0.980 / 0.06% | 0.965 / 0.21% |
+| Source p99 / max | 913 / 2,351 ms | 356 / 1,538 ms | 654 / 2,601 ms |
+| Result listed, p99 | 636 ms | 269 ms | |
+| Server CPU per segment | 8.7 ms | 12.2 ms | 7.9 ms, and 0.4 for etcd |
+
+At 3,000 jobs/s on three 8-core servers a segment took 7.9 to 8.2 ms, so a job costs about 1.03 times as much at ten times the peak.
+
+The six violations are results, among 2.9 million, whose listing was seen more than 1 s after their acceptance. Five of them reached one of the 36 load processes within half a second of each other.
+Nothing was lost or reordered, and every source was on time.
+
+The twelve servers carried payload scale 0.1 until one was lost, and did not recover from that. Scale 0.18 saturated them from the start.
+
+### Machines for etcd
+
+Give etcd its own machines (`metadata_only`) above 10,000 channels. At 30,000, members that also carried channels worked on 8 cores, and lost their quorum on 4.
+Alone, the three used about 3 cores together, and the database reached 380 MB in 100 s.
