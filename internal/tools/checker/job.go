@@ -80,7 +80,9 @@ func (ch *channel) checkJob(job jobEntry, events []workerEvent) {
 		return
 	}
 	hasListedBytes := func(e workerEvent) bool { return e.isResult && e.hash == job.hash }
-	mayBeListed := func(e workerEvent) bool { return e.isAccepted() || (e.isResult && (e.hash == job.hash || e.hash == 0) && !e.isRefused()) }
+	mayBeListed := func(e workerEvent) bool {
+		return e.isAccepted() || (e.isResult && (e.hash == job.hash || e.hash == 0) && !e.isRefused())
+	}
 	if refused := slices.IndexFunc(events, hasListedBytes); refused >= 0 && !slices.ContainsFunc(events, mayBeListed) {
 		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, job.listedAt,
 			"the object has hash %x, whose upload from %v was refused with %d", job.hash, events[refused].start, events[refused].status)
