@@ -45,7 +45,9 @@ func (s Status) Diagnose() []Problem {
 		d.checkVerification()
 	}
 	severities := []string{SeverityCritical, SeverityWarning, SeverityInfo}
-	slices.SortStableFunc(d.problems, func(a, b Problem) int { return slices.Index(severities, a.Severity) - slices.Index(severities, b.Severity) })
+	slices.SortStableFunc(d.problems, func(a, b Problem) int {
+		return slices.Index(severities, a.Severity) - slices.Index(severities, b.Severity)
+	})
 	return d.problems
 }
 
