@@ -325,6 +325,24 @@ paths:
         "200": {description: The page., content: {text/html: {}}}
         "404": {description: The name is not valid., content: {text/html: {}}}
         default: {$ref: "#/components/responses/Error"}
+  /watch/{channel}/:
+    parameters: [{$ref: "#/components/parameters/channel"}]
+    get:
+      operationId: redirectToPlayerPage
+      tags: [playback]
+      summary: Redirect to the page without the trailing slash
+      security: []
+      responses:
+        "301": {description: The page's relative URL is in Location.}
+        "404": {description: The name is not valid., content: {text/html: {}}}
+  /watch/:
+    get:
+      operationId: getMissingChannelPage
+      tags: [playback]
+      summary: Get a page that says that the address names no channel
+      security: []
+      responses:
+        "404": {description: The page., content: {text/html: {}}}
   /watch/assets/{file}:
     parameters: [{name: file, in: path, required: true, schema: {type: string}}]
     get:
