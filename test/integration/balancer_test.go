@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -53,10 +54,10 @@ func (c *testCluster) startBalancer() balancer {
 }
 
 // startWorkers starts workers that know only serverURL, and that work however busy the machine is.
-func (c *testCluster) startWorkers(serverURL string, count int) (workers []*localcluster.Process) {
+func (c *testCluster) startWorkers(serverURL string, count, slots int) (workers []*localcluster.Process) {
 	for range count {
 		workers = append(workers, c.startProcess("worker", binaryPath, "worker", "--server", serverURL, "--join-token-file", c.JoinTokenFile,
-			"--ca-file", c.CAFile, "--slots", "1", "--ffmpeg-threads", "1", "--dedicated"))
+			"--ca-file", c.CAFile, "--slots", strconv.Itoa(slots), "--ffmpeg-threads", "1", "--dedicated"))
 	}
 	c.waitUntil("all workers have joined", func() bool { return c.getStatus().CountWorkers() == count })
 	return workers
@@ -105,7 +106,7 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 		require.Contains(t, status.body, fmt.Sprintf(`"server":%q`, server.Name))
 	}
 
-	c.startWorkers(b.url, workerCount)
+	c.startWorkers(b.url, workerCount, 1)
 	c.startChannels(b.url, channelCount)
 
 	// The balancer spreads the workers. The controller gathers a small pool on one server, and so
@@ -129,7 +130,7 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 
 func TestBalancerRebalancesADividedPool(t *testing.T) {
 	t.Parallel()
-	// With 8 workers per server the pool stays divided, whatever the order in which they join.
+	// With 8 workers per server and over 800 slots the pool stays divided, whatever the order in which they join.
 	const workerCount, channelCount = 24, 12
 	c := startCluster(t, localcluster.Options{}, forbidDirectAccess(t))
 	b := c.startBalancer()
@@ -137,7 +138,7 @@ func TestBalancerRebalancesADividedPool(t *testing.T) {
 	// The drained server starts without workers, so only rebalancing can give it one.
 	drained := c.GetServers()[0]
 	c.runCommand("server", "drain", drained.Name)
-	c.startWorkers(b.url, workerCount)
+	c.startWorkers(b.url, workerCount, 40)
 	c.startChannels(b.url, channelCount)
 	require.Zero(t, c.getServerStatus(drained).WorkerCount)
 

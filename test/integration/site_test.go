@@ -55,7 +55,7 @@ func TestSiteLifecycle(t *testing.T) {
 		configuration.DrainTimeout = time.Hour
 	})
 	b, edgeURL := c.startBalancer(), c.startEdge()
-	workers := c.startWorkers(b.url, workerCount)
+	workers := c.startWorkers(b.url, workerCount, 1)
 
 	t.Log("create a channel, publish over RTMP and receive the webhook")
 	streamKey := c.createChannel("finals")

@@ -94,7 +94,7 @@ func TestWebhooksSurviveSlowReceiverAndCrash(t *testing.T) {
 		configuration.ReconnectWindow = 15 * time.Second
 	})
 	baseURL, slowKey := c.GetURLs()[0], c.createChannel("slow")
-	c.startWorkers(baseURL, 2) // Otherwise each event waits 7.5 s for a gap, and a request hangs for only 10 s.
+	c.startWorkers(baseURL, 2, 1) // Otherwise each event waits 7.5 s for a gap, and a request hangs for only 10 s.
 	c.uploadSegment(baseURL, "slow", slowKey, 0)
 	pending := c.waitForEvent(site, "slow", channel.EventStarted)
 

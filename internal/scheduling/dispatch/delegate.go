@@ -41,7 +41,7 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 	now := monotonic.Now()
 	for _, delegated := range request.Jobs {
 		delegated.Deadline += now - request.SentAt
-		d.scheduler.AddJob(now, delegated)
+		d.scheduler.AddDelegatedJob(now, delegated)
 	}
 	return struct{}{}, nil
 }

@@ -32,10 +32,14 @@ func TestJobsOfOneSegmentShareOneFetchAndEncode(t *testing.T) {
 	c := startCluster(t)
 	server := c.servers[0]
 	w := c.startWorker("one", &testWorker{})
-	c.requireResult(c.addJob(server), "one") // A new worker's first slice is short.
+	c.requireResult(c.addJob(server), "one") // A new pool runs the lowest rendition alone.
 	w.SetSlots(0)
 	c.waitUntil("the slot is withdrawn", func() bool { return server.GetStatus().Load.SlotCount == 0 })
-	jobs := c.addJobs(server, 4)
+	jobs := c.createJobs(server, 4)
+	for index := range jobs {
+		jobs[index].Info.Duration /= 16 // Too short for slices, whatever speed has been measured.
+		server.AddJob(jobs[index])
+	}
 	w.SetSlots(4)
 	for _, added := range jobs {
 		c.requireResult(added, "one")

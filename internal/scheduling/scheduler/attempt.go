@@ -98,7 +98,7 @@ func (s *Scheduler) inheritAttempt(w *worker, progress Progress) {
 	a.isInherited, a.phase = true, encoding
 	a.prediction = prediction{observedAt: s.now, fraction: clampFraction(progress.Fraction)}
 	s.inherited[a.SegmentID] = append(s.inherited[a.SegmentID], a)
-	if g := s.segments[a.SegmentID]; g != nil {
+	if g := s.segments[a.SegmentID]; g != nil && g.open != 0 {
 		s.adoptAttempts(g)
 		s.updateSegment(g)
 	}

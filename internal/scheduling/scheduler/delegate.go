@@ -23,6 +23,18 @@ func (s *Scheduler) DelegateJobs(now time.Duration) (jobs []job.Job) {
 	return jobs
 }
 
+// AddDelegatedJob is AddJob for another server's job. A sender repeats a call that timed out, which must
+// neither reopen a finished job nor move the deadline of a running one.
+func (s *Scheduler) AddDelegatedJob(now time.Duration, j job.Job) {
+	if g := s.segments[j.ID.GetSegment()]; g != nil && j.ID.Rendition >= 0 {
+		if g.finished.Contains(j.ID.Rendition) {
+			return
+		}
+		j.Deadline = min(j.Deadline, g.deadline)
+	}
+	s.AddJob(now, j)
+}
+
 // RecallJobs queues the delegated jobs again, because their receiver has changed or may not have
 // them. A job may then run twice; the owner accepts the first result.
 func (s *Scheduler) RecallJobs(now time.Duration) {

@@ -21,7 +21,7 @@ type task struct {
 	isComplete, isAbandoned             bool
 }
 
-// segment holds the open jobs of one source segment.
+// segment holds the jobs of one source segment, until expiryDelay after their deadline.
 type segment struct {
 	job.SegmentID
 	info         *media.SegmentInfo
@@ -33,6 +33,8 @@ type segment struct {
 	attempts     []*attempt
 
 	open job.RenditionSet
+	// finished jobs were closed with all their slices delivered.
+	finished job.RenditionSet
 	// pending jobs have missing parts. The segment is queued exactly while it has any.
 	pending job.RenditionSet
 	// deferred jobs do not fit into the capacity before the deadline; see planQueue.
@@ -88,7 +90,7 @@ func (s *Scheduler) CloseJob(now time.Duration, id job.ID) {
 // HasSegment reports whether jobs of a segment are open here and have not been delegated.
 func (s *Scheduler) HasSegment(id job.SegmentID) bool {
 	g := s.segments[id]
-	return g != nil && !g.isDelegated
+	return g != nil && g.open != 0 && !g.isDelegated
 }
 
 func (s *Scheduler) findTask(id job.ID) (*segment, *task) {
@@ -105,8 +107,8 @@ func (s *Scheduler) closeTask(g *segment, t *task) {
 	}
 	g.tasks[t.ID.Rendition], g.open = nil, g.open&^closed
 	s.openJobCount--
-	if g.open == 0 {
-		delete(s.segments, g.SegmentID)
+	if t.isComplete {
+		g.finished |= closed
 	}
 	s.cancelRedundantAttempts(g)
 	s.updateSegment(g)
@@ -119,6 +121,9 @@ func (s *Scheduler) expireSegments() {
 		s.expiries[0], s.expiries = nil, s.expiries[1:]
 		for rendition := range g.open.All() {
 			s.closeTask(g, g.tasks[rendition])
+		}
+		if s.segments[g.SegmentID] == g {
+			delete(s.segments, g.SegmentID)
 		}
 	}
 }

@@ -132,6 +132,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	for _, progress := range hello.Running[:min(len(hello.Running), w.slots)] {
 		s.inheritAttempt(w, progress)
 	}
+	w.slotLimit += len(w.attempts) // Otherwise the inherited attempts would hide the free slots.
 	s.updateWorker(w)
 }
 
