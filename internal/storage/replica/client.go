@@ -56,7 +56,7 @@ func newPeerClient(r *Replica, server cluster.Server) *peerClient {
 }
 
 // startCall sends request, taking over the reference to its payload, and calls done exactly once.
-// cancel ends the call with context.Canceled, unless the request has been sent.
+// cancel withdraws a put from the queue in which it waits, here or at the peer.
 func (p *peerClient) startCall(request frame, done responseHandler) (cancel func()) {
 	stream := p.getStream(request.kind)
 	item, err := stream.enqueueCall(request, done)
@@ -67,6 +67,8 @@ func (p *peerClient) startCall(request frame, done responseHandler) (cancel func
 	return func() {
 		if stream.sender.withdrawFrame(item) {
 			stream.failCall(item.Value.callID, context.Canceled)
+		} else if item != nil && stream.isPending(item.Value.callID) {
+			stream.sender.sendFrame(frame{kind: kindCancel, callID: item.Value.callID})
 		}
 	}
 }
@@ -161,6 +163,13 @@ func (s *clientStream) enqueueCall(request frame, done responseHandler) (*priori
 	request.callID = s.lastCallID
 	s.calls[request.callID] = call
 	return s.sender.sendFrame(request), nil
+}
+
+func (s *clientStream) isPending(callID uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, found := s.calls[callID]
+	return found
 }
 
 // failCall ends a call whose request was not sent.

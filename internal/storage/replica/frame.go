@@ -15,7 +15,7 @@ import (
 //
 //	frame: header length (1 byte) | CRC-32 of the header (4) | header | payload
 //
-// Both ends use version 2 if both sent versionHeader. It adds a put's level, and leaves TLS after the
+// Both ends use version 2 if both sent versionHeader. It adds a put's level and kindCancel, and leaves TLS after the
 // upgrade: the CRC with the header, and each maxRecordSize of the payload, is then a record of recordCipher.
 const (
 	streamPath      = "/peer/v1/objects/"
@@ -37,6 +37,7 @@ const (
 	kindSuccess
 	kindNotFound // The object is absent or expired.
 	kindFailure  // Payload: the error text.
+	kindCancel   // Withdraws the put with this call ID from the disk's queue, and has no response. Since version 2.
 )
 
 type frame struct {

@@ -18,6 +18,9 @@ type latencyMeter struct {
 func (m *latencyMeter) beginOperation() { m.addCounts(1, 0) }
 func (m *latencyMeter) endOperation()   { m.addCounts(-1, 1) }
 
+// failOperation counts no completion, so that quick refusals do not make a full queue look short.
+func (m *latencyMeter) failOperation() { m.addCounts(-1, 0) }
+
 func (m *latencyMeter) getTotals() (endedCount int64, totalTime time.Duration) {
 	return m.addCounts(0, 0)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/replica/replicatest"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
@@ -49,16 +50,22 @@ func TestSourcePassesTheQueuedRenditionsAtAPeersDisk(t *testing.T) {
 }
 
 func TestCompletedWriteWithdrawsItsQueuedPut(t *testing.T) {
-	c := replicatest.Start(t, 3)
-	writer := c.Nodes[0]
-	resume := stallDisk(t, writer, vfstest.Sync)
-	for range 5 { // A late rendition raises no suspicion, so each tries the local disk first.
-		_, err := writer.Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1, Rendition: 1})
-		require.NoError(t, err)
+	for name, stalledIndex := range map[string]int{"local disk": 0, "peer's disk": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := replicatest.Start(t, 3)
+			stalled := c.Nodes[stalledIndex]
+			resume := stallDisk(t, stalled, vfstest.Sync)
+			for range 3 { // A late rendition raises no suspicion, so each tries the stalled disk first.
+				request := replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1, Rendition: 1, Preferred: c.Nodes[1].ID}
+				_, err := c.Nodes[0].Write(t.Context(), request)
+				require.NoError(t, err)
+			}
+			testenv.WaitUntil(t, waitTimeout, "only the first put holds memory", func() bool { return stalled.GetStatus().MemoryBytes == buffer.Alignment })
+			resume()
+			requireNoBufferLeak(t, c)
+			require.EqualValues(t, 1, stalled.GetStatus().Writes)
+		})
 	}
-	resume()
-	requireNoBufferLeak(t, c)
-	require.EqualValues(t, 1, writer.GetStatus().Writes, "only the first put had begun")
 }
 
 func TestRepairedCopyIsFoundWithFewQuestions(t *testing.T) {

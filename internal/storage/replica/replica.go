@@ -63,8 +63,8 @@ type Status struct {
 	MemoryBytes int64
 	Hedges      int64 // Additional requests sent because of a slow server.
 	Repairs     int64 // Copies restored by this server.
-	// Replications counts the ended writes that received their whole body. ReplicationTime sums what
-	// they took from then, and what those in progress have taken so far.
+	// Replications counts the successful writes. ReplicationTime sums what all writes have taken since
+	// the end of their bodies, also those that failed or are in progress.
 	Replications    int64
 	ReplicationTime time.Duration
 }

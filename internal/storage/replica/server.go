@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -61,6 +64,8 @@ func (r *Replica) serveStream(conn link) error {
 		cancel()
 	}()
 	var request frame
+	puts := &pendingPuts{cancels: map[uint64]func(){}}
+	defer puts.cancelAll()
 	for requests := newReceiver(conn, r.pool); ; {
 		payloadErr, err := requests.receiveFrame(&request)
 		if err != nil {
@@ -69,18 +74,65 @@ func (r *Replica) serveStream(conn link) error {
 			responses.sendFrame(newResponse(request.callID, payloadErr))
 			continue
 		}
-		r.handleRequest(&request, responses)
+		r.handleRequest(&request, responses, puts)
 		request.releasePayload()
 	}
 }
 
+// pendingPuts are the puts of one stream that wait for the disk. A write that has failed elsewhere
+// cancels its put, because a saturated disk would otherwise spend its time on single copies.
+type pendingPuts struct {
+	mutex   sync.Mutex
+	cancels map[uint64]func() // By call ID.
+}
+
+func (p *pendingPuts) addPut(callID uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancels[callID] = nil
+}
+
+// setCancel has no effect if the put has ended.
+func (p *pendingPuts) setCancel(callID uint64, cancel func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, isPending := p.cancels[callID]; isPending {
+		p.cancels[callID] = cancel
+	}
+}
+
+func (p *pendingPuts) takeCancel(callID uint64) (cancel func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	cancel = p.cancels[callID]
+	delete(p.cancels, callID)
+	return cancel
+}
+
+func (p *pendingPuts) cancelAll() {
+	p.mutex.Lock()
+	cancels := slices.Collect(maps.Values(p.cancels))
+	p.mutex.Unlock()
+	for _, cancel := range cancels {
+		cancel()
+	}
+}
+
 // handleRequest never waits for the disk, which would delay the requests behind it.
-func (r *Replica) handleRequest(request *frame, responses *sender) {
+func (r *Replica) handleRequest(request *frame, responses *sender, puts *pendingPuts) {
 	callID, ref := request.callID, request.ref
 	switch {
 	case request.kind == kindPut && request.payload != nil:
 		r.pool.AddToCache(ref, request.payload)
-		r.store.Put(ref, request.payload, request.level, func(err error) { responses.sendFrame(newResponse(callID, err)) })
+		puts.addPut(callID)
+		puts.setCancel(callID, r.store.Put(ref, request.payload, request.level, func(err error) {
+			puts.takeCancel(callID)
+			responses.sendFrame(newResponse(callID, err))
+		}))
+	case request.kind == kindCancel:
+		if cancel := puts.takeCancel(callID); cancel != nil {
+			cancel()
+		}
 	case request.kind == kindGet:
 		r.getLocally(ref, func(content *buffer.Buffer, err error) {
 			response := newResponse(callID, err)

@@ -29,7 +29,7 @@ func (t *target) getWeight(ref object.Ref) uint64 {
 }
 
 // startPut calls done exactly once: with nil if the copy is durable, or ErrNotFound if it has expired.
-// cancel withdraws a put that still waits in a queue of this server.
+// cancel withdraws a put that still waits in a queue.
 func (t *target) startPut(ref object.Ref, content *buffer.Buffer, level priority.Level, done func(error)) (cancel func()) {
 	if t.client != nil {
 		request := frame{kind: kindPut, ref: ref, level: level, payload: content.Retain()}

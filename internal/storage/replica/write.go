@@ -122,8 +122,15 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	hedging, start := &r.writeHedging[w.level], monotonic.Now()
 	r.replications.beginOperation()
 	defer func() {
-		r.replications.endOperation()
-		hedging.addLatency(w.ref.Size, monotonic.Now()-start)
+		latency := monotonic.Now() - start
+		if len(w.durable) == copyCount {
+			r.replications.endOperation()
+		} else {
+			r.replications.failOperation()
+		}
+		if len(w.durable) == copyCount || latency > minHedgeDelay {
+			hedging.addLatency(w.ref.Size, latency)
+		}
 		for _, cancel := range w.cancels {
 			cancel()
 		}
