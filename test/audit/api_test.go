@@ -30,11 +30,7 @@ func (c *testCluster) putSegment(server int, streamKey, path, payload string) re
 
 // getSourcePlaylist reads the playlist of the channel "a".
 func (c *testCluster) getSourcePlaylist(t *testing.T, server int) *playlist {
-	result := c.sendTo(server, request{url: "/hls/a/source/index.m3u8"})
-	require.Equal(t, http.StatusOK, result.status, "%s", result.body)
-	p, err := parsePlaylist(string(result.body), false)
-	require.NoError(t, err)
-	return p
+	return c.fetchPlaylist(t, server, "source/index.m3u8", false)
 }
 
 // assertError checks the status and the documented form of an error.

@@ -55,15 +55,15 @@ func (c *channelChecker) checkAppendOnly(level int) {
 }
 
 // checkListingDuration requires that an entry stays in the window for 24 s, unless a server fails or
-// the broadcast ends. After a handover, the successor dates the listing by an earlier heartbeat.
+// the broadcast ends.
 func (c *channelChecker) checkListingDuration() {
-	const minListingDuration, datingError = 24 * time.Second, 500 * time.Millisecond
+	const minListingDuration = 24 * time.Second
 	for _, r := range c.PlaylistReads {
 		if r.Playlist == nil || len(c.Ends)+len(c.Bans) > 0 {
 			continue
 		}
 		s, isSaved := c.saved[r.Playlist.FirstSequence-1]
-		if span := (interval{s.firstAttemptAt, r.End}); isSaved && span.End-span.Start < minListingDuration-datingError && !c.history.hasFault(span, scopeServerFailure) {
+		if span := (interval{s.firstAttemptAt, r.End}); isSaved && span.End-span.Start < minListingDuration-commitAllowance && !c.history.hasFault(span, scopeServerFailure) {
 			c.addViolation("window-early", "%s lacks sequence %d, first sent at %v: %v", renditions[r.Level], s.Sequence, s.firstAttemptAt, r.exchange)
 		}
 	}
@@ -73,13 +73,17 @@ func (c *channelChecker) checkListingDuration() {
 // A DELETE or a ban ends the broadcast.
 func (c *channelChecker) isLive(span interval) bool {
 	for _, s := range c.saved {
-		endedAt, isEnded := c.Ends[s.Broadcast]
-		if s.End < span.Start && span.End < s.firstAttemptAt+reconnectWindow && (!isEnded || endedAt > span.End) &&
-			!c.mayBeBanned(interval{s.firstAttemptAt, span.End}) {
+		if s.End < span.Start && c.isLiveAfter(s, span) {
 			return true
 		}
 	}
 	return false
+}
+
+// isLiveAfter reports whether nothing can have ended the broadcast of s by the end of span.
+func (c *channelChecker) isLiveAfter(s savedSegment, span interval) bool {
+	endedAt, isEnded := c.Ends[s.Broadcast]
+	return span.End < s.firstAttemptAt+reconnectWindow && (!isEnded || endedAt > span.End) && !c.mayBeBanned(interval{s.firstAttemptAt, span.End})
 }
 
 // checkSegmentReads requires that a listed URI has the same bytes everywhere, throughout the retention.
@@ -122,8 +126,6 @@ func (c *channelChecker) checkListedBytes() {
 			switch {
 			case !isRead:
 				c.addViolation("durable", "%s sequence %d, listed at %v, could never be read", renditions[level], sequence, l.seenAt)
-			case l.Duration != source.Duration || l.DiscontinuitySequence != source.DiscontinuitySequence:
-				c.addViolation("alignment", "%s sequence %d is %v, but the source is %v", renditions[level], sequence, l.entry, source.entry)
 			case level == sourceLevel:
 				if l.GapReason != "" || !unlisted[actual.Hash] || isSaved && s.Hash != actual.Hash {
 					c.addViolation("content", "source sequence %d is a gap, a duplicate or not the acknowledged bytes", sequence)
@@ -176,23 +178,6 @@ func (c *channelChecker) checkGaps() {
 	}
 }
 
-// checkRestartGaps forbids a gap in the lowest rendition from the start of a graceful restart until the
-// server has taken its shards back, unless another kind of fault overlaps the segment.
-func (c *channelChecker) checkRestartGaps() {
-	const shardReturnTime = 20 * time.Second
-	for sequence, s := range c.saved {
-		l := c.listings[0][sequence]
-		span := interval{s.firstAttemptAt, l.seenAt}
-		isRestart := func(f fault) bool {
-			return f.Scope == scopeServer && span.overlaps(interval{f.Start, f.End + shardReturnTime})
-		}
-		isOtherFault := func(f fault) bool { return f.Scope != scopeServer && f.overlaps(span) }
-		if faults := c.history.Faults; l.GapReason != "" && !c.mayBeBanned(span) && slices.ContainsFunc(faults, isRestart) && !slices.ContainsFunc(faults, isOtherFault) {
-			c.addViolation("restart-gap", "%s sequence %d, uploaded and listed in %v, has gap reason %q", renditions[0], sequence, span, l.GapReason)
-		}
-	}
-}
-
 func (c *channelChecker) hasPublishedBelow(level, sequence int) bool {
 	return slices.ContainsFunc(c.listings[:level], func(listings map[int]listing) bool {
 		l, ok := listings[sequence]
@@ -200,45 +185,17 @@ func (c *channelChecker) hasPublishedBelow(level, sequence int) bool {
 	})
 }
 
-// checkTimeliness requires every saved segment in all five playlists. The source's time counts from
-// the start of the first attempt, which is stricter than the promise. Only a server failure may
-// delay a rendition, and by no more than it may delay a source.
-func (c *channelChecker) checkTimeliness() {
-	for sequence, s := range c.saved {
-		for level, listings := range c.listings {
-			l, isListed := listings[sequence]
-			rule, span := "source-late", interval{s.firstAttemptAt, s.firstAttemptAt + listingLimit}
-			if level != sourceLevel {
-				rule, span = "rendition-late", interval{s.End, s.End + listingLimit}
-				if c.history.hasFault(span, scopeServerFailure) {
-					span.End += listingLimit
-				}
+// checkDeterminism requires equal results for equal sources, however their jobs were divided into slices.
+func checkDeterminism(checkers []*channelChecker) (violations []violation) {
+	hashes := map[content]uint64{}
+	for _, c := range checkers {
+		for segment, actual := range c.contents {
+			job := content{SourceHash: actual.SourceHash, Width: actual.Width}
+			if expected, ok := hashes[job]; ok && actual.Width > 0 && actual.Hash != expected {
+				violations = append(violations, violation{"determinism", c.Name + ": " + segment + " differs from another result of the same job"})
 			}
-			switch {
-			case c.mayBeBanned(span):
-			case !isListed:
-				c.addViolation("saved", "%s never listed sequence %d, acknowledged with %v", renditions[level], sequence, s.exchange)
-			case l.seenAt > span.End && !c.history.hasFault(span, scopeCluster):
-				c.addViolation(rule, "%s sequence %d (gap %q) was due in %v, and first seen at %v", renditions[level], sequence, l.GapReason, span, l.seenAt)
-			}
+			hashes[job] = actual.Hash
 		}
 	}
-}
-
-// checkAppendIntervals requires that no playlist stands still for longer than players tolerate,
-// while the source is on time and no server fails. Handovers and graceful restarts are not failures.
-func (c *channelChecker) checkAppendIntervals() {
-	const maxSourceInterval = 4300 * time.Millisecond
-	for level, listings := range c.listings {
-		for sequence, previous := range listings {
-			next, isListed := listings[sequence+1]
-			source, hasSource := c.saved[sequence+1]
-			previousSource := c.saved[sequence]
-			span := interval{previousSource.Start, next.seenAt}
-			if isListed && hasSource && source.Index > 0 && source.End-previousSource.End < maxSourceInterval &&
-				next.seenAt-previous.seenAt > listingLimit && !c.history.hasFault(span, scopeServerFailure) && !c.mayBeBanned(span) {
-				c.addViolation("freeze", "%s had no append between sequence %d at %v and the next at %v", renditions[level], sequence, previous.seenAt, next.seenAt)
-			}
-		}
-	}
+	return violations
 }

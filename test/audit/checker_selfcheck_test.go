@@ -11,12 +11,14 @@ import (
 
 const segmentCount = 4
 
+func getDate(sequence int) int64 { return 1e12 + 4000*int64(sequence) }
+
 func newExchange(status int, seconds float64) exchange {
 	start := time.Duration(seconds * float64(time.Second))
 	return exchange{interval: interval{start, start + 100*time.Millisecond}, Status: status}
 }
 
-// newValidChannel saves a segment every 4 s and reads all playlists 1 s later. The renditions from
+// newValidChannel saves a segment every 4 s and reads all playlists 3.7 s later. The renditions from
 // renditionCount upward are shed.
 func newValidChannel(viewers, renditionCount int) *channelHistory {
 	c := &channelHistory{Name: fmt.Sprint("c", viewers), Viewers: viewers}
@@ -25,7 +27,7 @@ func newValidChannel(viewers, renditionCount int) *channelHistory {
 		seconds, hash := 4*float64(sequence), uint64(sequence+1)
 		c.Uploads = append(c.Uploads, upload{exchange: newExchange(201, seconds), Index: sequence, Hash: hash, Sequence: sequence})
 		for level := range renditions {
-			e, data := entry{Segment: fmt.Sprint(level, "-", sequence), Duration: "4.000,"}, content{Hash: hash}
+			e, data := entry{Segment: fmt.Sprint(level, "-", sequence), Duration: "4.000,", Date: getDate(sequence)}, content{Hash: hash}
 			if level < sourceLevel {
 				data = content{Hash: hash + 100, SourceHash: hash, Width: ladderWidths[level]}
 				if level >= renditionCount {
@@ -33,11 +35,11 @@ func newValidChannel(viewers, renditionCount int) *channelHistory {
 				}
 			}
 			if e.GapReason == "" {
-				c.SegmentReads = append(c.SegmentReads, segmentRead{newExchange(200, seconds+2), e.Segment, data})
+				c.SegmentReads = append(c.SegmentReads, segmentRead{newExchange(200, seconds+3.9), e.Segment, data})
 			}
 			entries[level] = append(entries[level], e)
 			p := &playlist{TargetDuration: 4, Entries: slices.Clone(entries[level])}
-			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(200, seconds+1), Level: level, Playlist: p})
+			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(200, seconds+3.7), Level: level, Playlist: p})
 		}
 	}
 	return c
@@ -59,7 +61,7 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 	}
 	addRead := func(status int, p *playlist) func(*channelHistory) {
 		return func(c *channelHistory) {
-			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(status, 14), Playlist: p})
+			c.PlaylistReads = append(c.PlaylistReads, playlistRead{exchange: newExchange(status, 17), Playlist: p})
 		}
 	}
 	// addNativeRead adds the lowest rendition's first entryCount entries.
@@ -93,19 +95,38 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		{"result of another job", "content", func(c *channelHistory) { getLastEntry(c, 1).Segment = "1-0" }},
 		{"discontinuity in one playlist", "alignment", func(c *channelHistory) { getLastEntry(c, 1).DiscontinuitySequence++ }},
 		{"distant fallback", "fallback", func(c *channelHistory) { getLastEntry(c, 3).Segment = "0-3" }},
-		{"lower rendition shed", "shed-order", func(c *channelHistory) { *getLastEntry(c, 1) = entry{"0-3", "4.000,", 0, "shed"} }},
+		{"lower rendition shed", "shed-order", func(c *channelHistory) { *getLastEntry(c, 1) = entry{"0-3", "4.000,", 0, "shed", getDate(3)} }},
 		{"less popular channel preferred", "shed-order", func(c *channelHistory) { *c = *newValidChannel(1, 4) }},
 		{"late source", "source-late", func(c *channelHistory) { getLastRead(c, sourceLevel).exchange = newExchange(200, 20) }},
-		{"late rendition", "rendition-late", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 20.1) }},
-		{"frozen playlist", "freeze", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 18) }},
+		{"late rendition", "rendition-late", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 18.2) }},
+		{"early rendition", "rendition-early", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 15) }},
+		{"date of one playlist", "alignment", func(c *channelHistory) { getLastEntry(c, 1).Date++ }},
+		{"dates that do not add up", "date", func(c *channelHistory) { getLastEntry(c, 0).Date += 100 }},
+		{"no date", "date", func(c *channelHistory) { c.PlaylistReads[0].Playlist.Entries[0].Date = 0 }},
+		{"ended broadcast", "", func(c *channelHistory) {
+			c.Ends, getLastRead(c, 0).Playlist.IsEnded = map[int]time.Duration{0: 13 * time.Second}, true
+		}},
+		{"live playlist ended", "end-tag", func(c *channelHistory) { getLastRead(c, 0).Playlist.IsEnded = true }},
+		{"ended playlist continues", "end-tag", func(c *channelHistory) {
+			c.Ends, c.PlaylistReads[0].Playlist.IsEnded = map[int]time.Duration{0: 0}, true
+		}},
+		{"one playlist has not ended", "end-tag", func(c *channelHistory) {
+			c.Ends, getLastRead(c, 1).Playlist.IsEnded = map[int]time.Duration{0: 13 * time.Second}, true
+			addRead(200, getLastRead(c, 0).Playlist)(c)
+		}},
+		{"slices joined wrongly", "determinism", func(c *channelHistory) { c.SegmentReads[0].Content.Hash++ }},
+		{"protected channel shed first", "shed-order", func(c *channelHistory) { c.IsProtected = true }},
+		{"protected channel kept", "", func(c *channelHistory) { *c = *newValidChannel(1, 4); c.IsProtected = true }},
+		{"gap without a fault", "unprovoked-gap", func(c *channelHistory) { *getLastEntry(c, 0) = entry{"1-3", "4.000,", 0, "deadline", getDate(3)} }},
+		{"frozen playlist", "freeze", func(c *channelHistory) { getLastRead(c, 0).exchange = newExchange(200, 18.3) }},
 		{"short window", "window", addRead(200, &playlist{FirstSequence: segmentCount, TargetDuration: 4})},
 		{"entry removed early", "window-early", addRead(200, &playlist{FirstSequence: 1, TargetDuration: 4})},
-		{"native player's start", "", func(c *channelHistory) { addNativeRead(c, 14, 2, true); addNativeRead(c, 15, 3, false) }},
-		{"older aligned playlist", "native-monotonic", func(c *channelHistory) { addNativeRead(c, 14, 4, false); addNativeRead(c, 15, 3, false) }},
-		{"older start playlist", "native-monotonic", func(c *channelHistory) { addNativeRead(c, 14, 3, true); addNativeRead(c, 15, 2, true) }},
-		{"aligned playlist too short", "native-stale", func(c *channelHistory) { addNativeRead(c, 14, 2, false) }},
+		{"native player's start", "", func(c *channelHistory) { addNativeRead(c, 17, 3, true); addNativeRead(c, 18, 4, false) }},
+		{"older aligned playlist", "native-monotonic", func(c *channelHistory) { addNativeRead(c, 17, 4, false); addNativeRead(c, 18, 3, false) }},
+		{"older start playlist", "native-monotonic", func(c *channelHistory) { addNativeRead(c, 17, 3, true); addNativeRead(c, 18, 2, true) }},
+		{"aligned playlist too short", "native-stale", func(c *channelHistory) { addNativeRead(c, 17, 3, false) }},
 		{"aligned playlist ahead of a rendition", "native-alignment", func(c *channelHistory) { addNativeRead(c, 8, 4, false) }},
-		{"other entry in an aligned playlist", "native-append-only", func(c *channelHistory) { addNativeRead(c, 14, 3, false).Entries[0].Segment = "0-1" }},
+		{"other entry in an aligned playlist", "native-append-only", func(c *channelHistory) { addNativeRead(c, 17, 3, false).Entries[0].Segment = "0-1" }},
 		{"aligned playlist not found", "native-format", func(c *channelHistory) {
 			c.NativeReads = []nativeRead{{playlistRead: playlistRead{exchange: newExchange(404, 14)}}}
 		}},
@@ -124,7 +145,7 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 	}
 }
 
-// The gap's segment is uploaded at second 12 and listed at second 13.
+// The gap's segment is uploaded at second 12 and listed at second 15.8.
 func TestCheckerForbidsLowestRenditionGapsAroundAGracefulRestart(t *testing.T) {
 	newFault := func(s scope, startSecond, endSecond time.Duration) fault {
 		return fault{interval: interval{startSecond * time.Second, endSecond * time.Second}, Scope: s}
@@ -136,18 +157,18 @@ func TestCheckerForbidsLowestRenditionGapsAroundAGracefulRestart(t *testing.T) {
 	}{
 		{"during the restart", []fault{newFault(scopeServer, 11, 14)}, true},
 		{"while the shards return", []fault{newFault(scopeServer, 1, 3)}, true},
-		{"before the restart", []fault{newFault(scopeServer, 14, 16)}, false},
+		{"before the restart", []fault{newFault(scopeServer, 17, 19)}, false},
 		{"during a crash", []fault{newFault(scopeServerFailure, 11, 14)}, false},
 		{"during a later loss of workers", []fault{newFault(scopeServer, 1, 3), newFault(scopeWorkers, 12, 40)}, false},
 	} {
 		channel := newValidChannel(100, 3)
-		*getLastEntry(channel, 0) = entry{"1-3", "4.000,", 0, "deadline"}
+		*getLastEntry(channel, 0) = entry{"1-3", "4.000,", 0, "deadline", getDate(3)}
 		violations, _ := checkHistory(&history{Channels: []*channelHistory{channel}, Faults: test.faults})
 		require.Equal(t, test.isViolation, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "restart-gap" }), test.name)
 	}
 }
 
-// The gap's segment is uploaded at second 12 and listed at second 13. Server a fails.
+// The gap's segment is uploaded at second 12 and listed at second 15.8. Server a fails.
 func TestCheckerForbidsLowestRenditionGapsUnlessTheOwnerFails(t *testing.T) {
 	failure := fault{interval: interval{8 * time.Second, 20 * time.Second}, Scope: scopeServerFailure, FailedServers: []string{"a"}}
 	workerLoss := fault{interval: failure.interval, Scope: scopeWorkers}
@@ -167,7 +188,7 @@ func TestCheckerForbidsLowestRenditionGapsUnlessTheOwnerFails(t *testing.T) {
 		{"workers fail too", []fault{failure, workerLoss}, []ownershipSample{newSample(7.8, "b")}, false},
 	} {
 		channel := newValidChannel(100, 3)
-		*getLastEntry(channel, 0) = entry{"1-3", "4.000,", 0, "deadline"}
+		*getLastEntry(channel, 0) = entry{"1-3", "4.000,", 0, "deadline", getDate(3)}
 		violations, _ := checkHistory(&history{Channels: []*channelHistory{channel}, Faults: test.faults, Ownership: test.ownership})
 		require.Equal(t, test.isViolation, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "failure-gap" }), test.name)
 	}

@@ -23,6 +23,9 @@ type steadySelection struct {
 
 // isInvertedWith reports whether other kept a rendition that should have been shed before one of a's.
 func (a steadySelection) isInvertedWith(other steadySelection) bool {
+	if a.channel.IsProtected != other.channel.IsProtected {
+		return a.channel.IsProtected && a.renditionCount < sourceLevel && other.renditionCount > 1
+	}
 	return other.renditionCount > a.renditionCount+1 || other.renditionCount > a.renditionCount && other.channel.Viewers < a.channel.Viewers
 }
 

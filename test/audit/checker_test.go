@@ -14,6 +14,13 @@ const (
 	retention       = 2 * time.Minute
 	reconnectWindow = 30 * time.Second
 	minWindowSize   = 6
+	listingOffset   = 3700 * time.Millisecond
+	resultTimeout   = 5600 * time.Millisecond
+	maxExtension    = time.Second
+	appendLimit     = 6 * time.Second
+	// commitAllowance covers a commit and the response to a blocking reload. After a handover it also
+	// covers the successor's error, which dates each save by an earlier heartbeat.
+	commitAllowance = 500 * time.Millisecond
 )
 
 type violation struct{ rule, evidence string }
@@ -51,14 +58,10 @@ func checkHistory(h *history) (violations []violation, checkers []*channelChecke
 		c := &channelChecker{channelHistory: channel, history: h}
 		c.checkAcknowledgements()
 		c.checkRefusals()
-		for level := range renditions {
-			c.checkAppendOnly(level)
-		}
+		c.checkViews()
 		c.checkListingDuration()
-		c.checkNativePlaylists()
-		c.checkSegmentReads()
 		c.checkListedBytes()
-		c.checkGaps()
+		c.checkUnprovokedGaps()
 		c.checkRestartGaps()
 		c.checkFailureGaps()
 		c.checkTimeliness()
@@ -66,7 +69,19 @@ func checkHistory(h *history) (violations []violation, checkers []*channelChecke
 		c.checkBans()
 		violations, checkers = append(violations, c.violations...), append(checkers, c)
 	}
-	return slices.Concat(violations, checkOrderAcrossChannels(checkers), checkLastingInversions(checkers)), checkers
+	return slices.Concat(violations, checkOrderAcrossChannels(checkers), checkLastingInversions(checkers), checkDeterminism(checkers)), checkers
+}
+
+// checkViews applies the rules that need no record of the uploads.
+func (c *channelChecker) checkViews() {
+	for level := range renditions {
+		c.checkAppendOnly(level)
+	}
+	c.checkAlignment()
+	c.checkEndTags()
+	c.checkNativePlaylists()
+	c.checkSegmentReads()
+	c.checkGaps()
 }
 
 // checkAcknowledgements requires one payload and one sequence for each index, in index order.

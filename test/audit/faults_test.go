@@ -2,16 +2,13 @@ package audit
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -32,77 +29,65 @@ const (
 )
 
 func TestFaults(t *testing.T) {
-	cluster := startCluster(t, ladderVariable)
-	for range *workerCount {
-		_, err := cluster.AddWorker("--slots", "1")
-		require.NoError(t, err)
-	}
-	ctx, stopRequests := context.WithCancel(t.Context())
-	defer stopRequests()
-	shared := &traffic{cluster: cluster, http2Client: newClient(cluster.TLSConfig, true), startTime: time.Now(), ctx: ctx}
+	cluster := openCluster(t, "synthetic", []string{ladderVariable}, slices.Repeat([][]string{{"--slots", "1"}}, *workerCount))
+	shared, stopTraffic := startTraffic(t, cluster)
 	channels := createChannels(t, shared)
 
-	publisherContext, stopPublishers := context.WithCancel(ctx)
+	publisherContext, stopPublishers := context.WithCancel(shared.ctx)
 	defer stopPublishers()
 	var publishers sync.WaitGroup
 	for _, c := range channels {
-		c.startViewers(ctx)
+		c.startViewers(shared.ctx)
 		publishers.Go(func() { c.publish(publisherContext) })
 		if c.pattern == patternBanned {
 			publishers.Go(func() { c.moderate(publisherContext) })
 		}
 	}
-	var maxStall time.Duration
-	shared.requests.Go(func() { maxStall = measureMaxStall(ctx) })
-
 	h := &history{}
-	shared.requests.Go(func() { h.Ownership = shared.sampleOwnership(ctx) })
-	faults := &injector{traffic: shared, t: t, random: mathrand.New(mathrand.NewPCG(*seed, 0))}
-	for _, kind := range selectFaults(t, faults.random) {
-		time.Sleep(settleTime)
-		h.Faults = append(h.Faults, faults.injectFault(kind))
-		if kind.scope == scopeCluster {
-			requireReturn(t, "reading all segments", func() { readAllSegments(channels) })
-		}
-	}
-	time.Sleep(settleTime)
+	shared.requests.Go(func() { h.Ownership = shared.sampleOwnership(shared.ctx) })
+	h.Faults = shared.runFaults(t, selectFaults(t), channels)
 	stopPublishers()
 	requireReturn(t, "the last uploads", publishers.Wait)
 	time.Sleep(listingLimit + time.Second)
 	requireReturn(t, "reading all segments", func() { readAllSegments(channels) })
-	stopRequests()
-	shared.requests.Wait()
+	stopTraffic()
 
 	for _, c := range channels {
 		h.Channels = append(h.Channels, &c.history)
 	}
 	violations, checkers := checkHistory(h)
-	t.Logf("seed %d, time 0 is %s; the clients themselves were stalled for at most %v", *seed, shared.startTime.UTC().Format(time.StampMilli), maxStall)
 	logCoverage(t, checkers)
 	for _, f := range h.Faults {
 		logFaultEffects(t, f, checkers)
 	}
-	reportViolations(t, violations)
-	for _, worker := range cluster.GetWorkers() {
-		assert.True(t, worker.IsRunning(), worker.DescribeLog())
+	reportViolations(t, cluster, h, violations)
+}
+
+// runFaults injects the faults, or waits for those of -audit.cluster. It returns once the last has settled.
+func (t *traffic) runFaults(test *testing.T, kinds []faultKind, channels []*channelClients) (faults []fault) {
+	defer time.Sleep(settleTime)
+	if t.cluster.external != nil {
+		return t.waitForFaults()
 	}
-	if t.Failed() {
-		writeHistory(t, cluster.directory, h)
+	i := &injector{traffic: t, t: test, random: mathrand.New(mathrand.NewPCG(*seed, 0))}
+	for _, kind := range kinds {
+		time.Sleep(settleTime)
+		faults = append(faults, i.injectFault(kind))
+		if kind.scope == scopeCluster {
+			requireReturn(test, "reading all segments", func() { readAllSegments(channels) })
+		}
 	}
+	return faults
 }
 
 // createChannels gives twelve channels each to conflicts and takeovers, and four to each other special pattern.
-// Further busy channels replace steady ones.
+// Further busy channels replace steady ones. Every ninth channel is protected, and the steady ones all send the same bytes.
 func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) {
 	require.True(t, *busyChannelCount >= minBusyChannelCount && *busyChannelCount <= maxBusyChannelCount,
 		"-audit.busy-channels is %d, but must be from %d to %d", *busyChannelCount, minBusyChannelCount, maxBusyChannelCount)
-	shardCount := decodeJSON[clusterStatus](shared.cluster.sendAdmin(0, http.MethodGet, "/v1/status", "")).ShardCount
 	for index := range channelCount {
-		c := &channelClients{
-			traffic: shared, streamKey: rand.Text(), random: mathrand.New(mathrand.NewPCG(*seed, uint64(index)+1)),
-			playlists: map[string]*playlist{}, segments: map[string]time.Duration{},
-			history: channelHistory{Name: fmt.Sprintf("channel-%d", index), Viewers: 1_000_000 / (index + 1), Ends: map[int]time.Duration{}},
-		}
+		c := newChannelClients(shared, fmt.Sprintf("channel-%d", index), 1_000_000/(index+1))
+		c.history.IsProtected, c.random = index%9 == 0, mathrand.New(mathrand.NewPCG(*seed, uint64(index)+1))
 		switch {
 		case index < 4*int(patternCount):
 			c.pattern = pattern(index) % patternCount
@@ -111,21 +96,20 @@ func createChannels(t *testing.T, shared *traffic) (channels []*channelClients) 
 		case index < mixedChannelCount+*busyChannelCount-minBusyChannelCount:
 			c.pattern = patternBusy
 		}
-		body := fmt.Sprintf(`{"viewers": %d, "stream_key": %q}`, c.history.Viewers, c.streamKey)
-		result := shared.cluster.sendAdmin(index%3, http.MethodPut, "/v1/channels/"+c.history.Name, body)
-		require.Equal(t, http.StatusCreated, result.status)
-		id, err := strconv.ParseUint(decodeJSON[struct{ ID string }](result).ID, 16, 64)
-		require.NoError(t, err)
-		c.history.Shard = int(id % uint64(shardCount))
+		c.phase = time.Duration(c.random.Int64N(int64(c.getSegmentDuration())))
+		if c.pattern == patternSteady {
+			c.random = mathrand.New(mathrand.NewPCG(*seed, 0))
+		}
+		c.createChannel(t, index%3)
 		channels = append(channels, c)
 	}
 	return channels
 }
 
-func selectFaults(t *testing.T, random *mathrand.Rand) (kinds []faultKind) {
+func selectFaults(t *testing.T) (kinds []faultKind) {
 	if *faultNames == "" {
 		kinds = slices.Clone(faultKinds)
-		random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+		mathrand.New(mathrand.NewPCG(*seed, 0)).Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 		return kinds
 	}
 	for name := range strings.SplitSeq(*faultNames, ",") {
@@ -176,6 +160,9 @@ func logCoverage(t *testing.T, checkers []*channelChecker) {
 		for level, listings := range c.listings {
 			for _, l := range listings {
 				counts[strings.TrimSuffix(renditions[level]+"/"+l.GapReason, "/")]++
+				if c.IsProtected && l.GapReason == "shed" {
+					counts["protected/shed"]++
+				}
 			}
 		}
 	}
@@ -188,7 +175,7 @@ func logCoverage(t *testing.T, checkers []*channelChecker) {
 // logFaultEffects describes the segments from shortly before a fault until shortly before the next.
 func logFaultEffects(t *testing.T, f fault, checkers []*channelChecker) {
 	const margin = 4 * time.Second
-	var maxDelay time.Duration
+	var maxDelay, maxRenditionDelay time.Duration
 	segmentCount, failedOwnerCount, gapCounts := 0, 0, map[string]int{}
 	for _, c := range checkers {
 		if f.Scope == scopeServerFailure && c.hasOwnerFailed(f, f.End) {
@@ -201,16 +188,19 @@ func logFaultEffects(t *testing.T, f fault, checkers []*channelChecker) {
 			}
 			segmentCount, maxDelay = segmentCount+1, max(maxDelay, span.End-span.Start)
 			for level, listings := range c.listings {
+				maxRenditionDelay = max(maxRenditionDelay, listings[sequence].seenAt-s.End)
 				if reason := listings[sequence].GapReason; reason != "" {
 					gapCounts[renditions[level]+"/"+reason]++
 				}
 			}
 		}
 	}
-	t.Logf("%s: %d sources listed within %v; the owner of %d channels failed; gaps: %v", f.Name, segmentCount, maxDelay.Round(time.Millisecond), failedOwnerCount, gapCounts)
+	t.Logf("%s: %d sources listed within %v, and their renditions within %v; the owner of %d channels failed; gaps: %v",
+		f.Name, segmentCount, maxDelay.Round(time.Millisecond), maxRenditionDelay.Round(time.Millisecond), failedOwnerCount, gapCounts)
 }
 
-func reportViolations(t *testing.T, violations []violation) {
+// reportViolations also requires that no worker has given up, and keeps the history of a failed test.
+func reportViolations(t *testing.T, cluster *testCluster, h *history, violations []violation) {
 	byRule := map[string][]string{}
 	for _, v := range violations {
 		byRule[v.rule] = append(byRule[v.rule], v.evidence)
@@ -220,12 +210,15 @@ func reportViolations(t *testing.T, violations []violation) {
 		mathrand.Shuffle(len(evidence), func(i, j int) { evidence[i], evidence[j] = evidence[j], evidence[i] })
 		t.Errorf("%d violations of %q, such as:\n%s", len(evidence), rule, strings.Join(evidence[:min(len(evidence), 12)], "\n"))
 	}
-}
-
-func writeHistory(t *testing.T, directory string, h *history) {
+	for _, worker := range cluster.GetWorkers() {
+		assert.True(t, worker.IsRunning(), worker.DescribeLog())
+	}
+	if !t.Failed() {
+		return
+	}
 	for _, c := range h.Channels {
 		data, err := json.Marshal(c)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(directory, c.Name+".json"), data, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(cluster.directory, c.Name+".json"), data, 0o600))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -30,6 +31,13 @@ type entry struct {
 	Duration              string
 	DiscontinuitySequence int
 	GapReason             string // Empty unless the entry is a gap.
+	Date                  int64  // EXT-X-PROGRAM-DATE-TIME in Unix milliseconds, or 0.
+}
+
+func (e entry) getDuration() time.Duration {
+	seconds, _, _ := strings.Cut(e.Duration, ",")
+	duration, _ := time.ParseDuration(seconds + "s") // A malformed value gives 0, which breaks the rule "date".
+	return duration
 }
 
 type playlist struct {
@@ -63,6 +71,10 @@ func parsePlaylist(text string, isFilled bool) (*playlist, error) {
 			next.DiscontinuitySequence++
 		case tag == "#EXTINF":
 			next.Duration = value
+		case tag == "#EXT-X-PROGRAM-DATE-TIME":
+			var date time.Time
+			date, err = time.Parse(time.RFC3339Nano, value)
+			next.Date = date.UnixMilli()
 		case tag == "#EXT-X-GAP":
 			hasGapTag = true
 		case tag == "#EXT-X-SPARECAST-GAP":

@@ -58,6 +58,7 @@ type ban struct{ Certain, Possible interval }
 type channelHistory struct {
 	Name          string
 	Viewers       int
+	IsProtected   bool
 	Shard         int
 	Uploads       []upload
 	PlaylistReads []playlistRead
@@ -70,8 +71,9 @@ type channelHistory struct {
 type scope int
 
 const (
-	scopeWorkers scope = iota
-	scopeServer        // A server stopped gracefully.
+	scopeChannels scope = iota // Other channels misbehave.
+	scopeWorkers
+	scopeServer // A server stopped gracefully.
 	scopeServerFailure
 	scopeCluster // Several servers failed at once, so no time limit is promised.
 )

@@ -2,10 +2,12 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,6 +42,8 @@ var faultKinds = []faultKind{
 	{"successor-crash", scopeServerFailure, (*injector).crashSuccessor},
 	{"successor-pause", scopeServerFailure, (*injector).pauseSuccessor},
 	{"cluster-crash", scopeCluster, (*injector).crashCluster},
+	{"restart-beside-dead-member", scopeCluster, (*injector).restartBesideDeadMember},
+	{"abusive-channels", scopeChannels, (*injector).abuseIngest},
 	{"worker-loss", scopeWorkers, (*injector).loseWorkers},
 	{"worker-loss-in-rebalancing", scopeWorkers, (*injector).loseWorkersDuringRebalancing},
 }
@@ -75,7 +79,7 @@ func (i *injector) injectFault(kind faultKind) fault {
 	kind.inject(i, target)
 	i.waitUntilRepaired()
 	result := fault{interval{start, i.getTime()}, kind.name, kind.scope, i.failedServers}
-	if kind.scope != scopeWorkers {
+	if kind.scope > scopeWorkers {
 		result.Name += " (" + target.Name + ")"
 	}
 	i.t.Logf("%v: %s", result.interval, result.Name)
@@ -83,6 +87,7 @@ func (i *injector) injectFault(kind faultKind) fault {
 }
 
 // selectTarget returns the etcd leader, the controller or the owner of the most shards, unless -audit.delegate is set.
+// With video it returns the delegate too, because that holds the slices.
 func (i *injector) selectTarget(status clusterStatus) *localcluster.Server {
 	name, role, maxShardCount := status.Controller, i.random.IntN(3), 0
 	for _, s := range status.Servers {
@@ -90,9 +95,9 @@ func (i *injector) selectTarget(status clusterStatus) *localcluster.Server {
 			name, maxShardCount = s.Name, len(s.Shards)
 		}
 	}
-	if *targetsDelegate {
+	if *targetsDelegate || i.cluster.encoder == "ffmpeg" {
 		delegate := slices.MaxFunc(status.Servers, func(a, b serverStatus) int { return a.WorkerCount - b.WorkerCount })
-		i.t.Logf("%s has %d of %d workers", delegate.Name, delegate.WorkerCount, *workerCount)
+		i.t.Logf("%s has %d of %d workers", delegate.Name, delegate.WorkerCount, len(i.cluster.GetWorkers()))
 		name = delegate.Name
 	}
 	return i.cluster.servers[slices.IndexFunc(i.cluster.servers, func(s *localcluster.Server) bool { return s.Name == name })]
@@ -197,6 +202,49 @@ func (i *injector) crashCluster(target *localcluster.Server) {
 	}
 }
 
+// restartBesideDeadMember crashes the other two servers once the target has lost its vote. They must resume without it.
+func (i *injector) restartBesideDeadMember(dead *localcluster.Server) {
+	const demotionTime, resumeLimit = 6 * time.Second, 15 * time.Second
+	dead.Kill()
+	time.Sleep(demotionTime)
+	survivors := slices.DeleteFunc(slices.Clone(i.cluster.servers), func(s *localcluster.Server) bool { return s == dead })
+	for _, server := range survivors {
+		server.Kill()
+	}
+	for _, server := range survivors {
+		i.startAfter(server, 0)
+	}
+	start := time.Now()
+	waitUntil(i.t, resumeLimit, "the survivors are ready", func() bool { return survivors[0].IsReady(i.ctx) && survivors[1].IsReady(i.ctx) })
+	i.t.Logf("the survivors were ready after %v", time.Since(start).Round(time.Millisecond))
+	i.startAfter(dead, 0)
+}
+
+// abuseIngest adds channels that the history omits: two that publish as fast as the servers allow, and one with 400 stalled uploads of 3 MB.
+func (i *injector) abuseIngest(target *localcluster.Server) {
+	ctx, cancel := context.WithTimeout(i.ctx, 10*time.Second)
+	defer cancel()
+	var publishers sync.WaitGroup
+	for range 2 {
+		name := fmt.Sprint("fast-", rand.Int())
+		key := i.cluster.createChannel(i.t, name)
+		publishers.Go(func() {
+			for index := 0; sleep(ctx, 5*time.Millisecond); {
+				if isSuccess(i.cluster.putSegment(index%3, key, fmt.Sprintf("%s/b/%d", name, index), fmt.Sprint(name, index)).status) {
+					index++
+				}
+			}
+			i.cluster.sendAdmin(0, http.MethodDelete, "/v1/channels/"+name, "")
+		})
+	}
+	name := fmt.Sprint("slow-", rand.Int())
+	header := formatHeader("PUT /v1/ingest/"+name+"/b/0"+opaqueQuery, i.cluster.createChannel(i.t, name), 3_000_000)
+	for range 400 {
+		defer i.cluster.dial(i.t, target.Config.Listen.HTTP, true, header+"x").Close()
+	}
+	publishers.Wait()
+}
+
 // loseWorkers leaves three workers. Of the others, three crash and the rest wake up with expired jobs.
 func (i *injector) loseWorkers(*localcluster.Server) {
 	workers := i.cluster.GetWorkers()
@@ -231,7 +279,7 @@ func (i *injector) loseWorkersDuringRebalancing(server *localcluster.Server) {
 
 // countShards returns -1 if the server does not answer.
 func (i *injector) countShards(server *localcluster.Server) int {
-	for _, s := range decodeJSON[clusterStatus](i.cluster.sendAdmin(server.Index, http.MethodGet, "/v1/status", "")).Servers {
+	for _, s := range i.cluster.getStatus(server.Index).Servers {
 		if s.Name == server.Name {
 			return len(s.Shards)
 		}

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 )
 
@@ -19,7 +22,7 @@ const (
 	patternBusy             // Four times the segments, fifty times the size, and viewers that poll without blocking.
 	patternBurst            // Sends three segments at once.
 	patternTakeover         // Starts a new broadcast without ending the old one, which keeps sending.
-	patternRestart          // Ends its broadcast, and returns at once or after its playlists have gone.
+	patternRestart          // Ends its broadcast, and returns before, as or after its playlists end, or after they have gone.
 	patternConflict         // Sends duplicates, other bytes for the same index, and skipped indexes.
 	patternBanned           // Is banned again and again.
 	patternCount
@@ -32,6 +35,18 @@ type traffic struct {
 	startTime   time.Time
 	ctx         context.Context // Ends all requests.
 	requests    sync.WaitGroup
+}
+
+func startTraffic(t *testing.T, cluster *testCluster) (shared *traffic, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	shared = &traffic{cluster: cluster, http2Client: newClient(cluster.TLSConfig, true), startTime: time.Now(), ctx: ctx}
+	var maxStall time.Duration
+	shared.requests.Go(func() { maxStall = measureMaxStall(ctx) })
+	return shared, func() {
+		cancel()
+		shared.requests.Wait()
+		t.Logf("seed %d, time 0 is %s; the clients themselves were stalled for at most %v", *seed, shared.startTime.UTC().Format(time.StampMilli), maxStall)
+	}
 }
 
 func (t *traffic) getTime() time.Duration { return time.Since(t.startTime) }
@@ -73,12 +88,30 @@ type channelClients struct {
 	*traffic
 	pattern   pattern
 	streamKey string
+	phase     time.Duration  // The delay of the first segment.
 	random    *mathrand.Rand // Only for the publisher.
 
 	mutex     sync.Mutex
 	history   channelHistory
 	playlists map[string]*playlist     // By text, so that equal responses share memory.
 	segments  map[string]time.Duration // When each was first listed.
+	bodies    map[string][]byte        // By segment. If it is nil, only their hashes are kept.
+}
+
+func newChannelClients(shared *traffic, name string, viewers int) *channelClients {
+	return &channelClients{
+		traffic: shared, streamKey: rand.Text(), playlists: map[string]*playlist{}, segments: map[string]time.Duration{},
+		history: channelHistory{Name: name, Viewers: viewers, Ends: map[int]time.Duration{}},
+	}
+}
+
+func (c *channelClients) createChannel(t *testing.T, server int) {
+	body := fmt.Sprintf(`{"viewers": %d, "protected": %t, "stream_key": %q}`, c.history.Viewers, c.history.IsProtected, c.streamKey)
+	result := c.cluster.sendAdmin(server, http.MethodPut, "/v1/channels/"+c.history.Name, body)
+	require.Equal(t, http.StatusCreated, result.status, "%s", result.body)
+	id, err := strconv.ParseUint(decodeJSON[struct{ ID string }](result).ID, 16, 64)
+	require.NoError(t, err)
+	c.history.Shard = int(id % uint64(c.cluster.getStatus(server).ShardCount))
 }
 
 func (c *channelClients) getSegmentDuration() time.Duration {
@@ -94,7 +127,9 @@ func (c *channelClients) generatePayload() []byte {
 		size *= 50
 	}
 	payload := make([]byte, size)
-	rand.Read(payload)
+	for index := range payload {
+		payload[index] = byte(c.random.Uint32())
+	}
 	return payload
 }
 
@@ -144,7 +179,7 @@ func (c *channelClients) endBroadcast(broadcast int) {
 
 // publish sends segments in real time until ctx ends. After a refusal it starts a new broadcast.
 func (c *channelClients) publish(ctx context.Context) {
-	due := c.getTime() + time.Duration(c.random.Int64N(int64(c.getSegmentDuration())))
+	due := c.getTime() + c.phase
 	var firstPayload []byte
 	for broadcast, index := 0, 0; sleep(ctx, due-c.getTime()); {
 		payload := c.generatePayload()
@@ -170,7 +205,7 @@ func (c *channelClients) publish(ctx context.Context) {
 		}
 		if c.pattern == patternRestart && index == 3 {
 			c.endBroadcast(broadcast)
-			due += []time.Duration{0, 0, 25 * time.Second}[c.random.IntN(3)]
+			due += []time.Duration{-2 * time.Second, 0, 0, 6 * time.Second, 25 * time.Second}[c.random.IntN(5)]
 		}
 		if !isSuccess(status) || index == 3 && (c.pattern == patternTakeover || c.pattern == patternRestart) {
 			broadcast, index = broadcast+1, 0

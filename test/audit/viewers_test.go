@@ -102,6 +102,9 @@ func (c *channelClients) readSegment(server int, segment string) (status int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.history.SegmentReads = append(c.history.SegmentReads, segmentRead{e, segment, describeContent(result.body)})
+	if c.bodies != nil && e.Status == http.StatusOK {
+		c.bodies[segment] = result.body
+	}
 	return e.Status
 }
 

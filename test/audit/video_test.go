@@ -1,0 +1,150 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+)
+
+// videoSource is one kind of input. Its keyframes decide where slices can begin, and what they must decode first.
+type videoSource struct {
+	name      string
+	frameRate float64
+	arguments string
+}
+
+var videoSources = []videoSource{
+	{"gop-2s", 60, "-g 120 -bf 2"},
+	{"gop-4s", 60000. / 1001, "-g 239 -bf 0"}, // An odd number of frames in each segment.
+	{"gop-8s", 30, "-g 250 -bf 3"},
+	{"open-gop", 50, "-g 70 -bf 3 -x264-params open-gop=1"},
+}
+
+var videoFaultKinds = []faultKind{
+	{"worker-crashes", scopeWorkers, (*injector).crashWorkersInTurn},
+	faultKinds[0],
+	{"worker-shortfall", scopeWorkers, (*injector).pauseHalfOfTheWorkers},
+	{"graceful-restart", scopeServer, (*injector).restartGracefully},
+}
+
+// Every frame must be in every published rendition once, at its source's time, although the workers
+// are too slow for whole segments and fail in the middle of their slices.
+func TestVideo(t *testing.T) {
+	environment, size, workers := []string{ladderVariable}, "768x432", [][]string(nil)
+	for _, speed := range []float64{0.7, 0.8, 0.9, 1, 1, 1.1, 1.2, 1.3} { // The filter waits without using the CPU.
+		workers = append(workers, []string{"--slots", "1", "--ffmpeg-filter", fmt.Sprint("realtime=speed=", speed)})
+	}
+	if *isFullSize {
+		environment, size, workers = nil, "1920x1080", slices.Repeat([][]string{{"--slots", "2"}}, len(workers))
+	}
+	cluster := openCluster(t, "ffmpeg", environment, workers)
+	shared, stopTraffic := startTraffic(t, cluster)
+	publisherContext, stopPublishers := context.WithCancel(shared.ctx)
+	defer stopPublishers()
+	var publishers sync.WaitGroup
+	var channels []*channelClients
+	h := &history{}
+	for index, source := range videoSources {
+		c := newChannelClients(shared, source.name, 2*index)
+		c.history.IsProtected, c.bodies = index == 0, map[string][]byte{}
+		c.createChannel(t, index%3)
+		c.startViewers(shared.ctx)
+		publishers.Go(func() {
+			time.Sleep(time.Duration(index) * time.Second)
+			c.pushVideo(publisherContext, t, source, size)
+		})
+		channels, h.Channels = append(channels, c), append(h.Channels, &c.history)
+	}
+	shared.requests.Go(func() { shared.watchEconomy(t) })
+	h.Faults = shared.runFaults(t, videoFaultKinds, channels)
+	stopPublishers()
+	requireReturn(t, "the publishers' end", publishers.Wait)
+	time.Sleep(listingLimit)
+	requireReturn(t, "reading all segments", func() { readAllSegments(channels) })
+	stopTraffic()
+
+	var violations []violation
+	for index, channel := range channels {
+		c := &videoChecker{channelChecker: &channelChecker{channelHistory: &channel.history, history: h}, t: t, bodies: channel.bodies, source: videoSources[index]}
+		c.checkViews()
+		c.checkListingTimes()
+		c.checkFrames()
+		violations = append(violations, c.violations...)
+	}
+	for _, worker := range cluster.GetWorkers() {
+		log, err := os.ReadFile(worker.LogPath)
+		require.NoError(t, err)
+		assert.NotContains(t, string(log), "quarantine", "%s is honest", worker.Name)
+	}
+	reportViolations(t, cluster, h, violations)
+}
+
+// pushVideo publishes with "sparecast push" until ctx ends. Each picture has its number in binary, as bars along its top.
+func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source videoSource, size string) {
+	width, _, _ := strings.Cut(size, "x")
+	graph := fmt.Sprintf("testsrc2=s=%[1]s:r=%[2]g[picture];color=s=%[3]dx2:r=%[2]g,format=gray,geq='255*mod(floor(N/pow(2,X)),2)',scale=%[4]s:%[4]s/6:flags=neighbor[bars];"+
+		"[picture][bars]overlay,format=yuv420p[out0];sine=r=48000[out1]", size, source.frameRate, barCount, width)
+	encoder := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i "+graph+" -c:v libx264 -preset superfast -threads 2 -crf 20 -maxrate 6M -bufsize 6M -sc_threshold 0 "+
+		source.arguments+" -c:a aac -f mpegts -")...)
+	push := exec.CommandContext(ctx, binaryPath, "push", c.history.Name, "-", "--ca-file", c.cluster.CAFile)
+	for _, server := range c.cluster.servers {
+		push.Args = append(push.Args, "--server", server.URL)
+	}
+	push.Env, push.Cancel = append(os.Environ(), "SPARECAST_STREAM_KEY="+c.streamKey), func() error { return push.Process.Signal(os.Interrupt) }
+	var err error
+	if push.Stdin, err = encoder.StdoutPipe(); !assert.NoError(t, err) || !assert.NoError(t, encoder.Start()) {
+		return
+	}
+	log, _ := push.CombinedOutput() // The error is that of ctx.
+	assert.True(t, ctx.Err() != nil && push.ProcessState.Success(), "%s: %v: %s", source.name, push.ProcessState, log)
+	assert.NoError(t, os.WriteFile(filepath.Join(c.cluster.directory, source.name+".log"), log, 0o600))
+	_, _ = push.Stdin.(io.Closer).Close(), encoder.Wait() // FFmpeg fails with a broken pipe.
+}
+
+// watchEconomy requires that the unprotected channels have economy settings whenever a rendition is shed.
+func (t *traffic) watchEconomy(test *testing.T) {
+	descriptions := map[string]int{}
+	for server := 0; sleep(t.ctx, ownershipSampleInterval); server = (server + 1) % len(t.cluster.servers) {
+		_, result := t.sendTo(t.cluster.client, server, request{url: "/v1/status", token: t.cluster.AdminToken, timeout: time.Second})
+		if result.status != http.StatusOK {
+			continue
+		}
+		line := decodeJSON[struct {
+			CutLine struct {
+				Description, Rendition string
+				EconomyCount           int `json:"economy_channel_count"`
+			} `json:"cut_line"`
+		}](result).CutLine
+		if descriptions[line.Description]++; descriptions[line.Description] == 1 && line.Rendition != "" {
+			assert.Positive(test, line.EconomyCount, "at %v: %s", t.getTime(), line.Description)
+		}
+	}
+	test.Logf("samples of the cut line: %v", descriptions)
+}
+
+func (i *injector) crashWorkersInTurn(*localcluster.Server) {
+	for _, worker := range i.cluster.GetWorkers() {
+		worker.Kill()
+		require.NoError(i.t, worker.Start())
+		time.Sleep(2500 * time.Millisecond)
+	}
+}
+
+func (i *injector) pauseHalfOfTheWorkers(*localcluster.Server) {
+	workers := i.cluster.GetWorkers()
+	i.pause(20*time.Second, workers[len(workers)/2:]...)
+}
