@@ -167,7 +167,7 @@ func (w *Worker) observeUpload(upload Upload, bundle job.Bundle, digests []worke
 			upload.Checksum = 0 // Only the server knows that of the joined result.
 		}
 		if len(outcomes) == len(digests) {
-			upload.Status, upload.Checksum = outcomes[index].Status, cmp.Or(outcomes[index].Checksum, upload.Checksum)
+			upload.Status, upload.Checksum = outcomes[index].Status, cmp.Or(upload.Checksum, outcomes[index].Checksum)
 		}
 		w.options.OnUpload(upload)
 	}

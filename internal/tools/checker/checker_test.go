@@ -82,6 +82,8 @@ func TestHistories(t *testing.T) {
 	insertResult := func(start time.Duration, hash uint64, status int) eventEdit {
 		return insertEvents(start, history.ResultUpload{Channel: "channel-0", Rendition: "high", Sequence: 5, Hash: hash, Start: start, End: start + millisecond, Status: status})
 	}
+	saltHigh := editFetch("high-5.ts", func(f *history.ObjectFetch) { f.IsSalted = true })
+	refuseSlice := editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 0, 410 })
 	killServer := insertEvents(23*second, history.ServerFault{Server: "a", Action: "kill", Time: 23 * second})
 	rewind := func(r *history.PlaylistResponse) { r.Body = reference.renderPlaylist(segments, 0, 21*second) }
 	refuse := editResponses("source", 22*second, 31*second, func(r *history.PlaylistResponse) { r.Status = 503 })
@@ -166,6 +168,10 @@ func TestHistories(t *testing.T) {
 		{name: "rendition of another source", expectedKinds: "object_wrong", editEvents: editFetch("low-5.ts", func(f *history.ObjectFetch) { f.Claim.SourceHash++ })},
 		{name: "rendition of another size", expectedKinds: "object_wrong", editEvents: editFetch("low-5.ts", func(f *history.ObjectFetch) { f.Claim.Width++ })},
 		{name: "refused result listed", expectedKinds: "object_wrong", editEvents: editResult(func(r *history.ResultUpload) { r.Status = 410 })},
+		{name: "refused slice listed", expectedKinds: "object_wrong", editEvents: combineEdits(saltHigh, refuseSlice, insertResult(21*second, 0, 202))},
+		{name: "refused slice beside one without a response", editEvents: combineEdits(saltHigh, refuseSlice, insertResult(21*second, 0, 0))},
+		{name: "refused slice beside another program's worker", editEvents: refuseSlice},
+		{name: "slice of a missed job", editModel: missHigh, editEvents: insertResult(21*second, 0, 202)},
 		{name: "second result accepted", expectedKinds: "object_wrong", editEvents: insertResult(26*second, 7, 201)},
 
 		{name: "gap listed late", expectedKinds: "entry_late", editModel: func(s []*modelSegment) { s[19].setGaps("deadline", 3); s[19].entries[3].listedAt += 6 * second }},

@@ -22,16 +22,18 @@ type workerEvent struct {
 	status     int
 }
 
-func (e workerEvent) isAccepted() bool { return e.status/100 == 2 }
+func (e workerEvent) isAccepted() bool { return e.status/100 == 2 && !e.isWaiting() }
+func (e workerEvent) isWaiting() bool  { return e.status == 202 }
 func (e workerEvent) isRefused() bool  { return e.status/100 == 4 }
 
 // jobEntry is what viewers saw of a job.
 type jobEntry struct {
 	jobKey
 	listing
-	savedBy time.Duration
-	isRead  bool
-	hash    uint64
+	savedBy  time.Duration
+	isRead   bool
+	isSalted bool
+	hash     uint64
 }
 
 func (c *Checker) addWorkerEvent(key jobKey, event workerEvent) {
@@ -61,7 +63,7 @@ func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
 	e := &s.entries[index]
 	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy()}
 	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published {
-		job.isRead, job.hash = o.isRead, o.hash
+		job.isRead, job.isSalted, job.hash = o.isRead, o.isSalted, o.hash
 	}
 	return job
 }
@@ -79,11 +81,12 @@ func (ch *channel) checkJob(job jobEntry, events []workerEvent) {
 	if !job.isRead || startCount == 0 || len(events) < 2*startCount {
 		return
 	}
-	hasListedBytes := func(e workerEvent) bool { return e.isResult && e.hash == job.hash }
+	// A slice has no hash, but a salt shows that the object comes from one of the recorded workers.
+	isSuspect := func(e workerEvent) bool { return e.isRefused() && (e.hash == job.hash || e.hash == 0 && job.isSalted) }
 	mayBeListed := func(e workerEvent) bool {
-		return e.isAccepted() || (e.isResult && (e.hash == job.hash || e.hash == 0) && !e.isRefused())
+		return e.isAccepted() || (e.isResult && (e.hash == job.hash || e.hash == 0) && !e.isRefused() && !e.isWaiting())
 	}
-	if refused := slices.IndexFunc(events, hasListedBytes); refused >= 0 && !slices.ContainsFunc(events, mayBeListed) {
+	if refused := slices.IndexFunc(events, isSuspect); refused >= 0 && !slices.ContainsFunc(events, mayBeListed) {
 		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, job.listedAt,
 			"the object has hash %x, whose upload from %v was refused with %d", job.hash, events[refused].start, events[refused].status)
 	}

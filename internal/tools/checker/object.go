@@ -18,6 +18,7 @@ type object struct {
 	hash        uint64
 	size        int
 	claim       history.Claim
+	isSalted    bool
 	failure     *fetchFailure
 }
 
@@ -40,7 +41,7 @@ func (ch *channel) addFetch(fetch *history.ObjectFetch) {
 	case fetch.Status != 200:
 		ch.addFetchFailure(o, *fetch)
 	case !o.isRead:
-		o.isRead, o.hash, o.size, o.claim = true, fetch.Hash, fetch.Size, fetch.Claim
+		o.isRead, o.hash, o.size, o.claim, o.isSalted = true, fetch.Hash, fetch.Size, fetch.Claim, fetch.IsSalted
 	case o.hash != fetch.Hash || o.size != fetch.Size:
 		ch.checker.violations.add(objectChanged, location{channel: ch.name}, fetch.End,
 			"%s served %s with %d bytes and hash %x; earlier it had %d bytes and hash %x", fetch.Server, fetch.Path, fetch.Size, fetch.Hash, o.size, o.hash)

@@ -84,6 +84,7 @@ type ObjectFetch struct {
 	Hash       uint64
 	Size       int
 	Claim      Claim // Zero for a source segment and for real video.
+	IsSalted   bool  // It is a synthetic rendition with a salt, which only the load tool's workers add.
 }
 
 // Claim is what the header of a synthetic rendition says about its origin.
@@ -99,8 +100,8 @@ type JobStart struct {
 	Time               time.Duration
 }
 
-// ResultUpload is one attempt of a worker to upload a rendition. A 2xx Status means accepted, a
-// 4xx Status means refused, and any other leaves the outcome unknown.
+// ResultUpload is one attempt of a worker to upload a rendition. Status 202 means that a slice waits for
+// the others, another 2xx accepted and a 4xx refused. Any other leaves the outcome unknown.
 type ResultUpload struct {
 	Channel, Rendition string
 	Sequence           int64

@@ -177,5 +177,5 @@ func TestDigestReadsTheClaimOfASyntheticResult(t *testing.T) {
 	}, 1)
 	var fetch history.ObjectFetch
 	require.NoError(t, digestObject(strings.NewReader(string(result)), &fetch))
-	require.Equal(t, history.ObjectFetch{Hash: xxh3.Hash(result), Size: len(result), Claim: history.Claim{SourceHash: 42, Width: 640, Height: 360}}, fetch)
+	require.Equal(t, history.ObjectFetch{Hash: xxh3.Hash(result), Size: len(result), Claim: history.Claim{SourceHash: 42, Width: 640, Height: 360}, IsSalted: true}, fetch)
 }

@@ -83,7 +83,7 @@ type digester struct {
 
 var digesters = sync.Pool{New: func() any { return new(digester) }}
 
-// digestObject sets the Hash, Size and Claim of event.
+// digestObject sets the Hash, Size, Claim and IsSalted of event.
 func digestObject(body io.Reader, event *history.ObjectFetch) error {
 	d := digesters.Get().(*digester)
 	defer digesters.Put(d)
@@ -96,6 +96,7 @@ func digestObject(body io.Reader, event *history.ObjectFetch) error {
 		event.Size += count
 		if err == io.EOF {
 			event.Hash, event.Claim = d.hasher.Sum64(), parseClaim(header)
+			event.IsSalted = event.Claim != history.Claim{} && binary.LittleEndian.Uint64(header[saltOffset:]) != 0
 			return nil
 		} else if err != nil {
 			return err
@@ -103,7 +104,7 @@ func digestObject(body io.Reader, event *history.ObjectFetch) error {
 	}
 }
 
-const claimSize = 24
+const saltOffset, claimSize = 32, 40
 
 // parseClaim reads the header of a synthetic result, independently of the encoder's own validator.
 func parseClaim(header []byte) history.Claim {

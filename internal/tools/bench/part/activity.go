@@ -1,7 +1,6 @@
 package part
 
 import (
-	"net/http"
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
@@ -65,9 +64,6 @@ func (l *activityLog) addAssignment(assignment worker.Assignment) {
 }
 
 func (l *activityLog) addUpload(upload worker.Upload) {
-	if upload.Status == http.StatusAccepted {
-		upload.Status = 0 // A slice's outcome depends on the job's other slices.
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if location, isKnown := l.directory[upload.Job.Channel]; isKnown {
