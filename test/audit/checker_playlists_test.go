@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 )
 
@@ -171,7 +172,8 @@ func (c *channelChecker) checkGaps() {
 				}
 				permitted = append(permitted, other.Segment)
 			}
-			if !slices.Contains(permitted, l.Segment) {
+			// A source that starts inside a GOP is preceded by the names of its preroll.
+			if !slices.Contains(permitted, l.Segment[strings.LastIndex(l.Segment, "~")+1:]) {
 				c.addViolation("fallback", "%s sequence %d falls back to %s, expected one of %v", renditions[level], sequence, l.Segment, permitted)
 			}
 		}

@@ -34,10 +34,14 @@ type frame struct{ number, pts int }
 func (c *videoChecker) checkListingTimes() {
 	var maxDelay time.Duration
 	counts := map[string]int{}
-	for sequence, source := range c.listings[sourceLevel] {
+	for sequence := range len(c.listings[sourceLevel]) {
+		source := c.listings[sourceLevel][sequence]
 		span := interval{source.seenAt, source.seenAt + resultTimeout + maxExtension + commitAllowance}
 		if c.history.hasFault(span, scopeServerFailure) {
 			span.End += listingLimit
+		}
+		if l := c.listings[0][sequence]; l.GapReason != "" {
+			c.t.Logf("%s: %s sequence %d, of second %.1f, is a gap", c.Name, renditions[0], sequence, source.seenAt.Seconds())
 		}
 		for level, listings := range c.listings[:sourceLevel] {
 			l, isListed := listings[sequence]

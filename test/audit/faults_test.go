@@ -188,7 +188,9 @@ func logFaultEffects(t *testing.T, f fault, checkers []*channelChecker) {
 			}
 			segmentCount, maxDelay = segmentCount+1, max(maxDelay, span.End-span.Start)
 			for level, listings := range c.listings {
-				maxRenditionDelay = max(maxRenditionDelay, listings[sequence].seenAt-s.End)
+				if seenAt := listings[sequence].seenAt; !c.mayBeBanned(interval{s.End, seenAt}) {
+					maxRenditionDelay = max(maxRenditionDelay, seenAt-s.End)
+				}
 				if reason := listings[sequence].GapReason; reason != "" {
 					gapCounts[renditions[level]+"/"+reason]++
 				}

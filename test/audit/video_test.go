@@ -77,20 +77,24 @@ func TestVideo(t *testing.T) {
 	requireReturn(t, "reading all segments", func() { readAllSegments(channels) })
 	stopTraffic()
 
-	var violations []violation
+	violations := make([][]violation, len(channels))
+	var checks sync.WaitGroup
 	for index, channel := range channels {
-		c := &videoChecker{channelChecker: &channelChecker{channelHistory: &channel.history, history: h}, t: t, bodies: channel.bodies, source: videoSources[index]}
-		c.checkViews()
-		c.checkListingTimes()
-		c.checkFrames()
-		violations = append(violations, c.violations...)
+		checks.Go(func() {
+			c := &videoChecker{channelChecker: &channelChecker{channelHistory: &channel.history, history: h}, t: t, bodies: channel.bodies, source: videoSources[index]}
+			c.checkViews()
+			c.checkListingTimes()
+			c.checkFrames()
+			violations[index] = c.violations
+		})
 	}
+	checks.Wait()
 	for _, worker := range cluster.GetWorkers() {
 		log, err := os.ReadFile(worker.LogPath)
 		require.NoError(t, err)
 		assert.NotContains(t, string(log), "quarantine", "%s is honest", worker.Name)
 	}
-	reportViolations(t, cluster, h, violations)
+	reportViolations(t, cluster, h, slices.Concat(violations...))
 }
 
 // pushVideo publishes with "sparecast push" until ctx ends. Each picture has its number in binary, as bars along its top.
@@ -133,7 +137,7 @@ func (t *traffic) watchEconomy(test *testing.T) {
 			assert.Positive(test, line.EconomyCount, "at %v: %s", t.getTime(), line.Description)
 		}
 	}
-	test.Logf("samples of the cut line: %v", descriptions)
+	test.Logf("the cut line had %d positions", len(descriptions))
 }
 
 func (i *injector) crashWorkersInTurn(*localcluster.Server) {
