@@ -89,7 +89,9 @@ func startServer(t testing.TB, spec serverSpec, modifiers ...func(*Options)) *te
 	go func() { _ = peers.Serve(listener) }()
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, store.Start(expired), context.Canceled) // The member starts in the background.
+	if err := store.Start(expired); err != nil { // The member starts in the background. A leader may be known already.
+		require.ErrorIs(t, err, context.Canceled)
+	}
 	server := &testServer{Store: store, stop: func() { store.Close(); stopListening(listener); _ = peers.Close() }}
 	t.Cleanup(server.stop)
 	return server

@@ -118,3 +118,25 @@ func TestMemberWithoutConfirmationsIsStalled(t *testing.T) {
 	testenv.WaitUntil(t, testTimeout, "the member is stalled", servers[0].HasStalledMember)
 	require.NoError(t, running.ctx.Err(), "it must be stalled while it runs")
 }
+
+// A leader at a new address cannot be polled either. The follower that it needs must not stop for a recovery.
+func TestFollowerStaysWithALeaderThatItCannotPoll(t *testing.T) {
+	t.Parallel()
+	specs, gates := createSpecs(t, 3), make([]gate, 3)
+	for index := range specs {
+		gates[index].insertProxy(t, &specs[index].ListenAddress)
+	}
+	servers := startServers(t, specs)
+	leader := waitUntilHealthy(t, servers[0].Store)
+	follower, restarted := servers[(leader+1)%3], (leader+2)%3
+	running := follower.supervisor.instance.Load()
+	gates[leader].Lock()
+	defer gates[leader].Unlock()
+	servers[restarted].stop()
+	startServer(t, specs[restarted])
+	testenv.WaitUntil(t, testTimeout, "the follower sees only a stopped member", func() bool {
+		r := follower.poller.getReports()[specs[restarted].Name]
+		return follower.poller.areAbsent(specs[leader].Name) && r != nil && r.State == StateStopped
+	})
+	require.Never(t, func() bool { return running.ctx.Err() != nil }, 4*noQuorumTimeout, fastPollInterval)
+}

@@ -220,6 +220,9 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 		// Only a majority can start again. The followers' opinions of the leader do not count: a learner
 		// has no election timeout, so it never forgets its last one.
 		isLeaderless := latest.findLeader() == nil && len(latest) > len(names)/2 && s.poller.areAbsent(latest.listMissing(names)...)
+		if len(latest) < len(names) && self.isReplicating() {
+			isLeaderless = false // The leader has moved to an address that this server's configuration lacks.
+		}
 		isExcluded, isRemoved := latest.isExcluded(self)
 		// A restart covers every cause that monitorStream does not, such as a reset that was lost.
 		isStuck := self.IsCaughtUp && self.AppliedIndex == previousIndex && latest.hasMajorityBeyond(self.AppliedIndex, len(names))
