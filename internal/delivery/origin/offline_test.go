@@ -17,15 +17,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// startingRegistry reports the channel "offline" as live once hasStarted is set.
+// startingRegistry reports no channel as live until hasStarted is set.
 type startingRegistry struct {
 	*backend
 	hasStarted atomic.Bool
 }
 
-func (r *startingRegistry) IsLive(id channel.ID) bool {
-	return r.hasStarted.Load() || r.backend.IsLive(id)
-}
+func (r *startingRegistry) IsLive(channel.ID) bool { return r.hasStarted.Load() }
 
 func TestRequestsForOfflineChannelsDoNotDelayLiveOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -58,9 +56,10 @@ func TestRequestsForOfflineChannelsDoNotDelayLiveOnes(t *testing.T) {
 		}
 
 		start := time.Now()
+		require.Equal(t, http.StatusNotFound, getStatus("offline"))
 		startRequests(maxRequests)
 		require.Equal(t, http.StatusServiceUnavailable, getStatus("offline"))
-		require.Equal(t, http.StatusOK, getStatus("live"))
+		require.Equal(t, http.StatusOK, getStatus("live")) // The registry does not list it as live yet.
 		require.Zero(t, time.Since(start))
 		requests.Wait()
 		require.Equal(t, media.TargetDuration, time.Since(start))

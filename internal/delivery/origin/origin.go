@@ -32,7 +32,7 @@ var (
 // Registry finds channels by name.
 type Registry interface {
 	FindChannel(ctx context.Context, name string) (channel.Channel, error)
-	// IsLive is a hint, which may lag behind the channel's owner.
+	// IsLive becomes true some seconds after a broadcast's first playlist is available.
 	IsLive(id channel.ID) bool
 }
 
@@ -77,7 +77,7 @@ type Origin struct {
 	options      Options
 	connections  socket.Quota
 	requestCount atomic.Int64
-	offlineCount atomic.Int64 // The part of requestCount that is in Pacer.WaitWhileOffline.
+	offline      offlineChannels
 	transfers    transferSet
 	joins        chan struct{} // Semaphore.
 

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -56,10 +55,11 @@ func (o *Origin) servePlaylist(w http.ResponseWriter, r *http.Request, query sha
 }
 
 // readPlaylist returns a playlist once it is ready. Unless minSequence is -1, it also waits for that entry.
-func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence int64) ([]byte, error) {
+func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence int64) (text []byte, err error) {
 	if err := o.waitWhileOffline(r.Context(), query.Channel); err != nil {
 		return nil, err
 	}
+	defer func() { o.offline.recordAnswer(query.Channel, err) }()
 	if o.options.Format.GetVersion() < 2 {
 		query.View = min(query.View, playlist.ViewFilled) // The owner may know no other view.
 	}
@@ -73,23 +73,11 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 			return nil, err
 		}
 	}
-	text, err := o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
+	text, err = o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
 	if err == nil {
 		_, err = o.findChannel(r) // The channel may have been banned during the wait.
 	}
 	return text, err
-}
-
-// waitWhileOffline leaves half of MaxRequests to the viewers of live channels.
-func (o *Origin) waitWhileOffline(ctx context.Context, id channel.ID) error {
-	if o.options.Registry.IsLive(id) {
-		return nil
-	}
-	defer o.offlineCount.Add(-1)
-	if limit := (o.options.MaxRequests + 1) / 2; o.offlineCount.Add(1) > int64(limit) {
-		return fmt.Errorf("server has its limit of %d waiting requests for offline channels", limit)
-	}
-	return o.options.Pacer.WaitWhileOffline(ctx, func() bool { return o.options.Registry.IsLive(id) })
 }
 
 func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error) {

@@ -51,7 +51,7 @@ type LiveChannel struct {
 // Sample is the state of this server during the last SampleInterval.
 type Sample struct {
 	Usage Usage
-	// ViewerCPU is an upper bound on the viewers' part of Usage[CPU], which pacing can take back.
+	// ViewerCPU is an upper bound on the part of Usage[CPU] that pacing can take back from viewers.
 	ViewerCPU   float64
 	Channels    []LiveChannel
 	ServerCount int // Eligible servers.

@@ -170,6 +170,10 @@ func TestPacerLeavesIdleTimeAndTheGuaranteedShare(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(t, p.AddSample(time.Second, 0.9))
 		require.False(t, p.IsActive())
+		for range 2500 { // Half of the core for a second.
+			require.NoError(t, p.Wait(t.Context(), 0))
+		}
+		require.InDelta(t, 0.5-guaranteedShare, p.AddSample(time.Second, 0.9), 1e-9)
 	})
 }
 

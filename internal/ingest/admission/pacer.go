@@ -99,11 +99,11 @@ func (p *Pacer) IsActive() bool {
 	return p.viewers.limiter.Load() != nil || p.link.limiter.Load() != nil
 }
 
-// AddSample adapts the rates to the busy share of the machine's cores. It returns an upper
-// bound on the cores that viewers used.
+// AddSample adapts the rates to the busy share of the machine's cores. It returns an upper bound on the
+// cores that pacing could take back from viewers. Their guaranteed share is part of the channels' cost.
 func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (viewerCores float64) {
 	p.handshakes.addSample(elapsed, busyShare)
-	return p.viewers.addSample(elapsed, busyShare) * tokenTime.Seconds()
+	return max(0, p.viewers.addSample(elapsed, busyShare)-p.viewers.minRate) * tokenTime.Seconds()
 }
 
 // cpuPacer holds the rate of one kind of work.
