@@ -1,0 +1,54 @@
+# One health signal
+
+## The problem
+
+Clean failures cost about 2 s, and half-failures far more: at peak on separate machines, 15% packet loss on one server delayed sources by 6.9 s, and a slow link by 5.3 s.
+Four mechanisms looked for a slow server, each added after one incident:
+
+| Mechanism | Evidence | Why it was late |
+| --- | --- | --- |
+| Membership | The median of five heartbeats through etcd | The heartbeats cross the slow links. A slow leader delays everyone's. Loss rarely moves a median. |
+| The etcd leader | Its polls of the members | The resignation crosses its own links. |
+| A small pool's delegate | Its own probes | It covered only that server's workers. |
+| Replication | Late puts, and extra puts as probes | Fast, but private to that package. |
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| A faster rule on heartbeats | Not built. A slow leader makes all of them slow, so no such rule is both quick and sure. |
+| UDP probes | Not built. They count losses exactly, but need another firewall rule, and do not show what TCP makes of a loss. |
+| Statistics of real calls | Not built. A busy connection repairs a loss within a round trip, so the rare 3 s wait has no precursor. An idle server has no calls. |
+| **One TCP probe in flight per neighbor** | Chosen. Any lost packet costs it a retransmission timeout of 200 ms, so one threshold of 150 ms covers delay, queues, loss and silence. |
+
+The hard part is blame. The faulty server sees all links as bad, and so does everyone under overload. So only a server whose other links are clean accuses, and two must agree.
+That also keeps two servers eligible, with no further rule. A slow server is then treated as a failed one: the takeover path already existed.
+
+Raft keeps a leader while any heartbeat arrives, so a follower now sends itself `MsgTimeoutNow`. That needs no packet from the leader, and replaces the transfer, the forced stop and their five constants.
+
+## Results in virtual time
+
+Slowest source in ms, five servers, one run each; 150 channels before and 60 after. "Before" has no resignation of a slow leader, which the model lacked, so only its followers are comparable.
+
+| Fault of a follower | Before | After | After, of the leader |
+| --- | --- | --- | --- |
+| Crash | 987 | 135 | 573 |
+| Partition from the other servers | 2,157 | 1,130 | 1,117 |
+| 300 ms of delay | 1,007 | 725 | 761 |
+| 15% loss | 3,577 | 306 | 1,121 |
+| Slow link | 2,354 | 1,906 | 1,116 |
+
+About 1,100 ms is the floor: the publisher waits 1 s before it tries another server.
+
+Probes cost a server about 2% of a core: five idle servers with TLS used 8.5 to 10.5% each with them, and 6.8 to 8.0% without (three alternating pairs, on a machine with other load).
+
+## What went wrong
+
+- **A guard for saturation.** The old rule drained no server in a saturated cluster, and I kept that. A slow server saturates the cluster by itself, and the state lasts, so the next fault went undetected for 10 s. The clean links are the better guard.
+- **A server that reached its peers but hardly etcd** lost its shards, but kept its workers and passed `/readyz`. A process that finds itself silent is now slow.
+- **Blocking reloads on a partitioned server** ended only for its own shards. The others waited 3 to 4 s for a stream's timeout.
+- **The first run on separate machines** had 18 of 20 faults within 2.4 s. The other two:
+  - Behind a link of 20 Mbit/s, the accusations took 2 s to reach the slow server, and a source took 3,494 ms. A server whose links are all bad, and that hears no peer say the same, now blames itself.
+  - A follower's one-way partition stopped etcd for 8 s, with 12,548 violations. The stall ended with the removal of that member's vote. By reading: etcd waits for a removed peer's stream writers inside its apply loop,
+    and a writer with a full socket waited 5 s, and then again for TLS's closing alert. Such a write now fails for good after 0.5 s. A test covers the write; the stall itself was not reproduced.
+- **In that run,** loading the shards of a paused leader took up to 1.3 s, probably because reads tried its member first. They now try a slow member last.

@@ -1,0 +1,42 @@
+# Whole servers in virtual time
+
+## The problem
+
+Failover was tested with real processes. A run took minutes, covered six faults, and failed on a busy machine. Each rare gap that such a run found had been met with one more timer.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Extend the simulator | It runs the state machines, but the failover bugs were in the adapters between them. |
+| A patched runtime, with a fixed order of goroutines and real pauses | Not built. It needs an overlay for every Go release, and `go test` alone would not run it. |
+| Embedded etcd inside the bubble | Not built. It dials real sockets and maps real files. |
+| **`testing/synctest`, with a model of etcd** | Chosen. The server needed one struct, `Environment`. The load tool needed a dialer. |
+
+The clock needs no seam, because synctest replaces package `time`. The random source has none, because the order of goroutines varies anyway: a seed repeats the faults, not the run.
+
+The network models retransmission backoff, because that is what makes loss and healed partitions slow. The first table showed sources of 5.5 s **after** a power loss had ended:
+the load tool kept using connections that were in backoff. It now drops them when a server becomes ready again, as a load balancer does.
+
+One hang came up: a `sync.Once` around a shutdown that sleeps. A goroutine that waits for a mutex stops virtual time, so a watchdog now names it. For the same reason only large writes block.
+Bubbles in one process ran several times slower than in separate ones, so `make test-virtual` starts a process per seed.
+
+## Does it find old bugs?
+
+MUTATIONS
+
+## What it found
+
+Three faults of the product, listed in [health-signal.md](health-signal.md), and one of the checker: it reported `object_wrong` when a slice with an unknown outcome had completed a result.
+It cannot find what lies in etcd or in CPU time. The worst fault of the first run on separate machines was of that kind.
+
+## Duration constants
+
+Counted in `internal/`, without tests, test doubles, `cli` and `tools`:
+
+| Count | Release 0.2.3 | Now |
+| --- | --- | --- |
+| Uses of `time.Nanosecond` to `time.Hour` outside comments, which are the independent values | 286 | LITERALS |
+| Declarations `name = ...` whose value has such a unit, a base interval or the segment duration | 241 | NAMED |
+
+Most of the first difference is a change of notation: about 120 timeouts and periods kept their values, and now derive from `timing.Tick`. Only the second row shows mechanisms that are gone, net of new features.
