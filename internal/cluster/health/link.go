@@ -12,6 +12,8 @@ const (
 	// A link is bad once maxLateCount probes within windowTicks were late. Fewer can be one stall of a busy machine.
 	maxLateCount = 3
 	windowTicks  = tick(2 * timing.Failure / timing.Tick)
+	// A link is clean after cleanTicks without a late probe. In a busy cluster, bursts fill each link in turn.
+	cleanTicks = tick(timing.Session / timing.Tick)
 	// silenceTicks exceeds the time between two probes of a peer, however slow its link is.
 	silenceTicks = tick(timing.Failure / 2 / timing.Tick)
 	// minAccusationTicks outlasts the replacement of the connections that a fault has left in TCP's backoff.
@@ -38,6 +40,8 @@ func (l *link) addLateProbe(now tick) {
 	copy(l.lateTicks[1:], l.lateTicks[:])
 	l.lateTicks[0] = now
 }
+
+func (l *link) isClean(now tick) bool { return l.lateTicks[0] == 0 || now-l.lateTicks[0] >= cleanTicks }
 
 func (l *link) countLateProbes(now tick) (count int) {
 	for _, lateAt := range l.lateTicks {

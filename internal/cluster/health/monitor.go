@@ -38,7 +38,7 @@ type Report struct {
 	Accusations map[cluster.ServerID][]cluster.ServerID
 	// IsIsolated is set while nothing arrives from any of at least two peers.
 	IsIsolated bool
-	// IsSelfAtFault is set while most links of this server are bad, and no peer says the same of its own.
+	// IsSelfAtFault is set while most links of this server are bad, and most links of each peer are clean.
 	// The peers' accusations must cross those links, and can take seconds.
 	IsSelfAtFault bool
 }
@@ -48,13 +48,14 @@ type Monitor struct {
 	options   Options
 	processID uint64
 
-	mutex     sync.Mutex
-	now       tick
-	links     map[cluster.ServerID]*link
-	avoidance map[cluster.ServerID]hold // From ReportLate.
-	report    Report
-	// The latest ticks at which most links of this server worked, and at which a peer said that most of its own did not.
-	unimpairedAt, peerImpairedAt tick
+	mutex        sync.Mutex
+	now          tick
+	links        map[cluster.ServerID]*link
+	avoidance    map[cluster.ServerID]hold // From ReportLate.
+	report       Report
+	hasLateLinks bool
+	// The latest ticks at which most links of this server worked, and at which a peer had late links.
+	workedAt, peerHadLateLinksAt tick
 }
 
 // New returns a monitor that suspects no server.
@@ -100,11 +101,10 @@ func (m *Monitor) updateLinks(peerURLs map[cluster.ServerID]string) {
 func (m *Monitor) updateReport() {
 	cleanCount, workingCount, heardCount := 1, 1, 0 // The first two include this server.
 	for _, l := range m.links {
-		lateCount := l.countLateProbes(m.now)
-		if lateCount == 0 {
+		if l.isClean(m.now) {
 			cleanCount++
 		}
-		if lateCount < maxLateCount {
+		if l.countLateProbes(m.now) < maxLateCount {
 			workingCount++
 		}
 		if m.now-l.heardAt < silenceTicks {
@@ -112,16 +112,17 @@ func (m *Monitor) updateReport() {
 		}
 	}
 	majority := (len(m.links)+1)/2 + 1
+	m.hasLateLinks = cleanCount < majority
 	if workingCount >= majority || len(m.links) < MinAccuserCount {
-		m.unimpairedAt = m.now
+		m.workedAt = m.now
 	}
 	report := Report{
 		IsIsolated:    len(m.links) >= MinAccuserCount && heardCount == 0,
-		IsSelfAtFault: m.now-m.unimpairedAt >= silenceTicks && (m.peerImpairedAt == 0 || m.now-m.peerImpairedAt >= windowTicks),
+		IsSelfAtFault: m.now-m.workedAt >= silenceTicks && (m.peerHadLateLinksAt == 0 || m.now-m.peerHadLateLinksAt >= windowTicks),
 	}
 	for id, l := range m.links {
 		wasAccused := l.accusation.isActive(m.now)
-		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || cleanCount >= majority) {
+		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks) {
 			l.accusation.extend(m.now, minAccusationTicks, maxAccusationTicks)
 			if !wasAccused {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)

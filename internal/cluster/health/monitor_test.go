@@ -35,7 +35,7 @@ func TestAccusationBeginsOnlyWhileTheOtherLinksAreClean(t *testing.T) {
 	m := newTestMonitor()
 	m.runTicks(1, false)
 	m.links[healthy].addLateProbe(m.now)
-	require.False(t, m.runTicks(windowTicks-1, true))
+	require.False(t, m.runTicks(cleanTicks-1, true))
 	require.True(t, m.runTicks(1, true))
 	m.links[healthy].addLateProbe(m.now)
 	require.True(t, m.runTicks(10*minAccusationTicks, true))
@@ -67,7 +67,7 @@ func TestLateRequestMakesAServerSuspectButNotAccused(t *testing.T) {
 	require.False(t, m.IsSuspect(faulty))
 }
 
-func TestServerFindsItselfAtFaultUnlessAPeerIsImpairedToo(t *testing.T) {
+func TestServerFindsItselfAtFaultUnlessAPeerHasLateLinksToo(t *testing.T) {
 	m := newTestMonitor()
 	isAtFaultAfter := func(count tick) bool {
 		for range count {
@@ -78,7 +78,7 @@ func TestServerFindsItselfAtFaultUnlessAPeerIsImpairedToo(t *testing.T) {
 	}
 	require.False(t, isAtFaultAfter(silenceTicks))
 	require.True(t, isAtFaultAfter(maxLateCount))
-	_, err := m.receiveProbe(t.Context(), wire.Append(nil, wire.LatestVersion, &probe{sender: healthy, isImpaired: true}))
+	_, err := m.receiveProbe(t.Context(), wire.Append(nil, wire.LatestVersion, &probe{sender: healthy, hasLateLinks: true}))
 	require.NoError(t, err)
 	require.False(t, isAtFaultAfter(windowTicks-1))
 	require.True(t, isAtFaultAfter(1))

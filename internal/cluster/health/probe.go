@@ -19,17 +19,17 @@ const (
 )
 
 type probe struct {
-	sender     cluster.ServerID
-	processID  uint64
-	accused    []cluster.ServerID
-	isImpaired bool // Most of the sender's links are bad.
+	sender       cluster.ServerID
+	processID    uint64
+	accused      []cluster.ServerID
+	hasLateLinks bool // Most of the sender's links are not clean.
 }
 
 func (p *probe) CodeFields(c *wire.Codec) {
 	wire.Int(c, &p.sender)
 	wire.Fixed(c, &p.processID)
 	wire.Slice(c, &p.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
-	wire.Bool(c, &p.isImpaired)
+	wire.Bool(c, &p.hasLateLinks)
 }
 
 // RegisterPeerRoutes registers the route that answers probes.
@@ -38,7 +38,7 @@ func (m *Monitor) RegisterPeerRoutes(router httpapi.Router) {
 }
 
 func (m *Monitor) encodeProbe() []byte {
-	return wire.Append(nil, wire.LatestVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.unimpairedAt < m.now})
+	return wire.Append(nil, wire.LatestVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.hasLateLinks})
 }
 
 func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, request []byte) {
@@ -63,8 +63,8 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 		if l.processID != p.processID { // A new process does not answer for its predecessor.
 			*l = link{isProbing: l.isProbing, processID: p.processID}
 		}
-		if l.heardAt, l.accused = m.now, p.accused; p.isImpaired {
-			m.peerImpairedAt = m.now
+		if l.heardAt, l.accused = m.now, p.accused; p.hasLateLinks {
+			m.peerHadLateLinksAt = m.now
 		}
 	}
 	return nil, nil
