@@ -62,11 +62,11 @@ paths:
             schema:
               type: object
               properties:
-                viewers: {type: integer, minimum: 0}
-                priority: {type: integer, description: A higher value loses each rendition later.}
-                protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition.}
+                viewers: {type: integer, minimum: 0, maximum: 1000000000, description: "Among equal priorities, channels with fewer viewers are shed first."}
+                priority: {type: integer, minimum: -1000000, maximum: 1000000, description: A higher value loses each rendition later.}
+                protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition. 409 during an upgrade from 0.2.}
                 disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
-                stream_key: {type: string, description: Generated if absent at creation.}
+                stream_key: {type: string, pattern: '^[A-Za-z0-9_.~-]{8,128}$', description: "Generated if absent at creation. Choose a random one, since it is stored as an unsalted SHA-256. 409 if another channel has it."}
       responses:
         "200": {$ref: "#/components/responses/Channel"}
         "201": {$ref: "#/components/responses/Channel"}
@@ -172,7 +172,7 @@ paths:
         - {name: Sparecast-Hedge, in: header, description: "Another attempt of this upload is in progress. A congested server answers 503 without reading the body.", schema: {type: boolean}}
         - {name: discontinuity, in: query, description: The timestamps or the format change here., schema: {type: boolean}}
         - {name: exact_duration, in: query, description: "For MPEG-TS: seconds until the next segment's first frame.", schema: {type: number}}
-        - {name: keyframe_interval, in: query, description: "For MPEG-TS: the source's keyframe interval in seconds.", schema: {type: number}}
+        - {name: keyframe_interval, in: query, description: "The source's keyframe interval in seconds.", schema: {type: number}}
         - {name: ends_in_gop, in: query, description: "For MPEG-TS: the next segment does not start with an IDR frame.", schema: {type: boolean}}
         - {name: extra_audio, in: query, description: "For MPEG-TS: the publisher has omitted an audio track.", schema: {type: boolean}}
         - {name: duration, in: query, description: "Required for `application/octet-stream`: seconds.", schema: {type: number}}
@@ -399,6 +399,7 @@ paths:
       summary: Revoke a token
       responses:
         "204": {description: The token is revoked.}
+        "409": {$ref: "#/components/responses/Error", description: It is the last admin token without expiry.}
         default: {$ref: "#/components/responses/Error"}
   /v1/pools:
     get:
@@ -688,7 +689,7 @@ components:
         silence_seconds: {type: integer, description: Time since the last segment of a live channel; present only above 8 s.}
     Input:
       type: object
-      description: What ingest last observed.
+      description: What ingest last observed. Measurements are stored again after a change of 20%, at most once a minute.
       required: [width, height, frame_rate, video_codec, bitrate, keyframe_interval_seconds]
       properties:
         protocol: {type: string, enum: [http, mpegts, rtmp, rtmps, srt]}

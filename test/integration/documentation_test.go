@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,8 +23,9 @@ func TestDocumentedExamplesRun(t *testing.T) {
 	c.uploadSegment(b.url, "lobby", c.createChannel("lobby"), 0)
 	c.waitUntil("a channel is live", func() bool { return len(c.listLiveChannels()) == 1 })
 
+	_, backupSection, _ := strings.Cut(c.readFile("../../docs/operations.md"), "## Back up and restore")
 	script := `set -eo pipefail; PATH="$0:$PATH"` + "\n"
-	for _, example := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(c.readFile("../../docs/integration.md"), -1) {
+	for _, example := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(c.readFile("../../docs/integration.md")+backupSection, -1) {
 		script += example[1]
 	}
 	shell := exec.CommandContext(t.Context(), "bash", "-c", script, filepath.Dir(binaryPath))

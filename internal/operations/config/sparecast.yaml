@@ -14,11 +14,11 @@ metadata_only: false
 # Holds the segments and the etcd member. One directory per server.
 data_directory: data
 
-# The keys from here to members, and webhook, must be equal on all servers of a cluster.
+# The keys from here to members, webhook, and the cluster, origin and webhook secrets must be equal on all servers of a cluster.
 
 # Identifies the cluster. Required.
 cluster_id: ""
-# Channels are spread over this many shards. It cannot change after the first start.
+# Channels are spread over this many shards. 1 to 1024, and about six per server. It cannot change after the first start.
 shard_count: 64
 
 encoder:
@@ -36,23 +36,24 @@ encoder:
     # Computation per decoded source pixel, relative to an output pixel. Outputs of one encode share it.
     decode_cost: 0
 
-# Transcoded renditions, lowest first. Size and frame rate are upper bounds; bitrate is in bit/s.
+# 1 to 8 transcoded renditions, lowest first. Their names and order cannot change later.
+# Size and frame rate are upper bounds; bitrate is in bit/s.
 ladder:
   - {name: 160p30, width: 284, height: 160, frame_rate: 30, bitrate: 230000}
   - {name: 360p30, width: 640, height: 360, frame_rate: 30, bitrate: 630000}
   - {name: 480p30, width: 852, height: 480, frame_rate: 30, bitrate: 1400000}
   - {name: 720p60, width: 1280, height: 720, frame_rate: 60, bitrate: 3400000}
 
-# How long a segment stays stored.
+# How long a segment stays stored, or longer if HLS requires that.
 retention: 2m
 # A broadcast ends after this long without a segment.
 reconnect_window: 30s
-# Decisions are batched for this long before they are committed to etcd.
+# Decisions are batched for this long before they are committed to etcd. A shorter time costs more CPU.
 commit_interval: 100ms
 # If true, master.m3u8 refers to the playlists with EXT-X-GAP tags, on which many players fail.
 master_lists_gaps: false
 
-# The servers that run an etcd member: 3 or 5 (1 tolerates no failure). Required.
+# The servers that run an etcd member: 3 or 5 (1 tolerates no failure; at most 7). Required.
 # A server that is not listed is only an etcd client. Each entry has the keys name, peer_url,
 # etcd_client_url and etcd_peer_url.
 members: []
@@ -76,7 +77,7 @@ listen:
 
 # Base URLs under which others reach this server.
 advertise:
-  # For workers, publishers and operators. Default: from listen.http.
+  # For workers, publishers and operators. Default: from listen.http, unless that is a wildcard address.
   public_url: ""
   # For other servers. Default: from this server's entry in members, otherwise from listen.peer.
   peer_url: ""
@@ -89,7 +90,7 @@ storage:
 
 # Limits of this server. Requests above them are refused.
 limits:
-  # Open connections per listener; at most one per 64 KiB of the heap that memory leaves.
+  # Open connections per listener (4096 for etcd); at most one per 64 KiB of the heap that memory leaves.
   connections: 50000
   # Attached workers.
   workers: 20000
@@ -115,7 +116,7 @@ tls:
 # Must be true to run without TLS when listen.http, peer, etcd_client or etcd_peer is not on loopback.
 allow_plaintext: false
 
-# Files that hold one secret of at least 16 characters each.
+# Files that hold one secret each: 16 to 512 ASCII characters without spaces.
 secrets:
   # Authenticates servers to each other. Required.
   cluster_secret_file: ""
