@@ -41,12 +41,19 @@ var videoFaultKinds = []faultKind{
 	{"graceful-restart", scopeServer, (*injector).restartGracefully},
 }
 
+// throttleScript lets the filter "realtime" make an encode as slow as its number of outputs, without using the CPU.
+const throttleScript = `#!/bin/bash
+exec ffmpeg "${@//OUTPUTS/$(grep -o OUTPUTS <<< "$*" | wc -l)}"
+`
+
 // Every frame must be in every published rendition once, at its source's time, although the workers
 // are too slow for whole segments and fail in the middle of their slices.
 func TestVideo(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "ffmpeg")
+	require.NoError(t, os.WriteFile(program, []byte(throttleScript), 0o700))
 	environment, size, workers := []string{ladderVariable}, "768x432", [][]string(nil)
-	for _, speed := range []float64{0.7, 0.8, 0.9, 1, 1, 1.1, 1.2, 1.3} { // The filter waits without using the CPU.
-		workers = append(workers, []string{"--slots", "1", "--ffmpeg-filter", fmt.Sprint("realtime=speed=", speed)})
+	for _, speed := range []float64{0.7, 0.8, 0.9, 1, 1, 1.1, 1.2, 1.3} {
+		workers = append(workers, []string{"--slots", "1", "--ffmpeg-program", program, "--ffmpeg-filter", fmt.Sprintf("realtime=speed=%g*4/OUTPUTS", speed)})
 	}
 	if *isFullSize {
 		environment, size, workers = nil, "1920x1080", slices.Repeat([][]string{{"--slots", "2"}}, len(workers))
