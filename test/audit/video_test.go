@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -127,21 +126,26 @@ func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source vid
 }
 
 // watchEconomy requires that the unprotected channels have economy settings whenever a rendition is shed.
+// Their count comes from the servers' next reports, so it follows a change of the line.
 func (t *traffic) watchEconomy(test *testing.T) {
-	descriptions := map[string]int{}
+	descriptions, inOrderAt := map[string]int{}, time.Duration(0)
 	for server := 0; sleep(t.ctx, ownershipSampleInterval); server = (server + 1) % len(t.cluster.servers) {
 		_, result := t.sendTo(t.cluster.client, server, request{url: "/v1/status", token: t.cluster.AdminToken, timeout: time.Second})
-		if result.status != http.StatusOK {
-			continue
-		}
-		line := decodeJSON[struct {
-			CutLine struct {
+		status := decodeJSON[struct {
+			Channels struct{ Live int }
+			CutLine  struct {
 				Description, Rendition string
 				EconomyCount           int `json:"economy_channel_count"`
+				ProtectedCount         int `json:"protected_channel_count"`
 			} `json:"cut_line"`
-		}](result).CutLine
-		if descriptions[line.Description]++; descriptions[line.Description] == 1 && line.Rendition != "" {
-			assert.Positive(test, line.EconomyCount, "at %v: %s", t.getTime(), line.Description)
+		}](result)
+		line := status.CutLine
+		descriptions[line.Description]++
+		if line.Rendition == "" || line.EconomyCount >= status.Channels.Live-line.ProtectedCount {
+			inOrderAt = t.getTime()
+		} else if t.getTime()-inOrderAt > shedChangeTolerance {
+			test.Errorf("from %v to %v renditions were shed before economy settings were used: %s", inOrderAt, t.getTime(), line.Description)
+			return
 		}
 	}
 	test.Logf("the cut line had %d positions", len(descriptions))
