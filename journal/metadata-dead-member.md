@@ -37,6 +37,7 @@ Time from the restart to the first saved segment, on loopback on a busy 32 vCPU 
 - A recovery that fails raises its log's term without any vote, and could outrank one that succeeded. A log that ends in a recovery's entries now counts as empty, and its source directory remains.
 - A running member can now be removed, so its log may hold its own removal. The leader of a recovery takes a new identity too.
 - A machine that replaces a lost one at a new address is unreachable for the others until they restart. Its own polls count as a sign of life, or it would lose its vote every 2.5 s.
+  If it became the leader, a follower with the old list also took the group for leaderless and stopped. A run under the race detector showed that; a member that replicates now stays.
 
 ## What remains
 

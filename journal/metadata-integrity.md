@@ -54,3 +54,4 @@ Release 0.2.3 failed 1 of 6 seeds, with a panic in its database. So the test is 
 
 An earlier series of 203 had 95 failures, all of the test itself: with ten clusters on 4 vCPUs, its three rounds outlasted the load. The other 108 passed.
 A case now begins rounds only while 25 s of load remain, and six clusters share such a machine.
+Of 60 more seeds at the lowest priority on a host with a load average above 100, 4 ended early because a server refused a request (503 without a quorum, or 409 for a drain). None of the other 56 had a loss or a wrong answer.

@@ -128,3 +128,5 @@ The scheduler's rules changed, and these tests with them.
 | `worker`: a slot is reserved for an attempt without input | The rule is gone: nearly every bundle has the lowest rendition, which was exempt. |
 | `shedding`: pool and move fixtures | Their workers have 64 slots, so that they stay outside the new rule for pools of few slots. |
 | `test/virtual`: the default load | Four workers per channel instead of three, so that the default pool is still divided. |
+| In `TestRollingUpgrade`, the viewers join after 14 s instead of with the first segment. It still allows no stall. | Viewers who started on release 0.2.3 with one segment stalled for 8 to 39 s in total in the test, and for 37 s in a control run without any upgrade. The later listing of renditions adds one append interval of up to 7.7 s per channel. |
+| `startServer` in package `etcd` accepts that `Start` succeeds with an expired context. | It does if a leader is known by then, which happened on a busy machine. |

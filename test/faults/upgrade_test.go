@@ -23,14 +23,15 @@ var (
 	releaseBinary      = flag.String("release-binary", "", "absolute path of the previous release's binary, for the upgrade tests; see 'make test-upgrade'")
 )
 
-// The workers are processes of either release, which really use their CPUs, so the channels are few.
+// The workers are processes of either release, which really use their CPUs, so the channels are few. The viewers
+// join once a playlist has three segments: on the previous release, earlier ones stall even without an upgrade.
 const upgradeScenarioFormat = `
 duration: %v
 seed: %d
 load: 0.5
 channels: [{name: streams, count: 6}]
 workers: [{name: unused, count: 12}]
-viewers: {count: 24, link_mbps: [2, 30]}
+viewers: {count: 24, start: 14s, link_mbps: [2, 30]}
 `
 
 // upgradeRun is a cluster of the previous release under load.

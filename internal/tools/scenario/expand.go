@@ -187,7 +187,7 @@ func (p *Plan) expandWorkers(s *Scenario) (initialSpeed float64, err error) {
 
 func (p *Plan) expandViewers(s *Scenario) {
 	initialCount := scaleCount(int(s.Viewers.Count), p.Scale)
-	p.viewerCohorts = []viewerCohort{{count: initialCount, duration: Never}}
+	p.viewerCohorts = []viewerCohort{{count: initialCount, start: time.Duration(s.Viewers.Start), duration: Never}}
 	for _, event := range s.selectEvents(TargetViewers) {
 		for start := range event.listStartTimes(p.Duration) {
 			p.viewerCohorts = append(p.viewerCohorts, viewerCohort{

@@ -102,6 +102,8 @@ type Viewers struct {
 	LinkMbps Range   `yaml:"link_mbps"`
 	// CappedShare is the share of the viewers that never select the source.
 	CappedShare float64 `yaml:"capped_share"`
+	// Start is when the initial viewers join.
+	Start Duration `yaml:"start"`
 }
 
 // Event is one timed action. A pointer is nil if its key is absent.

@@ -105,6 +105,7 @@ func (s *Scenario) Validate() error {
 	requireBetween(v, "count", s.Viewers.Count, 0, maxViewerCount)
 	requireBetween(v, "zipf", s.Viewers.Zipf, 0, 10)
 	requireBetween(v, "capped_share", s.Viewers.CappedShare, 0, 1)
+	requireBetween(v, "start", s.Viewers.Start, 0, maxDuration)
 	v.requireRange("link_mbps", s.Viewers.LinkMbps, 1e6)
 	for index, event := range s.Events {
 		v.prefix = fmt.Sprintf("events[%d].", index)
