@@ -13,7 +13,7 @@ const programPlayers = {
   hlsdemux2: (options) => startGStreamer('playbin3', options),
 };
 const cappablePlayers = ['hls.js', 'shaka', 'video.js'];
-const allPlayers = [...cappablePlayers, 'native', ...Object.keys(programPlayers)];
+const allPlayers = [...Object.keys(programPlayers), ...cappablePlayers, 'native']; // Programs start at once, and pages one by one.
 const selectedPlayers = process.env.PLAYERS?.split(',') ?? allPlayers;
 
 /**
