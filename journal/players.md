@@ -82,3 +82,49 @@ one more origin request and connection per playlist and segment. With one origin
 
 Two attempts per origin gave only 8 s while one was dead. A reconnect after that server's crash can take longer; hls.js then got a 504 and never returned to its variant.
 Each origin now has three attempts, and the total is limited to 12 s.
+
+## Viewers who wait, or sit through a reconnect
+
+A player gains buffer only by stalling. One that starts on a broadcast's first entry is 4 s behind on the source, and stalls at its first switch to a rendition or missed deadline.
+No tag makes a player wait, so the response must.
+
+| Option | Result |
+| --- | --- |
+| 404 until there are three entries | Not built: most players give up. |
+| Hold all viewers' playlists for 8 s | A rendition then has two entries. A viewer who polls tolerated a listing delay of only 2.2 s, and stalled in 3 of 36 random fault schedules in virtual time. |
+| **Hold each until it has three entries** | No stall in those 36 schedules. |
+| After a reconnect, hold for 8 s too | Not built: the source's blocking reload would always exceed its 12 s, and end in a 503. |
+| **After a reconnect, hold the renditions until the first segment's deadline** | A viewer who polls can still stall once, for up to 2 s. |
+
+With all workers paused after an absence of 18 s, 7 of 16 viewers stalled again on release 0.2.3, for 3.9 to 8.1 s, and none does now. Of viewers who joined at the first segment, 4 stalled on the release.
+With an absence of 12 s, GStreamer's `hlsdemux2` played through on its buffer and paused for 4 s a minute later; nothing in a playlist can prevent that.
+
+`bench`'s viewer used to wait for three entries by itself, which hid all this. It now starts with what is listed, 0.2 s after the first download. Without those 0.2 s, it stalled for 2 ms whenever a reload came at the very end of its buffer.
+
+## Media3 and Apple's rules
+
+From Media3's source at `c2ad13e8f3`, and Apple's authoring specification. Neither player was run.
+
+| Finding | Change |
+| --- | --- |
+| Media3 takes a playlist's start from its first date, and adds durations. Without a date it assumes that all variants start together. | Every entry has a date. Dates add up across a reconnect, because a jump would move the timeline when it reaches the window's start. They then lag by the broadcaster's absence. |
+| `HOLD-BACK` turns on its speed control, which compares dates with the wall clock. | The attribute stays absent. |
+| Without `EXT-X-INDEPENDENT-SEGMENTS`, it downloads the previous segment again at each switch. Apple requires the tag, and `AVERAGE-BANDWIDTH`. | Both added. The average is the configured rate: a measured one is too low while the picture is still. |
+| Apple requires a discontinuity where the frame rate changes, and Media3 reconfigures its decoder only there. | Measured and rejected; see below. |
+
+With a discontinuity in all variants at each change of a channel's shed level, the case `shed-gop60` had 6 of 12 viewers of hls.js, Shaka and video.js stall for 0.5 to 1.1 s, viewers of the source among them.
+All four Shaka viewers ended below their original quality. Without it, none did. The machine was overloaded in both runs. A missed deadline is not known at the source's commit, so it would stay unmarked anyway.
+
+## Chromium's playlists, rendered at the owner
+
+The origin used to read five playlists and edit their text. The owner now renders two more views. Paced listings keep the renditions even, so the rule that withheld the source's newest entry is gone.
+
+## The watch page
+
+hls.js's own latency control counts from the end of the current playlist, which is 3.7 s later on a rendition than on the source, and it only speeds up. The page therefore has its own.
+
+- **Locating the broadcaster.** The earliest arrival of a source entry gives its position. A first version added a constant 3.7 s to a rendition's arrival, which broke when the offset began to depend on the pool. Following the
+  source all the time would take a second connection per tab, of a browser's six, so the page does that for 8 s in every 40.
+- **Adding buffer.** Each download that the player waited for is a position that it could have reached. Playback stays behind the latest of the last two minutes. That one rule covers a late broadcaster, a slow viewer and a server's failure.
+- **One session per discontinuity.** Media Source Extensions cannot add a track, and hls.js reads the multivariant playlist once. The page ends the playlist at each discontinuity and starts anew, with the viewer's choices.
+- **Delay.** 10 s would leave nothing for a download after a deadline of 5.6 s, and 2 s for a server's failure. The target is 11.1 s from the source's listing.

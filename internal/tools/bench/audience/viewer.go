@@ -102,7 +102,7 @@ func (p *player) playEntries(ctx context.Context, playlist mediaPlaylist, rendit
 			break
 		}
 		if e.isDiscontinuity && p.isPlaying {
-			p.bufferEnd = max(p.bufferEnd, a.options.Clock.Now())
+			p.bufferEnd = max(p.bufferEnd, a.options.Clock.Now()+decoderStartTime)
 		} else {
 			p.recordStall()
 		}
