@@ -56,8 +56,8 @@ func IsDisposable(frame Frame) bool {
 }
 
 // JoinPreroll makes a segment that starts inside a GOP self-contained, without transcoding. The
-// reference frames since the last keyframe are put before its first frame, and within half of that
-// frame's duration, so a player decodes them but has no time to show them. The result has the
+// reference frames since the last keyframe are put before its first frame, and within that
+// frame's duration, so a player decodes them and shows at most one, briefly. The result has the
 // segment's first timestamps, duration, audio and continuity counters.
 func JoinPreroll(preroll [][]byte, segment []byte) ([]byte, error) {
 	stream, err := Demux(segment)
@@ -78,16 +78,23 @@ func JoinPreroll(preroll [][]byte, segment []byte) ([]byte, error) {
 	frames = slices.DeleteFunc(frames, IsDisposable)
 
 	frameRate := cmp.Or(EstimateFrameRate(stream.Video), DefaultFrameRate)
-	stepTicks := max(1, int64(TicksPerSecond/frameRate/2)/int64(max(1, len(frames))))
+	frameTicks := int64(TicksPerSecond / frameRate)
+	// The preroll's keyframe and the segment's first frame each last minTicks. After a frame that lasts less
+	// than half of the usual step, Chromium starts a new coded frame group and drops audio or video.
+	minTicks, stepTicks := frameTicks*9/16, max(1, frameTicks/4/int64(max(1, len(frames))))
 	firstPTS := slices.MinFunc(stream.Video, comparePTS).PTS
-	for index, rank := range RankByPTS(frames) {
-		frames[index].DTS = first.DTS + int64(index)*stepTicks
-		frames[index].PTS = max(frames[index].DTS, firstPTS+int64(rank)*stepTicks)
+	prerollCount := len(frames)
+	getOffset := func(position int) int64 {
+		return int64(min(position, 1)+min(max(position-prerollCount, 0), 1))*minTicks + int64(min(position, prerollCount+1))*stepTicks
 	}
-	prerollTicks := int64(len(frames)) * stepTicks
-	for index, frame := range stream.Video {
-		frame.DTS = max(frame.DTS, first.DTS+prerollTicks+int64(index))
-		frame.PTS = max(frame.PTS, frame.DTS, firstPTS+prerollTicks)
+	for index, rank := range RankByPTS(frames) {
+		frames[index].DTS = first.DTS + getOffset(index)
+		frames[index].PTS = max(frames[index].DTS, firstPTS+getOffset(rank))
+	}
+	for index, rank := range RankByPTS(stream.Video) {
+		frame := stream.Video[index]
+		frame.DTS = max(frame.DTS, first.DTS+getOffset(prerollCount+index)+int64(index))
+		frame.PTS = max(frame.PTS, frame.DTS, firstPTS+getOffset(prerollCount+rank))
 		frames = append(frames, frame)
 	}
 	stream.Video = frames
