@@ -15,7 +15,7 @@ const (
 	reconnectWindow = 30 * time.Second
 	minWindowSize   = 6
 	listingOffset   = 3700 * time.Millisecond
-	resultTimeout   = 5600 * time.Millisecond
+	resultTimeout   = 5500 * time.Millisecond
 	maxExtension    = time.Second
 	appendLimit     = 6 * time.Second
 	// commitAllowance covers a commit and the response to a blocking reload. After a handover it also

@@ -23,7 +23,7 @@ type Timing struct {
 
 // NewDefaultTiming returns the timing of the product.
 func NewDefaultTiming() Timing {
-	return Timing{ListingOffset: 3700 * time.Millisecond, ResultTimeout: 5600 * time.Millisecond}
+	return Timing{ListingOffset: 3700 * time.Millisecond, ResultTimeout: 5500 * time.Millisecond}
 }
 
 // Validate checks that the timing keeps the promises.
