@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/rpc"
+	"os"
 	"os/exec"
-	"runtime"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -90,19 +91,34 @@ func (p *IdleProcess) computeRounds(ctx context.Context, roundCount int64) error
 
 type idleService struct{}
 
-// ComputeRounds lowers the priority of whichever thread runs it.
-func (idleService) ComputeRounds(roundCount int64, state *uint64) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil {
-		return fmt.Errorf("lower the CPU priority: %w", err)
-	}
+// ComputeRounds must not lock its thread, which would then sleep at each preemption by the Go runtime.
+func (idleService) ComputeRounds(roundCount int64, state *uint64) error { //nolint:unparam // net/rpc requires the result.
 	*state = mixState(1, roundCount)
 	return nil
 }
 
+// lowerPriority applies to all threads of this process. One that starts later inherits the priority.
+func lowerPriority() error {
+	for loweredCount := 0; ; {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil || len(threads) == loweredCount {
+			return err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name()) // Each name is a number.
+			if err := unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil {
+				return err
+			}
+		}
+		loweredCount = len(threads)
+	}
+}
+
 // ServeIdleProcess is the child's side of IdleProcess. It returns at the end of input.
 func ServeIdleProcess(input io.Reader, output io.WriteCloser) error {
+	if err := lowerPriority(); err != nil {
+		return fmt.Errorf("lower the CPU priority: %w", err)
+	}
 	server := rpc.NewServer()
 	if err := server.RegisterName("Idle", idleService{}); err != nil {
 		return err
