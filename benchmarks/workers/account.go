@@ -120,7 +120,7 @@ func (r *trialResult) divideEncoderTime(b *benchmark, ladderPixelRate float64) {
 	for _, rendition := range r.Report.Renditions {
 		jobCount += float64(rendition.Published)
 	}
-	sourceSeconds, decodedSeconds := float64(r.Report.SourceSegmentCount)*media.TargetDuration.Seconds(), decodedFrames/b.source.info.FrameRate
+	sourceSeconds, decodedSeconds := float64(r.Report.Renditions[r.Report.RenditionNames[0]].Published)*media.TargetDuration.Seconds(), decodedFrames/b.source.info.FrameRate
 	if acceptedSeconds == 0 { // A release without counters decodes once per job.
 		decodedSeconds = jobCount * media.TargetDuration.Seconds()
 	} else {

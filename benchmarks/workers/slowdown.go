@@ -23,7 +23,10 @@ type OwnWork struct {
 }
 
 // Pair holds the times of two consecutive runs of that job, in seconds.
-type Pair struct{ Alone, Beside float64 }
+type Pair struct {
+	Alone, Beside float64
+	Encoder       float64 // The encoders' CPU time during the second one.
+}
 
 func parseOwnWork(text string) (work OwnWork, err error) {
 	count, pause, _ := strings.Cut(text, ":")
@@ -37,15 +40,17 @@ func parseOwnWork(text string) (work OwnWork, err error) {
 // are too brief for the machine's speed to drift between them, or for the worker to lose its leases.
 func (h *Host) MeasureSlowdown(work OwnWork, pairs *[]Pair) error {
 	for start := time.Now(); time.Since(start) < work.Duration; {
-		var seconds [2]float64
+		var seconds, encoderSeconds [2]float64
 		for _, index := range rand.Perm(len(seconds)) {
 			monotonic.Sleep(h.ctx, work.Pause)
+			before := h.machine.ReadProcessTimes(h.worker.Process.Pid)
 			elapsed, err := h.timeOwnWork(work.ProcessCount, index == 0)
+			encoderSeconds[index] = (h.machine.ReadProcessTimes(h.worker.Process.Pid).Children - before.Children).Seconds()
 			if seconds[index] = elapsed.Seconds(); err != nil {
 				return err
 			}
 		}
-		*pairs = append(*pairs, Pair{Alone: seconds[0], Beside: seconds[1]})
+		*pairs = append(*pairs, Pair{Alone: seconds[0], Beside: seconds[1], Encoder: encoderSeconds[1]})
 	}
 	return nil
 }
@@ -53,7 +58,7 @@ func (h *Host) MeasureSlowdown(work OwnWork, pairs *[]Pair) error {
 // timeOwnWork runs xz in a session of its own. With autogroups that is another scheduling group, as a
 // service or a container is, so the encoders' idle priority does not count.
 func (h *Host) timeOwnWork(processCount int, isAlone bool) (time.Duration, error) {
-	job := exec.CommandContext(h.ctx, "sh", "-ec", strings.Repeat(`head -c 1M "$0" | xz -6 -T1 >/dev/null & `, processCount)+"wait $!; wait", h.program)
+	job := exec.CommandContext(h.ctx, "sh", "-ec", strings.Repeat(`head -c 400K "$0" | xz -6 -T1 >/dev/null & `, processCount)+"wait $!; wait", h.program)
 	job.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if isAlone {
 		defer h.suspendEncoders()()
@@ -93,12 +98,13 @@ func (s hostSet) measureSlowdown(work OwnWork) (pairs []Pair, err error) {
 }
 
 func printSlowdown(w io.Writer, pairs []Pair) {
-	var alone, difference, squares float64
+	var alone, difference, squares, encoder float64
 	for _, pair := range pairs {
+		encoder += pair.Encoder
 		alone, difference, squares = alone+pair.Alone, difference+pair.Beside-pair.Alone, squares+math.Pow(pair.Beside-pair.Alone, 2)
 	}
 	count := float64(len(pairs))
 	standardError := math.Sqrt((squares - difference*difference/count) * count / (count - 1))
-	fmt.Fprintf(w, "  the hosts' own job took %+.1f%% more time beside the encoders, with a standard error of %.1f, in %d pairs of %.2f s\n",
-		100*difference/alone, 100*standardError/alone, len(pairs), alone/count)
+	fmt.Fprintf(w, "  the hosts' own job took %+.1f%% more time beside encoders that used %.1f cores, with a standard error of %.1f, in %d pairs of %.2f s\n",
+		100*difference/alone, encoder/(alone+difference), 100*standardError/alone, len(pairs), alone/count)
 }

@@ -30,7 +30,7 @@ type stabilityFilter struct {
 	capacities      history
 	recent, demands history
 	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
-	cautiousUntil, unstableUntil time.Duration
+	cautiousSince, cautiousUntil, unstableUntil time.Duration
 	// swingPeak is the top of the latest swing.
 	swingPeak float64
 }
@@ -64,6 +64,9 @@ func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActiv
 		return
 	}
 	if total.hasBacklog() && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor {
+		if now >= f.cautiousUntil {
+			f.cautiousSince = now
+		}
 		f.cautiousUntil = now + f.tuning.RestoreHold
 	}
 	if !isLineActive && !total.hasBacklog() {
@@ -87,13 +90,14 @@ func (f *stabilityFilter) markUnstable(now time.Duration) {
 func (f *stabilityFilter) estimateLastingCapacity(now time.Duration, total totals, isLineActive bool) float64 {
 	f.addSample(now, total, isLineActive)
 	lowest := min(total.capacity, f.capacities.findMinimum(now-f.tuning.RestoreHold))
+	sinceLoss := min(total.capacity, f.capacities.findMinimum(f.cautiousSince))
 	switch {
 	case f.isUnstable(now) && total.capacity < f.swingPeak*farFactor:
 		// The queue absorbs the excess over the minimum during a dip, and drains during the next peak.
 		mean := f.capacities.computeMean(now - f.tuning.RestoreHold)
 		return min(lowest+f.tuning.Overcommit*max(0, mean-lowest), lowest*maxOvercommit)
-	case now < f.cautiousUntil && min(total.capacity, total.demand) < lowest*farFactor:
-		return lowest
+	case now < f.cautiousUntil && min(total.capacity, total.demand) < sinceLoss*farFactor:
+		return sinceLoss
 	default:
 		// After a large gain, a small dip must not bring the earlier minimum back.
 		f.cautiousUntil, f.unstableUntil = 0, 0
