@@ -107,6 +107,7 @@ func (h *Host) StartWorker(request WorkerStart, _ *Empty) error {
 		return err
 	}
 	worker := exec.Command(h.program, append([]string{"worker", "--server", strings.Join(request.Servers, ","), "--ca-file", caPath}, request.Arguments...)...)
+	worker.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // As a service manager does.
 	worker.Env = append(os.Environ(), "SPARECAST_JOIN_TOKEN="+request.JoinToken)
 	workerLog, err := worker.StderrPipe()
 	if err := errors.Join(err, worker.Start()); err != nil {

@@ -165,10 +165,17 @@ func (b *benchmark) measure(ctx context.Context, effort string) error {
 		}
 		return result.OnTimeShare, nil
 	})
-	if err == nil {
-		fmt.Printf("RESULT effort %s: %d channels; %s\n\n", effort, channelCount, capacity.compare(channelCount))
+	if err != nil {
+		return err
 	}
-	return err
+	if err := b.hosts.calibrate(b.buildCalibration(), 0.5); err != nil {
+		return err
+	}
+	capacity = b.hosts.sumCapacity()
+	fmt.Print("Mean of the calibrations before and after: ")
+	capacity.print(os.Stdout)
+	fmt.Printf("RESULT effort %s: %d channels; %s\n\n", effort, channelCount, capacity.compare(channelCount))
+	return nil
 }
 
 func (b *benchmark) runCheckedTrial(ctx context.Context, effort string, channelCount int) (*trialResult, error) {
@@ -193,7 +200,7 @@ func (b *benchmark) runCheckedTrial(ctx context.Context, effort string, channelC
 func searchChannelCount(limit float64, measureOnTimeShare func(channelCount int) (float64, error)) (int, error) {
 	step := max(1, int(math.Round(0.03*limit)))
 	passed, failed := 0, math.MaxInt
-	for count := max(1, int(0.92*limit)); failed-passed > step; {
+	for count := max(1, int(0.89*limit)); failed-passed > step; {
 		share, err := measureOnTimeShare(count)
 		if err != nil {
 			return 0, err

@@ -93,6 +93,9 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 	}
 	options.Logger.Info("worker started", "slots", budget.Slots, "cores", machine.GetCores(), "dedicated", settings.isDedicated)
 	if !settings.isDedicated {
+		if err := machine.LowerSessionPriority(); err != nil {
+			options.Logger.Warn("brief work of other sessions competes with the encoders; start the worker with setsid or as a service", "error", err)
+		}
 		go machine.GovernSlots(ctx, budget, func(slots int) {
 			options.Logger.Info("host load changed", "slots", slots)
 			role.SetSlots(slots)

@@ -19,9 +19,11 @@ const (
 	// A slot is taken again once there has been room for it in holdSampleCount consecutive lasting means.
 	holdSampleCount = 2 * lastingSampleCount
 	// A slot is given back below keepFraction of its cores, and taken from takeFraction.
-	keepFraction, takeFraction = 0.35, 0.65
+	keepFraction, takeFraction = 0.3, 0.55
 	// backgroundCores is the load of other processes below which their waiting threads are ignored.
 	backgroundCores = 0.25
+	// minWaitingCount exceeds the error of the mean number of waiting threads, which are sampled.
+	minWaitingCount = 0.4
 )
 
 // loadSample describes the host's own work during one sampleInterval.
@@ -51,7 +53,10 @@ func (g *governor) estimateFreeCores(samples []loadSample) float64 {
 		runnableCount += sample.runnableCount / float64(len(samples))
 	}
 	usedCores := g.cores - spareCores
-	return spareCores - max(0, min(runnableCount-usedCores, usedCores-backgroundCores, 1))
+	if waitingCount := runnableCount - usedCores; waitingCount > minWaitingCount {
+		spareCores -= max(0, min(waitingCount, usedCores-backgroundCores, 1))
+	}
+	return spareCores
 }
 
 func (g *governor) addSample(sample loadSample) (slots int) {
