@@ -13,7 +13,7 @@ const (
 	transferAllowance = 0.25
 	// reportTolerance is the factor by which a reported speed may exceed the delivered one.
 	// It covers transfers that did not overlap an encode, because the worker was otherwise idle.
-	reportTolerance = 1.25
+	reportTolerance = 1.1
 	// maxUnprovenFactor is the factor by which the credited slots may exceed those ever used at once.
 	maxUnprovenFactor = 2
 )

@@ -37,7 +37,9 @@ func (s *Scheduler) planQueue() {
 		g.deferred, renditions = 0, renditions|g.pending
 	}
 	s.slacks = slacks
+	totalSupply := slacks[len(slacks)-1]
 	s.planRendition(0, func(*segment) bool { return true })
+	s.isLowestOverloaded = slacks[len(slacks)-1] < totalSupply/2
 	for _, isProtected := range []bool{true, false} {
 		for rendition := range (renditions &^ job.LowestRendition).All() {
 			for _, isLate := range []bool{false, true} {

@@ -89,6 +89,8 @@ type Scheduler struct {
 	model      costModel
 	transfers  []transfer
 	needsMatch bool
+	// isLowestOverloaded is set while the waiting jobs of the lowest rendition alone need most of the supply.
+	isLowestOverloaded bool
 
 	abandonedWork float64
 	missedWork    float64

@@ -115,7 +115,7 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option 
 // done already. Otherwise it loses its highest rendition, and the backlog shrinks.
 func (s *Scheduler) computeMaxWaste(g *segment, run job.Bundle, options []option, unwaitedDuration time.Duration) float64 {
 	runWork, highest := s.estimateWork(g, run), g.tasks[run.Renditions.GetLast()]
-	if highest.ID.Rendition == 0 || highest.missing != allParts {
+	if highest.ID.Rendition == 0 && !s.isLowestOverloaded || highest.missing != allParts {
 		return runWork
 	}
 	maxWaste := runWork

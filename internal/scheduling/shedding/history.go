@@ -58,6 +58,15 @@ func (h *history) findMaximum() (maximum float64) {
 	return maximum
 }
 
+func (h *history) computeSum(since time.Duration) (sum float64) {
+	for _, sample := range h.samples {
+		if sample.at >= since {
+			sum += sample.value
+		}
+	}
+	return sum
+}
+
 // computeMean returns the mean of the samples since the given instant, or 0 if there is none.
 func (h *history) computeMean(since time.Duration) float64 {
 	var sum, count float64

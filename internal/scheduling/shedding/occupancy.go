@@ -13,25 +13,29 @@ const (
 	steadyFactor = 1.12
 	// maxCorrection bounds what workers gain by claiming slots that they lack.
 	maxCorrection = 1.15
+	minCorrection = 0.3
 	// maxBusyShare is the share of busy workers up to which the idle ones count as capacity. Above
 	// it, the idle workers may be those that are too slow for any job.
 	maxBusyShare = 0.6
 )
 
 // occupancyMeter estimates capacity from how much of the pool the admitted work occupies. The schedulers
-// credit only what a worker has proven, which is too little for one that has had idle slots.
+// credit only what a worker has proven, which is too little for one that has had idle slots, and
+// too much if each job needs extra work to meet its deadline.
 type occupancyMeter struct {
-	admitted, capacities, backlogs, busyCapacities history
-	busyWorkers, workers                           history
-	validAfter, sampledAt                          time.Duration
-	// correction is the ratio of the true capacity to the credited one, and at least 1.
+	admitted, capacities, backlogs, busyCapacities, missedWork history
+	busyWorkers, workers                                       history
+	validAfter, sampledAt                                      time.Duration
+	// Deadlines have been missed in every segment duration from missingSince to missedAt.
+	missingSince, missedAt time.Duration
+	// correction is the ratio of the true capacity to the credited one.
 	correction float64
 }
 
 func newOccupancyMeter() occupancyMeter {
 	// The slots that are busy in the window started their jobs up to one segment duration before it.
 	h := history{retention: occupancyWindow + media.TargetDuration}
-	return occupancyMeter{admitted: h, capacities: h, backlogs: h, busyCapacities: h, busyWorkers: h, workers: h, correction: 1}
+	return occupancyMeter{admitted: h, capacities: h, backlogs: h, busyCapacities: h, missedWork: h, busyWorkers: h, workers: h, correction: 1}
 }
 
 func (m *occupancyMeter) addSample(now time.Duration, total totals) {
@@ -41,15 +45,30 @@ func (m *occupancyMeter) addSample(now time.Duration, total totals) {
 	m.busyCapacities.addSample(now, total.busyCapacity)
 	m.busyWorkers.addSample(now, total.busyWorkerCount)
 	m.workers.addSample(now, total.workerCount)
+	m.missedWork.addSample(now, total.missedWork)
+	if now-m.missedAt > media.TargetDuration {
+		m.missingSince = now
+	}
+	if total.missedWork > 0 {
+		m.missedAt = now
+	}
 	if total.abandonedWork > 0 || m.validAfter == 0 {
 		m.validAfter = now + m.admitted.retention
 	}
 	since, weight := now-occupancyWindow, min(1, float64(now-m.sampledAt)/float64(media.TargetDuration))
 	m.sampledAt = now
 	isSteady := func(h *history) bool { return h.findMaximum() < steadyFactor*h.findMinimum(0) }
-	if busyCapacity := m.busyCapacities.computeMean(since); now >= m.validAfter && busyCapacity > 0 && isSteady(&m.admitted) && isSteady(&m.capacities) {
-		throughput := m.admitted.computeMean(since) - (total.backlog-m.backlogs.findFirst(since))/occupancyWindow.Seconds()
-		m.correction += weight * (min(max(throughput/busyCapacity, 1), maxCorrection) - m.correction)
+	busyCapacity := m.busyCapacities.computeMean(since)
+	unservedWork := total.backlog - m.backlogs.findFirst(since) + m.missedWork.computeSum(since)
+	ratio := (m.admitted.computeMean(since) - unservedWork/occupancyWindow.Seconds()) / busyCapacity
+	switch {
+	case total.capacity > farFactor*m.capacities.findMinimum(0):
+		m.correction = max(m.correction, 1)
+	case busyCapacity == 0:
+	case m.missedAt-m.missingSince > occupancyWindow+settlingTime && total.hasBacklog() && isSteady(&m.admitted): // The misses of one loss end sooner.
+		m.correction += weight * (min(max(ratio, minCorrection), 1) - m.correction)
+	case now >= m.validAfter && isSteady(&m.admitted) && isSteady(&m.capacities):
+		m.correction += weight * (min(max(ratio, min(m.correction, 1)), maxCorrection) - m.correction)
 	}
 }
 

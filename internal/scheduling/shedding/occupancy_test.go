@@ -21,6 +21,19 @@ func TestIdleSlotsCorrectTheCreditedCapacity(t *testing.T) {
 	}
 }
 
+func TestOnlyLastingMissesLowerTheCreditedCapacity(t *testing.T) {
+	meter := newOccupancyMeter()
+	overloaded := totals{admitted: 100, capacity: 150, busyCapacity: 150, backlog: 300, missedWork: 25 * ReportInterval.Seconds()}
+	for now := time.Minute; now < 2*time.Minute; now += ReportInterval {
+		if meter.addSample(now, overloaded); now < time.Minute+settlingTime {
+			require.Equal(t, 1.0, meter.correction)
+		}
+	}
+	require.InDelta(t, 0.5, meter.correction, 0.01)
+	meter.addSample(2*time.Minute, totals{admitted: 100, capacity: 300})
+	require.Equal(t, 1.0, meter.correction, "new workers end the correction")
+}
+
 func TestIdleWorkersCountAsCapacity(t *testing.T) {
 	const idleWindow = 12 * time.Second
 	meter, now := newOccupancyMeter(), time.Duration(0)

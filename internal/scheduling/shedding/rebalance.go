@@ -18,7 +18,7 @@ const (
 	// maxSupplyChange is the relative change of capacity between two decisions that postpones moves.
 	maxSupplyChange = 0.1
 	// backlogHorizon is the time in which a server should work off its backlog with borrowed workers.
-	backlogHorizon = 5 * media.TargetDuration
+	backlogHorizon = 3 * media.TargetDuration
 	// standbyShare is the demand assumed for a server with less, relative to the mean.
 	standbyShare = 0.4
 	// A server with ampleSupplyRatio times the capacity that it needs gets no more, whatever its share.

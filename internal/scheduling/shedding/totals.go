@@ -2,14 +2,14 @@ package shedding
 
 // totals sums the latest reports.
 type totals struct {
-	capacity, unprovenCapacity   float64
-	demand, admitted             float64
-	backlog, abandonedWork       float64
-	workerCount, busyWorkerCount float64
-	busyCapacity                 float64 // Of the slots that encode, or that waiting jobs cannot use.
-	largestStep                  float64 // The work of the highest rendition of an average channel.
-	slotSpeed                    float64 // The mean capacity of a usable slot.
-	isLineApplied                bool    // Whether admitted was measured under the current line.
+	capacity, unprovenCapacity         float64
+	demand, admitted                   float64
+	backlog, abandonedWork, missedWork float64
+	workerCount, busyWorkerCount       float64
+	busyCapacity                       float64 // Of the slots that encode, or that waiting jobs cannot use.
+	largestStep                        float64 // The work of the highest rendition of an average channel.
+	slotSpeed                          float64 // The mean capacity of a usable slot.
+	isLineApplied                      bool    // Whether admitted was measured under the current line.
 }
 
 func (c *Controller) sumReports() totals {
@@ -31,6 +31,7 @@ func (c *Controller) sumReports() totals {
 		total.demand += server.Demand
 		total.admitted += server.Admitted
 		total.backlog += server.Load.Backlog
+		total.missedWork += server.missedWork
 		total.abandonedWork += server.abandonedWork
 		busyShare := 1.0
 		if load := &server.Load; load.QueuedJobCount == 0 {

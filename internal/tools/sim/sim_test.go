@@ -121,6 +121,14 @@ func TestPoolWithFewerWorkersThanServersKeepsTheLowestRendition(t *testing.T) {
 	require.Greater(t, result.CapacityShare, 0.95)
 }
 
+func TestBacklogOfTheLowestRenditionDoesNotSustainItself(t *testing.T) {
+	result := runPlan(t, loadPlan(t, "lowest-only", 1, 0), Options{})
+	require.Empty(t, result.Violations)
+	for _, row := range result.Timeline[60:] {
+		require.Zero(t, row.Renditions["160p30"].Missed, "second %d", row.Second)
+	}
+}
+
 func TestRestartsInASmallPoolShedNothing(t *testing.T) {
 	runWithSeeds(t, "repeated-restarts", 1, func(t *testing.T, plan *scenario.Plan) {
 		result := runPlan(t, plan, Options{})
