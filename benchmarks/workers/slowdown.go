@@ -101,7 +101,8 @@ func printSlowdown(w io.Writer, pairs []Pair) {
 	var alone, difference, squares, encoder float64
 	for _, pair := range pairs {
 		encoder += pair.Encoder
-		alone, difference, squares = alone+pair.Alone, difference+pair.Beside-pair.Alone, squares+math.Pow(pair.Beside-pair.Alone, 2)
+		delay := pair.Beside - pair.Alone
+		alone, difference, squares = alone+pair.Alone, difference+delay, squares+delay*delay
 	}
 	count := float64(len(pairs))
 	standardError := math.Sqrt((squares - difference*difference/count) * count / (count - 1))

@@ -92,7 +92,7 @@ func (p *IdleProcess) computeRounds(ctx context.Context, roundCount int64) error
 type idleService struct{}
 
 // ComputeRounds must not lock its thread, which would then sleep at each preemption by the Go runtime.
-func (idleService) ComputeRounds(roundCount int64, state *uint64) error { //nolint:unparam // net/rpc requires the result.
+func (idleService) ComputeRounds(roundCount int64, state *uint64) error {
 	*state = mixState(1, roundCount)
 	return nil
 }
