@@ -130,3 +130,30 @@ The scheduler's rules changed, and these tests with them.
 | `test/virtual`: the default load | Four workers per channel instead of three, so that the default pool is still divided. |
 | In `TestRollingUpgrade`, the viewers join after 14 s instead of with the first segment. It still allows no stall. | Viewers who started on release 0.2.3 with one segment stalled for 8 to 39 s in total in the test, and for 37 s in a control run without any upgrade. The later listing of renditions adds one append interval of up to 7.7 s per channel. |
 | `startServer` in package `etcd` accepts that `Start` succeeds with an expired context. | It does if a leader is known by then, which happened on a busy machine. |
+
+## Independent review for release 0.3.0
+
+A model that had written none of them read each removed or changed line of the tests, the checker, and the load tool's clients and report since 90693ca. That includes the three sections above.
+No existing scenario file changed. Renames, signatures and moves into virtual time with the same assertions are left out. It tried the rows marked "mutation" on a faulty product, and judged the rest from the diffs.
+
+| Weaker than before | Verdict |
+| --- | --- |
+| The checker could not tell that a listed result had been refused, if it came in slices: they have no hash, and status 202 counted as unknown. | **Restored.** Mutation: the server answers 410 to the last slice and lists the result. `TestSmallPoolLosesItsServer` passed with that, and now has over 1,300 `object_wrong`. |
+| A worker recorded the server's checksum instead of its own, so the checker compared the server with itself. | **Restored** for whole results. A joined result has only the server's checksum, so the audit now requires equal bytes from equal jobs. Mutation: a join flips one bit, and the audit reports `determinism`. |
+| `TestFailuresOfTheDelegate` was removed for a test in virtual time. | That one injects each fault once, not for three minutes, and has no real etcd. It passed with 24 seeds. The original is **restored** beside it. |
+| The audit still allowed 8 s for a rendition and between appends, and its self-check failed. | **Tightened** to 5.6 s and 6 s, each plus 0.5 s. |
+
+| Follows a changed promise | Verdict |
+| --- | --- |
+| `result_delayed` starts 4.7 s after the save, and its test delays by 3.5 s instead of 2 s. | Promise 3 allows a fixed offset. The checker cannot see the extension, so it allows 1 s too much with fast workers; the audit does not. |
+| `window_short` accepts a window that follows an ended playlist. | Intended. `ended_appended` is new, and `playlist_stale` now covers the end tag of renditions too. |
+| The tests of the six deadline rules and of the grace after a failure are gone. | So are the rules. The property test is stricter: 6 s between appends, no early entry, and random source times. `TestSuccessorKeepsTheListingTimes` replaces the handover tests with exact times. |
+| Modelled viewers sit through reconnects, where the wait is no stall, and start 0.2 s after their first segment. | They left at each reconnect before, so no counted stall is lost. The 0.2 s forgives stalls that short, but viewers now join at once instead of after three segments. `TestRollingUpgrade` keeps the later join, because 0.2.3 does not hold its playlists. |
+| The tests of the write gate, rationed hedges, slow heartbeats, isolated delegates, substitutes and the HTTP/1 listener are gone. | So is their code. `test/virtual/health_test.go` has the same cases for slow servers. A slow server now drains in a saturated cluster too, which reverses one test by design. |
+| The reconnect loop takes 4 s a broadcast instead of 0.25 s, and the burst test has short segments. | The old workloads exceed the new limit on a channel's media rate. The assertions are the same. |
+| Pools in the balancer's and the shedding tests have more slots. | They would otherwise be small pools under the new rule. The expected values are the same. |
+| The governor's times, the aligned playlists' end, refused inputs, texts and page limits | Intended, with exact expectations. |
+| `TestSnapshotsAndCompaction` | Fewer commits, but it now proves that a snapshot was sent and suffices. |
+| `TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce` has a range. | Two steps would still fall outside it. |
+| `TestHostSlowdown` | It was a measurement, and is now in `benchmarks/workers`. |
+| The edge's cache test counts requests per origin. | Stricter for playlists: one instead of up to four. |
