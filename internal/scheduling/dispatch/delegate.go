@@ -50,7 +50,7 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 // pool's delegate. If it has failed, or if this server has no worker, it is the controller's server: all
 // servers know that one from their view, without waiting for a message. The caller holds the mutex.
 func (d *Dispatcher) findDelegate(view *cluster.View) cluster.Server {
-	named := d.tracker.GetDelegate()
+	named := d.getNamedDelegate()
 	delegate, _ := view.FindServer(named)
 	if !delegate.IsEligible() {
 		if delegate = (cluster.Server{}); named != 0 || len(d.sessions) == 0 {
@@ -61,6 +61,12 @@ func (d *Dispatcher) findDelegate(view *cluster.View) cluster.Server {
 		return cluster.Server{}
 	}
 	return delegate
+}
+
+func (d *Dispatcher) getNamedDelegate() cluster.ServerID {
+	d.trackerMutex.Lock()
+	defer d.trackerMutex.Unlock()
+	return d.tracker.GetDelegate()
 }
 
 // takeDelegation returns the request that is due for the delegate, or nil.

@@ -1,8 +1,9 @@
 // Package dispatch is a server's side of the worker protocol. It feeds the jobs of the owned shards
 // and the heartbeats of the attached workers to the scheduler, and carries out its actions.
 //
-// Lock order: a shard's lock, then Dispatcher.mutex, then session.mutex. Nothing that can block,
-// whether a socket or the JobOwner, is called under either lock of this package.
+// Lock order: Dispatcher.mutex, then Dispatcher.trackerMutex or session.mutex. The methods that a shard calls
+// under its own lock never wait for Dispatcher.mutex. Nothing that can block, whether a socket or the
+// JobOwner, is called under a lock of this package.
 package dispatch
 
 import (
@@ -34,9 +35,11 @@ type Dispatcher struct {
 	owner   JobOwner
 	poller  *socket.Poller // Has the control streams.
 
-	mutex              sync.Mutex // Guards all fields below. Read the clock after locking, so that it never decreases.
+	trackerMutex sync.Mutex
+	tracker      *shedding.Tracker
+
+	mutex              postingMutex // Guards all fields below. Read the clock after locking, so that it never decreases.
 	scheduler          *scheduler.Scheduler
-	tracker            *shedding.Tracker
 	held               heldSlices
 	verification       *verification.Policy
 	dueChecks          []dueCheck
@@ -134,39 +137,37 @@ func (d *Dispatcher) Run(ctx context.Context) {
 
 // SelectJobs counts a new source segment as demand, and decides on its jobs.
 func (d *Dispatcher) SelectJobs(settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.trackerMutex.Lock()
+	defer d.trackerMutex.Unlock()
 	return d.tracker.SelectJobs(monotonic.Now(), settings, info, outputs)
 }
 
 // RemoveChannel stops counting the demand of a channel whose broadcast has ended. Otherwise that
 // happens only after the channel has been silent for some segments.
 func (d *Dispatcher) RemoveChannel(id channel.ID) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.trackerMutex.Lock()
+	defer d.trackerMutex.Unlock()
 	d.tracker.RemoveChannel(id)
 }
 
 // ReleaseChannel counts the demand of a channel whose shard has moved only until its next segment is due.
 func (d *Dispatcher) ReleaseChannel(id channel.ID) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.trackerMutex.Lock()
+	defer d.trackerMutex.Unlock()
 	d.tracker.ReleaseChannel(id)
 }
 
 // AddJob queues a job. If it is open already, only its deadline changes.
 func (d *Dispatcher) AddJob(newJob job.Job) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.scheduler.AddJob(monotonic.Now(), newJob)
+	d.mutex.post(func() { d.scheduler.AddJob(monotonic.Now(), newJob) })
 }
 
 // CloseJob drops a job that is decided or past its deadline, and cancels its attempts.
 func (d *Dispatcher) CloseJob(id job.ID) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.scheduler.CloseJob(monotonic.Now(), id)
-	d.held.removeJob(id)
+	d.mutex.post(func() {
+		d.scheduler.CloseJob(monotonic.Now(), id)
+		d.held.removeJob(id)
+	})
 }
 
 // runScheduler advances the scheduler and returns the jobs whose input it has rejected.

@@ -110,12 +110,12 @@ func (d *Dispatcher) serveForwardedResults(w http.ResponseWriter, r *http.Reques
 // findScheduler returns the server that probably schedules a channel's jobs, or the zero Server.
 func (d *Dispatcher) findScheduler(view *cluster.View, id channel.ID) cluster.Server {
 	owner, _ := view.FindServer(d.owner.GetOwner(id))
+	if d.getNamedDelegate() == 0 {
+		return owner
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.tracker.GetDelegate() != 0 {
-		return d.findDelegate(view)
-	}
-	return owner
+	return d.findDelegate(view)
 }
 
 func (d *Dispatcher) hasSegment(id job.SegmentID) bool {

@@ -26,11 +26,14 @@ type Status struct {
 func (d *Dispatcher) GetStatus() Status {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.trackerMutex.Lock()
+	line := d.tracker.GetLine()
+	d.trackerMutex.Unlock()
 	return Status{
 		SessionCount:  len(d.sessions),
 		Load:          d.scheduler.GetLoad(monotonic.Now()),
 		Pools:         d.scheduler.GetPools(),
-		Line:          d.tracker.GetLine(),
+		Line:          line,
 		VerifiedCount: d.verification.CountVerified(),
 		Quarantined:   slices.Collect(maps.Keys(d.quarantine.localEndTimes)),
 	}
@@ -41,10 +44,12 @@ func (d *Dispatcher) GetStatus() Status {
 func (d *Dispatcher) BuildReport() shedding.Report {
 	view, _ := d.options.Membership.GetView()
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	now := monotonic.Now()
+	load := d.scheduler.GetLoad(monotonic.Now())
+	d.mutex.Unlock()
+	d.trackerMutex.Lock()
+	defer d.trackerMutex.Unlock()
 	d.tracker.SetEconomyAvailable(d.options.HasEconomy != nil && d.options.HasEconomy())
-	report := d.tracker.BuildReport(now, view.Self, d.scheduler.GetLoad(now))
+	report := d.tracker.BuildReport(monotonic.Now(), view.Self, load)
 	report.Draining = checkAvailability(view) != nil
 	return report
 }
@@ -52,10 +57,12 @@ func (d *Dispatcher) BuildReport() shedding.Report {
 // ApplyDirective adopts the controller's cut line and starts its worker moves.
 func (d *Dispatcher) ApplyDirective(directive shedding.Directive) {
 	view, _ := d.options.Membership.GetView()
+	d.trackerMutex.Lock()
+	d.tracker.ApplyDirective(directive)
+	d.trackerMutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
-	d.tracker.ApplyDirective(directive)
 	for _, move := range directive.Moves {
 		if target, _ := view.FindServer(move.To); target.IsEligible() {
 			d.scheduler.ReleaseWorkers(now, move.To, move.Capacity)
