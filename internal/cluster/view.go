@@ -79,10 +79,13 @@ func (v *View) ListEligible(excluded ServerID) (servers []Server) {
 	return servers
 }
 
+// MaxNeighborCount is the length of ListNeighbors in a large cluster.
+const MaxNeighborCount = 4
+
 // ListNeighbors returns the two servers before this one and the two after it, in the ring of all
 // servers by name. The relation is symmetric, and its size does not grow with the cluster's.
 func (v *View) ListNeighbors() (neighbors []Server) {
-	const maxDistance = 2
+	const maxDistance = MaxNeighborCount / 2
 	selfIndex := slices.IndexFunc(v.Servers, func(server Server) bool { return server.ID == v.Self })
 	for index, server := range v.Servers {
 		if distance := max(index-selfIndex, selfIndex-index); selfIndex >= 0 && distance > 0 && min(distance, len(v.Servers)-distance) <= maxDistance {

@@ -1,12 +1,14 @@
 package membership
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // SetHealth takes the latest result of the probes. The heartbeats carry this server's accusations to
@@ -43,6 +45,28 @@ func (t *Tracker) countAccusersLocked() (counts map[cluster.ServerID]int) {
 		for _, id := range accused {
 			counts[id]++
 		}
+	}
+	return counts
+}
+
+// countSlowAccusersLocked is countAccusersLocked, but returns nil if two servers have been accused within
+// timing.Session. The cause is then the cluster's load: each server that drained would add its channels,
+// workers and repairs to that of the others, and make the next one slow. In a cluster whose servers are
+// all neighbors, the accusers know that themselves.
+func (t *Tracker) countSlowAccusersLocked() map[cluster.ServerID]int {
+	counts := t.countAccusersLocked()
+	if counts == nil || len(t.records) <= 1+cluster.MaxNeighborCount {
+		return counts
+	}
+	now := time.Now()
+	for _, stored := range t.records {
+		if counts[stored.server.ID] >= health.MinAccuserCount && t.isLiveLocked(stored) {
+			t.accusedAt[stored.server.ID] = now
+		}
+	}
+	maps.DeleteFunc(t.accusedAt, func(_ cluster.ServerID, at time.Time) bool { return now.Sub(at) >= timing.Session })
+	if len(t.accusedAt) > 1 {
+		return nil
 	}
 	return counts
 }

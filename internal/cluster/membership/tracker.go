@@ -57,6 +57,7 @@ type Tracker struct {
 	horizon   int64             // Maximum over all records seen.
 	hasQuorum bool
 	health    health.Report
+	accusedAt map[cluster.ServerID]time.Time // When each server last had enough accusers.
 	view      *cluster.View
 	replaced  chan struct{}
 
@@ -73,16 +74,17 @@ func New(options Options) (*Tracker, error) {
 	}
 	server := cluster.Server{Name: options.Name, Zone: options.Zone, PeerURL: options.PeerURL, PublicURL: options.PublicURL}
 	return &Tracker{
-		clock:    clock{history: cmp.Or(options.History, 10*timing.Housekeeping)},
-		store:    options.Store,
-		logger:   cmp.Or(options.Logger, slog.Default()),
-		key:      formatKey(options.Name),
-		format:   options.Format,
-		wake:     make(chan struct{}, 1),
-		self:     record{server: server, processID: rand.Uint64()},
-		records:  map[string]record{},
-		view:     &cluster.View{Self: cluster.ComputeServerID(options.Name)},
-		replaced: make(chan struct{}),
+		clock:     clock{history: cmp.Or(options.History, 10*timing.Housekeeping)},
+		store:     options.Store,
+		logger:    cmp.Or(options.Logger, slog.Default()),
+		key:       formatKey(options.Name),
+		format:    options.Format,
+		wake:      make(chan struct{}, 1),
+		self:      record{server: server, processID: rand.Uint64()},
+		records:   map[string]record{},
+		accusedAt: map[cluster.ServerID]time.Time{},
+		view:      &cluster.View{Self: cluster.ComputeServerID(options.Name)},
+		replaced:  make(chan struct{}),
 	}, nil
 }
 
@@ -209,7 +211,7 @@ func (t *Tracker) update(modify func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	modify()
-	accuserCounts := t.countAccusersLocked()
+	accuserCounts := t.countSlowAccusersLocked()
 	if t.isViewCurrentLocked(accuserCounts) {
 		return
 	}
