@@ -179,6 +179,10 @@ func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
 		err = s.replayLog(entries, &m.options.Settings)
 	}
 	if err != nil {
+		// A successor may have committed between the two reads, which is no damage.
+		if owner, _, ownerErr := m.options.Store.Get(ctx, formatKey(ownerPrefix, index)); ownerErr == nil && owner.Revision != epoch {
+			return nil
+		}
 		return fmt.Errorf("load shard %d: %w", index, err)
 	}
 	// The shard is published first, so that a result that arrives at once finds it.
