@@ -18,10 +18,11 @@ import (
 const (
 	// MaxTransferConnections bounds the HTTP/1.1 connections to all servers together.
 	MaxTransferConnections = 1024
-	// ChannelsPerConnection keeps the blocked requests of one HTTP/2 connection below the usual
-	// limit of 250 streams, even if a single server has to take them all.
-	ChannelsPerConnection = 40
 )
+
+// CountChannelsPerConnection returns how many observers share one HTTP/2 connection to each server. Their
+// blocked requests stay below the usual limit of 250 streams, even if two thirds of the servers fail.
+func CountChannelsPerConnection(serverCount int) int { return 40 * max(1, serverCount/3) }
 
 // Options configures an Audience.
 type Options struct {

@@ -37,7 +37,7 @@ type Observer struct {
 // NewObserver returns the observer of a channel's source and of the named renditions. It must not
 // be called concurrently.
 func (a *Audience) NewObserver(channel string, renditions []string) *Observer {
-	if a.observerCount%ChannelsPerConnection == 0 {
+	if a.observerCount%CountChannelsPerConnection(len(a.servers)) == 0 {
 		a.reloads = append(a.reloads, a.newTransport(2, true))
 	}
 	a.observerCount++

@@ -36,7 +36,9 @@ type liveChannel struct {
 func (p *Part) callAdmin(call func(*admin.Client) error) error {
 	transport := &http.Transport{DialContext: p.options.Dial, TLSClientConfig: p.options.TLSConfig.Clone(), MaxIdleConnsPerHost: adminConcurrency}
 	defer transport.CloseIdleConnections()
-	client, err := admin.NewClient(admin.ClientOptions{Servers: p.options.Servers, Token: p.options.AdminToken, HTTPClient: &http.Client{Transport: transport}})
+	first := p.assignment.Index % len(p.options.Servers) // Otherwise one server would get the calls of all parts.
+	servers := slices.Concat(p.options.Servers[first:], p.options.Servers[:first])
+	client, err := admin.NewClient(admin.ClientOptions{Servers: servers, Token: p.options.AdminToken, HTTPClient: &http.Client{Transport: transport}})
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func CountRequiredParts(plan *scenario.Plan, hasWorkers bool, serverCount, descr
 	const minAvailable = 256
 	// Members are not spread exactly evenly, and a worker that moves briefly uses two servers.
 	available := max(minAvailable, (descriptorLimit-audience.MaxTransferConnections-2*serverCount)*9/10)
-	required := CountConnections(plan, hasWorkers) + 2*serverCount*(plan.RankCount/audience.ChannelsPerConnection+1)
+	required := CountConnections(plan, hasWorkers) + 2*serverCount*(plan.RankCount/audience.CountChannelsPerConnection(serverCount)+1)
 	return (required + available - 1) / available
 }
 
