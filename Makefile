@@ -111,7 +111,7 @@ bench-edge: build
 	go build -o bin/viewers ./benchmarks/viewers
 	taskset -c 24-31 bin/viewers -scale 1 -server-cpus '0-5 6-11 12-17' -edge-cpus 18-23 -rates 55000,110000,max $(VIEWERS_FLAGS)
 
-# Needs 32 idle cores. With CLIP=FILE.ts (1080p60) it needs FFmpeg, and searches for the channel count; see docs/workers.md.
+# Needs 32 idle cores. With CLIP=FILE.ts (1080p60) it needs FFmpeg, and searches for the channel count; see docs/capacity.md.
 CLIP_FLAGS = -clip $(CLIP) -efforts full,default
 WORKERS_FLAGS ?= -host-cpus 8-15 -host-cpus 16-23 -host-cpus 24-31 $(if $(CLIP),$(CLIP_FLAGS),-load 1.2)
 bench-workers: build

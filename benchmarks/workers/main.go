@@ -1,5 +1,5 @@
 // Command workers measures what real worker processes deliver from their cores, beside a long-running
-// FFmpeg per channel on the same cores. docs/workers.md describes the method.
+// FFmpeg per channel on the same cores. docs/capacity.md describes the method.
 //
 // The coordinator runs three servers and the load. Each worker runs under a host process, "workers host",
 // which calibrates its cores and accounts for their time. The hosts may be on other machines.
