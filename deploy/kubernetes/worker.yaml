@@ -40,7 +40,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: worker
-          image: registry.example/sparecast:0.2.3
+          image: registry.example/sparecast:0.3.0
           args:
             - worker
             - --server=https://sparecast.example:8100
