@@ -163,6 +163,6 @@ func TestBrokenStreamIsRetriedSoonAndAFailedOwnerRarely(t *testing.T) {
 			return errUnreachable
 		})
 		require.ErrorIs(t, err, errUnreachable)
-		require.Equal(t, []time.Duration{0, 20 * time.Millisecond, 520 * time.Millisecond, 1020 * time.Millisecond}, attemptTimes)
+		require.Equal(t, []time.Duration{0, 25 * time.Millisecond, 525 * time.Millisecond, 1025 * time.Millisecond}, attemptTimes)
 	})
 }

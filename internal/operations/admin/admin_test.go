@@ -85,7 +85,7 @@ func TestResponses(t *testing.T) {
 		{"DELETE /v1/channels/a", ``, 204, `^$`},
 		{"GET /v1/channels/a", ``, 404, `does not exist`},
 		{"GET /v1/channels?live=yes", ``, 400, `expected true or false`},
-		{"GET /v1/channels?limit=0", ``, 400, `expected 1 to 1000`},
+		{"GET /v1/channels?limit=0", ``, 400, `expected 1 to 25000`},
 		{"GET /v1/channels?liev=true", ``, 400, `unknown parameter`},
 		{"PUT /v1/pools/ci", `{"disabled": true}`, 404, `first join token`},
 		{"POST /v1/tokens", `{"role": "join"}`, 400, `pool name`},

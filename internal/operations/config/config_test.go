@@ -51,7 +51,7 @@ func TestRenderedFileLoadsToTheSameValues(t *testing.T) {
 	require.NoError(t, err)
 	rendered, err := expected.Render()
 	require.NoError(t, err)
-	require.Contains(t, string(rendered), "# How long a segment stays stored.")
+	require.Contains(t, string(rendered), "# How long a segment stays stored, or longer if HLS requires that.")
 	actual, err := loadText(t, string(rendered), nil)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

@@ -171,7 +171,8 @@ func (d *Dispatcher) commitResult(ctx context.Context, grant *workerproto.Grant,
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.scheduler.DiscardDelivery(monotonic.Now(), complete.id, grant.Bundle.Slice)
-	return workerproto.Outcome{}, err
+	// The bundle's other jobs may be committed, so no cause may turn the response into a refusal.
+	return workerproto.Outcome{}, fmt.Errorf("commit job %v: %s", complete.id, err.Error())
 }
 
 func (d *Dispatcher) storeResult(ctx context.Context, grant *workerproto.Grant, complete result) (object.Ref, error) {

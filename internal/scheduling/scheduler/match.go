@@ -11,6 +11,8 @@ const (
 	maxCandidateCount = 3
 	// maxSkipCount bounds the segments for which one pass finds no worker.
 	maxSkipCount = 256
+	// In a queue above longQueueLength, jobs that found no worker are tried again only at the next sweep.
+	longQueueLength = 64
 )
 
 // matchJobs gives waiting jobs to available workers, in three passes:
@@ -55,8 +57,11 @@ func (s *Scheduler) matchSegments(segments []*segment, selectJobs func(*segment)
 		if s.available.workerCount == 0 || skipCount == maxSkipCount {
 			return
 		}
-		for g.pending&selectJobs(g) != 0 {
-			if !s.assignFastestWorker(g, g.pending&selectJobs(g)) {
+		for jobs := g.pending & selectJobs(g); jobs&^g.unmatched != 0; jobs = g.pending & selectJobs(g) {
+			if !s.assignFastestWorker(g, jobs) {
+				if len(s.queue) > longQueueLength && s.available.workerCount > 0 {
+					g.unmatched |= jobs
+				}
 				skipCount++
 				break
 			}

@@ -34,7 +34,7 @@ func (s *Scheduler) planQueue() {
 	var renditions job.RenditionSet
 	for _, g := range s.queue {
 		slacks = append(slacks, available.interpolate(s.tuning.PlanShare*(g.deadline-s.now).Seconds()))
-		g.deferred, renditions = 0, renditions|g.pending
+		g.deferred, g.unmatched, renditions = 0, 0, renditions|g.pending
 	}
 	s.slacks = slacks
 	totalSupply := slacks[len(slacks)-1]

@@ -39,6 +39,8 @@ type segment struct {
 	pending job.RenditionSet
 	// deferred jobs do not fit into the capacity before the deadline; see planQueue.
 	deferred job.RenditionSet
+	// unmatched jobs have found no worker since the last sweep.
+	unmatched job.RenditionSet
 
 	addedAt, queuedAt time.Duration
 	failedWorkers     []WorkerID
