@@ -11,7 +11,7 @@ const (
 	maxCandidateCount = 3
 	// maxSkipCount bounds the segments for which one pass finds no worker.
 	maxSkipCount = 256
-	// In a queue above longQueueLength, jobs that found no worker are tried again only at the next sweep.
+	// In a queue above longQueueLength, jobs that found no worker are tried again only on a faster one, or at the next sweep.
 	longQueueLength = 64
 )
 
@@ -57,10 +57,14 @@ func (s *Scheduler) matchSegments(segments []*segment, selectJobs func(*segment)
 		if s.available.workerCount == 0 || skipCount == maxSkipCount {
 			return
 		}
+		fastestBucket := s.available.findFastestBucket()
+		if fastestBucket > g.unmatchedBucket {
+			g.unmatched = 0
+		}
 		for jobs := g.pending & selectJobs(g); jobs&^g.unmatched != 0; jobs = g.pending & selectJobs(g) {
 			if !s.assignFastestWorker(g, jobs) {
 				if len(s.queue) > longQueueLength && s.available.workerCount > 0 {
-					g.unmatched |= jobs
+					g.unmatched, g.unmatchedBucket = g.unmatched|jobs, s.available.findFastestBucket()
 				}
 				skipCount++
 				break

@@ -39,8 +39,9 @@ type segment struct {
 	pending job.RenditionSet
 	// deferred jobs do not fit into the capacity before the deadline; see planQueue.
 	deferred job.RenditionSet
-	// unmatched jobs have found no worker since the last sweep.
-	unmatched job.RenditionSet
+	// unmatched jobs have found no worker up to unmatchedBucket since the last sweep.
+	unmatched       job.RenditionSet
+	unmatchedBucket int
 
 	addedAt, queuedAt time.Duration
 	failedWorkers     []WorkerID
