@@ -17,10 +17,10 @@ demo: build
 test:
 	go test ./...
 
-# Checks the documented promises with independent clients. It takes about 9 minutes and 8 cores, and needs FFmpeg.
+# Checks the documented promises with independent clients. It needs FFmpeg, and takes 10 minutes on 8 cores or 6 on 16.
 AUDIT_SEED ?= 1
 audit:
-	go test ./test/audit -count=1 -timeout 20m -parallel 4 -v -audit -audit.seed $(AUDIT_SEED)
+	go test ./test/audit -count=1 -timeout 20m -parallel $$((3 + $$(nproc) / 8)) -v -audit -audit.seed $(AUDIT_SEED)
 
 # Needs Node.js, Chromium, FFmpeg, mpv, GStreamer and nginx; see docs/players.md.
 PLAYER_TESTS ?= measure edge native players watch fullsize

@@ -29,6 +29,17 @@ const (
 )
 
 func TestFaults(t *testing.T) {
+	t.Parallel()
+	kinds, count := selectFaults(t), *clusterCount
+	if *faultNames != "" || *externalPath != "" {
+		count = 1
+	}
+	for part := range slices.Chunk(kinds, (len(kinds)+count-1)/count) {
+		t.Run("from "+part[0].name, func(t *testing.T) { auditFaults(t, part) })
+	}
+}
+
+func auditFaults(t *testing.T, kinds []faultKind) {
 	cluster := openCluster(t, "synthetic", []string{ladderVariable}, slices.Repeat([][]string{{"--slots", "1"}}, *workerCount))
 	shared, stopTraffic := startTraffic(t, cluster)
 	channels := createChannels(t, shared)
@@ -45,7 +56,7 @@ func TestFaults(t *testing.T) {
 	}
 	h := &history{}
 	shared.requests.Go(func() { h.Ownership = shared.sampleOwnership(shared.ctx) })
-	h.Faults = shared.runFaults(t, selectFaults(t), channels)
+	h.Faults = shared.runFaults(t, kinds, channels)
 	stopPublishers()
 	requireReturn(t, "the last uploads", publishers.Wait)
 	time.Sleep(listingLimit + time.Second)

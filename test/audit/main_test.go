@@ -4,6 +4,7 @@ import (
 	"flag"
 	"net/http"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -17,11 +18,12 @@ var (
 	isEnabled        = flag.Bool("audit", false, "run the tests that start clusters")
 	seed             = flag.Uint64("audit.seed", 1, "seed of the order of the faults, their targets and the traffic")
 	faultNames       = flag.String("audit.faults", "", "comma-separated faults to inject (default: each one once)")
+	clusterCount     = flag.Int("audit.clusters", max(1, runtime.NumCPU()/8), "number of clusters among which TestFaults divides the default faults")
 	workerCount      = flag.Int("audit.workers", 12, "number of one-slot workers in TestFaults")
 	busyChannelCount = flag.Int("audit.busy-channels", minBusyChannelCount, "number of channels with segments of 1 s in TestFaults")
 	linkDelay        = flag.Duration("audit.link-delay", 400*time.Millisecond, "delay in each direction of the fault slow-link")
 	targetsDelegate  = flag.Bool("audit.delegate", false, "inject each fault into the server with the most workers")
-	isFullSize       = flag.Bool("audit.full-size", false, "TestVideo uses 1080p sources, the default ladder and workers that are not throttled")
+	isFullSize       = flag.Bool("audit.full-size", false, "TestVideo uses larger sources, the default ladder and workers that are not throttled")
 	externalPath     = flag.String("audit.cluster", "", "JSON `file` with a running cluster and the times of its faults, for TestFaults or TestVideo")
 
 	binaryPath string

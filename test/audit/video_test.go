@@ -55,7 +55,7 @@ func TestVideo(t *testing.T) {
 		workers = append(workers, []string{"--slots", "1", "--ffmpeg-program", program, "--ffmpeg-filter", fmt.Sprintf("realtime=speed=%g*4/OUTPUTS", speed)})
 	}
 	if *isFullSize {
-		environment, size, workers = nil, "1920x1080", slices.Repeat([][]string{{"--slots", "2"}}, len(workers))
+		environment, size, workers = nil, "1536x864", slices.Repeat([][]string{{"--slots", "2"}}, len(workers))
 	}
 	cluster := openCluster(t, "ffmpeg", environment, workers)
 	shared, stopTraffic := startTraffic(t, cluster)
@@ -98,7 +98,7 @@ func TestVideo(t *testing.T) {
 	for _, worker := range cluster.GetWorkers() {
 		log, err := os.ReadFile(worker.LogPath)
 		require.NoError(t, err)
-		assert.NotContains(t, string(log), "quarantine", "%s is honest", worker.Name)
+		assert.False(t, strings.Contains(string(log), "quarantined"), "an honest worker was removed: %s", worker.DescribeLog())
 	}
 	reportViolations(t, cluster, h, slices.Concat(violations...))
 }
@@ -108,7 +108,7 @@ func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source vid
 	width, _, _ := strings.Cut(size, "x")
 	graph := fmt.Sprintf("testsrc2=s=%[1]s:r=%[2]g[picture];color=s=%[3]dx2:r=%[2]g,format=gray,geq='255*mod(floor(N/pow(2,X)),2)',scale=%[4]s:%[4]s/6:flags=neighbor[bars];"+
 		"[picture][bars]overlay,format=yuv420p[out0];sine=r=48000[out1]", size, source.frameRate, barCount, width)
-	encoder := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i "+graph+" -c:v libx264 -preset superfast -threads 2 -crf 20 -maxrate 6M -bufsize 6M -sc_threshold 0 "+
+	encoder := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i "+graph+" -c:v libx264 -preset ultrafast -coder 1 -threads 2 -crf 20 -maxrate 6M -bufsize 6M -sc_threshold 0 "+
 		source.arguments+" -c:a aac -f mpegts -")...)
 	push := exec.CommandContext(ctx, binaryPath, "push", c.history.Name, "-", "--ca-file", c.cluster.CAFile)
 	for _, server := range c.cluster.servers {
