@@ -3,6 +3,9 @@
 package integration
 
 import (
+	"flag"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -18,4 +21,8 @@ const (
 
 var binaryPath string
 
-func TestMain(m *testing.M) { testenv.RunTestsWithBinary(m, &binaryPath) }
+func TestMain(m *testing.M) {
+	// These tests mostly wait for segments in real time, so one core carries more than one of them.
+	_ = flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))) // Package testing defines it.
+	testenv.RunTestsWithBinary(m, &binaryPath)
+}

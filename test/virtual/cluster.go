@@ -220,11 +220,6 @@ func (c *Cluster) FindServer(name string) *Server {
 // FindLeader returns the server whose etcd member leads.
 func (c *Cluster) FindLeader() *Server { return c.FindServer(c.group.getLeader().name) }
 
-// FindFollower returns a server whose etcd member does not lead.
-func (c *Cluster) FindFollower() *Server {
-	return c.Servers[(slices.Index(c.Servers, c.FindLeader())+1)%len(c.group.memberNames)]
-}
-
 // FindController returns the server that draws the cut line.
 func (c *Cluster) FindController() (controller *Server) {
 	c.WaitUntil("there is a controller", func() bool {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -14,6 +15,11 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first schedule of TestRandomFaults")
 	seedCount = flag.Uint64("seeds", 6, "number of schedules of TestRandomFaults")
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // The heap is small, and each collection stops all parallel clusters.
+	m.Run()
+}
 
 // maxSourceMs is the limit of docs/guarantees.md for one fault, and far below the promised 8 s.
 const maxSourceMs = 3000

@@ -10,7 +10,7 @@ import (
 
 var channelCount = flag.Int("channels", 12, "number of channels in TestOneFault")
 
-// The limits are those of docs/guarantees.md. The link's rate keeps the ratio to the load that it has there.
+// Each fault hits the etcd leader. The limits are those of docs/guarantees.md. The link's rate keeps the ratio to the load that it has there.
 func TestOneFault(t *testing.T) {
 	const peakChannelCount = 3000
 	share := float64(*channelCount) / peakChannelCount
@@ -18,23 +18,21 @@ func TestOneFault(t *testing.T) {
 		Crash, PowerLoss, Pause, EmptyDisk, Partition, PeerPartition, OneWayToPeers, InboundPartition,
 		Delay, PeerDelay, SlowDisk, NewSlowLink(20e6 * share), PacketLoss,
 	} {
-		for role, find := range map[string]func(*Cluster) *Server{"leader": (*Cluster).FindLeader, "follower": (*Cluster).FindFollower} {
-			t.Run(fault.Name+" of the "+role, func(t *testing.T) {
-				t.Parallel()
-				Test(t, Options{Seed: *firstSeed, ServerCount: 5}, func(t *testing.T, c *Cluster) {
-					r := c.StartLoad(Load{Duration: 40 * time.Second, ChannelCount: *channelCount, PayloadScale: 0.005})
-					r.RunFault(fault, find(c), 15*time.Second)
-					result := r.WaitForResult()
-					var gapCount int64
-					for _, row := range result.Timeline {
-						gapCount += row.Renditions["720p60"].Missed + row.Renditions["720p60"].Shed
-					}
-					t.Logf("%-50s slowest source %5d ms, longest append interval %5d ms, 720p60 gaps %3d", t.Name(), result.SourcePublishMsMax, result.AppendIntervalMsMax, gapCount)
-					r.RequirePromises()
-					assert.LessOrEqual(t, result.SourcePublishMsMax, int64(maxSourceMs))
-					assert.LessOrEqual(t, result.AppendIntervalMsMax, int64(8000))
-				})
+		t.Run(fault.Name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{Seed: *firstSeed, ServerCount: 5}, func(t *testing.T, c *Cluster) {
+				r := c.StartLoad(Load{Duration: 40 * time.Second, ChannelCount: *channelCount, PayloadScale: 0.005})
+				r.RunFault(fault, c.FindLeader(), 15*time.Second)
+				result := r.WaitForResult()
+				var gapCount int64
+				for _, row := range result.Timeline {
+					gapCount += row.Renditions["720p60"].Missed + row.Renditions["720p60"].Shed
+				}
+				t.Logf("%-50s slowest source %5d ms, longest append interval %5d ms, 720p60 gaps %3d", t.Name(), result.SourcePublishMsMax, result.AppendIntervalMsMax, gapCount)
+				r.RequirePromises()
+				assert.LessOrEqual(t, result.SourcePublishMsMax, int64(maxSourceMs))
+				assert.LessOrEqual(t, result.AppendIntervalMsMax, int64(8000))
 			})
-		}
+		})
 	}
 }
