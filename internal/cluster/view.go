@@ -11,6 +11,9 @@ import (
 // ErrNoQuorum refuses a request while View.HasQuorum is false.
 var ErrNoQuorum = errors.New("this server cannot reach a quorum of the metadata store; retry on another server")
 
+// ErrSlow refuses a request while this server is slow.
+var ErrSlow = errors.New("this server's links to the other servers or to etcd are slow or lossy; retry on another server")
+
 // ServerID is the compact form of a server's name. It is never 0.
 type ServerID uint32
 
@@ -67,6 +70,18 @@ func (v *View) FindServer(id ServerID) (Server, bool) {
 func (v *View) GetSelf() Server {
 	self, _ := v.FindServer(v.Self)
 	return self
+}
+
+// CheckViewerAccess returns why this server refuses viewers, or nil. A slow one refuses them because a cache
+// sends no probes, and its requests would keep the link full.
+func (v *View) CheckViewerAccess() error {
+	switch {
+	case !v.HasQuorum:
+		return ErrNoQuorum
+	case v.GetSelf().Slow:
+		return ErrSlow
+	}
+	return nil
 }
 
 // ListEligible returns the eligible servers other than excluded, which may be 0.

@@ -127,7 +127,7 @@ func (s *server) checkReadiness() error {
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
 	case view.GetSelf().Slow:
-		return errors.New("server's links to the other servers or to etcd are slow or lossy; use another server")
+		return cluster.ErrSlow
 	case s.drain.isActive() || view.GetSelf().Draining:
 		return errDraining
 	case !view.HasQuorum:

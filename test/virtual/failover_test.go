@@ -68,6 +68,13 @@ func TestDeposedOwnerServesNoOldPlaylist(t *testing.T) {
 
 // A blocking reload would otherwise wait for its timeout of 12 s, on a server that cannot hear of its successor.
 func TestServerWithoutQuorumEndsBlockingReloads(t *testing.T) {
+	testEndOfBlockingReloads(t, PeerPartition)
+}
+
+// Their responses would queue behind each other on the server's link.
+func TestSlowServerEndsBlockingReloads(t *testing.T) { testEndOfBlockingReloads(t, Delay) }
+
+func testEndOfBlockingReloads(t *testing.T, fault Fault) {
 	t.Parallel()
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		c.StartLoad(Load{Duration: 20 * time.Second})
@@ -82,7 +89,8 @@ func TestServerWithoutQuorumEndsBlockingReloads(t *testing.T) {
 				statuses <- status
 			}()
 		}
-		PeerPartition.Inject(c, c.Servers[0])
+		time.Sleep(pollInterval)
+		fault.Inject(c, c.Servers[0])
 		var actual []int
 		for range page.Channels {
 			actual = append(actual, <-statuses)

@@ -51,20 +51,26 @@ func (p *procedure[Request, Response]) register(procedures peer.Procedures, mana
 
 func (p *procedure[Request, Response]) call(ctx context.Context, r *Router, request Request) (response Response, err error) {
 	err = r.route(ctx, p.getChannel(request), p.timeout, func(ctx context.Context, peerURL string) error {
-		if peerURL == "" {
-			response, err = p.serve(ctx, r.manager, request)
-			return err
-		}
-		body, err := appendMessage(nil, r.manager.GetFormatVersion(), &request)
-		if err != nil {
-			return err
-		}
-		reply, err := r.calls.Call(ctx, peerURL+callsPath, p.name, body)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errUnreachable, err)
-		}
-		return decodeReply(reply, &response)
+		response, err = p.callOwner(ctx, r, peerURL, request)
+		return err
 	})
+	return response, err
+}
+
+// callOwner makes one attempt. peerURL is empty for this server.
+func (p *procedure[Request, Response]) callOwner(ctx context.Context, r *Router, peerURL string, request Request) (response Response, err error) {
+	if peerURL == "" {
+		return p.serve(ctx, r.manager, request)
+	}
+	body, err := appendMessage(nil, r.manager.GetFormatVersion(), &request)
+	if err != nil {
+		return response, err
+	}
+	reply, err := r.calls.Call(ctx, peerURL+callsPath, p.name, body)
+	if err != nil {
+		return response, fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	err = decodeReply(reply, &response)
 	return response, err
 }
 

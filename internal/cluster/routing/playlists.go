@@ -49,8 +49,15 @@ var waitForPlaylist = procedure[waitRequest, playlistText]{
 }
 
 // WaitForPlaylist is ReadPlaylist, delayed until the playlist has the entry minSequence or has ended.
-func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error) {
-	return waitForPlaylist.call(ctx, r, waitRequest{query, minSequence})
+func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) (text []byte, err error) {
+	err = r.route(ctx, query.Channel, waitForPlaylist.timeout, func(ctx context.Context, peerURL string) error {
+		view, _ := r.membership.GetView()
+		if err = view.CheckViewerAccess(); err == nil {
+			text, err = waitForPlaylist.callOwner(ctx, r, peerURL, waitRequest{query, minSequence})
+		}
+		return err
+	})
+	return text, err
 }
 
 // ReadPlaylist returns a playlist that is no older than any that was served, by any server, before

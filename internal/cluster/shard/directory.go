@@ -17,7 +17,7 @@ import (
 type Ownership struct {
 	ownerRecord
 	epoch int64
-	// Context ends with cause ErrNotOwner when a later epoch is known, or this server loses its quorum.
+	// Context ends with cause ErrNotOwner when a later epoch is known, or this server loses its quorum or becomes slow.
 	Context context.Context
 	cancel  context.CancelCauseFunc
 }
@@ -63,7 +63,7 @@ func (d *directory) watch(ctx context.Context, store kv.Store, logger *slog.Logg
 	})
 }
 
-// interruptRequests ends the requests that wait for any owner, of whose successor this server would not hear.
+// interruptRequests makes the requests that wait for any owner check whether this server may still serve them.
 func (d *directory) interruptRequests() {
 	d.update(func(owners []*Ownership) {
 		for index, previous := range owners {

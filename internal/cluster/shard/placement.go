@@ -35,12 +35,13 @@ func (m *Manager) runPlacement(ctx context.Context) {
 	defer ticker.Stop()
 	previousRun := m.options.Now()
 	firstClaimAt, nextRebalanceAt := previousRun+startupDelay, previousRun+rebalanceDelay
-	for hadQuorum := false; ; {
+	for servedViewers := false; ; {
 		view, viewChanged := m.options.Membership.GetView()
-		if hadQuorum && !view.HasQuorum {
+		servesViewers := view.CheckViewerAccess() == nil
+		if servedViewers && !servesViewers {
 			m.directory.interruptRequests()
 		}
-		hadQuorum = view.HasQuorum
+		servedViewers = servesViewers
 		now := m.options.Now()
 		if !view.GetSelf().IsEligible() || !view.HasQuorum || now-previousRun > pauseThreshold {
 			nextRebalanceAt = now + rebalanceDelay

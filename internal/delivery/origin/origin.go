@@ -149,8 +149,9 @@ func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, handl
 
 func (o *Origin) findChannel(r *http.Request) (channel.Channel, error) {
 	// Without a quorum the registry's mirror may have missed a ban.
-	if view, _ := o.options.Membership.GetView(); !view.HasQuorum {
-		return channel.Channel{}, cluster.ErrNoQuorum
+	view, _ := o.options.Membership.GetView()
+	if err := view.CheckViewerAccess(); err != nil {
+		return channel.Channel{}, err
 	}
 	return o.options.Registry.FindChannel(r.Context(), r.PathValue("channel"))
 }
