@@ -54,4 +54,4 @@ Probes cost a server about 2% of a core: five idle servers with TLS used 8.5 to 
 - **In that run,** loading the shards of a paused leader took up to 1.3 s, probably because reads tried its member first. They now try a slow member last.
 - **Busy links drained servers in turn.** Eight servers behind links at 60 to 75% of their rate, on a starved machine, had 32 to 47 changes of slowness a minute: "clean" meant 2 s without a late probe, and bursts left such pauses.
   It now means 10 s, and a server blames itself only while its peers' links are clean. Six simulated servers with bursts that delay sources by 1 s had 2 to 5 accusations a minute before (three runs, one with drains), and one in six runs after, with no drain.
-  The real links were not measured again. The price: for 10 s after one server's fault, a cluster of three detects only the silence of another.
+  The real links were not measured again. At first that blinded a cluster of three for 10 s after each fault, which random schedules showed; the late probes of a slow server no longer count.

@@ -64,6 +64,18 @@ func TestOnlyTheFaultyServerIsDrained(t *testing.T) {
 	}
 }
 
+func TestNextFaultIsDetectedRightAfterARepair(t *testing.T) {
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		for _, s := range c.Servers {
+			revert := impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, s)
+			time.Sleep(time.Second)
+			requireUnready(t, c, time.Second, s.Name)
+			revert()
+			c.WaitUntilRepaired()
+		}
+	})
+}
+
 func TestSlowServerReturnsWhenAnotherFails(t *testing.T) {
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, c.Servers[0])

@@ -29,6 +29,8 @@ type link struct {
 	isProbing  bool
 	lateTicks  [maxLateCount]tick // Of the latest late probes, newest first; 0 for none.
 	accusation hold
+	// explainedAt is the latest tick at which either end was known to be at fault. The earlier late probes are no sign of load.
+	explainedAt tick
 
 	// From the peer's latest probe.
 	heardAt   tick
@@ -41,7 +43,9 @@ func (l *link) addLateProbe(now tick) {
 	l.lateTicks[0] = now
 }
 
-func (l *link) isClean(now tick) bool { return l.lateTicks[0] == 0 || now-l.lateTicks[0] >= cleanTicks }
+func (l *link) isClean(now tick) bool {
+	return l.countLateProbes(now) == 0 && (l.lateTicks[0] <= l.explainedAt || now-l.lateTicks[0] >= cleanTicks)
+}
 
 func (l *link) countLateProbes(now tick) (count int) {
 	for _, lateAt := range l.lateTicks {

@@ -120,8 +120,12 @@ func (m *Monitor) updateReport() {
 		IsIsolated:    len(m.links) >= MinAccuserCount && heardCount == 0,
 		IsSelfAtFault: m.now-m.workedAt >= silenceTicks && (m.peerHadLateLinksAt == 0 || m.now-m.peerHadLateLinksAt >= windowTicks),
 	}
+	isAccused := m.report.countAccusers(m.options.Self) >= MinAccuserCount
 	for id, l := range m.links {
 		wasAccused := l.accusation.isActive(m.now)
+		if isAccused || m.report.countAccusers(id) >= MinAccuserCount {
+			l.explainedAt = m.now
+		}
 		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks) {
 			l.accusation.extend(m.now, minAccusationTicks, maxAccusationTicks)
 			if !wasAccused {
@@ -148,17 +152,20 @@ func (r *Report) addAccusations(accuser cluster.ServerID, accused ...cluster.Ser
 	}
 }
 
+func (r *Report) countAccusers(id cluster.ServerID) (count int) {
+	for _, accused := range r.Accusations {
+		if slices.Contains(accused, id) {
+			count++
+		}
+	}
+	return count
+}
+
 // IsSlow reports whether enough neighbors accuse the server. Unlike the view, it needs no metadata store.
 func (m *Monitor) IsSlow(id cluster.ServerID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	accuserCount := 0
-	for _, accused := range m.report.Accusations {
-		if slices.Contains(accused, id) {
-			accuserCount++
-		}
-	}
-	return accuserCount >= MinAccuserCount
+	return m.report.countAccusers(id) >= MinAccuserCount
 }
 
 // IsSuspect implements cluster.Health.
