@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `5ad7c24dada6e0cd748d4cbc53c62497da5642d9`: the first version that ran the main job end to end, before any tuning on real servers.
+The baseline is commit 5ad7c24: the first version that ran the main job end to end, before any tuning on real servers.
 Later versions are measured against it.
 
 ## Figures
@@ -24,7 +24,7 @@ One run each of `scenarios/steady.yaml` (4 minutes, seed 1), on AMD EPYC virtual
 
 - **Cost.** At 15 segments/s, a profile showed a quarter of the server's time in context switches and wake-ups, more than in copying bytes.
 - **Small real pools.** With one 1080p60 RTMP channel, five FFmpeg workers and a busy host, the source and three renditions played for two minutes without a missing frame through a worker kill,
-  but 720p60 was shed at the kill and never restored: idle workers got no job, so their capacity was never measured. The timer workers of `bench` had hidden that. It was fixed after the tag.
+  but 720p60 was shed at the kill and never restored: idle workers got no job, so their capacity was never measured. The timer workers of `bench` had hidden that. It was fixed after that commit.
 
 ## A run that was discarded
 

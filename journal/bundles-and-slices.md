@@ -87,3 +87,34 @@ if its session ends, with `Expect: 100-continue` because most of those jobs are 
 ## What the shorter deadline costs
 
 In `decline`, no worker is left for 10 s. Segments of the last 1.9 s of that interval used to be rescued by the returning workers, and now are not: 0.010 missed instead of 0.007.
+
+## The rules as built
+
+Each bundle is sized for the worker that takes it, in eighths of the segment. It should take 58% of the time until the deadline, which leaves room for a retry in shorter slices.
+Slices end at keyframes where they can. An idle host may get up to four threads instead, if that wastes less.
+The server joins a job's slices, and stores the result once. Each job still has its own result, retry and gap.
+
+| Topic | Behaviour |
+| --- | --- |
+| Order | Earliest deadline first, on the fastest available worker. With under 2 s left, the lowest rendition runs alone and first, and then preempts if it must. |
+| Backlog | If the waiting jobs do not all fit, the highest renditions are left out, those of protected channels last. While others wait, a late segment may waste only 4% extra work to catch up. |
+| Slow cores | If half a ladder takes over 2.8 s on a typical core, the deadline and the listing move later by the difference, up to 1 s. |
+| Learning | The costs of decoding, of a slice and of each rendition; each channel's content; each worker's speed and transfer times. Once a second, an idle worker tries a job that looks infeasible. |
+| Transfers | The next bundle is assigned one fetch time before a slot is free. |
+| Leases | Any message renews a worker's leases. After 400 ms of silence its slices get a second attempt, and it is no capacity. After 1 s its attempts end. Irregular heartbeats extend both limits by up to 1.9 s. |
+| Late attempts | One that its progress predicts late is hedged. A hopeless one is cancelled, and lowers its worker's speed. |
+| Notices | A worker that announces its end keeps what fits in its grace period. It gets more only while no other worker has room. |
+| Failures | After an input error, a bundle's jobs run alone; three errors reject a job. From its third consecutive error of its own, a worker is suspended for 0.25 s, doubling up to 32 s. |
+| Failover | Running attempts continue, and their slices are forwarded to the new owner. A worker sends a slice again if the server that held it is lost. |
+
+### False claims
+
+A worker's speed, progress and slots are claims, which the server checks with its own clock.
+
+- Capacity comes from valid results. While jobs wait, a worker is credited with at most about 1.05 times what it delivers.
+- A reported speed counts up to 1.5 times the worker's fastest delivery, or the pool's typical speed if that is higher.
+- A worker starts with four usable slots, and earns one per result.
+- An attempt that ends over 1 s later than the claims predict halves the worker's slots, and replaces its speed by the measured one.
+  That lasts 2 s, and four times longer with each repetition.
+
+A worker that overstates its slots can still make a few jobs of each connection late.

@@ -55,3 +55,18 @@ Probes cost a server about 2% of a core: five idle servers with TLS used 8.5 to 
 - **Busy links drained servers in turn.** Eight servers behind links at 60 to 75% of their rate, on a starved machine, had 32 to 47 changes of slowness a minute: "clean" meant 2 s without a late probe, and bursts left such pauses.
   It now means 10 s, and a server blames itself only while its peers' links are clean. Six simulated servers with bursts that delay sources by 1 s had 2 to 5 accusations a minute before (three runs, one with drains), and one in six runs after, with no drain.
   The real links were not measured again. At first that blinded a cluster of three for 10 s after each fault, which random schedules showed; the late probes of a slow server no longer count.
+
+  The real links were not measured again. The price: for 10 s after one server's fault, a cluster of three detects only the silence of another.
+
+## The rules as built
+
+Each server rewrites its record every 200 ms. It is not live once another server has committed heartbeats for 1 s after its last one.
+No timer is involved, so an election or a pause of the observer never marks a peer as failed. A server reports that it has no quorum after 2.5 s without a commit,
+or after 0.5 s if it also hears no other server. If two processes run under one name, the older one fails.
+
+Each server also probes up to four neighbors, and a member the other members, every 50 ms. A probe is late after 150 ms, which one lost packet exceeds.
+A server accuses a peer after three late probes in 2 s, if most of its other links had none for 10 s. So an overloaded cluster, or one bad link, drains no server.
+
+A server with two accusers, or whose links alone are all bad, is **slow**, usually half a second after its fault began. The others take its shards and the etcd leadership at once, and send it no copies.
+It closes its workers' sessions, answers viewers and `/readyz` with 503, but still accepts sources. It returns about 5 s after the last late probe; each immediate relapse doubles the wait, up to 100 s.
+**The round trip between servers must stay below 150 ms.**

@@ -46,3 +46,19 @@ B's death during A's restart. No record that C could hold distinguishes them. Re
 
 The rejoin code did not get smaller: the rule, the demotions and the forced recovery add about 200 lines, and the manual removal of a member and the in-place recovery, about 100, are gone.
 A member that was away for over 2.5 s now copies the database instead of catching up from the log.
+
+## The proof as built
+
+If a member is unreachable, that recovery needs a majority of the members, and proof that the newest log holds every commit. A missing commit would have needed a majority
+of that log's voters. The proof counts as suspects the unreachable voters, the empty or damaged disks, and one restarted member. They must be too few for such a majority:
+
+| Three members, C is dead | Resumes |
+| --- | --- |
+| C has lost its vote; then A, B or both restart | Yes |
+| The same, and one disk is empty | Only if the other member has kept running |
+| C dies during A's graceful restart | If B keeps running, and A keeps its disk |
+| A crashes within about 3 s of C, as in a power loss | No |
+
+A member refuses data that was written with another cluster ID or server name.
+
+The proof fails if two voters are cut off from each other, one resumes with the third member, and that member later reaches only the other voter, with a disk from before.

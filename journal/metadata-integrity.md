@@ -55,3 +55,14 @@ Release 0.2.3 failed 1 of 6 seeds, with a panic in its database. So the test is 
 An earlier series of 203 had 95 failures, all of the test itself: with ten clusters on 4 vCPUs, its three rounds outlasted the load. The other 108 passed.
 A case now begins rounds only while 25 s of load remain, and six clusters share such a machine.
 Of 60 more seeds at the lowest priority on a host with a load average above 100, 4 ended early because a server refused a request (503 without a quorum, or 409 for a drain). None of the other 56 had a loss or a wrong answer.
+
+## The rules as built
+
+etcd's database has no checksums, so a member runs on a copy in memory. It answers, and fills other members, only from that copy.
+Its disk holds a write-ahead log and a checkpoint of the database, both with checksums, which a recovery verifies before it uses them.
+
+Every 15 s, or less often to stay below 16 MB/s, a member reads both files back and writes a new checkpoint. If damage remains, it rejoins once a majority is intact without it.
+It deletes its previous data only after it has caught up and verified the new files. Members also compare a hash of their databases every 5 s, and one that differs from a majority rejoins.
+`SparecastMetadataDamaged` reports each case.
+
+A shard that cannot be loaded, or whose commit is refused, stops only its own channels. `sparecast status` gives the reason, and its owner retries every second.

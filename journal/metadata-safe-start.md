@@ -117,3 +117,23 @@ send loop, events are held back until the watch's creation is confirmed, but pro
 and the client used progress revisions to filter duplicates. That race was found by reading, and later
 reproduced ([specification-review.md](specification-review.md)).
 Progress is now requested only after the confirmation, and never filters events.
+
+## The rules for calls, as built
+
+A call goes to the local member, or else to the leader; a watch prefers a follower to the leader. Without an answer in 100 to 500 ms it also goes to the next member, and it fails after about 3 s.
+A duplicate can be applied even after the call has returned, so **every write needs a condition that the write itself falsifies**.
+Extra attempts have a budget, so an overloaded group gets at most 20% more requests than calls. A watch moves to another member after about 0.5 s without progress.
+
+## The responses to failures, as built
+
+| Failure | Effect |
+| --- | --- |
+| The leader crashes, pauses or is partitioned | Calls stall for one election. |
+| The leader stops gracefully, or its syncs stay above 100 ms | It hands over its role. |
+| The leader's server is slow | Another member starts an election. |
+| A member is unreachable for 2.5 s, or stops gracefully | It loses its vote until it rejoins, while a majority of the members keeps theirs. |
+| A partition heals | Raft streams in TCP's retransmission backoff are reset, and replication resumes in about a second. |
+| A member applies nothing for 3 s while a majority is ahead, or returns with an empty, old or damaged disk | It rejoins. |
+| A member's disk is full or returns errors | The server continues as a client, but fails `/readyz`. The member retries after 0.5 s, doubling up to 30 s. |
+| A member is dead, and others restart | The service resumes within about 5 s if there is [proof](metadata-dead-member.md). |
+| The whole cluster restarts, even with one damaged disk | The service resumes once all members are reachable, or four of five. |

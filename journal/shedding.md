@@ -109,3 +109,30 @@ Not explained:
 Once a moved shard's demand stayed counted, a graceful restart in `server-faults.yaml` at full counts shed 28% of 720p60 for 20 s at a load of 0.8 (`capacity_share` 0.982
 instead of 1.000). The draining server's workers are unmeasured at their new servers for a second or two, so the capacity read two thirds. Before, a third of the demand had vanished
 at the same moment, which hid that. A drain now holds the line for 4 s, as a failure does. The simulator did not show it, because its servers do not drain.
+
+## The rules as built
+
+Every 250 ms each server reports its capacity, backlog and demand to one controller. The line gives jobs to all of the capacity,
+rounded to the nearest channel by at most 3%. A short queue absorbs the fluctuation.
+
+| Situation | Response |
+| --- | --- |
+| Capacity falls, and jobs queue up | Advance the line at once. |
+| More than 0.4 s of work stays queued for 4 s | Give jobs to up to 25% less until that ends. |
+| Capacity returns | Restore after 250 ms. Within 20 s of a loss, only if the gain is over 60%. After a restore that had to be undone at once, wait 8 s. |
+| Slots stay idle | Raise the measured capacity by up to 15%. If over 40% of the workers are idle for 12 s, count them all. |
+| Jobs queue up and miss their deadlines for 16 s | Lower the measured capacity to what is delivered. |
+| The slots' speed varies | Use its mean over 8 s. |
+| Capacity swings by more than 12% | For the next minute, use the midpoint of its minimum and mean over 20 s. If the swings are in the speed, also keep 3.5% free, and restore only after 8 s with room. |
+| Capacity and demand differ between servers | Move workers, at most every 1.5 s; at once to a server without any. A worker finishes its jobs first. A server that misses more deadlines than the others gets up to 30% more. |
+| A server fails or begins to drain | Hold the line for 4 s while its workers reconnect. A new controller continues from the servers' line. |
+| The servers' [disks or links saturate](../docs/sizing.md#saturated-disks-and-links) | Halve the work every 2 s. Restore from 8 s after the end, over up to 24 s. |
+| No controller answers for 3 s | An overloaded server advances its own line, within the same rendition, and restores nothing. |
+
+### Small pools
+
+A worker serves one server at a time, so a few workers cannot be divided in proportion to demand. The controller then names one server as the **delegate**.
+All workers move to it, and the other servers send it their jobs. Each owner still accepts its own results.
+A pool is small below four workers per server, or below 40 workers and 400 slots. It stays so up to twice those numbers.
+
+A server whose delegate has failed, or that has no worker, sends its jobs to the controller's server.

@@ -3,7 +3,7 @@
 ## Problem
 
 A test that is replaced after a failure must be as strict as the original. This review read each changed or removed
-line of the tests, scenarios, checker and report between the tag `baseline` and 8ee8bfb, the earlier changes to the registry's tests, and the
+line of the tests, scenarios, checker and report between 5ad7c24 and 8ee8bfb, the earlier changes to the registry's tests, and the
 load tool's changes that affect a verdict. Its author was a model that had written none of them. It compared diffs and
 promises; it did not test the tests with faulty servers. Renames and changed signatures are left out.
 

@@ -53,6 +53,9 @@ func waitUntilDrained(ctx context.Context, client *admin.Client, name string, pr
 		}
 		line := fmt.Sprintf("Waiting for %d shards, %d workers, %d publishers and %d segments",
 			server.ShardCount, server.WorkerCount, server.PublisherCount, server.UnderReplicated)
+		if server.PublisherCount > 0 {
+			line += "; publishers are disconnected after drain_timeout, or when you stop the server"
+		}
 		if line != previousLine {
 			fmt.Fprintln(progress, line)
 		}

@@ -61,6 +61,6 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar(&svgPath, "svg", "", "write the plots to this SVG `file`")
 	flags.StringVar(&options.Policy, "policy", sim.PolicySparecast, "scheduling policy: "+strings.Join(sim.ListPolicies(), ", "))
 	flags.IntVar(&options.ServerCount, "servers", 3, "number of servers; a baseline policy always has one queue")
-	flags.StringArrayVar(&assignments, "set", nil, "set a parameter as `section.key=value`; docs/scheduling.md lists them")
+	flags.StringArrayVar(&assignments, "set", nil, "set a parameter as `section.key=value`; see docs/scenarios.md")
 	return command
 }

@@ -23,6 +23,9 @@ func printURLs(w io.Writer, cluster *localcluster.Cluster, options Options, chan
 	fmt.Fprintf(w, "\nDashboard  %s/#token=%s\n", first.URL, cluster.AdminToken)
 	fmt.Fprintf(w, "Servers    %s\n", strings.Join(cluster.GetURLs(), "  "))
 	for _, channel := range channels[:min(len(channels), 3)] {
+		if options.Encoder != encoder.KindSynthetic {
+			fmt.Fprintf(w, "Watch      %s/watch/%s\n", first.URL, channel.Name)
+		}
 		fmt.Fprintf(w, "Playlist   %s/hls/%s/master.m3u8\n", first.URL, channel.Name)
 	}
 	if len(channels) > 3 {

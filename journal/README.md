@@ -1,0 +1,77 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed.
+Entries describe the code at the time of writing. [The manual](../README.md#documentation) describes it today.
+
+## Ingest
+
+- [segmenter](segmenter.md): cutting streams into segments that can replace each other
+- [input-repair](input-repair.md): repairing valid but unusual inputs
+- [ingest-cpu](ingest-cpu.md): the CPU cost of RTMP, SRT and MPEG-TS
+- [channel-isolation](channel-isolation.md): keeping one channel from hurting another
+
+## Storage and the servers' cost
+
+- [object-store](object-store.md): files, memory, hedging and repair
+- [write-priority](write-priority.md): strict priority at disks and peers
+- [data-plane](data-plane.md): where the CPU time of a stored byte goes
+- [server-cpu](server-cpu.md): CPU time per segment
+- [latency-tail](latency-tail.md): the tail of the listing latency
+
+## Metadata and failover
+
+- [commit-log](commit-log.md): the commit log and shard ownership
+- [registry](registry.md): serving channels and tokens from memory
+- [membership-silence](membership-silence.md): measuring silence in revisions instead of seconds
+- [health-signal](health-signal.md): detecting slow and lossy servers
+- [metadata-safe-start](metadata-safe-start.md): starting an etcd member whose disk may be old
+- [metadata-dead-member](metadata-dead-member.md): restarts beside a dead member
+- [metadata-integrity](metadata-integrity.md): detecting damaged metadata
+- [failover](failover.md): what failed when everything ran under load
+- [handover-deadlines](handover-deadlines.md): deadlines across a change of owner
+- [short-segments](short-segments.md): gaps with short segments after a failure
+
+## Scheduling and workers
+
+- [scheduling](scheduling.md): matching jobs to preemptible workers
+- [bundles-and-slices](bundles-and-slices.md): decoding once, and using slow cores
+- [shedding](shedding.md): the cut line
+- [borrowed-capacity](borrowed-capacity.md): using all of the borrowed cores
+- [small-pools](small-pools.md): pools with a few workers
+- [false-claims](false-claims.md): workers that overstate their speed or slots
+- [worker-protocol](worker-protocol.md): the control stream and capabilities
+- [guest-worker](guest-worker.md): yielding to the host's own work
+- [ffmpeg-encoder](ffmpeg-encoder.md): renditions that can replace the source
+
+## Playback
+
+- [hls-gaps](hls-gaps.md): gaps and fallbacks in HLS
+- [deadline](deadline.md): one deadline per segment
+- [players](players.md): what real players did
+- [origin-throughput](origin-throughput.md): playlists per core
+- [edge-cache](edge-cache.md): an nginx edge that never goes backward
+
+## Overload and operations
+
+- [admission](admission.md): refusing broadcasts from measured load
+- [overload](overload.md): saturated disks and links
+- [scaling](scaling.md): from the peak to ten times the peak
+- [operator-views](operator-views.md): what the dashboard and `status` show
+
+## Testing
+
+- [checker](checker.md): checking the promises while a run proceeds
+- [load-tool](load-tool.md): the load tool's processes, clocks and observers
+- [virtual-time](virtual-time.md): whole servers in virtual time
+- [independent-check](independent-check.md): a second check with its own clients and rules
+- [flaky-tests](flaky-tests.md): tests that failed on a busy machine
+- [test-changes](test-changes.md): whether replaced tests are as strict
+
+## Reviews and runs
+
+- [specification-review](specification-review.md): the code against specifications and upstream source
+- [design-review-core](design-review-core.md): the packages that hold the promises
+- [design-review-edges](design-review-edges.md): commands, ingest, tools and tests
+- [design-review-second-release](design-review-second-release.md): the changes after release 0.1.0
+- [baseline](baseline.md): the first complete version, commit 5ad7c24
+- [release-runs](release-runs.md): measurements of each release
