@@ -48,3 +48,8 @@ either; the cost needs a receiver with `recvmmsg` and a ring buffer.
 `batchingReader` was later replaced by `socket.BatchReads` (`server-cpu.md`).
 
 The program behind these runs was not kept. `BenchmarkStreams` replaces it, with FFmpeg as the sender, and `docs/broadcasting.md` has its figures.
+
+## The cost in release 0.3.0
+
+Receiving and cutting a 6 Mbit/s stream costs 2.1 to 2.9 CPU ms per MB over RTMP or MPEG-TS and 27 to 43 over SRT, with 4 to 6 MB of heap
+(two runs on a busy AMD EPYC VM; `go test ./internal/ingest -run '^$' -bench Streams -benchtime 4x`). So SRT suits tens of streams per core, not hundreds.
