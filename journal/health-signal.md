@@ -56,8 +56,6 @@ Probes cost a server about 2% of a core: five idle servers with TLS used 8.5 to 
   It now means 10 s, and a server blames itself only while its peers' links are clean. Six simulated servers with bursts that delay sources by 1 s had 2 to 5 accusations a minute before (three runs, one with drains), and one in six runs after, with no drain.
   The real links were not measured again. At first that blinded a cluster of three for 10 s after each fault, which random schedules showed; the late probes of a slow server no longer count.
 
-  The real links were not measured again. The price: for 10 s after one server's fault, a cluster of three detects only the silence of another.
-
 ## The rules as built
 
 Each server rewrites its record every 200 ms. It is not live once another server has committed heartbeats for 1 s after its last one.
