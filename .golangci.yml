@@ -18,7 +18,7 @@ linters:
     depguard:
       rules:
         state-machines:
-          files: ["**/internal/delivery/playlist/**", "**/internal/scheduling/scheduler/**", "**/internal/ingest/segmenter/**", "**/internal/scheduling/shedding/**", "!$test"]
+          files: ["**/internal/delivery/playlist/**", "**/internal/scheduling/scheduler/**", "**/internal/ingest/segmenter/**", "**/internal/scheduling/shedding/**", "**/internal/scheduling/verification/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/pocket-arena/sparecast/internal/channel

@@ -157,3 +157,12 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | `TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce` has a range. | Two steps would still fall outside it. |
 | `TestHostSlowdown` | It was a measurement, and is now in `benchmarks/workers`. |
 | The edge's cache test counts requests per origin. | Stricter for playlists: one instead of up to four. |
+
+## The FFmpeg encoder
+
+| Change | Why |
+| --- | --- |
+| `requireSameTransport` compares each PTS by presentation order, and requires DTS <= PTS. | Renditions have B-frames. The expected timestamps are the same. |
+| B-frames from `--ffmpeg-output-args` are refused by an encode of a source without a DTS lead, not at the start. | They are valid where the source's timestamps allow them. |
+| Ingest's rendition test expects two frames for each interlaced one in a field-rate output. | The rendition has all the motion. |
+| `TestOpaqueSegments` expects a keyframe after 2 s. | Slices need one. |

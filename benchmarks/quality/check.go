@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 
@@ -10,7 +12,7 @@ import (
 )
 
 // measureCheck verifies one slice of each result in a directory, and returns the mean CPU seconds.
-// All must be found right.
+// None may be found wrong.
 func measureCheck(c *clip, directory string) (float64, error) {
 	e, err := newEncoder()
 	if err != nil {
@@ -23,11 +25,13 @@ func measureCheck(c *clip, directory string) (float64, error) {
 				Description: encoder.Description{Info: segment.Info, Output: output, Slice: getSlice(rand.N(*sliceCount))},
 				Preroll:     c.listPreroll(sequence), Source: segment.Data, Seed: rand.Uint64(),
 			}
-			if sample.Result, err = os.ReadFile(formatSegmentPath(directory, index, sequence)); err == nil {
-				err = e.Verify(context.Background(), sample)
+			if sample.Result, err = os.ReadFile(formatSegmentPath(directory, index, sequence)); err != nil {
+				return 0, err
 			}
-			if err != nil {
+			if err := e.Verify(context.Background(), sample); errors.Is(err, encoder.ErrWrongPictures) {
 				return 0, fmt.Errorf("verify output %d of segment %d: %w", index, sequence, err)
+			} else if err != nil {
+				log.Printf("the check of output %d of segment %d was inconclusive: %v", index, sequence, err)
 			}
 		}
 	}

@@ -14,12 +14,12 @@ func TestWrongWorkersAreRemoved(t *testing.T) {
 	t.Parallel()
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		result := c.StartLoad(Load{Scenario: fmt.Sprintf(`
-duration: 95s
+duration: 72s
 load: 0.8
 channels: [{name: streams, count: %d}]
 workers:
   - {name: runners, count: %d, speed: [0.6, 1.4], lifetime: 10m}
-  - {name: faulty, count: %d, speed: [0.6, 1.4], wrong_from: 30s}
+  - {name: faulty, count: %d, speed: [0.6, 1.4], wrong_from: 14s}
 `, 12*(*wrongWorkerCount), 19*(*wrongWorkerCount), *wrongWorkerCount)}).WaitForResult()
 		require.NoError(t, result.WriteSummary(t.Output()))
 		require.NoError(t, result.Err())

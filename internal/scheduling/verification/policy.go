@@ -50,8 +50,6 @@ type Policy struct {
 	random      *rand.Rand
 	workersByID map[WorkerID]*worker
 	workers     []*worker
-	// nextVerifier is an index in workers. It rotates, so that all bear the same share of the cost.
-	nextVerifier int
 
 	tokens     float64 // Checks that may start now.
 	refilledAt time.Duration
@@ -77,8 +75,13 @@ func (p *Policy) RemoveWorker(id WorkerID) {
 		return
 	}
 	delete(p.workersByID, id)
-	p.workers[w.listIndex], p.workers[last].listIndex = p.workers[last], w.listIndex
+	p.swapWorkers(w.listIndex, last)
 	p.workers = slices.Delete(p.workers, last, last+1)
+}
+
+func (p *Policy) swapWorkers(i, j int) {
+	p.workers[i], p.workers[j] = p.workers[j], p.workers[i]
+	p.workers[i].listIndex, p.workers[j].listIndex = i, j
 }
 
 // CountVerified returns the number of workers whose latest verdict is good.
@@ -112,12 +115,13 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 
 // SelectVerifiers returns up to count workers, with distinct names that are not excluded, for which
 // isUsable holds. It takes unverified ones only if too few others are usable, as in a new cluster.
+// Each is drawn independently: workers that joined together tend to be wrong together.
 func (p *Policy) SelectVerifiers(count int, excluded []string, isUsable func(WorkerID) bool) (selected []WorkerID) {
 	excluded = slices.Clip(excluded)
 	for _, isVerified := range []bool{true, false} {
-		for step := 0; step < len(p.workers) && len(selected) < count; step++ {
-			p.nextVerifier = (p.nextVerifier + 1) % len(p.workers)
-			if w := p.workers[p.nextVerifier]; w.isVerified == isVerified && !slices.Contains(excluded, w.name) && isUsable(w.id) {
+		for index := 0; index < len(p.workers) && len(selected) < count; index++ {
+			p.swapWorkers(index, index+p.random.IntN(len(p.workers)-index))
+			if w := p.workers[index]; w.isVerified == isVerified && !slices.Contains(excluded, w.name) && isUsable(w.id) {
 				selected, excluded = append(selected, w.id), append(excluded, w.name)
 			}
 		}

@@ -68,8 +68,8 @@ func TestWrongWorkersAreRemovedAndNoOthers(t *testing.T) {
 		p.runFor(time.Minute)
 		require.Equal(t, workerCount, p.CountVerified())
 		start := p.now
-		for id := WorkerID(1); int(id) <= workerCount; id += 20 {
-			p.isWrong[id] = true
+		for id := range max(1, workerCount/20) { // Workers that joined together fail together.
+			p.isWrong[WorkerID(id+1)] = true
 		}
 		p.runFor(5 * time.Minute)
 		require.Len(t, p.removedAt, len(p.isWrong), "%d workers", workerCount)

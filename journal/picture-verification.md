@@ -1,0 +1,40 @@
+# Checking pictures without decoding on servers
+
+## Problem
+
+A worker with `--ffmpeg-filter drawbox=t=fill` got black segments published for as long as it ran. Servers must not decode, checks must not delay jobs, and they may cost about 2%.
+
+## What is checked
+
+Published segments, not uploads. A verifier then fetches stored objects with an ordinary capability through any server, and nothing is held in memory.
+Each held slice remembers its worker, so a verdict on a joined segment concerns one author. One random rendition of each bundle is eligible, since the first to be published is always the smallest.
+
+## Telling wrong from merely bad
+
+Thumbnails of right gameplay results differ from the source by 0.6 to 2.9 levels, and by 6.3 in one frame at the end of a 160p30 slice. Black differed by 27, inverted by 164.
+Noise at a low bitrate has no upper bound, so no threshold is safe, and two verifiers do not help: both see the same bad picture.
+A verifier that sees more than 5 therefore encodes the frames itself, and accuses only if its own are right. This also keeps a broken worker from accusing.
+
+- Thumbnails of 64x36 failed: scalers place chroma differently, which gave 5 to 8 levels on saturated edges.
+- The first version encoded the whole slice again (up to 2.5 s) and repeated an inconclusive check after 2 s. A pool with only noisy sources would have spent much of its time on that. It is now 20 frames, with backoff.
+
+## How many verifiers
+
+Two agreeing verifiers are too few at scale if wrong workers also lie: at 5%, one check in 400 would remove an honest worker, 25 a minute among 5,000.
+An accusation therefore goes to five more, and needs four in five. By the same arithmetic that fails once in 700,000 checks. A liar that clears a wrong worker postpones its removal by an interval,
+so intervals halve for 48 s after any removal.
+
+## Where a check runs
+
+| Option | Why not |
+| --- | --- |
+| Beside the jobs | It slows a running job by 0.5 s, and the encoder already has the lowest priority. |
+| In idle time | A pool with a shortfall has none. |
+| The worker reports one slot fewer | A one-core worker would count as no capacity for seconds. |
+| As an attempt in the verifier's queue | Chosen: the scheduler already predicts that queue. |
+
+These were reasoned, not built. The policy is per server. A server with too few workers asks the others, so three workers on three servers suffice.
+
+## Results
+
+RESULTS
