@@ -42,6 +42,8 @@ Entries describe the code at the time of writing. [The manual](../README.md#docu
 - [worker-protocol](worker-protocol.md): the control stream and capabilities
 - [guest-worker](guest-worker.md): yielding to the host's own work
 - [ffmpeg-encoder](ffmpeg-encoder.md): renditions that can replace the source
+- [bundled-encoding](bundled-encoding.md): the cost and quality of encoding slices
+- [picture-verification](picture-verification.md): finding workers that return wrong pictures
 
 ## Playback
 

@@ -29,6 +29,7 @@ encoder:
   # The codec and other arguments depend on the machine: see 'sparecast worker --help'.
   ffmpeg:
     # x264 preset, from ultrafast to slow. A slower one gives a better picture for more CPU.
+    # veryfast selects cheaper settings with about the same picture; see docs/ffmpeg.md.
     preset: veryfast
   synthetic:
     # Computation per output pixel; one round takes about 5 CPU cycles.
