@@ -31,7 +31,7 @@ func (c *Controller) IsSaturated() bool {
 
 // IsOverloaded reports whether the writes wait so long that the jobs in progress endanger the sources.
 func (c *Controller) IsOverloaded() bool {
-	return c.hasLatencyAbove(writelatency.Overloaded, writelatency.OverloadDuration)
+	return c.hasLatencyAbove(writelatency.Congested, writelatency.OverloadDuration)
 }
 
 // hasLatencyAbove reports whether every sample of the last duration, which must fit in the window, exceeds threshold.

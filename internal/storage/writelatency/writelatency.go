@@ -12,8 +12,6 @@ const (
 	Queued = 100 * time.Millisecond
 	// Congested makes the traffic yield that no promise depends on: viewers are paced. If it lasts, the server is saturated.
 	Congested = 250 * time.Millisecond
-	// Overloaded endangers the sources, so the running jobs of all but the lowest rendition are given up.
-	Overloaded = 500 * time.Millisecond
 	// Limit is the latency that counts as full use in admission.
 	Limit = time.Second
 )
@@ -22,9 +20,9 @@ const (
 const (
 	// CongestionDuration, for Queued and Congested, outlasts the failure of one holder.
 	CongestionDuration = 750 * time.Millisecond
-	// OverloadDuration, for Overloaded, also outlasts the burst of channels whose segments are aligned,
-	// on a server that has room for them.
+	// After OverloadDuration of Congested, the running jobs of all but the lowest rendition are given up. It
+	// also outlasts the burst of channels whose segments are aligned, on a server that has room for them.
 	OverloadDuration = 2 * time.Second
-	// SaturationDuration does the same for Congested, which such a burst exceeds for longer. Renditions are then shed.
+	// After SaturationDuration of Congested, renditions are shed.
 	SaturationDuration = 2500 * time.Millisecond
 )
