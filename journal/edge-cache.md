@@ -26,6 +26,10 @@ A miss now passes through a loopback server: `/wait` (blocking reloads only; the
 answers after the rename. That last step depends on `sendfile on` and plain HTTP/1.1, which the file now sets itself, whatever the viewer's connection uses.
 Hits take the same single lookup as before. A blocking reload costs the origin two requests instead of one, and 500 ms more if it meets another update.
 
+At 110,000 requests/s the first version failed twice. A cold cache overflowed the loopback listener's backlog, which gave 504. Then one nginx worker accepted nearly all
+loopback connections, updates fell from 6,100 to 4,600 a second, and one run of three missed the rate. With `backlog` and `reuseport` three runs of three passed. In two of them nginx
+still logged 93 and 190 entries as locked for over 3 s; I did not find out when.
+
 The loopback server has a TCP port, because nginx does not start while the Unix socket of a killed predecessor exists.
 
 After the change: no regression in 1,739 updates (`sendfile` off, on, and TLS), and none in 8 plain reloads after a blocking one.

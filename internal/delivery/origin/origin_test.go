@@ -126,6 +126,13 @@ func TestResponses(t *testing.T) {
 	}
 }
 
+// deploy/nginx/sparecast.conf relies on this: after a 200 it would not update the playlist's entry.
+func TestBlockingReloadWithWildcardValidatorOnlyWaits(t *testing.T) {
+	_, get := startOrigin(t)
+	require.Equal(t, http.StatusNotModified, get("live/360p30/index.m3u8?_HLS_msn=7", "If-None-Match", "*").Code)
+	require.Equal(t, http.StatusGone, get("live/360p30/index.m3u8?_HLS_msn=99", "If-None-Match", "*").Code)
+}
+
 func TestSegmentRangesAndValidators(t *testing.T) {
 	b, get := startOrigin(t)
 	path := formatSegmentPath("live", 1)

@@ -48,7 +48,9 @@ func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target chann
 
 func (o *Origin) servePlaylist(w http.ResponseWriter, r *http.Request, query shard.Query, minSequence int64) error {
 	text, err := o.readPlaylist(r, query, minSequence)
-	if err == nil {
+	if err == nil && minSequence >= 0 && r.Header.Get("If-None-Match") == "*" {
+		w.WriteHeader(http.StatusNotModified) // The nginx edge only waits here, and then updates its cache.
+	} else if err == nil {
 		o.writePlaylist(w, text, shortLivedRule)
 	}
 	return err

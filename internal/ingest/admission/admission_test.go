@@ -226,8 +226,8 @@ func TestWriteQueueRaisesTheLevelsInOrder(t *testing.T) {
 		expected [3]bool
 	}{
 		{2 * SampleInterval, 5, [3]bool{}}, {SampleInterval, 0, [3]bool{}}, {time.Minute, 0.2, [3]bool{}}, {3 * SampleInterval, 0.3, [3]bool{true}},
-		{1500 * time.Millisecond, 1.5, [3]bool{true}}, {SampleInterval, 0.4, [3]bool{true, true}},
-		{2 * time.Second, 0.6, [3]bool{true, true, true}}, {SampleInterval, 0.05, [3]bool{}},
+		{time.Second, 1.5, [3]bool{true}}, {SampleInterval, 0.3, [3]bool{true, false, true}}, {SampleInterval, 0.4, [3]bool{true, false, true}},
+		{SampleInterval, 0.3, [3]bool{true, true, true}}, {SampleInterval, 0.05, [3]bool{}},
 	} {
 		m.advance(step.duration, Usage{WriteLatency: step.latency})
 		require.Equal(t, step.expected, [3]bool{m.IsCongested(), m.IsSaturated(), m.IsOverloaded()}, step)
