@@ -39,7 +39,7 @@ gave 0.99, 11 entries and 2.3 s. Neither had a violation or a gap in 160p30. Thi
 
 - **Priority alone collapsed on full disk queues** (`TestMemoryStaysWithinItsLimit`): 8 of 15 sources a second were saved, with 82 late. One copy of a write was refused, the other was still written,
   and the quick refusals lowered the mean latency, so shedding stopped. The gate had hidden both. A put is now withdrawn at the peer too, and a failed write counts no completion; I did not measure the two apart.
-- **On a saturated link, 160p30 had one or two gaps** whenever the limit probed upward, in four runs of four on cores with room. Giving up jobs at 250 ms instead of a threshold of its own, 500 ms,
+- **On a saturated link, 160p30 had one or two gaps** whenever the limit probed upward, in three runs of three on cores with room. Giving up jobs at 250 ms instead of a threshold of its own, 500 ms,
   passed three of three, and failed one on overloaded cores.
 - **Viewers' pacing, refused publisher hedges, giving up jobs and the saturation limit stay.** Their traffic is on clients' own connections, which no queue of this server orders. [Overload](overload.md) has their gains.
 - **Three such clusters at once on a machine with load 100 collapsed without a fault.** Late probes made servers slow in turn, and each drain added repair. With idle cores it did not happen. An accusation now needs the other links to be clean; that was not rerun under the same load.
