@@ -12,7 +12,8 @@ import (
 func (s *Scheduler) DelegateJobs(now time.Duration) (jobs []job.Job) {
 	s.advanceClock(now)
 	for _, g := range slices.Clone(s.queue) {
-		for rendition := range g.pending.All() {
+		// Running jobs go too, because the receiver gets all of the segment's slices from now on.
+		for rendition := range g.open.All() {
 			jobs = append(jobs, g.tasks[rendition].Job)
 			jobs[len(jobs)-1].Deadline = g.deadline
 		}

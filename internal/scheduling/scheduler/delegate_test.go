@@ -51,3 +51,14 @@ func TestInheritedAttemptsLeaveTheOtherSlotsUsable(t *testing.T) {
 	id := f.addJob(0, time.Second, timeout)
 	f.requireAssignment(f.takeActions(), 1, id)
 }
+
+func TestRunningJobsAreDelegatedWithTheirSegment(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	j := f.newJob(0, time.Second, timeout)
+	f.AddJob(f.time, j)
+	f.requireAssignment(f.takeActions(), 1, job.NewBundle(j.ID))
+	j.ID.Rendition = 1
+	f.AddJob(f.time, j)
+	require.Len(t, f.DelegateJobs(f.time), 2)
+}
