@@ -37,4 +37,17 @@ These were reasoned, not built. The policy is per server. A server with too few 
 
 ## Results
 
-RESULTS
+The first version took verifiers in the order of joining, to spread the cost evenly. Its unit test made every twentieth worker wrong, and passed. In a scenario the wrong workers join
+together, so some panels held only liars. Verifiers are now drawn at random, and the test makes consecutive workers wrong.
+
+All runs were on one shared 32 vCPU VM. Wrong timer workers also invert their verdicts.
+
+| Run | Wrong workers removed | Slowest, s | Honest removed | Wrong results published |
+| --- | --- | --- | --- | --- |
+| In order: 5,000 workers, whole servers in virtual time | 250 of 250 | 47.2 | **9** | 5,040 |
+| In order: 1,000 workers, real servers | 50 of 50 | 38.9 | **2** | 1,244 |
+| Random: the policy alone, 5,000 workers, 40 seeds | All | 41.9 | 0 | |
+| Random: 2,000 workers, real servers; invalid, since the machine was overloaded from 95 s | 100 of 100 | 44.8 | 0 | 2,336 |
+| 7 FFmpeg workers, of which three turn black, inverted and undecodable; four runs, in order | 3 of 3 | 35.1, 38.9, 34.1, 45.0 | 0 | 23 of 283 segments in the last run |
+
+The machine could not carry 5,000 workers in real time. There the servers were overloaded from the start, and only 2 and 3 of 250 workers were removed: verification needs published results.
