@@ -16,6 +16,8 @@ Entries describe the code at the time of writing. [The manual](../README.md#docu
 - [write-priority](write-priority.md): strict priority at disks and peers
 - [data-plane](data-plane.md): where the CPU time of a stored byte goes
 - [server-cpu](server-cpu.md): CPU time per segment
+- [tls-cost](tls-cost.md): the roofline with TLS, and why its target was missed
+- [plumbing](plumbing.md): hand-written code against libraries
 - [latency-tail](latency-tail.md): the tail of the listing latency
 
 ## Metadata and failover
