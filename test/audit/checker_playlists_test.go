@@ -156,6 +156,9 @@ func (c *channelChecker) checkGaps() {
 			if l.GapReason != "shed" && l.GapReason != "deadline" {
 				c.addViolation("format", "%s sequence %d has gap reason %q", renditions[level], sequence, l.GapReason)
 			}
+			if c.countSelected(sequence) < 0 { // A new window hid an entry. checkTimeliness allows that only around a ban.
+				continue
+			}
 			// With no lower rendition, the choice depends on which higher ones were published by then.
 			var permitted []string
 			for otherLevel, others := range c.listings {
