@@ -108,7 +108,7 @@ type content struct {
 	Width      int
 }
 
-// describeContent reads the format in docs/workers.md.
+// describeContent reads the format that internal/encoding/synthetic/format.go describes.
 func describeContent(data []byte) content {
 	result := content{Hash: xxh3.Hash(data)}
 	order, size := binary.LittleEndian, len(data)
