@@ -39,11 +39,11 @@ The same, with bundles and time slices. The last column is the least delay at wh
 | Offset / timeout, s | `steady`: 720p60 p99, ms | `lease-storm` | `preempt-half` | `server-faults` | Its 160p30 gaps | Delay, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3.7 / 7.5 | 4,505 | 0.00092 / 7,847 | 0 / 7,406 | 0 / 7,471 | 0 | 11.6 |
-| **3.7 / 5.6** | 3,832 | 0.00135 / 5,947 | 0 / 5,801 | 0.00007 / 5,955 | 0 | 9.7 |
+| 3.7 / 5.6 | 3,832 | 0.00135 / 5,947 | 0 / 5,801 | 0.00007 / 5,955 | 0 | 9.7 |
 | 3.7 / 4.6 | 3,830 | 0.00168 / 4,941 | 0.00008 / 4,916 | 0.00045 / 5,596 | 4 | 8.7 |
 | 2.4 / 4.3 | 2,822 | 0.00187 / 5,948 | 0.00029 / 5,929 | 0.00063 / 6,822 | 13 | 8.4 |
 | 2.4 / 3.3 | 2,532 | 0.00223 / 4,935 | 0.00091 / 4,938 | 0.00201 / 5,691 | 233 | 7.4 |
 
 `steady` misses nothing in any row, and `capacity_share` varies by less than 0.005. What a short timeout costs is the time for a takeover: below 5 s, a server's fault leaves gaps in
-the lowest rendition. 3.7 / 5.6 is the longest timeout with a p99 under 4 s and appends under 6 s; the commit interval adds 0.1 s to each. The goals of 2.5 s and 5 s are
+the lowest rendition. 3.7 / 5.6 is the longest timeout with a p99 under 4 s and appends under 6 s; the commit interval adds 0.1 s to each. In `bench` on an overloaded machine it gave 6,009 ms, so the default timeout is 5.5 s. The goals of 2.5 s and 5 s are
 within reach only at 40 times the misses through server faults.

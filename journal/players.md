@@ -110,14 +110,27 @@ From Media3's source at `c2ad13e8f3`, and Apple's authoring specification. Neith
 | Media3 takes a playlist's start from its first date, and adds durations. Without a date it assumes that all variants start together. | Every entry has a date. Dates add up across a reconnect, because a jump would move the timeline when it reaches the window's start. They then lag by the broadcaster's absence. |
 | `HOLD-BACK` turns on its speed control, which compares dates with the wall clock. | The attribute stays absent. |
 | Without `EXT-X-INDEPENDENT-SEGMENTS`, it downloads the previous segment again at each switch. Apple requires the tag, and `AVERAGE-BANDWIDTH`. | Both added. The average is the configured rate: a measured one is too low while the picture is still. |
-| Apple requires a discontinuity where the frame rate changes, and Media3 reconfigures its decoder only there. | Measured and rejected; see below. |
+| Apple requires a discontinuity where the frame rate changes, and Media3 reconfigures its decoder only there. | Measured and left out; see below. |
 
-With a discontinuity in all variants at each change of a channel's shed level, the case `shed-gop60` had 6 of 12 viewers of hls.js, Shaka and video.js stall for 0.5 to 1.1 s, viewers of the source among them.
-All four Shaka viewers ended below their original quality. Without it, none did. The machine was overloaded in both runs. A missed deadline is not known at the source's commit, so it would stay unmarked anyway.
+A trial build put a discontinuity into all variants at each change of a channel's shed level. In the case `shed-gop60`, hls.js, Shaka, video.js, Chromium and mpv stalled for at most 0.25 s, as without it.
+A first run with stalls of 1 s misled me: the machine was overloaded. The mark is still left out. A missed deadline is unknown at the source's commit and would stay unmarked, so the validator would still fail.
+A discontinuity also ends a preroll, and makes the watch page start a session, for viewers of the source too. Its gain on Media3 could not be measured.
 
 ## Chromium's playlists, rendered at the owner
 
 The origin used to read five playlists and edit their text. The owner now renders two more views. Paced listings keep the renditions even, so the rule that withheld the source's newest entry is gone.
+
+## A fallback with a preroll froze Chromium
+
+The native player stood still for ever at such a segment, on release 0.2.3 too. The tests had met it in only some runs, because half of the segments start with a keyframe.
+
+| Attempt | Result |
+| --- | --- |
+| A discontinuity before the segment | The same hole of 64 ms. Its edges were multiples of an AAC frame, so it was in the audio, not the video as I had assumed. |
+| The preroll's keyframe lasts 9/16 of a frame | The hole was gone, but the segment's first frame was now too short, and the video was dropped until the next keyframe. |
+| **Both last 9/16 of a frame** | No stall in five players, in two runs. The old keyframe can show for one refresh. |
+
+I infer that Chromium starts a new coded frame group when a step exceeds twice a frame's duration, and removes the audio that it has appended beyond the group's start.
 
 ## The watch page
 
@@ -127,4 +140,6 @@ hls.js's own latency control counts from the end of the current playlist, which 
   source all the time would take a second connection per tab, of a browser's six, so the page does that for 8 s in every 40.
 - **Adding buffer.** Each download that the player waited for is a position that it could have reached. Playback stays behind the latest of the last two minutes. That one rule covers a late broadcaster, a slow viewer and a server's failure.
 - **One session per discontinuity.** Media Source Extensions cannot add a track, and hls.js reads the multivariant playlist once. The page ends the playlist at each discontinuity and starts anew, with the viewer's choices.
-- **Delay.** 10 s would leave nothing for a download after a deadline of 5.6 s, and 2 s for a server's failure. The target is 11.1 s from the source's listing.
+- **Open: the start.** With 1080p60 on 8 shared cores, some pages show the segment's first frames, pause for up to 1 s and then reach their position. Seeking at `loadedmetadata`, and playing only after the
+  first append, both changed nothing.
+- **Delay.** 10 s would leave nothing for a download after a deadline of 5.5 s, and 2 s for a server's failure. The target is 11.1 s from the source's listing.

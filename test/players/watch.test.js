@@ -19,9 +19,9 @@ const desktop = {viewport: {width: 1280, height: 800}};
 const prepareSmallSource = (overrides) => prepareSource({...source, keyframeInterval: 60, ...overrides});
 
 async function requireSmoothPlayback(t, viewer, since, broadcaster, {frameRate = source.frameRate, maxDelay = maxDelaySeconds} = {}) {
-  const {playedSeconds, stallSeconds, skippedSeconds, rewoundSeconds, heights, delays} = await viewer.measure(since, broadcaster, frameRate);
+  const {playedSeconds, stallSeconds, skippedSeconds, rewoundSeconds, heights, delays, stalls} = await viewer.measure(since, broadcaster, frameRate);
   const range = [Math.min(...delays), delays.slice().sort((a, b) => a - b)[delays.length >> 1], Math.max(...delays)];
-  t.diagnostic(`${viewer.name}: played ${playedSeconds.toFixed(0)} s, stalled ${stallSeconds.toFixed(2)} s, delay ${range.map((delay) => delay.toFixed(2)).join(' / ')} s, heights ${heights}`);
+  t.diagnostic(`${viewer.name}: played ${playedSeconds.toFixed(0)} s, stalled ${stallSeconds.toFixed(2)} s, delay ${range.map((delay) => delay.toFixed(2)).join(' / ')} s, heights ${heights}, pauses ${stalls}`);
   assert.ok(stallSeconds + skippedSeconds + rewoundSeconds < maxInterruptionSeconds, `${viewer.name} stalled for ${stallSeconds} s and skipped ${skippedSeconds} s`);
   assert.ok(range[2] <= maxDelay, `${viewer.name} was ${range[2]} s behind the broadcaster`);
 }
@@ -30,7 +30,7 @@ const cases = {
   /** Viewers who waited for the broadcast, one on each variant, see paused workers, a killed worker and a killed server. */
   async faults({t, cluster, openPage}) {
     const footage = process.env.FOOTAGE;
-    const format = footage ? {width: 1920, height: 1080, frameRate: 60, bitrate: '6M', keyframeInterval: 120, seconds: 150, footage} : {};
+    const format = footage ? {width: 1920, height: 1080, frameRate: 60, bitrate: '6M', keyframeInterval: 120, seconds: 110, footage} : {};
     const [names, height] = footage ? [['160p30', '360p30', '480p30', '720p60'], 720] : [ladder.map(({name}) => name), highest.height];
     const path = await prepareSmallSource(format);
     await cluster.start(footage ? ['--workers', '0'] : ladderArguments);
@@ -40,14 +40,14 @@ const cases = {
     const viewers = await Promise.all([...names, 'source'].map((name) => openPage(name, undefined, cluster.getWatchURL(edge.url))));
     await viewers[0].waitForText('This channel is offline');
 
-    // The owner's loss must not also end the broadcast.
+    // A first broadcast fills the quality menus, and shows the owner, whose loss must not also end the second.
     const probe = cluster.startBroadcaster(path);
     const owner = await cluster.findOwner();
+    await Promise.all(viewers.map((viewer) => viewer.selectQuality(viewer.name)));
     probe.kill('SIGINT');
     await Promise.all(viewers.map((viewer) => viewer.waitForText('The broadcast has ended')));
     const since = getUnixTime();
     const broadcaster = cluster.startBroadcaster(path, cluster.servers.find((server) => server !== owner));
-    await Promise.all(viewers.map((viewer) => viewer.waitForText(/^Live$/).then(() => viewer.selectQuality(viewer.name))));
     await Promise.all(viewers.map((viewer) => viewer.waitForText(`Playing ${viewer.name} `)));
 
     await cluster.pauseWorkers(names[0]);
@@ -57,7 +57,9 @@ const cases = {
     cluster.killServer(await cluster.findOwner());
     await viewers[0].waitForPlayback(25);
     cluster.formatOutcomes().forEach((line) => t.diagnostic(line));
-    await Promise.all(viewers.map((viewer) => requireSmoothPlayback(t, viewer, since, broadcaster, format)));
+    const checks = viewers.map((viewer) => requireSmoothPlayback(t, viewer, since, broadcaster, format));
+    await Promise.allSettled(checks); // Every viewer is reported.
+    await Promise.all(checks);
   },
 
   async fallback({cluster, openPage}) {

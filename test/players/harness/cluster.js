@@ -14,6 +14,8 @@ export class Cluster {
   children = [];
   /** For each rendition, a map from sequence number to 'published' or the gap's reason. */
   outcomes = new Map();
+  /** For each rendition, the name of its newest gap's fallback. */
+  fallbacks = new Map();
   sourceSequences = new Set();
   discontinuitySequences = new Set();
 
@@ -63,9 +65,10 @@ export class Cluster {
     for (const {sequence, discontinuity, renditions} of segments ?? []) {
       this.sourceSequences.add(sequence);
       if (discontinuity) this.discontinuitySequences.add(sequence);
-      for (const {name, state, reason} of renditions.filter(({state}) => state !== 'pending')) {
+      for (const {name, state, reason, fallback} of renditions.filter(({state}) => state !== 'pending')) {
         if (!this.outcomes.has(name)) this.outcomes.set(name, new Map());
         this.outcomes.get(name).set(sequence, reason ?? state);
+        if (fallback) this.fallbacks.set(name, fallback);
       }
     }
   }

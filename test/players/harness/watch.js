@@ -81,6 +81,8 @@ export class WatchPage {
     }), since));
     // The first picture can be that of the segment's start, until the player has reached its position.
     const delays = barcodes.slice(1).map(({time, frameIndex}) => time - broadcaster?.startTime - frameIndex / frameRate);
-    return {...measurePlayback({frames, errors: this.errors, endTime}), delays};
+    const stalls = frames.slice(1).flatMap((frame, index) => frame.time - frames[index].time > 0.25
+      ? [`${(frame.time - frames[index].time).toFixed(2)} s at ${frames[index].mediaTime.toFixed(2)}`] : []);
+    return {stalls, ...measurePlayback({frames, errors: this.errors, endTime}), delays};
   }
 }

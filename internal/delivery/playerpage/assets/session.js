@@ -5,8 +5,8 @@ import {getTime} from './timeline.js';
 
 /** Further behind its target, as after a pause, playback does not catch up by itself. */
 const maxCatchUpSeconds = 5;
-/** The usual time from the multivariant playlist to the first picture. */
-const startupSeconds = 0.4;
+/** The time from the multivariant playlist to the first picture, on a slow device. */
+const startupSeconds = 0.7;
 const toleranceSeconds = 0.15;
 const maxRateChange = 0.1;
 /** How long the picture may stand still although later media has arrived. */

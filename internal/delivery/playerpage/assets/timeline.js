@@ -4,7 +4,7 @@ export const segmentSeconds = 4;
 /** Covers a segment, its latest deadline and its download, or else its usual listing and a server's failure. */
 const baseDelaySeconds = 11.1;
 /** Playback stays this far behind the latest recent download, up to maxDelaySeconds behind the broadcaster. */
-const downloadMarginSeconds = 0.6;
+const downloadMarginSeconds = 0.3;
 const maxDelaySeconds = 22;
 const sampleLifetimeSeconds = 120;
 
