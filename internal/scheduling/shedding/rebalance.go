@@ -26,6 +26,9 @@ const (
 	ampleSupplyRatio = 1.5
 	// maxStarvationShare is the largest part of a server's workers that goes to one server without workers.
 	maxStarvationShare = 0.4
+	// maxSlotRatio bounds a server's slots per admitted work, relative to the cluster's. slotRatioNoise widens
+	// that, by the inverse root of a server's workers, for small pools of unequal workers.
+	maxSlotRatio, slotRatioNoise = 1.05, 3
 	// demandWeightGain is the demand weight per second of its admitted work that a server has missed.
 	demandWeightGain = 1.0
 	maxDemandWeight  = 0.3
@@ -53,10 +56,16 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		}
 		return max(minNeed, server.Admitted*(1+server.demandWeight)+server.Load.Backlog/backlogHorizon.Seconds())
 	}
+	// An overloaded server measures little capacity in its workers, and misses deadlines. More workers would
+	// overload it further, and be lost to the other servers (journal/scaling.md). So its slots count anyway.
+	minSlotSpeed := total.slotSpeed / (maxSlotRatio + slotRatioNoise*math.Sqrt(float64(len(c.servers))/max(1, total.workerCount)))
+	getSupply := func(server *serverState) float64 {
+		return max(server.getSupply(), float64(server.Load.UsableSlotCount)*minSlotSpeed*(1+server.demandWeight)+server.incoming)
+	}
 	var totalNeed, totalSupply float64
 	for _, server := range c.servers {
 		totalNeed += getNeed(server)
-		totalSupply += server.getSupply()
+		totalSupply += getSupply(server)
 	}
 	if totalNeed == 0 || totalSupply == 0 || !total.isLineApplied {
 		return
@@ -67,8 +76,11 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	hasDrainingDonor := slices.ContainsFunc(c.servers, func(s *serverState) bool { return s.Draining && s.Load.WorkerCount > 0 })
 	for _, server := range c.servers {
 		share := totalSupply * getNeed(server) / totalNeed
-		surplus := server.getSupply() - share
-		isShort := -surplus > tolerance*share && server.getSupply() < ampleSupplyRatio*getNeed(server)
+		surplus := getSupply(server) - share
+		isShort := -surplus > tolerance*share && getSupply(server) < ampleSupplyRatio*getNeed(server)
+		if surplus > 0 { // A move is in the donor's measure.
+			surplus *= server.getSupply() / getSupply(server)
+		}
 		switch {
 		case surplus > 0 && server.needsWorker(): // It keeps one worker, however small its share.
 			if workerCount := float64(server.Load.WorkerCount); workerCount > 1 {

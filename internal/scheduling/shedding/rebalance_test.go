@@ -82,6 +82,32 @@ func TestServerWithDemandKeepsItsLastWorker(t *testing.T) {
 	}
 }
 
+func TestOverloadedServerDoesNotAttractTheOthersWorkers(t *testing.T) {
+	const workerCount = 2000
+	f := newMoveFixture(t, workerCount, workerCount, workerCount, workerCount)
+	counts := []int{workerCount, workerCount, workerCount, workerCount}
+	for range 60 {
+		for index, count := range counts {
+			f.setWorkerCount(index, count)
+			f.reports[index].Load.UsableSlotCount = count
+		}
+		// Its workers deliver a tenth of what they would elsewhere, and it misses the rest.
+		f.reports[0].Load.Capacity /= 10
+		f.reports[0].Load.MissedWork += f.reports[0].Admitted / 4
+		for index, report := range f.reports {
+			report.Line = f.controller.line
+			for _, move := range f.controller.HandleReport(f.now, report).Moves {
+				movedCount := int(move.Capacity / report.Load.Capacity * float64(report.Load.WorkerCount))
+				counts[index] -= movedCount
+				counts[move.To-1] += movedCount
+			}
+		}
+		f.now += ReportInterval
+	}
+	require.Greater(t, counts[0], workerCount)
+	require.Less(t, counts[0], workerCount*3/2)
+}
+
 func TestOnlyWorkerStaysUntilItsServerIsTheDelegate(t *testing.T) {
 	f := newMoveFixture(t, 0, 0, 0)
 	for index := range f.reports {
