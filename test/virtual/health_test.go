@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,22 @@ func TestNextFaultIsDetectedRightAfterARepair(t *testing.T) {
 			revert()
 			c.WaitUntilRepaired()
 		}
+	})
+}
+
+// One lost packet makes a probe late, and its link is then not clean for a while.
+func TestSlowLeaderIsDetectedAfterALateProbeBetweenTheOthers(t *testing.T) {
+	Test(t, Options{Seed: *firstSeed}, func(_ *testing.T, c *Cluster) {
+		r := c.StartLoad(Load{Duration: 55 * time.Second})
+		time.Sleep(20 * time.Second)
+		leader := c.FindLeader()
+		others := slices.DeleteFunc(slices.Clone(c.Servers), func(s *Server) bool { return s == leader })
+		revert := c.Network.AddRules(nettest.Rule{From: others[0].Host, To: others[1].Host, Delay: 200 * time.Millisecond})
+		time.Sleep(60 * time.Millisecond)
+		revert()
+		time.Sleep(time.Second)
+		r.RunFault(PeerDelay, leader, 20*time.Second)
+		r.RequirePromises()
 	})
 }
 

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"cmp"
+
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -28,6 +30,7 @@ const (
 type link struct {
 	isProbing  bool
 	lateTicks  [maxLateCount]tick // Of the latest late probes, newest first; 0 for none.
+	lateSince  tick               // Of the first late probe after the latest timely one; 0 for none.
 	accusation hold
 	// explainedAt is the latest tick at which either end was known to be at fault. The earlier late probes are no sign of load.
 	explainedAt tick
@@ -40,8 +43,13 @@ type link struct {
 
 func (l *link) addLateProbe(now tick) {
 	copy(l.lateTicks[1:], l.lateTicks[:])
-	l.lateTicks[0] = now
+	l.lateTicks[0], l.lateSince = now, cmp.Or(l.lateSince, now)
 }
+
+func (l *link) addTimelyProbe() { l.lateSince = 0 }
+
+// isStalled reports whether every probe of a whole window was late, which no burst explains.
+func (l *link) isStalled(now tick) bool { return l.lateSince > 0 && now-l.lateSince >= windowTicks }
 
 func (l *link) isClean(now tick) bool {
 	return l.countLateProbes(now) == 0 && (l.lateTicks[0] <= l.explainedAt || now-l.lateTicks[0] >= cleanTicks)

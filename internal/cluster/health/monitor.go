@@ -1,8 +1,9 @@
 // Package health detects a server that is silent, slow or lossy, from probes between neighbors.
 //
-// A server accuses a peer whose probes are late while most of its other links are clean. A faulty
-// server sees all of its links as bad, and so does every server of an overloaded cluster: neither
-// accuses anyone. Two accusers make a server slow. The verdict is a hint; no promise depends on it.
+// A server accuses a peer whose probes are late while most of its other links are clean, or that
+// answers none in time while those work. A faulty server sees all of its links as bad, and so does
+// every server of an overloaded cluster: neither accuses anyone. Two accusers make a server slow.
+// The verdict is a hint; only the time limits depend on it.
 package health
 
 import (
@@ -126,7 +127,7 @@ func (m *Monitor) updateReport() {
 		if isAccused || m.report.countAccusers(id) >= MinAccuserCount {
 			l.explainedAt = m.now
 		}
-		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks) {
+		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks || l.isStalled(m.now) && workingCount >= majority) {
 			l.accusation.extend(m.now, minAccusationTicks, maxAccusationTicks)
 			if !wasAccused {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)

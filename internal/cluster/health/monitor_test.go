@@ -25,6 +25,8 @@ func (m *Monitor) runTicks(count tick, isLate bool) bool {
 	for range count {
 		if m.now++; isLate {
 			m.links[faulty].addLateProbe(m.now)
+		} else {
+			m.links[faulty].addTimelyProbe()
 		}
 		m.updateReport()
 	}
@@ -35,10 +37,22 @@ func TestAccusationBeginsOnlyWhileTheOtherLinksAreClean(t *testing.T) {
 	m := newTestMonitor()
 	m.runTicks(1, false)
 	m.links[healthy].addLateProbe(m.now)
-	require.False(t, m.runTicks(cleanTicks-1, true))
+	for range cleanTicks - 1 { // The link is lossy, but not stalled.
+		m.links[faulty].addTimelyProbe()
+		require.False(t, m.runTicks(1, true))
+	}
+	m.links[faulty].addTimelyProbe()
 	require.True(t, m.runTicks(1, true))
 	m.links[healthy].addLateProbe(m.now)
 	require.True(t, m.runTicks(10*minAccusationTicks, true))
+}
+
+func TestStalledLinkIsAccusedWhileTheOthersWork(t *testing.T) {
+	m := newTestMonitor()
+	m.runTicks(1, false)
+	m.links[healthy].addLateProbe(m.now)
+	require.False(t, m.runTicks(windowTicks, true))
+	require.True(t, m.runTicks(1, true))
 }
 
 func TestAccusationLastsLongerAfterEachRelapse(t *testing.T) {

@@ -49,6 +49,8 @@ func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, reques
 	defer m.mutex.Unlock()
 	if l.isProbing = false; err != nil {
 		l.addLateProbe(m.now)
+	} else {
+		l.addTimelyProbe()
 	}
 }
 
