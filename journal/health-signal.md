@@ -68,3 +68,17 @@ A server accuses a peer after three late probes in 2 s, if most of its other lin
 A server with two accusers, or whose links alone are all bad, is **slow**, usually half a second after its fault began. The others take its shards and the etcd leadership at once, and send it no copies.
 It closes its workers' sessions, answers viewers and `/readyz` with 503, but still accepts sources. It returns about 5 s after the last late probe; each immediate relapse doubles the wait, up to 100 s.
 **The round trip between servers must stay below 150 ms.**
+
+## Results on separate machines
+
+`docs/guarantees.md` has the table of 110 faults at peak. Everything but the link of 20 Mbit/s stayed within 2.8 s. The etcd stall did not recur in ten one-way partitions.
+Before one slow disk, the leader could not be placed, so only two of those three faults are known to have hit it.
+
+| Link of 20 Mbit/s | Faults | Slowest source, ms: least, median, most | Appends at most, s | Clusters with stalls |
+| --- | --- | --- | --- | --- |
+| A slow server fails `/readyz` | 10 | 2,073, 2,580, 6,524 | 10.4 | 2 of 5 |
+| It also refuses viewers, and ends their reloads | 18 | 1,762, 3,360, 4,374 | 8.3 | 0 of 3 |
+
+The targets of 3 s and 8 s are missed. The change cut the tail and the stalls, and the median got worse; the runs had different targets and machines, and did not alternate.
+In the two worst cases the shards had moved within 1 s, and all late listings were seen at one instant. I infer that their reloads waited on connections in backoff, while the load tool's probes timed out
+and it kept the server because other responses still trickled in. The next thing to try is to reset the viewers' connections, which also discards the queued responses.

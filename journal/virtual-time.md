@@ -23,11 +23,26 @@ Bubbles in one process ran several times slower than in separate ones, so `make 
 
 ## Does it find old bugs?
 
-MUTATIONS
+Each fix was disabled in the current code, and the directed tests and 30 random schedules ran. The unchanged code failed one of those schedules, with a 160p30 gap, so a single failure shows nothing.
+
+| Disabled fix | Random schedules that fail | Directed tests that fail |
+| --- | --- | --- |
+| Moving work from a slow server (a64eb0e) | 7 | 4 |
+| Recognizing a claim that its duplicate reports as failed (540382c) | 12 | 0 |
+| A draining server as the last holder (c251c7f) | 1 | 1 |
+| Ending waiting requests without a quorum (dc83914) | 0 | 1 |
+| No controller's role after an outage (35261ad) | 1 | 1 |
+| Confirming the epoch before a read (never absent in a release) | 0 | 1 |
+| Copying the clock's history (16e1b8a) | 1 | 0 |
+| Giving a restarted server's shards to the others (1ff20ad) | 1 | 0 |
+| Staying silent while heartbeats are late (15b84aa) | 0 | 0 |
+
+Six of nine are found. The first two of the other three are both about a server that takes shards right after its start, so each may hide the other's absence; that was not tested.
+The first set of faults found only one of nine. It lacked faults of the access to etcd, duplicate commits and very short faults, and the directed tests were written after that result.
 
 ## What it found
 
-Three faults of the product, listed in [health-signal.md](health-signal.md), and one of the checker: it reported `object_wrong` when a slice with an unknown outcome had completed a result.
+Four faults of the product, listed in [health-signal.md](health-signal.md), several in the delegation of a small pool's jobs, and one of the checker: it reported `object_wrong` when a slice with an unknown outcome had completed a result.
 It cannot find what lies in etcd or in CPU time. The worst fault of the first run on separate machines was of that kind.
 
 ## Duration constants
@@ -36,7 +51,7 @@ Counted in `internal/`, without tests, test doubles, `cli` and `tools`:
 
 | Count | Release 0.2.3 | Now |
 | --- | --- | --- |
-| Uses of `time.Nanosecond` to `time.Hour` outside comments, which are the independent values | 286 | LITERALS |
-| Declarations `name = ...` whose value has such a unit, a base interval or the segment duration | 241 | NAMED |
+| Uses of `time.Nanosecond` to `time.Hour` outside comments, which are the independent values | 286 | 104 |
+| Declarations `name = ...` whose value has such a unit, a base interval or the segment duration | 241 | 226 |
 
 Most of the first difference is a change of notation: about 120 timeouts and periods kept their values, and now derive from `timing.Tick`. Only the second row shows mechanisms that are gone, net of new features.
