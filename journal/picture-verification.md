@@ -46,6 +46,7 @@ All runs were on one shared 32 vCPU VM. Wrong timer workers also invert their ve
 | --- | --- | --- | --- | --- |
 | In order: 5,000 workers, whole servers in virtual time | 250 of 250 | 47.2 | **9** | 5,040 |
 | In order: 1,000 workers, real servers | 50 of 50 | 38.9 | **2** | 1,244 |
+| Random: 5,000 workers, whole servers in virtual time; no violation or missed deadline | 250 of 250 | 41.1 | 0 | 6,392 |
 | Random: the policy alone, 5,000 workers, 40 seeds | All | 41.9 | 0 | |
 | Random: 2,000 workers, real servers; invalid, since the machine was overloaded from 95 s | 100 of 100 | 44.8 | 0 | 2,336 |
 | 7 FFmpeg workers, of which three turn black, inverted and undecodable; four runs, in order | 3 of 3 | 35.1, 38.9, 34.1, 45.0 | 0 | 23 of 283 segments in the last run |
