@@ -60,7 +60,34 @@ which the limit's room for a server's loss covers.
 | Standing error | 46,920 | 97,355 | 13,899 | 5.9 / 18.4 s |
 
 In the second run one server lost its shards for some seconds. I infer that the 45,000 new polling clients do the damage rather than the admitted channels: the servers saved no more segments than before, and
-the pacer's guaranteed rate, meant as a fifth of the cores, is four fifths at 160 µs a request. That is open.
+the pacer's guaranteed rate, meant as a fifth of the cores, is four fifths at 160 µs a request. That guess was wrong; see below.
+
+### The flood, reproduced
+
+`broadcast-flood.yaml` with TLS at payload scale 0.01, on three 2-core servers. On VMs whose tunnel shares those cores (`--scale 1.2`), a valid run had 9,208 violations: the servers
+lost their quorum 15 s after the flood, and never regained it while the load lasted. They had answered six polls for offline channels by then, because the load tool starts no observer for a refused channel.
+Three things sustained the overload:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A late request makes its client open another connection | Handshakes took 26% of the CPU time | While saturated, handshakes get a fifth of the cores. They poll for a token instead of queueing, because a queue's head belongs to clients that gave up. |
+| The pacer never held anything back | Its floor was 10,000 requests/s; 6,000 errors a second filled the rest of the cores | A request costs 200 µs, not 40. Admission counts the viewers' floor as load, since pacing cannot take it back. |
+| Commits waited for the scheduler | See [scaling](scaling.md#release-030) | |
+
+On one idle 32 vCPU machine (`--scale 1.5`), alternating, before and after these changes. They were not measured one by one.
+
+| | Before | After |
+| --- | --- | --- |
+| The flood: violations | 0, 0, 0; in another series 12,282, 0, 0 | 0, 0, 0 |
+| Its slowest source, s | 5.4, 4.7, 5.0 | 0.86, 0.77, 0.84 |
+| Also two busy loops on each server core for 8 s: sources saved in the last 15 s, of about 8,700 | 25, 1,312, 1,319 | 11,131, 8,894, 9,260 |
+| Its violations (five of six runs invalid, for unjudged entries) | 10,492, 24,122, 18,377 | 53,025, 28,699, 21,365 |
+
+So the cluster now recovers, but works off its backlog late, and the checker can judge more of it. With only the first two changes, one of three runs on a host that was 45% slower still had violations,
+and so had the VMs with the shared tunnel, where admission believes in cores that the server does not get. That is open: admission knows the process's CPU time, not what the kernel and the hypervisor take.
+
+Requests for offline channels got their own rate first, for the wrong guess. It changed nothing in this flood (7,982 violations), and stays for mass restarts, where such polls did take most of the CPU.
+Its first version used the registry's live index, which lists a channel only with its first complete segment: that caused the 5 s sources in "before". It now paces only channels that an owner has just called offline.
 
 An earlier, smaller flood with the second projection (`broadcast-flood.yaml`, three servers with two cores each, payload scale 0.02):
 

@@ -37,14 +37,51 @@ the mean latency of all servers is high. One slow server does not raise that mea
 Two runs, before and after most of these changes, had no violation. In both, memory rose by 30 MB between minutes 10 and 30, and the etcd database by 3 MB. Heap
 profiles at minutes 7 and 21 differ mainly by 9 MB in the map of the buffer cache, whose number of entries the ring bounds. Ended channels also stay until they are deleted.
 
+## Release 0.3.0
+
+With TLS, bundles and slices; `peak-endurance.yaml --scale 10 --payload-scale 0.001` on 26 × 8 cores and three machines for etcd. Each run had several changes, so only effects with their own counter are attributed.
+A server's tunnel carries about 70,000 packets a second here, and needs 0.6 to 0.97 of its one thread for that, depending on the VM.
+
+| Run | Changes | Outcome |
+| --- | --- | --- |
+| 1 | All channels start within 4 s; 22 load machines of 8 cores | Invalid. Collapse without a fault: `capacity_share` 0.21, 530,722 violations |
+| 2 | One slow server at a time; commits do not wait for the scheduler; starts over 36 s; 48 load machines of 4 cores | Stopped after 170 s: 296 violations, and most of 720p60 shed |
+| 3 | Bounded rebalancing; the six slowest of 32 VMs carry no channels | Valid for 150 s: 0.988, no violation or stall |
+
+| Cause | Evidence | Change | Effect |
+| --- | --- | --- | --- |
+| Slow verdicts cascaded. Four neighbors cannot tell a slow server from a busy cluster, and each drain loads the others. | 408 changes of slowness in run 1; 1,362 on 60 servers with real bytes | Above five servers, none is slow while two were accused within 10 s. The probes' own rule became stricter at the same time. | Two verdicts in run 2 |
+| A commit took the dispatcher's lock once per job, behind 2,000 workers' heartbeats, while a backlog made each tick hold it for long. | One server committed four times in 10 s, and its sources waited 3 s | Jobs are posted to the lock's next holder; the demand tracker has its own lock | Mean wait for a source's commit: 1.25 s in run 1, 0.08 s in run 3 |
+| **An overloaded server attracted workers.** It measures little capacity in them, so the controller sent more, which overloaded it further. | In run 2, five servers ended with 22,000 of 42,000 workers, mostly idle; the others had 800 each. Measured capacity fell to 35%. | A server's slots count as supply at no less than about 90% of the cluster's mean speed | 1,300 to 1,940 workers per server in run 3. In the unit test, under 3,000 instead of 6,344. |
+| All publishers of a failed server went to the next one in the list | Its ingest doubled | The order differs between publishers | Tested only in a unit test |
+| A failed upload was tried at once on every server | By arithmetic: 780,000 handshakes in an outage | Three immediate attempts | The same |
+| All watches went to etcd's leader | By arithmetic: 18,000 heartbeats a second at 60 servers | Watches use the followers | Three members then sent 7,000 to 15,000 packets a second each, at 72 servers |
+| Shards that start together took their snapshots together | By arithmetic: 60 MB in a second | Limits of 300 to 400 batches, by shard | Not separable |
+
+The third row answers why a run of release 0.2.3 shed a third of 720p60 with capacity to spare; that is an inference, since its counters are gone.
+Run 3 does not show that the bound suffices on the slow VMs: a server that cannot carry an equal share still keeps its shards.
+
+Still quadratic, and small at 72 servers: every heartbeat goes to every server, and every server asks every other for its counters every 4 s, for the dashboard.
+
+### Real bytes
+
+`real-bytes.yaml`: 1,000 channels at payload scale 1, with one server stopped.
+
+| Servers | Links | Sent, mean / busiest | Outcome |
+| --- | --- | --- | --- |
+| 60 × 3 cores, before the changes above | Limited to 125 MB/s | | Invalid. The cascade of slow servers, before the fault: 1,422 violations |
+| 72 × 4 cores | 141 to 324 MB/s each way, median 215 | 77 / 105 MB/s | Valid; no violation or stall; 9 of 110,628 entries missed |
+| The same, before the bound on rebalancing | Limited to 110 MB/s, so the mean is 70% | 88 / 138 MB/s offered | Invalid for steal. 49 violations, no stall, `capacity_share` 0.78; no collapse |
+
+A server sends about 35 MB/s plus 3.1 MB/s per channel that it owns, and owns 8 to 25. At 70% the busiest is therefore past its link. Its inputs are late, so its scheduler hedges
+(up to 22 jobs a second, against 0.5) and cuts more slices, and each attempt is another copy of the source on that link.
+
 ## Open
 
-- Run 2 did not recover while the load lasted. Each metadata call was sent up to nine times ([now bounded](metadata-safe-start.md#bounding-the-extra-attempts)), and the load tool's 150,000 observers retry five times a second.
-  Refusals are cheap, but not cheap enough. A server without a quorum would have to slow its clients down.
-- The remaining violations are listings seen more than 1 s after the acceptance. An acceptance is answered after its commit, so the delay is on the way to the observer: the forwarding server, the tunnel or the load process.
-- The overloaded runs also reported `source_lost` and `object_missing`. [Overload](overload.md) examines both, and the collapse.
-- Compaction walks etcd's whole index every 5 s, and was 17% of the leader's CPU in one profile. [A longer interval](metadata-safe-start.md#keeping-the-database-level) cost more than it saved.
-- The database was still growing when the 100 s runs ended. A shard's log is cut after 400 batches, and a replay of such writes levels off at 375 MB, but no long run of real servers at this scale shows it.
+- Shards are placed by count. Weighting them by live channels, and by what a server can carry, would address both the real bytes at 70% and the slow VMs. Not built: moves would then follow the churn of channels, and I had no run left to tune that.
+- Job hedges have no budget, although they add to the load when the server's own link is the cause.
+- In run 1, 378 results were answered with 410 although their bytes were listed, all while shards moved. I did not find the path. No viewer is affected.
+- Compaction and the scrubber each take about 14% of etcd's CPU time. [A longer interval](metadata-safe-start.md#keeping-the-database-level) cost more than it saved.
 
 ## Figures of releases 0.1.0 to 0.2.3
 
