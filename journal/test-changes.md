@@ -141,6 +141,7 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | The checker could not tell that a listed result had been refused, if it came in slices: they have no hash, and status 202 counted as unknown. | **Restored.** Mutation: the server answers 410 to the last slice and lists the result. `TestSmallPoolLosesItsServer` passed with that, and now has over 1,300 `object_wrong`. |
 | A worker recorded the server's checksum instead of its own, so the checker compared the server with itself. | **Restored** for whole results. A joined result has only the server's checksum, so the audit now requires equal bytes from equal jobs. Mutation: a join flips one bit, and the audit reports `determinism`. |
 | `TestFailuresOfTheDelegate` was removed for a test in virtual time. | That one injects each fault once, not for three minutes, and has no real etcd. It passed with 24 seeds. The original is **restored** beside it. |
+| `TestOneFault` dropped its faults of a follower, to shorten `make test`. | **Restored** for an even `-first-seed`. All 13 pass. |
 | The audit still allowed 8 s for a rendition and between appends, and its self-check failed. | **Tightened** to 5.6 s and 6 s, each plus 0.5 s. |
 
 | Follows a changed promise | Verdict |
@@ -156,6 +157,10 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | `TestSnapshotsAndCompaction` | Fewer commits, but it now proves that a snapshot was sent and suffices. |
 | `TestConcurrentLateAttemptsReduceTheSlotsAndTheSpeedOnce` has a range. | Two steps would still fall outside it. |
 | `TestHostSlowdown` | It was a measurement, and is now in `benchmarks/workers`. |
+| The players' `worker-killed` takes the expected fallback from the playlist. | A suspended bundle holds several renditions. The audit checks the choice of the fallback. |
+| The new scenarios `peak-endurance` and `real-bytes` were changed to start their channels over half a minute. | An easier start than in their first runs, so they say nothing about a mass start. `mass-restart` covers that. |
+| Jobs are given up at 250 ms of write latency instead of 500 ms. | Intended, with exact expectations. |
+| `TestAccusationBeginsOnlyWhileTheOtherLinksAreClean` has a lossy link instead of a stalled one. | The reviewer's own change, with [its fix](independent-check.md#the-sixth-check). The limit of 10 s is the same, and a new test has the stalled link. |
 | The edge's cache test counts requests per origin. | Stricter for playlists: one instead of up to four. |
 
 ## The FFmpeg encoder

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 var channelCount = flag.Int("channels", 12, "number of channels in TestOneFault")
 
-// Each fault hits the etcd leader. The limits are those of docs/guarantees.md. The link's rate keeps the ratio to the load that it has there.
+// Each fault hits the etcd leader, or a follower if -first-seed is even. The limits are those of docs/guarantees.md. The link's rate keeps the ratio to the load that it has there.
 func TestOneFault(t *testing.T) {
 	const peakChannelCount = 3000
 	share := float64(*channelCount) / peakChannelCount
@@ -22,7 +23,11 @@ func TestOneFault(t *testing.T) {
 			t.Parallel()
 			Test(t, Options{Seed: *firstSeed, ServerCount: 5}, func(t *testing.T, c *Cluster) {
 				r := c.StartLoad(Load{Duration: 40 * time.Second, ChannelCount: *channelCount, PayloadScale: 0.005})
-				r.RunFault(fault, c.FindLeader(), 15*time.Second)
+				target := c.FindLeader()
+				if *firstSeed%2 == 0 {
+					target = c.Servers[(slices.Index(c.Servers, target)+1)%len(c.group.memberNames)]
+				}
+				r.RunFault(fault, target, 15*time.Second)
 				result := r.WaitForResult()
 				var gapCount int64
 				for _, row := range result.Timeline {
