@@ -37,6 +37,7 @@ Entries describe the code at the time of writing. [The manual](../README.md#docu
 
 - [scheduling](scheduling.md): matching jobs to preemptible workers
 - [bundles-and-slices](bundles-and-slices.md): decoding once, and using slow cores
+- [scheduling-results](scheduling-results.md): the scheduler's figures before bundles
 - [shedding](shedding.md): the cut line
 - [borrowed-capacity](borrowed-capacity.md): using all of the borrowed cores
 - [small-pools](small-pools.md): pools with a few workers

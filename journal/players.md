@@ -143,3 +143,12 @@ hls.js's own latency control counts from the end of the current playlist, which 
 - **Open: the start.** With 1080p60 on 8 shared cores, some pages show the segment's first frames, pause for up to 1 s and then reach their position. Seeking at `loadedmetadata`, and playing only after the
   first append, both changed nothing.
 - **Delay.** 10 s would leave nothing for a download after a deadline of 5.5 s, and 2 s for a server's failure. The target is 11.1 s from the source's listing.
+
+## The whole suite on 0.3.0
+
+One run of `make test-players`, at a load of 10 to 50 on 32 vCPUs, failed two of the twelve player cases:
+
+- `long-reconnect`: Chromium's native player downloaded its last segment again when a reload had no new entry, and failed with "not in DTS sequence". The other seven players passed.
+  Holding its reload needs a playlist per viewer, which no cache could share.
+- `shed-gop250`: no player stalled, but the highest rendition still missed deadlines after the restore. A repetition with mpv alone passed. The test's workers take 2.5 s per output, whatever they decode,
+  while the cost model starts from FFmpeg's costs. With one channel it gets about 40 samples in the whole case, and its predictions were off by up to seven times.
