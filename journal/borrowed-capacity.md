@@ -65,3 +65,25 @@ The first run with bundles had 8% of 720p60 on time at 0.9 of the standalone rat
 
 Economy is one more step in the order that the line cuts, so it has the line's stability and needs no controller of its own. A protected channel takes its economy step only after all
 others are down to the lowest rendition. The alternative, economy for everyone first, would save a few cores and lower the quality of exactly the channels that an operator has singled out.
+
+## The runs on b4dbf38
+
+Separate 8 vCPU VMs; trials of 68 s, of which 40 s are measured. [The summary](../docs/capacity.md) has the worst of each row.
+
+| Run | Results |
+| --- | --- |
+| FFmpeg, full effort, 48 cores | 22, 24, 24 channels: 1.59, 1.75, 1.68 times the reference; 0.846, 0.919, 0.923 of our own settings |
+| With economy | 30, 34, 31 channels: 2.13, 2.18, 2.14 times; 0.835, 0.878, 0.862 |
+| Synthetic, 256 cores | 0.974, 0.976, 0.970 |
+| Synthetic, 24 cores | 0.9498, 0.965; the third run was cancelled for the experiment below |
+| Synthetic, 128 cores with losses | 0.912: encoder overhead 4.5, reserve 2.4, returned slots 1.0 |
+| FFmpeg, 96 cores with losses | 0.80: encoder overhead 11.4, discarded 5.3, reserve 3.4; 26 of 960 segments of 160p30 missed |
+| `bench`, one run each | `small-pool` 0.966, `few-machines` 0.982; at scale 0.15 `busy-hosts` 0.960, `slow-hosts` 0.994, `distant-workers` 0.918 (simulated: 0.967, cause not found) |
+| 90693ca, for comparison | Synthetic, 24 cores: 0.816, 0.845, 0.790. FFmpeg, 48 cores: 72% on time at 0.73 times the reference, and 67% at 0.51 |
+
+- **One channel is 4% of 48 cores**, and the calibration drifts by as much, so these runs cannot resolve the target of 0.90.
+- **Slices on throttled cores are not solved.** With two channels on 16 workers of 0.4 cores, keyframes every 2 s gave 100% on time on earlier code and 40% here; every 4 s, 25% and 3%.
+  These VMs were slower (3.1 standalone channels against 3.9 in the earlier run at 4 s), and 30 to 51% went to repeated decoding. A regression is not excluded.
+- **Fixed on the way.** Locked threads in the synthetic encoder left 8% idle (0.913, then 0.973). After losses, real video collapsed to the lowest rendition alone, of which 25% was published.
+- **Failed.** Huge pages and allocator settings for FFmpeg gained nothing. Two pipelined calls per thread of the synthetic encoder left the idle share at 2.8%:
+  0.986, 0.992, 0.940 on 24 cores, which follows the calibration's error, and 0.901, 0.898 with losses. It was not kept.

@@ -85,3 +85,12 @@ directly, so a host with a steady load no longer loses a core. Per-CPU waiting t
 whether idle priority is effective was written and dropped: with autogroups, Debian's default, the answer is nearly always no.
 
 The earlier measurement of the slowdown had an error of 4 points. `bench-workers -own-work` times a job of under a second in pairs, with the encoders suspended in one of them.
+
+| The host's job, beside FFmpeg on 8 vCPUs | Worker | Change of its time |
+| --- | --- | --- |
+| Bursts | In its own autogroup at the default weight | +47% ± 2 |
+| Bursts on all cores, 84 pairs of 0.32 s | Lowers its session's weight (b4dbf38) | +9.4% ± 1.6 |
+| Bursts on half of the cores, 86 pairs | The same | +1.1% ± 1.6 |
+| Four processes, sustained; two runs | Before that change | +2.2% ± 0.7, +1.2% ± 1.1 |
+
+`SCHED_IDLE` counts only within an autogroup, so a worker that leads its session now lowers that group's weight. Bursts on all cores still miss the target of 5%; the cause was not isolated.
