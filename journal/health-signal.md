@@ -82,3 +82,5 @@ Before one slow disk, the leader could not be placed, so only two of those three
 The targets of 3 s and 8 s are missed. The change cut the tail and the stalls, and the median got worse; the runs had different targets and machines, and did not alternate.
 In the two worst cases the shards had moved within 1 s, and all late listings were seen at one instant. I infer that their reloads waited on connections in backoff, while the load tool's probes timed out
 and it kept the server because other responses still trickled in. The next thing to try is to reset the viewers' connections, which also discards the queued responses.
+
+A peer that answers no probe in time is accused also beside a link that is not clean. With a wait of 2 s for that, 4 of 28 runs of its test had a 160p30 gap. With 1 s none of 60 had, and the simulated busy links still drained no server.

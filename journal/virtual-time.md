@@ -21,6 +21,9 @@ the load tool kept using connections that were in backoff. It now drops them whe
 One hang came up: a `sync.Once` around a shutdown that sleeps. A goroutine that waits for a mutex stops virtual time, so a watchdog now names it. For the same reason only large writes block.
 Bubbles in one process ran several times slower than in separate ones, so `make test-virtual` starts a process per seed.
 
+The last 1,000 schedules took 5 min 44 s in 12 processes on a busy machine. None violated a promise. Nine missed a stricter limit, and were not traced: seven had 160p30 gaps on channels whose owner had not failed,
+seed 299 had a viewer's stall of 2.2 s, and seed 108 a source of 3.5 s. Those two seeds fail repeatedly.
+
 ## Does it find old bugs?
 
 Each fix was disabled in the current code, and the directed tests and 30 random schedules ran. The unchanged code failed one of those schedules, with a 160p30 gap, so a single failure shows nothing.

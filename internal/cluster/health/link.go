@@ -16,6 +16,8 @@ const (
 	windowTicks  = tick(2 * timing.Failure / timing.Tick)
 	// A link is clean after cleanTicks without a late probe. In a busy cluster, bursts fill each link in turn.
 	cleanTicks = tick(timing.Session / timing.Tick)
+	// stallTicks equals the silence after which the membership gives up on a server in any case.
+	stallTicks = tick(timing.Failure / timing.Tick)
 	// silenceTicks exceeds the time between two probes of a peer, however slow its link is.
 	silenceTicks = tick(timing.Failure / 2 / timing.Tick)
 	// minAccusationTicks outlasts the replacement of the connections that a fault has left in TCP's backoff.
@@ -48,8 +50,8 @@ func (l *link) addLateProbe(now tick) {
 
 func (l *link) addTimelyProbe() { l.lateSince = 0 }
 
-// isStalled reports whether every probe of a whole window was late, which no burst explains.
-func (l *link) isStalled(now tick) bool { return l.lateSince > 0 && now-l.lateSince >= windowTicks }
+// isStalled reports whether every probe for stallTicks was late, which no burst explains.
+func (l *link) isStalled(now tick) bool { return l.lateSince > 0 && now-l.lateSince >= stallTicks }
 
 func (l *link) isClean(now tick) bool {
 	return l.countLateProbes(now) == 0 && (l.lateTicks[0] <= l.explainedAt || now-l.lateTicks[0] >= cleanTicks)

@@ -51,7 +51,7 @@ func TestStalledLinkIsAccusedWhileTheOthersWork(t *testing.T) {
 	m := newTestMonitor()
 	m.runTicks(1, false)
 	m.links[healthy].addLateProbe(m.now)
-	require.False(t, m.runTicks(windowTicks, true))
+	require.False(t, m.runTicks(stallTicks, true))
 	require.True(t, m.runTicks(1, true))
 }
 
