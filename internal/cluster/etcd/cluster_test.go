@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -83,7 +81,7 @@ func startServer(t testing.TB, spec serverSpec, modifiers ...func(*Options)) *te
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	store.RegisterPeerRoutes(mux)
-	listener, err := net.Listen("tcp", spec.ListenAddress)
+	listener, err := listenTCP(spec.ListenAddress)
 	require.NoError(t, err)
 	peers := &http.Server{Handler: mux}
 	go func() { _ = peers.Serve(listener) }()
@@ -92,17 +90,9 @@ func startServer(t testing.TB, spec serverSpec, modifiers ...func(*Options)) *te
 	if err := store.Start(expired); err != nil { // The member starts in the background. A leader may be known already.
 		require.ErrorIs(t, err, context.Canceled)
 	}
-	server := &testServer{Store: store, stop: func() { store.Close(); stopListening(listener); _ = peers.Close() }}
+	server := &testServer{Store: store, stop: func() { store.Close(); _, _ = peers.Close(), listener.Close() }}
 	t.Cleanup(server.stop)
 	return server
-}
-
-// stopListening frees the address at once. Close alone does not while a parallel test forks a child
-// process, which has a copy of the descriptor until its exec.
-func stopListening(listener net.Listener) {
-	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
-	}
 }
 
 func startServers(t testing.TB, specs []serverSpec, modifiers ...func(*Options)) (servers []*testServer) {

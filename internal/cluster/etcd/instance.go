@@ -51,13 +51,14 @@ const (
 // embed, so that it can be cut off from its peers even when etcd is deadlocked after a failure.
 type instance struct {
 	*guard
-	id          memberID
-	directory   string
-	server      *etcdserver.EtcdServer
-	kv          pb.KVServer
-	peers       *http.Server
-	peerSockets *peerListener
-	clients     *grpc.Server
+	id            memberID
+	directory     string
+	server        *etcdserver.EtcdServer
+	kv            pb.KVServer
+	peers         *http.Server
+	peerSockets   *peerListener
+	clients       *grpc.Server
+	clientSockets net.Listener
 
 	confirmation atomic.Pointer[confirmation] // The latest one; nil until the member has caught up and votes.
 	observation  atomic.Pointer[observation]
@@ -122,7 +123,7 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 	if err != nil {
 		return nil, err
 	}
-	i := &instance{guard: g, id: log.id, directory: directory, checkpointIndex: log.checkpoint.Index, peerSockets: peerSockets}
+	i := &instance{guard: g, id: log.id, directory: directory, checkpointIndex: log.checkpoint.Index, peerSockets: peerSockets, clientSockets: clientListener}
 	if err := g.run(func() (err error) {
 		i.server, err = etcdserver.NewServer(buildEtcdConfig(options, directory, g.logger))
 		return err
@@ -161,15 +162,15 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 }
 
 func openListeners(options *Options) (*peerListener, net.Listener, error) {
-	peers, err := net.Listen("tcp", options.PeerListenAddress)
+	peers, err := listenTCP(options.PeerListenAddress)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the etcd peer listener: %w", err)
 	}
-	clients, err := net.Listen("tcp", options.ClientListenAddress)
+	clients, err := listenTCP(options.ClientListenAddress)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the etcd client listener: %w", err), peers.Close())
 	}
-	return &peerListener{TCPListener: peers.(*net.TCPListener)}, netutil.LimitListener(clients, maxConnections), nil
+	return &peerListener{tcpListener: peers}, netutil.LimitListener(clients, maxConnections), nil
 }
 
 // close disconnects the member, and returns once nothing writes to its directory or etcd is deadlocked.
@@ -180,6 +181,7 @@ func (i *instance) close() {
 	}
 	i.cancel(errStopped)
 	_ = i.peers.Close()
+	_, _ = i.peerSockets.Close(), i.clientSockets.Close() // The servers close them only once they serve.
 	go i.clients.Stop()
 	// Even if HardStop blocks, it ends the loop that consumes Raft's output, so the member falls silent.
 	stopped := make(chan struct{})

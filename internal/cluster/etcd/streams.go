@@ -41,7 +41,7 @@ const (
 
 // peerListener accepts the connections of other members, and indexes the open ones by remote address.
 type peerListener struct {
-	*net.TCPListener
+	tcpListener
 	connections sync.Map
 }
 

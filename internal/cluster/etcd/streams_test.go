@@ -25,7 +25,7 @@ func openStream(t *testing.T) (sender *peerConnection, receiver *net.TCPConn) {
 	receiver, err = net.DialTCP("tcp", nil, socket.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = receiver.Close() })
-	accepted, err := (&peerListener{TCPListener: socket}).Accept()
+	accepted, err := (&peerListener{tcpListener: tcpListener{socket}}).Accept()
 	require.NoError(t, err)
 	sender = accepted.(*peerConnection)
 	sender.isMonitored.Store(true)
