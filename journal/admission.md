@@ -113,3 +113,23 @@ Stalled readers were first bounded only in buffer memory. With 2,000 of them add
 rose from 120 to 326 ms for a while. That run was overloaded before they came, so it proves little, but it showed that
 each could park megabytes in the kernel, whose TCP memory all connections share. They now get `TCP_NOTSENT_LOWAT`.
 Repeated at payload scale 0.08, the run had no violation and a source p99 of 880 ms. I did not find what that tail consists of.
+
+## The rules as built
+
+With S servers the limit is `limits.utilization` × (S − 1)/S. Priority p multiplies it by 1 + p/(4(|p| + 1)), so a lower priority is refused first.
+A broadcast counts from its admission, with a cost estimated from its bitrate. Measurements correct the estimates after 12 s, so a mass start causes no refusal.
+
+| `sparecast_resource_usage` | Share of |
+| --- | --- |
+| `cpu` | The cores that affinity and cgroup allow, without what viewers use beyond a fifth of them |
+| `heap_memory` | `limits.memory` less `storage.memory_limit` |
+| `disk_space` | The store's space, if the present write rate lasts for `retention` |
+| `write_rate` | `limits.write_rate`, if set |
+| `buffer_memory`, `write_latency` | `storage.memory_limit` and 1 s; the lowest value of the last 4 s |
+| `bandwidth` | 1 while renditions are shed for [saturation](../docs/sizing.md#saturated-disks-and-links) |
+
+| Work | May use | Beyond that |
+| --- | --- | --- |
+| Viewers' requests | Idle CPU time, and always a fifth of the cores | Delayed until 15% of the machine is idle |
+| New TLS connections | The same again | Closed after 1 s |
+| Playlists of offline channels | 250 requests/s per core | 503 after 4 s |

@@ -60,3 +60,17 @@ Beside eight normal channels, disk use now stays at 336 MB from 140 s on. A floo
 ## Limits
 
 A segment under 2 s was measured as 4 s, so 1 s at 200 Mbit/s passed; an encoder set to 49 Mbit/s was refused, because noise made it send 55 with the container. Rates are now measured over at least 1 s, with a fifth of tolerance for the bitrate.
+
+## The limits as built
+
+A listener accepts one connection per 64 KiB of heap. Viewers get 503 beyond half of that or of `limits.connections`, a third of the descriptors, or one request per 128 KiB of heap.
+Segments being sent may hold a quarter of the buffers; responses older than 4 s are then cut off.
+
+| A publisher that | Gets |
+| --- | --- |
+| Sends faster than real time | A lead of 5 minutes, then real time: 429, or a stream that is read more slowly. Its status has a warning. |
+| Catches up after a pause or an outage | Up to 5 minutes at once, and 128 segments in 24 s. Workers get three segments of the channel at a time; one that waits too long becomes a gap. |
+| Uploads in parallel | Four uploads per server, then 429. |
+| Sends duplicates or refused segments | 50 Mbit/s of them per server, then 429. |
+| Uploads slowly | Incomplete uploads share a quarter of the buffers. Further ones hold only the bytes that have arrived, in at most a quarter of the heap. When that is full, uploads older than 4.5 s get 408; if there are none, newer ones get 503. |
+| Sends slower than real time | A shorter playlist: segments leave it `reconnect_window` + 48 s after their listing, so disk use levels off. |
