@@ -23,6 +23,7 @@ Bubbles in one process ran several times slower than in separate ones, so `make 
 
 The last 1,000 schedules took 5 min 44 s in 12 processes on a busy machine. None violated a promise. Nine missed a stricter limit, and were not traced: seven had 160p30 gaps on channels whose owner had not failed,
 seed 299 had a viewer's stall of 2.2 s, and seed 108 a source of 3.5 s. Those two seeds fail repeatedly.
+`TestOneFault` failed once with five such gaps, after a partition from the peers, and passed 216 repeats of that case. The cause is unknown.
 
 ## Does it find old bugs?
 
