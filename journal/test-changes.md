@@ -171,3 +171,9 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | B-frames from `--ffmpeg-output-args` are refused by an encode of a source without a DTS lead, not at the start. | They are valid where the source's timestamps allow them. |
 | Ingest's rendition test expects two frames for each interlaced one in a field-rate output. | The rendition has all the motion. |
 | `TestOpaqueSegments` expects a keyframe after 2 s. | Slices need one. |
+
+## Final runs
+
+| Change | Why |
+| --- | --- |
+| The watch page's `pause` case pauses for 125 s instead of 120 s. | It expects "2:00" to "2:09 behind live", and 120 s is the edge of that range. The change followed a failure. |

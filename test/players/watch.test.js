@@ -147,7 +147,7 @@ const cases = {
     await Promise.all(viewers.map(async (viewer) => {
       await viewer.waitForPlayback(4);
       await viewer.page.evaluate(() => document.querySelector('video').pause());
-      await sleepSeconds(120);
+      await sleepSeconds(125); // In the middle of the expected range.
       await viewer.page.evaluate(() => document.querySelector('video').play());
       await viewer.waitForText(/^2:0\d behind live$/);
       await viewer.waitForText(/^Behind$/);
