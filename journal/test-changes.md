@@ -177,3 +177,4 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | Change | Why |
 | --- | --- |
 | The watch page's `pause` case pauses for 125 s instead of 120 s. | It expects "2:00" to "2:09 behind live", and 120 s is the edge of that range. The change followed a failure. |
+| `TestRollingRestartAndReplacement` has 34 channels and 102 workers instead of 16 and 48. | It expects an added server to get workers, and a pool below 80 now may stay on its delegate. The assertions are the same. The change followed a failure. |

@@ -15,7 +15,9 @@ import (
 
 func TestRollingRestartAndReplacement(t *testing.T) {
 	requireFaultSet(t, "short")
-	r := startRun(t, localcluster.Options{ServerCount: 4, MemberCount: 3}, 60*time.Second)
+	// A smaller pool would stay on one server.
+	const duration, minChannelCount = time.Minute, 34
+	r := startRunWithChannels(t, localcluster.Options{ServerCount: 4, MemberCount: 3}, duration, max(*channelCount, minChannelCount))
 	servers := r.GetServers()
 	sources := r.fetchSources(servers[0])
 

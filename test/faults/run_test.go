@@ -47,7 +47,12 @@ type loadRun struct {
 
 // startRun returns once the load is warm. The load ends after duration.
 func startRun(t *testing.T, options localcluster.Options, duration time.Duration) *loadRun {
-	return startScenario(t, options, duration, fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, *channelCount, 3**channelCount, min(duration*2/3, 3*time.Minute)))
+	return startRunWithChannels(t, options, duration, *channelCount)
+}
+
+// startRunWithChannels starts three workers per channel.
+func startRunWithChannels(t *testing.T, options localcluster.Options, duration time.Duration, channelCount int) *loadRun {
+	return startScenario(t, options, duration, fmt.Appendf(nil, scenarioFormat, duration, *faultSeed, channelCount, 3*channelCount, min(duration*2/3, 3*time.Minute)))
 }
 
 func startScenario(t *testing.T, options localcluster.Options, duration time.Duration, scenarioText []byte) *loadRun {
