@@ -76,28 +76,40 @@ func (s *Scheduler) matchSegments(segments []*segment, selectJobs func(*segment)
 // assignFastestWorker prefers fast workers, because they need the fewest slices. A worker whose speed
 // is unknown goes first, which measures it, except for work that has been lost once.
 func (s *Scheduler) assignFastestWorker(g *segment, renditions job.RenditionSet) bool {
-	firstBucket := probeBucket
-	if g.hasLostPart {
-		firstBucket--
+	// A worker that can finish nothing stays in probeBucket, so it must not hide those behind it.
+	probes := &s.available.buckets[probeBucket]
+	for index := 0; index < min(probes.Len(), maxCandidateCount) && !g.hasLostPart; index++ {
+		if w := probes.Front().Value.(*worker); s.canAttempt(g, w) && s.tryAssignment(g, renditions, w) {
+			return true
+		}
+		probes.MoveToBack(probes.Front())
 	}
 	candidateCount := 0
-	for w := range s.available.iterateDownward(firstBucket) {
+	for w := range s.available.iterateDownward(probeBucket - 1) {
 		if !s.canAttempt(g, w) {
 			continue
 		}
 		if candidateCount++; candidateCount > maxCandidateCount {
 			break
 		}
-		// A long delay before each encode is more often a hidden queue than a slow link, and then unpredictable.
-		if renditions == job.LowestRendition && w.fetchTime > s.leaseDuration && g.hasLostPart && len(s.workers) > maxCandidateCount {
-			continue
-		}
-		if sized, found := s.sizeAssignment(g, renditions, w); found && w.findAttempt(sized.Bundle) == nil {
-			s.startAttempt(g, sized, w)
+		if s.tryAssignment(g, renditions, w) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *Scheduler) tryAssignment(g *segment, renditions job.RenditionSet, w *worker) bool {
+	// A long delay before each encode is more often a hidden queue than a slow link, and then unpredictable.
+	if renditions == job.LowestRendition && w.fetchTime > s.leaseDuration && g.hasLostPart && len(s.workers) > maxCandidateCount {
+		return false
+	}
+	sized, found := s.sizeAssignment(g, renditions, w)
+	if !found || w.findAttempt(sized.Bundle) != nil {
+		return false
+	}
+	s.startAttempt(g, sized, w)
+	return true
 }
 
 // canAttempt excludes a worker that has failed the segment, or is late with it, while others could try.

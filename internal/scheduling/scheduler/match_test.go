@@ -206,3 +206,28 @@ func TestIdleWorkerCorrectsAPessimisticEstimate(t *testing.T) {
 	next := f.addJob(0, 20*time.Second, 7*time.Second)
 	f.requireAssignment(f.takeActions(), 1, next)
 }
+
+func TestUnusableStaleWorkersDoNotHideTheOthers(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1, 1, 1, 1, 1, 1)
+	for id := WorkerID(1); id <= 5; id++ {
+		f.workersByID[id].speed = unitSpeed / 100
+	}
+	f.advance(staleAge + time.Second)
+	f.nextExplorationAt = f.time + time.Minute
+	bundle := f.addJob(0, time.Second, 5*time.Second)
+	f.requireAssignment(append(f.takeActions(), f.advance(sweepInterval+TickInterval)...), 6, bundle)
+}
+
+func TestTransferTimesOfAServersStallExpire(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1, 1, 1, 1)
+	for _, w := range f.workers {
+		w.fetchTime, w.uploadTime = 4*time.Second, 4*time.Second
+	}
+	f.advance(staleAge + time.Second)
+	for range f.workers {
+		f.addJob(0, time.Second, 5*time.Second)
+	}
+	require.Len(t, f.takeActions(), len(f.workers))
+}

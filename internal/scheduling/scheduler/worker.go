@@ -202,6 +202,8 @@ func (s *Scheduler) indexWorker(w *worker) {
 		bucket = leavingBucket
 	} else if !w.isMeasured() || w.isSpeedStale(s.now) {
 		bucket = probeBucket
+		// A stall of this server makes the transfers of all its workers look too slow for any job.
+		w.fetchTime, w.uploadTime = min(w.fetchTime, s.leaseDuration), min(w.uploadTime, s.leaseDuration)
 	}
 	if !isAvailable || bucket != w.indexBucket {
 		s.available.removeWorker(w)
