@@ -63,7 +63,7 @@ No timer is involved, so an election or a pause of the observer never marks a pe
 or after 0.5 s if it also hears no other server. If two processes run under one name, the older one fails.
 
 Each server also probes up to four neighbors, and a member the other members, every 50 ms. A probe is late after 150 ms, which one lost packet exceeds.
-A server accuses a peer after three late probes in 2 s, if most of its other links had none for 10 s. So an overloaded cluster, or one bad link, drains no server.
+A server accuses a peer after three late probes in 2 s, if most of its other links had none for 10 s, or once every probe for 1 s was late. One bad link drains no server.
 
 A server with two accusers, or whose links alone are all bad, is **slow**, usually half a second after its fault began. The others take its shards and the etcd leadership at once, and send it no copies.
 It closes its workers' sessions, answers viewers and `/readyz` with 503, but still accepts sources. It returns about 5 s after the last late probe; each immediate relapse doubles the wait, up to 100 s.
