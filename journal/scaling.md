@@ -47,19 +47,26 @@ A server's tunnel carries about 70,000 packets a second here, and needs 0.6 to 0
 | 1 | All channels start within 4 s; 22 load machines of 8 cores | Invalid. Collapse without a fault: `capacity_share` 0.21, 530,722 violations |
 | 2 | One slow server at a time; commits do not wait for the scheduler; starts over 36 s; 48 load machines of 4 cores | Stopped after 170 s: 296 violations, and most of 720p60 shed |
 | 3 | Bounded rebalancing; the six slowest of 32 VMs carry no channels | Valid for 150 s: 0.988, no violation or stall |
+| 4 | New VMs, chosen from 40 by a CPU test that did not predict the tunnel's cost | Stopped after 160 s: 349 violations. Three servers had 2,900 workers each, and at most 13 busy. |
+| 5 | Matching also from the queue's far end, a wrong guess that is not kept; four VMs exchanged | Stopped after 200 s: 204 violations by 125 s, and one server in the same state |
+| 6 | Stale workers no longer block matching (commit 99105fb) | 340 s; invalid, with 41% of steal on one load machine. No idle server at the one inspection, but 0.807, 2,099 violations, stalls and 16 slow verdicts. |
+
+No run lasted 10 minutes. In run 6, etcd's database stayed at 410 MB from 220 s on, its process near 0.7 GB, and a server at 1.9 GB. The peak ran beside it on three servers: valid, 0.974, no violation.
+CPU time per segment at full load, etcd included, was 7.2 ms there, 8.9 ms in run 3 (1.23 times) and 10.5 ms in run 6 (1.45 times). In run 3's profile the excess is spread over peer streams and garbage collection.
 
 | Cause | Evidence | Change | Effect |
 | --- | --- | --- | --- |
 | Slow verdicts cascaded. Four neighbors cannot tell a slow server from a busy cluster, and each drain loads the others. | 408 changes of slowness in run 1; 1,362 on 60 servers with real bytes | Above five servers, none is slow while two were accused within 10 s. The probes' own rule became stricter at the same time. | Two verdicts in run 2 |
 | A commit took the dispatcher's lock once per job, behind 2,000 workers' heartbeats, while a backlog made each tick hold it for long. | One server committed four times in 10 s, and its sources waited 3 s | Jobs are posted to the lock's next holder; the demand tracker has its own lock | Mean wait for a source's commit: 1.25 s in run 1, 0.08 s in run 3 |
 | **An overloaded server attracted workers.** It measures little capacity in them, so the controller sent more, which overloaded it further. | In run 2, five servers ended with 22,000 of 42,000 workers, mostly idle; the others had 800 each. Measured capacity fell to 35%. | A server's slots count as supply at no less than about 90% of the cluster's mean speed | 1,300 to 1,940 workers per server in run 3. In the unit test, under 3,000 instead of 6,344. |
+| Matching sized only three workers, and stale ones come first. Three that could finish nothing stayed first for good. | Runs 4 and 5; two unit tests reproduce it | They rotate and do not count against the others; a stale worker's transfer times are capped at a lease | Run 6 |
 | All publishers of a failed server went to the next one in the list | Its ingest doubled | The order differs between publishers | Tested only in a unit test |
 | A failed upload was tried at once on every server | By arithmetic: 780,000 handshakes in an outage | Three immediate attempts | The same |
 | All watches went to etcd's leader | By arithmetic: 18,000 heartbeats a second at 60 servers | Watches use the followers | Three members then sent 7,000 to 15,000 packets a second each, at 72 servers |
 | Shards that start together took their snapshots together | By arithmetic: 60 MB in a second | Limits of 300 to 400 batches, by shard | Not separable |
 
 The third row answers why a run of release 0.2.3 shed a third of 720p60 with capacity to spare; that is an inference, since its counters are gone.
-Run 3 does not show that the bound suffices on the slow VMs: a server that cannot carry an equal share still keeps its shards.
+The bound does not suffice on slow VMs, as run 6 shows: a server that cannot carry an equal share still keeps its shards, and its backlog moves the cluster's cut line.
 
 Still quadratic, and small at 72 servers: every heartbeat goes to every server, and every server asks every other for its counters every 4 s, for the dashboard.
 
