@@ -240,6 +240,45 @@ The other five now have one:
 
 `TestSnapshotsAndCompaction` no longer fails on a commit of over 3 s, which was an assertion of speed.
 
+## The sixth check
+
+A model that had written none of release 0.3.0 [read its changed tests](test-changes.md#independent-review-for-release-030), and added these promises to the audit.
+
+| Promise | Rule or test |
+| --- | --- |
+| Renditions are listed from 3.7 s to the deadline, and appends are at most 6 s apart, each within 0.5 s | `rendition-early`, `rendition-late`, `freeze`, `TestAPIListingTimesAndNewWindows` |
+| Playlists end together and for good; dates add up, and are equal in all variants; players start with three segments | `end-tag`, `date`, `alignment`, `TestAPIViewersWaitForAStartBuffer` |
+| Protected channels are shed last; economy precedes shedding | `shed-order`, `TestVideo` |
+| Slices join to the same bytes, and to every frame once, with the source's PTS and audio | `determinism`; `frames` and `audio` in `TestVideo`. Each of the first two detected a mutation. |
+| Survivors restart beside a dead member within 15 s; one channel causes no 160p30 gap in another | The faults `restart-beside-dead-member` and `abusive-channels`; `unprovoked-gap` |
+
+Each run was made once, with TLS. "Shared" is 20 vCPUs of a VM with other work, and its load average. The others are idle VMs of 8 vCPUs, or 4 for separate servers.
+
+| Product | Machines | Run | Outcome |
+| --- | --- | --- | --- |
+| cfc864e | Idle | 22 faults on three clusters, and all other tests | Passed |
+| 8375668 | Shared, about 90 | `make audit`, seed 2 | **Failed**: 3 `source-late` (10.2 s), 24 `failure-gap`, 64 `freeze`, 362 `rendition-late`, 2 `fallback` |
+| b4dbf38 | Shared, about 30 | The same | Passed |
+| e87afe0 | Shared, up to 185 | `make audit`, seed 1 | **Failed**: 6 `rendition-late`, by 32 ms, before the first fault |
+| e87afe0 | The same | `make test-upgrade`, with video on the upgraded cluster | Passed |
+| 11f8c44 | Idle | 22 faults on four clusters; all other tests; seven faults of the delegate of three workers | Passed |
+| 11f8c44 | Separate | 100 channels, 5,176 sources: power loss (also silent, with an empty disk, of most workers and of all servers), a pause, two partitions | Passed. Through one failure, sources took at most 1.5 s and renditions 4.9 s, with no 160p30 gap. |
+| 11f8c44 | Separate | The same faults with FFmpeg: four 864p channels, the default ladder | Passed. All 139,657 decoded frames were right. Five 160p30 gaps, at a partition and at the loss of all servers. |
+| 11f8c44 | Idle, 87% busy | 34 busy channels, seven faults | **Failed**: 1 `source-late` (8.5 s) |
+| 11f8c44 | Idle, 75% busy | `TestFailuresOfTheDelegate` | **Failed** in one of ten cases: viewers stalled for 1.2 s, with slow links and one worker. Not traced. |
+
+**The source of 10.2 s was a bug.** One late probe between the two healthy servers blocked every accusation for 10 s, so a leader with slow links kept its role. In virtual time one delayed
+packet reproduced it, with 9.8 s. Since b4dbf38 a peer that answers no probe in time is accused in any case, and the source takes 2.3 to 3.0 s. Then 108 virtual runs with 0.3% of loss on all links and one fault had no violation.
+That run's other late listings, and the six on e87afe0, are attributed to the lack of CPU, because idle machines had none. That is inferred.
+
+**The source of 8.5 s is open.** It was a broadcast's first segment, and got an immediate 503 for 8.3 s while one server drained and another was dead. It was listed as soon as it was acknowledged.
+The last server owned every shard, so admission probably refused it; the history lacks the responses' text. The guarantees assume room for the load, but the audit's rule has no such exemption.
+
+Three of the audit's own checks were wrong, and changed after they had failed; nobody else has reviewed that. `fallback` did not know the URI of a preroll, and judged an entry whose lower rendition a ban had hidden.
+The economy check ignored that the status counts channels one report later, and now allows 2 s. `TestVideo`'s first throttle took as long for one rendition as for four, so shedding could not help and two runs lacked coverage.
+
+The reported failure of `TestAPINativePlayer` did not recur in eleven runs. The audit checks the extension only as an upper limit, and no slow, lossy or full disk or link on separate machines.
+
 ## Rules that were changed
 
 Three rules were changed after they had failed.

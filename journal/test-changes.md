@@ -140,9 +140,9 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | --- | --- |
 | The checker could not tell that a listed result had been refused, if it came in slices: they have no hash, and status 202 counted as unknown. | **Restored.** Mutation: the server answers 410 to the last slice and lists the result. `TestSmallPoolLosesItsServer` passed with that, and now has over 1,300 `object_wrong`. |
 | A worker recorded the server's checksum instead of its own, so the checker compared the server with itself. | **Restored** for whole results. A joined result has only the server's checksum, so the audit now requires equal bytes from equal jobs. Mutation: a join flips one bit, and the audit reports `determinism`. |
-| `TestFailuresOfTheDelegate` was removed for a test in virtual time. | That one injects each fault once, not for three minutes, and has no real etcd. It passed with 24 seeds. The original is **restored** beside it. |
+| `TestFailuresOfTheDelegate` was removed for a test in virtual time. | That one injects each fault once, not for three minutes, and has no real etcd. It passed with 24 seeds. The original is **restored** beside it, and [one of its ten cases failed](independent-check.md#the-sixth-check). |
 | `TestOneFault` dropped its faults of a follower, to shorten `make test`. | **Restored** for an even `-first-seed`. All 13 pass. |
-| The audit still allowed 8 s for a rendition and between appends, and its self-check failed. | **Tightened** to 5.6 s and 6 s, each plus 0.5 s. |
+| The audit still allowed 8 s for a rendition and between appends, and its self-check failed. | **Tightened** to the deadline and 6 s, each plus 0.5 s. |
 
 | Follows a changed promise | Verdict |
 | --- | --- |
