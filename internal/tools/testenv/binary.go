@@ -2,10 +2,14 @@ package testenv
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -37,4 +41,17 @@ func RunTestsWithBinary(m *testing.M, binaryPath *string) {
 		panic(fmt.Sprintf("build sparecast: %v\n%s", err, output))
 	}
 	m.Run()
+}
+
+// NewTestCommand returns a command that runs only t in another process, with the flags that the tests define.
+func NewTestCommand(t *testing.T) *exec.Cmd {
+	arguments := []string{"-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"}
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			arguments = append(arguments, "-"+f.Name+"="+f.Value.String())
+		}
+	})
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, childVariable+"=") })
+	return command
 }

@@ -1,0 +1,40 @@
+// Package knownbug marks the tests that show open bugs. The README's known issues list them.
+package knownbug
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
+)
+
+// testVariable holds the name of the test whose body a child process runs.
+const testVariable = "TEST_EXPECTS_FAILURE"
+
+// ExpectFailure runs body in a child process, and passes only if it fails with output that matches the
+// regular expression failurePattern. It must be the only statement of its test, apart from t.Parallel.
+func ExpectFailure(t *testing.T, failurePattern string, body func(t *testing.T)) {
+	t.Helper()
+	if os.Getenv(testVariable) == t.Name() {
+		body(t)
+		return
+	}
+	if err := checkFailure(t, failurePattern); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkFailure(t *testing.T, failurePattern string) error {
+	command := testenv.NewTestCommand(t)
+	command.Env = append(command.Env, testVariable+"="+t.Name())
+	output, err := command.CombinedOutput()
+	switch {
+	case err == nil:
+		return fmt.Errorf("expected a failure, but the test passed; if the bug is fixed, remove ExpectFailure and the README's entry:\n%s", output)
+	case !regexp.MustCompile(failurePattern).Match(output):
+		return fmt.Errorf("expected a failure that matches %q, but got %w:\n%s", failurePattern, err, output)
+	}
+	return nil
+}
