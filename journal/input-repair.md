@@ -4,7 +4,7 @@
 without composition times, one track that restarts alone, audio that stops, open GOPs. Each was reproduced with FFmpeg or a
 test publisher. Renditions copy the source's audio and timestamps, so a repair at ingest fixes every variant once.
 
-The tests decode a signal that flashes and beeps each second (`TestSoundAndPictureStayTogether`, 37 faults;
+The tests decode a signal that flashes and beeps each second (`TestSoundAndPictureStayTogether`, 41 faults;
 `TestAnyFramingGivesIntactPictures`, 8), and allow 45 ms between the two.
 
 ## Decisions
@@ -40,16 +40,25 @@ video inflated the measured skew, which then looked like a jump.
 | Skew samples count only between closely spaced frames, and only those allow a jump under 4 s | 0; 4; 2 |
 | A collapsed gap still widens the tolerance | 0; 0; 0 |
 
-Then 1,000 new seeds per case, with nothing tuned afterward:
+That version compared one frame's skew with the mean. Audio in groups of 0.4 s makes single samples differ by that much, so small jumps hid.
+The *peak* skew of a second is exact to one frame. Each step now proposes the correction that undoes it, and the next peak decides.
 
-| Case | Out of sync, of 1,000 |
-| --- | --- |
-| Constant rate: no fault, either or both tracks dropped, delayed audio, jumps from 1.5 s in either or both | 0 in each |
-| Still periods: no fault; audio dropped; both dropped | 0; 0; 5 |
-| Constant rate, a jump of 0.3 to 1.25 s in audio; video; both | 78; 33; 2 |
-| Still periods, a jump from 1.5 s in audio; video; both | 159; 414; 28 |
+| Out of sync, of 1,000 new seeds | Mean | Peak |
+| --- | --- | --- |
+| Constant rate: no fault, dropped or delayed frames, jumps from 1.5 s | 0 | 0 |
+| Constant rate, a jump from 0.3 s in audio; video; both | 78; 33; 2 | 0; 0; 0 |
+| Repeated jumps or losses, a later loss, a new latency, drift that steps back | | 0 |
+| Still periods: no fault; audio dropped; both dropped | 0; 0; 5 | 0; 0; 0 |
+| Still periods, a jump from 1.5 s in audio; video; both | 159; 414; 28 | 0; 16; 0 |
+| Still periods, a jump from 0.3 s in audio; video; both | | 14; 22; 0 |
 
-A small jump hides in the interleaving's jitter. A jump between frames that are 2 s apart cannot be dated more exactly than that.
+The command is `go test ./internal/ingest/segmenter -run RandomPublishers -seeds 1000 -first-seed 10000`. A lone jump in a stream with still periods may leave 0.2 s;
+every other case must be exact. A stream needs one second of evenly spaced frames before the jump, or there is no skew to compare with.
+
+- A reference that follows the recent skew would take a drifting clock's own correction for a jump. The reference is the range of all earlier peaks.
+- Accepting only corrections that equal a step missed 80 of 200 small video jumps in still periods. A skew more than 0.2 s outside the range is now corrected after any step.
+  The price: a publisher whose latency changes that much just when it loses frames is shifted until the latency returns.
+- Numbered segments have no order of arrival. Refusing a forward step when both tracks hold equally much media also refused 4 of 100 valid segments with losses in both, so only backward steps are refused.
 
 ## In Chromium with hls.js 1.7.5
 
@@ -62,9 +71,8 @@ The longest time without a new frame, sampled every 0.25 s, one run each with FF
 | Audio appears in a video-only stream; at a reconnect | 10.7 s; 8.3 s |
 | The same, once the page replaces its MediaSource there | 1.0 s; 1.5 s |
 
-A MediaSource cannot gain a track. A silent track in every video-only stream would avoid the last case in all players. It was not built,
-because such a stream would declare audio that it lacks, and its numbered segments would no longer be stored unchanged. A track that the
-PMT, the RTMP metadata or a sequence header declares does get silence from the start.
+A MediaSource cannot gain a track: without the page's help, hls.js, video.js and Chromium stop for good. So every stream now has a track from its first segment.
+The cost is that a video-only stream declares audio. Numbered segments without audio stay as they are, because publishers may compare the stored bytes.
 
 ## Wrong guesses
 

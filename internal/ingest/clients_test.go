@@ -179,10 +179,14 @@ func dialRTMPWithOffset(t testing.TB, server *testServer, timeOffset time.Durati
 		},
 		end: func() {
 			require.NoError(t, demuxer.Flush())
-			_ = client.Write(&message.CommandAMF0{ChunkStreamID: 3, Name: "deleteStream", Arguments: []any{nil, float64(1)}})
+			endRTMP(client)
 		},
 		drop: client.Close,
 	}
+}
+
+func endRTMP(client *gortmplib.Client) {
+	_ = client.Write(&message.CommandAMF0{ChunkStreamID: 3, Name: "deleteStream", Arguments: []any{nil, float64(1)}})
 }
 
 // pushSegments cuts data as the push command does, and uploads it without pacing.

@@ -137,3 +137,24 @@ func TestCustomChannelLayoutIsRefusedInASegment(t *testing.T) {
 	input := encodeClips(t, clip{seconds: 1, options: "-af aformat=channel_layouts=5.1(side)"})
 	require.Regexp(t, "^415 .*-ac 2", startServer(t).request(t, "PUT", "arena/a/0", streamKey, "", input))
 }
+
+func TestFramesThatShareAnRTMPMessageAreSeparated(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"", "-bf 0"} {
+		input, server := encodeClips(t, clip{seconds: 3, options: "-an " + options}), startServer(t)
+		client, err := connectRTMP(t, server.rtmpAddress, streamKey)
+		require.NoError(t, err)
+		writer := &rtmpWriter{t: t, client: client}
+		for frames := range slices.Chunk(mpegtstest.ReadFrames(t, input).Video, 10) {
+			frames[8].Data = slices.Concat(frames[8].Data, frames[9].Data)
+			for _, frame := range frames[:9] {
+				require.NoError(t, writer.WriteVideo(frame))
+			}
+		}
+		endRTMP(client)
+		server.waitForDisconnect(t, cleanEnd)
+		requirePresentationOrder(t, input, server.getSegments())
+		require.Equal(t, hashPictures(t, input), hashPictures(t, slices.Concat(server.getSegments()...)))
+		checkRenditions(t, server)
+	}
+}

@@ -155,6 +155,9 @@ func (c inputCase) checkOutput(t *testing.T, server *testServer, protocol string
 
 	status := state.status
 	require.Equal(t, protocol, status.Protocol)
+	if protocol == "http" && strings.HasSuffix(c.format, " ") {
+		c.format += mpegts.DefaultAudioCodec // push has added the silent track.
+	}
 	require.Equal(t, cmp.Or(c.format, "160x90@30 mp4a.40.2"), fmt.Sprintf("%dx%d@%v %s", status.Width, status.Height, status.FrameRate, status.AudioCodec))
 	require.Positive(t, status.Bitrate)
 	if c.warning == "" {
@@ -169,6 +172,10 @@ func (c inputCase) checkOutput(t *testing.T, server *testServer, protocol string
 func (c inputCase) compareFrames(t *testing.T, input, output *mpegtstest.Recorder) {
 	const roundingTicks = 300 // RTMP has milliseconds, and grouped audio frames may move by 2 ms.
 	require.Len(t, output.Video, len(input.Video))
+	if len(input.Audio) == 0 {
+		require.InDelta(t, len(input.Video)*48000/30/1024, len(output.Audio), 6, "frames of silence")
+		output.Audio = nil
+	}
 	if c.isSpliced || strings.Contains(c.segments, "|") {
 		require.InDelta(t, len(input.Audio), len(output.Audio), 6)
 		return

@@ -72,6 +72,9 @@ func (s *session) saveSegments() {
 		service.metrics.countSegment(s.protocol, size, segment.cutTime)
 
 		status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval, receipt)
+		if segment.AudioTrackCount == 0 { // The silent track is no part of the input.
+			status.AudioCodec, status.SampleRate, status.ChannelCount = "", 0, 0
+		}
 		status.Warnings = appendAudioWarnings(status.Warnings, segment.Segment)
 		warnings = slices.Compact(slices.Sorted(slices.Values(append(status.Warnings, warnings...))))
 		status.Warnings = warnings

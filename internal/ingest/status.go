@@ -33,7 +33,7 @@ func appendAudioWarnings(warnings []string, segment segmenter.Segment) []string 
 	if segment.DroppedAudioFrameCount > maxUnreportedAudioDrops {
 		warnings = append(warnings, warningDroppedAudio)
 	}
-	if segment.Silence > maxUnreportedSilence {
+	if segment.AudioTrackCount > 0 && segment.Silence > maxUnreportedSilence {
 		warnings = append(warnings, warningSilence)
 	}
 	if segment.AudioTrackCount > 1 {

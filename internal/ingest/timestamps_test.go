@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
 // fault changes the frames that a publisher sends.
@@ -39,6 +41,11 @@ func dropAudio(start, end float64) fault {
 
 func delayAudio(seconds float64) fault {
 	return changeFrames("audio", -1, 99, func(frame *sentFrame) { frame.time += seconds })
+}
+
+// groupAudio sends the audio frames of each interval together, at its end.
+func groupAudio(seconds float64) fault {
+	return changeFrames("audio", -1, 99, func(frame *sentFrame) { frame.time = math.Ceil(frame.time/seconds) * seconds })
 }
 
 // swapTimestamps exchanges the timestamps of every 23rd frame of a track with those of the next.
@@ -85,43 +92,47 @@ func TestSoundAndPictureStayTogether(t *testing.T) {
 		// upload is the status for the same frames cut by another muxer; 0 if that is not tried.
 		upload int
 	}{
-		"PTS equal to DTS":            {faults: []fault{omitPTS}, upload: 201},
-		"PTS equal to DTS, 1 B-frame": {options: "-bf 1", faults: []fault{omitPTS}, upload: 201},
-		"PTS equal to DTS, long GOP":  {options: "-g 250 -bf 7", faults: []fault{omitPTS}, warning: "keyframe interval"},
-		"DTS equal to PTS":            {faults: []fault{omitDTS}, upload: 201},
-		"DTS equal to PTS, long GOP":  {options: "-g 250 -bf 8", faults: []fault{omitDTS}, warning: "keyframe interval"},
-		"DTS after PTS":               {faults: []fault{changeFrames("video", -1, 99, func(frame *sentFrame) { frame.DTS += 6000 })}, upload: 201},
-		"video inversions":            {faults: []fault{swapTimestamps(false)}, upload: 201},
-		"inversions without B-frames": {options: "-bf 0", faults: []fault{swapTimestamps(false)}, upload: 201},
-		"audio inversions":            {faults: []fault{swapTimestamps(true)}, upload: 201},
-		"audio jitter":                {faults: []fault{addAudioJitter}},
-		"one early video frame":       {faults: []fault{shiftFrames("video", 5.01, 5.04, -0.6)}, discontinuityCount: 1},
-		"one late video frame":        {faults: []fault{shiftFrames("video", 5.01, 5.04, 0.3)}},
-		"one wild video frame":        {faults: []fault{shiftFrames("video", 5.01, 5.04, 500)}, discontinuityCount: 1, upload: 400},
-		"one late audio frame":        {faults: []fault{shiftFrames("audio", 5.01, 5.03, 0.6)}},
-		"audio jumps forward":         {faults: []fault{shiftFrames("audio", 5.2, 99, 100)}, upload: 400},
-		"audio jumps by 2.5 s":        {faults: []fault{shiftFrames("audio", 5.2, 99, 2.5)}},
-		"audio jumps by 0.6 s":        {faults: []fault{shiftFrames("audio", 5.2, 99, 0.6)}},
-		"audio jumps back by 0.6 s":   {faults: []fault{shiftFrames("audio", 5.2, 99, -0.6)}},
-		"audio restarts":              {faults: []fault{shiftFrames("audio", 5.2, 99, -1006)}, upload: 400},
-		"audio has its own clock":     {faults: []fault{shiftFrames("audio", -1, 99, 5000)}, upload: 400},
-		"audio pauses and restarts":   {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -1008)}, lostBeepCount: 4, warning: "silence"},
-		"audio clock pauses":          {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -4)}, lostBeepCount: 4, warning: "silence"},
-		"video jumps forward":         {faults: []fault{shiftFrames("video", 5.2, 99, 100)}, discontinuityCount: 1, upload: 400},
-		"video jumps by 2.5 s":        {faults: []fault{shiftFrames("video", 5.2, 99, 2.5)}, discontinuityCount: 1},
-		"video jumps by 0.6 s":        {faults: []fault{shiftFrames("video", 5.2, 99, 0.6)}},
-		"video jumps back by 0.6 s":   {faults: []fault{shiftFrames("video", 5.2, 99, -0.6)}, discontinuityCount: 1},
-		"video restarts":              {faults: []fault{shiftFrames("video", 5.999, 99, -1006)}, discontinuityCount: 1, upload: 400},
-		"both jump inside a GOP":      {faults: []fault{shiftFrames("audio video", 5.2, 99, -77.7)}, discontinuityCount: 1},
-		"both pause for 0.6 s":        {faults: []fault{delayAudio(-0.3), shiftFrames("video", 5.2, 99, 0.6), shiftFrames("audio", 4.9, 99, 0.6)}},
-		"both jump, 3 s apart":        {faults: []fault{shiftFrames("video", 3.2, 99, 50), shiftFrames("audio", 6.2, 99, 50)}, discontinuityCount: 1},
-		"audio arrives 2.2 s late":    {faults: []fault{delayAudio(2.2)}},
-		"audio arrives 2.2 s early":   {faults: []fault{delayAudio(-2.2)}},
-		"audio stops for 6 s":         {faults: []fault{dropAudio(3, 9)}, lostBeepCount: 6, warning: "silence", upload: 201},
-		"5.1 audio stops for good":    {options: "-ac 6", faults: []fault{dropAudio(3, 99)}, lostBeepCount: 9, warning: "silence", upload: 201},
-		"stereo audio starts late":    {options: "-ac 2", faults: []fault{dropAudio(-1, 5)}, lostBeepCount: 5, warning: "silence", upload: 201},
-		"sample rate changes":         {faults: []fault{replaceAudio(t, 6.1, "-ar 44100")}, discontinuityCount: 1},
-		"channels change in a GOP":    {faults: []fault{replaceAudio(t, 5.2, "-ac 2")}, lostBeepCount: 1, discontinuityCount: 1, upload: 201},
+		"PTS equal to DTS":                  {faults: []fault{omitPTS}, upload: 201},
+		"PTS equal to DTS, 1 B-frame":       {options: "-bf 1", faults: []fault{omitPTS}, upload: 201},
+		"PTS equal to DTS, long GOP":        {options: "-g 250 -bf 7", faults: []fault{omitPTS}, warning: "keyframe interval"},
+		"DTS equal to PTS":                  {faults: []fault{omitDTS}, upload: 201},
+		"DTS equal to PTS, long GOP":        {options: "-g 250 -bf 8", faults: []fault{omitDTS}, warning: "keyframe interval"},
+		"DTS after PTS":                     {faults: []fault{changeFrames("video", -1, 99, func(frame *sentFrame) { frame.DTS += 6000 })}, upload: 201},
+		"video inversions":                  {faults: []fault{swapTimestamps(false)}, upload: 201},
+		"inversions without B-frames":       {options: "-bf 0", faults: []fault{swapTimestamps(false)}, upload: 201},
+		"audio inversions":                  {faults: []fault{swapTimestamps(true)}, upload: 201},
+		"audio jitter":                      {faults: []fault{addAudioJitter}},
+		"one early video frame":             {faults: []fault{shiftFrames("video", 5.01, 5.04, -0.6)}, discontinuityCount: 1},
+		"one late video frame":              {faults: []fault{shiftFrames("video", 5.01, 5.04, 0.3)}},
+		"one wild video frame":              {faults: []fault{shiftFrames("video", 5.01, 5.04, 500)}, discontinuityCount: 1, upload: 400},
+		"one late audio frame":              {faults: []fault{shiftFrames("audio", 5.01, 5.03, 0.6)}},
+		"audio jumps forward":               {faults: []fault{shiftFrames("audio", 5.2, 99, 100)}, upload: 400},
+		"audio jumps by 2.5 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 2.5)}},
+		"audio jumps by 0.6 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 0.6)}},
+		"audio jumps back by 0.6 s":         {faults: []fault{shiftFrames("audio", 5.2, 99, -0.6)}, upload: 400},
+		"audio jumps by 0.3 s, grouped":     {options: "-ar 22050", faults: []fault{groupAudio(0.35), shiftFrames("audio", 5.2, 99, 0.3)}},
+		"late audio jumps back by 0.3 s":    {faults: []fault{shiftFrames("audio", 5.2, 99, -0.3), groupAudio(0.35), delayAudio(0.3)}},
+		"video jumps by 0.3 s, late audio":  {faults: []fault{groupAudio(0.35), delayAudio(0.3), shiftFrames("video", 5.2, 99, 0.3)}},
+		"video jumps by 1.1 s, early audio": {faults: []fault{delayAudio(-0.6), shiftFrames("video", 5.2, 99, 1.1)}, discontinuityCount: 1},
+		"audio restarts":                    {faults: []fault{shiftFrames("audio", 5.2, 99, -1006)}, upload: 400},
+		"audio has its own clock":           {faults: []fault{shiftFrames("audio", -1, 99, 5000)}, upload: 400},
+		"audio pauses and restarts":         {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -1008)}, lostBeepCount: 4, warning: "silence"},
+		"audio clock pauses":                {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -4)}, lostBeepCount: 4, warning: "silence"},
+		"video jumps forward":               {faults: []fault{shiftFrames("video", 5.2, 99, 100)}, discontinuityCount: 1, upload: 400},
+		"video jumps by 2.5 s":              {faults: []fault{shiftFrames("video", 5.2, 99, 2.5)}, discontinuityCount: 1},
+		"video jumps by 0.6 s":              {faults: []fault{shiftFrames("video", 5.2, 99, 0.6)}},
+		"video jumps back by 0.6 s":         {faults: []fault{shiftFrames("video", 5.2, 99, -0.6)}, discontinuityCount: 1, upload: 400},
+		"video restarts":                    {faults: []fault{shiftFrames("video", 5.999, 99, -1006)}, discontinuityCount: 1, upload: 400},
+		"both jump inside a GOP":            {faults: []fault{shiftFrames("audio video", 5.2, 99, -77.7)}, discontinuityCount: 1},
+		"both pause for 0.6 s":              {faults: []fault{delayAudio(-0.3), shiftFrames("video", 5.2, 99, 0.6), shiftFrames("audio", 4.9, 99, 0.6)}},
+		"both jump, 3 s apart":              {faults: []fault{shiftFrames("video", 3.2, 99, 50), shiftFrames("audio", 6.2, 99, 50)}, discontinuityCount: 1},
+		"audio arrives 2.2 s late":          {faults: []fault{delayAudio(2.2)}},
+		"audio arrives 2.2 s early":         {faults: []fault{delayAudio(-2.2)}},
+		"audio stops for 6 s":               {faults: []fault{dropAudio(3, 9)}, lostBeepCount: 6, warning: "silence", upload: 201},
+		"5.1 audio stops for good":          {options: "-ac 6", faults: []fault{dropAudio(3, 99)}, lostBeepCount: 9, warning: "silence", upload: 201},
+		"stereo audio starts late":          {options: "-ac 2", faults: []fault{dropAudio(-1, 5)}, lostBeepCount: 5, warning: "silence", upload: 201},
+		"sample rate changes":               {faults: []fault{replaceAudio(t, 6.1, "-ar 44100")}, discontinuityCount: 1},
+		"channels change in a GOP":          {faults: []fault{replaceAudio(t, 5.2, "-ac 2")}, lostBeepCount: 1, discontinuityCount: 1, upload: 201},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -167,27 +178,44 @@ func checkUploads(t *testing.T, input []byte, segments [][]byte, expectedStatus,
 	}
 }
 
-func TestAudioTrackSurvivesAReconnectWithoutIt(t *testing.T) {
-	t.Parallel()
-	first, second := encodeClips(t, clip{seconds: 2, options: "-ar 44100"}), encodeClips(t, clip{seconds: 4, options: "-an"})
-	for _, protocol := range []string{"mpegts", "rtmp", "srt", "http"} {
-		server := startServer(t)
-		for index, data := range [][]byte{first, second} {
-			if protocol == "http" {
-				require.NoError(t, pushSegments(t, server, data))
-				continue
-			}
-			client := streamProtocols[protocol](t, server)
-			client.send(data)
-			client.end()
-			server.waitForState(t, "the broadcast has ended", func(state backendState) bool { return len(state.disconnects) > index })
+// publishInTurn sends each input as a broadcast of its own.
+func publishInTurn(t *testing.T, protocol string, inputs ...[]byte) *testServer {
+	server := startServer(t)
+	for index, data := range inputs {
+		if protocol == "http" {
+			require.NoError(t, pushSegments(t, server, data))
+			continue
 		}
-		saved := server.getState().saved
-		require.Len(t, saved, 2)
-		require.Equal(t, saved[0].Info.Format, saved[1].Info.Format, protocol)
-		require.Empty(t, findBeeps(t, server.getSegments()[1:]))
-		stream, err := mpegts.Demux(server.getSegments()[1])
-		require.NoError(t, err)
-		require.InDelta(t, 4*44100/1024, len(stream.Audio), 4)
+		client := streamProtocols[protocol](t, server)
+		client.send(data)
+		client.end()
+		server.waitForState(t, "the broadcast has ended", func(state backendState) bool { return len(state.disconnects) > index })
+	}
+	return server
+}
+
+// Players can neither add nor remove a track, so findBeeps requires one in every segment.
+func TestAudioTrackExistsBeforeAndAfterTheInputHasOne(t *testing.T) {
+	t.Parallel()
+	videoOnly, frames := encodeClips(t, clip{seconds: 2, options: "-an"}), listSentFrames(t, encodeSignal(t, "-ar 44100"))
+	var leading mpegts.Stream // Its PMT declares no audio.
+	leading.Layout = mpegts.NewLayout(0, false)
+	frames = changeFrames("video", -1, 5.99, func(frame *sentFrame) {
+		leading.Video, frame.Data = append(leading.Video, frame.Frame), nil
+	})(dropAudio(-1, 6.1)(frames))
+	gainsAudio := slices.Concat(mpegts.Mux(nil, leading), muxSentFrames(frames))
+	for _, protocol := range []string{"mpegts", "rtmp", "srt", "http"} {
+		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
+			server := publishInTurn(t, protocol, gainsAudio, videoOnly)
+			segments, saved := server.getSegments(), server.getState().saved
+			last := len(segments) - 1
+			requireSync(t, segments[:last], signalSeconds-6)
+			require.Empty(t, findBeeps(t, segments[last:]))
+			require.InDelta(t, 2*saved[last].Info.SampleRate/1024, len(mpegtstest.ReadFrames(t, segments[last]).Audio), 4)
+			if protocol != "http" { // push does not know the previous format.
+				require.Equal(t, 44100, saved[last].Info.SampleRate)
+			}
+		})
 	}
 }

@@ -204,11 +204,16 @@ func requireSameTransport(t *testing.T, description encoder.Description, sourceD
 		timestamps = append(timestamps, frame.PTS)
 	}
 	slices.Sort(timestamps)
+	expected := slices.Clone(rendition.Video)
+	for index := range expected {
+		expected[index].DTS = source.Video[index*description.Output.FrameDivisor].DTS
+	}
+	mpegts.LimitDTSSteps(expected)
 	for index, rank := range mpegts.RankByPTS(rendition.Video) {
 		frame := rendition.Video[index]
 		require.LessOrEqual(t, frame.DTS, frame.PTS)
 		require.Equal(t, timestamps[rank*description.Output.FrameDivisor], frame.PTS)
-		require.Equal(t, source.Video[index*description.Output.FrameDivisor].DTS, frame.DTS)
+		require.Equal(t, expected[index].DTS, frame.DTS)
 	}
 	info, err := mpegts.Probe(result)
 	require.NoError(t, err)

@@ -161,5 +161,6 @@ func (s timestamps) apply(frames []mpegts.Frame) error {
 			return errors.New("output has more B-frames than the source's timestamps allow; do not set -bf")
 		}
 	}
+	mpegts.LimitDTSSteps(frames)
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// maxJitter is the largest timestamp error that needs no explanation.
 	maxJitter = second / 10
+	// maxEvenStep is the longest step of the video at which the order of arrival is exact enough to measure.
+	maxEvenStep = second / 4
 	// A forward step of the video is a jump above maxFrameGap, and above maxSilentGap if the audio did
 	// not continue during it.
 	maxSilentGap = second
@@ -25,9 +27,18 @@ type videoClock struct {
 	latest        [mpegts.UsualReorderDepth + 1]int64
 	frameTicks    int64 // The latest ordinary step.
 	keyframeDelay int64 // PTS minus DTS of the latest keyframe.
+	previousStep  int64 // On the timeline.
 	previousJump  int64 // The step of the previous frame, if that was a jump.
 	// gapTicks is the longest recent step up to maxFrameGap, and gapEnd is where it ended.
 	gapTicks, gapEnd int64
+}
+
+// videoStep describes how a frame's DTS follows the previous ones.
+type videoStep struct {
+	isJump      bool  // The timeline omits it.
+	isIrregular bool  // It is a jump, or frames may be missing.
+	excess      int64 // The step of the input, minus an ordinary one.
+	startPTS    int64 // On the timeline.
 }
 
 // getTime returns the highest DTS on the timeline.
@@ -36,9 +47,6 @@ func (c *videoClock) getTime() int64 { return c.latest[len(c.latest)-1] }
 // getInputTime returns getTime on the input's clock.
 func (c *videoClock) getInputTime() int64 { return c.getTime() - c.offset }
 
-// hasGap reports whether a recent step was too long for the order of arrival to be exact.
-func (c *videoClock) hasGap() bool { return c.gapTicks > timestampBias }
-
 func (c *videoClock) start(dts int64) {
 	c.hasStarted = true
 	for index := range c.latest {
@@ -46,8 +54,9 @@ func (c *videoClock) start(dts int64) {
 	}
 }
 
-// advance returns a frame's timestamps on the timeline, and whether they jumped.
-func (c *videoClock) advance(frame mpegts.Frame, isIDR bool, audio *audioTrack) (pts, dts int64, isJump bool) {
+// advance returns a frame's timestamps on the timeline, and how they follow the previous ones.
+// isReordered says that the picture is presented before an earlier one.
+func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, audio *audioTrack) (pts, dts int64, result videoStep) {
 	now := c.getTime()
 	dts = mpegts.UnwrapTimestamp(frame.DTS+c.offset, now)
 	pts = mpegts.UnwrapTimestamp(frame.PTS+c.offset, dts)
@@ -59,11 +68,14 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR bool, audio *audioTrack) 
 		}
 	}
 	step := dts - now
-	isBackward := dts < c.latest[0]-maxJitter || (isIDR && step < -maxJitter/2)
-	isForward := step > maxFrameGap || (step > maxSilentGap && !c.hasGap() && audio.isMissingAt(now, dts-step/2))
+	// A B-frame whose DTS is its PTS goes back by design. Any other frame may go back behind one late frame only.
+	goesBack := step < -maxJitter && (!isReordered || c.keyframeDelay > 0)
+	isBackward := dts < c.latest[0]-maxJitter || (isIDR && step < -maxJitter/2) || (goesBack && dts < c.latest[len(c.latest)-2])
+	isForward := step > maxFrameGap || (step > maxSilentGap && c.gapTicks <= maxEvenStep && audio.isMissingAt(now, dts-step/2))
 	isReturn := c.previousJump < 0 && getDistance(step, -c.previousJump) <= 3*c.frameTicks // After one wrong timestamp.
-	isJump, c.previousJump = isBackward || isForward || isReturn, 0
-	if isJump {
+	result = videoStep{isJump: isBackward || isForward || isReturn, excess: step - c.frameTicks, startPTS: now + c.keyframeDelay}
+	result.isIrregular = result.isJump || goesBack || step > min(maxEvenStep, max(c.previousStep, c.frameTicks)+maxJitter)
+	if c.previousJump = 0; result.isJump {
 		shift := c.frameTicks - step
 		c.offset, c.previousJump, pts, dts = c.offset+shift, step, pts+shift, dts+shift
 	}
@@ -73,8 +85,9 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR bool, audio *audioTrack) 
 	if isIDR {
 		c.keyframeDelay = max(0, pts-dts)
 	}
+	c.previousStep = dts - now
 	c.record(dts)
-	return pts, dts, isJump
+	return pts, dts, result
 }
 
 func (c *videoClock) record(dts int64) {

@@ -29,7 +29,7 @@ type outputState struct {
 	order      mpegts.OrderRestorer
 	dtsExcess  int64
 
-	// audioConfig is the latest one that was output, declared or inherited. It never returns to zero.
+	// audioConfig is the latest one that was output or inherited.
 	audioConfig mpegts.AudioConfig
 	// lastAudioPTS and audioEnd are those of the latest output frame.
 	lastAudioPTS, audioEnd int64
@@ -38,7 +38,11 @@ type outputState struct {
 // emitReadySegments emits each cut segment whose audio has arrived or is overdue.
 func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	if s.clock.hasStarted {
-		s.audio.mapFrames(&s.clock, isFinal)
+		endPTS := s.clock.getTime()
+		for _, c := range s.cuts {
+			endPTS = max(endPTS, c.endPTS)
+		}
+		s.audio.mapFrames(&s.clock, endPTS, isFinal)
 	}
 	for len(s.cuts) > 0 && (isFinal || s.audio.isComplete(s.cuts[0], s.clock.getTime())) {
 		s.cutAtAudioChange()
@@ -86,22 +90,19 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 		startPTS, info.VideoSize = min(startPTS, frame.PTS), info.VideoSize+len(frame.Data)
 	}
 	info.FrameRate = chooseFrameRate(mpegts.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, info.FrameRate), durationTicks)
+	mpegts.LimitDTSSteps(video)
 	info.Duration, info.StartTicks, info.EndsInGOP = mpegts.ConvertToDuration(durationTicks), output.startTicks&mpegts.TimestampMask, c.endsInGOP
 	// The format changes only where a discontinuity is possible.
-	config := mpegts.FindAudioConfig(output.format)
 	if first.picture.IsRandomAccess() {
-		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.getDeclaredAudio())
+		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.declaredAudio, mpegts.DefaultAudioConfig)
 	} else {
 		info.Interlaced = output.format.Interlaced
 	}
-	if first.picture.IsRandomAccess() || (config != mpegts.AudioConfig{}) {
-		config = output.audioConfig
-	}
-	config.Describe(&info.Format)
-	audio, droppedCount := s.takeAudio(config, startPTS, c.endPTS+ptsOffset, ptsOffset)
+	output.audioConfig.Describe(&info.Format)
+	audio, droppedCount := s.takeAudio(startPTS, c.endPTS+ptsOffset, ptsOffset)
 
 	segment := Segment{
-		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
+		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, true), Video: video, Audio: audio.Frames}),
 		Info: info, Discontinuity: output.index > 0 && (first.followsJump || !isSameFormat(info.Format, output.format)),
 		KeyframeInterval: mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime)),
 		Silence:          mpegts.ConvertToDuration(audio.SilenceTicks),
@@ -116,13 +117,6 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 	return segment
 }
 
-func (s *Segmenter) getDeclaredAudio() mpegts.AudioConfig {
-	if s.audioTrackCount == 0 {
-		return mpegts.AudioConfig{}
-	}
-	return cmp.Or(s.declaredAudio, mpegts.DefaultAudioConfig)
-}
-
 // countAudioBefore returns the number of leading mapped frames that start before pts on the timeline.
 func (s *Segmenter) countAudioBefore(pts int64) int {
 	if index := slices.IndexFunc(s.audio.frames[:s.audio.mappedCount], func(frame queuedFrame) bool { return frame.PTS >= pts }); index >= 0 {
@@ -133,15 +127,12 @@ func (s *Segmenter) countAudioBefore(pts int64) int {
 
 // takeAudio returns a segment's audio track, and the number of frames that overlapped earlier ones.
 // startPTS and endPTS are output timestamps, which exceed the timeline's by ptsOffset.
-func (s *Segmenter) takeAudio(config mpegts.AudioConfig, startPTS, endPTS, ptsOffset int64) (audio mpegts.FilledAudio, droppedCount int) {
-	if config == (mpegts.AudioConfig{}) {
-		return audio, 0
-	}
+func (s *Segmenter) takeAudio(startPTS, endPTS, ptsOffset int64) (audio mpegts.FilledAudio, droppedCount int) {
 	output, minPTS := &s.output, int64(math.MinInt64)
-	if output.format.AudioCodec == "" || s.video.frames[0].followsJump {
+	if output.index == 0 || s.video.frames[0].followsJump {
 		minPTS = s.video.frames[0].DTS - maxAudioLead
 	}
-	if output.format.AudioCodec == "" {
+	if output.index == 0 {
 		output.audioEnd = startPTS
 	}
 	queued := s.audio.frames[:s.countAudioBefore(endPTS-ptsOffset)]
@@ -153,7 +144,7 @@ func (s *Segmenter) takeAudio(config mpegts.AudioConfig, startPTS, endPTS, ptsOf
 			droppedCount++
 		}
 	}
-	audio = mpegts.FillAudio(frames, config, output.audioEnd, endPTS)
+	audio = mpegts.FillAudio(frames, output.audioConfig, output.audioEnd, endPTS)
 	output.lastAudioPTS, output.audioEnd = audio.Frames[len(audio.Frames)-1].PTS, audio.EndPTS
 	return audio, droppedCount
 }

@@ -69,8 +69,8 @@ func (p *parameterSets) readAccessUnit(data []byte) (accessUnit, error) {
 			p.otherUnits = append(append(p.otherUnits, startCode...), unit...)
 		}
 	}
-	if result.slices == nil {
-		return result, nil
+	if len(result.slices) <= 1 { // A NAL unit header alone is no picture.
+		return accessUnit{}, nil
 	}
 	if p.sps == nil || len(p.ppsByID) == 0 {
 		result.picture = mpegts.Picture{} // Decoding cannot start here.

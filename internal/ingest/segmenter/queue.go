@@ -20,6 +20,9 @@ type queuedFrame struct {
 	step        int64 // The input PTS minus the end of the previous frame.
 }
 
+// hasStep reports whether an audio frame does not continue the previous one.
+func (f queuedFrame) hasStep() bool { return getDistance(f.step, 0) > maxJitter }
+
 func splitFrames(queued []queuedFrame) (frames []mpegts.Frame, pictures []mpegts.Picture) {
 	frames, pictures = make([]mpegts.Frame, len(queued)), make([]mpegts.Picture, len(queued))
 	for index, frame := range queued {

@@ -8,7 +8,8 @@
 //   - Each segment starts at the tick at which the previous one ends, whatever the input's
 //     timestamps do, so a player that ignores discontinuity tags still sees one timeline.
 //   - DTS increase in decode order, and PTS in presentation order.
-//   - Once there is an audio track, it has no gap and one configuration per segment.
+//   - There is an audio track, with no gap and one configuration per segment. It is silent where the
+//     input has none, because players can neither add nor remove a track.
 package segmenter
 
 import (
@@ -42,7 +43,7 @@ type Segment struct {
 	DroppedAudioFrameCount int
 	// Silence is the duration of the audio that was generated.
 	Silence time.Duration
-	// AudioTrackCount is the number of audio tracks that the input has declared.
+	// AudioTrackCount is the number of audio tracks that the input has declared or sent.
 	AudioTrackCount int
 }
 
@@ -78,8 +79,9 @@ type Segmenter struct {
 	audio     audioTrack
 
 	clock         videoClock
-	hasJumped     bool // Since the latest keyframe or recovery point.
-	isFrameQueued bool // The latest frame was not dropped.
+	hasJumped     bool           // Since the latest keyframe or recovery point.
+	isFrameQueued bool           // The latest frame was not dropped.
+	lastPresented mpegts.Picture // The last so far in presentation order.
 	// startPicture is the recovery point at which the stream began, until a frame follows it in
 	// presentation order. Those that precede it refer to pictures that were never sent.
 	startPicture                   *mpegts.Picture
@@ -106,8 +108,7 @@ func New(options Options) (*Segmenter, error) {
 	}, nil
 }
 
-// DeclareAudio implements mpegts.TrackListener. A declared track is silent until its first frame,
-// because players cannot add a track later.
+// DeclareAudio implements mpegts.TrackListener. Silence before the first audio frame gets config.
 func (s *Segmenter) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
 	s.declaredAudio, s.audioTrackCount = config, trackCount
 }
@@ -134,9 +135,13 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 		s.clock.start(s.keyframeTime)
 		s.audio.dateEarlyFrames(s.keyframeTime)
 	}
-	pts, dts, isJump := s.clock.advance(frame, picture.IsIDR, &s.audio)
-	s.hasJumped = s.hasJumped || isJump
-	s.audio.skew.endVideoFrame(s.clock.hasGap())
+	isReordered := !picture.IsIDR && picture.Precedes(s.lastPresented)
+	if !isReordered {
+		s.lastPresented = picture
+	}
+	pts, dts, step := s.clock.advance(frame, picture.IsIDR, isReordered, &s.audio)
+	s.hasJumped = s.hasJumped || step.isJump
+	s.audio.observeVideo(&s.clock, step)
 	if err := s.checkKeyframeInterval(picture); err != nil {
 		return err
 	}
@@ -191,6 +196,7 @@ func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
 	if err := s.checkQueueLimits(len(frame.Data)); err != nil {
 		return err
 	}
+	s.audioTrackCount = max(s.audioTrackCount, 1)
 	reference := s.audio.inputPTS
 	if s.clock.hasStarted {
 		reference = s.clock.getInputTime()

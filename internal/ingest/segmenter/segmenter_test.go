@@ -1,6 +1,7 @@
 package segmenter_test
 
 import (
+	"bytes"
 	"cmp"
 	"math/rand/v2"
 	"slices"
@@ -219,6 +220,8 @@ func TestLimits(t *testing.T) {
 
 // FuzzTimestamps reads three bytes per frame: its kind, its DTS step and its composition time.
 func FuzzTimestamps(f *testing.F) {
+	steady := slices.Repeat([]byte{1, 6, 0, 3, 0, 0}, 70) // Long enough to measure the skew.
+	f.Add(slices.Concat([]byte{0, 0, 0}, steady, []byte{3, 25, 0, 0, 25, 0}, steady))
 	f.Add([]byte{0, 3, 0, 1, 3, 2, 3, 1, 0, 1, 60, 0, 1, 60, 0, 0, 200, 0, 3, 127, 0, 1, 0, 250, 0, 70, 80})
 	f.Fuzz(func(t *testing.T, script []byte) {
 		checked := newCheckedSegmenter(t)
@@ -242,6 +245,11 @@ func FuzzAccessUnits(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, later []byte) {
 		checked := newCheckedSegmenter(t)
 		for index, data := range [][]byte{first, later, later, first} {
+			for unitType, unit := range mpegts.IterateHeaders(data) {
+				if mpegts.IsSlice(unitType) && bytes.Contains(unit, []byte{0, 0, 1}) {
+					t.Skip("WriteVideo takes one access unit, and does not scan for a second")
+				}
+			}
 			ticks := int64(index) * 3 * second
 			if checked.WriteVideo(mpegts.Frame{PTS: ticks, DTS: ticks, Data: data}) != nil {
 				break

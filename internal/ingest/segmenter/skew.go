@@ -1,36 +1,56 @@
 package segmenter
 
-// skewWindow is the number of audio frames over which the skew is averaged.
-const skewWindow = 64
+// skewWindow is how long the skew is measured. It covers a group of audio frames.
+const skewWindow = maxAudioWait
 
-type skewMean struct {
-	mean        int64
-	sampleCount int
+// skewMeter measures how the tracks are interleaved. The skew is the end of the audio that has arrived
+// minus the video's time. Grouping and delays only lower it, so its peak in a window is exact to one
+// frame of each track, whereas its mean is not.
+//
+// Audio that arrives during a gap in the video would raise it. MPEG-TS reveals a frame only with the
+// next one, so the video's time is that of the second frame after the audio.
+type skewMeter struct {
+	startTime  int64
+	frameCount int
+	audioEnds  [2]int64 // At the two latest video frames, on the input's clock.
+	peak       int64
 }
 
-// skewEstimator averages the skew of the audio frames that arrive between closely spaced video frames.
-// A gap in the video inflates the skew, and shows up to two frames later: MPEG-TS reveals the end of a
-// frame only with the next one. So a sample counts once two more video frames have followed it.
-type skewEstimator struct {
-	confirmed, previous, current skewMean
+// skewPeak is the result of a window.
+type skewPeak struct {
+	value  int64
+	exists bool
 }
 
-func (e *skewEstimator) getMean() int64   { return e.confirmed.mean }
-func (e *skewEstimator) isReliable() bool { return e.confirmed.sampleCount >= skewWindow }
+func (m *skewMeter) restart(now int64) { *m = skewMeter{startTime: now} }
 
-func (e *skewEstimator) start(skew int64) {
-	e.confirmed.mean, e.previous.mean, e.current.mean = skew, skew, skew
-}
-
-func (e *skewEstimator) addSample(skew int64) {
-	e.current.sampleCount++
-	e.current.mean += (skew - e.current.mean) / int64(min(e.current.sampleCount, skewWindow))
-}
-
-func (e *skewEstimator) endVideoFrame(hasGap bool) {
-	if hasGap {
-		e.previous, e.current = e.confirmed, e.confirmed
-	} else {
-		e.confirmed, e.previous = e.previous, e.current
+// addVideoFrame returns the peak of the window, if that ends at now.
+func (m *skewMeter) addVideoFrame(now, audioEnd int64) (peak skewPeak) {
+	if skew := m.audioEnds[0] - now; m.frameCount <= len(m.audioEnds) || skew > m.peak {
+		m.peak = skew
 	}
+	m.audioEnds = [2]int64{m.audioEnds[1], audioEnd}
+	if m.frameCount++; m.frameCount > len(m.audioEnds) && now-m.startTime >= skewWindow {
+		peak = skewPeak{value: m.peak, exists: true}
+		m.restart(now)
+	}
+	return peak
 }
+
+// skewRange holds the peaks, on the timeline, that a publisher has shown while its tracks were aligned.
+// It forgets none: timestamps that drift and then step back are right again, and so is a sender that
+// drops its backlog.
+type skewRange struct {
+	low, high, latest int64
+	isMeasured        bool // Otherwise the values are estimated from the first frames.
+}
+
+func (r *skewRange) addPeak(skew int64) {
+	if !r.isMeasured {
+		r.low, r.high, r.isMeasured = skew, skew, true
+	}
+	r.low, r.high, r.latest = min(r.low, skew), max(r.high, skew), skew
+}
+
+// getError returns the distance between the range and a skew that is between low and high.
+func (r *skewRange) getError(low, high int64) int64 { return max(0, r.low-high, low-r.high) }

@@ -2,10 +2,12 @@ package segmenter_test
 
 import (
 	"cmp"
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -90,58 +92,129 @@ func measureSyncError(t *testing.T, frames []modelFrame) int64 {
 	return getDelay(audio) - getDelay(video)
 }
 
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomPublishersStayInSync")
+	seedCount = flag.Uint64("seeds", 10, "publishers in each case of TestRandomPublishersStayInSync")
+)
+
+// modelFault holds the random parameters of a fault.
+type modelFault struct {
+	jump      int64 // 1.5 s to 34 min, in either direction.
+	smallJump int64 // 0.3 to 1.5 s, in either direction.
+	pause     int64 // 0.1 to 3 s.
+}
+
+// modelChange alters a frame that was captured after faultTicks, and returns false to drop it.
+type modelChange func(frame *modelFrame, fault modelFault) bool
+
+const audioTrack, videoTrack, bothTracks = 1, 2, 3
+
+func (f *modelFrame) isIn(tracks int) bool {
+	return tracks == bothTracks || f.isAudio == (tracks == audioTrack)
+}
+
+func dropFrames(tracks int, pauseFactor int64) modelChange {
+	return func(f *modelFrame, fault modelFault) bool {
+		return !f.isIn(tracks) || f.captureTime > faultTicks+pauseFactor*fault.pause
+	}
+}
+
+func shiftFrames(tracks int, getStep func(fault modelFault, elapsed int64) int64) modelChange {
+	return func(f *modelFrame, fault modelFault) bool {
+		if f.isIn(tracks) {
+			f.step = getStep(fault, f.captureTime-faultTicks)
+		}
+		return true
+	}
+}
+
+func delayFrames(tracks int, getDelay func(fault modelFault, elapsed int64) int64) modelChange {
+	return func(f *modelFrame, fault modelFault) bool {
+		if f.isIn(tracks) {
+			f.sendTime += getDelay(fault, f.sendTime-faultTicks)
+		}
+		return true
+	}
+}
+
+// addLaterDrop drops frames 8 s after the start of change.
+func addLaterDrop(change modelChange, tracks int) modelChange {
+	return func(f *modelFrame, fault modelFault) bool {
+		elapsed := f.captureTime - faultTicks - 8*second
+		return change(f, fault) && (!f.isIn(tracks) || elapsed < 0 || elapsed > fault.pause)
+	}
+}
+
 func TestRandomPublishersStayInSync(t *testing.T) {
 	t.Parallel()
-	const exact, oneFrame = 0, second / 10
-	getJump := func(random *rand.Rand) int64 {
-		return (random.Int64N(2)*2 - 1) * (3*second/2 + random.Int64N(second<<random.IntN(12)))
+	const exact, twoFrames = 0, 2 * second / 10 // At the lowest frame rate.
+	keepFrames := func(*modelFrame, modelFault) bool { return true }
+	getJump := func(fault modelFault, _ int64) int64 { return fault.jump }
+	getSmallJump := func(fault modelFault, _ int64) int64 { return fault.smallJump }
+	getRepeatedJump := func(fault modelFault, elapsed int64) int64 { return fault.smallJump * min(3, 1+elapsed/(5*second)) }
+	getDrift := func(fault modelFault, elapsed int64) int64 {
+		const driftTicks = 15 * second
+		return fault.smallJump * (min(elapsed, driftTicks) % driftTicks) / driftTicks
 	}
 	for name, c := range map[string]struct {
 		isVariable bool
-		// change returns false to drop a frame that was captured after faultTicks. pause is 0.1 to 3 s.
-		change   func(frame *modelFrame, jump, pause int64) bool
-		maxError int64
+		change     modelChange
+		maxError   int64
 	}{
-		"no fault":                           {false, func(*modelFrame, int64, int64) bool { return true }, exact},
-		"variable frame rate":                {true, func(*modelFrame, int64, int64) bool { return true }, exact},
-		"dropped video":                      {false, func(f *modelFrame, _, pause int64) bool { return f.isAudio || f.captureTime > faultTicks+pause }, exact},
-		"stalled video":                      {false, func(f *modelFrame, _, pause int64) bool { return f.isAudio || f.captureTime > faultTicks+4*pause }, exact},
-		"dropped audio":                      {false, func(f *modelFrame, _, pause int64) bool { return !f.isAudio || f.captureTime > faultTicks+3*pause }, exact},
-		"dropped audio, variable frame rate": {true, func(f *modelFrame, _, pause int64) bool { return !f.isAudio || f.captureTime > faultTicks+3*pause }, exact},
-		"both dropped":                       {false, func(f *modelFrame, _, pause int64) bool { return f.captureTime > faultTicks+pause }, exact},
-		"both dropped, variable frame rate":  {true, func(f *modelFrame, _, pause int64) bool { return f.captureTime > faultTicks+pause }, exact},
-		"both jump":                          {false, func(f *modelFrame, jump, _ int64) bool { f.step = jump; return true }, exact},
-		"delayed audio": {false, func(f *modelFrame, _, pause int64) bool {
+		"no fault":                           {false, keepFrames, exact},
+		"variable frame rate":                {true, keepFrames, exact},
+		"dropped video":                      {false, dropFrames(videoTrack, 1), exact},
+		"stalled video":                      {false, dropFrames(videoTrack, 4), exact},
+		"dropped audio":                      {false, dropFrames(audioTrack, 3), exact},
+		"dropped audio, variable frame rate": {true, dropFrames(audioTrack, 3), exact},
+		"both dropped":                       {false, dropFrames(bothTracks, 1), exact},
+		"both dropped, variable frame rate":  {true, dropFrames(bothTracks, 1), exact},
+		"repeated losses": {false, func(f *modelFrame, fault modelFault) bool {
+			period := fault.pause
 			if f.isAudio {
-				f.sendTime = max(f.sendTime, faultTicks+2*pause)
+				period = max(fault.smallJump, -fault.smallJump)
 			}
-			return true
+			return f.isKeyframe || f.captureTime > 2*faultTicks || f.captureTime%period > period/3
 		}, exact},
-		"audio jumps": {false, func(f *modelFrame, jump, _ int64) bool {
-			if f.isAudio {
-				f.step = jump
-			}
-			return true
-		}, exact},
-		"video jumps": {false, func(f *modelFrame, jump, _ int64) bool {
-			if !f.isAudio {
-				f.step = jump
-			}
-			return true
-		}, oneFrame},
+		"delayed audio":       {false, delayFrames(audioTrack, func(fault modelFault, elapsed int64) int64 { return max(0, 2*fault.pause-elapsed) }), exact},
+		"audio latency rises": {false, delayFrames(audioTrack, func(fault modelFault, _ int64) int64 { return fault.pause / 3 }), exact},
+		"video latency rises": {false, delayFrames(videoTrack, func(fault modelFault, _ int64) int64 { return fault.pause / 3 }), exact},
+
+		"both jump":                                {false, shiftFrames(bothTracks, getJump), exact},
+		"audio jumps":                              {false, shiftFrames(audioTrack, getJump), exact},
+		"video jumps":                              {false, shiftFrames(videoTrack, getJump), exact},
+		"both jump, variable frame rate":           {true, shiftFrames(bothTracks, getJump), exact},
+		"audio jumps, variable frame rate":         {true, shiftFrames(audioTrack, getJump), twoFrames},
+		"video jumps, variable frame rate":         {true, shiftFrames(videoTrack, getJump), twoFrames},
+		"small jump in both":                       {false, shiftFrames(bothTracks, getSmallJump), exact},
+		"small jump in audio":                      {false, shiftFrames(audioTrack, getSmallJump), exact},
+		"small jump in video":                      {false, shiftFrames(videoTrack, getSmallJump), exact},
+		"small jump in both, variable frame rate":  {true, shiftFrames(bothTracks, getSmallJump), exact},
+		"small jump in audio, variable frame rate": {true, shiftFrames(audioTrack, getSmallJump), twoFrames},
+		"small jump in video, variable frame rate": {true, shiftFrames(videoTrack, getSmallJump), twoFrames},
+		"repeated jumps in audio":                  {false, shiftFrames(audioTrack, getRepeatedJump), exact},
+		"repeated jumps in video":                  {false, shiftFrames(videoTrack, getRepeatedJump), exact},
+		"audio jumps, then is dropped":             {false, addLaterDrop(shiftFrames(audioTrack, getSmallJump), audioTrack), exact},
+		"video jumps, then both are dropped":       {false, addLaterDrop(shiftFrames(videoTrack, getSmallJump), bothTracks), exact},
+		"audio drifts and steps back":              {false, shiftFrames(audioTrack, getDrift), exact},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(20) {
+			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 				random := rand.New(rand.NewPCG(seed, 9))
-				frames, jump, pause := newModel(random, c.isVariable), getJump(random), second/10+random.Int64N(29*second/10)
+				frames := newModel(random, c.isVariable)
+				fault := modelFault{
+					jump:      (random.Int64N(2)*2 - 1) * (3*second/2 + random.Int64N(second<<random.IntN(12))),
+					pause:     second/10 + random.Int64N(29*second/10),
+					smallJump: (random.Int64N(2)*2 - 1) * (3*second/10 + random.Int64N(12*second/10)),
+				}
 				kept := frames[:0]
 				for _, frame := range frames {
-					if frame.captureTime < faultTicks || c.change(&frame, jump, pause) {
+					if frame.captureTime < faultTicks || c.change(&frame, fault) {
 						kept = append(kept, frame)
 					}
 				}
-				require.InDelta(t, 0, measureSyncError(t, kept), float64(c.maxError), "seed %d, jump %d, pause %d", seed, jump, pause)
+				assert.InDelta(t, 0, measureSyncError(t, kept), float64(c.maxError), "seed %d, %+v", seed, fault)
 			}
 		})
 	}

@@ -49,6 +49,12 @@ func IsSlice(unitType h264.NALUType) bool {
 	return unitType >= h264.NALUTypeNonIDR && unitType <= h264.NALUTypeIDR
 }
 
+// StartsPicture reports whether a NAL unit of at least two bytes is a slice whose first_mb_in_slice is 0.
+func StartsPicture(unit []byte) bool {
+	unitType := h264.NALUType(unit[0] & 0x1f)
+	return unit[1]&0x80 != 0 && IsSlice(unitType) && unitType != h264.NALUTypeDataPartitionB && unitType != h264.NALUTypeDataPartitionC
+}
+
 // IsKeyframe reports whether an Annex B access unit is an IDR picture.
 func IsKeyframe(accessUnit []byte) bool {
 	for unitType := range IterateHeaders(accessUnit) {

@@ -107,6 +107,10 @@ func (c *frameCollector) repairAudio(config AudioConfig) (hasChanged bool, err e
 			return false, fmt.Errorf("audio PTS %d is outside the segment's video, %d to %d; give both tracks the same clock, or send a continuous stream", pts, startPTS, endPTS)
 		}
 		if index > 0 && audio[index].PTS <= audio[index-1].PTS {
+			// Later segments cannot follow a correction. A forward jump is not refused, because lost frames look the same.
+			if earlier := audio[max(0, index-2)].PTS; audio[index].PTS < earlier-2*MaxAudioGap {
+				return false, fmt.Errorf("audio PTS goes backward from %d to %d inside the segment; give both tracks the same clock, or send a continuous stream", earlier, audio[index].PTS)
+			}
 			SortLastDTS(index+1, func(index int) *int64 { return &audio[index].PTS })
 			hasChanged = true
 		}

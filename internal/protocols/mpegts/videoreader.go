@@ -76,7 +76,7 @@ func (r *videoReader) scan() error {
 		}
 		offset := r.scannedSize + index
 		r.scannedSize = offset + len(shortStartCode)
-		unitType, startsPicture := h264.NALUType(r.data[offset+3]&0x1f), r.data[offset+4]&0x80 != 0 // first_mb_in_slice is 0.
+		unitType, startsPicture := h264.NALUType(r.data[offset+3]&0x1f), StartsPicture(r.data[offset+3:])
 		if offset > 0 && r.data[offset-1] == 0 {
 			offset-- // zero_byte
 		}
@@ -87,7 +87,6 @@ func (r *videoReader) scan() error {
 }
 
 func (r *videoReader) readUnit(offset int, unitType h264.NALUType, startsPicture bool) (err error) {
-	startsPicture = startsPicture && IsSlice(unitType) && unitType != h264.NALUTypeDataPartitionB && unitType != h264.NALUTypeDataPartitionC
 	switch {
 	case !r.hasUnit:
 		r.hasUnit, r.startsInsideFrame = true, len(bytes.Trim(r.data[:offset], "\x00")) > 0

@@ -131,17 +131,8 @@ func (r *tagReader) readVideo(m message) error {
 		if r.lengthSize == 0 {
 			return r.dropEarlyFrame(m.timestamp)
 		}
-		r.buffer = r.buffer[:0]
-		for len(payload) > 0 {
-			var err error
-			if payload, err = r.appendNALUnit(payload, r.lengthSize); err != nil {
-				return err
-			}
-		}
 		dts := r.unwrapTime(m.timestamp)
-		return r.writer.WriteVideo(mpegts.Frame{
-			PTS: dts + compositionTime*ticksPerMillisecond, DTS: dts, Data: r.buffer, IsKeyframe: mpegts.IsKeyframe(r.buffer),
-		})
+		return r.writePictures(payload, dts+compositionTime*ticksPerMillisecond, dts)
 	}
 	return nil
 }
