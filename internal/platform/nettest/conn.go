@@ -16,8 +16,7 @@ import (
 const (
 	sendBufferSize  = 256 << 10
 	writeRetryDelay = 10 * time.Millisecond
-	// Smaller writes never block. HTTP/2 makes them with a mutex held, which would stop virtual time.
-	minBlockingWriteSize = 8 << 10
+	http2Preface    = "PRI * HTTP/2.0\r\n"
 )
 
 // packet carries data, or ends its direction of the connection.
@@ -39,6 +38,9 @@ type conn struct {
 	readDeadline, writeDeadline time.Time
 	isClosed, resetsOnClose     bool
 	hasSentReset                bool
+	// The writes of an HTTP/2 client never block; only its flow control limits them. net/http makes them
+	// with a mutex held, and a second request that waited for that mutex would stop virtual time.
+	isHTTP2Client bool
 
 	unsent         []packet
 	retransmission *time.Timer // Non-nil while unsent waits for it.
@@ -111,7 +113,8 @@ func (c *conn) Write(data []byte) (int, error) {
 	mutex := &c.getNetwork().mutex
 	mutex.Lock()
 	defer mutex.Unlock()
-	for len(data) >= minBlockingWriteSize && c.countUnsentBytes() >= sendBufferSize && !c.isClosed && !hasPassed(c.writeDeadline) {
+	c.isHTTP2Client = c.isHTTP2Client || bytes.HasPrefix(data, []byte(http2Preface))
+	for !c.isHTTP2Client && c.countUnsentBytes() >= sendBufferSize && !c.isClosed && !hasPassed(c.writeDeadline) {
 		mutex.Unlock()
 		time.Sleep(writeRetryDelay)
 		mutex.Lock()
