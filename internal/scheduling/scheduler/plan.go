@@ -40,6 +40,9 @@ func (s *Scheduler) planQueue() {
 	totalSupply := slacks[len(slacks)-1]
 	s.planRendition(0, func(*segment) bool { return true })
 	s.isLowestOverloaded = slacks[len(slacks)-1] < totalSupply/2
+	if totalSupply == 0 {
+		return // All other jobs would be deferred, and a slot that appears before the next plan would decode twice.
+	}
 	for _, isProtected := range []bool{true, false} {
 		for rendition := range (renditions &^ job.LowestRendition).All() {
 			for _, isLate := range []bool{false, true} {
