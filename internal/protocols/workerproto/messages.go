@@ -88,6 +88,9 @@ func (a *Attempt) CodeFields(c *wire.Codec) {
 	if c.IsDecoding() && (a.State > StateWrongPictures || a.Progress > ProgressScale) {
 		c.Fail("attempt has state %d and progress %d, expected at most %d and %d", a.State, a.Progress, StateWrongPictures, ProgressScale)
 	}
+	if c.IsDecoding() && a.EncodeTime < 0 {
+		c.Fail("attempt has encode time %v, expected at least 0", a.EncodeTime)
+	}
 }
 
 // Heartbeat is the only message from a worker. It describes the worker's whole state, including
@@ -109,5 +112,8 @@ func (h *Heartbeat) CodeFields(c *wire.Codec) {
 	wire.Slice(c, &h.Attempts, (*Attempt).CodeFields)
 	if c.IsDecoding() && (h.Slots < 0 || h.Slots > MaxSlots || len(h.Attempts) > MaxAttempts) {
 		c.Fail("heartbeat has %d slots and %d attempts, expected at most %d and %d", h.Slots, len(h.Attempts), MaxSlots, MaxAttempts)
+	}
+	if c.IsDecoding() && h.GracePeriod < 0 {
+		c.Fail("heartbeat has grace period %v, expected at least 0", h.GracePeriod)
 	}
 }

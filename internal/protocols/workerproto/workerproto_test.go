@@ -86,7 +86,7 @@ func FuzzHeartbeat(f *testing.F) {
 		}
 		require.True(t, heartbeat.Slots >= 0 && heartbeat.Slots <= MaxSlots)
 		for _, attempt := range heartbeat.Attempts {
-			require.True(t, attempt.State <= StateInvalidInput && attempt.Progress <= ProgressScale)
+			require.True(t, attempt.State <= StateWrongPictures && attempt.Progress <= ProgressScale && attempt.EncodeTime >= 0)
 		}
 		require.NoError(t, wire.Decode(wire.Append(nil, 1, &heartbeat), 1, &decodedAgain))
 		require.Equal(t, heartbeat, decodedAgain)

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,7 +27,7 @@ func (d *Dispatcher) runSession(s *session, welcome *workerproto.Welcome) {
 	if err == nil {
 		err = s.stream.Receive(&heartbeat)
 	}
-	if timeout.Stop(); err != nil || !d.addSession(s, &heartbeat) {
+	if timeout.Stop(); err == nil && !d.addSession(s, &heartbeat) {
 		return
 	}
 
@@ -72,6 +71,7 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 		hello.Held = append(hello.Held, attempt.Bundle)
 	}
 	d.scheduler.AddWorker(s.lastHeard, hello)
+	s.encodedBundles, s.previousBundles = make(map[job.Bundle]bool), make(map[job.Bundle]bool)
 	s.checks = make(map[job.Bundle]chan workerproto.State)
 	d.verification.AddWorker(verification.WorkerID(s.id), formatWorkerName(s.identity))
 	return true
@@ -90,13 +90,17 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 		s.slots = heartbeat.Slots
 		d.scheduler.SetSlots(now, s.id, s.slots)
 	}
-	previousCount := len(s.encodedBundles)
+	s.encodedBundles, s.previousBundles = s.previousBundles, s.encodedBundles
+	clear(s.encodedBundles)
 	for _, attempt := range heartbeat.Attempts {
 		if attempt.EncodeTime > 0 {
-			if !slices.Contains(s.encodedBundles[:previousCount], attempt.Bundle) {
+			if !s.previousBundles[attempt.Bundle] {
 				d.scheduler.FinishEncode(now, s.id, attempt.Bundle, attempt.EncodeTime)
 			}
-			s.encodedBundles = append(s.encodedBundles, attempt.Bundle)
+			s.encodedBundles[attempt.Bundle] = true
+		}
+		if attempt.State.IsFinal() {
+			s.endCheck(attempt.Bundle, attempt.State)
 		}
 		switch attempt.State {
 		case workerproto.StateFailed:
@@ -104,12 +108,10 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 		case workerproto.StateInvalidInput:
 			d.scheduler.FailAttempt(now, s.id, attempt.Bundle, scheduler.FailureInput)
 		case workerproto.StateFinished, workerproto.StateRightPictures, workerproto.StateWrongPictures:
-			s.endCheck(attempt.Bundle, attempt.State)
 			// The scheduler still holds a finished attempt only if it is a check, or another server had assigned it.
 			d.scheduler.ReturnBundle(now, s.id, attempt.Bundle)
 		}
 	}
-	s.encodedBundles = slices.Delete(s.encodedBundles, 0, previousCount)
 	s.progress = appendProgress(s.progress[:0], heartbeat)
 	d.scheduler.RecordHeartbeat(now, s.id, s.progress)
 	if heartbeat.GracePeriod > 0 && !s.isLeaving {

@@ -44,6 +44,9 @@ func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capab
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(workerproto.TransferTimeout)) // Fails only if the connection is broken.
 	var receipt workerproto.Receipt
 	err := d.runTransfer(r.Context(), capability, func(ctx context.Context, grant *workerproto.Grant) (err error) {
+		if grant.IsCheck() {
+			return fmt.Errorf("%w: the capability is for a check, which has no result", errBadRequest)
+		}
 		if receipt, err = handle(ctx, r, grant); errors.Is(err, replica.ErrInvalid) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()

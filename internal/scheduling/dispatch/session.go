@@ -23,9 +23,9 @@ type session struct {
 	lastHeard time.Duration
 	slots     int
 	isLeaving bool
-	// encodedBundles are the attempts of the previous heartbeat whose encode had finished.
-	encodedBundles []job.Bundle
-	progress       []scheduler.Progress // Reused for each heartbeat.
+	// encodedBundles are the attempts of the latest heartbeat whose encode had finished, and previousBundles those of the one before.
+	encodedBundles, previousBundles map[job.Bundle]bool
+	progress                        []scheduler.Progress // Reused for each heartbeat.
 	// checks receive the final states of the checks that the worker has been sent.
 	checks map[job.Bundle]chan workerproto.State
 

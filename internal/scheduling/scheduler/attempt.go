@@ -19,7 +19,7 @@ const (
 // attempt is one bundle on one worker, from its assignment until its results have arrived.
 type attempt struct {
 	assignment
-	segment *segment // Nil for an inherited attempt whose jobs are not open here.
+	segment *segment // Nil for a check, and for an inherited attempt whose jobs are not open here.
 	worker  *worker
 	phase   phase
 	prediction
@@ -178,7 +178,7 @@ func (s *Scheduler) finishEncode(a *attempt, encodeTime time.Duration) {
 	}
 	a.encodeTime = min(max(encodeTime, time.Microsecond), max(s.now-a.assignedAt, time.Microsecond))
 	s.checkEncode(a, a.encodeTime)
-	if !a.isInherited && !a.worker.isPenalized {
+	if a.segment != nil && !a.isInherited && !a.worker.isPenalized {
 		s.recordEncode(a)
 	}
 	a.phase, a.endsAt = uploading, s.now

@@ -10,7 +10,7 @@ const minSpeedStep = 0.25
 
 func (w *worker) estimateUpload() time.Duration { return cmp.Or(w.uploadTime, w.fetchTime) }
 
-// smoothDelay moves an estimate toward a sample. One outlier at most doubles a settled estimate.
+// smoothDelay moves an estimate toward a sample, which is not negative. One outlier at most doubles a settled estimate.
 func smoothDelay(estimate, sample time.Duration) time.Duration {
 	if estimate == 0 {
 		return sample
@@ -36,7 +36,7 @@ func (s *Scheduler) recordEncode(a *attempt) {
 	a.work = s.getWork(a)
 	s.recordSpeed(w, a.work/seconds, seconds)
 	// After a wait for a slot, the delay is only an upper bound of the transfer time.
-	if delay := s.now - a.assignedAt - a.encodeTime; a.hadFreeSlot || delay < w.fetchTime {
+	if delay := max(0, s.now-a.assignedAt-a.encodeTime); a.hadFreeSlot || delay < w.fetchTime {
 		w.fetchTime = smoothDelay(w.fetchTime, delay)
 	}
 }

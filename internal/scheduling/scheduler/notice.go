@@ -11,7 +11,7 @@ const maxLeavingShare = 0.1
 // usually becomes idle, and exits early.
 func (s *Scheduler) NotifyPreemption(now time.Duration, id WorkerID, grace time.Duration) {
 	if w := s.renewLease(now, id); w != nil {
-		w.isLeaving, w.stopAt, w.destination = true, s.now+grace, 0
+		w.isLeaving, w.stopAt, w.destination = true, s.now+toDuration(max(grace, 0).Seconds()), 0
 		s.cancelAttempts(w, func(a *attempt) bool { return a.phase != uploading && a.predictDelivery() > w.stopAt })
 	}
 }
