@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/platform/asynclog"
 	"github.com/pocket-arena/sparecast/internal/platform/wakeup"
 	"github.com/pocket-arena/sparecast/internal/server"
 )
@@ -27,7 +28,9 @@ func newServerCommand() *cobra.Command {
 		}
 		go wakeup.ScaleProcessors(command.Context())
 		go wakeup.LimitCollections(command.Context())
-		return server.Run(command.Context(), configuration, configuration.Log.NewLogger(command.ErrOrStderr()))
+		logger, flush := asynclog.Start(command.ErrOrStderr(), configuration.Log.NewLogger)
+		defer flush()
+		return server.Run(command.Context(), configuration, logger)
 	}
 	command.AddCommand(
 		newDrainCommand(),

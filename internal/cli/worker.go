@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/platform/asynclog"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
@@ -48,7 +50,9 @@ func newWorkerCommand() *cobra.Command {
 			"On SIGTERM or SIGINT it finishes the jobs that fit into --grace-period and returns the others.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runWorker(command.Context(), &settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			logger, flush := asynclog.Start(command.ErrOrStderr(), func(output io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(output, nil)) })
+			defer flush()
+			return runWorker(command.Context(), &settings, logger)
 		},
 	}
 	flags := command.Flags()
