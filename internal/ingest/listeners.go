@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -43,11 +45,20 @@ func serveListener[Conn any](
 			endHandshake := sync.OnceFunc(func() { <-s.handshakeSlots })
 			group.Go(func() {
 				defer endHandshake()
+				defer s.recoverPanic(new(error))
 				serve(ctx, conn, endHandshake)
 			})
 		default:
 			reject(conn)
 		}
+	}
+}
+
+// recoverPanic, when deferred, confines a panic on a publisher's input to that publisher, as net/http does for a request.
+func (s *Service) recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		s.options.Logger.Error("panic while reading from a publisher", "value", value, "stack", string(debug.Stack()))
+		*err = newStatusError(http.StatusInternalServerError, "internal error while reading the stream: %v", value)
 	}
 }
 

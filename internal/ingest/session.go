@@ -40,6 +40,7 @@ type session struct {
 	protocol  string
 	streamKey string
 	broadcast string
+	latency   time.Duration // For which the protocol holds the stream back. It is not idle time.
 
 	// stopReading disconnects the publisher; what it sent is still saved. abort also stops that.
 	readContext, saveContext context.Context
@@ -136,8 +137,9 @@ func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) err
 }
 
 // readStream reads to the end of the stream and queues its last complete frames.
-func (s *session) readStream(read func(mpegts.FrameWriter) error) error {
-	err := read(s)
+func (s *session) readStream(read func(mpegts.FrameWriter) error) (err error) {
+	defer s.service.recoverPanic(&err)
+	err = read(s)
 	if err == nil {
 		return newInputError(s.segmenter.Flush())
 	}
@@ -175,7 +177,7 @@ func (s *session) watchPublisher() {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	// Idle time is counted in ticks, so that a pause of this process does not look like silence.
-	for idleTime := time.Duration(0); ; {
+	for idleTime := -s.latency; ; {
 		select {
 		case <-s.readContext.Done():
 			return

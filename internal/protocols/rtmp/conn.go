@@ -4,6 +4,7 @@ package rtmp
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 const (
 	// maxCommandSize bounds an AMF message, and everything that is buffered before authentication.
 	maxCommandSize = 64 << 10
+	// maxAMFDepth bounds the stack of the AMF0 decoder, which recurses into each object and array.
+	maxAMFDepth = 256
 	// maxSetupMessageCount bounds the messages before the publish command.
 	maxSetupMessageCount = 64
 	readBufferSize       = 128 << 10
@@ -195,9 +198,11 @@ func parseCommand(m message) (command, error) {
 	return command{name, transactionID, values[2:]}, nil
 }
 
-// parseValues returns nil for an oversized or invalid AMF0 body.
+// parseValues returns nil for an oversized or invalid AMF0 body, and for one that may be nested too deeply.
 func parseValues(body []byte) amf0.Data {
-	if len(body) > maxCommandSize {
+	const objectMarker, ecmaArrayMarker, strictArrayMarker = 3, 8, 10
+	markerCount := bytes.Count(body, []byte{objectMarker}) + bytes.Count(body, []byte{ecmaArrayMarker}) + bytes.Count(body, []byte{strictArrayMarker})
+	if len(body) > maxCommandSize || markerCount > maxAMFDepth {
 		return nil
 	}
 	values, err := amf0.Unmarshal(body)

@@ -2,9 +2,13 @@ package srt
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,38 +21,61 @@ import (
 // discards acknowledged packets once 1,024 are unread, which is less than a failover lasts.
 const queueLength = 16 << 10
 
-// Conn is the transport stream of one caller.
+// Conn is the transport stream of one caller. It has no timeout: its reader must close it if the caller is silent.
 type Conn struct {
-	conn          gosrt.Conn
-	hook          *shutdownHook
-	hasShutDown   atomic.Bool
-	packetCount   atomic.Uint64 // Taken from gosrt so far.
-	queue         chan packet.Packet
-	stopReceiving context.CancelFunc
-	unread        bytes.Buffer
+	conn           gosrt.Conn
+	hook           *shutdownHook
+	hasShutDown    atomic.Bool
+	packetCount    atomic.Uint64 // Taken from gosrt so far.
+	queue          chan packet.Packet
+	receiveContext context.Context
+	stopReceiving  context.CancelCauseFunc
+	unread         bytes.Buffer
 }
 
 func newConn(inner gosrt.Conn, hook *shutdownHook) *Conn {
-	ctx, cancel := context.WithCancel(context.Background())
-	c := &Conn{conn: inner, hook: hook, queue: make(chan packet.Packet, queueLength), stopReceiving: cancel}
+	c := &Conn{conn: inner, hook: hook, queue: make(chan packet.Packet, queueLength)}
+	c.receiveContext, c.stopReceiving = context.WithCancelCause(context.Background())
 	hook.conns.Store(inner.SocketId(), c)
-	go c.receivePackets(ctx)
+	go func() {
+		defer close(c.queue)
+		c.stopReceiving(c.receivePackets())
+	}()
 	return c
 }
 
-func (c *Conn) receivePackets(ctx context.Context) {
-	defer close(c.queue)
+// receivePackets returns io.EOF after the caller's shutdown message.
+func (c *Conn) receivePackets() error {
+	const checkInterval = 250 * time.Millisecond
 	for {
-		received, err := c.conn.ReadPacket()
-		if err != nil {
-			return // Without a deadline, the only error is the end of the connection.
+		if err := c.checkHeldPackets(); err != nil {
+			return err
 		}
-		select {
-		case c.queue <- received:
-			c.packetCount.Add(1)
-		case <-ctx.Done():
-			return
+		err := c.conn.SetReadDeadline(time.Now().Add(checkInterval))
+		for err == nil {
+			err = c.receivePacket()
 		}
+		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+		case errors.Is(c.conn.CloseReason(), gosrt.ErrPeerShutdown):
+			return io.EOF
+		default:
+			return fmt.Errorf("SRT connection ended: %w", cmp.Or(c.conn.CloseReason(), net.ErrClosed))
+		}
+	}
+}
+
+func (c *Conn) receivePacket() error {
+	received, err := c.conn.ReadPacket()
+	if err != nil {
+		return err
+	}
+	select {
+	case c.queue <- received:
+		c.packetCount.Add(1)
+		return nil
+	case <-c.receiveContext.Done():
+		return net.ErrClosed
 	}
 }
 
@@ -57,10 +84,8 @@ func (c *Conn) receivePackets(ctx context.Context) {
 func (c *Conn) Read(buffer []byte) (int, error) {
 	for c.unread.Len() == 0 {
 		received, isOpen := <-c.queue
-		if !isOpen && c.hasShutDown.Load() {
-			return 0, io.EOF
-		} else if !isOpen {
-			return 0, errors.New("SRT connection timed out or was closed")
+		if !isOpen {
+			return 0, context.Cause(c.receiveContext)
 		}
 		c.unread.Write(received.Data())
 		received.Decommission()
@@ -68,13 +93,31 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return c.unread.Read(buffer)
 }
 
-// waitUntilDrained returns once receivePackets has taken every packet that arrived, or shortly before gosrt's
-// peer idle timeout of 5 s would close the connection anyway.
+// GetLatency returns the negotiated time for which each packet is held before Read returns it.
+func (c *Conn) GetLatency() time.Duration {
+	return time.Duration(c.getStatistics().Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
+}
+
+func (c *Conn) getStatistics() (statistics gosrt.Statistics) {
+	c.conn.Stats(&statistics)
+	return statistics
+}
+
+// checkHeldPackets fails once the receive buffer is full. The caller would otherwise skip packets unnoticed.
+func (c *Conn) checkHeldPackets() error {
+	if c.getStatistics().Instantaneous.PktRecvBuf < maxHeldPackets*95/100 {
+		return nil
+	}
+	return fmt.Errorf("SRT latency of %v holds the limit of %d packets; lower the latency or the bitrate, and send in real time", c.GetLatency(), maxHeldPackets)
+}
+
+// waitUntilDrained returns once receivePackets has taken every packet that arrived, or has ended.
+// The timeout is for packets that gosrt counts and then discards.
 func (c *Conn) waitUntilDrained() {
 	const pollInterval, timeout = 20 * time.Millisecond, 4500 * time.Millisecond
-	var statistics gosrt.Statistics
-	c.conn.Stats(&statistics)
-	for deadline := time.Now().Add(timeout); c.packetCount.Load() < statistics.Accumulated.PktRecvUnique && time.Now().Before(deadline); {
+	ctx, cancel := context.WithTimeout(c.receiveContext, c.GetLatency()+timeout)
+	defer cancel()
+	for arrivedCount := c.getStatistics().Accumulated.PktRecvUnique; c.packetCount.Load() < arrivedCount && ctx.Err() == nil; {
 		time.Sleep(pollInterval)
 	}
 }
@@ -82,7 +125,7 @@ func (c *Conn) waitUntilDrained() {
 // Close tells the caller to stop and unblocks Read. It may be called more than once.
 func (c *Conn) Close() error {
 	c.hook.conns.CompareAndDelete(c.conn.SocketId(), c)
-	c.stopReceiving()
+	c.stopReceiving(net.ErrClosed)
 	return c.conn.Close()
 }
 
@@ -94,13 +137,17 @@ func (c *Conn) Close() error {
 type shutdownHook struct {
 	gosrt.Logger
 	conns sync.Map // From socket ID to *Conn.
+	// accepting is read-locked until an accepted connection is in conns, because its shutdown may come first.
+	accepting sync.RWMutex
 }
 
 func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() string) {
 	if topic != "control:recv:shutdown:dump" {
 		return
 	}
+	h.accepting.Lock()
 	value, _ := h.conns.Load(socketID)
+	h.accepting.Unlock()
 	if conn, isOpen := value.(*Conn); isOpen && !conn.hasShutDown.Swap(true) {
 		conn.waitUntilDrained()
 	}

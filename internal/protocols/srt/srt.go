@@ -7,10 +7,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"syscall"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
 )
 
 const (
@@ -20,6 +20,12 @@ const (
 	// minLatency is how long a lost packet can be retransmitted, unless the caller asks for longer.
 	// With SRT's default of 120 ms, a brief pause of the server or the network damages frames.
 	minLatency = time.Second
+	// maxLatency is the most that a handshake can ask for. gosrt discards the packets that it holds when
+	// it times out, so its timeout is longer, and the reader of a Conn detects a silent caller.
+	maxLatency = 65535 * time.Millisecond
+	// maxHeldPackets bounds the packets of one caller that wait for their latency to pass.
+	// They are 45 s of a 6 Mbit/s stream, and 5 s at 50 Mbit/s.
+	maxHeldPackets = 25600
 )
 
 // Listener accepts SRT callers on one UDP socket.
@@ -33,13 +39,8 @@ func Listen(address string) (*Listener, error) {
 	hook := &shutdownHook{Logger: gosrt.NewLogger(nil)}
 	config := gosrt.DefaultConfig()
 	config.Logger, config.ReceiverLatency = hook, minLatency
-	config.ListenerControl = func(_, _ string, raw syscall.RawConn) error {
-		var err error
-		controlErr := raw.Control(func(descriptor uintptr) {
-			err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, receiveBufferSize)
-		})
-		return errors.Join(controlErr, err)
-	}
+	config.UDPReceiveBufferSize, config.PeerIdleTimeout = receiveBufferSize, 2*maxLatency
+	config.FC, config.ReceiverBufferSize = maxHeldPackets, maxHeldPackets*config.MSS
 	listener, err := gosrt.Listen("srt", address, config)
 	if err != nil {
 		return nil, fmt.Errorf("listen for SRT on %q: %w", address, err)
@@ -57,7 +58,7 @@ func (l *Listener) Close() error {
 }
 
 // Accept returns the next caller that wants to publish, or net.ErrClosed. It rejects callers that
-// ask to play or that set a passphrase.
+// ask to play, that set a passphrase, or whose handshake is older than stream IDs.
 func (l *Listener) Accept() (*Request, error) {
 	for {
 		request, err := l.listener.Accept2()
@@ -67,10 +68,12 @@ func (l *Listener) Accept() (*Request, error) {
 			return nil, fmt.Errorf("accept SRT caller: %w", err)
 		}
 		switch streamKey, isPublisher := parseStreamID(request.StreamId()); {
+		case request.Version() < 5:
+			request.Reject(packet.REJ_VERSION)
 		case request.IsEncrypted():
-			request.Reject(gosrt.REJ_UNSECURE)
+			request.Reject(packet.REJ_UNSECURE)
 		case !isPublisher:
-			request.Reject(gosrt.REJX_BAD_MODE)
+			request.Reject(packet.REJX_BAD_MODE)
 		default:
 			return &Request{StreamKey: streamKey, request: request, hook: l.hook}, nil
 		}
@@ -102,16 +105,18 @@ type Request struct {
 	hook    *shutdownHook
 }
 
-// Reject refuses the caller. SRT's access control codes are 1000 plus an HTTP status, but 410 has none.
+// Reject refuses the caller. SRT's access control codes are REJX_FALLBACK plus an HTTP status, but 410 has none.
 func (r *Request) Reject(httpStatus int) {
 	if httpStatus == http.StatusGone {
 		httpStatus = http.StatusNotFound
 	}
-	r.request.Reject(gosrt.RejectionReason(1000 + httpStatus))
+	r.request.Reject(packet.REJX_FALLBACK + packet.RejectionReason(httpStatus))
 }
 
 // Accept completes the handshake.
 func (r *Request) Accept() (*Conn, error) {
+	r.hook.accepting.RLock()
+	defer r.hook.accepting.RUnlock()
 	inner, err := r.request.Accept()
 	if err != nil {
 		return nil, fmt.Errorf("complete SRT handshake: %w", err)

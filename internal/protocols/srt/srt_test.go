@@ -7,6 +7,7 @@ import (
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -70,7 +71,7 @@ func TestAcknowledgedPacketsReachALateReader(t *testing.T) {
 }
 
 func TestGoneIsRejectedAsNotFound(t *testing.T) {
-	_, expected := dialListener(t, func(request *Request) { request.request.Reject(gosrt.REJX_NOTFOUND) })
+	_, expected := dialListener(t, func(request *Request) { request.request.Reject(packet.REJX_NOTFOUND) })
 	_, err := dialListener(t, func(request *Request) { request.Reject(410) })
 	require.EqualError(t, err, expected.Error())
 }

@@ -1,0 +1,58 @@
+package ingest_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+func TestSRTLatencyIsNotIdleTime(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(options *ingest.Options) { options.IdleTimeout = 3 * time.Second })
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Latency = streamKey, 5*time.Second
+	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	require.NoError(t, err)
+	defer conn.Close()
+	for payload := range slices.Chunk(newStream(t, 2, 10), 7*mpegts.PacketSize) {
+		_, err = conn.Write(payload)
+		require.NoError(t, err)
+	}
+	require.Len(t, server.waitForDisconnect(t, "no audio or video frame arrived for 3s").saved, 2)
+}
+
+// panickingRouter panics in the call that the segmenter makes from the goroutine that parses the stream.
+type panickingRouter struct {
+	*backend
+	isArmed atomic.Bool
+}
+
+func (r *panickingRouter) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+	if r.isArmed.Load() {
+		panic("parser bug")
+	}
+	return r.backend.DescribeChannel(ctx, id)
+}
+
+func TestPanicEndsOnlyItsPublisher(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		router := new(panickingRouter)
+		server := startServer(t, func(options *ingest.Options) { router.backend, options.Router = options.Router.(*backend), router })
+		client := dial(t, server)
+		server.waitForPublishers(t, 1)
+		router.isArmed.Store(true)
+		client.send(newStream(t, 2, 10))
+		server.waitForDisconnect(t, "internal error while reading the stream: parser bug")
+		server.waitForPublishers(t, 0)
+	})
+}

@@ -1,0 +1,138 @@
+package srt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/datarhei/gosrt/packet"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	handshakeInduction, handshakeConclusion = 1, 0xFFFFFFFF
+	controlShutdown, controlUser            = 0x8005_0000, 0xFFFF_0000
+	firstSequence                           = 1000
+)
+
+// rawCaller sends single datagrams to a listener that accepts every request.
+type rawCaller struct {
+	t            *testing.T
+	socket       net.Conn
+	accepted     chan *Conn
+	cookie       uint32
+	peerSocketID uint32
+}
+
+func newRawCaller(t *testing.T) *rawCaller {
+	listener, err := Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	c := &rawCaller{t: t, accepted: make(chan *Conn, 1)}
+	go func() {
+		for request, err := listener.Accept(); err == nil; request, err = listener.Accept() {
+			conn, _ := request.Accept()
+			c.accepted <- conn
+		}
+	}()
+	c.socket, err = net.Dial("udp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { c.socket.Close() })
+	c.cookie = c.exchangeHandshake(4, 2, handshakeInduction)[11]
+	return c
+}
+
+func (c *rawCaller) send(words ...uint32) {
+	require.NoError(c.t, binary.Write(c.socket, binary.BigEndian, words))
+}
+
+// exchangeHandshake returns the first words of the response: 9 is its type, 10 the socket ID and 11 the cookie.
+func (c *rawCaller) exchangeHandshake(version, extensionField, handshakeType uint32, extensions ...uint32) (response [12]uint32) {
+	c.send(append([]uint32{1 << 31, 0, 0, 0, version, extensionField, firstSequence, 1500, 8192, handshakeType, 7, c.cookie, 0, 0, 0, 0}, extensions...)...)
+	require.NoError(c.t, c.socket.SetReadDeadline(time.Now().Add(10*time.Second)))
+	for datagram := make([]byte, 1500); response[0] != 1<<31; {
+		_, err := c.socket.Read(datagram)
+		require.NoError(c.t, err, "no response to the handshake")
+		_, err = binary.Decode(datagram, binary.BigEndian, &response)
+		require.NoError(c.t, err)
+	}
+	return response
+}
+
+// conclude sends a conclusion of version 5 with the handshake extension of a live sender.
+func (c *rawCaller) conclude(latency time.Duration) {
+	response := c.exchangeHandshake(5, 1, handshakeConclusion, 1<<16|3, 0x010501, 0x3F, uint32(latency.Milliseconds())*0x10001)
+	require.EqualValues(c.t, handshakeConclusion, response[9])
+	c.peerSocketID = response[10]
+}
+
+// sendPackets sends count packets of 4 bytes, and waits until conn has seen them.
+func (c *rawCaller) sendPackets(conn *Conn, count, timestamp uint32) {
+	for index := range count {
+		c.send(firstSequence+index, 0xC000_0001, timestamp, c.peerSocketID, index)
+		for start := time.Now(); index%100 == 99 && conn.getStatistics().Accumulated.PktRecv <= uint64(index); time.Sleep(time.Millisecond) {
+			require.Less(c.t, time.Since(start), 10*time.Second, "packet %d did not arrive", index)
+		}
+	}
+}
+
+// Version 4 has no stream ID by its specification, and so no stream key.
+func TestHandshakeOfVersion4IsRejected(t *testing.T) {
+	const streamIDExtension = 5<<16 | 1
+	response := newRawCaller(t).exchangeHandshake(4, 2, handshakeConclusion, streamIDExtension, 'k')
+	require.EqualValues(t, packet.REJ_VERSION, response[9])
+}
+
+func TestUnsolicitedControlPacketsAreIgnored(t *testing.T) {
+	t.Parallel()
+	caller := newRawCaller(t)
+	caller.conclude(0)
+	conn := <-caller.accepted
+	defer conn.Close()
+	for subtype := range uint32(8) {
+		caller.send(controlUser|subtype, 0, 0, caller.peerSocketID, 0x010203, 0x3F, 120<<16|120)
+	}
+	caller.sendPackets(conn, 1, 0)
+	_, err := io.ReadFull(conn, make([]byte, 4))
+	require.NoError(t, err)
+}
+
+// A caller repeats its conclusion if the response is lost.
+func TestRepeatedConclusionIsAnswered(t *testing.T) {
+	caller := newRawCaller(t)
+	caller.conclude(0)
+	conn := <-caller.accepted
+	defer conn.Close()
+	caller.conclude(0)
+	require.Equal(t, conn.conn.SocketId(), caller.peerSocketID)
+}
+
+func TestReceiveBufferIsBounded(t *testing.T) {
+	t.Parallel()
+	caller := newRawCaller(t)
+	caller.conclude(time.Minute)
+	conn := <-caller.accepted
+	defer conn.Close()
+	caller.sendPackets(conn, maxHeldPackets+1000, 0)
+	require.LessOrEqual(t, conn.getStatistics().Instantaneous.PktRecvBuf, uint64(maxHeldPackets))
+	_, err := io.ReadAll(conn)
+	require.ErrorContains(t, err, "lower the latency")
+}
+
+// The latency is longer than gosrt's default for a silent peer.
+func TestShutdownKeepsThePacketsOfALongLatency(t *testing.T) {
+	t.Parallel()
+	caller := newRawCaller(t)
+	caller.conclude(6 * time.Second)
+	conn := <-caller.accepted
+	defer conn.Close()
+	require.Equal(t, 6*time.Second, conn.GetLatency())
+	caller.sendPackets(conn, 3, 0)
+	caller.send(controlShutdown, 0, 0, caller.peerSocketID, 0)
+	received, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Equal(t, bytes.Join([][]byte{{0, 0, 0, 0}, {0, 0, 0, 1}, {0, 0, 0, 2}}, nil), received)
+}
