@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -133,6 +134,10 @@ func (w *Worker) finishAttempt(ctx context.Context, a *attempt, err error) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if errors.Is(err, encoder.ErrWrongPictures) && ctx.Err() == nil {
+		w.encoderFailure = err
+		notify.Send(w.stopDue)
+	}
 	w.totals.addAttempt(a, err == nil)
 	w.setState(a, state)
 }

@@ -5,6 +5,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -26,7 +27,7 @@ type Worker struct {
 	dataClient    *http.Client
 	// heartbeatDue requests a heartbeat before the next periodic one.
 	heartbeatDue chan struct{}
-	// stopDue is signalled when a worker under notice has no job left or its grace period is over.
+	// stopDue is signalled when a worker under notice has no job left or its grace period is over, and after encoderFailure.
 	stopDue         chan struct{}
 	attemptRoutines sync.WaitGroup
 
@@ -42,6 +43,8 @@ type Worker struct {
 	route        *route     // Nil between sessions.
 	routeReady   chan struct{}
 	totals       Totals
+	// encoderFailure is the error of an encoder whose own pictures have turned wrong.
+	encoderFailure error
 }
 
 // New validates the options and returns a worker that is not yet connected.
@@ -71,7 +74,8 @@ func New(options Options) (*Worker, error) {
 // Run works until ctx is cancelled, which abandons all jobs, or until Preempt has completed. It
 // retries through any outage, and returns an error only if the cluster refuses the join token or
 // the protocol version, or if its encoder cannot run here. Call it once.
-func (w *Worker) Run(ctx context.Context) error {
+func (w *Worker) Run(ctx context.Context) (err error) {
+	defer func() { err = cmp.Or(w.encoderFailure, err) }() // No attempt is left then.
 	defer w.dataClient.CloseIdleConnections()
 	defer w.attemptRoutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)

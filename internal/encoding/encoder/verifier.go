@@ -7,7 +7,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// ErrWrongPictures is wrapped by Verify if a result does not show its source.
+// ErrWrongPictures is wrapped by Verify if a result does not show its source, and by Encode if
+// the encoder has found that of its own results.
 var ErrWrongPictures = errors.New("result has wrong pictures")
 
 // Sample is a published rendition segment, of which another worker encoded Description.Slice.

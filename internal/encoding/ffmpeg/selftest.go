@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -54,8 +55,10 @@ func (e *Encoder) encodeSample(ctx context.Context) error {
 		return err
 	}
 	difference, err := e.compareResult(ctx, results[0], info.FrameCount, media.FrameRange{End: info.FrameCount}, drawSampleThumbnails(info.FrameCount))
-	if err == nil && difference > maxDifference {
-		return fmt.Errorf("its pictures are wrong by %.1f levels, expected at most %d", difference, maxDifference)
+	if errors.Is(err, errUndecodable) {
+		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, err)
+	} else if err == nil && difference > maxDifference {
+		return fmt.Errorf("%w: its pictures are wrong by %.1f levels, expected at most %d", encoder.ErrWrongPictures, difference, maxDifference)
 	}
 	return err
 }

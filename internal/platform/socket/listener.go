@@ -48,6 +48,25 @@ func getRequestConn(r *http.Request) net.Conn {
 	if r.ProtoMajor != 1 {
 		return nil
 	}
+	return GetConn(r)
+}
+
+// GetConn returns the connection of a request, or nil without AddConnToContext.
+func GetConn(r *http.Request) net.Conn {
 	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	return conn
+}
+
+// ResetOnClose makes the end of conn a reset, which discards its undelivered bytes. It returns the
+// connection beneath TLS, whose Close never waits.
+func ResetOnClose(conn net.Conn) net.Conn {
+	switch c := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return ResetOnClose(c.NetConn())
+	case *Conn:
+		ResetOnClose(c.Conn)
+	case interface{ SetLinger(seconds int) error }:
+		_ = c.SetLinger(0) // It fails only on a closed connection.
+	}
 	return conn
 }

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"net"
 	"net/http"
 	"sync/atomic"
 
@@ -21,8 +20,7 @@ type Quota struct {
 // Charge counts the request's connection until it is closed, and reports whether it fits. A
 // connection counts once, and for one Quota only.
 func (q *Quota) Charge(r *http.Request) bool {
-	conn, _ := r.Context().Value(connKey{}).(net.Conn)
-	c := findConn(conn)
+	c := findConn(GetConn(r))
 	if c == nil || c.quota.Load() != nil {
 		return true
 	}

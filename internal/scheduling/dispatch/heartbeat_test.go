@@ -2,12 +2,16 @@ package dispatch_test
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -70,4 +74,17 @@ func TestInvalidFirstHeartbeatQuarantinesWorker(t *testing.T) {
 			require.Equal(t, []dispatch.WorkerName{{Pool: poolName, Name: "one"}}, server.GetStatus().Quarantined)
 		})
 	}
+}
+
+// A reset overtakes the messages that wait on a slow link.
+func TestEndOfASessionResetsItsConnection(t *testing.T) {
+	c := startCluster(t)
+	listener := httptest.NewUnstartedServer(c.servers[0].handler)
+	listener.Config.ConnContext = socket.AddConnToContext
+	listener.Start()
+	t.Cleanup(listener.Close)
+	stream := (&testServer{identity: cluster.Server{PublicURL: listener.URL}}).openStream(t, "one")
+	exchangeHeartbeat(t, stream)
+	c.servers[0].changeView(func(v *cluster.View) { v.HasQuorum = false })
+	require.ErrorIs(t, stream.Receive(&workerproto.Update{}), syscall.ECONNRESET)
 }

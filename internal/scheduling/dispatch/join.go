@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -39,6 +40,7 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // Accept has sent the error response.
 	}
+	socket.ResetOnClose(socket.GetConn(r)) // On a slow link, the end of a session must not wait behind its messages.
 	if err := d.poller.AdoptConn(r); err != nil {
 		d.logger.Warn("starting a worker's session failed", "worker", identity.Name, "error", err)
 		_ = connection.CloseNow()

@@ -85,6 +85,9 @@ func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *w
 	if err != nil {
 		return receipt, fmt.Errorf("%w: %w", replica.ErrTruncated, err)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(d.waitForOtherScheduler(ctx, grant.Bundle.Channel, target)) }() // The worker then repeats its request.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, target.PeerURL+forwardedResultPath, bytes.NewReader(body))
 	if err != nil {
 		return receipt, err
@@ -101,6 +104,21 @@ func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *w
 		return receipt, fmt.Errorf("forward the slices to server %s: %w", target.Name, httpapi.ReadError(response))
 	}
 	return receipt, json.NewDecoder(response.Body).Decode(&receipt)
+}
+
+// waitForOtherScheduler returns an error once ctx has ended, or target has ceased to schedule a channel's jobs.
+func (d *Dispatcher) waitForOtherScheduler(ctx context.Context, id channel.ID, target cluster.Server) error {
+	for {
+		view, viewChanged := d.options.Membership.GetView()
+		if current := d.findScheduler(view, id); current.ID != target.ID || !current.Live || current.StartRevision != target.StartRevision {
+			return fmt.Errorf("server %s no longer schedules channel %s", target.Name, id)
+		}
+		select {
+		case <-viewChanged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func (d *Dispatcher) serveForwardedResults(w http.ResponseWriter, r *http.Request) {

@@ -1,7 +1,9 @@
 package dispatch_test
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -124,4 +126,25 @@ func TestWorkerSendsItsSliceAgainAfterTheLossOfItsServer(t *testing.T) {
 	for _, added := range jobs {
 		c.requireResult(added, "one")
 	}
+}
+
+func TestForwardingEndsWhenItsTargetHasFailed(t *testing.T) {
+	c := startCluster(t)
+	server, delegate := c.servers[1], c.servers[2]
+	isForwarded := make(chan struct{})
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		close(isForwarded)
+		<-r.Context().Done()
+	}))
+	t.Cleanup(silent.Close)
+	server.changeView(func(v *cluster.View) { v.Servers[2].PeerURL = silent.URL })
+	server.setDelegate(delegate)
+	go func() {
+		<-isForwarded
+		server.changeView(func(v *cluster.View) { v.Servers[2].Live = false })
+	}()
+	status, text := server.uploadSlice(t, c.createJobs(c.servers[0], 1), media.Slice{End: 4}, 0)
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, text, "no longer schedules")
 }

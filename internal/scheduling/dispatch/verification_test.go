@@ -75,3 +75,11 @@ func TestOneVerifierRemovesNoWorker(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkerExitsOnceItFindsItsOwnPicturesWrong(t *testing.T) {
+	c := startCluster(t)
+	w := c.startWorker("broken", &testWorker{encodeError: encoder.ErrWrongPictures})
+	c.addJob(c.servers[0])
+	require.ErrorIs(t, <-w.stopped, encoder.ErrWrongPictures)
+	c.waitUntil("the worker has left", func() bool { return c.servers[0].countWorkers() == 0 })
+}

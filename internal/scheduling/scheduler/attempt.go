@@ -35,6 +35,8 @@ type attempt struct {
 	isExploration bool
 	// isCheck is set if the worker verifies a result. Such an attempt has no segment.
 	isCheck bool
+	// isFirstTry is set if no loss or long wait had shortened the time for the attempt.
+	isFirstTry bool
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
 	hadFreeSlot bool
 	meterStart  meterReading
@@ -59,7 +61,7 @@ func (s *Scheduler) startAttempt(g *segment, sized assignment, w *worker) *attem
 	}
 	a := s.addAttempt(w, sized)
 	a.hadFreeSlot = w.freeAt <= s.now
-	a.isInherited = slices.Contains(w.heldBundles, sized.Bundle)
+	a.isFirstTry = !g.hasLostPart && !s.isLateStart(g, s.now)
 	s.bindAttempt(a, g)
 	if w.isMeasured() {
 		a.claimedEnd = s.estimateClaimedEnd(a)
@@ -176,6 +178,8 @@ func (s *Scheduler) finishEncode(a *attempt, encodeTime time.Duration) {
 	if a.phase == uploading {
 		return
 	}
+	// A worker may be assigned a bundle that it has encoded for an earlier server, and is sending again.
+	a.isInherited = a.isInherited || encodeTime > s.now-a.assignedAt+TickInterval
 	a.encodeTime = min(max(encodeTime, time.Microsecond), max(s.now-a.assignedAt, time.Microsecond))
 	s.checkEncode(a, a.encodeTime)
 	if a.segment != nil && !a.isInherited && !a.worker.isPenalized {

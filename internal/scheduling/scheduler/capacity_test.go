@@ -80,12 +80,12 @@ func TestResultThatWasEncodedForAnEarlierServerProvesNoCapacity(t *testing.T) {
 	f := newFixture(t)
 	j := f.newJob(0, 2*time.Second, time.Minute)
 	held := job.NewBundle(j.ID)
-	f.AddWorker(f.time, Worker{ID: 1, Slots: 1, Held: []job.Bundle{held}})
+	f.AddWorker(f.time, Worker{ID: 1, Slots: 1})
 	f.heartbeats[1] = nil
 	f.AddJob(f.time, j)
 	f.requireAssignment(f.advance(TickInterval), 1, held)
 	f.advance(TickInterval)
-	f.deliverResult(1, held, TickInterval)
+	f.deliverResult(1, held, 2*time.Second)
 	require.Zero(t, f.GetLoad(f.time).Capacity)
 
 	f.runJob(2*time.Second, 2*time.Second)

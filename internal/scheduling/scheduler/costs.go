@@ -7,14 +7,17 @@ import (
 // The indexes of Costs and usage.
 const (
 	decodeIndex  = iota // Per source pixel.
-	sliceIndex          // Per slicePixels.
+	sliceIndex          // Per countSlicePixels.
 	encodeIndex         // Per output pixel of the lowest rendition, followed by the others.
 	economyIndex = encodeIndex + media.MaxRenditionCount
 	costCount    = economyIndex + media.MaxRenditionCount
 )
 
-// slicePixels is the amount that one slice uses of its cost, which gives all costs a similar magnitude.
-const slicePixels = 2.5e6
+// countSlicePixels returns the amount that one slice uses of its cost. It follows the picture size, so
+// that the initial costs give a slice the same share of any source's work.
+func countSlicePixels(info *media.SegmentInfo) float64 {
+	return 1.2 * float64(info.Width) * float64(info.Height)
+}
 
 // Costs are the work per unit of each thing that an encode uses. Only their ratios are observable,
 // since a common factor belongs to the workers' speeds. They are scaled so that the default ladder of
@@ -85,7 +88,7 @@ func countSourcePixels(info *media.SegmentInfo) float64 {
 func (u *usage) addSlice(info *media.SegmentInfo, slice media.Slice) {
 	u[decodeIndex] += countSourcePixels(info) * info.ComputeDecodeShare(slice)
 	if !slice.IsWhole() {
-		u[sliceIndex] += slicePixels
+		u[sliceIndex] += countSlicePixels(info)
 	}
 }
 

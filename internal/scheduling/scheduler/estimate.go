@@ -51,7 +51,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	slotWork := a.work * float64(a.threads)
 	w.meterAttempt(s.now, a, slotWork)
 	// Retries and late starts need extra slices, but say nothing about the capacity for new segments.
-	if a.Renditions&^g.open == 0 && !g.hasLostPart && !s.isLateStart(g, a.assignedAt) {
+	if a.Renditions&^g.open == 0 && a.isFirstTry {
 		s.model.usefulWork += s.model.estimateUsefulWork(g, a.Renditions, a.Slice)
 		s.model.spentWork += slotWork
 	}

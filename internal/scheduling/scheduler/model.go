@@ -93,6 +93,9 @@ func (m *costModel) forgetPast(now time.Duration) {
 
 func (m *costModel) getEfficiency() float64 { return (m.usefulWork + 1) / (m.spentWork + 1) }
 
+// isSlicingWasteful reports whether the workers are so slow that most slices start between keyframes.
+func (m *costModel) isSlicingWasteful() bool { return m.getEfficiency() < 0.85 }
+
 // measureUsage returns what a slice of the given jobs uses. Jobs that are not open are left out.
 func (g *segment) measureUsage(renditions job.RenditionSet, slice media.Slice) (u usage) {
 	u.addSlice(g.info, slice)

@@ -13,8 +13,10 @@ import (
 const (
 	// lateDecodeCount is how often slices of one part decode each frame, with two keyframes per segment.
 	lateDecodeCount = 2.5
-	supplyStep      = timing.Report
-	supplyStepCount = int(maxJobLifetime / supplyStep)
+	// lowestWorkFactor leaves room for the lowest rendition of the segments that have yet to arrive.
+	lowestWorkFactor = 1.5
+	supplyStep       = timing.Report
+	supplyStepCount  = int(maxJobLifetime / supplyStep)
 )
 
 // supply holds, for each step from now, the work that free slots can do until its start.
@@ -39,7 +41,7 @@ func (s *Scheduler) planQueue() {
 	s.slacks = slacks
 	totalSupply := slacks[len(slacks)-1]
 	s.planRendition(0, func(*segment) bool { return true })
-	s.isLowestOverloaded = slacks[len(slacks)-1] < totalSupply/2
+	s.isLowestOverloaded = totalSupply-slacks[len(slacks)-1] > lowestWorkFactor*totalSupply/2
 	if totalSupply == 0 {
 		return // All other jobs would be deferred, and a slot that appears before the next plan would decode twice.
 	}
@@ -77,9 +79,12 @@ func (s *Scheduler) planRendition(rendition int, isSelected func(*segment) bool)
 	for index, g := range s.queue {
 		if g.pending.Contains(rendition) && isSelected(g) {
 			work := s.estimatePlannedWork(g, rendition)
-			if rendition == 0 || g.deferred == 0 && taken+work <= s.slacks[index] {
+			switch {
+			case rendition == 0:
+				taken += lowestWorkFactor * work
+			case g.deferred == 0 && taken+work <= s.slacks[index]:
 				taken += work
-			} else {
+			default:
 				g.deferred |= job.NewRenditionSet(rendition)
 			}
 		}

@@ -16,3 +16,12 @@ func TestPlanWithoutSlotsDefersNothing(t *testing.T) {
 	require.Len(t, actions, 1)
 	require.Equal(t, fullLadder, actions[0].Bundle.Renditions)
 }
+
+func TestPlanLeavesRoomForTheLowestRenditionOfLaterSegments(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.addJob(0, 2*time.Second, ladderTimeout)
+	higher := f.addJob(1, 1500*time.Millisecond, ladderTimeout)
+	f.planQueue()
+	require.Equal(t, higher.Renditions, f.segments[higher.SegmentID].deferred)
+}

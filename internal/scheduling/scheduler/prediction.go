@@ -21,7 +21,9 @@ const (
 // prediction estimates when an attempt's encode ends. All instants are arrival times at the server.
 type prediction struct {
 	fraction   float64
-	observedAt time.Duration // When fraction was reached.
+	observedAt time.Duration // When fraction was last reported.
+	// stallTime is the time for which the reports have repeated a positive fraction.
+	stallTime time.Duration
 	// recentElapsed and recentExpected are decaying sums, in seconds, of the time that has passed
 	// and of the time that the progress made in it should have taken.
 	recentElapsed, recentExpected float64
@@ -64,6 +66,9 @@ func (s *Scheduler) recordProgress(a *attempt, fraction float64) {
 		return
 	}
 	fraction = max(a.fraction, clampFraction(fraction))
+	if a.stallTime += s.now - a.observedAt; fraction > a.fraction || fraction == 0 {
+		a.stallTime = 0
+	}
 	a.recentElapsed = a.recentElapsed*progressDecay + (s.now - a.observedAt).Seconds()
 	a.recentExpected = a.recentExpected*progressDecay + (fraction-a.fraction)*s.estimateEncodeSeconds(a)
 	a.fraction, a.observedAt = fraction, s.now
@@ -81,7 +86,8 @@ func (s *Scheduler) predictAttempts(w *worker) {
 			a.recentElapsed, a.recentExpected, a.expectedSeconds = initialEvidence, initialEvidence, s.estimateEncodeSeconds(a)
 		}
 		if a.phase == encoding {
-			a.endsAt = a.observedAt + toDuration((1-a.fraction)*s.estimateEncodeSeconds(a)*a.getSlowdown())
+			// A stall is expected to last as long again, however little of the encode remains.
+			a.endsAt = a.observedAt + max(a.stallTime, toDuration((1-a.fraction)*s.estimateEncodeSeconds(a)*a.getSlowdown()))
 			if a.endsAt <= s.now { // An overdue encode is expected to take as long again.
 				a.endsAt = s.now + max(s.now-a.endsAt, TickInterval)
 			}
@@ -107,7 +113,11 @@ func (s *Scheduler) predictAttempts(w *worker) {
 // reviewAttempts hedges the worker's attempts that are predicted late, and aborts those that cannot finish in time.
 func (s *Scheduler) reviewAttempts(w *worker) {
 	s.predictAttempts(w)
-	attemptCount := len(w.attempts)
+	attemptCount, riskMargin := len(w.attempts), s.leaseDuration/4
+	// Idle slots deliver the lowest rendition early enough for it to be sent again through another server.
+	if s.hasIdleSlots && !s.model.isSlicingWasteful() {
+		riskMargin = s.tuning.UrgentTime
+	}
 	for _, a := range slices.Backward(w.attempts) {
 		if a.segment == nil {
 			if s.now-a.assignedAt > maxJobLifetime {
@@ -116,7 +126,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 			continue
 		}
 		lateness := a.predictDelivery() - a.segment.deadline
-		isLate, isAtRisk := lateness > 0, lateness > -s.leaseDuration/4 && a.Renditions != job.LowestRendition
+		isLate, isAtRisk := lateness > 0, lateness > -riskMargin && a.Renditions != job.LowestRendition
 		if a.phase == uploading {
 			isLate = s.now-a.endsAt > max(s.leaseDuration, 3*w.estimateUpload())
 		}

@@ -91,6 +91,8 @@ type Scheduler struct {
 	needsMatch bool
 	// isLowestOverloaded is set while the waiting jobs of the lowest rendition alone need most of the supply.
 	isLowestOverloaded bool
+	// hasIdleSlots is set if more than a quarter of the slots were free at the last sweep.
+	hasIdleSlots bool
 
 	abandonedWork float64
 	missedWork    float64
@@ -134,10 +136,16 @@ func (s *Scheduler) Tick(now time.Duration) {
 		s.nextDecayAt = s.now + media.TargetDuration
 		s.model.forgetPast(s.now)
 	}
+	var freeSlotCount, slotCount int
 	// A review may remove the worker, which moves the last one to its index.
 	for index := len(s.workers) - 1; index >= 0; index-- {
-		s.reviewWorker(s.workers[index])
+		w := s.workers[index]
+		if slotCount += w.slots; w.indexElement != nil {
+			freeSlotCount += max(0, w.freeSlotCount)
+		}
+		s.reviewWorker(w)
 	}
+	s.hasIdleSlots = 4*freeSlotCount > slotCount
 	s.planQueue()
 	s.matchJobs()
 	s.preemptForLowestRendition()

@@ -96,7 +96,7 @@ func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option 
 			continue
 		}
 		cutCount, repeatedPixels := measureDivision(g.info, run.Slice, bundle.Slice.End-run.Slice.Start)
-		waste := (max(s.model.costs[sliceIndex], 1)*slicePixels*cutCount + s.model.costs[decodeIndex]*repeatedPixels) * g.content.factor
+		waste := (max(s.model.costs[sliceIndex], 1)*countSlicePixels(g.info)*cutCount + s.model.costs[decodeIndex]*repeatedPixels) * g.content.factor
 		seconds := s.estimateWork(g, bundle) / s.getSpeed(w)
 		for threads := 1; threads <= min(max(w.freeSlotCount, 1), s.tuning.MaxThreads); threads++ {
 			options = append(options, option{

@@ -64,3 +64,15 @@ func TestSlowCommitIsNotBlamedOnTheWorker(t *testing.T) {
 	require.Zero(t, f.workers[0].estimateUpload())
 	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
 }
+
+func TestAbortedEncodeThatReportedItsProgressKeepsTrust(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	id := f.addJob(1, time.Second, 5*time.Second)
+	f.heartbeats[1] = []Progress{{id, 0.9}}
+	for f.GetCounters().AbortedAttempts == 0 && f.time < time.Minute {
+		f.advance(TickInterval)
+	}
+	require.EqualValues(t, 1, f.GetCounters().AbortedAttempts)
+	require.Zero(t, f.GetCounters().Contradictions)
+}

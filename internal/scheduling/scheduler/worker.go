@@ -20,8 +20,6 @@ type Worker struct {
 	Slots int
 	// Running lists the bundles that the worker received from an earlier server and is still encoding.
 	Running []Progress
-	// Held lists all bundles that it has from an earlier server, including those that it is uploading.
-	Held []job.Bundle
 }
 
 // Progress says how far one encode is.
@@ -49,8 +47,6 @@ type worker struct {
 	attempts  []*attempt // In order of assignment.
 	// attemptStorage backs attempts for most workers, which saves a cache miss per heartbeat.
 	attemptStorage [4]*attempt
-	// heldBundles is Worker.Held. If one of them is assigned here too, its result may arrive at once.
-	heldBundles []job.Bundle
 
 	lease
 	trust
@@ -124,7 +120,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	s.RemoveWorker(now, hello.ID)
 	w := &worker{
 		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
-		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), heldBundles: hello.Held,
+		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers),
 	}
 	w.attempts = w.attemptStorage[:0]
 	s.workersByID[w.id] = w

@@ -66,7 +66,6 @@ func (w *worker) finishEncode(a *attempt) {
 	}
 	c := w.connection
 	w.cancelAttempt(a.Bundle)
-	w.uploads = append(w.uploads, a.Bundle)
 	c.sendToServer(func(p policy, now time.Duration) { p.FinishEncode(now, c.id, a.Bundle, a.encodeTime) })
 	w.scheduleAt(w.uplink.reserveTransfer(w.home.now, a.resultSize, w.LinkRate), func() { w.deliverResults(a) })
 }
@@ -80,7 +79,6 @@ func (w *worker) deliverResults(a *attempt) {
 			w.scheduleAt(p.now+uploadRetryDelay, func() { w.deliverResults(a) })
 			return
 		}
-		w.uploads = slices.DeleteFunc(w.uploads, func(other job.Bundle) bool { return other == a.Bundle })
 		if !a.Slice.IsWhole() && !receiver.policy.HasSegment(a.SegmentID) {
 			receiver = owner
 		}

@@ -26,7 +26,6 @@ type worker struct {
 	claimFactor       float64    // Of its reported slots and speed; 1 unless it lies.
 	attempts          []*attempt // Not yet encoded, in order of assignment.
 	attemptStorage    [4]*attempt
-	uploads           []job.Bundle // Encoded, and not yet delivered.
 	heartbeatDueAt    time.Duration
 	heartbeatCallback func()
 	downlink, uplink  link
@@ -100,10 +99,6 @@ func (w *worker) connect(destination *server) {
 	s.connections, w.connection = append(s.connections, c), c
 	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool { return !a.isEncoding })
 	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: int(float64(w.Slots) * w.claimFactor), Running: w.appendProgress(nil, w.home.now)}
-	hello.Held = slices.Clone(w.uploads)
-	for _, a := range w.attempts {
-		hello.Held = append(hello.Held, a.Bundle)
-	}
 	c.sendToServer(func(p policy, now time.Duration) { p.AddWorker(now, hello) })
 }
 
