@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
+	"github.com/pocket-arena/sparecast/internal/storage/spool"
 )
 
 var (
@@ -82,7 +83,7 @@ func getHTTPStatus(err error) int {
 		return http.StatusTooManyRequests
 	case errors.Is(err, replica.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case errors.Is(err, replica.ErrTruncated) && errors.Is(err, os.ErrDeadlineExceeded):
+	case errors.Is(err, replica.ErrTruncated) && errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, spool.ErrEvicted):
 		return http.StatusRequestTimeout
 	case errors.Is(err, replica.ErrTruncated), errors.Is(err, replica.ErrInvalid), errors.Is(err, playlist.ErrKeyframeOverdue):
 		return http.StatusBadRequest

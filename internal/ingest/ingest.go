@@ -22,6 +22,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
+	"github.com/pocket-arena/sparecast/internal/storage/spool"
 )
 
 // Defaults of Options.
@@ -96,7 +97,7 @@ type Service struct {
 	// handshakeSlots has one element for each RTMP or SRT connection that is not a session yet.
 	handshakeSlots chan struct{}
 	quotas         uploadQuotas
-	receiver       receiver
+	receiver       spool.Receiver
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -126,7 +127,7 @@ func New(options Options) (*Service, error) {
 		metrics:        newMetrics(options.Registerer),
 		handshakeSlots: make(chan struct{}, options.MaxConnections),
 		quotas:         uploadQuotas{channels: map[channel.ID]*uploadQuota{}},
-		receiver:       receiver{maxReservedBytes: options.MaxReservedBytes, maxSpooledBytes: options.MaxSpooledBytes},
+		receiver:       spool.Receiver{MaxReservedBytes: options.MaxReservedBytes, MaxSpooledBytes: options.MaxSpooledBytes, EvictionAge: media.MaxSegmentDuration},
 		sessions:       map[*session]struct{}{},
 		newest:         map[channel.ID]*session{},
 	}, nil

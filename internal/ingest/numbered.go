@@ -97,14 +97,14 @@ func (s *Service) storeUpload(ctx context.Context, w http.ResponseWriter, r *htt
 	}
 	reader := socket.NewBodyReader(r)
 	defer reader.Close()
-	body, err := s.receiver.receiveBody(bodyReader{reader}, int(r.ContentLength), func() { _ = controller.SetReadDeadline(time.Now()) })
+	body, err := s.receiver.ReceiveBody(bodyReader{reader}, int(r.ContentLength), func() { _ = controller.SetReadDeadline(time.Now()) })
 	if err != nil {
 		return err
 	}
-	defer body.release()
-	request.Body, request.Size = body.reader, body.size
+	defer body.Release()
+	request.Body, request.Size = body.Reader, body.Size
 	return s.writeUpload(ctx, u, request, func() {
-		body.release()
+		body.Release()
 		u.receiveTime = time.Now()
 	})
 }

@@ -18,22 +18,25 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
+	"github.com/pocket-arena/sparecast/internal/storage/spool"
 )
 
 // Dispatcher schedules one server's jobs on the workers that are attached to it.
 type Dispatcher struct {
-	options Options
-	logger  *slog.Logger
-	signer  *workerproto.Signer
-	metrics *metrics
-	owner   JobOwner
-	poller  *socket.Poller // Has the control streams.
+	options  Options
+	logger   *slog.Logger
+	signer   *workerproto.Signer
+	metrics  *metrics
+	owner    JobOwner
+	poller   *socket.Poller // Has the control streams.
+	receiver spool.Receiver // Has the incomplete uploads.
 
 	trackerMutex sync.Mutex
 	tracker      *shedding.Tracker
@@ -75,12 +78,13 @@ func New(options Options) (*Dispatcher, error) {
 	}
 	d := &Dispatcher{
 		poller:             poller,
+		receiver:           spool.Receiver{MaxReservedBytes: options.BufferBytes / 8, MaxSpooledBytes: options.MaxSpooledBytes, EvictionAge: timing.Failure},
 		options:            options,
 		logger:             options.Logger,
 		signer:             signer,
 		scheduler:          jobScheduler,
 		tracker:            shedding.NewTracker(),
-		held:               heldSlices{},
+		held:               heldSlices{jobs: map[job.ID]map[media.Slice]heldSlice{}},
 		verification:       verification.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		sessions:           make(map[scheduler.WorkerID]*session),
 		sessionsByIdentity: make(map[workerproto.Identity]*session),

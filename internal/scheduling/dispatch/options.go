@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,11 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
-const defaultMaxWorkers = 10_000
+const (
+	defaultMaxWorkers   = 10_000
+	defaultBufferBytes  = 1 << 30
+	defaultSpooledBytes = 256 << 20
+)
 
 // Pools decides which workers may join.
 type Pools interface {
@@ -64,9 +69,14 @@ type Options struct {
 	HasEconomy func() bool
 	// IsOverloaded reports whether this server must give up the jobs of all but the lowest rendition.
 	IsOverloaded func() bool
-	MaxWorkers   int // Sessions on this server; 0 selects 10,000.
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// BufferBytes is the memory of Objects. Incomplete uploads may reserve an eighth of it, and the slices of
+	// incomplete jobs may hold half. 0 selects 1 GiB.
+	BufferBytes int
+	// MaxSpooledBytes bounds the heap of the other incomplete uploads. 0 selects 256 MiB.
+	MaxSpooledBytes int
+	MaxWorkers      int // Sessions on this server; 0 selects 10,000.
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 func (o *Options) applyDefaults() error {
@@ -80,6 +90,7 @@ func (o *Options) applyDefaults() error {
 	case o.MaxWorkers == 0:
 		o.MaxWorkers = defaultMaxWorkers
 	}
+	o.BufferBytes, o.MaxSpooledBytes = cmp.Or(o.BufferBytes, defaultBufferBytes), cmp.Or(o.MaxSpooledBytes, defaultSpooledBytes)
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
-	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -39,15 +38,17 @@ func (d *Dispatcher) serveResults(w http.ResponseWriter, r *http.Request) {
 
 // answerResults responds once the jobs that the request completes are committed.
 func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capability string,
-	handle func(context.Context, *http.Request, *workerproto.Grant) (workerproto.Receipt, error),
+	handle func(context.Context, *upload) (workerproto.Receipt, error),
 ) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(workerproto.TransferTimeout)) // Fails only if the connection is broken.
 	var receipt workerproto.Receipt
 	err := d.runTransfer(r.Context(), capability, func(ctx context.Context, grant *workerproto.Grant) (err error) {
-		if grant.IsCheck() {
-			return fmt.Errorf("%w: the capability is for a check, which has no result", errBadRequest)
+		u, err := parseUpload(w, r, grant)
+		if err == nil {
+			defer u.body.Close()
+			receipt, err = handle(ctx, u)
 		}
-		if receipt, err = handle(ctx, r, grant); errors.Is(err, replica.ErrInvalid) {
+		if errors.Is(err, replica.ErrInvalid) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.quarantineWorker(grant.Holder, err)
@@ -69,17 +70,18 @@ func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capab
 
 // receiveResults keeps the order that makes late results harmless: the owner confirms that a job is
 // open, the bytes are validated and stored under a new key, and only the owner's commit lists them.
-func (d *Dispatcher) receiveResults(ctx context.Context, r *http.Request, grant *workerproto.Grant) (receipt workerproto.Receipt, err error) {
-	manifest, err := workerproto.ParseManifest(r.Header, len(grant.Outputs))
-	if err != nil {
-		return receipt, fmt.Errorf("%w: %w", errBadRequest, err)
-	}
+func (d *Dispatcher) receiveResults(ctx context.Context, u *upload) (receipt workerproto.Receipt, err error) {
+	grant := u.grant
 	open, err := d.findOpenJobs(ctx, grant)
 	if err != nil {
 		return receipt, err
 	}
-	contents, err := d.readResults(r, grant, manifest.Results)
+	contents, err := d.readResults(u)
 	defer releaseAll(contents)
+	if err != nil {
+		return receipt, err
+	}
+	results, err := d.recordDelivery(u, open, contents)
 	if err != nil {
 		return receipt, err
 	}
@@ -87,7 +89,7 @@ func (d *Dispatcher) receiveResults(ctx context.Context, r *http.Request, grant 
 	receipt.Outcomes = slices.Repeat([]workerproto.Outcome{{Status: http.StatusGone}}, len(contents))
 	failures := make([]error, len(contents))
 	var commits sync.WaitGroup
-	for _, delivered := range d.recordDelivery(grant, open, contents, manifest.EncodeTime) {
+	for _, delivered := range results {
 		if delivered.slices == nil {
 			receipt.Outcomes[delivered.index].Status = http.StatusAccepted
 			continue
@@ -100,36 +102,17 @@ func (d *Dispatcher) receiveResults(ctx context.Context, r *http.Request, grant 
 	return receipt, errors.Join(failures...)
 }
 
-// readResults returns the validated results. The caller releases them, also after an error.
-func (d *Dispatcher) readResults(r *http.Request, grant *workerproto.Grant, digests []workerproto.Digest) (contents []*buffer.Buffer, err error) {
-	body := socket.NewBodyReader(r)
-	defer body.Close()
-	for index, digest := range digests {
-		if digest.Size == 0 || digest.Size > media.MaxSegmentSize {
-			return contents, fmt.Errorf("%w: result has %d bytes, expected 1 to %d", replica.ErrInvalid, digest.Size, media.MaxSegmentSize)
-		}
-		content, err := d.options.Objects.Receive(io.LimitReader(body, int64(digest.Size)), digest.Size)
-		if err != nil {
-			return contents, err
-		}
-		contents = append(contents, content)
-		if checksum := object.ComputeChecksum(content.Bytes()); checksum != digest.Checksum {
-			return contents, fmt.Errorf("%w: result has checksum %016x, but header %s declares %016x", replica.ErrInvalid, checksum, workerproto.ResultsHeader, digest.Checksum)
-		}
-		if err := d.options.Results.Validate(grant.Describe(index), content.Bytes()); err != nil {
-			return contents, fmt.Errorf("%w: %w", replica.ErrInvalid, err)
-		}
-	}
-	return contents, nil
-}
-
 // recordDelivery tells the scheduler, holds the slices of jobs that are incomplete, and returns the results of the open jobs.
-func (d *Dispatcher) recordDelivery(grant *workerproto.Grant, open job.RenditionSet, contents []*buffer.Buffer, encodeTime time.Duration) (results []result) {
+func (d *Dispatcher) recordDelivery(u *upload, open job.RenditionSet, contents []*buffer.Buffer) (results []result, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	grant := u.grant
+	if limit := d.options.BufferBytes / 2; !grant.Bundle.Slice.IsWhole() && d.held.byteCount+u.size > limit {
+		return nil, fmt.Errorf("slices of incomplete jobs hold %d of at most %d bytes", d.held.byteCount, limit)
+	}
 	// One result of a bundle may be checked. The first to be published would always be the smallest.
 	workerID, checkedIndex := d.findWorker(grant.Holder), rand.N(len(contents))
-	completed := d.scheduler.RecordDelivery(monotonic.Now(), workerID, grant.Bundle, encodeTime)
+	completed := d.scheduler.RecordDelivery(monotonic.Now(), workerID, grant.Bundle, u.manifest.EncodeTime)
 	for index, rendition := range slices.Collect(grant.Bundle.Renditions.All()) {
 		if !open.Contains(rendition) {
 			continue
@@ -151,7 +134,7 @@ func (d *Dispatcher) recordDelivery(grant *workerproto.Grant, open job.Rendition
 		}
 		results = append(results, delivered)
 	}
-	return results
+	return results, nil
 }
 
 // commitResult stores a complete job and offers it to the owner. It returns an error if that is worth repeating.

@@ -28,7 +28,10 @@ const (
 
 // heldSlices keeps the valid slices of open jobs in memory until the rest arrive. They are not worth
 // storing: if this server fails, their workers send them again.
-type heldSlices map[job.ID]map[media.Slice]heldSlice
+type heldSlices struct {
+	jobs      map[job.ID]map[media.Slice]heldSlice
+	byteCount int
+}
 
 type heldSlice struct {
 	content *buffer.Buffer
@@ -36,19 +39,20 @@ type heldSlice struct {
 }
 
 // addSlice keeps the first of two results for the same slice.
-func (h heldSlices) addSlice(id job.ID, slice media.Slice, content *buffer.Buffer, author scheduler.WorkerID) {
-	if h[id] == nil {
-		h[id] = map[media.Slice]heldSlice{}
+func (h *heldSlices) addSlice(id job.ID, slice media.Slice, content *buffer.Buffer, author scheduler.WorkerID) {
+	if h.jobs[id] == nil {
+		h.jobs[id] = map[media.Slice]heldSlice{}
 	}
-	if h[id][slice].content == nil {
-		h[id][slice] = heldSlice{content: content.Retain(), author: author}
+	if h.jobs[id][slice].content == nil {
+		h.jobs[id][slice] = heldSlice{content: content.Retain(), author: author}
+		h.byteCount += len(content.Bytes())
 	}
 }
 
 // retainSlices returns the given slices of a job, or nil if one is not held.
-func (h heldSlices) retainSlices(id job.ID, slices []media.Slice) (contents []*buffer.Buffer, contributions []contribution) {
+func (h *heldSlices) retainSlices(id job.ID, slices []media.Slice) (contents []*buffer.Buffer, contributions []contribution) {
 	for _, slice := range slices {
-		held := h[id][slice]
+		held := h.jobs[id][slice]
 		if held.content == nil {
 			releaseAll(contents)
 			return nil, nil
@@ -58,18 +62,20 @@ func (h heldSlices) retainSlices(id job.ID, slices []media.Slice) (contents []*b
 	return contents, contributions
 }
 
-func (h heldSlices) removeJob(id job.ID) {
-	for _, held := range h[id] {
+func (h *heldSlices) removeJob(id job.ID) {
+	for _, held := range h.jobs[id] {
+		h.byteCount -= len(held.content.Bytes())
 		held.content.Release()
 	}
-	delete(h, id)
+	delete(h.jobs, id)
 }
 
 // routeResults receives a request here, unless it has slices that must meet others at the server that schedules the job.
 // That is so after a failover or a move, when the worker has outlived the session of its lease.
-func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *workerproto.Grant) (receipt workerproto.Receipt, err error) {
+func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt workerproto.Receipt, err error) {
+	grant := u.grant
 	if grant.Bundle.Slice.IsWhole() || d.hasSegment(grant.Bundle.SegmentID) {
-		return d.receiveResults(ctx, r, grant)
+		return d.receiveResults(ctx, u)
 	}
 	// This waits for a takeover, so the owner is then known.
 	if _, err := d.findOpenJobs(ctx, grant); err != nil {
@@ -78,11 +84,16 @@ func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *w
 	view, _ := d.options.Membership.GetView()
 	target := d.findScheduler(view, grant.Bundle.Channel)
 	if target.ID == 0 || target.ID == view.Self {
-		return d.receiveResults(ctx, r, grant)
+		return d.receiveResults(ctx, u)
 	}
-	// The transport may read a body after the call has failed, and the worker's link may be slow.
-	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, media.MaxSegmentSize))
+	received, err := d.receiveBody(u)
 	if err != nil {
+		return receipt, err
+	}
+	defer received.Release()
+	// The transport may read a body after the call has failed, and the worker's link may be slow.
+	body := make([]byte, received.Size)
+	if _, err := io.ReadFull(received.Reader, body); err != nil {
 		return receipt, fmt.Errorf("%w: %w", replica.ErrTruncated, err)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -92,9 +103,9 @@ func (d *Dispatcher) routeResults(ctx context.Context, r *http.Request, grant *w
 	if err != nil {
 		return receipt, err
 	}
-	request.Header = r.Header.Clone()
+	request.Header = u.request.Header.Clone()
 	request.Header.Del("Expect")
-	request.Header.Set(capabilityHeader, httpapi.GetBearerToken(r))
+	request.Header.Set(capabilityHeader, httpapi.GetBearerToken(u.request))
 	response, err := d.options.PeerClient.Do(request)
 	if err != nil {
 		return receipt, err

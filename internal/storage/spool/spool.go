@@ -1,4 +1,5 @@
-package ingest
+// Package spool bounds the memory of uploads on their way into the store.
+package spool
 
 import (
 	"container/list"
@@ -6,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
@@ -19,19 +19,20 @@ const chunkSize = 64 << 10
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
+// Errors of ReceiveBody.
 var (
-	errSpoolFull = errors.New("memory for uploads in progress is exhausted")
-	errEvicted   = newStatusError(http.StatusRequestTimeout,
-		"upload is slower than real time, and the server needs its memory; send each segment within %v", media.MaxSegmentDuration)
+	ErrFull    = errors.New("memory for uploads in progress is exhausted")
+	ErrEvicted = errors.New("upload is too slow, and the server needs its memory")
 )
 
-// receiver bounds the memory of incomplete uploads, whose speed only their clients control.
+// Receiver bounds the memory of incomplete uploads, whose speed only their clients control.
 //
 // The store reserves a buffer for a whole body before it reads it, which saves a copy. Uploads get that
-// up to maxReservedBytes. The others are spooled: they hold only the bytes that have arrived, and
-// enter the store when they are complete. A full spool evicts uploads that are slower than real time.
-type receiver struct {
-	maxReservedBytes, maxSpooledBytes int
+// up to MaxReservedBytes. The others are spooled: they hold only the bytes that have arrived, and
+// enter the store when they are complete. A full spool evicts uploads that are older than EvictionAge.
+type Receiver struct {
+	MaxReservedBytes, MaxSpooledBytes int
+	EvictionAge                       time.Duration
 
 	mutex                       sync.Mutex
 	reservedBytes, spooledBytes int
@@ -44,56 +45,56 @@ type spool struct {
 	interrupt func()
 	chunks    []*[chunkSize]byte
 
-	// Guarded by receiver.mutex.
+	// Guarded by Receiver.mutex.
 	element      *list.Element
 	spooledBytes int
 	isEvicted    bool
 }
 
-// receivedBody is the input of a replica.WriteRequest. release frees its share of the receiver, and is idempotent.
-type receivedBody struct {
-	reader  io.Reader
-	size    int
-	release func()
+// Body is the input of a replica.WriteRequest. Release frees its share of the Receiver, and is idempotent.
+type Body struct {
+	Reader  io.Reader
+	Size    int
+	Release func()
 }
 
-// receiveBody takes a body of size bytes, or -1 if that is unknown. interrupt makes reads of body fail.
-func (r *receiver) receiveBody(body io.Reader, size int, interrupt func()) (receivedBody, error) {
+// ReceiveBody takes a body of size bytes, or -1 if that is unknown. interrupt makes reads of body fail.
+func (r *Receiver) ReceiveBody(body io.Reader, size int, interrupt func()) (Body, error) {
 	if size >= 0 && r.addReservedBytes(size) {
-		return receivedBody{body, size, sync.OnceFunc(func() { r.addReservedBytes(-size) })}, nil
+		return Body{body, size, sync.OnceFunc(func() { r.addReservedBytes(-size) })}, nil
 	}
 	s := &spool{startedAt: monotonic.Now(), interrupt: interrupt}
 	r.mutex.Lock()
 	s.element = r.incomplete.PushBack(s)
 	r.mutex.Unlock()
 
-	buffers, size, err := r.readChunks(s, body)
+	buffers, size, err := r.readChunks(s, body, max(size, media.MaxSegmentSize))
 
 	r.mutex.Lock()
 	r.incomplete.Remove(s.element)
 	if s.isEvicted {
-		err = errEvicted
+		err = fmt.Errorf("%w; send each segment within %v", ErrEvicted, r.EvictionAge)
 	}
 	r.mutex.Unlock()
 	release := sync.OnceFunc(func() { r.releaseSpool(s) })
 	if err != nil {
 		release()
-		return receivedBody{}, err
+		return Body{}, err
 	}
-	return receivedBody{&buffers, size, release}, nil
+	return Body{&buffers, size, release}, nil
 }
 
-func (r *receiver) addReservedBytes(size int) (isAdded bool) {
+func (r *Receiver) addReservedBytes(size int) (isAdded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isAdded = r.reservedBytes+size <= r.maxReservedBytes; isAdded {
+	if isAdded = r.reservedBytes+size <= r.MaxReservedBytes; isAdded {
 		r.reservedBytes += size
 	}
 	return isAdded
 }
 
-func (r *receiver) readChunks(s *spool, body io.Reader) (buffers net.Buffers, size int, err error) {
-	for err == nil && size <= media.MaxSegmentSize {
+func (r *Receiver) readChunks(s *spool, body io.Reader, maxSize int) (buffers net.Buffers, size int, err error) {
+	for err == nil && size <= maxSize {
 		if size == len(s.chunks)*chunkSize {
 			if err := r.addChunk(s); err != nil {
 				return nil, 0, err
@@ -106,22 +107,22 @@ func (r *receiver) readChunks(s *spool, body io.Reader) (buffers net.Buffers, si
 		buffers[index], size = s.chunks[index][:offset+count], size+count
 	}
 	switch {
-	case size > media.MaxSegmentSize:
-		return nil, 0, fmt.Errorf("%w: expected at most %d bytes", replica.ErrTooLarge, media.MaxSegmentSize)
+	case size > maxSize:
+		return nil, 0, fmt.Errorf("%w: expected at most %d bytes", replica.ErrTooLarge, maxSize)
 	case err != io.EOF:
 		return nil, 0, fmt.Errorf("%w after %d bytes: %w", replica.ErrTruncated, size, err)
 	}
 	return buffers, size, nil
 }
 
-func (r *receiver) addChunk(s *spool) error {
+func (r *Receiver) addChunk(s *spool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for !s.isEvicted && r.spooledBytes+chunkSize > r.maxSpooledBytes {
+	for !s.isEvicted && r.spooledBytes+chunkSize > r.MaxSpooledBytes {
 		// Evicting a faster upload would let the retries of an overloaded server evict each other for ever.
 		oldest := r.incomplete.Front().Value.(*spool) // The list holds s.
-		if monotonic.Now()-oldest.startedAt <= media.MaxSegmentDuration {
-			return errSpoolFull
+		if monotonic.Now()-oldest.startedAt <= r.EvictionAge {
+			return ErrFull
 		}
 		r.incomplete.Remove(oldest.element)
 		r.spooledBytes -= oldest.spooledBytes
@@ -129,7 +130,7 @@ func (r *receiver) addChunk(s *spool) error {
 		oldest.interrupt()
 	}
 	if s.isEvicted {
-		return errEvicted
+		return ErrEvicted
 	}
 	r.spooledBytes += chunkSize
 	s.spooledBytes += chunkSize
@@ -137,7 +138,7 @@ func (r *receiver) addChunk(s *spool) error {
 	return nil
 }
 
-func (r *receiver) releaseSpool(s *spool) {
+func (r *Receiver) releaseSpool(s *spool) {
 	for _, chunk := range s.chunks {
 		chunkPool.Put(chunk)
 	}

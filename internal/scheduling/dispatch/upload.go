@@ -1,0 +1,75 @@
+package dispatch
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
+	"github.com/pocket-arena/sparecast/internal/storage/spool"
+)
+
+// upload is an authorized request with the results of one bundle.
+type upload struct {
+	request    *http.Request
+	controller *http.ResponseController
+	body       *socket.BulkReader
+	grant      *workerproto.Grant
+	manifest   workerproto.Manifest
+	size       int // The sum of the manifest's sizes.
+}
+
+// parseUpload reads only the headers. The caller closes the upload's body.
+func parseUpload(w http.ResponseWriter, r *http.Request, grant *workerproto.Grant) (*upload, error) {
+	if grant.IsCheck() {
+		return nil, fmt.Errorf("%w: the capability is for a check, which has no result", errBadRequest)
+	}
+	manifest, err := workerproto.ParseManifest(r.Header, len(grant.Outputs))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBadRequest, err)
+	}
+	u := &upload{request: r, controller: http.NewResponseController(w), body: socket.NewBodyReader(r), grant: grant, manifest: manifest}
+	for _, digest := range manifest.Results {
+		if digest.Size == 0 || digest.Size > media.MaxSegmentSize {
+			return nil, fmt.Errorf("%w: result has %d bytes, expected 1 to %d", replica.ErrInvalid, digest.Size, media.MaxSegmentSize)
+		}
+		u.size += digest.Size
+	}
+	return u, nil
+}
+
+// receiveBody charges an upload to the memory of all incomplete ones. A worker can declare any size and send nothing.
+func (d *Dispatcher) receiveBody(u *upload) (spool.Body, error) {
+	return d.receiver.ReceiveBody(io.LimitReader(u.body, int64(u.size)), u.size, func() {
+		_ = u.controller.SetReadDeadline(time.Now()) // Fails only if the connection is broken.
+	})
+}
+
+// readResults returns the validated results. The caller releases them, also after an error.
+func (d *Dispatcher) readResults(u *upload) (contents []*buffer.Buffer, err error) {
+	body, err := d.receiveBody(u)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Release()
+	for index, digest := range u.manifest.Results {
+		content, err := d.options.Objects.Receive(io.LimitReader(body.Reader, int64(digest.Size)), digest.Size)
+		if err != nil {
+			return contents, err
+		}
+		contents = append(contents, content)
+		if checksum := object.ComputeChecksum(content.Bytes()); checksum != digest.Checksum {
+			return contents, fmt.Errorf("%w: result has checksum %016x, but header %s declares %016x", replica.ErrInvalid, checksum, workerproto.ResultsHeader, digest.Checksum)
+		}
+		if err := d.options.Results.Validate(u.grant.Describe(index), content.Bytes()); err != nil {
+			return contents, fmt.Errorf("%w: %w", replica.ErrInvalid, err)
+		}
+	}
+	return contents, nil
+}
