@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
@@ -89,6 +90,20 @@ func Run(ctx context.Context, configuration config.Config, logger *slog.Logger) 
 
 // Run is the function Run in another environment than this machine.
 func (e Environment) Run(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
+	for {
+		err := e.runOnce(ctx, configuration, logger)
+		if !errors.Is(err, etcd.ErrCommitsLost) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		// Any component may hold state that derives from those commits.
+		logger.Error("restarting the server", "server", configuration.Name, "reason", err)
+	}
+}
+
+func (e Environment) runOnce(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
 	s := &server{environment: e, config: configuration, logger: logger.With("server", configuration.Name), startEnded: make(chan struct{})}
 	s.lifetime, s.abort = context.WithCancelCause(context.Background())
 	defer s.close()

@@ -18,40 +18,33 @@ import (
 const (
 	listTransferTime    = timing.Heartbeat
 	transferTimePerByte = 100 * time.Nanosecond // A pessimistic 10 MB/s.
-	maxCommitSize       = maxRequestSize - 1024 // etcd adds a header.
+	maxCommitSize       = maxRequestSize - 1024 // runOperations adds a condition, and etcd a header.
 )
 
 // Get implements kv.Store.
 func (s *Store) Get(ctx context.Context, key string) (kv.Entry, int64, error) {
-	response, err := s.readRange(ctx, "get", 0, &pb.RangeRequest{Key: []byte(key)})
+	response, _, err := s.runOperations(ctx, "get", 0, buildRangeOperation([]byte(key), nil))
 	if err != nil {
 		return kv.Entry{}, 0, err
 	}
-	return convertSingleEntry(key, response), response.Header.Revision, nil
+	return convertSingleEntry(key, response.Responses[0].GetResponseRange()), response.Header.Revision, nil
 }
 
 // List implements kv.Store.
 func (s *Store) List(ctx context.Context, prefix string) ([]kv.Entry, int64, error) {
-	start, end := computePrefixRange(prefix)
-	response, err := s.readRange(ctx, "list", listTransferTime, &pb.RangeRequest{Key: start, RangeEnd: end})
+	response, _, err := s.runOperations(ctx, "list", listTransferTime, buildRangeOperation(computePrefixRange(prefix)))
 	if err != nil {
 		return nil, 0, err
 	}
 	var entries []kv.Entry
-	for _, item := range response.Kvs {
+	for _, item := range response.Responses[0].GetResponseRange().Kvs {
 		entries = append(entries, convertEntry(item))
 	}
 	return entries, response.Header.Revision, nil
 }
 
-func (s *Store) readRange(ctx context.Context, method string, transferTime time.Duration, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	response, err := callHedged(ctx, s, method, transferTime, func(ctx context.Context, e *endpoint) (*pb.RangeResponse, error) {
-		return e.readRange(ctx, request)
-	})
-	if err == nil {
-		s.revision.Store(response.Header.Revision)
-	}
-	return response, err
+func buildRangeOperation(start, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: start, RangeEnd: end}}}
 }
 
 // Commit implements kv.Store. A hedged duplicate may be applied even after Commit has returned, so
@@ -69,13 +62,10 @@ func (s *Store) Commit(ctx context.Context, transactions ...kv.Transaction) ([]k
 	if size > maxCommitSize {
 		return nil, 0, fmt.Errorf("metadata commit has %d bytes, limit is %d", size, maxCommitSize)
 	}
-	response, err := callHedged(ctx, s, "commit", (time.Duration(size) * transferTimePerByte).Truncate(10*time.Millisecond), func(ctx context.Context, e *endpoint) (*pb.TxnResponse, error) {
-		return e.commit(ctx, request)
-	})
+	response, _, err := s.runOperations(ctx, "commit", (time.Duration(size) * transferTimePerByte).Truncate(10*time.Millisecond), request.Success...)
 	if err != nil {
 		return nil, 0, err
 	}
-	s.revision.Store(response.Header.Revision)
 	results := make([]kv.Result, len(transactions))
 	for index, transaction := range transactions {
 		nested := response.Responses[index].GetResponseTxn()
@@ -98,7 +88,7 @@ func convertTransaction(transaction kv.Transaction) *pb.RequestOp {
 		request.Compare = append(request.Compare, &pb.Compare{
 			Key: key, Target: pb.Compare_MOD, Result: pb.Compare_EQUAL, TargetUnion: &pb.Compare_ModRevision{ModRevision: condition.Revision},
 		})
-		request.Failure = append(request.Failure, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}})
+		request.Failure = append(request.Failure, buildRangeOperation(key, nil))
 	}
 	for _, keys := range transaction.Deletes {
 		deletion := &pb.DeleteRangeRequest{Key: []byte(keys.Start)}

@@ -76,14 +76,7 @@ func (e *endpoint) getLocalKV() pb.KVServer {
 	return nil
 }
 
-func (e *endpoint) readRange(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	if server := e.getLocalKV(); server != nil {
-		return server.Range(ctx, request)
-	}
-	return pb.NewKVClient(e.connection).Range(ctx, request)
-}
-
-func (e *endpoint) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (e *endpoint) runTransaction(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if server := e.getLocalKV(); server != nil {
 		return server.Txn(ctx, request)
 	}

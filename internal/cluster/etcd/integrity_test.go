@@ -70,14 +70,14 @@ func startServersWithValue(t *testing.T) (specs []serverSpec, servers []*testSer
 func requireValueOnEachMember(t *testing.T, servers []*testServer) {
 	waitUntilHealthy(t, servers[0].Store)
 	for index, server := range servers {
-		var response *pb.RangeResponse
+		var response *pb.TxnResponse
 		testenv.WaitUntil(t, testTimeout, "the member answers", func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 			defer cancel()
-			response, _ = server.endpoints[index].readRange(ctx, &pb.RangeRequest{Key: []byte("key")})
+			response, _ = server.endpoints[index].runTransaction(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{buildRangeOperation([]byte("key"), nil)}})
 			return response != nil
 		})
-		require.Equal(t, storedValue, string(convertSingleEntry("key", response).Value), "member %d", index)
+		require.Equal(t, storedValue, string(convertSingleEntry("key", response.Responses[0].GetResponseRange()).Value), "member %d", index)
 	}
 }
 
@@ -122,9 +122,10 @@ func TestMemberThatDiffersFromTheMajorityRejoins(t *testing.T) {
 	_, servers, damaged := startServersWithValue(t)
 	startWorkload(t, servers[(damaged+1)%3], "counter")
 	database := servers[damaged].supervisor.instance.Load().server.Backend()
+	revision := listUntilAnswered(t, servers[damaged], "key")[0].Revision
 	tx := database.BatchTx()
 	tx.LockOutsideApply()
-	revisions, records := tx.UnsafeRange(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: 2}, mvcc.NewRevBytes()), nil, 0)
+	revisions, records := tx.UnsafeRange(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()), nil, 0)
 	tx.UnsafePut(schema.Key, bytes.Clone(revisions[0]), bytes.ReplaceAll(records[0], []byte("value"), []byte("VALUE")))
 	tx.Unlock()
 	database.ForceCommit()

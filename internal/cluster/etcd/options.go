@@ -44,9 +44,12 @@ type Options struct {
 	TLS        *TLSFiles    // If nil, the etcd listeners are unauthenticated and the etcd URLs use http.
 	PeerClient *http.Client // Authenticates to the peer routes.
 	// IsSlow, if set, reports whether a server's links are slow, lossy or silent. Its member then does not lead.
-	IsSlow     func(cluster.ServerID) bool
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer // Optional.
+	IsSlow func(cluster.ServerID) bool
+	// OnCommitsLost, if set, receives the first error that wraps ErrCommitsLost. It must not block. The caller
+	// must then discard what it has read, and replace the Store.
+	OnCommitsLost func(error)
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer // Optional.
 
 	extraSyncLatency   func() time.Duration // Lets tests simulate a slow disk.
 	scrubInterval      time.Duration        // Lets tests replace minScrubInterval.

@@ -77,12 +77,17 @@ func (s *supervisor) recoverGroup(log raftLog, stopped reports, termGap uint64) 
 		s.options.Logger.Error("a majority of the metadata members has no data; the last commits may be lost", "empty_count", emptyCount)
 	}
 	log.id, log.term = ids[s.options.Name], log.term+termGap
+	log.appendEntry(raftpb.EntryNormal, encodeRecoveryRecord())
 	for _, change := range planChanges(log.configuration, s.options, ids) {
 		data, _ := proto.Marshal(change) // No field can fail.
-		log.last = position{Term: log.term, Index: log.last.Index + 1}
-		log.entries = append(log.entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: new(log.term), Index: new(log.last.Index), Data: data})
+		log.appendEntry(raftpb.EntryConfChange, data)
 	}
 	return s.start(log, invitations)
+}
+
+func (l *raftLog) appendEntry(kind raftpb.EntryType, data []byte) {
+	l.last = position{Term: l.term, Index: l.last.Index + 1}
+	l.entries = append(l.entries, &raftpb.Entry{Type: kind.Enum(), Term: new(l.term), Index: new(l.last.Index), Data: data})
 }
 
 // planChanges adds this member first, because Raft refuses a configuration without voters. It has a

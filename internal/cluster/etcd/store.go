@@ -29,6 +29,7 @@ type Store struct {
 	metrics    *metrics
 	latency    latencyEstimate
 	retries    retryBudget
+	history    history
 	revision   atomic.Int64 // A recent revision that a call has returned.
 
 	ctx    context.Context // Ends with Close.
@@ -44,7 +45,7 @@ func New(options Options) (*Store, error) {
 		return nil, err
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	s := &Store{options: options}
+	s := &Store{options: options, history: history{onLoss: options.OnCommitsLost, current: &generation{}}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.poller = &poller{
 		options: &s.options, latest: reports{}, errors: map[string]error{},

@@ -51,8 +51,11 @@ func TestSingleMemberConformsAndRestarts(t *testing.T) {
 	waitUntilHealthy(t, server.Store)
 	actual, actualRevision, err := server.List(t.Context(), "")
 	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-	require.Equal(t, revision, actualRevision)
+	isRecoveryRecord := func(entry kv.Entry) bool {
+		return entry.Key == latestRecoveryKey || strings.HasPrefix(entry.Key, recoveryPrefix)
+	}
+	require.Equal(t, slices.DeleteFunc(expected, isRecoveryRecord), slices.DeleteFunc(actual, isRecoveryRecord))
+	require.Equal(t, revision+1, actualRevision, "only the recovery's record is new")
 }
 
 // createTLSFiles writes one self-signed certificate that is valid for every member.
@@ -95,7 +98,7 @@ func TestClientConformsOverMutualTLS(t *testing.T) {
 	kvtest.RunConformanceTests(t, client)
 
 	anonymous := startClient(t, specs[0].Members, func(o *Options) { o.TLS = &TLSFiles{CAFile: files.CAFile} })
-	_, err := anonymous.endpoints[0].readRange(t.Context(), &pb.RangeRequest{Key: []byte("counter")})
+	_, err := anonymous.endpoints[0].runTransaction(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{buildRangeOperation([]byte("counter"), nil)}})
 	require.Error(t, err)
 }
 

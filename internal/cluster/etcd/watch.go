@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 )
 
@@ -50,7 +51,8 @@ func (s *Store) Watch(ctx context.Context, prefix string, apply func(kv.Change))
 		if w.revision == 0 {
 			entries, revision, err := s.List(ctx, prefix)
 			if err != nil {
-				continue // List has retried until its timeout.
+				monotonic.Sleep(ctx, decisionInterval)
+				continue
 			}
 			w.revision, w.appliedRevision = revision, revision
 			apply(kv.Change{Revision: revision, IsSnapshot: true, Entries: entries})
@@ -85,7 +87,7 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	var (
-		isCreated        bool
+		streamGeneration *generation // Nil until the member has created the watch.
 		stalledCount     int
 		skippedCount     int
 		expectedRevision int64
@@ -94,7 +96,15 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 		select {
 		case response := <-responses:
 			before := w.revision
-			isCreated = isCreated || response.Created
+			var err error
+			if response.Created { // A stream ends with its member's run, so it cannot outlast a recovery.
+				_, streamGeneration, err = w.store.runOperations(ctx, "get", 0, buildRangeOperation([]byte(latestRecoveryKey), nil))
+			} else if streamGeneration != nil {
+				err = w.store.history.recordRevision(streamGeneration, response.Header.Revision)
+			}
+			if err != nil {
+				return err
+			}
 			if err := w.applyResponse(response); err != nil {
 				return err
 			}
@@ -102,6 +112,7 @@ func (w *watcher) follow(ctx context.Context, e *endpoint) error {
 				stalledCount, w.stalledLimit = 0, minStalledCount
 			}
 		case <-ticker.C:
+			isCreated := streamGeneration != nil
 			if isCreated && stalledCount == 0 && skippedCount < maxSkippedCount && e.hasAppliedLocally(expectedRevision) {
 				skippedCount, expectedRevision = skippedCount+1, w.store.revision.Load()
 				continue

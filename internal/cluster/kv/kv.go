@@ -53,6 +53,7 @@ type Change struct {
 
 // Store is a linearizable key-value store with one increasing revision. Get, List and Commit try
 // other members by themselves, return within a few seconds, and also return the store's revision.
+// The revision never decreases for one Store: if a recovery drops a commit that it has seen, all its later calls fail.
 type Store interface {
 	// Get reads one key. An absent key has Revision 0.
 	Get(ctx context.Context, key string) (Entry, int64, error)
