@@ -10,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
@@ -17,9 +18,6 @@ import (
 const (
 	// tailSaveTimeout is how long disconnected publishers' last segments may take to be saved.
 	tailSaveTimeout = timing.Failover
-	// staleRequestDuration is how long after a pause or outage the requests that waited in sockets may take
-	// to be handled. Their age is unknown, and an abandoned start would replace its own successor.
-	staleRequestDuration = 2 * timing.Failure
 	// defaultSegmentSize stands for an unknown one: 4 s at 6 Mbit/s.
 	defaultSegmentSize = 3_000_000
 )
@@ -39,10 +37,16 @@ func (s *server) refusesHedges() bool {
 	return s.admission.RefusesHedges(len(view.ListEligible(0)) == len(view.Servers))
 }
 
+// hasBacklog reports whether a request may have waited in a socket. Its age is then unknown, and an
+// abandoned one would undo its own successor.
+func (s *server) hasBacklog() bool {
+	return s.pauses.HasResumedWithin(monotonic.BacklogDuration) || s.membership.IsInOrAfterOutage(monotonic.BacklogDuration)
+}
+
 // getArrivalRevision reads the revision first, so that a pause between the two steps cannot go unnoticed.
 func (s *server) getArrivalRevision() int64 {
 	revision := s.membership.GetRevision()
-	if s.pauses.HasResumedWithin(staleRequestDuration) || s.membership.IsInOrAfterOutage(staleRequestDuration) {
+	if s.hasBacklog() {
 		return ingest.UnknownRevision
 	}
 	return revision

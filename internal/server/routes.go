@@ -33,7 +33,12 @@ func (s *server) newPeerHandler() http.Handler {
 	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
 	listClockSamples.Handle(mux, s.listClockSamples)
 	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
-	setDraining.Handle(mux, s.setDraining)
+	setDraining.Handle(mux, func(ctx context.Context, isDraining bool) (struct{}, error) {
+		if s.hasBacklog() {
+			return struct{}{}, errors.New("server has just been paused or cut off, so the request may be outdated; send it again")
+		}
+		return s.setDraining(ctx, isDraining)
+	})
 	return mux
 }
 
@@ -53,9 +58,9 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	dashboard.RegisterRoutes(router)
 	router.HandleFunc("GET /v1/status", s.requireOperator(s.serveStatus))
 	router.HandleFunc("GET /v1/status/history", s.requireOperator(s.serveHistory))
-	router.HandleFunc("POST /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
-	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
-	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireAdmin(s.serveRemoval))
+	router.HandleFunc("POST /v1/servers/{name}/drain", s.admin.RequireCurrentAdmin(s.serveDrain))
+	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireCurrentAdmin(s.serveDrain))
+	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireCurrentAdmin(s.serveRemoval))
 	router.HandleFunc("POST /v1/metadata/recover", s.requireOperator(s.serveRecovery))
 	router.HandleFunc("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP)
 }

@@ -105,7 +105,6 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPo
 	if err := cmp.Or(backup.validate(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
 	}
-	// Tokens come last, because the backup may revoke the caller's token.
 	var steps []func(*restoration)
 	for _, settings := range backup.Channels {
 		if err := r.checkProtectionIsStorable(settings.Name); settings.Protected && err != nil {
@@ -116,9 +115,16 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPo
 	for _, pool := range backup.Pools {
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
 	}
+	var finalSteps []func(*restoration)
 	for _, record := range backup.Tokens {
-		steps = append(steps, func(s *restoration) { s.restoreToken(*record) })
+		step := func(s *restoration) { s.restoreToken(*record) }
+		if c := getCaller(ctx); c != nil && c.tokenHash == record.Hash {
+			finalSteps = append(finalSteps, step) // The backup may revoke the caller's token.
+		} else {
+			steps = append(steps, step)
+		}
 	}
+	steps = append(steps, finalSteps...)
 	result := RestoreResult{}
 	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) { return runRestoreSteps(newDraft(r.mirror), steps, policy, result) }); err != nil {
 		return result, err

@@ -116,7 +116,7 @@ func (r *Registry) RotateStreamKey(ctx context.Context, name string) (PutResult,
 	})
 }
 
-// DeleteChannel replaces a channel with a tombstone. It succeeds again while the tombstone lasts.
+// DeleteChannel replaces a channel with a tombstone. It succeeds again while the tombstone lasts, and renews it.
 func (r *Registry) DeleteChannel(ctx context.Context, name string) error {
 	_, err := writeChannel(ctx, r, name, func(d *draft) (any, error) {
 		record := d.channels.getDrafted(d, name)
@@ -125,8 +125,8 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string) error {
 		}
 		if record.exists() {
 			d.keyOwners.deleteDrafted(d, record.KeyHash)
-			d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: ChannelSettings{Name: name}, DeletedAt: time.Now().UTC()})
 		}
+		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: ChannelSettings{Name: name}, DeletedAt: time.Now().UTC()})
 		return nil, nil
 	})
 	return err
@@ -142,14 +142,19 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 		}
 	}
 	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
-		unknownInChunk, err := commitWrite(ctx, r, len(chunk), func(d *draft) (unknown []string, _ error) {
+		// The update may take seconds, so only a change of the count itself supersedes it.
+		unknownInChunk, err := queueWrite(r, &writeRequest{ctx: ctx, keyCount: len(chunk)}, func(d *draft) (unknown []string, _ error) {
 			for _, name := range chunk {
-				if record := d.channels.getDrafted(d, name); record.exists() {
+				switch record := d.channels.getDrafted(d, name); {
+				case !record.exists():
+					unknown = append(unknown, name)
+				case record.Viewers == viewersByName[name]:
+				case getCaller(ctx).isSupersededAt(record.viewersChangedAt):
+					return nil, errSuperseded
+				default:
 					settings := record.ChannelSettings
 					settings.Viewers = viewersByName[name]
 					d.putChannel(settings)
-				} else {
-					unknown = append(unknown, name)
 				}
 			}
 			return unknown, nil
@@ -197,12 +202,11 @@ func (d *draft) isKeyTaken(settings ChannelSettings) bool {
 }
 
 // putChannel stores valid settings whose key is not taken. A channel that does not exist gets a new ID.
+// Unchanged settings are stored too, which makes the commit of a delayed earlier write fail.
 func (d *draft) putChannel(settings ChannelSettings) *channelRecord {
 	previous := d.channels.getDrafted(d, settings.Name)
 	record := channelRecord{ID: channel.ID(max(1, mathrand.Uint64())), ChannelSettings: settings}
 	switch {
-	case previous.exists() && previous.ChannelSettings == settings:
-		return previous
 	case previous.exists():
 		record.ID = previous.ID
 	case previous != nil:

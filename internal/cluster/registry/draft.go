@@ -25,7 +25,7 @@ func (t *table[Record]) getDrafted(d *draft, name string) *Record {
 		record, _ := value.(*Record)
 		return record
 	}
-	d.readRevisions[key] = d.revisions[key]
+	d.readRevisions[key] = d.versions[key].revision
 	return t.get(name)
 }
 

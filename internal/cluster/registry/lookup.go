@@ -16,6 +16,8 @@ type channelRecord struct {
 	ID channel.ID `json:"id"`
 	ChannelSettings
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
+
+	viewersChangedAt time.Time // When Viewers changed in the mirror, whose mutex guards this field.
 }
 
 // ChannelSettings is what is stored about a channel, apart from its ID.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 )
@@ -72,6 +73,12 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 	}
 }
 
+// version identifies the last modification of a key.
+type version struct {
+	revision  int64
+	appliedAt time.Time // When it reached the mirror, which is after its commit.
+}
+
 // mirror is the local copy of settingsPrefix. Single records can be read at any time; a reader that
 // needs the state of one revision holds mutex.
 type mirror struct {
@@ -84,9 +91,9 @@ type mirror struct {
 	logger       *slog.Logger
 
 	mutex         sync.RWMutex
-	revisions     map[string]int64 // By key; nil until the first snapshot.
-	changed       chan struct{}    // Closed and replaced after each change.
-	accessChanged chan struct{}    // Likewise, but only if a token or pool changed.
+	versions      map[string]version // By key; nil until the first snapshot.
+	changed       chan struct{}      // Closed and replaced after each change.
+	accessChanged chan struct{}      // Likewise, but only if a token or pool changed.
 }
 
 func newMirror(logger *slog.Logger) *mirror {
@@ -105,6 +112,10 @@ func broadcastSignal(signal *chan struct{}) {
 
 func (m *mirror) indexChannel(previous, current *channelRecord) {
 	if current.exists() {
+		current.viewersChangedAt = time.Now()
+		if previous.exists() && previous.ID == current.ID && previous.Viewers == current.Viewers {
+			current.viewersChangedAt = previous.viewersChangedAt
+		}
 		m.channelsByID.Store(current.ID, current)
 	}
 	if previous.exists() {
@@ -120,12 +131,18 @@ func (m *mirror) apply(change kv.Change) {
 	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
+	previous, now := m.versions, time.Now()
 	if change.IsSnapshot {
-		m.revisions = map[string]int64{}
+		m.versions = map[string]version{}
 	}
 	for _, entry := range change.Entries {
-		if m.revisions[entry.Key] = entry.Revision; entry.Revision == 0 {
-			delete(m.revisions, entry.Key)
+		switch known := previous[entry.Key]; entry.Revision {
+		case 0:
+			delete(m.versions, entry.Key)
+		case known.revision:
+			m.versions[entry.Key] = known
+		default:
+			m.versions[entry.Key] = version{entry.Revision, now}
 		}
 	}
 	broadcastSignal(&m.changed)
@@ -135,7 +152,7 @@ func (m *mirror) apply(change kv.Change) {
 func (m *mirror) waitForHead(ctx context.Context, revision int64) error {
 	for {
 		m.mutex.RLock()
-		isCurrent, changed := m.revisions != nil && m.revisions[headKey] >= revision, m.changed
+		isCurrent, changed := m.versions != nil && m.versions[headKey].revision >= revision, m.changed
 		m.mutex.RUnlock()
 		if isCurrent {
 			return nil

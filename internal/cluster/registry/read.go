@@ -63,6 +63,9 @@ func readCurrent[T any](ctx context.Context, r *Registry, read func() (T, error)
 	}
 	r.mirror.mutex.RLock()
 	defer r.mirror.mutex.RUnlock()
+	if c := getCaller(ctx); c != nil && !r.mirror.tokens.get(c.tokenHash).isValidFor(RoleAdmin) {
+		return result, ErrInvalidToken
+	}
 	return read()
 }
 

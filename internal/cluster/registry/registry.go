@@ -7,6 +7,7 @@
 //   - Every write also replaces one key, the head. One linearizable read of the head tells how far
 //     the mirror must advance to be current. A lookup is refused only after that, so a new channel,
 //     key or token works at once on every server.
+//   - A delayed admin request undoes no later one; see WithCaller.
 package registry
 
 import (
@@ -20,6 +21,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -68,6 +70,8 @@ type Registry struct {
 	hasBarrier   chan struct{} // Holds one element while nextBarrier is set.
 	confirmed    atomic.Pointer[confirmation]
 
+	pauses, outages monotonic.PauseDetector // Of this process, and of the mirror's confirmations.
+
 	liveIDs sync.Map // channel.ID.String() of each live channel.
 }
 
@@ -86,6 +90,7 @@ func New(options Options) (*Registry, error) {
 		writes:     make(chan *writeRequest, maxQueuedWriteCount),
 		loaded:     make(chan struct{}),
 		hasBarrier: make(chan struct{}, 1),
+		outages:    monotonic.PauseDetector{MinPause: minOutage},
 	}
 	r.confirmed.Store(&confirmation{replaced: make(chan struct{})})
 	return r, nil
@@ -103,6 +108,7 @@ func (r *Registry) Run(ctx context.Context) {
 			markLiveIDsLoaded()
 		})
 	})
+	group.Go(func() { r.pauses.Run(ctx) })
 	group.Go(func() { r.runBarriers(ctx) })
 	group.Go(func() { r.runConfirmations(ctx) })
 	group.Go(func() { r.runWrites(ctx) })

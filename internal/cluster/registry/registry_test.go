@@ -284,7 +284,7 @@ func TestSnapshotReplacesTheMirror(t *testing.T) {
 	m.apply(kv.Change{IsSnapshot: true, Entries: []kv.Entry{newEntry("a", 1, "y"), newEntry("b", 2, "z")}})
 	require.Equal(t, "y", loadRecord[channelRecord](&m.channelsByID, channel.ID(1)).KeyHash)
 	require.Nil(t, m.channels.get("c"))
-	require.Len(t, m.revisions, 2)
+	require.Len(t, m.versions, 2)
 	require.Nil(t, loadRecord[channelRecord](&m.channelsByID, channel.ID(3)))
 }
 

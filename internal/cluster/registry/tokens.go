@@ -47,6 +47,8 @@ func (t Token) IsValid() bool {
 	return t.RevokedAt.IsZero() && (t.ExpiresAt.IsZero() || time.Now().Before(t.ExpiresAt))
 }
 
+func (t *token) isValidFor(role string) bool { return t != nil && t.Role == role && t.IsValid() }
+
 func (t Token) validate() error {
 	switch {
 	case len(t.Description) > maxDescriptionLength:
@@ -146,7 +148,8 @@ func (m *mirror) listTokens() []*token {
 	})
 }
 
-// AuthenticateAdmin returns ErrInvalidToken unless secret is a valid admin token.
+// AuthenticateAdmin returns ErrInvalidToken unless secret is a valid admin token. It needs no quorum, so it
+// may miss a revocation; the calls under WithCaller do not.
 func (r *Registry) AuthenticateAdmin(ctx context.Context, secret string) error {
 	_, err := r.authenticate(ctx, RoleAdmin, secret)
 	return err
@@ -165,7 +168,7 @@ func (r *Registry) authenticate(ctx context.Context, role, secret string) (pool 
 	return readOptimistically(ctx, r, func() (string, error) {
 		record := r.mirror.tokens.get(hash)
 		switch {
-		case record == nil || record.Role != role || !record.IsValid():
+		case !record.isValidFor(role):
 			return "", ErrInvalidToken
 		case role == RoleJoin && !r.IsPoolEnabled(record.Pool):
 			return "", fmt.Errorf("%w: %s", ErrPoolDisabled, record.Pool)

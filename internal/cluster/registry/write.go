@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -21,7 +22,10 @@ const (
 type writeRequest struct {
 	ctx      context.Context
 	keyCount int
+	// isFenced refuses the request if it replaces a record that has changed since its caller's deadline.
+	isFenced bool
 	mutate   func(*draft)
+	refusal  error // The result of draftRequest for the latest draft.
 	done     chan error
 }
 
@@ -29,11 +33,17 @@ type writeRequest struct {
 // each conflict, and what it drafts is committed even if it returns an error. After an error that
 // wraps kv.ErrUnavailable, the write may or may not take effect.
 func commitWrite[T any](ctx context.Context, r *Registry, keyCount int, mutate func(*draft) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	return queueWrite(r, &writeRequest{ctx: ctx, keyCount: keyCount, isFenced: true}, mutate)
+}
+
+// queueWrite completes request with mutate, and waits for its commit.
+func queueWrite[T any](r *Registry, request *writeRequest, mutate func(*draft) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(request.ctx, writeTimeout)
 	defer cancel()
 	var result, zero T
 	var mutateErr error
-	request := &writeRequest{ctx, keyCount, func(d *draft) { result, mutateErr = mutate(d) }, make(chan error, 1)}
+	request.ctx, request.done = ctx, make(chan error, 1)
+	request.mutate = func(d *draft) { result, mutateErr = mutate(d) }
 	select {
 	case r.writes <- request:
 	default:
@@ -71,7 +81,7 @@ func (r *Registry) runWrites(ctx context.Context) {
 		}
 		if isCommitted, err := r.commitBatch(ctx, batch); isCommitted || err != nil {
 			for _, request := range batch {
-				request.done <- err
+				request.done <- cmp.Or(err, request.refusal)
 			}
 			batch = nil
 		}
@@ -128,7 +138,7 @@ func (r *Registry) draftBatch(batch []*writeRequest, commitID string) *draft {
 	defer r.mirror.mutex.RUnlock()
 	d := newDraft(r.mirror)
 	for _, request := range batch {
-		request.mutate(d)
+		request.refusal = d.draftRequest(request)
 	}
 	if len(d.records) > 0 {
 		d.receipts.getDrafted(d, r.options.ServerName)

@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// roundCount is how often each server is tried. The timeout doubles with each round.
-	roundCount     = 3
-	roundDelay     = 3 * timing.Poll
+	// roundCount is how often each server is tried. The timeout and the delay double with each round.
+	roundCount = 3
+	// roundDelay makes the rounds outlast the refusals that follow a pause or an outage.
+	roundDelay     = monotonic.BacklogDuration / 2
 	defaultTimeout = timing.Failover + timing.Failure
 	bulkTimeout    = timing.Housekeeping
 )
@@ -81,7 +82,7 @@ func callAPI[Response any](ctx context.Context, c *Client, r request) (response 
 			}
 			errs[index] = fmt.Errorf("%s: %w", servers[index], err)
 		}
-		if !monotonic.Sleep(ctx, roundDelay) {
+		if round < roundCount-1 && !monotonic.Sleep(ctx, roundDelay<<round) {
 			return response, ctx.Err()
 		}
 	}

@@ -102,15 +102,26 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 // RequireAdmin calls next only for a request with a valid admin token. A valid token is accepted without a quorum.
 func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := h.registry.AuthenticateAdmin(r.Context(), httpapi.GetBearerToken(r)); errors.Is(err, registry.ErrInvalidToken) {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			httpapi.WriteError(w, http.StatusUnauthorized, fmt.Errorf("admin %w", err))
-		} else if err != nil {
+		secret := httpapi.GetBearerToken(r)
+		ctx := h.registry.WithCaller(r.Context(), secret)
+		if err := h.registry.AuthenticateAdmin(r.Context(), secret); err != nil {
+			writeError(w, err)
+		} else {
+			next(w, r.WithContext(ctx))
+		}
+	}
+}
+
+// RequireCurrentAdmin is RequireAdmin for a change outside the registry. It needs a quorum, and refuses
+// a request that its client may have abandoned.
+func (h *Handler) RequireCurrentAdmin(next http.HandlerFunc) http.HandlerFunc {
+	return h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
+		if err := h.registry.ConfirmCaller(r.Context()); err != nil {
 			writeError(w, err)
 		} else {
 			next(w, r)
 		}
-	}
+	})
 }
 
 // logChange records an administrative change with the ID of the token that made it.
@@ -124,6 +135,9 @@ func writeError(w http.ResponseWriter, err error) {
 		status, err = http.StatusRequestEntityTooLarge, fmt.Errorf("request body exceeds %d bytes", tooLarge.Limit)
 	}
 	switch {
+	case errors.Is(err, registry.ErrInvalidToken):
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		status, err = http.StatusUnauthorized, fmt.Errorf("admin %w", err)
 	case errors.Is(err, errBodyTimeout):
 		status = http.StatusRequestTimeout
 	case errors.Is(err, registry.ErrInvalidArgument):

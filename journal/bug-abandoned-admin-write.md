@@ -1,0 +1,24 @@
+# An abandoned admin write undid later writes
+
+**Found by** two independent tests, of fault histories and of delivery, each run by a model.
+
+**Symptom.** A client sent a write to a paused server, gave up after 1 s, repeated it elsewhere, and then banned, rotated, deleted or created
+the channel. When the server resumed, it applied the old write: 8 to 12 of 36 confirmed changes were undone in each run.
+
+**Cause.** A write was computed from whatever state was current when it reached the front of the queue, and again after each conflict.
+Nothing related it to the time at which it was sent. HAProxy also hid the client's close, and could pass the request to another server after it.
+
+**Fix.** A request has a deadline, 0.5 s after its earliest possible arrival (`registry.WithCaller`). For 2 s after a pause or a loss of the store,
+the earliest arrival is the start of that interruption. The mirror notes when each key changed, and a write that would replace a record changed after
+the deadline gets 503. The transaction is conditional on those records, so a delay inside the store is covered too. A channel write that changes
+nothing is stored anyway, because a repeated ban must also supersede a delayed lift. A bulk update of viewers compares only the counts: it takes
+seconds, and would starve beside ordinary writes. Drains and removals have no record to compare, so they get 503 after the deadline, and the drained server
+refuses the call for 2 s after its own pause. HAProxy has a backend for admin routes with `abortonclose`.
+
+**Rejected.** Refusing every write for 2 s after a pause misses delays inside the server, and refuses writes that conflict with nothing.
+`abortonclose` on all routes would drop FFmpeg's uploads, which close without waiting for the answer.
+
+**Cost.** For 2 s after an interruption of 0.5 s (pause) or 1 s (store), a second write to one channel, and any drain, gets 503. The CLI now retries for 3 s instead of 0.9 s.
+An unchanged PUT costs a commit. A server cannot see a delay in a proxy or the network while it runs normally; there it relies on the closed connection.
+
+**Tests.** `TestAbandonedWriteUndoesNoLaterWrite`, `TestRequestOfUnknownAgeIsNotConfirmed`, `TestDelayedWriteSucceedsBesideOtherWrites`.
