@@ -29,10 +29,10 @@ func newInitCommand() *cobra.Command {
 	flags.StringSliceVar(&options.ExtraHosts, "extra-host", nil, "another `host` for the certificates, such as a load balancer's; repeatable")
 	flags.IntVar(&options.MemberCount, "members", 0, "how many of the first servers run etcd (default 3, or 1 with fewer servers)")
 	flags.IntVar(&options.ShardCount, "shards", 0, "shard count, which cannot change later (default 6 per server, and at least 64)")
-	flags.StringVar(&options.DataDirectory, "data-dir", "/var/lib/sparecast", "`directory` on the servers, in which each keeps its data under its name")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` on the servers, in which each keeps its data under its name (default "+provision.DefaultDataDirectory+")")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a configuration key on all servers, as `key=value`; repeatable")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "use no TLS; only for a network that you trust")
-	flags.BoolVar(&options.IsAddition, "add", false, "write only the directories of further servers, for the cluster in --output-dir")
+	flags.BoolVar(&options.IsAddition, "add", false, "write only the directories of further servers, for the cluster in --output-dir, with its --extra-host and --data-dir")
 	_ = command.MarkFlagRequired("server") // Fails only for an undefined flag.
 	for _, clusterFlag := range []string{"encoder", "members", "shards", "set", "allow-plaintext"} {
 		command.MarkFlagsMutuallyExclusive("add", clusterFlag)

@@ -95,6 +95,9 @@ func createClusterFiles(options Options, servers []serverLocation) (c clusterFil
 	if c.files[clientFileName], err = client.Render(); err != nil {
 		return c, err
 	}
+	if c.files[initFileName], err = options.renderFlags(); err != nil {
+		return c, err
+	}
 	c.files[templateName], err = c.template.Render()
 	return c, err
 }
@@ -124,7 +127,7 @@ func (c clusterFiles) buildServerConfig(server serverLocation, options Options) 
 		listener.Host = "127.0.0.1"
 	}
 	configuration.Name, configuration.Zone = server.name, options.Zones[server.name]
-	configuration.DataDirectory = path.Join(options.DataDirectory, server.name)
+	configuration.DataDirectory = path.Join(cmp.Or(options.DataDirectory, DefaultDataDirectory), server.name)
 	configuration.Listen = listener.BuildListen(c.template.TLS.IsEnabled())
 	configuration.Listen.Viewer = c.template.Listen.Viewer
 	configuration.Advertise = config.Advertise{PublicURL: server.getURL(c.template, config.HTTPPortOffset), PeerURL: server.getURL(c.template, config.PeerPortOffset)}

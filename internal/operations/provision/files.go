@@ -13,6 +13,7 @@ import (
 // Names of the files that init writes.
 const (
 	templateName      = "template.yaml"
+	initFileName      = "init.yaml"
 	clientFileName    = "client.yaml"
 	serverConfigName  = "sparecast.yaml"
 	caCertificateName = "ca.crt"

@@ -17,7 +17,7 @@ type Options struct {
 	Servers       []string          // NAME=HOST or NAME=HOST:PORT, where PORT is the base port.
 	Zones         map[string]string // By server name.
 	ExtraHosts    []string          // Further hosts in each certificate.
-	DataDirectory string            // On the servers.
+	DataDirectory string            // On the servers. Empty selects that of the first init, or DefaultDataDirectory.
 	// IsAddition takes the fields below from the cluster in Directory.
 	IsAddition bool
 
@@ -38,7 +38,9 @@ func WriteCluster(output io.Writer, options Options) error {
 	var cluster clusterFiles
 	newFiles := map[string][]byte{}
 	if options.IsAddition {
-		cluster, err = loadClusterFiles(options.Directory)
+		if cluster, err = loadClusterFiles(options.Directory); err == nil {
+			err = options.inheritFlags(output)
+		}
 	} else if cluster, err = createClusterFiles(options, servers); err == nil {
 		maps.Copy(newFiles, cluster.files)
 	}
