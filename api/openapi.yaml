@@ -518,6 +518,10 @@ paths:
           in: query
           description: Applies to a channel or pool that exists with other settings.
           schema: {type: string, enum: [fail, skip, overwrite], default: fail}
+        - name: skip_deleted
+          in: query
+          description: Skips a channel that was deleted within the last day, also during the restore, instead of creating it.
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}

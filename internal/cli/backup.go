@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/provision"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -68,10 +70,14 @@ func newRestoreCommand() *cobra.Command {
 		if err == nil && !*revivesChannels {
 			err = refuseRevival(ctx, client, backup, command.ErrOrStderr())
 		}
-		if err != nil {
-			return result, err
+		if err == nil {
+			result, err = client.RestoreBackup(ctx, backup, registry.RestoreOptions{OnConflict: registry.ConflictPolicy(*policy), SkipsDeleted: !*revivesChannels})
 		}
-		return client.RestoreBackup(ctx, backup, registry.ConflictPolicy(*policy))
+		if httpapi.GetErrorStatus(err) == http.StatusUnauthorized {
+			err = fmt.Errorf("%w; until its restore, a cluster with empty disks accepts only the token in its servers' secrets.admin_token_file: "+
+				"pass that with --admin-token-file, or write yours to one server's file and restart the server", err)
+		}
+		return result, err
 	}, func(w io.Writer, result registry.RestoreResult) {
 		fmt.Fprintf(w, "Channels, pools and tokens: %d created, %d unchanged, %d skipped, %d overwritten.\n",
 			result.Created, result.Unchanged, result.Skipped, result.Overwritten)
@@ -79,7 +85,7 @@ func newRestoreCommand() *cobra.Command {
 }
 
 // refuseRevival prints the backup's channels that the cluster lacks, and then fails. A cluster forgets a deletion
-// after minutes, so it passes only a new cluster: one with no channel, and no token that the backup was taken with.
+// after a day, so it passes only a new cluster: one with no channel, and no token that the backup was taken with.
 func refuseRevival(ctx context.Context, client *admin.Client, data []byte, output io.Writer) error {
 	var backup struct {
 		Channels []struct{ Name string }

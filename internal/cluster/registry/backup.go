@@ -33,6 +33,13 @@ const (
 	ConflictOverwrite ConflictPolicy = "overwrite"
 )
 
+// RestoreOptions decides about the entries of a backup that the registry has changed since.
+type RestoreOptions struct {
+	OnConflict ConflictPolicy
+	// SkipsDeleted skips the channels that were deleted within tombstoneLifetime, also during the restore.
+	SkipsDeleted bool
+}
+
 // RestoreResult counts the channels, pools and tokens of a backup by what happened to them.
 type RestoreResult struct {
 	Created     int `json:"created"`
@@ -44,7 +51,7 @@ type RestoreResult struct {
 // CreateBackup returns the current registry.
 func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
-		backup := Backup{int(r.options.Format.GetVersion()), time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
+		backup := Backup{min(int(r.options.Format.GetVersion()), BackupVersion), time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
 				backup.Channels = append(backup.Channels, record.ChannelSettings)
@@ -98,9 +105,9 @@ func (b Backup) validate() error {
 // Restore adds the backup's contents and deletes nothing. It checks the whole backup first, so an
 // invalid backup or a conflict changes nothing. It commits in batches, and can be repeated after an
 // interruption. A token that is revoked in either the registry or the backup ends up revoked.
-func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPolicy) (RestoreResult, error) {
-	if !slices.Contains([]ConflictPolicy{ConflictFail, ConflictSkip, ConflictOverwrite}, policy) {
-		return RestoreResult{}, fmt.Errorf("%w: on_conflict is %.80q, expected fail, skip or overwrite", ErrInvalidArgument, policy)
+func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOptions) (RestoreResult, error) {
+	if !slices.Contains([]ConflictPolicy{ConflictFail, ConflictSkip, ConflictOverwrite}, options.OnConflict) {
+		return RestoreResult{}, fmt.Errorf("%w: on_conflict is %.80q, expected fail, skip or overwrite", ErrInvalidArgument, options.OnConflict)
 	}
 	if err := cmp.Or(backup.validate(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
@@ -126,12 +133,12 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPo
 	}
 	steps = append(steps, finalSteps...)
 	result := RestoreResult{}
-	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) { return runRestoreSteps(newDraft(r.mirror), steps, policy, result) }); err != nil {
+	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) { return runRestoreSteps(newDraft(r.mirror), steps, options, result) }); err != nil {
 		return result, err
 	}
 	for chunk := range slices.Chunk(steps, maxBatchKeyCount/keysPerChannelWrite) {
 		total, err := commitWrite(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (RestoreResult, error) {
-			return runRestoreSteps(d, chunk, policy, result)
+			return runRestoreSteps(d, chunk, options, result)
 		})
 		if err != nil {
 			return result, fmt.Errorf("restore is incomplete and can be repeated: %w", err)
@@ -143,21 +150,21 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, policy ConflictPo
 
 type restoration struct {
 	*draft
-	policy    ConflictPolicy
+	RestoreOptions
 	result    RestoreResult
 	conflicts []string
 }
 
 // runRestoreSteps adds to counts. After a conflict the draft still holds the other steps' writes,
 // each of which is valid by itself.
-func runRestoreSteps(d *draft, steps []func(*restoration), policy ConflictPolicy, counts RestoreResult) (RestoreResult, error) {
-	s := restoration{draft: d, policy: policy, result: counts}
+func runRestoreSteps(d *draft, steps []func(*restoration), options RestoreOptions, counts RestoreResult) (RestoreResult, error) {
+	s := restoration{draft: d, RestoreOptions: options, result: counts}
 	for _, step := range steps {
 		step(&s)
 	}
 	if len(s.conflicts) > 0 {
 		examples := strings.Join(s.conflicts[:min(len(s.conflicts), 5)], "; ")
-		return counts, fmt.Errorf("%w in %d entries, with on_conflict=%s: %s", ErrConflict, len(s.conflicts), policy, examples)
+		return counts, fmt.Errorf("%w in %d entries, with on_conflict=%s: %s", ErrConflict, len(s.conflicts), s.OnConflict, examples)
 	}
 	return s.result, nil
 }
@@ -170,7 +177,7 @@ func (s *restoration) decideWrite(entry string, exists, isEqual bool) bool {
 		return true
 	case isEqual:
 		s.result.Unchanged++
-	case s.policy == ConflictOverwrite:
+	case s.OnConflict == ConflictOverwrite:
 		s.result.Overwritten++
 		return true
 	default:
@@ -180,7 +187,7 @@ func (s *restoration) decideWrite(entry string, exists, isEqual bool) bool {
 }
 
 func (s *restoration) recordConflict(description string) {
-	if s.policy == ConflictSkip {
+	if s.OnConflict == ConflictSkip {
 		s.result.Skipped++
 	} else {
 		s.conflicts = append(s.conflicts, description)
@@ -188,11 +195,15 @@ func (s *restoration) recordConflict(description string) {
 }
 
 func (s *restoration) restoreChannel(settings ChannelSettings) {
+	existing := s.channels.getDrafted(s.draft, settings.Name)
+	if s.SkipsDeleted && existing != nil && !existing.exists() {
+		s.result.Skipped++
+		return
+	}
 	if s.isKeyTaken(settings) {
 		s.recordConflict("the stream key of channel " + settings.Name + " belongs to another channel")
 		return
 	}
-	existing := s.channels.getDrafted(s.draft, settings.Name)
 	if existing.exists() {
 		settings.Viewers = existing.Viewers // The backup's count is outdated, and no conflict.
 	}
@@ -203,20 +214,42 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 
 func (s *restoration) restorePool(pool Pool) {
 	existing := s.pools.getDrafted(s.draft, pool.Name)
-	if s.decideWrite("pool "+pool.Name, existing != nil, existing != nil && *existing == pool) {
+	isEqual := existing != nil && *existing == pool
+	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && !s.isSeededPool(*existing), isEqual) {
 		s.pools.putDrafted(s.draft, pool.Name, pool)
 	}
+}
+
+// isSeededPool reports whether the pool is unchanged since the commit that stored a configured join token.
+// No operator has chosen its setting, so it conflicts with no backup.
+func (m *mirror) isSeededPool(pool Pool) bool {
+	if pool != (Pool{Name: DefaultPool}) {
+		return false
+	}
+	revision := m.versions[m.pools.prefix+pool.Name].revision
+	for record := range m.tokens.iterate() {
+		if record.Description == seedDescription && m.versions[m.tokens.prefix+record.Hash].revision == revision {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *restoration) restoreToken(record token) {
 	switch existing := s.tokens.getDrafted(s.draft, record.Hash); {
 	case existing == nil:
 		s.result.Created++
-	case existing.RevokedAt.IsZero() && !record.RevokedAt.IsZero():
+	case existing.RevokedAt.IsZero() && (!record.RevokedAt.IsZero() || existing.isSeedOf(record)):
 		s.result.Overwritten++
 	default:
 		s.result.Unchanged++
 		return
 	}
 	s.putToken(record)
+}
+
+// isSeedOf reports whether t came from a file of the configuration, and so lacks the expiry, pool or
+// description with which saved was created.
+func (t *token) isSeedOf(saved token) bool {
+	return t.Description == seedDescription && saved.Description != seedDescription
 }

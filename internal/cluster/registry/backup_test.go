@@ -3,6 +3,7 @@ package registry
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +26,7 @@ func TestRestoreKeepsSecretsAndDrawsNewIDs(t *testing.T) {
 		require.NoError(t, original.RevokeToken(ctx, ComputeTokenID(testJoinToken)))
 
 		restored := startServer(t, kvtest.NewStore())
-		result, err := restored.Restore(ctx, original.createBackup(t), ConflictFail)
+		result, err := restored.Restore(ctx, original.createBackup(t), RestoreOptions{OnConflict: ConflictFail})
 		require.NoError(t, err)
 		require.Equal(t, RestoreResult{Created: 3, Unchanged: 2, Overwritten: 1}, result)
 		found, err := restored.FindChannelByKey(ctx, created.StreamKey)
@@ -50,19 +51,19 @@ func TestRestoreAppliesTheConflictPolicy(t *testing.T) {
 		require.NoError(t, a.RevokeToken(ctx, ComputeTokenID(testJoinToken)))
 
 		revision := store.GetRevision()
-		require.ErrorContains(t, getError(a.Restore(ctx, backup, ConflictFail)), "channel rotated exists")
+		require.ErrorContains(t, getError(a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictFail})), "channel rotated exists")
 		require.Equal(t, revision, store.GetRevision())
-		result, err := a.Restore(ctx, backup, ConflictSkip)
+		result, err := a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictSkip})
 		require.NoError(t, err)
 		require.Equal(t, RestoreResult{Created: 1, Unchanged: 4, Skipped: 1}, result)
 		require.ErrorIs(t, getError(a.FindChannelByKey(ctx, oldKey)), channel.ErrInvalidKey)
-		require.NoError(t, getError(a.Restore(ctx, backup, ConflictOverwrite)))
+		require.NoError(t, getError(a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictOverwrite})))
 		require.NoError(t, getError(a.FindChannelByKey(ctx, oldKey)))
 		require.ErrorIs(t, getError(a.AuthenticateWorker(ctx, testJoinToken)), ErrInvalidToken)
 
 		require.NoError(t, a.DeleteChannel(ctx, "rotated"))
 		a.putChannel(t, "renamed", ChannelUpdate{StreamKey: &oldKey})
-		require.ErrorContains(t, getError(a.Restore(ctx, backup, ConflictOverwrite)), "belongs to another channel")
+		require.ErrorContains(t, getError(a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictOverwrite})), "belongs to another channel")
 	})
 }
 
@@ -80,13 +81,49 @@ func TestInvalidBackupChangesNothingAndInterruptedRestoreResumes(t *testing.T) {
 			{Version: BackupVersion, Channels: backup.Channels, Pools: []Pool{{Name: "a/b"}}},
 			{Version: BackupVersion, Channels: backup.Channels, Tokens: []*token{nil}},
 		} {
-			require.ErrorIs(t, getError(a.Restore(t.Context(), invalid, ConflictFail)), ErrInvalidArgument)
+			require.ErrorIs(t, getError(a.Restore(t.Context(), invalid, RestoreOptions{OnConflict: ConflictFail})), ErrInvalidArgument)
 		}
 		require.Equal(t, revision, store.GetRevision())
 
 		a.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{DropResponse: store.GetRevision() == revision+2} })
-		require.ErrorContains(t, getError(a.Restore(t.Context(), backup, ConflictFail)), "can be repeated")
-		require.NoError(t, getError(a.Restore(t.Context(), backup, ConflictFail)))
+		require.ErrorContains(t, getError(a.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictFail})), "can be repeated")
+		require.NoError(t, getError(a.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictFail})))
 		require.Equal(t, 1000, a.CountChannels().Total)
+	})
+}
+
+func TestRestoreReplacesWhatAnEmptyClusterSeeded(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		ctx, options := t.Context(), RestoreOptions{OnConflict: ConflictFail}
+		// The configured tokens were created by an operator of the original cluster.
+		backup := Backup{Version: BackupVersion, Pools: []Pool{{Name: DefaultPool, Disabled: true}, {Name: "ci"}}, Tokens: []*token{
+			new(newToken(Token{Role: RoleAdmin, ExpiresAt: time.Now().Add(time.Minute)}, testAdminToken)),
+			new(newToken(Token{Role: RoleJoin, Pool: "ci"}, testJoinToken)),
+		}}
+		for range 2 {
+			require.NoError(t, getError(a.Restore(a.receiveRequest(t), backup, options)))
+		}
+		require.False(t, a.IsPoolEnabled(DefaultPool))
+		pool, err := a.AuthenticateWorker(ctx, testJoinToken)
+		require.NoError(t, err)
+		require.Equal(t, "ci", pool)
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, a.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
+
+		inUse := startServer(t, kvtest.NewStore())
+		require.NoError(t, getError(inUse.SetPoolDisabled(ctx, DefaultPool, false)))
+		require.ErrorContains(t, getError(inUse.Restore(ctx, backup, options)), "pool default exists")
+	})
+}
+
+func TestRestoreRevokesItsCallerLast(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		backup := Backup{Version: BackupVersion, Tokens: []*token{new(newToken(Token{Role: RoleAdmin, RevokedAt: time.Now()}, testAdminToken))}}
+		for index := range maxBatchKeyCount {
+			backup.Tokens = append(backup.Tokens, new(newToken(Token{Role: RoleAdmin}, fmt.Sprint(index))))
+		}
+		result, err := a.Restore(a.receiveRequest(t), backup, RestoreOptions{OnConflict: ConflictFail})
+		require.NoError(t, err)
+		require.Equal(t, RestoreResult{Created: maxBatchKeyCount, Overwritten: 1}, result)
 	})
 }

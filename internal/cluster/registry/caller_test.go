@@ -110,7 +110,7 @@ func TestDelayedWriteSucceedsBesideOtherWrites(t *testing.T) {
 		for index := range 1000 {
 			backup.Channels = append(backup.Channels, ChannelSettings{Name: fmt.Sprint(index), KeyHash: hashSecret(fmt.Sprint(index))})
 		}
-		require.NoError(t, getError(b.Restore(ctx, backup, ConflictFail)))
+		require.NoError(t, getError(b.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictFail})))
 	})
 }
 

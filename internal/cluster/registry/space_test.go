@@ -20,7 +20,7 @@ func TestFullStoreRefusesOnlyNewChannels(t *testing.T) {
 		isFull = true
 		_, err = a.PutChannel(t.Context(), "new", ChannelUpdate{})
 		require.ErrorContains(t, err, "metadata store is full")
-		_, err = a.Restore(t.Context(), backup, ConflictSkip)
+		_, err = a.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictSkip})
 		require.ErrorContains(t, err, "metadata store is full")
 		_, err = a.PutChannel(t.Context(), "old", ChannelUpdate{Disabled: new(true)})
 		require.NoError(t, err)

@@ -22,6 +22,7 @@ const (
 const (
 	tokenIDLength        = 16
 	maxDescriptionLength = 200
+	seedDescription      = "from the configuration"
 	seedRetryDelay       = timing.Heartbeat
 )
 
@@ -180,8 +181,8 @@ func (r *Registry) authenticate(ctx context.Context, role, secret string) (pool 
 // seedTokens retries until the mirror is loaded and holds the initial tokens, or ctx ends.
 func (r *Registry) seedTokens(ctx context.Context) error {
 	initialTokens := map[string]Token{
-		r.options.InitialAdminToken: {Role: RoleAdmin, Description: "from the configuration"},
-		r.options.InitialJoinToken:  {Role: RoleJoin, Pool: DefaultPool, Description: "from the configuration"},
+		r.options.InitialAdminToken: {Role: RoleAdmin, Description: seedDescription},
+		r.options.InitialJoinToken:  {Role: RoleJoin, Pool: DefaultPool, Description: seedDescription},
 	}
 	delete(initialTokens, "")
 	for {
@@ -194,6 +195,12 @@ func (r *Registry) seedTokens(ctx context.Context) error {
 			return nil, nil
 		})
 		if err == nil {
+			for secret, properties := range initialTokens {
+				if record := r.mirror.tokens.get(hashSecret(secret)); record != nil && !record.IsValid() {
+					r.options.Logger.Warn("the configured token is revoked or expired; replace its file, because a cluster with empty disks accepts only the configured tokens",
+						"role", properties.Role, "token_id", record.ID)
+				}
+			}
 			return nil
 		}
 		if !monotonic.Sleep(ctx, seedRetryDelay) {

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 )
@@ -17,8 +19,12 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	policy := cmp.Or(registry.ConflictPolicy(r.URL.Query().Get("on_conflict")), registry.ConflictFail)
-	result, err := h.registry.Restore(r.Context(), backup, policy)
+	query := r.URL.Query()
+	options := registry.RestoreOptions{OnConflict: cmp.Or(registry.ConflictPolicy(query.Get("on_conflict")), registry.ConflictFail)}
+	if options.SkipsDeleted, err = strconv.ParseBool(cmp.Or(query.Get("skip_deleted"), "false")); err != nil {
+		return 0, nil, fmt.Errorf("%w: skip_deleted is %.80q, expected true or false", registry.ErrInvalidArgument, query.Get("skip_deleted"))
+	}
+	result, err := h.registry.Restore(r.Context(), backup, options)
 	if err == nil {
 		h.logChange(r, "backup restored", "created", result.Created, "overwritten", result.Overwritten, "skipped", result.Skipped)
 	}

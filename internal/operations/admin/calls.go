@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 )
@@ -80,8 +81,9 @@ func (c *Client) CreateBackup(ctx context.Context) (json.RawMessage, error) {
 }
 
 // RestoreBackup restores the result of CreateBackup.
-func (c *Client) RestoreBackup(ctx context.Context, backup []byte, policy registry.ConflictPolicy) (registry.RestoreResult, error) {
-	return callAPI[registry.RestoreResult](ctx, c, request{http.MethodPost, "/v1/restore?on_conflict=" + url.QueryEscape(string(policy)), backup, bulkTimeout})
+func (c *Client) RestoreBackup(ctx context.Context, backup []byte, options registry.RestoreOptions) (registry.RestoreResult, error) {
+	query := url.Values{"on_conflict": {string(options.OnConflict)}, "skip_deleted": {strconv.FormatBool(options.SkipsDeleted)}}
+	return callAPI[registry.RestoreResult](ctx, c, request{http.MethodPost, "/v1/restore?" + query.Encode(), backup, bulkTimeout})
 }
 
 // GetStatus returns the cluster's status.
