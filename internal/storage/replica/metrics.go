@@ -20,7 +20,7 @@ var metrics = []metric{
 	newMetric("repairs_total", "Copies restored by this server.", prometheus.CounterValue, func(s Status) int64 { return s.Repairs }),
 	newMetric("objects", "Objects on this server's disk.", prometheus.GaugeValue, func(s Status) int64 { return int64(s.Objects) }),
 	newMetric("under_replicated_objects", "Local objects known to lack two copies on eligible servers.", prometheus.GaugeValue, func(s Status) int64 { return int64(s.UnderReplicated) }),
-	newMetric("disk_failing", "1 while writes to this server's disk fail persistently.", prometheus.GaugeValue, func(s Status) int64 {
+	newMetric("disk_failing", "1 while this server's disk hangs, or writes to it fail persistently.", prometheus.GaugeValue, func(s Status) int64 {
 		if s.Failing {
 			return 1
 		}

@@ -80,12 +80,15 @@ func (r *Replica) runSharedFetch(ref object.Ref, shared *sharedFetch) {
 	close(shared.done)
 }
 
-// listHolders returns this server if it has a copy, and then the holders, responsive ones first.
+// listHolders returns this server if it has a copy, and then the holders. Unresponsive ones and a failing disk come last.
 func (r *Replica) listHolders(set *targetSet, ref object.Ref) (holders []*target) {
+	var unresponsive []*target
 	if r.store.HasObject(ref) {
 		holders = append(holders, &target{Server: cluster.Server{ID: set.view.Self, Name: set.view.GetSelf().Name}, replica: r})
+		if r.store.GetStatus().Failing {
+			holders, unresponsive = nil, holders
+		}
 	}
-	var unresponsive []*target
 	for index := range copyCount {
 		switch t := set.targets[ref.Holders[(uint64(index)+ref.Nonce>>1)%uint64(copyCount)]]; {
 		case t == nil || t.client == nil:

@@ -17,13 +17,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
-	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
 
 const (
-	repairLevel = priority.Lowest
+	repairLevel = store.RepairLevel
 	// Repair sends to one server at a time. It is then one TCP flow, which takes an idle link but only a
 	// share of a busy one, however many servers there are. A round takes repairRoundSize objects to
 	// their servers, with at most repairWindow bytes in progress.
@@ -44,6 +44,8 @@ type repairer struct {
 	lossReported chan struct{}
 	deficitCount atomic.Int64
 	copyCount    atomic.Int64
+	// countsFailingDisk is set while deficitCount is from passes that began with a failing disk.
+	countsFailingDisk atomic.Bool
 
 	mutex  sync.Mutex
 	losses []object.Ref // Objects that may lack a copy, and that no pass has seen yet.
@@ -69,7 +71,10 @@ func (p *repairer) takeLosses() (losses []object.Ref) {
 	return losses
 }
 
-func (p *repairer) countDeficits() int {
+func (p *repairer) countDeficits(local store.Status) int {
+	if local.Failing && !p.countsFailingDisk.Load() {
+		return local.Objects
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.losses) + int(p.deficitCount.Load())
@@ -85,7 +90,7 @@ func (p *repairer) run() {
 		wasFailing := r.store.GetStatus().Failing
 		ctx, cancel := context.WithCancel(r.ctx)
 		var group sync.WaitGroup
-		group.Go(func() { p.runPasses(ctx) })
+		group.Go(func() { p.runPasses(ctx, wasFailing) })
 		for current := view; ctx.Err() == nil && haveSameProcesses(view, current) && r.store.GetStatus().Failing == wasFailing; {
 			select {
 			case <-changed:
@@ -107,11 +112,12 @@ func haveSameProcesses(a, b *cluster.View) bool {
 
 // runPasses examines all local objects, and does so again after the writes that were in progress at
 // the change of view have ended. Otherwise it only retries failures and handles reported losses.
-func (p *repairer) runPasses(ctx context.Context) {
+func (p *repairer) runPasses(ctx context.Context, isDiskFailing bool) {
 	local, recheckAt := p.replica.store, monotonic.Now()+writeTimeout
 	refs := local.ListObjects()
 	// Whoever waits for a count of 0 before removing a server must not see the one of the previous view.
 	p.deficitCount.Store(int64(len(refs)))
+	p.countsFailingDisk.Store(isDiskFailing)
 	for isRechecked := false; ; {
 		refs = p.runPass(ctx, append(refs, p.takeLosses()...))
 		var retry <-chan time.Time
@@ -137,10 +143,13 @@ func (p *repairer) runPasses(ctx context.Context) {
 // runPass repairs refs, newest first, and returns those that still lack a copy.
 func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []object.Ref) {
 	set := p.replica.getTargets()
+	var failingTargets []*target
 	// A server that is cut off would find every object lacking, and copy them all on its return.
 	// A slow one leaves its link to the other holders' reads; they repair what it has.
 	if self := set.targets[set.view.Self]; !set.view.HasQuorum || self == nil || self.Slow {
 		return refs
+	} else if p.countsFailingDisk.Load() {
+		failingTargets = []*target{self}
 	}
 	refs = slices.DeleteFunc(refs, func(ref object.Ref) bool { return p.replica.store.IsExpired(ref.Key) })
 	deficits := findDeficits(ctx, set, refs)
@@ -157,7 +166,7 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	for round := range slices.Chunk(deficits, repairRoundSize) {
 		deficitsByTarget := map[*target][]placement{}
 		for _, deficit := range round {
-			if t := set.selectTarget(deficit.ref, 0, deficit.holders, deficit.holders); t == nil || deficit.isUncertain {
+			if t := set.selectTarget(deficit.ref, 0, slices.Concat(deficit.holders, failingTargets), deficit.holders); t == nil || deficit.isUncertain {
 				remaining = append(remaining, deficit.ref)
 			} else {
 				deficitsByTarget[t] = append(deficitsByTarget[t], deficit)

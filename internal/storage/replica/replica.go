@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -85,7 +86,7 @@ type Replica struct {
 	targetsMutex  sync.Mutex // Serializes the replacement of targets.
 	fetchesMutex  sync.Mutex
 	fetches       map[object.Ref]*sharedFetch
-	diskReadSlots chan struct{}
+	diskReadBytes *semaphore.Weighted
 	searchSlots   chan struct{}
 	writeHedging  [repairLevel]hedgeTimer // By level.
 	readHedging   hedgeTimer
@@ -108,6 +109,9 @@ func (o *Options) validate() error {
 	}
 	return nil
 }
+
+// getMaxDiskReadBytes bounds the memory that a hung disk can hold, which leaves the rest to reads from peers.
+func (o *Options) getMaxDiskReadBytes() int64 { return o.MaxMemoryBytes / 2 }
 
 // Open recovers the local store and starts repair.
 func Open(options Options) (*Replica, error) {
@@ -133,7 +137,7 @@ func Open(options Options) (*Replica, error) {
 	}
 	r := &Replica{
 		options: options, pool: pool, store: local, fetches: map[object.Ref]*sharedFetch{},
-		diskReadSlots: make(chan struct{}, maxDiskReads), searchSlots: make(chan struct{}, maxSearches),
+		diskReadBytes: semaphore.NewWeighted(options.getMaxDiskReadBytes()), searchSlots: make(chan struct{}, maxSearches),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.targets.Store(&targetSet{})
@@ -166,7 +170,7 @@ func (r *Replica) GetStatus() Status {
 	local := r.store.GetStatus()
 	unverifiedCount := r.scrub.countUnverified(local.Objects)
 	return Status{
-		Status: local, UnderReplicated: max(unverifiedCount, r.repair.countDeficits()),
+		Status: local, UnderReplicated: max(unverifiedCount, r.repair.countDeficits(local)),
 		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
 		Replications: replicationCount, ReplicationTime: replicationTime,
 	}

@@ -173,15 +173,14 @@ func (r *Replica) getLocally(ref object.Ref, done func(*buffer.Buffer, error)) {
 		done(nil, ErrNotFound)
 		return
 	}
-	select {
-	case r.diskReadSlots <- struct{}{}:
-	default:
+	cost := max(int64(ref.Size), r.options.getMaxDiskReadBytes()/maxDiskReads)
+	if !r.diskReadBytes.TryAcquire(cost) {
 		done(nil, store.ErrBusy)
 		return
 	}
 	go func() {
 		content, err := r.store.Get(ref)
-		<-r.diskReadSlots
+		r.diskReadBytes.Release(cost)
 		switch {
 		case err == nil:
 			r.pool.AddToCache(ref, content)

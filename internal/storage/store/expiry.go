@@ -39,6 +39,7 @@ func (s *Store) runExpiry() {
 			return
 		case <-s.expiryDue:
 		case <-ticker.C:
+			s.measureFilesystem()
 			if time.Since(retriedAt) > unreadableRetryInterval {
 				s.retryUnreadableFiles()
 				retriedAt = time.Now()

@@ -15,14 +15,24 @@ import (
 // computeReservedSpace returns the bytes of a filesystem that are left for the metadata database.
 func computeReservedSpace(totalBytes int64) int64 { return min(2<<30, totalBytes/20) }
 
-// MeasureAvailableBytes returns how much the log files can grow before writes fail with ErrFull.
+// measureFilesystem keeps the previous value after an error.
+func (s *Store) measureFilesystem() {
+	if available, total, err := s.options.Directory.GetSpace(); err == nil {
+		s.filesystemBytes.Store(max(0, available-computeReservedSpace(total)))
+	}
+}
+
+// MeasureAvailableBytes returns how much the log files can grow before writes fail with ErrFull. It
+// uses a recent measurement of the filesystem, so that a hung disk blocks no caller.
 func (s *Store) MeasureAvailableBytes() (int64, error) {
-	available, total, err := s.options.Directory.GetSpace()
-	available -= computeReservedSpace(total)
+	available := s.filesystemBytes.Load()
+	if available < 0 {
+		return 0, errors.New("the filesystem has not reported its available space")
+	}
 	if limit := s.options.MaxDiskBytes; limit > 0 {
 		available = min(available, limit-s.GetStatus().DiskBytes)
 	}
-	return max(0, available), err
+	return max(0, available), nil
 }
 
 // startFile makes a recycled or new file the target of writes. The name is durable before the first

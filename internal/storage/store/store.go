@@ -25,6 +25,7 @@ var (
 	ErrUnreadable = errors.New("stored copy is unreadable")
 	ErrFull       = errors.New("disk is full")
 	ErrBusy       = errors.New("disk queue is full")
+	ErrStalled    = errors.New("disk does not answer")
 	ErrClosed     = errors.New("store is closed")
 )
 
@@ -52,8 +53,8 @@ type Status struct {
 	Writes       int64 // Objects made durable since Open.
 	WrittenBytes int64
 	Corruptions  int64 // Copies dropped since Open.
-	// Failing is set while writes have failed for a few seconds, for another reason than a full disk.
-	// The stored objects are then at risk.
+	// Failing is set while writes have failed for a few seconds, for another reason than a full disk, or
+	// while a disk operation has been in progress for as long. The stored objects are then at risk.
 	Failing bool
 }
 
@@ -82,7 +83,10 @@ type Store struct {
 	expiryDue  chan struct{}
 	closing    chan struct{}
 	background sync.WaitGroup
-	unreadable []fileID // After Open, used only by runExpiry.
+	stalls     stallDetector
+	// filesystemBytes is what the filesystem has available above its reserve, or -1 if unknown.
+	filesystemBytes atomic.Int64
+	unreadable      []fileID // After Open, used only by runExpiry.
 
 	mutex sync.Mutex
 	// index is keyed by Key.Nonce, which is random; the entry has the whole key.
@@ -106,11 +110,14 @@ func Open(options Options) (*Store, error) {
 		options: options, files: map[uint64]*logFile{},
 		writeReady: make(chan struct{}, 1), expiryDue: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
+	s.options.Directory = timedDirectory{options.Directory, &s.stalls}
 	s.floors.Store(new([]int64))
 	w, err := s.prepareWriter()
 	if err != nil {
 		return nil, errors.Join(err, s.closeFiles())
 	}
+	s.filesystemBytes.Store(-1)
+	s.measureFilesystem()
 	s.background.Go(w.run)
 	s.background.Go(s.runExpiry)
 	return s, nil
@@ -164,9 +171,12 @@ func (s *Store) GetStatus() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := s.status
-	status.Objects = len(s.index)
+	status.Objects, status.Failing = len(s.index), s.isFailing()
 	return status
 }
+
+// isFailing requires s.mutex.
+func (s *Store) isFailing() bool { return s.status.Failing || s.stalls.isStalled() }
 
 // findEntry requires s.mutex. It ignores ref.Holders, and returns a nil file if ref is not stored.
 func (s *Store) findEntry(ref object.Ref) (*logFile, entry) {

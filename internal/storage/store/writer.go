@@ -23,13 +23,16 @@ const (
 	stagingSize    = 2 << 20
 	// failureBackoff is how long writes fail without a disk access after one has failed.
 	failureBackoff = timing.Heartbeat
-	// failingThreshold is how long writes fail before Status.Failing is set.
+	// failingThreshold is how long writes fail, or one is in progress, before Status.Failing is set.
 	failingThreshold = 2 * timing.Failure
 )
 
 // QueueTimeout is the longest wait of a put for a disk or a peer. A burst of segments that fits takes at
 // most one segment duration. In a longer queue every put would be stored, and too late for its write.
 const QueueTimeout = media.TargetDuration
+
+// RepairLevel is the level of the puts that restore a copy of an older object.
+const RepairLevel = priority.Lowest
 
 type putRequest struct {
 	ref     object.Ref
@@ -69,8 +72,10 @@ func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.It
 		return nil, ErrClosed
 	case s.IsExpired(ref.Key):
 		return nil, ErrExpired
-	case file != nil && !s.status.Failing:
+	case file != nil && !s.isFailing():
 		return nil, nil
+	case level >= RepairLevel && s.stalls.isStalled(): // Unlike a write, a repair has no hedge.
+		return nil, ErrStalled
 	case file == nil && nonceUsed:
 		return nil, fmt.Errorf("nonce %016x belongs to another object", ref.Nonce)
 	case s.queuedBytes >= s.options.MaxQueuedBytes, level > priority.Highest && s.queuedBytes >= s.options.MaxQueuedBytes/2:
