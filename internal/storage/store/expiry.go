@@ -51,6 +51,7 @@ func (s *Store) runExpiry() {
 		for _, file := range files {
 			s.expireEntries(file)
 		}
+		notify.Send(s.writeReady) // The writer seals a file of repairs that have expired.
 		for spare := s.takeSurplusSpare(); spare != nil; spare = s.takeSurplusSpare() {
 			s.removeFile(spare)
 		}

@@ -35,9 +35,34 @@ func (s *Store) MeasureAvailableBytes() (int64, error) {
 	return max(0, available), nil
 }
 
-// startFile makes a recycled or new file the target of writes. The name is durable before the first
+// checkRoomForRepairs keeps repair from taking the last tenth of the files, for lack of which live
+// channels would stop. Repair goes from new to old, so the objects that it leaves out expire first.
+func (s *Store) checkRoomForRepairs() error {
+	s.measureFilesystem()
+	available, err := s.MeasureAvailableBytes()
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	freeCount := int(available/int64(s.options.FileSize)) + len(s.spares)
+	if reservedCount := (freeCount + len(s.files)) / 10; freeCount <= reservedCount {
+		return fmt.Errorf("%w for repair: %d files are free, and %d are reserved for new objects", ErrFull, freeCount, reservedCount)
+	}
+	return nil
+}
+
+// isUnfitForRepairs reports whether an open file has only expired objects, or precedes a copy that a
+// repair may replace: Open prefers the copy in the later file.
+func (s *Store) isUnfitForRepairs(file *logFile) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return file != nil && (file.expiredCount == len(file.entries) || file.id.sequence < s.replacedSequence)
+}
+
+// startFile makes a recycled or new file the file of tail. The name is durable before the first
 // write, because the headers are valid only under that name.
-func (w *writer) startFile() error {
+func (w *writer) startFile(tail *logTail) error {
 	s := w.store
 	w.sequence++
 	file, err := s.acquireFile(fileID{w.sequence, rand.Uint64()})
@@ -50,7 +75,7 @@ func (w *writer) startFile() error {
 	file.userCount = 1
 	s.files[file.id.sequence] = file
 	s.mutex.Unlock()
-	w.file, w.offset = file, pageSize
+	*tail = logTail{file, pageSize}
 	return s.options.Directory.Sync()
 }
 
@@ -117,10 +142,10 @@ func (s *Store) removeFile(file *logFile) {
 	}
 }
 
-// sealFile ends the writes to the current file, if any. Its summary is written in the background.
-func (w *writer) sealFile() {
-	s, file, offset := w.store, w.file, w.offset
-	if w.file = nil; file == nil {
+// sealFile ends the writes to tail's file, if any. Its summary is written in the background.
+func (s *Store) sealFile(tail *logTail) {
+	file, offset := tail.file, tail.offset
+	if tail.file = nil; file == nil {
 		return
 	}
 	s.background.Go(func() {

@@ -52,7 +52,9 @@ type Status struct {
 	DiskBytes    int64
 	Writes       int64 // Objects made durable since Open.
 	WrittenBytes int64
-	Corruptions  int64 // Copies dropped since Open.
+	// RepairedBytes is the part of WrittenBytes that was put at RepairLevel.
+	RepairedBytes int64
+	Corruptions   int64 // Copies dropped since Open.
 	// Failing is set while writes have failed for a few seconds, for another reason than a full disk, or
 	// while a disk operation has been in progress for as long. The stored objects are then at risk.
 	Failing bool
@@ -95,8 +97,10 @@ type Store struct {
 	spares      []*logFile          // Files without live objects, oldest first.
 	queue       priority.Queue[*putRequest]
 	queuedBytes int64
-	closed      bool
-	status      Status
+	// replacedSequence is the latest file with a copy that was dropped or put again.
+	replacedSequence uint64
+	closed           bool
+	status           Status
 }
 
 // Open recovers the objects in options.Directory.
@@ -262,6 +266,7 @@ func (s *Store) dropEntry(file *logFile, e entry) bool {
 	}
 	delete(s.index, e.Nonce)
 	s.status.Corruptions++
+	s.replacedSequence = max(s.replacedSequence, file.id.sequence)
 	return true
 }
 

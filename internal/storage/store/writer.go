@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -38,13 +39,15 @@ type putRequest struct {
 	ref     object.Ref
 	content *buffer.Buffer
 	done    func(error)
+	// isRepair selects the log file; see writer.
+	isRepair bool
 }
 
 // Put stores content, which is pooled and has been verified against ref, and does not wait. It calls
 // done exactly once, with nil only if the object is durable. done must not block. cancel ends the put
 // with context.Canceled, unless its batch has begun.
 func (s *Store) Put(ref object.Ref, content *buffer.Buffer, level priority.Level, done func(error)) (cancel func()) {
-	item, err := s.enqueue(&putRequest{ref, content, done}, level)
+	item, err := s.enqueue(&putRequest{ref, content, done, level >= RepairLevel}, level)
 	if item == nil {
 		done(err)
 		return func() {}
@@ -67,19 +70,23 @@ func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.It
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, nonceUsed := s.index[ref.Nonce]
-	switch file, _ := s.findEntry(ref); {
+	file, _ := s.findEntry(ref)
+	switch {
 	case s.closed:
 		return nil, ErrClosed
 	case s.IsExpired(ref.Key):
 		return nil, ErrExpired
 	case file != nil && !s.isFailing():
 		return nil, nil
-	case level >= RepairLevel && s.stalls.isStalled(): // Unlike a write, a repair has no hedge.
+	case request.isRepair && s.stalls.isStalled(): // Unlike a write, a repair has no hedge.
 		return nil, ErrStalled
 	case file == nil && nonceUsed:
 		return nil, fmt.Errorf("nonce %016x belongs to another object", ref.Nonce)
 	case s.queuedBytes >= s.options.MaxQueuedBytes, level > priority.Highest && s.queuedBytes >= s.options.MaxQueuedBytes/2:
 		return nil, ErrBusy
+	}
+	if file != nil {
+		s.replacedSequence = max(s.replacedSequence, file.id.sequence)
 	}
 	request.content.Retain()
 	s.queuedBytes += int64(buffer.AlignUp(ref.Size))
@@ -88,11 +95,13 @@ func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.It
 
 // writer is the state of the one goroutine that appends to the log. A page that holds a confirmed
 // object is never written again before its file is recycled, so a torn write cannot damage it.
+//
+// Repaired copies have files of their own. A file is freed with its last object, so among new objects
+// they would stay for another retention.
 type writer struct {
 	store                   *Store
-	sequence                uint64   // The highest in use.
-	file                    *logFile // nil before the first write and after a failure.
-	offset                  int      // The end of file's last batch.
+	sequence                uint64 // The highest in use.
+	newTail, repairTail     logTail
 	sizer                   batchSizer
 	failure                 error
 	firstFailedAt, failedAt time.Time // Of the current series of failures.
@@ -102,10 +111,17 @@ type writer struct {
 	vector  [][]byte
 }
 
+// logTail is the position of the next batch.
+type logTail struct {
+	file   *logFile // nil before the first write and after a failure.
+	offset int      // The end of file's last batch.
+}
+
 func (w *writer) run() {
 	s := w.store
 	defer buffer.UnmapMemory(w.staging)
-	defer w.sealFile()
+	defer s.sealFile(&w.newTail)
+	defer s.sealFile(&w.repairTail)
 	var requests []*putRequest
 	for isBacklogged, closed := false, false; isBacklogged || !closed; {
 		if !isBacklogged {
@@ -116,6 +132,9 @@ func (w *writer) run() {
 		}
 		start := time.Now()
 		requests, isBacklogged, closed = s.takeRequests(requests[:0], w.sizer.getLimit())
+		if s.isUnfitForRepairs(w.repairTail.file) {
+			s.sealFile(&w.repairTail)
+		}
 		for remaining := requests; len(remaining) > 0; {
 			count, err := w.commitBatch(remaining)
 			s.completeRequests(remaining[:count], err)
@@ -152,16 +171,31 @@ func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
 	if w.failure != nil && time.Since(w.failedAt) < failureBackoff {
 		return len(requests), w.failure
 	}
-	if w.file == nil || w.countFittingRequests(requests[:1]) == 0 {
-		w.sealFile()
-		err = w.startFile()
+	s, tail, isRepair := w.store, &w.newTail, requests[0].isRepair
+	if isRepair {
+		tail = &w.repairTail
+	}
+	if end := slices.IndexFunc(requests, func(r *putRequest) bool { return r.isRepair != isRepair }); end > 0 {
+		requests = requests[:end]
+	}
+	if tail.file == nil || s.countFittingRequests(tail, requests[:1]) == 0 {
+		s.sealFile(tail)
+		if isRepair {
+			err = s.checkRoomForRepairs()
+		}
+		if err == nil {
+			err = w.startFile(tail)
+		}
+	}
+	if isRepair && errors.Is(err, ErrFull) { // New objects may still fit, so they get no backoff.
+		return len(requests), err
 	}
 	if err == nil {
-		count = w.countFittingRequests(requests)
-		err = w.writeBatch(requests[:count])
+		count = s.countFittingRequests(tail, requests)
+		err = w.writeBatch(tail, requests[:count])
 	}
 	if w.recordOutcome(err); err != nil {
-		w.sealFile() // The next attempt uses another file, in case only this one is damaged.
+		s.sealFile(tail) // The next attempt uses another file, in case only this one is damaged.
 		return len(requests), err
 	}
 	return count, nil
@@ -185,7 +219,7 @@ func (w *writer) recordOutcome(err error) {
 }
 
 // countFittingRequests returns how many requests form a batch that leaves room for the summary.
-func (w *writer) countFittingRequests(requests []*putRequest) int {
+func (s *Store) countFittingRequests(tail *logTail, requests []*putRequest) int {
 	packedSize, alignedSize, vectorLength := 0, 0, 1
 	for index, request := range requests {
 		if request.ref.Size < packingLimit {
@@ -195,22 +229,22 @@ func (w *writer) countFittingRequests(requests []*putRequest) int {
 			vectorLength++
 		}
 		stagedSize := buffer.AlignUp(getMaxHeaderSize(index+1) + packedSize)
-		summarySize := buffer.AlignUp(getMaxHeaderSize(len(w.file.entries) + index + 1))
+		summarySize := buffer.AlignUp(getMaxHeaderSize(len(tail.file.entries) + index + 1))
 		if stagedSize > stagingSize || vectorLength > vfs.MaxVectorLength ||
-			w.offset+stagedSize+alignedSize+summarySize > w.store.options.FileSize {
+			tail.offset+stagedSize+alignedSize+summarySize > s.options.FileSize {
 			return index
 		}
 	}
 	return len(requests)
 }
 
-func (w *writer) writeBatch(requests []*putRequest) error {
+func (w *writer) writeBatch(tail *logTail, requests []*putRequest) error {
 	w.entries, w.vector = w.entries[:0], append(w.vector[:0], nil)
 	size := getMaxHeaderSize(len(requests))
 	clear(w.staging[:size])
 	for _, request := range requests {
 		if request.ref.Size < packingLimit {
-			w.entries = append(w.entries, entry{request.ref, w.offset + size})
+			w.entries = append(w.entries, entry{request.ref, tail.offset + size})
 			size += copy(w.staging[size:], request.content.Bytes())
 		}
 	}
@@ -219,31 +253,34 @@ func (w *writer) writeBatch(requests []*putRequest) error {
 	w.vector[0] = w.staging[:size]
 	for _, request := range requests {
 		if request.ref.Size >= packingLimit {
-			w.entries = append(w.entries, entry{request.ref, w.offset + size})
+			w.entries = append(w.entries, entry{request.ref, tail.offset + size})
 			w.vector = append(w.vector, request.content.GetPages())
 			size += buffer.AlignUp(request.ref.Size)
 		}
 	}
-	encodeHeader(w.staging, w.file.id, w.offset, &header{entries: w.entries})
+	encodeHeader(w.staging, tail.file.id, tail.offset, &header{entries: w.entries})
 	start := time.Now()
-	err := w.file.WriteVectorAt(w.vector, int64(w.offset))
+	err := tail.file.WriteVectorAt(w.vector, int64(tail.offset))
 	if err == nil {
-		err = w.file.Sync()
+		err = tail.file.Sync()
 	}
 	if err != nil {
-		return fmt.Errorf("write file %s at offset %d: %w", w.file.id, w.offset, err)
+		return fmt.Errorf("write file %s at offset %d: %w", tail.file.id, tail.offset, err)
 	}
-	w.offset += size
+	tail.offset += size
 	w.sizer.addBatch(size, time.Since(start))
 
 	s := w.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, e := range w.entries {
-		s.index[e.Nonce] = location{w.file.id.sequence, len(w.file.entries)}
-		w.file.entries = append(w.file.entries, e)
+		s.index[e.Nonce] = location{tail.file.id.sequence, len(tail.file.entries)}
+		tail.file.entries = append(tail.file.entries, e)
 		s.status.Writes++
 		s.status.WrittenBytes += int64(e.Size)
+		if requests[0].isRepair {
+			s.status.RepairedBytes += int64(e.Size)
+		}
 	}
 	return nil
 }
