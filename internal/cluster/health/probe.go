@@ -13,6 +13,8 @@ import (
 const (
 	probePath      = "/peer/v1/health"
 	probeProcedure = "probe"
+	// probeVersion is the cluster format version that introduced probes, so every probed server reads it.
+	probeVersion = 2
 	// probeTimeout is below TCP's minimum retransmission timeout of 200 ms. A link has one probe in
 	// flight, so no later packet reveals a loss sooner, and each lost packet makes a probe late.
 	probeTimeout = 3 * timing.Tick
@@ -38,7 +40,7 @@ func (m *Monitor) RegisterPeerRoutes(router httpapi.Router) {
 }
 
 func (m *Monitor) encodeProbe() []byte {
-	return wire.Append(nil, wire.LatestVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.hasLateLinks})
+	return wire.Append(nil, probeVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.hasLateLinks})
 }
 
 func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, request []byte) {
