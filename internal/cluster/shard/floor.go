@@ -2,11 +2,14 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 const floorPublicationInterval = 2 * timing.Failure
@@ -21,39 +24,83 @@ func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, pu
 		floors []int64
 	}
 	var observations []observation
-	monotonic.Repeat(ctx, floorPublicationInterval, func() {
-		if floors, err := m.readFloors(ctx); err == nil {
-			observations = append(observations, observation{m.options.Now(), floors})
+	for m.loadHistory(ctx) != nil && monotonic.Sleep(ctx, timing.Poll) {
+	}
+	update := func() {
+		if floors, revision, err := m.readFloors(ctx); err == nil {
+			now := m.options.Now()
+			observations = append(observations, observation{now, floors})
+			m.history.addCheckpoint(checkpoint{now, revision, slices.Min(floors)}, retention)
+			m.saveHistory(ctx)
 		} else if ctx.Err() == nil {
 			m.options.Logger.Warn("reading the shards' floors failed", "error", err)
 		}
-		var deletionFloors []int64
-		for len(observations) > 0 && m.options.Now()-observations[0].at >= playlist.RemovalGrace {
-			deletionFloors, observations = observations[0].floors, observations[1:]
+		graceStart := m.options.Now() - playlist.RemovalGrace
+		for len(observations) > 1 && observations[1].at <= graceStart {
+			observations = observations[1:]
 		}
-		if deletionFloors != nil {
-			limit := m.options.Membership.GetRevisionAt(retention)
-			for index := range deletionFloors {
-				deletionFloors[index] = min(deletionFloors[index], limit)
-			}
-			publish(deletionFloors)
+		// The history stands in until this process has observed the floors for long enough.
+		deletionFloors := slices.Repeat([]int64{m.history.findCheckpoint(graceStart).minFloor}, len(m.shards))
+		if len(observations) > 0 && observations[0].at <= graceStart {
+			copy(deletionFloors, observations[0].floors)
 		}
-	})
+		limit := m.getRevisionAt(retention)
+		for index := range deletionFloors {
+			deletionFloors[index] = min(deletionFloors[index], limit)
+		}
+		publish(deletionFloors)
+	}
+	update()
+	monotonic.Repeat(ctx, floorPublicationInterval, update)
 }
 
-func (m *Manager) readFloors(ctx context.Context) ([]int64, error) {
-	entries, _, err := m.options.Store.List(ctx, headPrefix)
-	if err != nil {
-		return nil, err
+// getRevisionAt returns a revision that was committed at least age ago, or 0.
+func (m *Manager) getRevisionAt(age time.Duration) int64 {
+	return max(m.options.Membership.GetRevisionAt(age), m.history.findCheckpoint(m.options.Now()-age).revision)
+}
+
+// loadHistory fails only if the store does.
+func (m *Manager) loadHistory(ctx context.Context) error {
+	entry, _, err := m.options.Store.Get(ctx, historyKey)
+	if err != nil || entry.Revision == 0 {
+		return err
 	}
-	floors := make([]int64, len(m.shards))
+	var stored history
+	if err := wire.Decode(entry.Value, wire.LatestVersion, datedHistory{&stored, m.options.Now()}); err != nil {
+		m.options.Logger.Error("ignoring the stored history of the floors", "key", historyKey, "error", err)
+		return nil
+	}
+	m.history.mutex.Lock()
+	defer m.history.mutex.Unlock()
+	m.history.checkpoints = stored.checkpoints
+	return nil
+}
+
+// saveHistory needs no condition: however late a write is applied, its ages are lower bounds.
+func (m *Manager) saveHistory(ctx context.Context) {
+	view, _ := m.options.Membership.GetView()
+	if controller, _ := view.FindController(); controller.ID != view.Self || m.GetFormatVersion() < 3 {
+		return
+	}
+	value := wire.Append(nil, m.GetFormatVersion(), datedHistory{&m.history, m.options.Now()})
+	if _, _, err := m.options.Store.Commit(ctx, kv.Transaction{Puts: []kv.Entry{{Key: historyKey, Value: value}}}); err != nil && ctx.Err() == nil {
+		m.options.Logger.Warn("saving the history of the floors failed", "error", err)
+	}
+}
+
+func (m *Manager) readFloors(ctx context.Context) (floors []int64, revision int64, err error) {
+	entries, revision, err := m.options.Store.List(ctx, headPrefix)
+	if err != nil {
+		return nil, 0, err
+	}
+	floors = make([]int64, len(m.shards))
 	for _, entry := range entries {
 		var head headRecord
 		index, err := decodeEntry(entry, headPrefix, len(floors), &head)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		floors[index] = head.floor
 	}
-	return floors, nil
+	return floors, revision, nil
 }

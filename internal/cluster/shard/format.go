@@ -19,6 +19,8 @@ const (
 	ownerVersionKey = "v1/shards/owner-version"
 	// headPrefix + index holds a headRecord. Every append compares and rewrites it.
 	headPrefix = "v1/shards/head/"
+	// historyKey holds a datedHistory, from format version 3.
+	historyKey = "v1/shards/history"
 	// logPrefix + index + "/" + position holds a logBatch.
 	logPrefix = "v1/shards/log/"
 )

@@ -91,6 +91,7 @@ type Manager struct {
 	metrics   *metrics
 	shards    []atomic.Pointer[shard] // By index; nil unless owned and loaded.
 	directory *directory
+	history   history
 	// claims holds, by index, a channel that is closed when the latest claim of the shard has failed or been loaded.
 	claims   []atomic.Pointer[<-chan struct{}]
 	failures []atomic.Pointer[failure] // By index; nil after a successful load.

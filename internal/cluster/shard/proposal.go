@@ -81,7 +81,7 @@ func (m *Manager) raiseFloor(s *shard, now time.Duration) bool {
 		return false
 	}
 	s.nextFloorAt = now + floorInterval
-	floor := m.options.Membership.GetRevisionAt(maxUploadAge)
+	floor := m.getRevisionAt(maxUploadAge)
 	for _, state := range s.channels {
 		floor = state.log.FindOldestRevision(floor)
 	}
