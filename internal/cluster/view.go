@@ -2,6 +2,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -125,6 +126,21 @@ func (v *View) FindController() (controller Server, found bool) {
 type Membership interface {
 	// GetView returns the current view, and a channel that is closed when it has been replaced.
 	GetView() (*View, <-chan struct{})
+}
+
+// WatchCondition calls onMet each time that isMet changes from false to true, until ctx ends.
+func WatchCondition(ctx context.Context, membership Membership, isMet func(*View) bool, onMet func()) {
+	for wasMet := true; ctx.Err() == nil; {
+		view, viewChanged := membership.GetView()
+		if isMet(view) && !wasMet {
+			onMet()
+		}
+		wasMet = isMet(view)
+		select {
+		case <-viewChanged:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Health is this server's own, immediate opinion of the others, for choosing among eligible servers.

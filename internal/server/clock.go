@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -14,9 +15,14 @@ func (s *server) listClockSamples(context.Context, struct{}) ([]membership.Sampl
 	return s.membership.ListSamples(), nil
 }
 
+// repairClockHistory copies the history again after each period in which this server's heartbeats were
+// missing or slow. It would otherwise date the saves of that period at its start, and end their jobs early.
+func (s *server) repairClockHistory(ctx context.Context) {
+	cluster.WatchCondition(ctx, s.membership, func(view *cluster.View) bool { return view.CheckViewerAccess() == nil }, func() { s.copyClockHistory(ctx) })
+}
+
 // copyClockHistory learns the age of past revisions from the server that has been stable longest.
-// Without them, the open jobs of a shard that this server takes early would count as overdue, and
-// no object would expire for the length of the retention.
+// Without them, the open jobs of a shard that this server takes early would count as overdue.
 func (s *server) copyClockHistory(ctx context.Context) {
 	view, _ := s.membership.GetView()
 	source, found := view.FindController()
@@ -28,8 +34,8 @@ func (s *server) copyClockHistory(ctx context.Context) {
 	requestedAt := monotonic.Now()
 	samples, err := listClockSamples.Call(ctx, s.peerClient, source.PeerURL, struct{}{})
 	if err != nil {
-		s.logger.Info("starting without the history of the revision clock", "source", source.Name, "error", err)
+		s.logger.Info("copying the history of the revision clock failed", "source", source.Name, "error", err)
 		return
 	}
-	s.membership.PrependSamples(samples, requestedAt)
+	s.membership.MergeSamples(samples, requestedAt)
 }

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"cmp"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -16,7 +18,7 @@ type clock struct {
 	revision atomic.Int64
 
 	mutex   sync.RWMutex
-	samples []sample // Requests are sequential, so every field increases.
+	samples []sample // No field decreases.
 }
 
 // sample records that the store was at revision at some instant between sent and received.
@@ -40,6 +42,22 @@ func (c *clock) GetRevisionAt(age time.Duration) int64 {
 	limit := monotonic.Now() - age
 	found, _ := c.findLast(func(s sample) bool { return s.received <= limit })
 	return found.revision
+}
+
+// GetServedTime returns a lower bound on the time since the later of the commit of revision and the end of
+// the last outage, which is a period of more than maxGap without a sample.
+func (c *clock) GetServedTime(revision int64, maxGap time.Duration) time.Duration {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	now := monotonic.Now()
+	start := now
+	for _, s := range slices.Backward(c.samples) {
+		if s.revision < revision || start-s.received > maxGap {
+			break
+		}
+		start = s.received
+	}
+	return now - start
 }
 
 func (c *clock) findLast(isMatch func(sample) bool) (sample, bool) {
@@ -76,7 +94,7 @@ type SampleAge struct {
 	Revision       int64
 }
 
-// ListSamples returns the clock's history, for PrependSamples on a server that has just started.
+// ListSamples returns the clock's history, for MergeSamples on another server.
 func (c *clock) ListSamples() []SampleAge {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -87,18 +105,25 @@ func (c *clock) ListSamples() []SampleAge {
 	return ages
 }
 
-// PrependSamples extends the clock to before the start of this process. The other server must have
-// listed ages after the instant requestedAt. Each interval widens by the duration of the request.
-func (c *clock) PrependSamples(ages []SampleAge, requestedAt time.Duration) {
+// MergeSamples adds the history of another server, which must have listed ages after the instant
+// requestedAt. Each of its intervals widens by the duration of the request.
+func (c *clock) MergeSamples(ages []SampleAge, requestedAt time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := monotonic.Now()
-	var earlier []sample
+	if len(c.samples) == 0 {
+		return
+	}
+	now, newest := monotonic.Now(), c.samples[len(c.samples)-1]
 	for _, age := range ages {
-		s := sample{sent: requestedAt - age.Sent, received: now - age.Received, revision: age.Revision}
-		if len(c.samples) > 0 && s.received < c.samples[0].sent {
-			earlier = append(earlier, s)
+		if age.Revision < newest.revision { // A heartbeat in flight may precede the later ones.
+			c.samples = append(c.samples, sample{sent: requestedAt - age.Sent, received: now - age.Received, revision: age.Revision})
 		}
 	}
-	c.samples = append(earlier, c.samples...)
+	slices.SortStableFunc(c.samples, func(a, b sample) int { return cmp.Compare(a.revision, b.revision) })
+	c.samples = slices.CompactFunc(c.samples, func(a, b sample) bool { return a.revision == b.revision })
+	// Revisions increase with time, so each sample also bounds its neighbors.
+	for index, last := 1, len(c.samples)-1; index <= last; index++ {
+		c.samples[index].sent = max(c.samples[index].sent, c.samples[index-1].sent)
+		c.samples[last-index].received = min(c.samples[last-index].received, c.samples[last-index+1].received)
+	}
 }

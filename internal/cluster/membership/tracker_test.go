@@ -262,7 +262,7 @@ func TestNewServerCopiesTheClockHistory(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		samples := servers[0].ListSamples()
 		time.Sleep(100 * time.Millisecond)
-		added.PrependSamples(samples, requestedAt)
+		added.MergeSamples(samples, requestedAt)
 		instant, isKnown := added.GetInstantBefore(revision)
 		require.True(t, isKnown)
 		require.LessOrEqual(t, instant, committedAt)

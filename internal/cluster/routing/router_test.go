@@ -40,6 +40,8 @@ func (*testMembership) GetInstantBefore(int64) (time.Duration, bool) { return 0,
 
 func (*testMembership) GetRevisionAt(time.Duration) int64 { return 0 }
 
+func (*testMembership) GetServedTime(int64, time.Duration) time.Duration { return 0 }
+
 func newManager(t *testing.T, membership *testMembership) *shard.Manager {
 	manager, err := shard.NewManager(shard.Options{
 		ShardCount: 2, CommitInterval: time.Second, Settings: playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: time.Minute},

@@ -61,6 +61,8 @@ type Membership interface {
 	GetInstantBefore(revision int64) (time.Duration, bool)
 	// GetRevisionAt returns a revision that was committed at least age ago, or 0.
 	GetRevisionAt(age time.Duration) int64
+	// GetServedTime returns for how long, since the commit of revision, the store has never stalled for maxGap.
+	GetServedTime(revision int64, maxGap time.Duration) time.Duration
 }
 
 // Options configure a Manager.

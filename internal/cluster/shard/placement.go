@@ -193,6 +193,13 @@ func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
 	now := m.options.Now()
 	for _, state := range s.channels {
 		s.addJobs(m.options.Dispatcher, state.log.Recover(now, m.options.Membership.GetInstantBefore))
+		if m.failures[index].Load() == nil {
+			state.log.ResumeSilence(now, timing.Failover, m.getServedTime)
+		}
 	}
 	return nil
+}
+
+func (m *Manager) getServedTime(revision int64) time.Duration {
+	return m.options.Membership.GetServedTime(revision, outageDuration)
 }

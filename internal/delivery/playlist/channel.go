@@ -59,6 +59,8 @@ type Channel struct {
 	// isHeld is set from heldSequence, a broadcast's first segment, until KindRelease. See IsReady.
 	isHeld       bool
 	heldSequence int64
+	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
+	endedRevision int64
 
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
@@ -124,6 +126,9 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 		wire.Int(codec, &c.heldSequence)
 	} else if codec.IsDecoding() {
 		c.nextDueSequence = c.GetNextSequence()
+	}
+	if codec.Version() >= 3 {
+		wire.Int(codec, &c.endedRevision)
 	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.settings.Ladder) {
 		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.settings.Ladder))

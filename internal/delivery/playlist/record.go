@@ -160,6 +160,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		fallthrough
 	case KindTimeout:
 		c.isEnded, c.isAnnounced, c.activeAt = true, false, commit.ConfirmedAt
+		c.endedRevision = commit.Revision
 	}
 	c.rendered, c.wakeAt = nil, 0
 	return nil

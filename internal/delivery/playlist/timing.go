@@ -106,3 +106,17 @@ func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs 
 	}
 	return jobs
 }
+
+// ResumeSilence follows Recover if the change of owner was no outage for the channel's clients.
+// getServedTime returns for how long the cluster has been available since the commit of a revision.
+// The publisher still gets minWindow to reach the new owner.
+func (c *Channel) ResumeSilence(now, minWindow time.Duration, getServedTime func(revision int64) time.Duration) {
+	switch {
+	case len(c.segments) == 0:
+	case !c.isEnded:
+		servedTime := getServedTime(c.segments[len(c.segments)-1].savedRevision)
+		c.activeAt = now - max(0, min(servedTime, c.settings.ReconnectWindow-minWindow))
+	case c.endedRevision != 0:
+		c.activeAt = now - getServedTime(c.endedRevision)
+	}
+}

@@ -28,7 +28,7 @@ const (
 // proposeTrim slides the window, or empties it some time after the broadcast has ended. The start
 // of the window is committed, so it never moves backward with a change of owner.
 func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
-	if now < c.trimmableAt {
+	if now < c.trimmableAt && !c.hasEndTag() { // An outage also restarts endedListingDuration.
 		c.wakeAt = min(c.wakeAt, c.trimmableAt)
 		return records
 	}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+)
+
+func (c *testCluster) describeFirstChannel() playlist.Description {
+	confirmation, err := c.getServer(c.findOwner()).Confirm(c.t.Context())
+	require.NoError(c.t, err)
+	description, err := confirmation.DescribeChannel(1)
+	require.NoError(c.t, err)
+	return description
+}
+
+func TestHandoverDelaysNeitherTheEndNorTheRemovalOfABroadcast(t *testing.T) {
+	for _, hasSnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprint("snapshot ", hasSnapshot), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTestCluster(t, 1+testShardCount, nil)
+				c.save(c.newSource(1, 0))
+				savedAt := time.Now()
+				handOverAt := func(offset time.Duration) {
+					time.Sleep(time.Until(savedAt.Add(offset)))
+					owner := c.getServer(c.findOwner())
+					if hasSnapshot {
+						s, err := owner.lockShard(1)
+						require.NoError(t, err)
+						s.beginSnapshot()
+						s.mutex.Unlock()
+						source := c.newSource(1+testShardCount, 0) // Its commit carries the snapshot.
+						source.Broadcast = fmt.Sprint(offset)
+						c.save(source)
+						time.Sleep(5 * time.Second) // A later commit truncates the log.
+					}
+					owner.SetDraining(true)
+					time.Sleep(time.Second)
+					require.NotSame(t, owner, c.getServer(c.findOwner()))
+					owner.SetDraining(false)
+				}
+				describeAt := func(offset time.Duration) playlist.Description {
+					time.Sleep(time.Until(savedAt.Add(offset)))
+					return c.describeFirstChannel()
+				}
+				handOverAt(19 * time.Second)
+				require.True(t, describeAt(29900*time.Millisecond).Live)
+				require.False(t, describeAt(30500*time.Millisecond).Live)
+				handOverAt(36 * time.Second)
+				require.Len(t, describeAt(44900*time.Millisecond).Segments, 1)
+				require.Empty(t, describeAt(46*time.Second).Segments)
+			})
+		})
+	}
+}
+
+func TestOutageOfTheClusterRestartsTheReconnectWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		c.save(c.newSource(1, 0))
+		for _, isPartitioned := range []bool{true, false} {
+			time.Sleep(20 * time.Second)
+			for _, server := range c.servers {
+				server.client.SetPartitioned(isPartitioned)
+			}
+		}
+		time.Sleep(29 * time.Second)
+		require.True(t, c.describeFirstChannel().Live)
+		time.Sleep(4 * time.Second)
+		require.False(t, c.describeFirstChannel().Live)
+	})
+}
