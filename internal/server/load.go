@@ -139,13 +139,19 @@ func (s *server) measureLoad(ctx context.Context) {
 		viewerCPU := s.pacer.AddSample(elapsed, busyShare) / s.environment.Machine.GetCores()
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
 		usage := s.computeUsage(ownCores, readLiveHeap(), writeRate)
+		// Repair is no rate that lasts for a retention.
+		repairRate := float64(storage.RepairedBytes-previous.RepairedBytes) / elapsed.Seconds()
+		usage[admission.DiskSpace] = s.computeUsage(0, 0, writeRate-repairRate)[admission.DiskSpace]
 		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.capacity.bufferBytes)
 		usage[admission.WriteLatency] = admission.ComputeLatencyShare(computeWriteLatency(previous, storage))
 		if s.controller.IsClusterSaturated() {
 			usage[admission.Bandwidth] = 1
 		}
 		view, _ := s.membership.GetView()
-		s.admission.AddSample(now, admission.Sample{Usage: usage, ViewerCPU: viewerCPU, Channels: s.shards.ListLiveChannels(), ServerCount: len(view.ListEligible(0))})
+		s.admission.AddSample(now, admission.Sample{
+			Usage: usage, ViewerCPU: viewerCPU, Channels: s.shards.ListLiveChannels(),
+			ServerCount: len(view.Servers), IsDegraded: len(view.ListEligible(0)) < len(view.Servers),
+		})
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now
 	}

@@ -54,7 +54,9 @@ type Sample struct {
 	// ViewerCPU is an upper bound on the part of Usage[CPU] that pacing can take back from viewers.
 	ViewerCPU   float64
 	Channels    []LiveChannel
-	ServerCount int // Eligible servers.
+	ServerCount int // Registered servers.
+	// IsDegraded is set while any of them has failed or drains.
+	IsDegraded bool
 }
 
 // Controller admits the channels of the shards that this server owns. A channel counts from its
@@ -68,6 +70,7 @@ type Controller struct {
 	// liveEstimate sums the estimates of the live channels; totalEstimate adds the reservations.
 	liveEstimate, totalEstimate Usage
 	liveCount, serverCount      int
+	isDegraded                  bool
 }
 
 // reservation is an admitted channel that is not live yet.
@@ -89,6 +92,7 @@ func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.liveEstimate, c.liveCount, c.serverCount = Usage{}, len(sample.Channels), sample.ServerCount
+	c.isDegraded = sample.IsDegraded
 	for _, live := range sample.Channels {
 		delete(c.reservations, live.ID)
 		c.liveEstimate.add(c.options.EstimateUsage(live.SegmentSize), 1)
@@ -144,6 +148,9 @@ func (c *Controller) describeExcess(usage Usage, priority int) string {
 	// Fewer than three servers survive no loss, but need room for bursts all the same.
 	serverCount := float64(max(3, c.serverCount))
 	limit := c.options.MaxUtilization * (serverCount - 1) / serverCount
+	if c.isDegraded { // The load already includes the share for which the room was reserved.
+		limit = c.options.MaxUtilization
+	}
 	// The factor rises strictly with the priority, so a lower one is always refused first.
 	limit *= 1 + priorityRange*float64(priority)/(math.Abs(float64(priority))+1)
 	for resource, share := range usage {
