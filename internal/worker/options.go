@@ -55,7 +55,7 @@ type Assignment struct {
 type Upload struct {
 	Job    job.ID
 	Server string // The server's name.
-	// Checksum is that of the committed object if Status is 201, and otherwise that of the worker's bytes.
+	// Checksum is that of the committed object if Status is 200 or 201, and otherwise that of the worker's bytes.
 	Checksum   uint64
 	Status     int // See workerproto.Outcome; otherwise that of the response, or 0 without one.
 	Start, End time.Time

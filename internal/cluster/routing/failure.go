@@ -24,11 +24,13 @@ type failure struct {
 	Sentinel int
 	Message  string
 	Conflict *playlist.IndexConflictError `json:",omitempty"`
+	Decided  *job.DecidedError            `json:",omitempty"`
 }
 
 func newFailure(err error) *failure {
 	f := &failure{Message: err.Error()}
 	errors.As(err, &f.Conflict)
+	errors.As(err, &f.Decided)
 	for index, sentinel := range sentinels {
 		if errors.Is(err, sentinel) {
 			f.Sentinel = index
@@ -43,6 +45,9 @@ func (f *failure) Error() string { return f.Message }
 func (f *failure) Unwrap() error {
 	if f.Conflict != nil {
 		return f.Conflict
+	}
+	if f.Decided != nil {
+		return f.Decided
 	}
 	if f.Sentinel < 0 || f.Sentinel >= len(sentinels) {
 		return nil

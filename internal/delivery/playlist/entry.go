@@ -98,6 +98,8 @@ func (c *Channel) findOpenEntry(id job.ID, now time.Duration) (*entry, error) {
 	}
 	e, deadline := &s.entries[id.Rendition], c.getDeadline(s)
 	switch {
+	case e.hasResult():
+		return e, &job.DecidedError{Result: job.Result{ID: id, Object: e.object, Pool: e.pool, Worker: e.worker}, IsCommitted: e.state == committed}
 	case e.state != open:
 		return e, fmt.Errorf("%w: %s is already decided", job.ErrClosed, id)
 	case now >= deadline:

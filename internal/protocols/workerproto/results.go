@@ -56,7 +56,8 @@ type Receipt struct {
 
 // Outcome says what became of one result.
 type Outcome struct {
-	// Status is 201 if the job's result is committed, 202 if its slice waits for the others, and 410 if the job is closed.
+	// Status is 201 if the job's result is committed, 200 if this worker had uploaded the same committed bytes before,
+	// 202 if its slice waits for the others, and 410 if the job is closed.
 	Status int `json:"status"`
 	// Checksum is that of the committed object, which may have been joined from several workers' slices.
 	Checksum uint64 `json:"checksum,omitempty,string"`

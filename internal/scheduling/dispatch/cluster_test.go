@@ -157,9 +157,16 @@ func (c *testCluster) CheckJob(_ context.Context, id job.ID) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.openJobs[id] == nil {
-		return job.ErrClosed
+		return c.describeClosedJob(id)
 	}
 	return nil
+}
+
+func (c *testCluster) describeClosedJob(id job.ID) error {
+	if result, found := c.results[id]; found {
+		return &job.DecidedError{Result: result, IsCommitted: true}
+	}
+	return job.ErrClosed
 }
 
 func (c *testCluster) AcceptResult(_ context.Context, result job.Result) error {
@@ -176,7 +183,7 @@ func (c *testCluster) decideJob(id job.ID, record func()) error {
 	defer c.mutex.Unlock()
 	server := c.openJobs[id]
 	if server == nil {
-		return job.ErrClosed
+		return c.describeClosedJob(id)
 	}
 	record()
 	delete(c.openJobs, id)

@@ -55,13 +55,13 @@ func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capab
 		}
 		return err
 	})
+	status, outcome := classifyError(err)
+	if (err == nil || status == http.StatusGone) && r.Header.Get("Expect") == "" {
+		// With the body unread, the connection would be reset and the worker might miss the answer.
+		_, _ = io.CopyN(io.Discard, r.Body, media.MaxRenditionCount*media.MaxSegmentSize)
+	}
 	if err != nil {
-		status, outcome := classifyError(err)
 		d.metrics.results.WithLabelValues(outcome).Inc()
-		if status == http.StatusGone && r.Header.Get("Expect") == "" {
-			// With the body unread, the connection would be reset and the worker might miss the refusal.
-			_, _ = io.CopyN(io.Discard, r.Body, media.MaxRenditionCount*media.MaxSegmentSize)
-		}
 		httpapi.WriteError(w, status, err)
 		return
 	}
@@ -72,8 +72,8 @@ func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capab
 // open, the bytes are validated and stored under a new key, and only the owner's commit lists them.
 func (d *Dispatcher) receiveResults(ctx context.Context, u *upload) (receipt workerproto.Receipt, err error) {
 	grant := u.grant
-	open, err := d.findOpenJobs(ctx, grant)
-	if err != nil {
+	open, refusals, err := d.findOpenJobs(ctx, grant)
+	if receipt, err = d.answerRefusals(ctx, u, refusals, err); err != nil || open == 0 {
 		return receipt, err
 	}
 	contents, err := d.readResults(u)
@@ -86,7 +86,6 @@ func (d *Dispatcher) receiveResults(ctx context.Context, u *upload) (receipt wor
 		return receipt, err
 	}
 
-	receipt.Outcomes = slices.Repeat([]workerproto.Outcome{{Status: http.StatusGone}}, len(contents))
 	failures := make([]error, len(contents))
 	var commits sync.WaitGroup
 	for _, delivered := range results {
@@ -95,7 +94,7 @@ func (d *Dispatcher) receiveResults(ctx context.Context, u *upload) (receipt wor
 			continue
 		}
 		commits.Go(func() {
-			receipt.Outcomes[delivered.index], failures[delivered.index] = d.commitResult(ctx, grant, delivered)
+			receipt.Outcomes[delivered.index], failures[delivered.index] = d.commitResult(ctx, u, delivered)
 		})
 	}
 	commits.Wait()
@@ -138,7 +137,8 @@ func (d *Dispatcher) recordDelivery(u *upload, open job.RenditionSet, contents [
 }
 
 // commitResult stores a complete job and offers it to the owner. It returns an error if that is worth repeating.
-func (d *Dispatcher) commitResult(ctx context.Context, grant *workerproto.Grant, complete result) (workerproto.Outcome, error) {
+func (d *Dispatcher) commitResult(ctx context.Context, u *upload, complete result) (workerproto.Outcome, error) {
+	grant := u.grant
 	ref, err := d.storeResult(ctx, grant, complete)
 	if err == nil {
 		err = d.owner.AcceptResult(ctx, job.Result{ID: complete.id, Object: ref, Pool: grant.Holder.Pool, Worker: grant.Holder.Name})
@@ -152,7 +152,7 @@ func (d *Dispatcher) commitResult(ctx context.Context, grant *workerproto.Grant,
 	case errors.Is(err, job.ErrClosed):
 		d.metrics.results.WithLabelValues("closed").Inc()
 		d.CloseJob(complete.id)
-		return workerproto.Outcome{Status: http.StatusGone}, nil
+		return d.answerRefusal(ctx, u, complete.index, err)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

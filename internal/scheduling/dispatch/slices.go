@@ -78,7 +78,7 @@ func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt worke
 		return d.receiveResults(ctx, u)
 	}
 	// This waits for a takeover, so the owner is then known.
-	if _, err := d.findOpenJobs(ctx, grant); err != nil {
+	if _, _, err := d.findOpenJobs(ctx, grant); err != nil {
 		return receipt, err
 	}
 	view, _ := d.options.Membership.GetView()

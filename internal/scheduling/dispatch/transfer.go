@@ -77,28 +77,27 @@ func (d *Dispatcher) runTransfer(ctx context.Context, capability string, transfe
 }
 
 // findOpenJobs returns those of the grant's jobs that the owner still needs, or an error if there is none.
-func (d *Dispatcher) findOpenJobs(ctx context.Context, grant *workerproto.Grant) (open job.RenditionSet, err error) {
+// With job.ErrClosed or no error, refusals has an element for each of the grant's outputs, which is nil if it is open.
+func (d *Dispatcher) findOpenJobs(ctx context.Context, grant *workerproto.Grant) (open job.RenditionSet, refusals []error, err error) {
 	for rendition := range grant.Bundle.Renditions.All() {
 		id := grant.Bundle.GetJob(rendition)
-		if rendition > 0 && d.options.IsOverloaded != nil && d.options.IsOverloaded() {
+		if err = d.owner.CheckJob(ctx, id); err == nil && rendition > 0 && d.options.IsOverloaded != nil && d.options.IsOverloaded() {
 			// The cut line affects only new segments, and each transfer takes its share of the link from the sources.
 			err = fmt.Errorf("%w: server is overloaded", job.ErrClosed)
-		} else {
-			err = d.owner.CheckJob(ctx, id)
 		}
-		switch {
+		switch refusals = append(refusals, err); {
 		case err == nil:
 			open |= job.NewRenditionSet(rendition)
 		case errors.Is(err, job.ErrClosed):
 			d.CloseJob(id) // If another server owns the job, nothing else tells the scheduler not to retry it.
 		default:
-			return 0, err
+			return 0, nil, err
 		}
 	}
 	if open == 0 {
-		return 0, err
+		return 0, refusals, err
 	}
-	return open, nil
+	return open, refusals, nil
 }
 
 func (d *Dispatcher) beginTransfer(key transferKey, holder workerproto.Identity) error {
@@ -131,7 +130,7 @@ func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
 			return fmt.Errorf("%w: input index is %.20q, expected 0 to %d", errBadRequest, r.PathValue("index"), len(inputs)-1)
 		}
 		if !grant.IsCheck() && (!d.hasSegment(grant.Bundle.SegmentID) || d.options.IsOverloaded != nil && d.options.IsOverloaded()) {
-			if _, err := d.findOpenJobs(ctx, grant); err != nil {
+			if _, _, err := d.findOpenJobs(ctx, grant); err != nil {
 				return err
 			}
 		}

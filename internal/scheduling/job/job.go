@@ -52,3 +52,15 @@ type Result struct {
 	Object       object.Ref
 	Pool, Worker string
 }
+
+// DecidedError is ErrClosed for a job that has a result. Its worker may have missed that answer, and be asking again.
+type DecidedError struct {
+	Result      Result
+	IsCommitted bool
+}
+
+func (e *DecidedError) Error() string {
+	return fmt.Sprintf("%v: %s is already decided", ErrClosed, e.Result.ID)
+}
+
+func (e *DecidedError) Unwrap() error { return ErrClosed }

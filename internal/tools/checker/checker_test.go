@@ -181,6 +181,7 @@ func TestHistories(t *testing.T) {
 		{name: "shed with a job", expectedKinds: "gap_reason", editModel: func(s []*modelSegment) { s[5].setGaps("shed", 3) }, editEvents: insertResult(25*second, 7, 410)},
 		{name: "valid source called input error", expectedKinds: "gap_reason", editModel: func(s []*modelSegment) { s[5].setGaps("input", 3) }},
 		{name: "result accepted after 8.1 s", expectedKinds: "result_late", editModel: missHigh, editEvents: insertResult(30200*millisecond, 7, 201)},
+		{name: "other bytes confirmed", expectedKinds: "object_wrong", editEvents: insertResult(31*second, 7, 200)},
 		{name: "zombie accepted", expectedKinds: "result_late", editEvents: insertResult(88*second, 7, 201)},
 		{name: "accepted result dropped", expectedKinds: "result_lost", editModel: missHigh, editEvents: insertResult(25*second, 7, 201)},
 		{name: "accepted result delayed", expectedKinds: "result_delayed", editModel: delayHigh},

@@ -97,7 +97,7 @@ func (ch *channel) checkWorkerEvent(job jobEntry, event workerEvent) {
 	case job.state == history.Shed:
 		ch.reportViolation(gapReason, job.playlistIndex, job.sequence, event.start, "the entry is shed, but a worker had its job at %v", event.start)
 	case !event.isAccepted():
-	case event.start > job.savedBy+promiseLimit:
+	case event.start > job.savedBy+promiseLimit && event.status != 200: // That status confirms an earlier upload.
 		ch.reportViolation(resultLate, job.playlistIndex, job.sequence, event.end, "a result sent at %v was accepted; the source was saved by %v", event.start, job.savedBy)
 	case job.state == history.Missed || job.state == history.Input:
 		ch.reportViolation(resultLost, job.playlistIndex, job.sequence, job.listedAt, "a result was accepted by %v, but the entry is a gap (%v)", event.end, job.state)
