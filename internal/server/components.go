@@ -116,7 +116,8 @@ func (s *server) buildScheduling() (err error) {
 		PeerClient: s.peerClient,
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
-		HasEconomy:   s.hasEconomy,
+		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
+		HasEconomy: s.hasEconomy, HasClusterStatus: func() bool { return s.controller.HasStatus() },
 		IsOverloaded: s.admission.IsOverloaded, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
@@ -51,6 +52,7 @@ type Dispatcher interface {
 	ApplyDirective(directive shedding.Directive)
 	GetStatus() dispatch.Status
 	SetRemoteQuarantine(names []dispatch.WorkerName)
+	AdoptQuarantines(quarantines []dispatch.Quarantine)
 }
 
 // Options configure a Controller. Logger and Registerer are optional.
@@ -105,6 +107,12 @@ func (c *Controller) GetStatus() Status {
 	return status
 }
 
+// HasStatus reports whether a cluster status has arrived since this server's start, or is overdue.
+func (c *Controller) HasStatus() bool {
+	received := c.status.Load()
+	return received.Controller != "" || monotonic.Now()-received.receiveTime > timing.Session
+}
+
 // IsClusterSaturated reports whether, by the latest directive, the servers cannot carry all renditions.
 func (c *Controller) IsClusterSaturated() bool { return c.isClusterSaturated.Load() }
 
@@ -142,8 +150,9 @@ func (c *Controller) sendReport(ctx context.Context) error {
 	dispatcher.ApplyDirective(response.Directive)
 	c.isClusterSaturated.Store(response.Directive.IsSaturated)
 	if response.Status != nil {
-		c.status.Store(&receivedStatus{Status: *response.Status, receiveTime: monotonic.Now()})
 		dispatcher.SetRemoteQuarantine(response.Status.Quarantined)
+		dispatcher.AdoptQuarantines(response.Status.Quarantines)
+		c.status.Store(&receivedStatus{Status: *response.Status, receiveTime: monotonic.Now()})
 	}
 	return nil
 }

@@ -73,6 +73,8 @@ func (s *testServer) SetRemoteQuarantine(names []dispatch.WorkerName) {
 	s.remoteQuarantined = names
 }
 
+func (s *testServer) AdoptQuarantines([]dispatch.Quarantine) {}
+
 func (s *testServer) waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	testenv.WaitUntil(t, testTimeout, description, func() bool {
@@ -110,7 +112,7 @@ func startServers(t *testing.T, capacity float64) (servers []*testServer) {
 
 func TestEveryServerCachesClusterStatus(t *testing.T) {
 	for _, s := range startServers(t, 1000) {
-		s.waitUntil(t, "the details of all servers have arrived", func() bool { return len(s.remoteQuarantined) == 3 })
+		s.waitUntil(t, "the details of all servers have arrived", func() bool { return len(s.controller.GetStatus().Quarantined) == 3 && len(s.remoteQuarantined) == 3 })
 		status := s.controller.GetStatus()
 		require.Equal(t, "server-0", status.Controller)
 		require.EqualValues(t, 1200, status.Demand)

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
@@ -34,6 +35,7 @@ type Status struct {
 	Servers     []ServerStatus         `json:"servers"` // Sorted by name.
 	Pools       []scheduler.PoolStatus `json:"pools"`   // Sorted by name.
 	Quarantined []dispatch.WorkerName  `json:"quarantined,omitempty"`
+	Quarantines []dispatch.Quarantine  `json:"quarantines,omitempty"`
 }
 
 // ServerStatus is one server's part of a Status.
@@ -52,6 +54,7 @@ func buildStatus(view *cluster.View, totals shedding.Status, servers map[cluster
 		ProtectedChannelCount: totals.ProtectedChannelCount, EconomyChannelCount: totals.EconomyChannelCount,
 		Pools: []scheduler.PoolStatus{},
 	}
+	remainingTimes := make(map[dispatch.WorkerName]time.Duration)
 	for _, reported := range totals.Servers {
 		server, _ := view.FindServer(reported.Server)
 		details := servers[reported.Server]
@@ -63,10 +66,19 @@ func buildStatus(view *cluster.View, totals shedding.Status, servers map[cluster
 		status.BusySlotCount += load.BusySlotCount
 		status.QueuedJobCount += load.QueuedJobCount
 		status.VerifiedWorkerCount += details.VerifiedCount
-		status.Quarantined = append(status.Quarantined, details.Quarantined...)
+		for _, name := range details.Quarantined {
+			remainingTimes[name] = max(remainingTimes[name], 0)
+		}
+		for _, quarantine := range details.Quarantines {
+			remainingTimes[quarantine.WorkerName] = max(remainingTimes[quarantine.WorkerName], quarantine.Remaining)
+		}
 		for _, pool := range details.Pools {
 			status.addPool(pool)
 		}
+	}
+	for name, remaining := range remainingTimes {
+		status.Quarantined = append(status.Quarantined, name)
+		status.Quarantines = append(status.Quarantines, dispatch.Quarantine{WorkerName: name, Remaining: remaining})
 	}
 	slices.SortFunc(status.Servers, func(a, b ServerStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return status

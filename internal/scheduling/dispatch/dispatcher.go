@@ -89,7 +89,7 @@ func New(options Options) (*Dispatcher, error) {
 		sessions:           make(map[scheduler.WorkerID]*session),
 		sessionsByIdentity: make(map[workerproto.Identity]*session),
 		transferCounts:     make(map[transferKey]int),
-		quarantine:         quarantine{localEndTimes: make(map[WorkerName]time.Duration)},
+		quarantine:         quarantine{endTimes: make(map[WorkerName]time.Duration)},
 	}
 	d.metrics = newMetrics(d)
 	return d, nil

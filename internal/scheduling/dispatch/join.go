@@ -64,6 +64,9 @@ func (d *Dispatcher) admitWorker(r *http.Request, view *cluster.View) (identity 
 	if identity.Pool, status, err = d.authenticateWorker(r.Context(), httpapi.GetBearerToken(r)); err != nil {
 		return identity, status, err
 	}
+	if d.options.HasClusterStatus != nil && !d.options.HasClusterStatus() {
+		return identity, http.StatusServiceUnavailable, errDraining
+	}
 	identity.Name = r.Header.Get(workerproto.WorkerHeader)
 	if err := channel.ValidateName("worker", identity.Name); err != nil {
 		return identity, http.StatusBadRequest, err

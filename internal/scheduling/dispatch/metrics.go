@@ -48,7 +48,7 @@ func (c schedulerCollector) Collect(samples chan<- prometheus.Metric) {
 	d := c.dispatcher
 	d.mutex.Lock()
 	counters, load := d.scheduler.GetCounters(), d.scheduler.GetLoad(monotonic.Now())
-	quarantinedCount := len(d.quarantine.localEndTimes)
+	quarantinedCount := len(d.quarantine.endTimes)
 	d.mutex.Unlock()
 
 	addCounter := func(name, help string, value uint64) {
@@ -72,7 +72,7 @@ func (c schedulerCollector) Collect(samples chan<- prometheus.Metric) {
 	addCounter("sparecast_attempts_contradicting_total", "Attempts that took far longer than their worker had claimed.", counters.Contradictions)
 	addCounter("sparecast_attempts_adopted_total", "Attempts that continued from an earlier session.", counters.AdoptedAttempts)
 	addGauge("sparecast_workers", "Usable workers attached to this server.", load.WorkerCount)
-	addGauge("sparecast_workers_quarantined", "Workers that this server has quarantined.", quarantinedCount)
+	addGauge("sparecast_workers_quarantined", "Quarantined workers that this server knows of.", quarantinedCount)
 	addGauge("sparecast_slots", "Slots of this server's workers.", load.SlotCount)
 	addGauge("sparecast_slots_busy", "Slots that hold a job.", load.BusySlotCount)
 	addGauge("sparecast_jobs_queued", "Jobs that wait for a worker.", load.QueuedJobCount)

@@ -69,6 +69,8 @@ type Options struct {
 	HasEconomy func() bool
 	// IsOverloaded reports whether this server must give up the jobs of all but the lowest rendition.
 	IsOverloaded func() bool
+	// HasClusterStatus reports whether a server that has just started knows the quarantines, and may admit workers.
+	HasClusterStatus func() bool
 	// BufferBytes is the memory of Objects. Incomplete uploads may reserve an eighth of it, and the slices of
 	// incomplete jobs may hold half. 0 selects 1 GiB.
 	BufferBytes int

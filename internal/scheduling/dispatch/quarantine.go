@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
@@ -13,6 +14,9 @@ const (
 	quarantineDuration = 10 * time.Minute
 	// maxQuarantinedWorkers bounds the list of one server. Beyond it, disable the pool.
 	maxQuarantinedWorkers = 1000
+	// maxReportAge exceeds the time in which a remaining time travels between servers. A smaller difference
+	// is not adopted, or servers would prolong each other's copies for ever.
+	maxReportAge = timing.Session
 )
 
 // WorkerName identifies a worker across its restarts.
@@ -21,30 +25,47 @@ type WorkerName struct {
 	Name string `json:"name"`
 }
 
+// Quarantine is the rest of one worker's quarantine. Every server keeps and reports a copy, so it outlasts the restart of any.
+type Quarantine struct {
+	WorkerName
+	Remaining time.Duration `json:"remaining"`
+}
+
 // quarantine lists the workers that sent an invalid result or message, or whose pictures are wrong.
 type quarantine struct {
-	localEndTimes map[WorkerName]time.Duration
-	remote        map[WorkerName]bool // Quarantined by other servers.
+	endTimes map[WorkerName]time.Duration
+	remote   map[WorkerName]bool // Listed by the controller. Servers of release 0.3.0 report no remaining time.
 }
 
 func (q *quarantine) checkWorker(identity workerproto.Identity) error {
 	name := WorkerName{Pool: identity.Pool, Name: identity.Name}
-	if _, isLocal := q.localEndTimes[name]; isLocal || q.remote[name] {
+	if _, isKnown := q.endTimes[name]; isKnown || q.remote[name] {
 		return fmt.Errorf("worker %q of pool %q is quarantined for up to %v after sending invalid data or wrong pictures", name.Name, name.Pool, quarantineDuration)
 	}
 	return nil
 }
 
+func (q *quarantine) setEndTime(name WorkerName, endTime time.Duration) {
+	if _, isKnown := q.endTimes[name]; isKnown || len(q.endTimes) < maxQuarantinedWorkers {
+		q.endTimes[name] = endTime
+	}
+}
+
+func (q *quarantine) listRemaining(now time.Duration) (quarantines []Quarantine) {
+	for name, endTime := range q.endTimes {
+		quarantines = append(quarantines, Quarantine{WorkerName: name, Remaining: endTime - now})
+	}
+	return quarantines
+}
+
 func (q *quarantine) removeExpired(now time.Duration) {
-	maps.DeleteFunc(q.localEndTimes, func(_ WorkerName, endTime time.Duration) bool { return endTime <= now })
+	maps.DeleteFunc(q.endTimes, func(_ WorkerName, endTime time.Duration) bool { return endTime <= now })
 }
 
 // quarantineWorker disconnects a worker and refuses it from now on. The caller holds the mutex.
 func (d *Dispatcher) quarantineWorker(identity workerproto.Identity, cause error) {
 	d.logger.Warn("worker quarantined", "pool", identity.Pool, "worker", identity.Name, "cause", cause)
-	if len(d.quarantine.localEndTimes) < maxQuarantinedWorkers {
-		d.quarantine.localEndTimes[WorkerName{Pool: identity.Pool, Name: identity.Name}] = monotonic.Now() + quarantineDuration
-	}
+	d.quarantine.setEndTime(WorkerName{Pool: identity.Pool, Name: identity.Name}, monotonic.Now()+quarantineDuration)
 	if s := d.sessionsByIdentity[identity]; s != nil {
 		d.closeSession(s, endReasonQuarantined)
 	}
@@ -59,4 +80,16 @@ func (d *Dispatcher) SetRemoteQuarantine(names []WorkerName) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.quarantine.remote = remote
+}
+
+// AdoptQuarantines keeps the quarantines that other servers have reported until their end.
+func (d *Dispatcher) AdoptQuarantines(quarantines []Quarantine) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := monotonic.Now()
+	for _, reported := range quarantines {
+		if endTime := now + reported.Remaining; endTime > max(now, d.quarantine.endTimes[reported.WorkerName])+maxReportAge {
+			d.quarantine.setEndTime(reported.WorkerName, endTime)
+		}
+	}
 }

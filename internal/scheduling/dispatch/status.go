@@ -18,8 +18,9 @@ type Status struct {
 	Line         shedding.Line          `json:"line"`
 	// VerifiedCount is the number of workers whose latest checked result was right.
 	VerifiedCount int `json:"verified_count"`
-	// Quarantined lists the workers that this server has quarantined.
+	// Quarantined lists the workers whose quarantine this server keeps, and Quarantines adds the remaining times.
 	Quarantined []WorkerName `json:"quarantined,omitempty"`
+	Quarantines []Quarantine `json:"quarantines,omitempty"`
 }
 
 // GetStatus returns the current status. Its cost is linear in the number of workers.
@@ -35,7 +36,8 @@ func (d *Dispatcher) GetStatus() Status {
 		Pools:         d.scheduler.GetPools(),
 		Line:          line,
 		VerifiedCount: d.verification.CountVerified(),
-		Quarantined:   slices.Collect(maps.Keys(d.quarantine.localEndTimes)),
+		Quarantined:   slices.Collect(maps.Keys(d.quarantine.endTimes)),
+		Quarantines:   d.quarantine.listRemaining(monotonic.Now()),
 	}
 }
 
