@@ -51,6 +51,7 @@ type Dispatcher interface {
 type Registry interface {
 	// GetChannel reads a mirror, which may lag.
 	GetChannel(id channel.ID) (channel.Channel, bool)
+	// IsDeleted is linearizable: when it returns, the mirror includes every earlier write.
 	IsDeleted(ctx context.Context, id channel.ID) (bool, error)
 }
 

@@ -46,7 +46,13 @@ func (m *Manager) submit(ctx context.Context, id channel.ID, r *request) error {
 		return fmt.Errorf("%w: its registry does not have channel %s yet", ErrNotOwner, id)
 	}
 	if r.channel.Disabled && r.source != nil {
-		return channel.ErrGone
+		// The refusal is final, and the mirror may have missed the end of the ban.
+		if _, err := m.options.Registry.IsDeleted(ctx, id); err != nil {
+			return err
+		}
+		if r.channel, isKnown = m.options.Registry.GetChannel(id); !isKnown || r.channel.Disabled {
+			return channel.ErrGone
+		}
 	}
 	s, err := m.lockShard(id)
 	if err != nil {
