@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -76,8 +77,9 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 		}
 	}
 	text, err = o.options.Playlists.WaitForPlaylist(r.Context(), query, max(0, minSequence))
-	if err == nil {
-		_, err = o.findChannel(r) // The channel may have been banned during the wait.
+	// The channel may have been banned or deleted during the wait, which may also be why that failed.
+	if _, lookupErr := o.findChannel(r); err == nil || errors.Is(lookupErr, channel.ErrGone) {
+		err = lookupErr
 	}
 	return text, err
 }

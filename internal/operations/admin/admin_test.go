@@ -63,6 +63,7 @@ func TestResponses(t *testing.T) {
 		{"PUT /v1/channels/c", `{"viewers": -1}`, 400, `is -1`},
 		{"PUT /v1/channels/c", `{"viewers": "many"}`, 400, `viewers.* is a string, expected int`},
 		{"PUT /v1/channels/c", `{"viewer": 1}`, 400, `unknown field`},
+		{"PUT /v1/channels/c", `{"DISABLED": true}`, 400, `unknown field`},
 		{"PUT /v1/channels/c", `{"viewers": 1`, 400, `unexpected EOF`},
 		{"PUT /v1/channels/c", `{} {"disabled": true}`, 400, `data after`},
 		{"PUT /v1/channels/c", strings.Repeat(" ", 20_000), 413, `exceeds 16384 bytes`},

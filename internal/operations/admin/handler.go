@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -170,10 +171,32 @@ func decodeBody[T any](r *http.Request, maxSize int64) (body T, err error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return body, fmt.Errorf("%w: body has data after its JSON value", registry.ErrInvalidArgument)
 	}
+	if err := rejectFoldedNames(data); err != nil {
+		return body, err
+	}
 	if _, isBackup := any(body).(registry.Backup); isBackup {
 		return body, nil // Its empty lists may be null, and the registry validates each element.
 	}
 	return body, rejectNull(data)
+}
+
+// skippedValue decodes any JSON value without storing it.
+type skippedValue struct{}
+
+func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
+
+var fieldNamePattern = regexp.MustCompile(`^[a-z0-9_]+$`)
+
+// rejectFoldedNames checks the fields of a decoded object. encoding/json matches them in any case.
+func rejectFoldedNames(data []byte) error {
+	var fields map[string]skippedValue
+	_ = json.Unmarshal(data, &fields) // Fails only for an empty body.
+	for name := range fields {
+		if !fieldNamePattern.MatchString(name) {
+			return fmt.Errorf("%w: JSON body: unknown field %q; names are in lower case", registry.ErrInvalidArgument, name)
+		}
+	}
+	return nil
 }
 
 // rejectNull checks valid JSON. encoding/json would take a null for 0, or for an absent field.
