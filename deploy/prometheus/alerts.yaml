@@ -9,6 +9,7 @@ groups:
         expr: |
           sum by (job) (increase(sparecast_ingest_save_seconds_count[5m]))
             - sum by (job) (increase(sparecast_ingest_save_seconds_bucket{le=~"8|8.0"}[5m])) > 0.5
+            or sum by (job) (increase(sparecast_ingest_late_attempts_total[5m])) > 0.5
         labels: {severity: critical}
         annotations: {summary: Source segments took longer than 8 s to be saved and listed.}
       - alert: SparecastIngestFailing

@@ -21,6 +21,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'sparecast_ingest_late_attempts_total{job="sparecast-good"}', values: 0 3x39}
+      - {series: 'sparecast_ingest_late_attempts_total{job="sparecast-bad"}', values: 0x38 1 1}
+    alert_rule_test:
+      - alertname: SparecastSourceLate
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: critical}
+            exp_annotations: {summary: Source segments took longer than 8 s to be saved and listed.}
+
+  - interval: 1m
+    input_series:
       - {series: 'sparecast_ingest_refusals_total{job="sparecast-good",status="503"}', values: 0+1x40}
       - {series: 'sparecast_ingest_refusals_total{job="sparecast-good",status="401"}', values: 0+50x40}
       - {series: 'sparecast_source_segments_total{job="sparecast-good"}', values: 0+100x40}

@@ -33,15 +33,18 @@ func (s *Service) RegisterRoutes(router httpapi.Router) {
 // newHandler authenticates the publisher, calls handle, and turns its error into the response.
 func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *http.Request, publisher) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		p := publisher{arrivalRevision: s.options.GetArrivalRevision()}
+		p := publisher{streamKey: httpapi.GetBearerToken(r), arrivedAt: time.Now(), arrivalRevision: s.options.GetArrivalRevision()}
 		err := newInputError(channel.ValidateName("channel", r.PathValue("channel")))
 		if err == nil {
-			p.channel, err = s.options.Registry.AuthenticatePublisher(r.Context(), r.PathValue("channel"), httpapi.GetBearerToken(r))
+			p.channel, err = s.options.Registry.AuthenticatePublisher(r.Context(), r.PathValue("channel"), p.streamKey)
 		}
 		if err == nil {
 			err = handle(w, r, p)
 		}
 		if err != nil {
+			if status := getHTTPStatus(err); status == http.StatusServiceUnavailable && r.Method == http.MethodPut && p.channel.ID != 0 {
+				s.measureLateness(r, p, status)
+			}
 			s.recordRefusal(p.channel, protocol, err)
 			writeRefusal(w, r, err)
 		}
@@ -93,7 +96,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 		return err
 	}
 	// FFmpeg closes the connection after the last byte, which must not cancel the saving of the tail.
-	session, err := s.openSession(context.WithoutCancel(r.Context()), p, protocolMPEGTS, httpapi.GetBearerToken(r))
+	session, err := s.openSession(context.WithoutCancel(r.Context()), p, protocolMPEGTS)
 	if err != nil {
 		return err
 	}

@@ -97,6 +97,7 @@ type Service struct {
 	// handshakeSlots has one element for each RTMP or SRT connection that is not a session yet.
 	handshakeSlots chan struct{}
 	quotas         uploadQuotas
+	failures       failedAttempts
 	receiver       spool.Receiver
 
 	mutex    sync.Mutex
@@ -128,6 +129,7 @@ func New(options Options) (*Service, error) {
 		handshakeSlots: make(chan struct{}, options.MaxConnections),
 		quotas:         uploadQuotas{channels: map[channel.ID]*uploadQuota{}},
 		receiver:       spool.Receiver{MaxReservedBytes: options.MaxReservedBytes, MaxSpooledBytes: options.MaxSpooledBytes, EvictionAge: media.MaxSegmentDuration},
+		failures:       failedAttempts{byChannel: map[channel.ID]uploadAttempt{}},
 		sessions:       map[*session]struct{}{},
 		newest:         map[channel.ID]*session{},
 	}, nil

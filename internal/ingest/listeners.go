@@ -70,7 +70,7 @@ func (s *Service) openSessionByKey(ctx context.Context, protocol, streamKey stri
 	arrivalRevision := s.options.GetArrivalRevision()
 	target, err := s.options.Registry.FindChannelByKey(lookupContext, streamKey)
 	if err == nil {
-		opened, err = s.openSession(ctx, publisher{target, arrivalRevision}, protocol, streamKey)
+		opened, err = s.openSession(ctx, publisher{channel: target, streamKey: streamKey, arrivalRevision: arrivalRevision}, protocol)
 	}
 	if err != nil {
 		s.recordRefusal(target, protocol, err)

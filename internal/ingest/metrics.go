@@ -14,6 +14,7 @@ type metrics struct {
 	bytes        *prometheus.CounterVec
 	refusals     *prometheus.CounterVec
 	saveDuration prometheus.Histogram
+	lateAttempts prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -31,6 +32,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sparecast_ingest_refusals_total", Help: "Refused requests and streams that ended with an error, by HTTP status or its equivalent.",
 		}, []string{"protocol", "status"}),
+		lateAttempts: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sparecast_ingest_late_attempts_total", Help: "Retries that found a source segment unsaved 8 s after its first attempt on this server.",
+		}),
 		saveDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "sparecast_ingest_save_seconds", Help: "Time from the last byte of a source segment to its commit.",
 			Buckets: prometheus.ExponentialBuckets(1.0/64, 2, 11),

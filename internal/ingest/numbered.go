@@ -64,7 +64,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if err := s.storeUpload(ctx, w, r, &u, request); err != nil {
 		return err
 	}
-	receipt, err := s.options.Router.AppendSource(ctx, u.source)
+	receipt, err := s.appendSource(ctx, p, u.source)
 	if receipt.IsDuplicate || err != nil && getHTTPStatus(err) != http.StatusServiceUnavailable {
 		s.quotas.recordWaste(p.channel.ID, u.source.Object.Size)
 	}
@@ -79,6 +79,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		input.Warnings = u.appendWarnings(input.Warnings)
 		s.options.Registry.RecordInput(p.channel.ID, input)
 	}
+	s.measureLateness(r, p, status)
 	httpapi.WriteJSON(w, status, struct {
 		Sequence int64 `json:"sequence"`
 	}{receipt.Sequence})

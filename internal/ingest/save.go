@@ -102,7 +102,7 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 				return err
 			}
 		}
-		receipt, err = s.service.options.Router.AppendSource(ctx, source)
+		receipt, err = s.service.appendSource(ctx, s.publisher, source)
 		isStale, wasPaced = errors.Is(err, playlist.ErrStaleObject), wasPaced || errors.Is(err, playlist.ErrRateExceeded)
 		return err
 	})
@@ -131,6 +131,7 @@ func (s *session) retryUntilFinal(attempt func() error) error {
 		case errors.Is(err, playlist.ErrRateExceeded):
 			deadline = time.Now().Add(saveTimeout)
 		case time.Now().After(deadline):
+			s.service.metrics.lateAttempts.Inc()
 			return fmt.Errorf("saving failed for %v: %w", saveTimeout, err)
 		}
 		monotonic.Sleep(s.saveContext, delay)

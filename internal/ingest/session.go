@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -38,7 +37,6 @@ type session struct {
 	publisher
 	service   *Service
 	protocol  string
-	streamKey string
 	broadcast string
 	latency   time.Duration // For which the protocol holds the stream back. It is not idle time.
 
@@ -59,12 +57,12 @@ type session struct {
 // openSession admits a stream and disconnects the channel's previous one on this server. One on
 // another server is refused by the channel's owner once this one has saved a segment. The caller
 // must call run.
-func (s *Service) openSession(ctx context.Context, p publisher, protocol, streamKey string) (*session, error) {
+func (s *Service) openSession(ctx context.Context, p publisher, protocol string) (*session, error) {
 	if err := s.admitBroadcast(ctx, p, true, -1); err != nil {
 		return nil, err
 	}
 	opened := &session{
-		publisher: p, service: s, protocol: protocol, streamKey: streamKey,
+		publisher: p, service: s, protocol: protocol,
 		broadcast: protocol + "-" + strings.ToLower(rand.Text()),
 		queue:     make(chan queuedSegment, queueLength), queueSpace: semaphore.NewWeighted(maxQueuedBytes), done: make(chan struct{}),
 	}
@@ -188,24 +186,18 @@ func (s *session) watchPublisher() {
 		}
 		if idleTime >= idleTimeout {
 			s.stopReading(newStatusError(http.StatusRequestTimeout, "no audio or video frame arrived for %v", idleTimeout))
-		} else if err := s.reauthenticate(); err != nil {
+		} else if err := s.checkStreamKey(); err != nil {
 			s.abort(err)
 		}
 	}
 }
 
-// reauthenticate fails only on a definite answer: an unreachable registry disconnects nobody.
-func (s *session) reauthenticate() error {
+// checkStreamKey fails only on a definite answer: an unreachable registry disconnects nobody.
+func (s *session) checkStreamKey() error {
 	ctx, cancel := context.WithTimeout(s.readContext, checkInterval)
 	defer cancel()
-	current, err := s.service.options.Registry.AuthenticatePublisher(ctx, s.channel.Name, s.streamKey)
-	switch {
-	case errors.Is(err, channel.ErrInvalidKey):
-		return fmt.Errorf("stream key was changed: %w", err)
-	case err != nil && !isRetryable(err):
+	if err := s.service.reauthenticate(ctx, s.publisher); err != nil && !isRetryable(err) {
 		return err
-	case err == nil && current.ID != s.channel.ID:
-		return fmt.Errorf("channel was created again: %w", channel.ErrGone)
 	}
 	return nil
 }

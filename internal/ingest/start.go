@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 )
@@ -17,7 +18,9 @@ var (
 
 // publisher is an authenticated request or connection.
 type publisher struct {
-	channel channel.Channel
+	channel   channel.Channel
+	streamKey string
+	arrivedAt time.Time // Only for HTTP.
 	// arrivalRevision goes in the key of a broadcast's first segment. The owner compares it with that of
 	// the current broadcast, so no delay after the arrival lets a broadcast replace a later one.
 	arrivalRevision int64

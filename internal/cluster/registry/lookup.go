@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"strings"
 	"time"
 
@@ -62,17 +63,25 @@ func (r *Registry) FindChannel(ctx context.Context, name string) (channel.Channe
 }
 
 // AuthenticatePublisher is FindChannel for the holder of the channel's stream key. With
-// channel.ErrInvalidKey it also returns the channel, so that the refusal can be recorded.
+// channel.ErrInvalidKey it also returns the channel, so that the refusal can be recorded. With a
+// retryable error it returns the channel if the key matches the mirror, for metrics only.
 func (r *Registry) AuthenticatePublisher(ctx context.Context, channelName, streamKey string) (channel.Channel, error) {
 	keyHash := hashSecret(streamKey)
-	return readRecent(ctx, r, func() (channel.Channel, error) {
+	authenticate := func() (channel.Channel, error) {
 		record := r.mirror.channels.get(channelName)
 		found, err := record.toEnabledChannel()
 		if err == nil && record.KeyHash != keyHash {
 			err = channel.ErrInvalidKey
 		}
 		return found, err
-	})
+	}
+	found, err := readRecent(ctx, r, authenticate)
+	if errors.Is(err, kv.ErrUnavailable) {
+		if mirrored, mirrorErr := authenticate(); mirrorErr == nil {
+			found = mirrored
+		}
+	}
+	return found, err
 }
 
 // FindChannelByKey returns the enabled channel with this stream key, channel.ErrGone or channel.ErrInvalidKey.
