@@ -10,4 +10,5 @@
 
 **Cost.** One lookup in memory for each segment. After an outage of over 2 s, a stream's segment waits for the mirror's next confirmation, as numbered uploads already did.
 
-**Test.** `TestSegmentIsNotSavedAfterItsKeyIsRotated`.
+**Test.** `TestSegmentIsNotSavedAfterItsKeyIsRotated`. `TestSegmentsSurviveAFailoverInOrder` expected segments to be saved during an endless outage of the registry, which is this bug.
+Its outage now ends after 2 s, and it also requires that nothing is saved before.

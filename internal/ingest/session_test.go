@@ -137,14 +137,19 @@ func TestRevocationDisconnectsAnIdlePublisher(t *testing.T) {
 func TestSegmentsSurviveAFailoverInOrder(t *testing.T) {
 	t.Parallel()
 	server := startServer(t)
-	client, outage := dialRTMP(t, server), errors.New("no quorum")
+	client, outage, savedInOutage := dialRTMP(t, server), errors.New("no quorum"), 0
 	server.update(func(state *backendState) {
 		state.authenticationError = outage
 		state.appendErrors = []error{outage, outage, playlist.ErrStaleObject, playlist.ErrRateExceeded, outage}
 	})
+	// The outage outlasts several checks of the stream key, and no segment is saved without one.
+	time.AfterFunc(2*time.Second, func() {
+		server.update(func(state *backendState) { state.authenticationError, savedInOutage = nil, len(state.saved) })
+	})
 	client.send(newStream(t, 12, 10)) // More than the queue holds.
 	client.end()
 	state := server.waitForDisconnect(t, cleanEnd)
+	require.Zero(t, savedInOutage)
 	require.Len(t, state.saved, 12)
 	require.Equal(t, 13, state.writeCount, "only the stale object is stored again")
 	mpegtstest.RequireContinuousCounters(t, server.getSegments()...)
