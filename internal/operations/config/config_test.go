@@ -98,6 +98,7 @@ func TestInvalidFileIsRefused(t *testing.T) {
 		"version: 2\nnew_key: 1":                       "version is 2, expected 1",
 		"retention: 120":                               "line 7",
 		"shard_count: 0":                               "shard_count is 0",
+		"storage: {disk_limit: 100MB}":                 "at least 128MiB",
 		"storage: {disk_limit: '1,5GiB'}":              `line 7: size "1,5GiB"`,
 		"storage: {memory_limit: 512}":                 "storage.memory_limit is 512 bytes",
 		"ladder: []":                                   "ladder has 0 renditions",

@@ -50,7 +50,7 @@ func (c Config) Validate() error {
 	v.require(c.Limits.Memory == 0 || c.Limits.Memory >= c.Storage.MemoryLimit+MinHeapSize,
 		"limits.memory is %d bytes, expected 0 or at least 256MiB more than storage.memory_limit", c.Limits.Memory)
 	v.require(c.Storage.MemoryLimit >= 64<<20, "storage.memory_limit is %d bytes, expected at least 64MiB", c.Storage.MemoryLimit)
-	v.require(c.Storage.DiskLimit == 0 || c.Storage.DiskLimit >= 64<<20, "storage.disk_limit is %d bytes, expected 0 or at least 64MiB", c.Storage.DiskLimit)
+	v.require(c.Storage.DiskLimit == 0 || c.Storage.DiskLimit >= 128<<20, "storage.disk_limit is %d bytes, expected 0 or at least 128MiB", c.Storage.DiskLimit)
 	v.require(c.Log.Format == "text" || c.Log.Format == "json", "log.format is %q, expected text or json", c.Log.Format)
 	c.validateMembers(v)
 	c.validateListeners(v)
