@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -66,43 +65,48 @@ func (s *supervisor) replaceMember(ctx context.Context, request replacement) (st
 	}
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	s.admission.Lock()
-	defer s.admission.Unlock()
+	return struct{}{}, i.run(func() error { return s.changeMembers(ctx, i, request, member) })
+}
+
+// changeMembers takes etcd's locks, which a failed instance may never release.
+func (s *supervisor) changeMembers(ctx context.Context, i *instance, request replacement, member Member) error {
+	i.admission.Lock()
+	defer i.admission.Unlock()
 	members, requiredCount := i.getConfiguration(), minVoterCount
 	if request.IsDemotion {
-		requiredCount = s.options.countRequiredVoters()
+		requiredCount = s.countRequiredVoters(i)
 	}
 	id := members.findID(request.Name)
 	switch {
 	case id != 0 && (id != request.OldID || id == i.id):
-		return struct{}{}, fmt.Errorf("member %q is running as %x, expected the stopped identity %x", request.Name, id, request.OldID)
+		return fmt.Errorf("member %q is running as %x, expected the stopped identity %x", request.Name, id, request.OldID)
 	case members[id] && members.countVoters() <= requiredCount:
-		return struct{}{}, fmt.Errorf("removing member %q would leave fewer than %d voters", request.Name, requiredCount)
+		return fmt.Errorf("removing member %q would leave fewer than %d voters", request.Name, requiredCount)
 	}
 	defer i.updateObservation()
-	return struct{}{}, i.run(func() error {
-		// The requester is stopped, so this proves a quorum without it. A removal proposed without
-		// one would stay in the log, and take effect at some later time.
-		if _, err := i.confirmQuorum(ctx); err != nil {
-			return fmt.Errorf("confirm the quorum: %w", err)
+	// The requester is stopped, so this proves a quorum without it. A removal proposed without
+	// one would stay in the log, and take effect at some later time.
+	if _, err := i.confirmQuorum(ctx); err != nil {
+		return fmt.Errorf("confirm the quorum: %w", err)
+	}
+	if id != 0 {
+		if _, err := i.server.RemoveMember(ctx, uint64(id)); err != nil {
+			return err
 		}
-		if id != 0 {
-			if _, err := i.server.RemoveMember(ctx, uint64(id)); err != nil {
-				return err
-			}
-		}
-		if request.NewID == 0 {
-			return nil
-		}
-		learner := describeMember(request.NewID, member)
-		learner.IsLearner = true
-		_, err := i.server.AddMember(ctx, learner)
-		return err
-	})
+	}
+	if request.NewID == 0 {
+		return nil
+	}
+	learner := describeMember(request.NewID, member)
+	learner.IsLearner = true
+	_, err := i.server.AddMember(ctx, learner)
+	return err
 }
 
-// countRequiredVoters keeps the votes of a majority of the configured members.
-func (o *Options) countRequiredVoters() int { return max(minVoterCount, len(o.Members)/2+1) }
+// countRequiredVoters keeps the votes of a majority of the members.
+func (s *supervisor) countRequiredVoters(i *instance) int {
+	return max(minVoterCount, len(s.listJoinedNames(i))/2+1)
+}
 
 func newDemotion(name string, members configuration) replacement {
 	return replacement{Name: name, OldID: members.findID(name), NewID: newMemberID(name), IsDemotion: true}
@@ -116,12 +120,13 @@ func (s *supervisor) demoteAbsentMembers(i *instance) {
 	}
 	members := i.getConfiguration()
 	unconfigured := maps.Clone(members)
-	for _, member := range s.options.Members {
-		id := members.findID(member.Name)
-		delete(unconfigured, id)
-		if (id == 0 || members[id]) && s.poller.areAbsent(member.Name) && !s.poller.hasRecentRequest(member.Name) {
-			if _, err := s.replaceMember(i.ctx, newDemotion(member.Name, members)); err == nil {
-				s.options.Logger.Warn("metadata member is unreachable; it has no vote until it rejoins", "member", member.Name)
+	maps.DeleteFunc(unconfigured, func(id memberID, _ bool) bool { return slices.ContainsFunc(s.options.listMemberNames(), id.belongsTo) })
+	for _, name := range s.listJoinedNames(i) {
+		id := members.findID(name)
+		// If another member reaches it, the fault may be this machine's, and the others then need its vote.
+		if (id == 0 || members[id]) && s.poller.areAbsent(name) && !s.poller.hasRecentRequest(name) && !s.poller.getReports().isReachedByAny(id) {
+			if _, err := s.replaceMember(i.ctx, newDemotion(name, members)); err == nil {
+				s.options.Logger.Warn("metadata member is unreachable; it has no vote until it rejoins", "member", name)
 			}
 		}
 	}
@@ -131,32 +136,5 @@ func (s *supervisor) demoteAbsentMembers(i *instance) {
 			_ = i.run(func() error { _, err := i.server.RemoveMember(ctx, uint64(id)); return err }) // The next call retries.
 			cancel()
 		}
-	}
-}
-
-// waitForDemotions delays a planned stop while this member is needed to take an unreachable one's vote.
-func (s *supervisor) waitForDemotions(i *instance) {
-	ctx, cancel := context.WithTimeout(i.ctx, absenceTimeout+admissionTimeout)
-	defer cancel()
-	for i.isReplicating() {
-		members := i.getConfiguration()
-		isUnsettled := func(name string) bool {
-			id := members.findID(name)
-			return id == 0 || (members[id] && members.countVoters() > s.options.countRequiredVoters())
-		}
-		missing := s.poller.fetchReports(ctx, successorTimeout).listMissing(s.options.listMemberNames())
-		if !slices.ContainsFunc(missing, isUnsettled) || !monotonic.Sleep(ctx, fastPollInterval) {
-			return
-		}
-	}
-}
-
-// recordPlannedStop gives up the vote of this member, which has stopped. If another member fails
-// before it returns, the remaining one can then prove that it holds every commit.
-func (s *supervisor) recordPlannedStop() {
-	ctx := context.Background()
-	if leader := s.poller.fetchReports(ctx, successorTimeout).findLeader(); leader != nil {
-		err := requestReplacement(ctx, s.options, leader, newDemotion(s.options.Name, leader.Configuration))
-		s.options.Logger.Info("giving up the metadata vote", "error", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -94,14 +95,15 @@ func copyCheckpoint(destination io.Writer, directory string) (size int64, err er
 }
 
 // describeCheckpoint verifies the checkpoint of directory, and returns the last entry that it includes and the members at that entry.
-func describeCheckpoint(directory string) (applied position, members configuration, err error) {
-	members = configuration{}
+// removed has an identity, which never ran, for each server that was a member only before.
+func describeCheckpoint(directory string) (applied position, members, removed configuration, err error) {
+	members, removed = configuration{}, configuration{}
 	if size, err := copyCheckpoint(io.Discard, directory); err != nil || size == 0 {
-		return applied, members, err
+		return applied, members, removed, err
 	}
 	database, err := bbolt.Open(datadir.ToBackendFileName(directory), 0, &bbolt.Options{ReadOnly: true, Timeout: closeTimeout})
 	if err != nil {
-		return applied, members, err
+		return applied, members, removed, err
 	}
 	defer database.Close()
 	err = database.View(func(tx *bbolt.Tx) error {
@@ -111,12 +113,19 @@ func describeCheckpoint(directory string) (applied position, members configurati
 		}
 		applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
 		applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-		return memberBucket.ForEach(func(_, value []byte) error {
+		err := memberBucket.ForEach(func(_, value []byte) error {
 			var member membership.Member
 			err := json.Unmarshal(value, &member)
 			members[memberID(member.ID)] = !member.IsLearner
 			return err
 		})
+		return errors.Join(err, tx.Bucket(schema.MembersRemoved.Name()).ForEach(func(key, _ []byte) error {
+			id, err := types.IDFromString(string(key))
+			if server := memberID(id).getServerID(); !members.hasServer(server) {
+				removed[memberID(server)<<32] = true
+			}
+			return err
+		}))
 	})
-	return applied, members, err
+	return applied, members, removed, err
 }

@@ -26,6 +26,59 @@ func (rs reports) listMissing(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return rs[name] != nil })
 }
 
+// mergeNames adds the members that only other servers are configured with, as during a change of the list.
+func (rs reports) mergeNames(names []string) []string {
+	merged := slices.Clone(names)
+	for _, r := range rs {
+		merged = append(merged, r.MemberNames...)
+	}
+	slices.Sort(merged)
+	return slices.Compact(merged)
+}
+
+// listGroup returns the members of which a recovery from source needs a majority. While any member is
+// unreachable, those that have never joined are left out; they hold no commit, and join afterwards.
+func (rs reports) listGroup(source *report, names []string) []string {
+	group := rs.mergeNames(names)
+	if len(rs) == len(group) || source.Unsettled == nil {
+		return group
+	}
+	return slices.DeleteFunc(group, func(name string) bool {
+		r := rs[name]
+		return source.Settled.findID(name) == 0 && source.Unsettled.findID(name) == 0 && (r == nil || (r.Last.Index == 0 && !r.IsUnreadable))
+	})
+}
+
+// planRoles returns, by name, whether each member votes after a recovery from source.
+//
+// The first commit must need a majority of the group, so that of two concurrent recoveries at most one
+// succeeds. An unreachable member gets a voter, which never runs, only if that requires it.
+func (rs reports) planRoles(source *report, names []string) (roles map[string]bool, err error) {
+	group := rs.listGroup(source, names)
+	roles, reachableCount := map[string]bool{}, 0
+	for _, name := range group {
+		if slices.Contains(source.MemberNames, name) {
+			if roles[name] = rs[name] != nil; roles[name] {
+				reachableCount++
+			}
+		}
+	}
+	voterCount := reachableCount
+	for _, name := range rs.listMissing(group) {
+		if _, isListed := roles[name]; isListed && voterCount/2 < len(group)/2 {
+			roles[name] = true
+			voterCount++
+		}
+	}
+	switch {
+	case len(group)-len(rs.listMissing(group)) <= len(group)/2:
+		return nil, fmt.Errorf("members %q are unreachable, and the others are no majority", rs.listMissing(group))
+	case reachableCount <= len(group)/2 || voterCount/2 < len(group)/2:
+		return nil, fmt.Errorf("member %q is configured with members %q, expected %q", source.Name, source.MemberNames, group)
+	}
+	return roles, nil
+}
+
 // selectRecoverySource returns the member from whose log the group restarts, or the reason to wait.
 // With errNoProof it returns both.
 //
@@ -33,52 +86,71 @@ func (rs reports) listMissing(names []string) []string {
 // a minority of those disks is empty, corrupt or old.
 func (rs reports) selectRecoverySource(names []string) (*report, error) {
 	var withData, healthy []*report
-	isAnyUnreadable, missing := false, rs.listMissing(names)
-	for _, name := range names {
-		r := rs[name]
-		switch {
+	merged := rs.mergeNames(names)
+	for _, name := range merged {
+		switch r := rs[name]; {
 		case r == nil:
-			continue
 		case r.State != StateStopped:
 			return nil, fmt.Errorf("member %q is %s", name, r.State)
-		case !slices.Equal(r.MemberNames, names):
-			return nil, fmt.Errorf("member %q is configured with members %q, expected %q", name, r.MemberNames, names)
-		}
-		isAnyUnreadable = isAnyUnreadable || r.IsUnreadable
-		if r.Last.Index > 0 {
-			withData = append(withData, r)
-			if !r.HasFailed {
+		case r.Last.Index > 0:
+			if withData = append(withData, r); !r.HasFailed {
 				healthy = append(healthy, r)
 			}
 		}
 	}
 	candidates := withData
-	if len(healthy) > len(names)/2 {
+	if len(healthy) > len(merged)/2 {
 		candidates = healthy // A member that cannot run counts as a lost disk.
 	}
-	switch {
-	case len(rs) <= len(names)/2:
-		return nil, fmt.Errorf("members %q are unreachable, and the others are no majority", missing)
-	case len(candidates) > 0:
-		source := slices.MaxFunc(candidates, func(a, b *report) int { return a.Last.compare(b.Last) })
-		if len(missing) > 0 && !rs.provesCompleteness(source, names) {
-			return source, fmt.Errorf("%w while members %q are unreachable", errNoProof, missing)
-		}
-		return source, nil
-	case len(missing) > 0:
-		return nil, fmt.Errorf("members %q are unreachable, and no other has data", missing)
-	case isAnyUnreadable:
-		return nil, errors.New("no member has a readable log; restore one, or empty the directories to start without data")
-	default:
-		return rs[names[0]], nil // The first start of the cluster.
+	if len(candidates) == 0 {
+		return rs.selectFirstMember(names)
 	}
+	source := slices.MaxFunc(candidates, func(a, b *report) int { return a.Last.compare(b.Last) })
+	if _, err := rs.planRoles(source, names); err != nil {
+		return nil, err
+	}
+	if missing := rs.listMissing(merged); len(missing) > 0 && !rs.provesCompleteness(source, rs.listGroup(source, names)) {
+		return source, fmt.Errorf("%w while members %q are unreachable", errNoProof, missing)
+	}
+	return source, nil
+}
+
+// selectFirstMember returns the member that starts a cluster without data, or the reason to wait.
+func (rs reports) selectFirstMember(names []string) (*report, error) {
+	if missing := rs.listMissing(names); len(missing) > 0 {
+		return nil, fmt.Errorf("members %q are unreachable, and no other has data", missing)
+	}
+	for _, name := range names {
+		switch r := rs[name]; {
+		case !slices.Equal(r.MemberNames, names):
+			return nil, fmt.Errorf("member %q is configured with members %q, expected %q", name, r.MemberNames, names)
+		case r.IsUnreadable:
+			return nil, errors.New("no member has a readable log; restore one, or empty the directories to start without data")
+		}
+	}
+	return rs[names[0]], nil
+}
+
+// isContinuous reports whether the log of r is known to hold all that the identities in voters have acknowledged.
+func (rs reports) isContinuous(r *report, voters configuration) bool {
+	unconfirmed := maps.Clone(voters)
+	maps.DeleteFunc(unconfirmed, func(id memberID, _ bool) bool { return !id.belongsTo(r.Name) })
+	count := len(unconfirmed)
+	for _, witness := range rs {
+		for _, final := range witness.FinalLogs {
+			if final.Last.compare(r.Last) <= 0 {
+				delete(unconfirmed, final.ID)
+			}
+		}
+	}
+	return r.IsContinuous || (count > 0 && len(unconfirmed) == 0)
 }
 
 // provesCompleteness reports whether the log of source, the newest, holds every commit.
 //
 // The first commit that it lacks would have needed a majority of the voters that it lists. Each of
 // those would be a suspect now: unreachable, or with a disk that has lost the entry. An old disk
-// cannot be recognized, so one of the members that have restarted is a suspect too.
+// cannot be recognized, so one of the members that have restarted is a suspect too, unless it announced its stop.
 func (rs reports) provesCompleteness(source *report, names []string) bool {
 	var suspectCount, witnessCount int
 	var hasRestarted, hasVoterRestarted bool
@@ -93,9 +165,9 @@ func (rs reports) provesCompleteness(source *report, names []string) bool {
 			suspectCount++
 		case isVoter:
 			witnessCount++
-			hasVoterRestarted = hasVoterRestarted || !r.IsContinuous
+			hasVoterRestarted = hasVoterRestarted || !rs.isContinuous(r, configuration{id: true})
 		case id == 0: // It may or may not have a vote.
-			hasRestarted = hasRestarted || !r.IsContinuous
+			hasRestarted = hasRestarted || !rs.isContinuous(r, source.Unsettled)
 		}
 	}
 	if suspectCount += unconfigured.countVoters(); hasRestarted || hasVoterRestarted {

@@ -1,6 +1,11 @@
 package etcd
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +43,22 @@ func TestProcessSurvivesFailingDisk(t *testing.T) {
 	c.setDiskFailing(true, c.listAll()...)
 	c.setDiskFailing(false, c.listAll()...)
 	c.waitUntilRecovered()
+}
+
+func TestFailedInstanceReleasesItsDatabase(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t, 3)
+	for range 2 {
+		c.setDiskFailing(true, 0)
+		c.setDiskFailing(false, 0)
+		c.waitUntilRecovered()
+	}
+	testenv.WaitUntil(t, testTimeout, "only the running instance has a database", func() bool {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", c.processes[0].Process.Pid))
+		require.NoError(t, err)
+		return len(slices.DeleteFunc(paths, func(path string) bool {
+			target, _ := os.Readlink(path)
+			return !strings.Contains(target, "sparecast-metadata")
+		})) == 1
+	})
 }

@@ -17,18 +17,30 @@ type guard struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	logger *zap.Logger
+	// isolated receives one value: whether the stopping member can no longer apply an entry or send a message.
+	isolated chan bool
 }
 
+// etcd's messages for the failures of its log.
+const (
+	saveFailureMessage  = "failed to save Raft hard state and entries"
+	closeFailureMessage = "failed to close Raft storage"
+)
+
 func newGuard(logger *slog.Logger) *guard {
-	g := &guard{}
+	g := &guard{isolated: make(chan bool, 1)}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.logger = zap.New(slogCore{LevelEnabler: zap.ErrorLevel, logger: logger}, zap.WithFatalHook(g), zap.WithPanicHook(g))
 	return g
 }
 
-// OnWrite implements zapcore.CheckWriteHook.
+// OnWrite implements zapcore.CheckWriteHook. etcd frees its database only if the goroutine that writes
+// the log runs to its end, so that one continues once it can do no harm.
 func (g *guard) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	g.cancel(fmt.Errorf("etcd: %s: %v", entry.Message, encodeFields(fields)))
+	if entry.Message == closeFailureMessage || (entry.Message == saveFailureMessage && <-g.isolated) {
+		return
+	}
 	runtime.Goexit()
 }
 

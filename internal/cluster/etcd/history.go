@@ -17,6 +17,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
@@ -36,6 +37,12 @@ func encodeRecoveryRecord() []byte {
 	puts := convertTransaction(kv.Transaction{Puts: []kv.Entry{{Key: key}, {Key: latestRecoveryKey, Value: []byte(key)}}})
 	data, _ := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{}, Txn: puts.GetRequestTxn()}) // No field can fail.
 	return data
+}
+
+// isRecoveryRecord relies on the request ID, which etcd gives to every transaction that it proposes.
+func isRecoveryRecord(entry *raftpb.Entry) bool {
+	var request pb.InternalRaftRequest
+	return entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &request) == nil && request.Txn != nil && request.GetHeader().GetID() == 0
 }
 
 // generation is the range of revisions between two recoveries.

@@ -14,8 +14,10 @@ func newMemberID(name string) memberID {
 	return memberID(cluster.ComputeServerID(name))<<32 | memberID(rand.Uint32())
 }
 
+func (id memberID) getServerID() cluster.ServerID { return cluster.ServerID(id >> 32) }
+
 func (id memberID) belongsTo(name string) bool {
-	return cluster.ServerID(id>>32) == cluster.ComputeServerID(name)
+	return id.getServerID() == cluster.ComputeServerID(name)
 }
 
 // configuration maps each member of the Raft group to whether it votes.
@@ -29,6 +31,15 @@ func (c configuration) findID(name string) (found memberID) {
 		}
 	}
 	return found
+}
+
+func (c configuration) hasServer(server cluster.ServerID) bool {
+	for id := range c {
+		if id.getServerID() == server {
+			return true
+		}
+	}
+	return false
 }
 
 func (c configuration) countVoters() (count int) {

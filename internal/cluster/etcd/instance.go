@@ -65,6 +65,10 @@ type instance struct {
 	// The result of the last scrub. Both are false before the first.
 	isVerified, isDamaged atomic.Bool
 
+	senders       sync.Map   // Has the types.ID of each member that has sent a request.
+	joinedServers sync.Map   // Has the cluster.ServerID of each member that has been in an observation.
+	admission     sync.Mutex // Serializes the changes of configuration that this member makes as the leader.
+
 	checkpointMutex sync.Mutex // Held while the checkpoint is read or replaced.
 	checkpointIndex uint64     // The checkpoint includes at least this entry.
 }
@@ -141,7 +145,10 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 	routes.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, i.serveSnapshot)
 	peerHandler := peerSockets.monitorStreams(g.ctx, options, polls, probes, routes)
 	i.peers = &http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { peerHandler.ServeHTTP(raftResponseWriter{w}, r) }),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			i.recordSender(r)
+			peerHandler.ServeHTTP(raftResponseWriter{w}, r)
+		}),
 		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
@@ -183,6 +190,7 @@ func (i *instance) close() {
 	_ = i.peers.Close()
 	_, _ = i.peerSockets.Close(), i.clientSockets.Close() // The servers close them only once they serve.
 	go i.clients.Stop()
+	go i.isolate()
 	// Even if HardStop blocks, it ends the loop that consumes Raft's output, so the member falls silent.
 	stopped := make(chan struct{})
 	go func() {

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -22,7 +21,7 @@ const (
 )
 
 func (s *supervisor) isSlow(id memberID) bool {
-	return s.options.IsSlow != nil && s.options.IsSlow(cluster.ServerID(id>>32))
+	return s.options.IsSlow != nil && s.options.IsSlow(id.getServerID())
 }
 
 // deposeSlowLeader starts an election when the leader's server is slow or silent. Raft would keep a

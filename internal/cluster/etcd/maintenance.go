@@ -3,15 +3,13 @@ package etcd
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -19,8 +17,6 @@ import (
 const (
 	observeInterval    = timing.Poll
 	compactionInterval = timing.Session / 2
-	syncProbeInterval  = timing.Failure / 2
-	syncProbeCount     = 3 // A disk is slow only if this many consecutive probes are.
 )
 
 // observation is the state that etcd keeps behind locks. It is sampled in the background, so
@@ -47,7 +43,18 @@ func (i *instance) updateObservation() {
 	if hashes := i.server.KV().HashStorage().Hashes(); len(hashes) > 0 {
 		observed.hash = hashes[len(hashes)-1]
 	}
+	for id := range observed.configuration {
+		i.joinedServers.Store(id.getServerID(), struct{}{})
+	}
 	i.observation.Store(observed)
+}
+
+// listJoinedNames omits the configured members that i has never seen in the group, since they have yet to start.
+func (s *supervisor) listJoinedNames(i *instance) []string {
+	return slices.DeleteFunc(s.options.listMemberNames(), func(name string) bool {
+		_, hasJoined := i.joinedServers.Load(cluster.ComputeServerID(name))
+		return !hasJoined
+	})
 }
 
 func (i *instance) isLeader() bool { return memberID(i.server.Lead()) == i.id }
@@ -67,7 +74,6 @@ func (s *supervisor) startMaintenance(i *instance) {
 	go monotonic.Repeat(i.ctx, observeInterval, i.updateObservation)
 	go s.confirmReplication(i)
 	go s.compactHistory(i)
-	go s.probeDisk(i)
 	go s.scrubDisk(i)
 	go monotonic.Repeat(i.ctx, observeInterval, func() { s.demoteAbsentMembers(i) })
 	go s.deposeSlowLeader(i)
@@ -93,29 +99,5 @@ func (s *supervisor) compactHistory(i *instance) {
 			_, _ = i.server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
 		}
 		previous, _ = i.confirmQuorum(ctx)
-	})
-}
-
-// probeDisk measures the latency of a synchronous write beside the log.
-func (s *supervisor) probeDisk(i *instance) {
-	file, err := os.OpenFile(filepath.Join(i.directory, "probe"), os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o600)
-	if err != nil {
-		i.cancel(err)
-		return
-	}
-	defer file.Close()
-	latencies := make([]time.Duration, syncProbeCount)
-	monotonic.Repeat(i.ctx, syncProbeInterval, func() {
-		start := time.Now()
-		if _, err := file.WriteAt([]byte{0}, 0); err != nil {
-			i.cancel(err)
-		}
-		latency := time.Since(start)
-		if s.options.extraSyncLatency != nil {
-			latency += s.options.extraSyncLatency()
-		}
-		latencies = append(latencies[1:], latency)
-		s.syncLatency.Store(int64(slices.Min(latencies)))
-		s.resignIfDiskIsSlow(i)
 	})
 }

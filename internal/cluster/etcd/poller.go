@@ -48,18 +48,25 @@ func (p *poller) pollMember(ctx context.Context, member Member, isReady func() b
 	}
 }
 
-func (p *poller) fetchReport(ctx context.Context, member Member, timeout time.Duration) (*report, error) {
-	if member.Name == p.options.Name {
-		return p.getLocalReport(), nil
+func (p *poller) fetchReport(ctx context.Context, member Member, timeout time.Duration) (r *report, err error) {
+	request := reportRequest{From: p.options.Name}
+	if p.getLocalReport != nil {
+		if r = p.getLocalReport(); r.IsDiskHung {
+			request.From = "" // This request must not count as a sign of life.
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	r, err := getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, reportRequest{From: p.options.Name})
+	if member.Name != p.options.Name {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		r, err = getReportMethod.Call(ctx, p.options.PeerClient, member.PeerURL, request)
+	}
 	switch {
 	case err != nil:
 		return nil, err
 	case r == nil || r.Name != member.Name || r.ClusterID != p.options.computeEtcdClusterID():
 		return nil, fmt.Errorf("the server at %s is not member %q of this cluster", member.PeerURL, member.Name)
+	case r.IsDiskHung:
+		return nil, errDiskHung
 	case r.State == StateUnreachable:
 		return nil, fmt.Errorf("member %q has shut down", member.Name)
 	}
@@ -89,9 +96,22 @@ func (p *poller) getReports() reports {
 	latest := maps.Clone(p.latest)
 	p.mutex.Unlock()
 	if p.getLocalReport != nil {
-		latest[p.options.Name] = p.getLocalReport()
+		if r := p.getLocalReport(); !r.IsDiskHung {
+			latest[p.options.Name] = r
+		}
 	}
 	return latest
+}
+
+func (p *poller) listReachedIDs() (ids []memberID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, r := range p.latest {
+		if r.ID != 0 {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
 }
 
 // getLeaderID returns the leader according to the local member, whose report is never stale, or else
@@ -109,6 +129,9 @@ func (p *poller) getLeaderID() memberID {
 
 // getError returns the reason why a member is unreachable.
 func (p *poller) getError(name string) error {
+	if name == p.options.Name {
+		return errDiskHung // Nothing else hides the local member.
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.errors[name]

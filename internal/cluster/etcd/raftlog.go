@@ -42,13 +42,17 @@ type raftLog struct {
 	last       position
 
 	configuration configuration // After the last entry.
-	settled       configuration // The members whose role no uncommitted entry changes.
+	// settled has the voters that no entry removes, and the last learner of each server that has no vote.
+	settled configuration
+	// unsettled has the identities that may or may not have a vote: their promotion is uncommitted, or their
+	// removal is not followed by a committed successor. A server that is in neither has never joined.
+	unsettled configuration
 }
 
 // readLog verifies every checksum in directory, and ignores a torn final write.
 func readLog(directory string) (log raftLog, err error) {
 	log.directory = directory
-	if log.checkpoint, log.configuration, err = describeCheckpoint(directory); err != nil {
+	if log.checkpoint, log.configuration, log.unsettled, err = describeCheckpoint(directory); err != nil {
 		return raftLog{}, err
 	}
 	base := log.checkpoint.Index
@@ -78,11 +82,11 @@ func readLog(directory string) (log raftLog, err error) {
 			return raftLog{}, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
 		isElected = change.GetId() != 0 // Only a recovery writes changes without a request ID.
-		if log.configuration.apply(&change); entry.GetIndex() <= state.GetCommit() {
-			log.settled.apply(&change)
-		} else if change.GetType() != raftpb.ConfChangeUpdateNode {
-			delete(log.settled, memberID(change.GetNodeId()))
-		}
+		log.configuration.apply(&change)
+		log.settleRole(&change, entry.GetIndex() <= state.GetCommit())
+	}
+	if len(log.entries) > 0 && isRecoveryRecord(log.entries[len(log.entries)-1]) {
+		isElected = false
 	}
 	log.term = max(state.GetTerm(), log.last.Term)
 	if !isElected && isCurrentFormat(directory) {
@@ -90,6 +94,24 @@ func readLog(directory string) (log raftLog, err error) {
 		return raftLog{directory: directory, clusterID: log.clusterID, id: log.id, term: log.term}, nil
 	}
 	return log, nil
+}
+
+func (l *raftLog) settleRole(change *raftpb.ConfChange, isCommitted bool) {
+	id, kind := memberID(change.GetNodeId()), change.GetType()
+	isSameServer := func(other memberID, _ bool) bool { return other.getServerID() == id.getServerID() }
+	isRoleReplaced := kind == raftpb.ConfChangeAddNode || (kind == raftpb.ConfChangeAddLearnerNode && isCommitted)
+	if !isRoleReplaced && (kind != raftpb.ConfChangeRemoveNode || !l.settled[id]) {
+		return
+	}
+	delete(l.settled, id)
+	maps.DeleteFunc(l.settled, func(other memberID, isVoter bool) bool { return isSameServer(other, isVoter) && !isVoter })
+	switch {
+	case isRoleReplaced && isCommitted:
+		maps.DeleteFunc(l.unsettled, isSameServer)
+		l.settled.apply(change)
+	case !l.settled.hasServer(id.getServerID()): // A recovery adds the successor of its leader first.
+		l.unsettled[id] = true
+	}
 }
 
 func (c configuration) apply(change *raftpb.ConfChange) {

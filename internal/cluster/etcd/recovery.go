@@ -55,19 +55,22 @@ func (s *Store) ForceRecovery(ctx context.Context) error {
 
 // recoverGroup restarts the group from log, which is empty on the first start of a cluster.
 //
-// It replaces every member by a voter with a new identity, and invites those that are stopped. The others
-// are empty, so only this one can win the first election. It commits nothing before a majority of all
-// members has accepted and holds the whole log, so of two concurrent recoveries at most one succeeds.
+// It gives every member a new identity, in the role that planRoles returns, and invites those that are
+// stopped. The others are empty, so only this one can win the first election.
 func (s *supervisor) recoverGroup(log raftLog, stopped reports, termGap uint64) (*instance, error) {
+	roles, err := stopped.planRoles(stopped[s.options.Name], s.options.listMemberNames())
+	if err != nil {
+		return nil, err
+	}
 	s.options.Logger.Info("starting the metadata group from this member's log", "term", log.last.Term, "index", log.last.Index, "member_count", len(stopped))
-	ids, invitations, emptyCount := map[string]memberID{}, map[string]invitation{}, 0
-	for _, member := range s.options.Members {
-		ids[member.Name] = newMemberID(member.Name)
+	next, invitations, emptyCount := configuration{}, map[string]invitation{}, 0
+	for name, isVoter := range roles {
+		next[newMemberID(name)] = isVoter
 	}
 	for name, r := range stopped {
 		log.term = max(log.term, r.Term, r.Last.Term)
-		if name != s.options.Name {
-			invitations[name] = invitation{StopID: r.StopID, ID: ids[name]}
+		if name != s.options.Name && roles[name] {
+			invitations[name] = invitation{StopID: r.StopID, ID: next.findID(name)}
 		}
 		if r.Last.Index == 0 {
 			emptyCount++
@@ -76,9 +79,9 @@ func (s *supervisor) recoverGroup(log raftLog, stopped reports, termGap uint64) 
 	if log.last.Index > 0 && emptyCount > len(stopped)/2 {
 		s.options.Logger.Error("a majority of the metadata members has no data; the last commits may be lost", "empty_count", emptyCount)
 	}
-	log.id, log.term = ids[s.options.Name], log.term+termGap
+	log.id, log.term = next.findID(s.options.Name), log.term+termGap
 	log.appendEntry(raftpb.EntryNormal, encodeRecoveryRecord())
-	for _, change := range planChanges(log.configuration, s.options, ids) {
+	for _, change := range planChanges(log.configuration, next, s.options) {
 		data, _ := proto.Marshal(change) // No field can fail.
 		log.appendEntry(raftpb.EntryConfChange, data)
 	}
@@ -92,20 +95,27 @@ func (l *raftLog) appendEntry(kind raftpb.EntryType, data []byte) {
 
 // planChanges adds this member first, because Raft refuses a configuration without voters. It has a
 // temporary URL until its predecessor is removed, because etcd refuses two members with the same one.
-func planChanges(previous configuration, options *Options, ids map[string]memberID) (changes []*raftpb.ConfChange) {
+func planChanges(previous, next configuration, options *Options) (changes []*raftpb.ConfChange) {
 	add := func(kind raftpb.ConfChangeType, id memberID, member Member) {
-		description, _ := json.Marshal(membership.ConfigChangeContext{Member: describeMember(id, member)})
+		described := describeMember(id, member)
+		described.IsLearner = kind == raftpb.ConfChangeAddLearnerNode
+		description, _ := json.Marshal(membership.ConfigChangeContext{Member: described})
 		changes = append(changes, &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id)), Context: description})
 	}
 	self, _ := options.findMember(options.Name)
-	add(raftpb.ConfChangeAddNode, ids[self.Name], Member{Name: self.Name, EtcdPeerURL: fmt.Sprintf("http://%x.invalid:1", ids[self.Name])})
+	selfID := next.findID(self.Name)
+	add(raftpb.ConfChangeAddNode, selfID, Member{Name: self.Name, EtcdPeerURL: fmt.Sprintf("http://%x.invalid:1", selfID)})
 	for _, id := range slices.Sorted(maps.Keys(previous)) {
 		add(raftpb.ConfChangeRemoveNode, id, Member{})
 	}
-	add(raftpb.ConfChangeUpdateNode, ids[self.Name], self)
+	add(raftpb.ConfChangeUpdateNode, selfID, self)
 	for _, member := range options.Members {
-		if member.Name != self.Name {
-			add(raftpb.ConfChangeAddNode, ids[member.Name], member)
+		switch id := next.findID(member.Name); {
+		case id == 0 || id == selfID:
+		case next[id]:
+			add(raftpb.ConfChangeAddNode, id, member)
+		default:
+			add(raftpb.ConfChangeAddLearnerNode, id, member)
 		}
 	}
 	return changes
@@ -129,13 +139,17 @@ func (l *raftLog) copyTo(logger *zap.Logger, directory string, clusterID uint64,
 			return err
 		}
 	}
+	return l.writeEntries(logger, directory, clusterID, &raftpb.ConfState{}) // etcd takes the members from the database.
+}
+
+func (l *raftLog) writeEntries(logger *zap.Logger, directory string, clusterID uint64, members *raftpb.ConfState) error {
 	metadata, _ := proto.Marshal(&pb.Metadata{NodeID: new(uint64(l.id)), ClusterID: &clusterID}) // No field can fail.
 	file, err := wal.Create(logger, getLogDirectory(directory), metadata)
 	if err != nil {
 		return fmt.Errorf("create the log in %s: %w", directory, err)
 	}
-	if l.checkpoint.Index > 0 { // etcd takes the members from the database, not from this record.
-		err = file.SaveSnapshot(&walpb.Snapshot{Term: &l.checkpoint.Term, Index: &l.checkpoint.Index, ConfState: &raftpb.ConfState{}})
+	if l.checkpoint.Index > 0 {
+		err = file.SaveSnapshot(&walpb.Snapshot{Term: &l.checkpoint.Term, Index: &l.checkpoint.Index, ConfState: members})
 	}
 	return errors.Join(err, file.Save(&raftpb.HardState{Term: &l.term, Commit: &l.last.Index}, l.entries), file.Close())
 }

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -41,6 +42,9 @@ type report struct {
 	MemberNames []string `json:"member_names"`
 	State       State    `json:"state"`
 
+	// IsDiskHung explains StateUnreachable. A member that cannot use its disk must not make the others wait.
+	IsDiskHung bool `json:"is_disk_hung,omitempty"`
+
 	// Set in StateStopped. StopID is random and changes with every stop, so two reports with the
 	// same StopID prove that the member did not run in between.
 	StopID       uint64   `json:"stop_id,omitempty"`
@@ -50,7 +54,9 @@ type report struct {
 	HasFailed    bool     `json:"has_failed,omitempty"`    // Its last run ended in a local error.
 	// IsContinuous says that this process ran the member as a voter, and knows that the disk has not gone back since.
 	IsContinuous bool          `json:"is_continuous,omitempty"`
-	Settled      configuration `json:"settled,omitempty"` // See raftLog.
+	Settled      configuration `json:"settled,omitempty"`    // See raftLog.
+	Unsettled    configuration `json:"unsettled,omitzero"`   // See raftLog. Nil from a release before 0.3.1.
+	FinalLogs    []finalLog    `json:"final_logs,omitempty"` // Its own, and those that others have announced.
 
 	// Set in StateRunning.
 	ID            memberID              `json:"id,omitempty"`
@@ -64,6 +70,7 @@ type report struct {
 	AppliedIndex  uint64                `json:"applied_index,omitempty"`
 	DatabaseSize  int64                 `json:"database_size,omitempty"`
 	CommitLatency time.Duration         `json:"commit_latency,omitempty"` // Expected, if this member were the leader.
+	ReachedIDs    []memberID            `json:"reached_ids,omitempty"`    // The running members that answer its polls.
 	Invitations   map[string]invitation `json:"invitations,omitempty"`    // By name, from the member that led a recovery.
 }
 
@@ -88,6 +95,15 @@ func (rs reports) findLeader() (leader *report) {
 		}
 	}
 	return leader
+}
+
+func (rs reports) isReachedByAny(id memberID) bool {
+	for _, r := range rs {
+		if slices.Contains(r.ReachedIDs, id) {
+			return true
+		}
+	}
+	return false
 }
 
 func (rs reports) countIntact() (count int) {

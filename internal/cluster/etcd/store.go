@@ -55,7 +55,7 @@ func New(options Options) (*Store, error) {
 		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}
 		s.supervisor = &supervisor{options: &s.options, disk: directory, poller: s.poller}
 		s.supervisor.publishReport(report{State: StateStarting})
-		s.poller.getLocalReport = s.supervisor.getReport
+		s.poller.getLocalReport = s.supervisor.getPublicReport
 	}
 	for _, member := range options.Members {
 		e, err := s.newEndpoint(member)
@@ -76,7 +76,15 @@ func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
 	}
 	getReportMethod.Handle(router, func(_ context.Context, request reportRequest) (*report, error) {
 		s.poller.recordRequest(request.From)
-		return s.supervisor.getReport(), nil
+		r := s.supervisor.getPublicReport()
+		r.ReachedIDs = s.poller.listReachedIDs()
+		return r, nil
+	})
+	announceStopMethod.Handle(router, func(_ context.Context, log finalLog) (struct{}, error) {
+		if _, isMember := s.options.findMember(log.Name); isMember {
+			s.supervisor.finalLogs.store(log)
+		}
+		return struct{}{}, nil
 	})
 	acceptLossMethod.Handle(router, func(_ context.Context, stopID uint64) (struct{}, error) {
 		s.supervisor.acceptedStopID.Store(stopID)
@@ -89,6 +97,7 @@ func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
 // server's member catches up in the background. ctx limits only the wait; call Close in any case.
 func (s *Store) Start(ctx context.Context) error {
 	if s.supervisor != nil {
+		s.tasks.Go(func() { s.supervisor.probeDisk(s.ctx) })
 		if err := s.checkMemberSetup(); err != nil {
 			return err
 		}

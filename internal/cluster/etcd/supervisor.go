@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,12 +45,16 @@ type supervisor struct {
 	published   atomic.Pointer[report]
 	instance    atomic.Pointer[instance]
 	syncLatency atomic.Int64
-	admission   sync.Mutex // Serializes the changes of configuration that this member makes as the leader.
+	probeStart  atomic.Pointer[time.Time] // Nil between two probes of the disk.
+	finalLogs   finalLogs
 
 	acceptedStopID atomic.Uint64 // The stop during which an operator has accepted the loss of commits.
 	damageCount    atomic.Int64
 
 	knownIndex uint64 // The commit index at which this process last ran a voter, or 0.
+	// The identity that this process ran last, in any role, and its commit index.
+	lastID    memberID
+	lastIndex uint64
 }
 
 func (s *supervisor) publishReport(r report) {
@@ -68,7 +73,18 @@ func (s *supervisor) getReport() *report {
 		r.AppliedIndex = i.server.AppliedIndex()
 		r.CommitLatency = time.Duration(s.syncLatency.Load())
 	}
+	if r.State == StateStopped {
+		r.FinalLogs = s.finalLogs.list()
+	}
 	return &r
+}
+
+// getPublicReport returns the report by which all servers decide, including this one.
+func (s *supervisor) getPublicReport() *report {
+	if s.isDiskHung() {
+		return &report{Name: s.options.Name, ClusterID: s.disk.clusterID, State: StateUnreachable, IsDiskHung: true}
+	}
+	return s.getReport()
 }
 
 func (s *supervisor) run(ctx context.Context) {
@@ -94,6 +110,9 @@ func (s *supervisor) run(ctx context.Context) {
 		}
 	}
 	s.publishReport(report{State: StateUnreachable}) // The peer listener may outlive this member.
+	if err := s.exportForRollback(); err != nil {
+		s.options.Logger.Error("release 0.2 will not be able to read the metadata", "error", err)
+	}
 }
 
 // waitAndStart reports this member as stopped until one of the safe ways to start applies.
@@ -103,8 +122,11 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 	if unreadable != nil {
 		s.reportDamage(unreadable)
 	}
+	if final, isFinal := s.findFinalLog(&log); isFinal {
+		s.finalLogs.store(final)
+	}
 	s.publishReport(report{
-		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last, Settled: log.settled,
+		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last, Settled: log.settled, Unsettled: log.unsettled,
 		IsUnreadable: unreadable != nil, HasFailed: restartDelay > 0, IsContinuous: s.knownIndex > 0 && log.last.Index >= s.knownIndex,
 	})
 	self, stopTime := s.published.Load(), time.Now()
@@ -194,8 +216,9 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 	defer func() {
 		s.publishReport(report{State: StateStarting})
 		s.instance.Store(nil)
-		if i.close(); i.isCaughtUp() {
-			s.knownIndex = i.server.CommittedIndex()
+		i.close()
+		if s.lastID, s.lastIndex = i.id, i.server.CommittedIndex(); i.isCaughtUp() {
+			s.knownIndex = s.lastIndex
 		}
 	}()
 	names := s.options.listMemberNames()
@@ -216,10 +239,14 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 			removeOldDirectories()
 		}
 		latest := s.poller.getReports()
-		self := latest[s.options.Name]
+		self, group := s.getReport(), names
+		if self.IsCaughtUp {
+			joined := s.listJoinedNames(i)
+			group = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return latest[name] == nil && !slices.Contains(joined, name) })
+		}
 		// Only a majority can start again. The followers' opinions of the leader do not count: a learner
 		// has no election timeout, so it never forgets its last one.
-		isLeaderless := latest.findLeader() == nil && len(latest) > len(names)/2 && s.poller.areAbsent(latest.listMissing(names)...)
+		isLeaderless := latest.findLeader() == nil && len(latest) > len(group)/2 && s.poller.areAbsent(latest.listMissing(group)...)
 		if len(latest) < len(names) && self.isReplicating() {
 			isLeaderless = false // The leader has moved to an address that this server's configuration lacks.
 		}

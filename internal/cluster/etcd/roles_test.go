@@ -1,0 +1,133 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
+)
+
+// Member c dies at each step of a's planned restart, while b keeps running.
+func TestEveryStepOfAPlannedRestartHasProof(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	before, placeholder, after := newMemberID("a"), newMemberID("a"), newMemberID("a")
+	voters := configuration{before: true, newMemberID("b"): true, newMemberID("c"): true}
+	steps := []struct {
+		kind raftpb.ConfChangeType
+		id   memberID
+	}{
+		{raftpb.ConfChangeRemoveNode, before}, {raftpb.ConfChangeAddLearnerNode, placeholder},
+		{raftpb.ConfChangeRemoveNode, placeholder}, {raftpb.ConfChangeAddLearnerNode, after}, {raftpb.ConfChangeAddNode, after},
+	}
+	last := position{Term: 1, Index: 9}
+	for count := range len(steps) + 1 {
+		for _, isLastCommitted := range []bool{false, true} {
+			log := raftLog{settled: maps.Clone(voters), unsettled: configuration{}}
+			for index, step := range steps[:count] {
+				log.settleRole(&raftpb.ConfChange{Type: step.kind.Enum(), NodeId: new(uint64(step.id))}, index < count-1 || isLastCommitted)
+			}
+			selectSource := func(finalLogs ...finalLog) error {
+				_, err := reports{
+					"a": {Name: "a", State: StateStopped, MemberNames: names, Last: last},
+					"b": {
+						Name: "b", State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 10}, IsContinuous: true,
+						Settled: log.settled, Unsettled: log.unsettled, FinalLogs: finalLogs,
+					},
+				}.selectRecoverySource(names)
+				return err
+			}
+			current, other := before, after
+			if count == len(steps) {
+				current, other = after, before
+			}
+			require.NoError(t, selectSource(finalLog{ID: current, Last: last}), "%d steps", count)
+			if mayVote := count < 2 || (count == 2 && !isLastCommitted) || count == len(steps); mayVote {
+				require.ErrorIs(t, selectSource(), errNoProof, "%d steps and a crash", count)
+				require.ErrorIs(t, selectSource(finalLog{ID: other, Last: last}), errNoProof, "%d steps and the stop of another identity", count)
+				require.ErrorIs(t, selectSource(finalLog{ID: current, Last: position{Term: 1, Index: 11}}), errNoProof, "%d steps and an old disk", count)
+			}
+		}
+	}
+}
+
+func TestFirstCommitOfARecoveryNeedsAMajorityOfTheGroup(t *testing.T) {
+	for memberCount := 1; memberCount <= 7; memberCount++ {
+		names := []string{"a", "b", "c", "d", "e", "f", "g"}[:memberCount]
+		all := reports{}
+		for _, name := range names {
+			all[name] = &report{Name: name, MemberNames: names}
+			roles, err := all.planRoles(all["a"], names)
+			if len(all) <= memberCount/2 {
+				require.ErrorContains(t, err, "no majority")
+				continue
+			}
+			voterCount := len(roles)
+			maps.DeleteFunc(roles, func(_ string, isVoter bool) bool { return isVoter })
+			voterCount -= len(roles)
+			require.Equal(t, max(len(all), memberCount/2*2), voterCount, "%d of %d members", len(all), memberCount)
+		}
+	}
+}
+
+func TestShorterMemberListNeedsProof(t *testing.T) {
+	names, voters := []string{"a", "b", "c"}, configuration{newMemberID("a"): true, newMemberID("b"): true, newMemberID("c"): true}
+	_, err := reports{
+		"a": {Name: "a", State: StateStopped, MemberNames: names[:2], Last: position{Term: 1, Index: 2}, Settled: voters, Unsettled: configuration{}},
+		"b": {Name: "b", State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 1}},
+	}.selectRecoverySource(names[:2])
+	require.ErrorIs(t, err, errNoProof)
+}
+
+func TestLogThatIsTornAfterARecoveryRecordCountsAsEmpty(t *testing.T) {
+	t.Parallel()
+	directory, err := (&disk{root: t.TempDir()}).createDirectory()
+	require.NoError(t, err)
+	written := raftLog{id: newMemberID("a"), term: 9}
+	written.appendEntry(raftpb.EntryNormal, encodeRecoveryRecord())
+	require.NoError(t, written.copyTo(zap.NewNop(), directory, 1, io.Discard))
+	log, err := readLog(directory)
+	require.NoError(t, err)
+	require.Zero(t, log.last)
+}
+
+func TestAdmissionOutlivesALockThatAFailedInstanceHolds(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, createSpecs(t, 1)[0])
+	waitUntilHealthy(t, server.Store)
+	failed := server.supervisor.instance.Load()
+	admit := func() error {
+		_, err := server.supervisor.replaceMember(context.Background(), replacement{Name: "absent"})
+		return err
+	}
+	failed.server.Cluster().(sync.Locker).Lock()
+	go func() { _ = admit() }()
+	testenv.WaitUntil(t, testTimeout, "the request waits for etcd's lock", func() bool {
+		if !failed.admission.TryLock() {
+			return true
+		}
+		failed.admission.Unlock()
+		return false
+	})
+	failed.cancel(errors.New("injected failure"))
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for admit() != nil && t.Context().Err() == nil {
+			time.Sleep(decisionInterval)
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(testTimeout):
+		t.Fatal("the next instance admits no member")
+	}
+}
