@@ -76,12 +76,7 @@ func runPush(command *cobra.Command, settings *pushFlags, channelName, path stri
 		ctx, cancel = context.WithTimeout(ctx, settings.duration)
 		defer cancel()
 	}
-	source, closeSource, err := settings.openSource(ctx, broadcast, path, command.InOrStdin())
-	if err != nil {
-		return err
-	}
-	defer closeSource()
-	if err = broadcast.Run(ctx, source); errors.Is(err, mpegts.ErrNotMPEGTS) {
+	if err = settings.publishInput(ctx, broadcast, path, command.InOrStdin()); errors.Is(err, mpegts.ErrNotMPEGTS) {
 		return fmt.Errorf("file %q: %w; convert it on the fly: ffmpeg -i FILE -c copy -f mpegts - | sparecast push %s -", path, err, channelName)
 	}
 	return err
@@ -101,58 +96,44 @@ func (f *pushFlags) buildOptions(channelName string) (options publisher.Options,
 	return options, err
 }
 
-func (f *pushFlags) openSource(ctx context.Context, broadcast *publisher.Publisher, path string, standardInput io.Reader) (_ publisher.Source, closeSource func(), err error) {
-	closeSource = func() {}
-	if f.loop && path == "-" {
-		return nil, nil, errors.New("--loop cannot repeat standard input")
-	}
-	if path == "" {
+func (f *pushFlags) publishInput(ctx context.Context, broadcast *publisher.Publisher, path string, standardInput io.Reader) error {
+	switch {
+	case path == "":
 		size := f.bitrateMbps * 1e6 / 8 * media.TargetDuration.Seconds()
 		if isInRange := size >= 1 && size <= media.MaxSegmentSize; !isInRange {
-			return nil, nil, fmt.Errorf("--bitrate-mbps %v gives segments of %.0f bytes, expected 1 to %d", f.bitrateMbps, size, media.MaxSegmentSize)
+			return fmt.Errorf("--bitrate-mbps %v gives segments of %.0f bytes, expected 1 to %d", f.bitrateMbps, size, media.MaxSegmentSize)
 		}
-		return &publisher.SyntheticSource{Source: f.source, SegmentSize: int(size), Seed: rand.Uint64()}, closeSource, nil
+		return broadcast.Run(ctx, &publisher.SyntheticSource{Source: f.source, SegmentSize: int(size), Seed: rand.Uint64()})
+	case path == "-" && f.loop:
+		return errors.New("--loop cannot repeat standard input")
+	case path == "-":
+		return broadcast.RunLive(ctx, standardInput)
 	}
-	reader := standardInput
-	var rewind func() error
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, nil, err
-		}
-		reader, closeSource = file, func() { file.Close() }
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil {
+		return err
+	} else if !info.Mode().IsRegular() {
 		if f.loop {
-			rewind = func() error {
-				_, err := file.Seek(0, io.SeekStart)
-				return err
-			}
+			return fmt.Errorf("--loop cannot repeat %q, which is not a regular file", path)
+		}
+		return broadcast.RunLive(ctx, file)
+	}
+	var rewind func() error
+	if f.loop {
+		rewind = func() error {
+			_, err := file.Seek(0, io.SeekStart)
+			return err
 		}
 	}
-	source, err := broadcast.NewStreamSource(ctx, cancellableReader{ctx, reader}, rewind)
-	return source, closeSource, err
-}
-
-// cancellableReader returns when ctx ends, even from a read of a blocking pipe or terminal, which Close
-// does not interrupt. The abandoned read may still write to its buffer, which must not be used again.
-type cancellableReader struct {
-	ctx    context.Context
-	reader io.Reader
-}
-
-func (r cancellableReader) Read(buffer []byte) (int, error) {
-	var count int
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		count, err = r.reader.Read(buffer)
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return count, err
-	case <-r.ctx.Done():
-		return 0, context.Cause(r.ctx)
+	source, err := broadcast.NewStreamSource(ctx, file, rewind)
+	if err != nil {
+		return err
 	}
+	return broadcast.Run(ctx, source)
 }
 
 // newAttemptPrinter prints each saved segment, and each server's failure unless it repeats.

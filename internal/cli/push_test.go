@@ -61,7 +61,7 @@ func TestPushEndsItsBroadcastWhileStandardInputIsStalled(t *testing.T) {
 	command.SetIn(io.MultiReader(bytes.NewReader(input), stalledReader{onStall: cancel, release: t.Context().Done()}))
 	command.SetOut(&output)
 	require.NoError(t, command.ExecuteContext(ctx))
-	require.Regexp(t, "^segment 0 saved .*\nbroadcast ended\n$", output.String())
+	require.Regexp(t, "^segment 0 saved .*\nsegment 1 saved .*\nbroadcast ended\n$", output.String())
 }
 
 type stalledReader struct {

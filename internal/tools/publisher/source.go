@@ -25,7 +25,15 @@ type Source interface {
 // Run publishes source in real time, the first segment at once, and ends the broadcast when source
 // is exhausted or ctx ends. After a delay it catches up with back-to-back uploads.
 func (p *Publisher) Run(ctx context.Context, source Source) error {
-	err := p.publishPaced(ctx, source)
+	err := p.publishPaced(ctx, ctx, source)
+	if ctx.Err() != nil && p.nextIndex > 0 && errors.Is(err, context.Cause(ctx)) {
+		err = nil
+	}
+	return p.endAfter(ctx, err)
+}
+
+// endAfter ends the broadcast, if one has begun and err is no refusal, and returns both errors.
+func (p *Publisher) endAfter(ctx context.Context, err error) error {
 	if _, isRefused := errors.AsType[*RefusedError](err); isRefused || p.nextIndex == 0 {
 		return err
 	}
@@ -33,12 +41,12 @@ func (p *Publisher) Run(ctx context.Context, source Source) error {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
 		defer cancel()
-		err = nil
 	}
 	return errors.Join(err, p.End(ctx))
 }
 
-func (p *Publisher) publishPaced(ctx context.Context, source Source) error {
+// publishPaced uploads without pacing once pacingContext has ended.
+func (p *Publisher) publishPaced(pacingContext, ctx context.Context, source Source) error {
 	dueTime := time.Now()
 	for isFirst := true; ; isFirst = false {
 		segment, err := source.ReadSegment()
@@ -50,7 +58,7 @@ func (p *Publisher) publishPaced(ctx context.Context, source Source) error {
 		if !isFirst {
 			dueTime = dueTime.Add(segment.Duration)
 		}
-		if !monotonic.Sleep(ctx, time.Until(dueTime)) {
+		if monotonic.Sleep(pacingContext, time.Until(dueTime)); ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		if _, err := p.Publish(ctx, segment); err != nil {

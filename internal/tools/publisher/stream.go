@@ -12,13 +12,14 @@ import (
 
 // StreamSource is a Source that cuts MPEG-TS as a server would.
 type StreamSource struct {
-	reader    io.Reader
-	rewind    func() error
-	segmenter *segmenter.Segmenter
-	demuxer   *mpegts.Demuxer
-	buffer    []byte
-	ready     []Segment
-	endError  error // io.EOF or a failure, returned once ready is empty.
+	reader     io.Reader
+	rewind     func() error
+	segmenter  *segmenter.Segmenter
+	demuxer    *mpegts.Demuxer
+	buffer     []byte
+	ready      []Segment
+	hasSegment bool
+	endError   error // io.EOF or a failure, returned once ready is empty.
 }
 
 // NewStreamSource returns a source that reads reader to its end. If rewind is not nil, it is called
@@ -35,6 +36,7 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 	source.segmenter, err = segmenter.New(segmenter.Options{
 		FindPrevious: findPrevious,
 		OnSegment: func(segment segmenter.Segment) error {
+			source.hasSegment = true
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
 				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount,
@@ -58,7 +60,9 @@ func (p *Publisher) findPrevious(ctx context.Context) (previous segmenter.Previo
 // ReadSegment implements Source.
 func (s *StreamSource) ReadSegment() (Segment, error) {
 	for len(s.ready) == 0 && s.endError == nil {
-		s.endError = s.readMore()
+		if s.endError = s.readMore(); s.endError != nil && s.hasSegment {
+			_ = s.segmenter.Flush() // The frames before a failure are published, and endError is the cause to report.
+		}
 	}
 	if len(s.ready) == 0 {
 		return Segment{}, s.endError

@@ -1,0 +1,51 @@
+package publisher_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/publisher"
+)
+
+// runUntilStop pipes 8 s of video, and stops the publisher after 1 s.
+func runUntilStop(t *testing.T, broadcast *publisher.Publisher) error {
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	return broadcast.RunLive(ctx, io.MultiReader(bytes.NewReader(slices.Concat(mpegtstest.NewSegment(t, 0, 10), mpegtstest.NewSegment(t, 1, 10))), reader))
+}
+
+func TestStopUploadsTheFramesThatWereRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broadcast, log := newPublisher(t, fakeCluster{"a": healthyServer})
+		require.NoError(t, runUntilStop(t, broadcast))
+		require.Equal(t, []string{"PUT 0 a 0s-0s 201", "PUT 1 a 1s-1s 201", "DELETE 2 a 1s-1s 201"}, (*log)[1:])
+	})
+}
+
+func TestStopFailsIfFramesStayUnsaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broadcast, _ := newPublisher(t, fakeCluster{"a": {status: http.StatusServiceUnavailable}})
+		require.ErrorContains(t, runUntilStop(t, broadcast), "not saved within 10s")
+	})
+}
+
+func TestReadErrorKeepsTheEarlierFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broadcast, _ := newPublisher(t, fakeCluster{"a": healthyServer})
+		input := bytes.NewReader(slices.Concat(mpegtstest.NewSegment(t, 0, 10), mpegtstest.NewSegment(t, 1, 10)))
+		require.ErrorIs(t, broadcast.RunLive(t.Context(), io.MultiReader(input, iotest.ErrReader(io.ErrClosedPipe))), io.ErrClosedPipe)
+		require.EqualValues(t, 2, broadcast.GetNextIndex())
+	})
+}
