@@ -31,7 +31,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (mpegts.AudioConfig{}) {
 			return newInputError(s.acceptInspection(u, len(data), inspection, err))
 		}
-		if repaired, err = mpegts.Repair(data, previousAudio); err != nil {
+		if repaired, err = mpegts.Repair(data, previousAudio, u.exactDuration); err != nil {
 			return newInputError(err)
 		}
 		return mpegts.ErrIrregular

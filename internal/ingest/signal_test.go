@@ -68,8 +68,10 @@ func muxSentFrames(frames []sentFrame) (data []byte) {
 }
 
 // hashPictures returns a checksum of each decoded picture, in presentation order.
-func hashPictures(t testing.TB, data []byte) (hashes []string) {
-	output := mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf setpts=N/TB -fps_mode passthrough -f framecrc -")
+func hashPictures(t testing.TB, data []byte) []string { return hashPicturesWithOptions(t, data, "") }
+
+func hashPicturesWithOptions(t testing.TB, data []byte, inputOptions string) (hashes []string) {
+	output := mpegtstest.RunFFmpeg(t, data, inputOptions+" -threads 1 -f mpegts -i - -an -vf setpts=N/TB -fps_mode passthrough -f framecrc -")
 	for line := range strings.Lines(string(output)) {
 		if fields := strings.Split(line, ","); fields[0] == "0" {
 			hashes = append(hashes, strings.TrimSpace(fields[5]))

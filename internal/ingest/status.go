@@ -19,6 +19,7 @@ const (
 	warningDroppedAudio = "audio was dropped because its timestamps overlap"
 	warningOpenGOP      = "keyframes are not IDR frames (open GOP or intra refresh), so viewers are offered only the transcoded renditions, which cost more; use closed GOPs of 2 s"
 	warningSilence      = "audio was missing or changed its format between keyframes, and silence was inserted"
+	warningPause        = "the video paused for more than 4 s, and the audio after that was cut; repeat the picture at least once a second (FFmpeg: -fps_mode cfr)"
 	warningAudioTracks  = "the stream has more than one audio track; only the first AAC track is used, so mix or select the tracks at the source"
 	warningRepaired     = "a segment was remuxed because of stray bytes, unaligned PES packets, wrong timestamps, or missing or changing audio"
 )
@@ -35,6 +36,9 @@ func appendAudioWarnings(warnings []string, segment segmenter.Segment) []string 
 	}
 	if segment.AudioTrackCount > 0 && segment.Silence > maxUnreportedSilence {
 		warnings = append(warnings, warningSilence)
+	}
+	if segment.FollowsShortenedPause {
+		warnings = append(warnings, warningPause)
 	}
 	if segment.AudioTrackCount > 1 {
 		warnings = append(warnings, warningAudioTracks)

@@ -13,6 +13,7 @@ import (
 // SEI payload types (ITU-T H.264, annex D).
 const (
 	seiRegisteredUserData  = 4
+	seiDisplayOrientation  = 47
 	seiMasteringDisplay    = 137
 	seiContentLightLevel   = 144
 	seiAlternativeTransfer = 147
@@ -27,6 +28,23 @@ func isCaption(payloadType int, payload []byte) bool {
 
 func isColorMetadata(payloadType int, _ []byte) bool {
 	return payloadType == seiMasteringDisplay || payloadType == seiContentLightLevel || payloadType == seiAlternativeTransfer
+}
+
+// removeOrientation returns a frame's bytes without display orientation messages, which browsers ignore. Wherever one
+// comes or goes, FFmpeg rebuilds its filters, even with -reinit_filter 0, and they lose count of the frames.
+func removeOrientation(frame mpegts.Frame) []byte {
+	if selectMessages(frame, func(payloadType int, _ []byte) bool { return payloadType == seiDisplayOrientation }) == nil {
+		return frame.Data
+	}
+	var data []byte
+	for unitType, unit := range iterateUnits(frame.Data) {
+		if unitType == h264.NALUTypeSEI {
+			data = append(data, selectMessages(mpegts.Frame{Data: unit}, func(payloadType int, _ []byte) bool { return payloadType != seiDisplayOrientation })...)
+		} else {
+			data = appendUnit(data, unit)
+		}
+	}
+	return data
 }
 
 // sourceSEI holds the messages that renditions take over from a source, as Annex B units.

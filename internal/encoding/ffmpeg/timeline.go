@@ -42,7 +42,7 @@ func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte
 		return nil, fmt.Errorf("input has %d frames, expected %d", len(stream.Video), frames.Count())
 	}
 	t := &track{stream: stream, firstRank: frames.Start, presented: make([]mpegts.Frame, frames.Count())}
-	if t.format, err = mpegts.ParseSPS(findSPS(stream.Video[0])); err != nil {
+	if t.format, err = mpegts.ParseFormat(stream.Video[0].Data); err != nil {
 		return nil, err
 	}
 	t.stepTicks = max(1, mpegts.ConvertToTicks(info.Duration)/int64(info.FrameCount))
@@ -106,6 +106,7 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 		if index == 0 && findSPS(frame) == nil {
 			frame.Data = insertUnits(frame.Data, collectParameterSets(t.frames[:start]))
 		}
+		frame.Data = removeOrientation(frame)
 		frame.DTS, frame.PTS = int64(index)*line.stepTicks, int64(rankOffset+rank)*line.stepTicks
 		if line.input = append(line.input, frame); rank < frames.Start {
 			line.prerollCount++

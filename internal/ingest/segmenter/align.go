@@ -41,7 +41,12 @@ func (a *alignment) restartWindow(now int64) {
 
 // observeVideo is called after each video frame has advanced clock.
 func (a *audioTrack) observeVideo(clock *videoClock, step videoStep) {
-	if step.isIrregular {
+	if a.laterFrameCount < 2 {
+		a.latestArrivalTime, a.laterFrameCount = clock.getTime(), a.laterFrameCount+1
+	}
+	if step.isPause {
+		a.restartWindow(clock.getTime())
+	} else if step.isIrregular {
 		a.restartWindow(clock.getTime())
 		if len(a.alternatives) == 0 {
 			a.videoStepStart = step.startPTS
@@ -106,7 +111,11 @@ func (a *audioTrack) startAlignment(clock *videoClock) {
 	// This is the peak of tracks that are sent in the order of their timestamps.
 	nominal := mpegts.GetAudioTicks(a.frames[a.mappedCount].Data) - clock.frameTicks/2
 	a.alignment = alignment{meter: a.meter, usual: skewRange{low: min(low, 0), high: max(high, 0), latest: nominal}}
-	if low-clock.gapTicks > maxAudioSkew || high < -maxAudioSkew {
+	switch startsWithVideo := a.frames[a.mappedCount].PTS+clock.offset <= clock.firstPTS+maxAudioWait; {
+	case startsWithVideo && low-clock.gapTicks > maxAudioWait:
+		// The video encoder has a long delay. The audio's lead ends when that encoder is flushed.
+		a.usual.latest, a.usual.high, a.usual.isMeasured = low, high+maxAudioWait/2, true
+	case low-clock.gapTicks > maxAudioSkew || high < -maxAudioSkew:
 		a.correction, a.usual.low, a.usual.high = nominal-high, nominal, nominal
 	}
 	a.confirmed, a.offset = a.correction, clock.offset+a.correction
@@ -134,7 +143,8 @@ func (a *alignment) chooseCorrection(peak, low, high, maxError int64) int64 {
 			return correction
 		}
 	}
-	if a.usual.getError(low+a.confirmed, high+a.confirmed) <= maxError {
+	// Without a step, audio that leads further only shows a longer delay of the video.
+	if a.usual.getError(low+a.confirmed, high+a.confirmed) <= maxError || len(a.alternatives) == 0 && high+a.confirmed > a.usual.high {
 		return a.confirmed
 	}
 	return a.usual.latest - peak

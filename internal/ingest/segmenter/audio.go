@@ -21,16 +21,23 @@ type audioTrack struct {
 	alignment
 	mappedCount int // The leading frames that are on the timeline. The others have input timestamps.
 
-	hasFrames       bool
-	inputPTS        int64 // Of the latest frame, unwrapped.
-	inputEnd        int64
-	arrivalTime     int64
-	ticksSinceVideo int64
+	hasFrames   bool
+	inputPTS    int64 // Of the latest frame, unwrapped.
+	inputEnd    int64
+	arrivalTime int64
+	// latestArrivalTime is the video's time laterFrameCount frames after the latest frame, for up to two. The frame
+	// may have arrived during a gap in the video, and MPEG-TS reveals a video frame only with the next.
+	latestArrivalTime int64
+	laterFrameCount   int
+	ticksSinceVideo   int64
 
 	isMapped  bool  // Some frame has been mapped.
 	offset    int64 // That of the latest mapped frame.
 	mappedPTS int64 // The highest so far.
 	mappedEnd int64
+	// takenEnd is the end of the latest frame that a segment has taken, if hasTaken is set.
+	takenEnd int64
+	hasTaken bool
 }
 
 func (a *audioTrack) push(frame mpegts.Frame, now int64) {
@@ -40,6 +47,7 @@ func (a *audioTrack) push(frame mpegts.Frame, now int64) {
 		a.restartWindow(now)
 	}
 	a.hasFrames, a.inputPTS, a.inputEnd, a.arrivalTime = true, frame.PTS, frame.PTS+ticks, now
+	a.latestArrivalTime, a.laterFrameCount = now, 0
 	a.ticksSinceVideo += ticks
 }
 
@@ -74,14 +82,33 @@ func (a *audioTrack) mapFrames(clock *videoClock, endPTS int64, isFinal bool) {
 
 // isMissingAt reports whether audio was arriving at now, but has not played up to time.
 func (a *audioTrack) isMissingAt(now, time int64) bool {
-	isStep := func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxSilentGap }
-	return a.usual.isMeasured && now-a.arrivalTime < maxAudioWait && (a.inputPTS+a.offset-a.usual.latest < time || slices.ContainsFunc(a.frames[a.mappedCount:], isStep))
+	return a.usual.isMeasured && now-a.arrivalTime < maxAudioWait && (a.inputPTS+a.offset-a.getUsualLead() < time || a.hasPendingJump())
+}
+
+// getUsualLead omits a lead that comes from the video encoder's delay, which varies with the frame rate.
+func (a *audioTrack) getUsualLead() int64 { return min(a.usual.latest, maxAudioWait) }
+
+func (a *audioTrack) hasPendingJump() bool {
+	return slices.ContainsFunc(a.frames[a.mappedCount:], func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxSilentGap })
+}
+
+// continuesUntil reports whether the audio that has arrived plays without a jump from the video's time up to time.
+func (a *audioTrack) continuesUntil(clock *videoClock, time int64) bool {
+	return a.mappedCount < len(a.frames) && !a.hasPendingJump() && a.inputEnd+clock.offset+a.correction-a.getUsualLead() >= time &&
+		a.frames[a.mappedCount].PTS+clock.offset+a.correction < time
+}
+
+// shortenPause keeps the audio up to endPTS, where the video's offset is about to change by shift. The frames
+// of the omitted time then overlap earlier ones, and are dropped.
+func (a *audioTrack) shortenPause(clock *videoClock, endPTS, shift int64) {
+	a.mapFrames(clock, endPTS-mpegts.GetAudioTicks(a.frames[a.mappedCount].Data), true)
+	a.offset += shift
 }
 
 // isComplete reports whether a cut segment need not wait for more audio.
 func (a *audioTrack) isComplete(c cut, now int64) bool {
-	hasStopped := a.mappedCount == len(a.frames) && now-a.arrivalTime >= maxAudioWait
-	return !a.hasFrames || (a.isMapped && a.mappedPTS >= c.endPTS) || now-c.endDTS >= maxAudioSkew || (hasStopped && now-c.endDTS >= maxJitter)
+	hasStopped := a.mappedCount == len(a.frames) && now-a.latestArrivalTime >= maxAudioWait
+	return !a.hasFrames || (a.isMapped && a.mappedPTS >= c.endPTS) || (hasStopped && now-c.endDTS >= maxJitter)
 }
 
 // findConfig returns the configuration for a segment that starts at pts: the one in use just after
@@ -97,7 +124,19 @@ func (a *audioTrack) findConfig(pts, endPTS int64) (config mpegts.AudioConfig) {
 	return config
 }
 
+// findFirstConfig returns the configuration of the oldest queued frame, or zero.
+func (a *audioTrack) findFirstConfig() (config mpegts.AudioConfig) {
+	if len(a.frames) > 0 {
+		config = mpegts.GetAudioConfig(a.frames[0].Data)
+	}
+	return config
+}
+
 func (a *audioTrack) discard(count int) {
+	if count > 0 {
+		last := a.frames[count-1]
+		a.takenEnd, a.hasTaken = last.PTS+mpegts.GetAudioTicks(last.Data), true
+	}
 	a.frameQueue.discard(count)
 	a.mappedCount -= count
 }

@@ -16,18 +16,25 @@ const (
 	// not continue during it.
 	maxSilentGap = second
 	maxFrameGap  = 4 * second
+	// maxFinalDelay is how far a PTS may follow the last DTS: an encoder's two reordered frames.
+	maxFinalDelay = 2 * maxFrameGap
 )
 
 // videoClock maps the video's timestamps to the timeline: a clock that never jumps. A jump of the
-// input changes the offset so that it lasts one frame.
+// input changes the offset so that it lasts one frame. A pause, during which the audio continues,
+// keeps as much of its length as a segment can hold.
+//
+// Only the DTS decide what a jump is. A PTS far ahead of its DTS is valid if later DTS reach it in ordinary steps.
 type videoClock struct {
 	hasStarted bool
+	firstPTS   int64
 	offset     int64 // Added to an unwrapped input timestamp.
 	// latest holds the highest DTS on the timeline, ascending. A DTS among them is an inversion.
 	latest        [mpegts.UsualReorderDepth + 1]int64
 	frameTicks    int64 // The latest ordinary step.
-	keyframeDelay int64 // PTS minus DTS of the latest keyframe.
+	keyframeDelay int64 // PTS minus DTS of the latest keyframe, up to a few frames.
 	previousStep  int64 // On the timeline.
+	shorterStep   int64 // The shorter of the two latest steps.
 	previousJump  int64 // The step of the previous frame, if that was a jump.
 	// gapTicks is the longest recent step up to maxFrameGap, and gapEnd is where it ended.
 	gapTicks, gapEnd int64
@@ -36,6 +43,8 @@ type videoClock struct {
 // videoStep describes how a frame's DTS follows the previous ones.
 type videoStep struct {
 	isJump      bool  // The timeline omits it.
+	isPause     bool  // It is a jump during which the audio continued.
+	shift       int64 // The change of the offset.
 	isIrregular bool  // It is a jump, or frames may be missing.
 	excess      int64 // The step of the input, minus an ordinary one.
 	startPTS    int64 // On the timeline.
@@ -47,22 +56,22 @@ func (c *videoClock) getTime() int64 { return c.latest[len(c.latest)-1] }
 // getInputTime returns getTime on the input's clock.
 func (c *videoClock) getInputTime() int64 { return c.getTime() - c.offset }
 
-func (c *videoClock) start(dts int64) {
-	c.hasStarted = true
+func (c *videoClock) start(frame mpegts.Frame, dts int64) {
+	c.hasStarted, c.firstPTS = true, dts+min(mpegts.UnwrapTimestamp(frame.PTS-dts, 0), maxFinalDelay)
 	for index := range c.latest {
 		c.latest[index] = dts
 	}
 }
 
 // advance returns a frame's timestamps on the timeline, and how they follow the previous ones.
-// isReordered says that the picture is presented before an earlier one.
-func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, audio *audioTrack) (pts, dts int64, result videoStep) {
+// isReordered says that the picture is presented before an earlier one. A pause lasts pauseTicks.
+func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, pauseTicks int64, audio *audioTrack) (pts, dts int64, result videoStep) {
 	now := c.getTime()
 	dts = mpegts.UnwrapTimestamp(frame.DTS+c.offset, now)
 	pts = mpegts.UnwrapTimestamp(frame.PTS+c.offset, dts)
-	// An encoder with B-frames derives each DTS from an earlier PTS, so a jump in its input reaches
-	// the DTS a few frames late. Those frames get a DTS on the timeline of their PTS.
-	if getDistance(pts, dts) > maxFrameGap {
+	// An encoder with B-frames derives each DTS from an earlier PTS, so a backward jump in its input
+	// reaches the DTS a few frames late. Those frames get a DTS on the timeline of their PTS.
+	if dts-pts > maxFrameGap || pts-dts > maxFrameGap && dts < now-maxJitter {
 		if dts = now + c.frameTicks; getDistance(pts, dts) > maxFrameGap {
 			dts = pts - c.keyframeDelay
 		}
@@ -76,16 +85,21 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, audio 
 	result = videoStep{isJump: isBackward || isForward || isReturn, excess: step - c.frameTicks, startPTS: now + c.keyframeDelay}
 	result.isIrregular = result.isJump || goesBack || step > min(maxEvenStep, max(c.previousStep, c.frameTicks)+maxJitter)
 	if c.previousJump = 0; result.isJump {
-		shift := c.frameTicks - step
-		c.offset, c.previousJump, pts, dts = c.offset+shift, step, pts+shift, dts+shift
+		result.shift, result.isPause = c.frameTicks-step, step > maxFrameGap && audio.continuesUntil(c, dts-step/2)
+		if result.isPause {
+			result.shift = max(c.frameTicks, pauseTicks) - step
+			audio.shortenPause(c, dts+result.shift, result.shift)
+			step += result.shift
+		}
+		c.offset, c.previousJump, pts, dts = c.offset+result.shift, step, pts+result.shift, dts+result.shift
 	}
 	if step <= maxFrameGap && (step >= c.gapTicks || now-c.gapEnd > maxFrameGap) {
 		c.gapTicks, c.gapEnd = max(0, step), dts
 	}
 	if isIDR {
-		c.keyframeDelay = max(0, pts-dts)
+		c.keyframeDelay = min(max(0, pts-dts), mpegts.UsualReorderDepth*c.frameTicks)
 	}
-	c.previousStep = dts - now
+	c.previousStep, c.shorterStep = dts-now, min(dts-now, c.previousStep)
 	c.record(dts)
 	return pts, dts, result
 }

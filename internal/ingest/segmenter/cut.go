@@ -15,6 +15,9 @@ var (
 	minKeyframeCutTicks = targetTicks - second/10
 )
 
+// maxAudioCutDelay is how far, in ticks, the audio of a segment may outlast its DTS.
+const maxAudioCutDelay = second
+
 // cut is a segment whose video is complete. Its timestamps are on the timeline.
 type cut struct {
 	frameCount int
@@ -30,7 +33,7 @@ func newCut(frames []queuedFrame, index int) cut {
 	for _, frame := range frames[index:] {
 		c.endPTS = min(c.endPTS, frame.PTS)
 	}
-	c.endPTS = min(max(c.endPTS, c.endDTS-maxDTSExcess), c.endDTS+second)
+	c.endPTS = min(max(c.endPTS, c.endDTS-maxDTSExcess), c.endDTS+maxAudioCutDelay)
 	return c
 }
 
@@ -97,8 +100,14 @@ func (s *Segmenter) cutAtEnd() {
 	if len(open) == 0 {
 		return
 	}
-	endDTS := min(open[len(open)-1].DTS+s.clock.frameTicks, open[0].DTS+maxSegmentTicks)
-	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endDTS + min(s.clock.keyframeDelay, second)})
+	lastDTS, lastTicks := open[len(open)-1].DTS, s.clock.frameTicks
+	if s.clock.shorterStep > maxJitter { // frameTicks does not follow such a low frame rate.
+		lastTicks = s.clock.shorterStep
+	}
+	endDTS := min(lastDTS+lastTicks, open[0].DTS+maxSegmentTicks)
+	s.clearWildPTS(open)
+	endPTS := min(lastDTS+lastTicks, endDTS+maxAudioCutDelay) + max(0, findHighestPTS(open)-lastDTS)
+	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endPTS})
 	s.openIndex += len(open)
 }
 

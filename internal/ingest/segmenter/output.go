@@ -38,13 +38,9 @@ type outputState struct {
 // emitReadySegments emits each cut segment whose audio has arrived or is overdue.
 func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	if s.clock.hasStarted {
-		endPTS := s.clock.getTime()
-		for _, c := range s.cuts {
-			endPTS = max(endPTS, c.endPTS)
-		}
-		s.audio.mapFrames(&s.clock, endPTS, isFinal)
+		s.audio.mapFrames(&s.clock, s.clock.getTime(), isFinal)
 	}
-	for len(s.cuts) > 0 && (isFinal || s.audio.isComplete(s.cuts[0], s.clock.getTime())) {
+	for len(s.cuts) > 0 && s.prepareOldestCut(isFinal) {
 		s.cutAtAudioChange()
 		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint
 		segment := s.buildSegment(s.cuts[0])
@@ -65,6 +61,22 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	return nil
 }
 
+// prepareOldestCut maps the audio of the oldest cut segment, and reports whether that segment is ready.
+func (s *Segmenter) prepareOldestCut(isFinal bool) bool {
+	if !isFinal && s.mayPrecedeJump() {
+		return false
+	}
+	c := &s.cuts[0]
+	if s.audio.hasTaken { // Without a frame of its own, the segment would get silence that displaces one.
+		c.endPTS = max(c.endPTS, min(s.audio.takenEnd+second/100, c.endDTS+maxAudioCutDelay+maxJitter))
+	}
+	isDue := isFinal || s.clock.getTime()-c.endDTS >= maxAudioSkew
+	if isDue || c.endPTS <= s.clock.getTime()+s.clock.keyframeDelay { // Later audio may follow a jump.
+		s.audio.mapFrames(&s.clock, c.endPTS, isDue)
+	}
+	return isDue || s.audio.isComplete(*c, s.clock.getTime())
+}
+
 // buildSegment muxes the oldest cut segment and removes its frames from the queues.
 func (s *Segmenter) buildSegment(c cut) Segment {
 	output, first := &s.output, s.video.frames[0]
@@ -74,8 +86,12 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 			output.audioConfig = cmp.Or(output.audioConfig, previous.Audio)
 		}
 	}
+	s.clearWildPTS(s.video.frames[:c.frameCount])
 	video, pictures := splitFrames(s.video.frames[:c.frameCount])
 	output.order.RestoreOrder(video, pictures)
+	// The last segment's audio ends with its pictures, whose PTS may just have changed.
+	highestPTS := slices.MaxFunc(video, func(a, b mpegts.Frame) int { return cmp.Compare(a.PTS, b.PTS) }).PTS
+	c.endPTS = min(c.endPTS, c.endDTS+max(0, highestPTS-video[len(video)-1].DTS)+maxAudioCutDelay+maxJitter)
 	output.dtsExcess = min(max(output.dtsExcess, mpegts.MeasureDTSExcess(video)), maxDTSExcess)
 	dtsOffset, durationTicks := output.startTicks-first.DTS, c.endDTS-first.DTS
 	ptsOffset, startPTS := dtsOffset+output.dtsExcess+minDTSLead, int64(math.MaxInt64)
@@ -94,19 +110,19 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 	info.Duration, info.StartTicks, info.EndsInGOP = mpegts.ConvertToDuration(durationTicks), output.startTicks&mpegts.TimestampMask, c.endsInGOP
 	// The format changes only where a discontinuity is possible.
 	if first.picture.IsRandomAccess() {
-		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.declaredAudio, mpegts.DefaultAudioConfig)
+		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, mpegts.DefaultAudioConfig)
 	} else {
 		info.Interlaced = output.format.Interlaced
 	}
 	output.audioConfig.Describe(&info.Format)
-	audio, droppedCount := s.takeAudio(startPTS, c.endPTS+ptsOffset, ptsOffset)
+	audio, droppedCount := s.takeAudio(min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, ptsOffset)
 
 	segment := Segment{
 		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, true), Video: video, Audio: audio.Frames}),
 		Info: info, Discontinuity: output.index > 0 && (first.followsJump || !isSameFormat(info.Format, output.format)),
 		KeyframeInterval: mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime)),
 		Silence:          mpegts.ConvertToDuration(audio.SilenceTicks),
-		AudioTrackCount:  s.audioTrackCount, DroppedAudioFrameCount: droppedCount,
+		AudioTrackCount:  s.audioTrackCount, DroppedAudioFrameCount: droppedCount, FollowsShortenedPause: s.hasShortenedPause,
 	}
 	output.index++
 	output.startTicks += durationTicks

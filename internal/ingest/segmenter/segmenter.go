@@ -29,6 +29,8 @@ const (
 	second = mpegts.TicksPerSecond
 	// firstStartTicks leaves room for the PCR and for audio that precedes the first video frame.
 	firstStartTicks = 10 * second
+	// maxAudioBeforeVideo covers a camera that starts late, and an encoder that delays dozens of frames at a low frame rate.
+	maxAudioBeforeVideo = 40 * second
 )
 
 // Segment is one finished segment.
@@ -41,6 +43,8 @@ type Segment struct {
 	KeyframeInterval time.Duration
 	// DroppedAudioFrameCount counts frames whose timestamps overlapped earlier ones.
 	DroppedAudioFrameCount int
+	// FollowsShortenedPause is set once the audio during a long pause of the video has been cut.
+	FollowsShortenedPause bool
 	// Silence is the duration of the audio that was generated.
 	Silence time.Duration
 	// AudioTrackCount is the number of audio tracks that the input has declared or sent.
@@ -78,10 +82,11 @@ type Segmenter struct {
 	openIndex int
 	audio     audioTrack
 
-	clock         videoClock
-	hasJumped     bool           // Since the latest keyframe or recovery point.
-	isFrameQueued bool           // The latest frame was not dropped.
-	lastPresented mpegts.Picture // The last so far in presentation order.
+	clock             videoClock
+	hasJumped         bool // Since the latest keyframe or recovery point.
+	hasShortenedPause bool
+	isFrameQueued     bool           // The latest frame was not dropped.
+	lastPresented     mpegts.Picture // The last so far in presentation order.
 	// startPicture is the recovery point at which the stream began, until a frame follows it in
 	// presentation order. Those that precede it refer to pictures that were never sent.
 	startPicture                   *mpegts.Picture
@@ -113,7 +118,7 @@ func (s *Segmenter) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
 	s.declaredAudio, s.audioTrackCount = config, trackCount
 }
 
-// WriteVideo takes an access unit, or parameter sets alone. It ignores frame.IsKeyframe. Frames before
+// WriteVideo takes an access unit, some of its slices, or parameter sets alone. It ignores frame.IsKeyframe. Frames before
 // the first IDR picture or recovery point that has parameter sets are dropped.
 func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	unit, err := s.parameters.readAccessUnit(frame.Data)
@@ -124,7 +129,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 		return err
 	}
 	picture := unit.picture
-	if picture.IsSecondField {
+	if picture.ExtendsFrame() {
 		if s.isFrameQueued {
 			s.video.extendLast(unit.headers, unit.slices)
 		}
@@ -132,15 +137,19 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	}
 	if s.audio.ticksSinceVideo = 0; !s.clock.hasStarted {
 		s.keyframeTime = mpegts.UnwrapTimestamp(frame.DTS, s.audio.inputPTS)
-		s.clock.start(s.keyframeTime)
+		s.clock.start(frame, s.keyframeTime)
 		s.audio.dateEarlyFrames(s.keyframeTime)
 	}
 	isReordered := !picture.IsIDR && picture.Precedes(s.lastPresented)
 	if !isReordered {
 		s.lastPresented = picture
 	}
-	pts, dts, step := s.clock.advance(frame, picture.IsIDR, isReordered, &s.audio)
-	s.hasJumped = s.hasJumped || step.isJump
+	// Pauses alone must not take a GOP to MaxKeyframeInterval.
+	pauseTicks := min(maxFrameGap, s.keyframeTime+2*maxFrameGap-s.clock.getTime())
+	pts, dts, step := s.clock.advance(frame, picture.IsIDR, isReordered, pauseTicks, &s.audio)
+	if step.isJump {
+		s.recordJump(step)
+	}
 	s.audio.observeVideo(&s.clock, step)
 	if err := s.checkKeyframeInterval(picture); err != nil {
 		return err
@@ -154,6 +163,8 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 		open := s.getOpenFrames()
 		mpegts.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
 		s.planCuts()
+	} else if open := s.getOpenFrames(); len(open) > 0 {
+		open[0].DTS = s.clock.getTime() // The recovery point's dropped leading pictures take no time.
 	}
 	return s.emitReadySegments(false)
 }
@@ -176,7 +187,7 @@ func (s *Segmenter) isDecodable(picture mpegts.Picture) bool {
 func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
 	now := s.clock.getTime()
 	if interval := mpegts.ConvertToDuration(now - s.keyframeTime); interval > MaxKeyframeInterval {
-		if s.parameters.sps == nil {
+		if !s.parameters.parser.Parameters.HasSPS() {
 			return fmt.Errorf("%v of H.264 video held no SPS; repeat the headers at each keyframe (FFmpeg: -bsf:v dump_extra)", MaxKeyframeInterval)
 		}
 		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
@@ -189,7 +200,6 @@ func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
 
 // WriteAudio takes one ADTS frame.
 func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
-	const maxAudioBeforeVideo = 5 * second
 	if mpegts.GetAudioTicks(frame.Data) == 0 {
 		return nil
 	}
@@ -204,9 +214,9 @@ func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
 	frame.PTS = mpegts.UnwrapTimestamp(frame.PTS, reference)
 	s.audio.push(frame, s.clock.getTime())
 	if !s.clock.hasStarted && s.audio.ticksSinceVideo > maxAudioBeforeVideo {
-		return &mpegts.NoVideoError{AudioCodec: "AAC"}
+		return fmt.Errorf("no video frame in %v of audio: %w", mpegts.ConvertToDuration(maxAudioBeforeVideo), &mpegts.NoVideoError{AudioCodec: "AAC"})
 	}
-	if mpegts.ConvertToDuration(s.audio.ticksSinceVideo) > MaxKeyframeInterval {
+	if s.clock.hasStarted && mpegts.ConvertToDuration(s.audio.ticksSinceVideo) > MaxKeyframeInterval {
 		return fmt.Errorf("video stopped for more than %v while audio continued", MaxKeyframeInterval)
 	}
 	return s.emitReadySegments(false)
@@ -236,7 +246,7 @@ func (s *Segmenter) getOpenFrames() []queuedFrame { return s.video.frames[s.open
 
 // checkQueueLimits bounds the memory of a stream whose timestamps advance too slowly for its data.
 func (s *Segmenter) checkQueueLimits(addedSize int) error {
-	const maxAudioFrameCount = 4000
+	const maxAudioFrameCount = 6000 // 64 s at 96 kHz.
 	switch {
 	case len(s.video.data)+len(s.audio.data)+addedSize > media.MaxSegmentSize:
 		return errSegmentTooLarge

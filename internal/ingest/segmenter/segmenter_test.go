@@ -3,6 +3,7 @@ package segmenter_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -38,6 +39,9 @@ func newCheckedSegmenter(t *testing.T) *checkedSegmenter {
 		inspection.Info.FrameRate, inspection.Info.EndsInGOP = info.FrameRate, info.EndsInGOP
 		require.Equal(t, info, inspection.Info)
 		require.True(t, info.Duration > 0 && info.Duration <= media.MaxSegmentDuration, info.Duration)
+		if _, err := mpegts.InspectUpload(segment.Data, info.Duration); !errors.Is(err, mpegts.ErrIrregular) {
+			require.NoError(t, err, "a server accepts the segments of push")
+		}
 		stream, err := mpegts.Demux(segment.Data)
 		require.NoError(t, err)
 		if info.Dependent {

@@ -19,7 +19,7 @@ type frameCollector struct {
 	reference int64 // The first frame's DTS.
 
 	videoSize       int
-	hasIrregularPTS bool // A frame had no PTS, or a second field had its own.
+	hasIrregularPTS bool // A frame had no PTS, or a part of one had its own.
 }
 
 func (c *frameCollector) collect(data []byte) error {
@@ -40,9 +40,9 @@ func (c *frameCollector) collect(data []byte) error {
 func (c *frameCollector) WriteVideo(frame Frame) error {
 	picture := c.parser.Parse(frame.Data)
 	c.videoSize += len(frame.Data)
-	c.hasIrregularPTS = c.hasIrregularPTS || picture.IsSecondField != c.demuxer.video.clock.isEstimating()
+	c.hasIrregularPTS = c.hasIrregularPTS || picture.IsContinuation || picture.IsSecondField != c.demuxer.video.clock.isEstimating()
 	switch {
-	case picture.IsSecondField:
+	case picture.ExtendsFrame():
 		if last := &c.stream.Video[len(c.stream.Video)-1]; !c.keepsOnlyHeaders {
 			last.Data = slices.Concat(last.Data, TrimDelimiter(frame.Data))
 		}

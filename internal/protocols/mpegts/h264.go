@@ -69,8 +69,10 @@ func IsKeyframe(accessUnit []byte) bool {
 // the SPS declares a plausible one.
 func parseSPS(unit []byte) (*h264.SPS, media.Format, error) {
 	var sps h264.SPS
-	if err := sps.Unmarshal(unit); err != nil {
+	if err := sps.Unmarshal(unit); err != nil && sps.VUI == nil {
 		return nil, media.Format{}, fmt.Errorf("invalid H.264 sequence parameter set: %w", err)
+	} else if err != nil { // Some encoders truncate the VUI, which decoding does not need. The fields before its end are valid.
+		sps.VUI.BitstreamRestriction = nil
 	}
 	width, height := sps.Width(), sps.Height()
 	if min(width, height) < minDimension || max(width, height) > maxDimension || width*height > maxPixelCount {
@@ -88,12 +90,6 @@ func parseSPS(unit []byte) (*h264.SPS, media.Format, error) {
 		}
 	}
 	return &sps, format, nil
-}
-
-// ParseSPS returns the video fields of a sequence parameter set's format.
-func ParseSPS(unit []byte) (media.Format, error) {
-	_, format, err := parseSPS(unit)
-	return format, err
 }
 
 // HasPlayableProfile reports whether a media.Format's VideoCodec has the profile Baseline, Main or

@@ -17,6 +17,8 @@ type Picture struct {
 	isReference     bool
 	// IsSecondField is set if the picture completes the frame of the previous access unit.
 	IsSecondField bool
+	// IsContinuation is set if the access unit holds further slices of the previous one's picture.
+	IsContinuation bool
 	// HasFieldOrder is set if the picture timing SEI describes exactly two fields.
 	HasFieldOrder bool
 
@@ -29,6 +31,9 @@ type Picture struct {
 
 // IsRandomAccess reports whether decoding can start at the picture.
 func (p Picture) IsRandomAccess() bool { return p.IsIDR || p.IsRecoveryPoint }
+
+// ExtendsFrame reports whether the access unit belongs to the frame of the previous one.
+func (p Picture) ExtendsFrame() bool { return p.IsSecondField || p.IsContinuation }
 
 // Precedes reports whether the picture is known to be presented before other.
 func (p Picture) Precedes(other Picture) bool {
@@ -49,11 +54,13 @@ func isRecovered(pictures []Picture) bool {
 // PictureParser reads the access units of one stream in decode order. The zero value is ready for use.
 // Headers that it cannot parse leave the Picture's fields unset.
 type PictureParser struct {
-	spsUnit []byte
-	sps     *h264.SPS
+	Parameters ParameterSets
+	sps        *h264.SPS // The active one, if it is valid.
+	previous   pictureID
 
 	// referenceOrder and referenceLSB are the order and pic_order_cnt_lsb of the latest reference picture.
 	referenceOrder, referenceLSB int64
+	hasReference                 bool
 	firstField                   fieldID // The previous picture, if it is a field without a partner.
 }
 
@@ -62,19 +69,31 @@ type fieldID struct {
 	frameNumber       int
 }
 
+// pictureID holds the values that all slices of a picture share (ITU-T H.264, 7.4.1.2.4).
+type pictureID struct {
+	fieldID
+	exists, isIDR, isReference bool
+	idrID, lsb                 int
+}
+
 // Parse reads an Annex B access unit up to its first slice header.
 func (p *PictureParser) Parse(accessUnit []byte) Picture {
 	picture := Picture{reorderDepth: -1}
 	for unitType, unit := range IterateHeaders(accessUnit) {
 		switch {
-		case unitType == h264.NALUTypeSPS && !bytes.Equal(unit, p.spsUnit):
-			p.spsUnit = bytes.Clone(unit)
-			p.sps, _, _ = parseSPS(unit)
+		case unitType == h264.NALUTypeSPS:
+			p.Parameters.storeSPS(unit)
+			p.sps = p.Parameters.latest.fields // For the SEI, which precedes the slice that selects an SPS.
+		case unitType == h264.NALUTypePPS:
+			p.Parameters.storePPS(unit)
 		case unitType == h264.NALUTypeSEI:
 			p.readSEI(&picture, unit)
 		case IsSlice(unitType):
 			picture.IsIDR, picture.isReference = unitType == h264.NALUTypeIDR, unit[0]&referenceMask != 0
 			picture.IsRecoveryPoint = picture.IsRecoveryPoint && !picture.IsIDR
+			if p.Parameters.activate(unit); p.Parameters.active != nil {
+				p.sps = p.Parameters.active.fields
+			}
 			if p.sps != nil {
 				p.readSliceHeader(&picture, unit)
 			}
@@ -109,7 +128,7 @@ func (p *PictureParser) readSEI(picture *Picture, unit []byte) {
 func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
 	const maxSliceType, maxLSBLength, idrOrderStep = 9, 16, 1 << 20
 	sps, reader := p.sps, bitReader{data: unit[1:]}
-	reader.readGolomb() // first_mb_in_slice
+	firstMacroblock := reader.readGolomb()
 	if sliceType := reader.readGolomb(); sliceType > maxSliceType {
 		return
 	}
@@ -121,6 +140,17 @@ func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
 	if field.isField = !sps.FrameMbsOnlyFlag && reader.readBits(1) == 1; field.isField {
 		field.isBottom = reader.readBits(1) == 1
 	}
+	id, lsbLength := pictureID{fieldID: field, exists: true, isIDR: picture.IsIDR, isReference: picture.isReference}, int(sps.Log2MaxPicOrderCntLsbMinus4)+4
+	if picture.IsIDR {
+		id.idrID = reader.readGolomb()
+	}
+	if sps.PicOrderCntType == 0 {
+		id.lsb = reader.readBits(lsbLength)
+	}
+	if picture.IsContinuation = firstMacroblock > 0 && id == p.previous; picture.IsContinuation {
+		return
+	}
+	p.previous = id
 	picture.IsSecondField = field.isField && !picture.IsIDR && p.firstField == fieldID{true, !field.isBottom, field.frameNumber}
 	if p.firstField = field; picture.IsSecondField {
 		p.firstField = fieldID{}
@@ -128,18 +158,18 @@ func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
 	if sps.VUI != nil && sps.VUI.BitstreamRestriction != nil {
 		picture.reorderDepth = int(min(sps.VUI.BitstreamRestriction.MaxNumReorderFrames, maxReorderDepth))
 	}
-	switch lsbLength := int(sps.Log2MaxPicOrderCntLsbMinus4) + 4; {
+	switch {
 	case sps.PicOrderCntType == 2: // Presentation order is decode order.
 		p.referenceOrder++
 		picture.order, picture.hasOrder = p.referenceOrder, true
 	case sps.PicOrderCntType == 0 && lsbLength <= maxLSBLength:
 		if picture.IsIDR {
-			reader.readGolomb() // idr_pic_id
 			p.referenceOrder += idrOrderStep
 		}
-		lsb, shift := int64(reader.readBits(lsbLength)), 64-lsbLength
-		// A difference of half of the range counts as forward.
-		picture.order, picture.hasOrder = p.referenceOrder-(p.referenceLSB-lsb)<<shift>>shift, !reader.hasOverrun
+		lsb, shift := int64(id.lsb), 64-lsbLength
+		// A difference of half of the range counts as forward. Before the first reference picture, its base is unknown.
+		p.hasReference = p.hasReference || picture.isReference
+		picture.order, picture.hasOrder = p.referenceOrder-(p.referenceLSB-lsb)<<shift>>shift, p.hasReference && !reader.hasOverrun
 		if picture.isReference {
 			p.referenceOrder, p.referenceLSB = picture.order, lsb
 		}

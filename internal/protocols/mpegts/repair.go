@@ -25,7 +25,7 @@ func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error)
 	if err := collector.collect(data); err != nil {
 		return Inspection{}, err
 	}
-	if hasChanged, err := collector.repair(AudioConfig{}); err != nil {
+	if hasChanged, err := collector.repair(AudioConfig{}, exactDuration); err != nil {
 		return Inspection{}, err
 	} else if hasChanged {
 		return Inspection{AudioTrackCount: collector.demuxer.audioTrackCount}, ErrIrregular
@@ -35,18 +35,18 @@ func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error)
 
 // Repair returns a segment as InspectUpload accepts it. previousAudio is the configuration of the
 // channel's previous segment, or zero; a segment without audio gets silence in it.
-func Repair(data []byte, previousAudio AudioConfig) ([]byte, error) {
+func Repair(data []byte, previousAudio AudioConfig, exactDuration time.Duration) ([]byte, error) {
 	collector := frameCollector{storage: make([]byte, 0, len(data))}
 	if err := collector.collect(data); err != nil {
 		return nil, err
 	}
-	if _, err := collector.repair(previousAudio); err != nil {
+	if _, err := collector.repair(previousAudio, exactDuration); err != nil {
 		return nil, err
 	}
 	return Mux(nil, collector.stream), nil
 }
 
-func (c *frameCollector) repair(previousAudio AudioConfig) (hasChanged bool, err error) {
+func (c *frameCollector) repair(previousAudio AudioConfig, exactDuration time.Duration) (hasChanged bool, err error) {
 	if c.demuxer.video.startsInsideFrame {
 		return false, errors.New("segment starts inside a video frame; cut segments at a frame's first byte, or send a continuous stream")
 	}
@@ -54,7 +54,7 @@ func (c *frameCollector) repair(previousAudio AudioConfig) (hasChanged bool, err
 	if err != nil {
 		return false, err
 	}
-	hasNewAudio, err := c.repairAudio(previousAudio)
+	hasNewAudio, err := c.repairAudio(previousAudio, exactDuration)
 	return hasNewVideo || hasNewAudio || c.hasIrregularPTS || c.demuxer.hasJunk || c.demuxer.video.isUnaligned, err
 }
 
@@ -86,12 +86,18 @@ func (c *frameCollector) repairVideo() (hasChanged bool, err error) {
 	return hasChanged, nil
 }
 
-func (c *frameCollector) repairAudio(config AudioConfig) (hasChanged bool, err error) {
+func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Duration) (hasChanged bool, err error) {
 	stream := &c.stream
 	audio, video := stream.Audio, stream.Video
-	frameTicks := estimateFrameTicks(video)
+	startDTS, lastDTS := video[0].DTS, video[len(video)-1].DTS
+	endDTS := startDTS + ConvertToTicks(exactDuration)
+	if endDTS <= lastDTS { // exactDuration is absent, or inspect will refuse it.
+		endDTS = lastDTS + estimateFrameTicks(video)
+	}
 	startPTS := slices.MinFunc(video, comparePTS).PTS
-	endPTS := startPTS + video[len(video)-1].DTS - video[0].DTS + frameTicks
+	endPTS := startPTS + endDTS - startDTS
+	// Muxers cut audio by the video's DTS or PTS. With B-frames, these are seconds apart at a low frame rate or at dropped frames.
+	latestPTS := max(endDTS, slices.MaxFunc(video, comparePTS).PTS+endDTS-lastDTS)
 	if len(audio) == 0 {
 		if stream.Layout.Audio.Number == 0 {
 			if config == (AudioConfig{}) {
@@ -103,8 +109,8 @@ func (c *frameCollector) repairAudio(config AudioConfig) (hasChanged bool, err e
 		return true, nil
 	}
 	for index := range audio {
-		if pts := audio[index].PTS; pts < startPTS-maxAudioOffset || pts > endPTS+maxAudioOffset {
-			return false, fmt.Errorf("audio PTS %d is outside the segment's video, %d to %d; give both tracks the same clock, or send a continuous stream", pts, startPTS, endPTS)
+		if pts := audio[index].PTS; pts < startDTS-maxAudioOffset || pts > latestPTS+maxAudioOffset {
+			return false, fmt.Errorf("audio PTS %d is outside the segment's video, %d to %d; give both tracks the same clock, or send a continuous stream", pts, startDTS, latestPTS)
 		}
 		if index > 0 && audio[index].PTS <= audio[index-1].PTS {
 			// Later segments cannot follow a correction. A forward jump is not refused, because lost frames look the same.
@@ -119,7 +125,9 @@ func (c *frameCollector) repairAudio(config AudioConfig) (hasChanged bool, err e
 		audio[index].DTS = audio[index].PTS
 	}
 	// A track that lasts as long as the video is only offset from it, and the neighbors cover the rest.
-	if first, last := audio[0].PTS, audio[len(audio)-1].PTS; last-first > endPTS-startPTS-maxAudioShortfall {
+	// They also cover what follows the end of the DTS.
+	first, last := audio[0].PTS, audio[len(audio)-1].PTS
+	if last-first > endDTS-startDTS-maxAudioShortfall || first <= startPTS+MaxAudioGap && last > endDTS-MaxAudioGap-GetAudioTicks(audio[0].Data) {
 		startPTS, endPTS = first, last
 	}
 	// The segment gets the configuration that most of it has.

@@ -2,13 +2,10 @@ package mpegts
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -25,8 +22,6 @@ const (
 	// maxHeadersSize is how much Inspect keeps of the first frame, whose first slice must start in it.
 	maxHeadersSize = 16 << 10
 )
-
-var standardFrameRates = []float64{10, 12, 15, 20, 23.976, 24, 25, 29.97, 30, 48, 50, 59.94, 60, 90, 100, 119.88, 120, 144, 240}
 
 // Demux returns the frames of a complete segment, copied out of data, with the two fields of a frame
 // joined. Timestamps are unwrapped around the first frame's DTS, so they may be negative or exceed 33 bits.
@@ -66,7 +61,7 @@ func Inspect(data []byte, exactDuration time.Duration) (Inspection, error) {
 func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error) {
 	stream := c.stream
 	first, last := stream.Video[0], stream.Video[len(stream.Video)-1]
-	format, err := parseParameterSets(first.Data)
+	format, err := ParseFormat(first.Data)
 	if err != nil {
 		return Inspection{}, err
 	}
@@ -114,49 +109,4 @@ func DescribePictures(format media.Format, pictures []Picture) media.SegmentInfo
 		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && isRecovered(pictures),
 		Keyframes: media.SelectKeyframes(len(pictures), func(index int) bool { return pictures[index].IsIDR }),
 	}
-}
-
-// parseParameterSets returns the format of an access unit that holds an SPS, a PPS and a slice.
-func parseParameterSets(accessUnit []byte) (media.Format, error) {
-	var sps []byte
-	var hasPPS, hasSlice bool
-	for unitType, unit := range IterateHeaders(accessUnit) {
-		if unitType == h264.NALUTypeSPS {
-			sps = unit
-		}
-		hasPPS, hasSlice = hasPPS || unitType == h264.NALUTypePPS, IsSlice(unitType)
-	}
-	if sps == nil || !hasPPS || !hasSlice {
-		return media.Format{}, errors.New("the first video frame lacks an H.264 SPS, PPS or slice; start each segment at a keyframe")
-	}
-	return ParseSPS(sps)
-}
-
-// EstimateFrameRate returns the nominal frame rate, at most MaxFrameRate, or 0 if the frames span no
-// time. It averages the steps near the median, which ignores dropped frames and undoes the rounding
-// of millisecond timestamps.
-func EstimateFrameRate(frames []Frame) float64 {
-	steps := make([]int64, 0, len(frames))
-	for index := 1; index < len(frames); index++ {
-		if step := frames[index].DTS - frames[index-1].DTS; step > 0 {
-			steps = append(steps, step)
-		}
-	}
-	if len(steps) == 0 {
-		return 0
-	}
-	slices.Sort(steps)
-	median := steps[(len(steps)-1)/2]
-	var sum, count float64
-	for _, step := range steps {
-		if 3*max(step-median, median-step) <= median {
-			sum, count = sum+float64(step), count+1
-		}
-	}
-	rate := min(MaxFrameRate, TicksPerSecond*count/sum)
-	nearest := slices.MinFunc(standardFrameRates, func(a, b float64) int { return cmp.Compare(math.Abs(a-rate), math.Abs(b-rate)) })
-	if math.Abs(nearest-rate) < rate/100 {
-		return nearest
-	}
-	return max(0.001, math.Round(rate*1000)/1000)
 }

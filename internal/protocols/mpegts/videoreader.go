@@ -159,7 +159,7 @@ func (c *videoClock) record(frame Frame) {
 		c.frameTicks = step
 	}
 	if c.frameTicks == 0 {
-		if format, err := parseParameterSets(frame.Data); err == nil && format.FrameRate > 0 {
+		if format, err := ParseFormat(frame.Data); err == nil && format.FrameRate > 0 {
 			c.frameTicks = int64(TicksPerSecond / format.FrameRate)
 		}
 	}

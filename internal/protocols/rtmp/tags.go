@@ -56,6 +56,7 @@ type tagReader struct {
 	audioTrackCount int
 	time            int64  // Unwrapped milliseconds of the latest frame.
 	buffer          []byte // Reused memory.
+	pendingSEI      []byte // Annex B units that had messages of their own, and belong to the next picture.
 
 	hasDroppedVideo bool
 	firstDropTicks  int64

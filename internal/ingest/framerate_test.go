@@ -1,0 +1,153 @@
+package ingest_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+)
+
+// encodeNoise returns a stream in which every audio frame is unique.
+func encodeNoise(t *testing.T, frameRate float64, seconds int, options string) []byte {
+	return mpegtstest.RunFFmpeg(t, nil, fmt.Sprintf(
+		"-f lavfi -i testsrc2=size=160x90:rate=%v:d=%d -f lavfi -i anoisesrc=r=24000:seed=1:d=%[2]d -threads 1 -c:v libx264 -preset superfast -crf 35 "+
+			"-sc_threshold 0 -b_strategy 0 -fps_mode passthrough -c:a aac -aac_coder fast -b:a 16k %s -f mpegts -", frameRate, seconds, options))
+}
+
+func omitVideo(start, end float64) string {
+	return fmt.Sprintf(" -vf select=not(between(t\\,%v\\,%v))", start, end)
+}
+
+// requireSameMedia checks that the segments hold every picture, and that each audio frame is presented with
+// the picture of the input. It returns the seconds of audio that are missing after the first picture.
+func requireSameMedia(t *testing.T, input []byte, server *testServer) (lostSeconds float64) {
+	const roundingTicks = 300
+	data := slices.Concat(server.getSegments()...)
+	require.Equal(t, hashPictures(t, input), hashPictures(t, data))
+	requirePresentationOrder(t, input, server.getSegments())
+	expected, actual := mpegtstest.ReadFrames(t, input), mpegtstest.ReadFrames(t, data)
+	actualTimes := map[string]int64{}
+	for _, frame := range actual.Audio {
+		actualTimes[string(frame.Data[mpegts.ADTSHeaderSize:])] = frame.PTS
+	}
+	for _, frame := range expected.Audio {
+		shownIndex := -1 // The picture at the end of the audio frame.
+		for index, picture := range expected.Video {
+			if picture.PTS < frame.PTS+mpegts.GetAudioTicks(frame.Data) && (shownIndex < 0 || picture.PTS > expected.Video[shownIndex].PTS) {
+				shownIndex = index
+			}
+		}
+		if pts, exists := actualTimes[string(frame.Data[mpegts.ADTSHeaderSize:])]; shownIndex >= 0 && exists {
+			require.InDelta(t, frame.PTS-expected.Video[shownIndex].PTS, pts-actual.Video[shownIndex].PTS, roundingTicks, "audio PTS %d", frame.PTS)
+		} else if shownIndex >= 0 {
+			lostSeconds += float64(mpegts.GetAudioTicks(frame.Data)) / second
+		}
+	}
+	for _, source := range server.getState().saved {
+		require.LessOrEqual(t, source.Info.Duration, media.MaxSegmentDuration)
+	}
+	return lostSeconds
+}
+
+// Every timestamp of these inputs is correct.
+func TestSparseVideoKeepsItsSound(t *testing.T) {
+	t.Parallel()
+	const keyframesEvery4s = "-g 999 -force_key_frames expr:gte(t,n_forced*4)"
+	for name, c := range map[string]struct {
+		frameRate float64
+		seconds   int
+		options   string
+		faults    []fault
+		// cutSeconds is the part of the pauses that no segment can hold.
+		cutSeconds float64
+		// splitsRuns is set if a run of B-frames outlasts a segment; see TestRenditionsOfVeryLongBFrameRuns.
+		splitsRuns bool
+	}{
+		"2 fps":                           {frameRate: 2, seconds: 12, options: "-g 4"},
+		"1 fps, 3 B-frames":               {frameRate: 1, seconds: 22, options: "-g 10"},
+		"1 fps, open GOP, 5 B-frames":     {frameRate: 1, seconds: 20, options: "-g 6 -bf 5 -x264-params open-gop=1", splitsRuns: true},
+		"0.5 fps":                         {frameRate: 0.5, seconds: 24, options: "-g 5", splitsRuns: true},
+		"0.2 fps":                         {frameRate: 0.2, seconds: 20, options: "-g 1", cutSeconds: 4},
+		"2 fps, audio leads by 12 s":      {frameRate: 2, seconds: 30, options: "-g 4", faults: []fault{delayVideo(12, 30)}},
+		"10 fps, audio leads by 2.5 s":    {frameRate: 10, seconds: 16, options: "-g 20", faults: []fault{delayVideo(2.5, 9)}},
+		"video starts after 6 s":          {frameRate: 10, seconds: 12, options: "-g 20" + omitVideo(0, 6)},
+		"gap before a keyframe":           {frameRate: 30, seconds: 12, options: keyframesEvery4s + " -bf 0" + omitVideo(5.5, 7.99)},
+		"gap before a keyframe, B-frames": {frameRate: 30, seconds: 12, options: keyframesEvery4s + omitVideo(5, 7.99)},
+		"gap after a keyframe, B-frames":  {frameRate: 30, seconds: 12, options: keyframesEvery4s + omitVideo(4.01, 7.9)},
+		"gaps between B-frames":           {frameRate: 30, seconds: 16, options: "-g 60 -vf select=not(between(t\\,2.05\\,11)*mod(n\\,90))", splitsRuns: true},
+		"pause of 6 s":                    {frameRate: 30, seconds: 16, options: "-g 60 -bf 0" + omitVideo(5.3, 11.25), cutSeconds: 2},
+		"pause of 6 s, B-frames":          {frameRate: 30, seconds: 16, options: "-g 60" + omitVideo(5.3, 11.25), cutSeconds: 2},
+		"pause of 12 s before a keyframe": {frameRate: 30, seconds: 20, options: "-g 60" + omitVideo(3.99, 15.95), cutSeconds: 8},
+		"pause after the first frame":     {frameRate: 30, seconds: 10, options: "-g 60" + omitVideo(0.01, 4.99), cutSeconds: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := encodeNoise(t, c.frameRate, c.seconds, c.options)
+			sent := input
+			for _, fault := range c.faults {
+				sent = muxSentFrames(fault(listSentFrames(t, input)))
+			}
+			servers := publishOver(t, "http mpegts rtmp", sent)
+			require.True(t, slices.EqualFunc(servers["mpegts"].getSegments(), servers["http"].getSegments(), slices.Equal), "push sends regular segments")
+			for _, protocol := range []string{"mpegts", "rtmp"} {
+				require.InDelta(t, c.cutSeconds, requireSameMedia(t, input, servers[protocol]), 0.1, protocol)
+				state := servers[protocol].getState()
+				require.Equal(t, c.cutSeconds > 0, strings.Contains(strings.Join(state.status.Warnings, ""), "video paused"))
+				for _, source := range state.saved {
+					require.True(t, c.cutSeconds > 0 || !source.Discontinuity)
+				}
+			}
+			if !c.splitsRuns {
+				requireOrderedRenditions(t, servers["rtmp"])
+			}
+		})
+	}
+}
+
+// requireOrderedRenditions requires the renditions of a source of up to 30 fps to show each of its frames at its time.
+func requireOrderedRenditions(t *testing.T, server *testServer) {
+	listPTS := func(segments ...[]byte) (timestamps []int64) {
+		for _, frame := range mpegtstest.ReadFrames(t, slices.Concat(segments...)).Video {
+			timestamps = append(timestamps, frame.PTS)
+		}
+		slices.Sort(timestamps)
+		return timestamps
+	}
+	_, renditions := transcodeSegments(t, server)
+	var actual []int64
+	for _, segment := range renditions[0] {
+		actual = append(actual, listPTS(segment)...)
+	}
+	require.Equal(t, listPTS(server.getSegments()...), actual, "PTS of the rendition")
+	require.Len(t, hashPictures(t, slices.Concat(renditions[0]...)), len(actual))
+}
+
+// A run of B-frames that outlasts a segment must be cut, and a job cannot see the frames after its segment.
+func TestRenditionsOfVeryLongBFrameRuns(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "PTS of the rendition", func(t *testing.T) {
+		requireOrderedRenditions(t, publishOver(t, "mpegts", encodeNoise(t, 0.5, 10, "-g 5"))["mpegts"])
+	})
+}
+
+// delayVideo sends the video late, as a slow encoder does, and the rest of it in order from flushTime on.
+func delayVideo(seconds, flushTime float64) fault {
+	return changeFrames("audio", -99, flushTime-seconds/2, func(frame *sentFrame) { frame.time -= seconds })
+}
+
+func TestDroppedLeadingPicturesTakeNoTime(t *testing.T) {
+	t.Parallel()
+	frames := mpegtstest.ReadFrames(t, encodeNoise(t, 1, 25, "-an -g 8 -bf 7 -x264-params open-gop=1:repeat-headers=1")).Video
+	server := publishOver(t, "mpegts", mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: frames[1:]}))["mpegts"]
+	require.Len(t, hashPictures(t, slices.Concat(server.getSegments()...)), 17)
+	for _, source := range server.getState().saved {
+		require.LessOrEqual(t, source.Info.Duration, media.MaxSegmentDuration)
+	}
+}

@@ -1,0 +1,56 @@
+package segmenter
+
+import "github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+
+// An encoder with B-frames derives each DTS from an earlier PTS. So a forward jump in its input shows in
+// the PTS of a few queued frames before the clock meets it in the DTS.
+
+// recordJump moves those frames along with the clock, whose time is that after the jump. The first
+// keyframe or recovery point among them gets the discontinuity, or else the next one does.
+func (s *Segmenter) recordJump(step videoStep) {
+	s.hasJumped, s.hasShortenedPause = true, s.hasShortenedPause || step.isPause
+	if step.shift >= 0 {
+		return
+	}
+	frames, keyframeIndex := s.video.frames, -1
+	for index := range frames {
+		if frame := &frames[index]; frame.PTS+step.shift >= s.clock.getTime()-maxJitter && frame.PTS-frame.DTS > maxSilentGap/2 {
+			if frame.PTS += step.shift; keyframeIndex < 0 && frame.picture.IsRandomAccess() && index >= s.openIndex {
+				keyframeIndex = index
+			}
+		}
+	}
+	for index := range s.cuts {
+		s.cuts[index] = newCut(frames, s.cuts[index].frameCount)
+		frames = frames[s.cuts[index].frameCount:]
+	}
+	if keyframeIndex >= 0 {
+		s.video.frames[keyframeIndex].followsJump, s.hasJumped = true, false
+	}
+	if keyframeIndex > s.openIndex {
+		s.cutBefore(keyframeIndex - s.openIndex)
+	}
+}
+
+// mayPrecedeJump reports whether a PTS of the oldest cut segment, or that at its end, awaits the DTS that confirm it.
+func (s *Segmenter) mayPrecedeJump() bool {
+	frames, count := s.video.frames, s.cuts[0].frameCount
+	return len(frames)-count <= 2*mpegts.UsualReorderDepth && findHighestPTS(frames[:count+1])-s.clock.getTime() > maxSilentGap
+}
+
+// clearWildPTS replaces each PTS that the DTS have not approached. The order of presentation is restored later.
+func (s *Segmenter) clearWildPTS(frames []queuedFrame) {
+	for index := range frames {
+		if frame := &frames[index]; frame.PTS-s.clock.getTime() > maxFinalDelay {
+			frame.PTS = frame.DTS + s.clock.keyframeDelay
+		}
+	}
+}
+
+func findHighestPTS(frames []queuedFrame) int64 {
+	highest := frames[0].PTS
+	for _, frame := range frames {
+		highest = max(highest, frame.PTS)
+	}
+	return highest
+}
