@@ -29,7 +29,7 @@ import (
 
 // build constructs the components, each after those that it uses. It starts none.
 func (s *server) build() error {
-	for _, step := range []func() error{s.loadCredentials, s.buildAdmission, s.buildHealth, s.buildMetadata, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
+	for _, step := range []func() error{s.loadCredentials, s.buildAdmission, s.buildHealth, s.buildMetadata, s.buildDialer, s.buildStorage, s.buildScheduling, s.buildShards, s.buildHandlers, s.buildIngest, s.buildWebhooks, s.registerMetrics} {
 		if err := step(); err != nil {
 			return err
 		}

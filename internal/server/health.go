@@ -9,9 +9,22 @@ import (
 func (s *server) buildHealth() error {
 	s.health = health.New(health.Options{
 		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.listProbedPeers,
+		IsSilent: func(id cluster.ServerID) bool {
+			view, _ := s.membership.GetView()
+			other, isKnown := view.FindServer(id)
+			return isKnown && !other.Live && view.HasQuorum && view.GetSelf().IsEligible()
+		},
 		OnReport: func(report health.Report) { s.membership.SetHealth(report) },
 		Logger:   s.logger,
 	})
+	return nil
+}
+
+// buildDialer follows the components that judge the direct links, which are the probes and etcd.
+func (s *server) buildDialer() error {
+	s.dialer = peer.NewDialer(peer.DialerOptions{Credentials: s.credentials, Membership: s.membership, IsLinkFailed: s.health.IsLinkFailed, Logger: s.logger})
+	s.credentials = s.credentials.WithDialer(s.dialer.DialContext)
+	s.peerClient = s.credentials.NewCallClient()
 	return nil
 }
 

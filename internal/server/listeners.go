@@ -38,8 +38,8 @@ func (s *server) listen() error {
 	addresses := s.config.Listen
 	return errors.Join(
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
-		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, setDeadlines(s.newPublicHandler())),
-		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, setDeadlines(s.newViewerHandler())),
+		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(s.newPublicHandler()))),
+		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(s.newViewerHandler()))),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
 		s.serveSRT(addresses.SRT),
@@ -92,7 +92,7 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	httpServer := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig, Protocols: &protocols, ConnContext: socket.AddConnToContext,
+		Handler: handler, TLSConfig: tlsConfig, Protocols: &protocols, ConnContext: socket.AddConnToContext, ConnState: s.trackConn,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: idleTimeout},
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),

@@ -44,6 +44,7 @@ type server struct {
 
 	credentials peer.Credentials
 	peerClient  *http.Client
+	dialer      *peer.Dialer
 
 	metadata   Metadata
 	format     wire.Format
@@ -69,6 +70,7 @@ type server struct {
 	wasReady   atomic.Bool
 	pauses     monotonic.PauseDetector
 	drain      drainState
+	clients    sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
 	capacity   capacity
 
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
@@ -157,6 +159,9 @@ func (s *server) start(ctx context.Context) error {
 		return fmt.Errorf("register the server: %w", err)
 	}
 	s.copyClockHistory(ctx)
+	s.runTask(s.repairClockHistory)
+	s.runTask(s.dialer.Run)
+	s.runTask(s.resetViewersWhenSlow)
 	s.runTask(s.upgradeFormat)
 	s.runTask(s.pauses.Run)
 	s.runTask(s.measureLoad)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
@@ -68,34 +69,39 @@ func TestDeposedOwnerServesNoOldPlaylist(t *testing.T) {
 
 // A blocking reload would otherwise wait for its timeout of 12 s, on a server that cannot hear of its successor.
 func TestServerWithoutQuorumEndsBlockingReloads(t *testing.T) {
-	testEndOfBlockingReloads(t, PeerPartition)
+	testEndOfBlockingReloads(t, PeerPartition, "^503 .*retry on another server")
+}
+
+// Only the probes can tell this server that the others have taken its shards.
+func TestSilentServerEndsBlockingReloads(t *testing.T) {
+	testEndOfBlockingReloads(t, MetadataPartition, "^0 .*connection reset|^503 .*retry on another server")
 }
 
 // Their responses would queue behind each other on the server's link.
-func TestSlowServerEndsBlockingReloads(t *testing.T) { testEndOfBlockingReloads(t, Delay) }
+func TestSlowServerEndsBlockingReloads(t *testing.T) {
+	testEndOfBlockingReloads(t, Delay, "^0 .*connection reset|^503 .*retry on another server")
+}
 
-func testEndOfBlockingReloads(t *testing.T, fault Fault) {
+func testEndOfBlockingReloads(t *testing.T, fault Fault, expected string) {
 	t.Parallel()
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		c.StartLoad(Load{Duration: 20 * time.Second})
 		page, err := c.Admin.ListChannels(t.Context(), admin.ChannelQuery{})
 		require.NoError(t, err)
-		statuses := make(chan int)
+		outcomes := make(chan string)
 		for _, channel := range page.Channels {
 			url := c.Servers[0].URL + "/hls/" + channel.Name + "/source/index.m3u8"
 			_, text := c.FetchURL(url, time.Second)
 			go func() {
-				status, _ := c.FetchURL(fmt.Sprintf("%s?_HLS_msn=%d", url, strings.Count(text, "#EXTINF")+1), 2*time.Second)
-				statuses <- status
+				status, text := c.FetchURL(fmt.Sprintf("%s?_HLS_msn=%d", url, strings.Count(text, "#EXTINF")+1), 2*time.Second)
+				outcomes <- fmt.Sprint(status, " ", text)
 			}()
 		}
 		time.Sleep(pollInterval)
 		fault.Inject(c, c.Servers[0])
-		var actual []int
 		for range page.Channels {
-			actual = append(actual, <-statuses)
+			assert.Regexp(t, expected, <-outcomes)
 		}
-		require.Subset(t, []int{http.StatusServiceUnavailable}, actual)
 	})
 }
 
@@ -153,4 +159,15 @@ func TestSmallPoolLosesItsServer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The successor sent no heartbeats while the segments were saved, so its own clock cannot date them.
+func TestSuccessorAfterAnOutageKeepsTheDeadlines(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		r := c.StartLoad(Load{Duration: 30 * time.Second})
+		r.RunFault(MetadataPartition, c.Servers[0], 10*time.Second)
+		r.RunFault(Drain, c.Servers[1], time.Second)
+		require.Zero(t, r.RequirePromises().Renditions["160p30"].Missed)
+	})
 }

@@ -1,7 +1,12 @@
 package virtual
 
 import (
+	"fmt"
+	"io"
+	"net"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -129,6 +134,31 @@ func TestShortStallDrainsNoServer(t *testing.T) {
 			time.Sleep(300 * time.Millisecond)
 			revert()
 			requireUnready(t, c, 2500*time.Millisecond)
+		}
+	})
+}
+
+func TestSlowServerResetsOnlyViewers(t *testing.T) {
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		sendRequest := func(path string) net.Conn {
+			conn, err := c.Clients.DialContext(t.Context(), "tcp", "s1:80")
+			require.NoError(t, err)
+			require.NoError(t, conn.SetDeadline(time.Now().Add(2*time.Second)))
+			_, err = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: s1\r\n\r\n", path)
+			require.NoError(t, err)
+			return conn
+		}
+		viewer, other := sendRequest("/hls/unknown/master.m3u8"), sendRequest("/healthz")
+		reused := sendRequest("/hls/unknown/master.m3u8")
+		_, err := fmt.Fprintf(reused, "PUT /v1/viewers HTTP/1.1\r\nHost: s1\r\nAuthorization: Bearer %s\r\nContent-Length: 100\r\n\r\n{", adminToken)
+		require.NoError(t, err)
+		Delay.Inject(c, c.Servers[0])
+		_, err = io.ReadAll(viewer)
+		require.ErrorIs(t, err, syscall.ECONNRESET)
+		for _, conn := range []net.Conn{other, reused} {
+			require.NoError(t, conn.SetDeadline(time.Now().Add(time.Second)))
+			_, err = io.ReadAll(conn)
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		}
 	})
 }

@@ -34,6 +34,8 @@ type link struct {
 	lateTicks  [maxLateCount]tick // Of the latest late probes, newest first; 0 for none.
 	lateSince  tick               // Of the first late probe after the latest timely one; 0 for none.
 	accusation hold
+	// isFailed lasts from a stall to the end of its accusation, unless either end is found to be at fault.
+	isFailed bool
 	// explainedAt is the latest tick at which either end was known to be at fault. The earlier late probes are no sign of load.
 	explainedAt tick
 

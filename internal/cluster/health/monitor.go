@@ -28,6 +28,9 @@ type Options struct {
 	Client *peer.StreamClient
 	// ListPeers returns the peer URL of each server to probe. Those servers must probe this one too.
 	ListPeers func() map[cluster.ServerID]string
+	// IsSilent, if set, reports whether a server's heartbeats are missing. It is then accused too, because
+	// without the metadata store only a probe can tell it that it has lost its work.
+	IsSilent func(cluster.ServerID) bool
 	// OnReport receives the state after every tick.
 	OnReport func(Report)
 	Logger   *slog.Logger
@@ -40,8 +43,10 @@ type Report struct {
 	// IsIsolated is set while nothing arrives from any of at least two peers.
 	IsIsolated bool
 	// IsSelfAtFault is set while most links of this server are bad, and most links of each peer are clean.
-	// The peers' accusations must cross those links, and can take seconds.
+	// Accusations must cross the bad links, so two may not arrive together for seconds.
 	IsSelfAtFault bool
+	// IsAccusationConfirmed is set while most links of this server are bad, and one peer accuses it.
+	IsAccusationConfirmed bool
 }
 
 // Monitor probes this server's peers and answers their probes. It implements cluster.Health.
@@ -55,8 +60,8 @@ type Monitor struct {
 	avoidance    map[cluster.ServerID]hold // From ReportLate.
 	report       Report
 	hasLateLinks bool
-	// The latest ticks at which most links of this server worked, and at which a peer had late links.
-	workedAt, peerHadLateLinksAt tick
+	// The latest ticks at which most links of this server worked, at which a peer had late links, and at which one accused this server.
+	workedAt, peerHadLateLinksAt, accusedAt tick
 }
 
 // New returns a monitor that suspects no server.
@@ -79,6 +84,9 @@ func (m *Monitor) Run(ctx context.Context) {
 			if !l.isProbing {
 				l.isProbing = true
 				probes.Go(func() { m.sendProbe(ctx, peerURLs[id], l, request) })
+			}
+			if m.now%paddingTicks == 0 {
+				probes.Go(func() { m.sendPadding(ctx, peerURLs[id]) })
 			}
 		}
 		m.mutex.Unlock()
@@ -117,14 +125,17 @@ func (m *Monitor) updateReport() {
 	if workingCount >= majority || len(m.links) < MinAccuserCount {
 		m.workedAt = m.now
 	}
+	isRecent := func(at tick) bool { return at > 0 && m.now-at < windowTicks }
 	report := Report{
-		IsIsolated:    len(m.links) >= MinAccuserCount && heardCount == 0,
-		IsSelfAtFault: m.now-m.workedAt >= silenceTicks && (m.peerHadLateLinksAt == 0 || m.now-m.peerHadLateLinksAt >= windowTicks),
+		IsIsolated:            len(m.links) >= MinAccuserCount && heardCount == 0,
+		IsAccusationConfirmed: m.workedAt < m.now && isRecent(m.accusedAt),
+		IsSelfAtFault:         m.now-m.workedAt >= silenceTicks && !isRecent(m.peerHadLateLinksAt),
 	}
 	isAccused := m.report.countAccusers(m.options.Self) >= MinAccuserCount
 	for id, l := range m.links {
 		wasAccused := l.accusation.isActive(m.now)
-		if isAccused || m.report.countAccusers(id) >= MinAccuserCount {
+		isExplained := isAccused || m.report.countAccusers(id) >= MinAccuserCount
+		if isExplained {
 			l.explainedAt = m.now
 		}
 		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks || l.isStalled(m.now) && workingCount >= majority) {
@@ -133,7 +144,8 @@ func (m *Monitor) updateReport() {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)
 			}
 		}
-		if l.accusation.isActive(m.now) && workingCount >= majority {
+		l.isFailed = l.accusation.isActive(m.now) && !isExplained && (l.isFailed || l.isStalled(m.now))
+		if l.accusation.isActive(m.now) && workingCount >= majority || m.options.IsSilent != nil && m.options.IsSilent(id) {
 			report.addAccusations(m.options.Self, id)
 		}
 		if m.now-l.heardAt < silenceTicks {
@@ -167,6 +179,14 @@ func (m *Monitor) IsSlow(id cluster.ServerID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.report.countAccusers(id) >= MinAccuserCount
+}
+
+// IsLinkFailed reports whether the link to the server has stalled, while neither end is at fault.
+func (m *Monitor) IsLinkFailed(id cluster.ServerID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	l := m.links[id]
+	return l != nil && l.isFailed
 }
 
 // IsSuspect implements cluster.Health.

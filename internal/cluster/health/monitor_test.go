@@ -88,7 +88,7 @@ func TestServerFindsItselfAtFaultUnlessAPeerHasLateLinksToo(t *testing.T) {
 			m.links[healthy].addLateProbe(m.now + 1)
 			m.runTicks(1, true)
 		}
-		return m.report.IsSelfAtFault
+		return m.report.IsSelfAtFault || m.report.IsAccusationConfirmed
 	}
 	require.False(t, isAtFaultAfter(silenceTicks))
 	require.True(t, isAtFaultAfter(maxLateCount))
@@ -96,4 +96,10 @@ func TestServerFindsItselfAtFaultUnlessAPeerHasLateLinksToo(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, isAtFaultAfter(windowTicks-1))
 	require.True(t, isAtFaultAfter(1))
+
+	for _, received := range []probe{{sender: faulty, accused: []cluster.ServerID{self}, hasLateLinks: true}, {sender: healthy, hasLateLinks: true}} {
+		_, err = m.receiveProbe(t.Context(), wire.Append(nil, wire.LatestVersion, &received))
+		require.NoError(t, err)
+	}
+	require.True(t, isAtFaultAfter(windowTicks-1), "one accuser outweighs the peers' late links")
 }

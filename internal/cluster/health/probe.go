@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
@@ -18,6 +19,10 @@ const (
 	// probeTimeout is below TCP's minimum retransmission timeout of 200 ms. A link has one probe in
 	// flight, so no later packet reveals a loss sooner, and each lost packet makes a probe late.
 	probeTimeout = 3 * timing.Tick
+	// Padding exceeds a jumbo frame. On a link that drops only large packets, it blocks the probes behind it.
+	paddingProcedure = "padding"
+	paddingSize      = 9 << 10
+	paddingTicks     = tick(timing.Failure / timing.Tick)
 )
 
 type probe struct {
@@ -36,7 +41,10 @@ func (p *probe) CodeFields(c *wire.Codec) {
 
 // RegisterPeerRoutes registers the route that answers probes.
 func (m *Monitor) RegisterPeerRoutes(router httpapi.Router) {
-	router.HandleFunc("GET "+probePath, peer.Procedures{probeProcedure: m.receiveProbe}.ServeHTTP)
+	router.HandleFunc("GET "+probePath, peer.Procedures{
+		probeProcedure:   m.receiveProbe,
+		paddingProcedure: func(_ context.Context, padding []byte) ([]byte, error) { return slices.Clone(padding), nil },
+	}.ServeHTTP)
 }
 
 func (m *Monitor) encodeProbe() []byte {
@@ -56,6 +64,12 @@ func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, reques
 	}
 }
 
+func (m *Monitor) sendPadding(ctx context.Context, peerURL string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, _ = m.options.Client.Call(ctx, peerURL+probePath, paddingProcedure, make([]byte, paddingSize)) // Only the probes count.
+}
+
 func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error) {
 	var p probe
 	if err := wire.Decode(request, wire.LatestVersion, &p); err != nil {
@@ -67,7 +81,9 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 		if l.processID != p.processID { // A new process does not answer for its predecessor.
 			*l = link{isProbing: l.isProbing, processID: p.processID}
 		}
-		if l.heardAt, l.accused = m.now, p.accused; p.hasLateLinks {
+		if l.heardAt, l.accused = m.now, p.accused; slices.Contains(p.accused, m.options.Self) {
+			m.accusedAt = m.now
+		} else if p.hasLateLinks {
 			m.peerHadLateLinksAt = m.now
 		}
 	}

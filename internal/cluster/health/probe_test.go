@@ -1,10 +1,19 @@
 package health
 
 import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -12,4 +21,49 @@ func TestProbeIsReadableInFormatVersion2(t *testing.T) {
 	var received probe
 	require.NoError(t, wire.Decode(New(Options{Self: 7}).encodeProbe(), 2, &received))
 	require.EqualValues(t, 7, received.sender)
+}
+
+// blackHoleConn delivers nothing from its first large write on, like TCP on a link that drops large packets.
+type blackHoleConn struct {
+	net.Conn
+	isBlocked bool
+}
+
+func (c *blackHoleConn) Write(data []byte) (int, error) {
+	if c.isBlocked = c.isBlocked || len(data) > 1300; c.isBlocked {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestLinkThatDropsOnlyLargePacketsFails(t *testing.T) {
+	nettest.Run(t, 1, func(t *testing.T, network *nettest.Network) {
+		peerURLs := map[cluster.ServerID]string{}
+		for _, id := range []cluster.ServerID{faulty, healthy} {
+			mux := http.NewServeMux()
+			New(Options{Self: id}).RegisterPeerRoutes(mux)
+			server := network.AddHost(id.String()).StartProcess().NewServer(t, mux)
+			server.Start()
+			peerURLs[id] = server.URL
+		}
+		process := network.AddHost("self").StartProcess()
+		credentials := peer.NewCredentials("secret", nil).WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := process.DialContext(ctx, network, address)
+			if err == nil && strings.HasSuffix(peerURLs[faulty], address) {
+				conn = &blackHoleConn{Conn: conn}
+			}
+			return conn, err
+		})
+		m := New(Options{
+			Self: self, Client: peer.NewStreamClient(credentials.NewDataClient()), OnReport: func(Report) {}, Logger: slog.New(slog.DiscardHandler),
+			ListPeers: func() map[cluster.ServerID]string { return peerURLs },
+		})
+		go m.Run(t.Context())
+		time.Sleep(3 * time.Second)
+		for range 100 {
+			require.True(t, m.IsLinkFailed(faulty))
+			require.False(t, m.IsLinkFailed(healthy))
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
@@ -21,7 +22,7 @@ type record struct {
 	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount
 	// intervals ago. A server whose record is older than any horizon is silent.
 	horizon  int64
-	accused  []cluster.ServerID // See package health.
+	accused  []cluster.ServerID // See package health. It includes the writer while that finds itself at fault.
 	revision int64              // Revision of the entry; not stored.
 	// endsSilence is set by the watch on a process's first heartbeat after it was silent; not stored.
 	endsSilence bool
@@ -44,6 +45,8 @@ func (r *record) CodeFields(c *wire.Codec) {
 	}
 	wire.Slice(c, &r.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
 }
+
+func (r *record) accusesItself() bool { return slices.Contains(r.accused, r.server.ID) }
 
 // decodeRecord returns the zero record for an absent entry.
 func decodeRecord(entry kv.Entry) (record, error) {

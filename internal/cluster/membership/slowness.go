@@ -12,11 +12,15 @@ import (
 )
 
 // SetHealth takes the latest result of the probes. The heartbeats carry this server's accusations to
-// the servers that are not its neighbors.
+// the servers that are not its neighbors, and its verdict on itself to all.
 func (t *Tracker) SetHealth(report health.Report) {
 	t.update(func() {
 		t.health = report
-		if accused := report.Accusations[t.view.Self]; !slices.Equal(accused, t.self.accused) {
+		accused := report.Accusations[t.view.Self]
+		if t.isSelfAtFaultLocked() {
+			accused = append(slices.Clip(accused), t.view.Self)
+		}
+		if !slices.Equal(accused, t.self.accused) {
 			t.self.accused = accused
 			notify.Send(t.wake)
 		}
@@ -27,8 +31,27 @@ func (t *Tracker) SetHealth(report health.Report) {
 	})
 }
 
-// countAccusersLocked returns the number of accusers by server. Only those count that are live and do
-// not drain, so at least two servers stay eligible to hold each object.
+func (t *Tracker) isSelfAtFaultLocked() bool {
+	// Only a neighbor of all servers can tell a fault from a busy cluster; see countSlowAccusersLocked.
+	return t.health.IsSelfAtFault || t.health.IsAccusationConfirmed && len(t.records) <= 1+cluster.MaxNeighborCount
+}
+
+// isSlowLocked takes a server's word that it is at fault, because it has then given up its workers and
+// viewers, while the others' probes may succeed. Some server must remain to take over its shards.
+func (t *Tracker) isSlowLocked(stored record, accuserCounts map[cluster.ServerID]int) bool {
+	if accuserCounts[stored.server.ID] < health.MinAccuserCount && !stored.accusesItself() {
+		return false
+	}
+	for _, other := range t.records {
+		if t.isLiveLocked(other) && !other.server.Draining && !other.accusesItself() && accuserCounts[other.server.ID] < health.MinAccuserCount {
+			return t.isLiveLocked(stored)
+		}
+	}
+	return false
+}
+
+// countAccusersLocked returns the number of accusers by server. Only live ones count, so at least two
+// other servers remain to hold each object.
 func (t *Tracker) countAccusersLocked() (counts map[cluster.ServerID]int) {
 	for _, stored := range t.records {
 		// A probe needs no commit, so it is the first to bring an accusation.
@@ -36,14 +59,16 @@ func (t *Tracker) countAccusersLocked() (counts map[cluster.ServerID]int) {
 		if accused == nil {
 			accused = stored.accused
 		}
-		if len(accused) == 0 || !t.isLiveLocked(stored) || stored.server.Draining {
+		if len(accused) == 0 || !t.isLiveLocked(stored) {
 			continue
 		}
 		if counts == nil {
 			counts = map[cluster.ServerID]int{}
 		}
 		for _, id := range accused {
-			counts[id]++
+			if id != stored.server.ID {
+				counts[id]++
+			}
 		}
 	}
 	return counts

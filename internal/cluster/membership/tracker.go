@@ -230,10 +230,10 @@ func (t *Tracker) update(modify func()) {
 
 func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.ServerID]int) cluster.Server {
 	stored.server.Live = t.isLiveLocked(stored)
-	stored.server.Slow = stored.server.Live && accuserCounts[stored.server.ID] >= health.MinAccuserCount
+	stored.server.Slow = t.isSlowLocked(stored, accuserCounts)
 	if stored.processID == t.self.processID && !stored.hasLeft {
 		// This process runs, so if it appears silent, its heartbeats are late.
-		stored.server.Slow = stored.server.Slow || !stored.server.Live || t.health.IsSelfAtFault
+		stored.server.Slow = stored.server.Slow || !stored.server.Live || t.isSelfAtFaultLocked()
 	}
 	stored.server.Draining = stored.server.Draining || stored.server.Slow
 	return stored.server

@@ -50,6 +50,13 @@ func (c Credentials) NewCallClient() *http.Client {
 	protocols.SetUnencryptedHTTP2(true)
 	transport := c.newTransport(&protocols)
 	transport.MaxConnsPerHost = 4
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		// Otherwise the kernel delivers an abandoned connection's calls after a partition, however old they are.
+		socket.ResetOnClose(conn)
+		return conn, err
+	}
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: 2 * pingInterval}
 	return &http.Client{Transport: &authenticator{transport, "Bearer " + c.token}}
 }

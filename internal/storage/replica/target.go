@@ -128,11 +128,12 @@ func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, exc
 
 // selectDrainingTarget returns a live server that drains and is not in excluded, or nil. It is the last
 // resort of a write: of three servers, one failure during a drain would otherwise leave only one.
-func (s *targetSet) selectDrainingTarget(excluded []*target) *target {
+// A slow server comes last.
+func (s *targetSet) selectDrainingTarget(excluded []*target) (best *target) {
 	for _, t := range s.ordered {
-		if t.Live && t.Draining && !containsServer(excluded, t.ID) {
-			return t
+		if t.Live && t.Draining && !containsServer(excluded, t.ID) && (best == nil || best.Slow) {
+			best = t
 		}
 	}
-	return nil
+	return best
 }

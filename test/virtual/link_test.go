@@ -1,0 +1,69 @@
+package virtual
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
+)
+
+func countShards(c *Cluster, s *Server) int {
+	servers := c.GetStatus().Servers
+	return servers[slices.IndexFunc(servers, func(status admin.ServerStatus) bool { return status.Name == s.Name })].ShardCount
+}
+
+// Of seven servers, those at a distance of three do not probe each other.
+func TestServersReachEachOtherAroundAFailedLink(t *testing.T) {
+	for serverCount, distance := range map[int]int{3: 1, 7: 3} {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{ServerCount: serverCount}, func(t *testing.T, c *Cluster) {
+				r := c.StartLoad(Load{Duration: 50 * time.Second, ChannelCount: 20, WorkerCount: 3, SlotsPerWorker: 30})
+				index := slices.Index(c.Servers, c.FindLeader()) + 1
+				first, other := c.Servers[index%serverCount], c.Servers[(index+distance)%serverCount]
+				recordRecovery := r.RecordFault(first.URL, "failed link")
+				revert := c.Network.AddRules(nettest.Rule{From: first.Host, To: other.Host, LossShare: 1}, nettest.Rule{From: other.Host, To: first.Host, LossShare: 1})
+				time.Sleep(12 * time.Second)
+				missedCount := c.GetStatus().Renditions[0].Missed
+				page, err := c.Admin.ListChannels(t.Context(), admin.ChannelQuery{})
+				require.NoError(t, err)
+				for _, channel := range page.Channels {
+					for _, s := range []*Server{first, other} {
+						status, text := c.FetchURL(s.URL+"/hls/"+channel.Name+"/source/index.m3u8", time.Second)
+						require.Equal(t, http.StatusOK, status, text)
+					}
+				}
+				requireUnready(t, c, 10*time.Second)
+				revert()
+				recordRecovery()
+				time.Sleep(10 * time.Second)
+				require.Equal(t, missedCount, c.GetStatus().Renditions[0].Missed)
+				require.NoError(t, r.WaitForResult().Err())
+			})
+		})
+	}
+}
+
+func TestSlowServerLosesItsShardsWhileAnotherDrains(t *testing.T) {
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		r := c.StartLoad(Load{Duration: 40 * time.Second})
+		draining, slow := c.Servers[0], c.Servers[1]
+		endDrain := Drain.Inject(c, draining)
+		time.Sleep(5 * time.Second)
+		recordRecovery := r.RecordFault(slow.URL, "delay")
+		revert := impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, slow)
+		time.Sleep(1500 * time.Millisecond)
+		require.Zero(t, countShards(c, slow))
+		time.Sleep(10 * time.Second)
+		revert()
+		recordRecovery()
+		endDrain()
+		r.RequirePromises()
+	})
+}
