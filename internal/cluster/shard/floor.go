@@ -24,7 +24,10 @@ func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, pu
 		floors []int64
 	}
 	var observations []observation
-	for m.loadHistory(ctx) != nil && monotonic.Sleep(ctx, timing.Poll) {
+	for m.loadHistory(ctx) != nil {
+		if !monotonic.Sleep(ctx, timing.Poll) {
+			return
+		}
 	}
 	update := func() {
 		if floors, revision, err := m.readFloors(ctx); err == nil {

@@ -41,7 +41,8 @@ func (h *history) findCheckpoint(instant time.Duration) checkpoint {
 func (h *history) addCheckpoint(newest checkpoint, retention time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	all := append(h.checkpoints, newest)
+	h.checkpoints = append(h.checkpoints, newest)
+	all := h.checkpoints
 	for len(all) > 1 && newest.at-all[1].at >= max(retention, playlist.RemovalGrace) {
 		all = all[1:]
 	}

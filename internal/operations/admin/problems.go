@@ -99,7 +99,7 @@ func (d *diagnosis) checkServers() {
 			downNames = append(downNames, server.Name)
 		}
 		if server.DiskFailing {
-			d.addProblem(SeverityCritical, "Disk failing", "Writes fail on %s; its disk is full or broken.", server.Name)
+			d.addProblem(SeverityCritical, "Disk failing", "Writes fail on %s; its disk is broken or hangs.", server.Name)
 		}
 		objectCount += server.UnderReplicated
 	}
