@@ -6,3 +6,16 @@
 - **Fix.** Each step proposes the correction that undoes it, and the peak skew of the next second decides. [The design and its numbers](input-repair.md#realigning-by-arrival).
 - **Cost.** A segment may wait up to 2 s for that decision, only after a step.
 - **Test.** `TestRandomPublishersStayInSync`, `TestSoundAndPictureStayTogether`.
+
+## Numbered segments
+
+A forward jump of the audio under 2 s was taken for a loss, filled with silence, and left the sound late. A gap of over 1 s is now refused if the audio has
+all the samples for its video (`TestSoundAndPictureStayTogether`).
+
+## Still open
+
+| Case | Why | Expected failure |
+| --- | --- | --- |
+| The publisher's muxer sorts by timestamp | A forward jump gives the same bytes at the same times as lost frames, so any correction would damage a valid stream. FFmpeg clamps a backward jump, as it does the overlap of concatenated files, where the timestamps are right. | `TestSortedJumpIsRealigned` |
+| A jump up to 1 s in a numbered segment, or up to 2 s between two | Muxers group audio by 0.4 s, so a segment's tracks differ that much anyway, and a false refusal ends a broadcast. | `TestSmallJumpInANumberedSegmentIsRefused` |
+| A jump in a stream with still periods: 9, 9 and 13 of 500 new seeds in three of the cases | The order of arrival is exact only between evenly spaced frames. | `TestJumpDuringAStillScreenIsRealigned` |

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
@@ -150,4 +152,14 @@ func TestDroppedLeadingPicturesTakeNoTime(t *testing.T) {
 	for _, source := range server.getState().saved {
 		require.LessOrEqual(t, source.Info.Duration, media.MaxSegmentDuration)
 	}
+}
+
+func TestFirstFrameHasALongerTimeout(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, func(options *ingest.Options) { options.IdleTimeout = 500 * time.Millisecond })
+	client, err := connectRTMP(t, server.rtmpAddress, streamKey)
+	require.NoError(t, err)
+	writer := &rtmpWriter{t: t, client: client}
+	require.NoError(t, writer.WriteVideo(mpegts.Frame{Data: []byte(mpegtstest.SPS + mpegtstest.PPS)}))
+	server.waitForDisconnect(t, "no audio or video frame arrived for 1.5s")
 }

@@ -28,6 +28,10 @@ const (
 	queueLength    = 8
 	maxQueuedBytes = 2 * media.MaxSegmentSize
 
+	// firstFrameTimeoutFactor lengthens IdleTimeout before the first frame. At a low frame rate, x264 delays its
+	// output by many seconds, and FFmpeg holds the audio back for 10 s of that.
+	firstFrameTimeoutFactor = 3
+
 	reasonCleanEnd = "publisher ended the broadcast"
 )
 
@@ -51,6 +55,7 @@ type session struct {
 	cutCount   int64
 	savedCount atomic.Int64
 	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
+	hasFrame   atomic.Bool // A frame has arrived, not only parameter sets.
 	isBlocked  atomic.Bool // The session waits for the cluster, so silence is not the publisher's fault.
 }
 
@@ -156,11 +161,17 @@ func (s *session) readStream(read func(mpegts.FrameWriter) error) (err error) {
 
 func (s *session) WriteVideo(frame mpegts.Frame) error {
 	s.hasNewData.Store(true)
+	if !s.hasFrame.Load() {
+		for unitType := range mpegts.IterateHeaders(frame.Data) {
+			s.hasFrame.Store(mpegts.IsSlice(unitType))
+		}
+	}
 	return s.segmenter.WriteVideo(frame)
 }
 
 func (s *session) WriteAudio(frame mpegts.Frame) error {
 	s.hasNewData.Store(true)
+	s.hasFrame.Store(true)
 	return s.segmenter.WriteAudio(frame)
 }
 
@@ -171,7 +182,6 @@ func (s *session) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
 
 // watchPublisher returns when reading must stop.
 func (s *session) watchPublisher() {
-	idleTimeout := s.service.options.IdleTimeout
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	// Idle time is counted in ticks, so that a pause of this process does not look like silence.
@@ -183,6 +193,10 @@ func (s *session) watchPublisher() {
 		}
 		if idleTime += checkInterval; s.hasNewData.Swap(false) || s.isBlocked.Load() {
 			idleTime = 0
+		}
+		idleTimeout := s.service.options.IdleTimeout
+		if !s.hasFrame.Load() {
+			idleTimeout *= firstFrameTimeoutFactor
 		}
 		if idleTime >= idleTimeout {
 			s.stopReading(newStatusError(http.StatusRequestTimeout, "no audio or video frame arrived for %v", idleTimeout))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // fault changes the frames that a publisher sends.
@@ -108,6 +109,8 @@ func TestSoundAndPictureStayTogether(t *testing.T) {
 		"one late audio frame":              {faults: []fault{shiftFrames("audio", 5.01, 5.03, 0.6)}},
 		"audio jumps forward":               {faults: []fault{shiftFrames("audio", 5.2, 99, 100)}, upload: 400},
 		"audio jumps by 2.5 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 2.5)}},
+		"audio jumps by 1.2 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 1.2)}, upload: 400},
+		"audio stops for 1.2 s":             {faults: []fault{dropAudio(5.2, 6.4)}, lostBeepCount: 1, warning: "silence", upload: 201},
 		"audio jumps by 0.6 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 0.6)}},
 		"audio jumps back by 0.6 s":         {faults: []fault{shiftFrames("audio", 5.2, 99, -0.6)}, upload: 400},
 		"audio jumps by 0.3 s, grouped":     {options: "-ar 22050", faults: []fault{groupAudio(0.35), shiftFrames("audio", 5.2, 99, 0.3)}},
@@ -165,6 +168,24 @@ func TestSoundAndPictureStayTogether(t *testing.T) {
 			checkUploads(t, input, cutSentFrames(frames), c.upload, signalSeconds-c.lostBeepCount)
 		})
 	}
+}
+
+// A muxer that sorts by timestamp turns a jump into the stream that a loss of frames gives.
+func TestSortedJumpIsRealigned(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "flashes .*, beeps", func(t *testing.T) {
+		frames := shiftFrames("audio", 5.2, 99, 0.4)(listSentFrames(t, encodeSignal(t, "")))
+		frames = changeFrames("audio", 5.2, 99, func(frame *sentFrame) { frame.time += 0.4 })(frames)
+		requireSync(t, publishOver(t, "mpegts", muxSentFrames(frames))["mpegts"].getSegments(), signalSeconds)
+	})
+}
+
+// Segments are independent requests, and their edges blur the tracks' lengths by this much.
+func TestSmallJumpInANumberedSegmentIsRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `Expect "201 `, func(t *testing.T) {
+		checkUploads(t, nil, cutSentFrames(shiftFrames("audio", 5.2, 99, 0.4)(listSentFrames(t, encodeSignal(t, "")))), 400, 0)
+	})
 }
 
 func checkUploads(t *testing.T, input []byte, segments [][]byte, expectedStatus, beepCount int) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const (
@@ -143,6 +144,20 @@ func addLaterDrop(change modelChange, tracks int) modelChange {
 		elapsed := f.captureTime - faultTicks - 8*second
 		return change(f, fault) && (!f.isIn(tracks) || elapsed < 0 || elapsed > fault.pause)
 	}
+}
+
+// Without a second of evenly spaced frames, the order of arrival is too coarse to show a small jump.
+func TestJumpDuringAStillScreenIsRealigned(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "Max difference", func(t *testing.T) {
+		frames := newModel(rand.New(rand.NewPCG(10123, 9)), true)
+		for index, frame := range frames {
+			if frame.isAudio && frame.captureTime >= faultTicks {
+				frames[index].step = 2 * second / 3
+			}
+		}
+		assert.InDelta(t, 0, measureSyncError(t, frames), 2*second/10)
+	})
 }
 
 func TestRandomPublishersStayInSync(t *testing.T) {

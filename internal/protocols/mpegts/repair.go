@@ -113,13 +113,16 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 			return false, fmt.Errorf("audio PTS %d is outside the segment's video, %d to %d; give both tracks the same clock, or send a continuous stream", pts, startDTS, latestPTS)
 		}
 		if index > 0 && audio[index].PTS <= audio[index-1].PTS {
-			// Later segments cannot follow a correction. A forward jump is not refused, because lost frames look the same.
+			// Later segments cannot follow a correction.
 			if earlier := audio[max(0, index-2)].PTS; audio[index].PTS < earlier-2*MaxAudioGap {
 				return false, fmt.Errorf("audio PTS goes backward from %d to %d inside the segment; give both tracks the same clock, or send a continuous stream", earlier, audio[index].PTS)
 			}
 			SortLastDTS(index+1, func(index int) *int64 { return &audio[index].PTS })
 			hasChanged = true
 		}
+	}
+	if err := checkForwardJump(audio, endDTS-startDTS); err != nil {
+		return false, err
 	}
 	for index := range audio {
 		audio[index].DTS = audio[index].PTS
@@ -134,6 +137,21 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 	filled := FillAudio(audio, GetAudioConfig(audio[len(audio)/2].Data), startPTS, endPTS)
 	stream.Audio = filled.Frames
 	return hasChanged || filled.SilenceTicks > 0 || len(filled.Frames) != len(audio), nil
+}
+
+// checkForwardJump refuses a gap in audio that has all the samples for videoTicks, and so has lost none.
+func checkForwardJump(audio []Frame, videoTicks int64) error {
+	const minJump, tolerance = TicksPerSecond, TicksPerSecond / 4
+	sampleTicks, jumpIndex := GetAudioTicks(audio[0].Data), 0
+	for index := 1; index < len(audio); index++ {
+		if sampleTicks += GetAudioTicks(audio[index].Data); audio[index].PTS-audio[index-1].PTS > minJump {
+			jumpIndex = index
+		}
+	}
+	if jumpIndex > 0 && max(sampleTicks-videoTicks, videoTicks-sampleTicks) < tolerance {
+		return fmt.Errorf("audio PTS jumps from %d to %d inside the segment; give both tracks the same clock, or send a continuous stream", audio[jumpIndex-1].PTS, audio[jumpIndex].PTS)
+	}
+	return nil
 }
 
 func (l Layout) findFreePID() uint16 {
