@@ -40,11 +40,12 @@ func (c *Channel) advanceMediaClock(source *Source, now time.Duration) {
 // checkRate refuses a source that comes too early, and reports whether its broadcast has gained reportedLead.
 func (c *Channel) checkRate(source *Source, now time.Duration) (isAhead bool, err error) {
 	lead := c.computeMediaClock(source, now) - now
+	// The window can be longer than maxWindowLength after an outage, which is not the publisher's doing.
+	oldest := c.findSegment(c.GetNextSequence() - maxWindowLength)
 	switch {
 	case lead > maxLead:
 		return true, fmt.Errorf("%w: the channel would be %v ahead of real time; the limit is %v", ErrRateExceeded, lead.Round(time.Millisecond), maxLead)
-	case len(c.segments) >= maxWindowLength && !c.hasEndTag():
-		c.wakeAt = 0 // Propose trims the window when it can.
+	case oldest != nil && now < oldest.savedAt+minListingDuration && !c.hasEndTag():
 		return true, fmt.Errorf("%w: the limit is %d segments in %v", ErrRateExceeded, maxWindowLength, minListingDuration)
 	}
 	return source.Index > 0 && lead-c.initialLead > reportedLead, nil

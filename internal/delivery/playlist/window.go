@@ -16,6 +16,8 @@ const (
 	reloadGrace = 3 * media.TargetDuration
 	// maxWindowLength bounds the state of a channel, and thereby its segment rate.
 	maxWindowLength = 128
+	// maxGraceLength is what the highest rate reaches in one reloadGrace. Further outages do not lengthen the window.
+	maxGraceLength = int(maxWindowLength * (minListingDuration + reloadGrace) / minListingDuration)
 	// endedListingDuration is how long playlists remain after their broadcast has ended.
 	endedListingDuration = 15 * time.Second
 
@@ -28,19 +30,17 @@ const (
 // proposeTrim slides the window, or empties it some time after the broadcast has ended. The start
 // of the window is committed, so it never moves backward with a change of owner.
 func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
-	if now < c.trimmableAt && !c.hasEndTag() { // An outage also restarts endedListingDuration.
-		c.wakeAt = min(c.wakeAt, c.trimmableAt)
-		return records
-	}
 	complete := c.segments[:c.countCompleteSegments()]
 	removalCount := max(countExpiredSegments(complete, now), c.countOutdatedSegments(complete, now))
+	if !c.hasReached(c.trimmableAt, now) {
+		removalCount = min(removalCount, max(0, len(c.segments)-maxGraceLength))
+	}
 	if removalCount > 0 {
 		removalCount -= len(c.findListedPreroll(complete[removalCount]))
 	}
 	if c.hasEndTag() && !c.hasRequestRecord && len(complete) > 0 {
-		c.wakeAt = min(c.wakeAt, c.activeAt+endedListingDuration)
 		removalCount = 0
-		if now >= c.wakeAt {
+		if c.hasReached(c.activeAt+endedListingDuration, now) { // An outage also restarts this period.
 			removalCount = len(complete)
 		}
 	}
