@@ -11,11 +11,14 @@ import (
 // others meanwhile. A shard is unavailable while it loads, and the loads of one claim delay each other.
 const handoverShare = 1.0 / 32
 
+// rebalanceShare is the same for a claim from a healthy server, so that balancing takes as long with any shard count.
+const rebalanceShare = handoverShare / 2
+
 // planClaims returns the shards that view.Self should claim. Every server computes the same plan
 // from the same inputs; while their inputs differ, the conditional claim picks one of them.
 //
 // Shards without an eligible owner go to the other servers with the fewest. If there are none such and
-// mayRebalance is set, a server that is two or more shards below the most loaded takes one from it.
+// mayRebalance is set, a server that is two or more shards below the most loaded takes some from it.
 func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (claims []int) {
 	type candidate struct {
 		ownerRecord
@@ -60,7 +63,10 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 	}
 	mostLoaded, leastLoaded := slices.MaxFunc(candidates, compareLoad), slices.MinFunc(candidates, compareLoad)
 	if mayRebalance && len(orphans) == 0 && len(self.shards) == len(leastLoaded.shards) && len(mostLoaded.shards) >= len(self.shards)+2 {
-		return []int{mostLoaded.shards[int(view.Self)%len(mostLoaded.shards)]}
+		count := min(max(1, int(rebalanceShare*float64(len(owners)))), (len(mostLoaded.shards)-len(self.shards))/2)
+		for offset := range count {
+			claims = append(claims, mostLoaded.shards[(int(view.Self)+offset)%len(mostLoaded.shards)])
+		}
 	}
 	return claims
 }

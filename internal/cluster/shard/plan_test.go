@@ -1,0 +1,31 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+)
+
+func TestAddedServerGetsItsShareWithinAMinuteWithAnyShardCount(t *testing.T) {
+	for _, shardCount := range []int{4, 64, 127, MaxCount} {
+		view := &cluster.View{Self: 4}
+		for id := range view.Self {
+			view.Servers = append(view.Servers, cluster.Server{ID: id + 1, Live: true})
+		}
+		owners := make([]ownerRecord, shardCount)
+		for index := range owners {
+			owners[index].server = cluster.ServerID(1 + index%3)
+		}
+		claimedCount := 0
+		for range (time.Minute - rebalanceDelay) / rebalanceInterval {
+			for _, index := range planClaims(view, owners, true) {
+				owners[index].server = view.Self
+				claimedCount++
+			}
+		}
+		require.InDelta(t, shardCount/4, claimedCount, 1, "%d shards", shardCount)
+	}
+}
