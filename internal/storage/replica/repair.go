@@ -85,12 +85,22 @@ func (p *repairer) run() {
 	r := p.replica
 	ticker := time.NewTicker(repairRetryInterval)
 	defer ticker.Stop()
-	for r.ctx.Err() == nil {
+	for hadQuorum := false; r.ctx.Err() == nil; {
 		view, changed := r.options.Membership.GetView()
+		if view.HasQuorum && !hadQuorum {
+			hadQuorum = true
+			if count := r.store.DiscardForeignObjects(r.options.GetRevision()); count > 0 {
+				r.options.Logger.Warn("discarded segments that are not of this cluster's history", "count", count)
+			}
+		}
 		wasFailing := r.store.GetStatus().Failing
 		ctx, cancel := context.WithCancel(r.ctx)
 		var group sync.WaitGroup
-		group.Go(func() { p.runPasses(ctx, wasFailing) })
+		if hadQuorum {
+			group.Go(func() { p.runPasses(ctx, wasFailing) })
+		} else {
+			p.deficitCount.Store(int64(r.store.GetStatus().Objects))
+		}
 		for current := view; ctx.Err() == nil && haveSameProcesses(view, current) && r.store.GetStatus().Failing == wasFailing; {
 			select {
 			case <-changed:

@@ -81,8 +81,45 @@ func (s *Store) retryUnreadableFiles() {
 				s.index[e.Nonce] = location{id.sequence, entryIndex}
 			}
 		}
+		s.discardForeignEntries(file)
 		return true
 	})
+}
+
+// DiscardForeignObjects forgets the objects found by Open whose revision exceeds revision, which the cluster
+// has reached after Open. They are from another cluster, or from commits that a recovery dropped, so
+// no playlist lists them and no floor may ever reach them. It returns their number.
+func (s *Store) DiscardForeignObjects(revision int64) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.maxRecoveredRevision = revision
+	for sequence, file := range s.files {
+		if sequence <= s.recoveredSequence {
+			count += s.discardForeignEntries(file)
+		}
+	}
+	return count
+}
+
+// discardForeignEntries requires s.mutex. It replaces file.entries, which others may be reading.
+func (s *Store) discardForeignEntries(file *logFile) (count int) {
+	isForeign := func(e entry) bool { return s.maxRecoveredRevision > 0 && e.Revision > s.maxRecoveredRevision }
+	if !slices.ContainsFunc(file.entries, isForeign) {
+		return 0
+	}
+	var kept []entry
+	for entryIndex, e := range file.entries {
+		switch {
+		case s.index[e.Nonce] != location{file.id.sequence, entryIndex}:
+		case isForeign(e):
+			delete(s.index, e.Nonce)
+			count++
+		default:
+			s.index[e.Nonce], kept = location{file.id.sequence, len(kept)}, append(kept, e)
+		}
+	}
+	file.entries, file.expiredCount = kept, 0
+	return count
 }
 
 func (s *Store) recoverFile(id fileID) (*logFile, error) {

@@ -89,6 +89,8 @@ type Store struct {
 	// filesystemBytes is what the filesystem has available above its reserve, or -1 if unknown.
 	filesystemBytes atomic.Int64
 	unreadable      []fileID // After Open, used only by runExpiry.
+	// recoveredSequence is the latest file that Open has found.
+	recoveredSequence uint64
 
 	mutex sync.Mutex
 	// index is keyed by Key.Nonce, which is random; the entry has the whole key.
@@ -99,8 +101,10 @@ type Store struct {
 	queuedBytes int64
 	// replacedSequence is the latest file with a copy that was dropped or put again.
 	replacedSequence uint64
-	closed           bool
-	status           Status
+	// maxRecoveredRevision is the argument of DiscardForeignObjects, or 0.
+	maxRecoveredRevision int64
+	closed               bool
+	status               Status
 }
 
 // Open recovers the objects in options.Directory.
@@ -142,6 +146,7 @@ func (s *Store) prepareWriter() (*writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.recoveredSequence = sequence
 	staging, err := buffer.MapMemory(stagingSize)
 	return &writer{store: s, sequence: sequence, staging: staging, sizer: batchSizer{limit: maxBatchSize}}, err
 }
