@@ -887,6 +887,7 @@ components:
         url: {type: string}
         live: {type: boolean}
         draining: {type: boolean}
+        slow: {type: boolean, description: "The server drains because its links are slow or lossy. Absent if false."}
         etcd_role: {type: string, enum: [leader, follower, learner, lagging, client], description: "A learner does not vote yet. A lagging member votes, but has not confirmed within the last second that it replicates."}
         shards: {type: array, description: The indices of the shards that the server owns., items: {type: integer}}
         shard_count: {type: integer}

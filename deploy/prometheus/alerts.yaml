@@ -144,6 +144,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: The etcd database uses more than half of its 8 GiB limit.}
+      - alert: SparecastServerSlow
+        expr: avg_over_time(sparecast_server_slow[5m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: The server's links are slow or lossy.}
       - alert: SparecastDiskFailing
         expr: sparecast_store_disk_failing == 1
         for: 1m

@@ -284,6 +284,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'sparecast_server_slow{job="sparecast-good",instance="a"}', values: 0+0x38 1 0}
+      - {series: 'sparecast_server_slow{job="sparecast-bad",instance="a"}', values: 1+0x40}
+    alert_rule_test:
+      - alertname: SparecastServerSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, instance: a, severity: warning}
+            exp_annotations: {summary: The server's links are slow or lossy.}
+
+  - interval: 1m
+    input_series:
       - {series: 'sparecast_store_disk_available_bytes{job="sparecast-good",instance="a"}', values: 30+0x40}
       - {series: 'sparecast_store_disk_bytes{job="sparecast-good",instance="a"}', values: 100+0x40}
       - {series: 'sparecast_store_disk_available_bytes{job="sparecast-bad",instance="a"}', values: 20+0x40}

@@ -27,6 +27,12 @@ func (s *server) registerMetrics() error {
 		}
 		return count
 	})
+	addGauge("sparecast_server_slow", "1 while this server has given up its work because its links are slow or lossy.", func() float64 {
+		if view, _ := s.membership.GetView(); view.GetSelf().Slow {
+			return 1
+		}
+		return 0
+	})
 	addGauge("sparecast_viewers_paced", "1 while viewers' requests are delayed because the cores or the link are saturated.", func() float64 {
 		if s.pacer.IsActive() {
 			return 1

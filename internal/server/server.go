@@ -135,6 +135,9 @@ func (e Environment) runOnce(ctx context.Context, configuration config.Config, l
 // start joins the cluster. The listeners are open already, and refuse what needs a quorum.
 func (s *server) start(ctx context.Context) error {
 	defer close(s.startEnded)
+	if err := s.health.CheckOwnURL(ctx, s.config.Advertise.PeerURL); err != nil {
+		return fmt.Errorf("advertise.peer_url: %w; give each server its own address", err)
+	}
 	s.logger.Info("waiting for the metadata store")
 	if err := s.metadata.Start(ctx); err != nil {
 		return fmt.Errorf("start the metadata store: %w", err)

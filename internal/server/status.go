@@ -113,7 +113,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 	for index, server := range view.Servers {
 		status := &statuses[index]
 		*status = admin.ServerStatus{
-			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.Live, Draining: server.Draining,
+			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.Live, Draining: server.Draining, Slow: server.Slow,
 			ShardCount: len(shards[server.ID]), Shards: shards[server.ID],
 		}
 		if !server.Live {

@@ -36,6 +36,8 @@ type link struct {
 	accusation hold
 	// isFailed lasts from a stall to the end of its accusation, unless either end is found to be at fault.
 	isFailed bool
+	// isMisdirected is set if another server has answered the latest probe.
+	isMisdirected bool
 	// explainedAt is the latest tick at which either end was known to be at fault. The earlier late probes are no sign of load.
 	explainedAt tick
 

@@ -83,7 +83,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		for id, l := range m.links {
 			if !l.isProbing {
 				l.isProbing = true
-				probes.Go(func() { m.sendProbe(ctx, peerURLs[id], l, request) })
+				probes.Go(func() { m.sendProbe(ctx, id, peerURLs[id], l, request) })
 			}
 			if m.now%paddingTicks == 0 {
 				probes.Go(func() { m.sendPadding(ctx, peerURLs[id]) })

@@ -2,6 +2,8 @@ package health
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -24,6 +26,8 @@ const (
 	paddingSize      = 9 << 10
 	paddingTicks     = tick(timing.Failure / timing.Tick)
 )
+
+var errOtherServer = errors.New("leads to another server")
 
 type probe struct {
 	sender       cluster.ServerID
@@ -51,12 +55,36 @@ func (m *Monitor) encodeProbe() []byte {
 	return wire.Append(nil, probeVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.hasLateLinks})
 }
 
-func (m *Monitor) sendProbe(ctx context.Context, peerURL string, l *link, request []byte) {
+// callProbe fails if another server than expected answers. An earlier release does not say who it is.
+func (m *Monitor) callProbe(ctx context.Context, expected cluster.ServerID, peerURL string, request []byte) error {
+	actual, err := m.options.Client.Call(ctx, peerURL+probePath, probeProcedure, request)
+	if len(actual) > 0 && string(actual) != expected.String() {
+		return fmt.Errorf("%s %w, which has ID %.8s instead of %s", peerURL, errOtherServer, actual, expected)
+	}
+	return err
+}
+
+// CheckOwnURL fails only if another server answers at peerURL. A server may be unable to reach its own address.
+func (m *Monitor) CheckOwnURL(ctx context.Context, peerURL string) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.Failure)
+	defer cancel()
+	if err := m.callProbe(ctx, m.options.Self, peerURL, wire.Append(nil, probeVersion, new(probe))); errors.Is(err, errOtherServer) {
+		return err
+	}
+	return nil
+}
+
+func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL string, l *link, request []byte) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := m.options.Client.Call(ctx, peerURL+probePath, probeProcedure, request)
+	err := m.callProbe(ctx, id, peerURL, request)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	isMisdirected := errors.Is(err, errOtherServer)
+	if isMisdirected && !l.isMisdirected {
+		m.options.Logger.Error("a peer's advertise.peer_url is wrong", "peer", id, "error", err)
+	}
+	l.isMisdirected = isMisdirected
 	if l.isProbing = false; err != nil {
 		l.addLateProbe(m.now)
 	} else {
@@ -87,5 +115,5 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 			m.peerHadLateLinksAt = m.now
 		}
 	}
-	return nil, nil
+	return []byte(m.options.Self.String()), nil
 }

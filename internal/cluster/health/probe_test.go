@@ -67,3 +67,16 @@ func TestLinkThatDropsOnlyLargePacketsFails(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnURLIsRefusedOnlyIfAnotherServerAnswers(t *testing.T) {
+	nettest.Run(t, 1, func(t *testing.T, network *nettest.Network) {
+		mux, process := http.NewServeMux(), network.AddHost("host").StartProcess()
+		New(Options{Self: healthy}).RegisterPeerRoutes(mux)
+		server := process.NewServer(t, mux)
+		server.Start()
+		client := peer.NewStreamClient(peer.NewCredentials("secret", nil).WithDialer(process.DialContext).NewDataClient())
+		require.ErrorContains(t, New(Options{Self: self, Client: client}).CheckOwnURL(t.Context(), server.URL), "leads to another server")
+		require.NoError(t, New(Options{Self: healthy, Client: client}).CheckOwnURL(t.Context(), server.URL))
+		require.NoError(t, New(Options{Self: self, Client: client}).CheckOwnURL(t.Context(), "http://host:1"))
+	})
+}

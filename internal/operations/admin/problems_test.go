@@ -34,6 +34,7 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 		`^critical Shards without an owner: .* 2 of 6 `:                      func(s *Status) { s.Servers[0].ShardCount = 0 },
 		`^critical 2 shards failed: Server s2 .*\[3 4\].* Shard 3: checksum`: func(s *Status) { s.Servers[1].FailedShards = map[int]string{3: "checksum", 4: "size"} },
 		`^warning Copies missing or unverified: .* 7 stored segments`:        func(s *Status) { s.Servers[2].UnderReplicated = 7 },
+		`^warning Server slow: .* s3`:                                        func(s *Status) { s.Servers[2].Draining, s.Servers[2].Slow = true, true },
 		`^critical Disk failing: .* s3`:                                      func(s *Status) { s.Servers[2].DiskFailing = true },
 		`^warning No controller: .* 9 s old`:                                 func(s *Status) { s.LoadAgeSeconds = 9 },
 		`^critical No slots: .*busy`:                                         func(s *Status) { s.Capacity, s.Pools = 0, nil },

@@ -81,6 +81,7 @@ type ServerStatus struct {
 	URL         string `json:"url"`
 	Live        bool   `json:"live"`
 	Draining    bool   `json:"draining"`
+	Slow        bool   `json:"slow,omitempty"` // Implies Draining.
 	EtcdRole    string `json:"etcd_role,omitempty"`
 	ShardCount  int    `json:"shard_count"`
 	Shards      []int  `json:"shards,omitempty"` // Indexes of the owned shards.
