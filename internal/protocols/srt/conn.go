@@ -26,6 +26,8 @@ type Conn struct {
 	conn           gosrt.Conn
 	hook           *shutdownHook
 	hasShutDown    atomic.Bool
+	hasTimedOut    atomic.Bool // The shutdown was no clean end.
+	answers        answerTracker
 	packetCount    atomic.Uint64 // Taken from gosrt so far.
 	queue          chan packet.Packet
 	receiveContext context.Context
@@ -51,12 +53,15 @@ func (c *Conn) receivePackets() error {
 		if err := c.checkHeldPackets(); err != nil {
 			return err
 		}
+		c.answers.addSample(c.getStatistics().Accumulated.PktSentACK)
 		err := c.conn.SetReadDeadline(time.Now().Add(checkInterval))
 		for err == nil {
 			err = c.receivePacket()
 		}
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
+		case c.hasTimedOut.Load():
+			return errCallerTimeout
 		case errors.Is(c.conn.CloseReason(), gosrt.ErrPeerShutdown):
 			return io.EOF
 		default:
@@ -129,7 +134,7 @@ func (c *Conn) Close() error {
 	return c.conn.Close()
 }
 
-// shutdownHook delays gosrt's reaction to a shutdown message.
+// shutdownHook delays gosrt's reaction to a shutdown message, and notes the answers to acknowledgements.
 //
 // gosrt holds each packet for the negotiated latency and discards what it holds on shutdown, which
 // loses the last frames of every broadcast. It offers no linger option, but it logs the message
@@ -142,13 +147,18 @@ type shutdownHook struct {
 }
 
 func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() string) {
-	if topic != "control:recv:shutdown:dump" {
-		return
-	}
-	h.accepting.Lock()
-	value, _ := h.conns.Load(socketID)
-	h.accepting.Unlock()
-	if conn, isOpen := value.(*Conn); isOpen && !conn.hasShutDown.Swap(true) {
-		conn.waitUntilDrained()
+	switch topic {
+	case "control:recv:ACKACK:dump":
+		if value, isOpen := h.conns.Load(socketID); isOpen {
+			value.(*Conn).answers.hasNewAnswer.Store(true)
+		}
+	case "control:recv:shutdown:dump":
+		h.accepting.Lock()
+		value, _ := h.conns.Load(socketID)
+		h.accepting.Unlock()
+		if conn, isOpen := value.(*Conn); isOpen && !conn.hasShutDown.Swap(true) {
+			conn.hasTimedOut.Store(conn.answers.hasCallerTimedOut())
+			conn.waitUntilDrained()
+		}
 	}
 }

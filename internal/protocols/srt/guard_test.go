@@ -136,3 +136,32 @@ func TestShutdownKeepsThePacketsOfALongLatency(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, bytes.Join([][]byte{{0, 0, 0, 0}, {0, 0, 0, 1}, {0, 0, 0, 2}}, nil), received)
 }
+
+// libsrt also sends a shutdown message when it gives up on a listener that it no longer hears.
+func TestShutdownOfACallerThatHearsNothingIsNoCleanEnd(t *testing.T) {
+	t.Parallel()
+	caller := newRawCaller(t)
+	caller.conclude(0)
+	conn := <-caller.accepted
+	defer conn.Close()
+	var packetCount uint32
+	for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
+		caller.send(firstSequence+packetCount, 0xC000_0001, uint32(time.Since(start).Microseconds()), caller.peerSocketID, packetCount)
+		packetCount++
+	}
+	caller.send(controlShutdown, 0, 0, caller.peerSocketID, 0)
+	received, err := io.ReadAll(conn)
+	require.ErrorIs(t, err, errCallerTimeout)
+	require.Len(t, received, 4*int(packetCount))
+}
+
+// As for TCP, the unspecified IPv4 address stands for all addresses.
+func TestUnspecifiedAddressListensLikeAnEmptyHost(t *testing.T) {
+	getHost := func(address string) string {
+		listener, err := Listen(address)
+		require.NoError(t, err)
+		defer listener.Close()
+		return listener.Addr().(*net.UDPAddr).IP.String()
+	}
+	require.Equal(t, getHost(":0"), getHost("0.0.0.0:0"))
+}

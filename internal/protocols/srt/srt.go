@@ -41,6 +41,9 @@ func Listen(address string) (*Listener, error) {
 	config.Logger, config.ReceiverLatency = hook, minLatency
 	config.UDPReceiveBufferSize, config.PeerIdleTimeout = receiveBufferSize, 2*maxLatency
 	config.FC, config.ReceiverBufferSize = maxHeldPackets, maxHeldPackets*config.MSS
+	if port, isUnspecified := strings.CutPrefix(address, "0.0.0.0:"); isUnspecified {
+		address = ":" + port // gosrt would listen on IPv4 only, unlike the TCP listeners.
+	}
 	listener, err := gosrt.Listen("srt", address, config)
 	if err != nil {
 		return nil, fmt.Errorf("listen for SRT on %q: %w", address, err)

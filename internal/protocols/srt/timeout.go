@@ -1,0 +1,42 @@
+package srt
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxUnansweredDuration is somewhat less than the 5 s after which libsrt gives up on a silent listener.
+const maxUnansweredDuration = 3 * time.Second
+
+var errCallerTimeout = errors.New("SRT caller gave up, because it received nothing from this server")
+
+// answerTracker tells a caller's timeout from its clean end, which have the same shutdown message.
+// A caller that hears the listener answers each acknowledgement.
+type answerTracker struct {
+	hasNewAnswer atomic.Bool
+
+	mutex                  sync.Mutex
+	acknowledgementCount   uint64
+	sampleTime, answerTime time.Time
+}
+
+// addSample must be called several times a second, with the number of acknowledgements sent so far.
+func (a *answerTracker) addSample(acknowledgementCount uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now := time.Now()
+	isAnswered := a.hasNewAnswer.Swap(false) || acknowledgementCount == a.acknowledgementCount
+	// After a pause of this process, the answers are old ones.
+	if a.sampleTime.IsZero() || isAnswered && now.Sub(a.sampleTime) < maxUnansweredDuration {
+		a.answerTime = now
+	}
+	a.acknowledgementCount, a.sampleTime = acknowledgementCount, now
+}
+
+func (a *answerTracker) hasCallerTimedOut() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return !a.answerTime.IsZero() && time.Since(a.answerTime) > maxUnansweredDuration
+}
