@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,27 +25,37 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// reserveAddress keeps a port bound without listening. The kernel then assigns it to no other socket,
+// but nginx can bind it by number.
+func reserveAddress(t *testing.T) string {
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(func() { syscall.Close(descriptor) })
+	require.NoError(t, syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	require.NoError(t, syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	bound, err := syscall.Getsockname(descriptor)
+	require.NoError(t, err)
+	return fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port)
 }
 
-// startEdge runs several worker processes with nginx's default of "sendfile off".
-func startEdge(t *testing.T, handleOrigin http.HandlerFunc) (getText func(target string) string) {
-	program, directory, address := testenv.RequireProgram(t, "nginx"), t.TempDir(), findFreeAddress(t)
-	origin := httptest.NewServer(handleOrigin)
-	t.Cleanup(origin.Close)
+// startEdgeProcess runs several worker processes with nginx's default of "sendfile off".
+// The three origins take their handlers from the list in turn.
+func startEdgeProcess(t *testing.T, originHandlers ...http.HandlerFunc) string {
+	program, directory, address := testenv.RequireProgram(t, "nginx"), t.TempDir(), reserveAddress(t)
+	var origins [3]string
+	for index := range origins {
+		origin := httptest.NewServer(originHandlers[index%len(originHandlers)])
+		t.Cleanup(origin.Close)
+		origins[index] = origin.Listener.Addr().String()
+	}
 	site, err := os.ReadFile("../../deploy/nginx/sparecast.conf")
 	require.NoError(t, err)
 	account, err := user.Current()
 	require.NoError(t, err)
-	originAddress := origin.Listener.Addr().String()
 	config := "daemon off; user " + account.Username + "; pid pid; worker_processes 4; events {} http { access_log off;\n" +
 		"client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;\n" +
-		strings.NewReplacer("listen 8080", "listen "+address+" reuseport", "127.0.0.1:8079", findFreeAddress(t),
-			"127.0.0.1:8201", originAddress, "127.0.0.1:8202", originAddress, "127.0.0.1:8203", originAddress,
+		strings.NewReplacer("listen 8080", "listen "+address+" reuseport", "127.0.0.1:8079", reserveAddress(t),
+			"127.0.0.1:8201", origins[0], "127.0.0.1:8202", origins[1], "127.0.0.1:8203", origins[2],
 			"/var/lib/nginx", directory, "/var/log/nginx", directory).Replace(string(site)) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
 	command := exec.Command(program, "-p", directory, "-e", "stderr", "-c", "nginx.conf")
@@ -56,8 +65,17 @@ func startEdge(t *testing.T, handleOrigin http.HandlerFunc) (getText func(target
 		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 		require.NoError(t, command.Wait())
 	})
+	testenv.WaitUntil(t, 20*time.Second, "nginx answers", func() bool { return newTextGetter(address)("/") != "" })
+	return address
+}
+
+func startEdge(t *testing.T, handleOrigin http.HandlerFunc) (getText func(target string) string) {
+	return newTextGetter(startEdgeProcess(t, handleOrigin))
+}
+
+func newTextGetter(address string) func(target string) string {
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
-	getText = func(target string) string {
+	return func(target string) string {
 		response, err := client.Get("http://" + address + target)
 		if err != nil {
 			return ""
@@ -66,8 +84,6 @@ func startEdge(t *testing.T, handleOrigin http.HandlerFunc) (getText func(target
 		body, _ := io.ReadAll(response.Body) // A truncated body fails the caller's comparison.
 		return string(body)
 	}
-	testenv.WaitUntil(t, 20*time.Second, "nginx answers", func() bool { return getText("/") != "" })
-	return getText
 }
 
 // The origin delays each response after it has read the playlist, so responses overtake each other.
@@ -79,6 +95,9 @@ func TestNoResponseIsOlderThanAnEarlierOne(t *testing.T) {
 		if sequence, err := strconv.Atoi(r.URL.Query().Get("_HLS_msn")); err == nil {
 			time.Sleep(time.Duration(sequence)*appendInterval - time.Since(start))
 			assert.Equal(t, "*", r.Header.Get("If-None-Match"))
+			if !strings.HasPrefix(r.URL.Path, "/hls/c0/") { // That playlist has an origin of release 0.3.0.
+				w.Header().Set("ETag", fmt.Sprintf(`"%d"`, time.Since(start)/appendInterval))
+			}
 			w.WriteHeader(http.StatusNotModified)
 			return
 		}

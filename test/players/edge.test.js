@@ -114,6 +114,13 @@ test('edge', {concurrency: true}, (t) => Promise.all([
     assert.equal(await getText(playlistPath, {'If-None-Match': '"1"'}), 'false false');
   }),
 
+  t.test("gives Chromium's native player no cached playlist", async (t) => {
+    let version = 0;
+    const {getText} = await startMockEdge(t, () => String(++version));
+    const getVersion = async () => Number(await getText('/hls/arena/source/aligned.m3u8', {'Accept-Encoding': 'gzip, identity;q=1, *;q=0'}));
+    assert.ok(await getVersion() < await getVersion());
+  }),
+
   t.test('lets no spelling of Accept-Encoding change the playlist of other viewers', async (t) => {
     const encoding = 'gzip, identity;q=1, *;q=0';
     const {getText, url} = await startMockEdge(t, ({headers}) => `${headers['accept-encoding'] === encoding}`);

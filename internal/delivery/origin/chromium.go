@@ -1,12 +1,10 @@
 package origin
 
 import (
-	"fmt"
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
-	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // Chromium's native HLS player queues a live playlist's last three entries, and downloads all of them
@@ -19,8 +17,12 @@ import (
 // A cache that replaces it gets the ordinary playlists.
 const chromiumAcceptEncoding = "gzip, identity;q=1, *;q=0"
 
-// revalidationRule makes the browser's cache send If-None-Match with every later request.
-var revalidationRule = []string{"private, no-cache"}
+var (
+	// privateRule excludes shared caches, in which one variant can be older than another.
+	privateRule = []string{"private, max-age=1"}
+	// revalidationRule makes the browser's cache send If-None-Match with every later request.
+	revalidationRule = []string{"private, no-cache"}
+)
 
 func isForChromium(r *http.Request, view playlist.View) bool {
 	return view == playlist.ViewFilled && r.Header.Get("Accept-Encoding") == chromiumAcceptEncoding
@@ -39,7 +41,7 @@ func (o *Origin) serveChromiumMedia(w http.ResponseWriter, r *http.Request, quer
 	query.View = playlist.ViewStart
 	text, err := o.readPlaylist(r, query, -1)
 	if err == nil {
-		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, object.ComputeChecksum(text)))
+		setPlaylistTag(w, text)
 		o.writePlaylist(w, text, revalidationRule)
 	}
 	return err

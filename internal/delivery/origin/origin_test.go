@@ -102,8 +102,8 @@ func TestResponses(t *testing.T) {
 		{"live/source/index.m3u8", "200", "max-age=1", "#EXTINF -1 0"},
 		{"live/360p30/filled.m3u8?token=x", "200", "max-age=1", "#EXTINF 1 1"},
 		{"live/360p30/index.m3u8?_HLS_msn=7", "200", "max-age=1", "waited for 7"},
-		{"live/source/aligned.m3u8", "200", "max-age=1", "#EXTINF -1 2"},
-		{"live/source/start.m3u8", "200", "max-age=1", "#EXTINF -1 3"},
+		{"live/source/aligned.m3u8", "200", "private, max-age=1", "#EXTINF -1 2"},
+		{"live/source/start.m3u8", "200", "private, max-age=1", "#EXTINF -1 3"},
 		{"live/720p60/filled.m3u8", "200", "max-age=1", "waited for 0"},
 		{"live/360p30/index.m3u8?_HLS_msn=99", "410", "no-store", "disabled"},
 		{"live/360p30/index.m3u8?_HLS_msn=-1", "400", "no-store", "_HLS_msn"},
@@ -130,6 +130,10 @@ func TestResponses(t *testing.T) {
 func TestBlockingReloadWithWildcardValidatorOnlyWaits(t *testing.T) {
 	_, get := startOrigin(t)
 	require.Equal(t, http.StatusNotModified, get("live/360p30/index.m3u8?_HLS_msn=7", "If-None-Match", "*").Code)
+	getTag := func(query string) string {
+		return get("live/360p30/index.m3u8"+query, "If-None-Match", "*").Header().Get("ETag")
+	}
+	require.NotEqual(t, getTag("?_HLS_msn=7"), getTag("?_HLS_msn=8"))
 	require.Equal(t, http.StatusGone, get("live/360p30/index.m3u8?_HLS_msn=99", "If-None-Match", "*").Code)
 }
 

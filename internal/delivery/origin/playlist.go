@@ -10,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 var (
@@ -49,12 +50,19 @@ func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target chann
 
 func (o *Origin) servePlaylist(w http.ResponseWriter, r *http.Request, query shard.Query, minSequence int64) error {
 	text, err := o.readPlaylist(r, query, minSequence)
-	if err == nil && minSequence >= 0 && r.Header.Get("If-None-Match") == "*" {
-		w.WriteHeader(http.StatusNotModified) // The nginx edge only waits here, and then updates its cache.
-	} else if err == nil {
+	switch {
+	case err != nil:
+		return err
+	case minSequence >= 0 && r.Header.Get("If-None-Match") == "*":
+		// The nginx edge only waits here, and then updates its cache once for each ETag.
+		setPlaylistTag(w, text)
+		w.WriteHeader(http.StatusNotModified)
+	case query.View > playlist.ViewFilled:
+		o.writePlaylist(w, text, privateRule)
+	default:
 		o.writePlaylist(w, text, shortLivedRule)
 	}
-	return err
+	return nil
 }
 
 // readPlaylist returns a playlist once it is ready. Unless minSequence is -1, it also waits for that entry.
@@ -117,6 +125,10 @@ func parseMinSequence(r *http.Request) (int64, error) {
 		return 0, fmt.Errorf("%w: _HLS_msn is %.32q, expected a sequence number", errInvalidRequest, values[0])
 	}
 	return int64(sequence), nil
+}
+
+func setPlaylistTag(w http.ResponseWriter, text []byte) {
+	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, object.ComputeChecksum(text)))
 }
 
 func (o *Origin) writePlaylist(w http.ResponseWriter, text []byte, cacheRule []string) {
