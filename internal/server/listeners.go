@@ -36,10 +36,11 @@ func (s *server) listen() error {
 		publicTLS = nil // The certificate is for RTMPS only.
 	}
 	addresses := s.config.Listen
+	streams := &streamQuota{limit: 3 * s.capacity.heapBytes / heapPerViewerRequest / 2} // Viewers may take two thirds.
 	return errors.Join(
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
-		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(s.newPublicHandler()))),
-		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(s.newViewerHandler()))),
+		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(streams.limitStreams(s.newPublicHandler())))),
+		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(streams.limitStreams(s.newViewerHandler())))),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
 		s.serveSRT(addresses.SRT),
@@ -92,7 +93,7 @@ func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStrea
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	httpServer := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig, Protocols: &protocols, ConnContext: socket.AddConnToContext, ConnState: s.trackConn,
+		Handler: handler, TLSConfig: tlsConfig, Protocols: &protocols, ConnContext: newConnContext, ConnState: s.trackConn,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: idleTimeout},
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.With("listener", name).Handler(), slog.LevelDebug),

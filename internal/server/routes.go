@@ -18,8 +18,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-// originSecretHeader carries the secret that a CDN presents to the viewer listener.
-const originSecretHeader = "Sparecast-Origin-Secret"
+const (
+	// originSecretHeader carries the secret that a CDN presents to the viewer listener.
+	originSecretHeader = "Sparecast-Origin-Secret"
+	// publicHeader is added by a load balancer to the requests that anyone can send.
+	publicHeader = "Sparecast-Public"
+)
+
+var errOriginSecret = fmt.Errorf("header %s is missing or wrong", originSecretHeader)
 
 func (s *server) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -46,13 +52,28 @@ func (s *server) newPeerHandler() http.Handler {
 func (s *server) newPublicHandler() http.Handler {
 	mux := newMux()
 	s.registerPublicRoutes(mux)
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		isPublic, path := r.Header[publicHeader] != nil, r.URL.Path // The mux only redirects other spellings of a path.
+		switch {
+		case isPublic && path == "/metrics":
+			httpapi.WriteError(w, http.StatusNotFound, errors.New("metrics are not public"))
+		case isPublic && (strings.HasPrefix(path, "/hls/") || strings.HasPrefix(path, "/watch/")) && s.lacksOriginSecret(r):
+			httpapi.WriteError(w, http.StatusForbidden, errOriginSecret)
+		default:
+			mux.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (s *server) lacksOriginSecret(r *http.Request) bool {
+	secret := s.secrets.OriginSecret
+	return secret != "" && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), []byte(secret)) != 1
 }
 
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.origin.RegisterRoutes(router)
-	playerpage.RegisterRoutes(router)
+	playerpage.RegisterRoutes(s.origin.LimitRoutes(router))
 	s.ingest.RegisterRoutes(router)
 	s.dispatcher.RegisterRoutes(router)
 	s.admin.RegisterRoutes(router)
@@ -72,15 +93,14 @@ func (s *server) newViewerHandler() http.Handler {
 	s.registerProbes(mux)
 	viewers := newMux()
 	s.origin.RegisterRoutes(viewers)
-	playerpage.RegisterRoutes(viewers)
-	secret := []byte(s.secrets.OriginSecret)
-	requiresTLS := len(secret) > 0 && s.config.TLS.IsEnabled() && !s.config.AllowPlaintext
+	playerpage.RegisterRoutes(s.origin.LimitRoutes(viewers))
+	requiresTLS := s.secrets.OriginSecret != "" && s.config.TLS.IsEnabled() && !s.config.AllowPlaintext
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case requiresTLS && isPlaintextFromNetwork(r):
 			httpapi.WriteError(w, http.StatusForbidden, fmt.Errorf("header %s must not cross a network in plaintext; use https://, or set allow_plaintext", originSecretHeader))
-		case len(secret) > 0 && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), secret) != 1:
-			httpapi.WriteError(w, http.StatusForbidden, fmt.Errorf("header %s is missing or wrong", originSecretHeader))
+		case s.lacksOriginSecret(r):
+			httpapi.WriteError(w, http.StatusForbidden, errOriginSecret)
 		default:
 			viewers.ServeHTTP(w, r)
 		}

@@ -2,6 +2,7 @@ package integration
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -99,6 +100,17 @@ func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 	b := c.startBalancer()
 	for _, path := range []string{"/metrics", "/metrics?name=up", "/%6detrics", "//metrics", "/v1/../metrics"} {
 		require.Equal(t, http.StatusNotFound, c.fetchURL(b.url+path).status, path)
+	}
+	conn, err := net.Dial("tcp", strings.TrimPrefix(b.url, "http://"))
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "GET http:/metrics HTTP/1.0\r\n\r\n") // HAProxy finds no path in this target.
+	require.NoError(t, err)
+	response, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Regexp(t, `^HTTP/1.. 40[04] `, string(response[:min(len(response), 40)]))
+	for _, path := range []string{"/hls/finals/master.m3u8", "/%68ls/finals/master.m3u8", "/watch/finals"} {
+		require.Equal(t, http.StatusForbidden, c.fetchURL(b.url+path).status, path)
 	}
 	require.Equal(t, http.StatusForbidden, c.fetchURL(b.viewerURL+"/v1/status").status, "the viewer listener answers")
 	for _, server := range c.GetServers() {

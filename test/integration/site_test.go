@@ -61,7 +61,7 @@ func TestSiteLifecycle(t *testing.T) {
 	streamKey := c.createChannel("finals")
 	publisher := c.publishRTMP(b.rtmpURL, streamKey)
 	c.waitForEvent(site, "finals", channel.EventStarted)
-	require.Equal(t, http.StatusOK, c.fetchURL(b.url+"/hls/finals/master.m3u8").status, "the event means playable")
+	require.Equal(t, http.StatusOK, c.fetchURL(b.url+"/hls/finals/master.m3u8", originSecretHeader, originSecret).status, "the event means playable")
 	require.Equal(t, []string{"finals"}, c.listLiveChannels())
 	owner := c.findServer("owns the channel", func(server *localcluster.Server) bool {
 		return strings.Contains(c.fetchURL(server.URL+"/metrics").body, "\nsparecast_live_channels 1\n")

@@ -78,8 +78,9 @@ type Origin struct {
 	connections  socket.Quota
 	requestCount atomic.Int64
 	offline      offlineChannels
-	transfers    transferSet
-	joins        chan struct{} // Semaphore.
+	// Responses that are joined with a preroll share no memory, and have a limit of their own.
+	transfers, joinedTransfers transferSet
+	joins                      chan struct{} // Semaphore.
 
 	playlistCount, segmentCount, segmentBytes prometheus.Counter
 	errorCounts                               *prometheus.CounterVec
@@ -96,14 +97,15 @@ func New(options Options) (*Origin, error) {
 	factory := promauto.With(options.Registerer)
 	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists and segments served."}, []string{"kind"})
 	return &Origin{
-		options:       options,
-		connections:   socket.Quota{Limit: int64(options.MaxConnections)},
-		transfers:     transferSet{maxBytes: options.MaxSegmentBytes, readerCount: map[object.Ref]int{}},
-		joins:         make(chan struct{}, maxConcurrentJoins),
-		playlistCount: responses.WithLabelValues("playlist"),
-		segmentCount:  responses.WithLabelValues("segment"),
-		segmentBytes:  factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments served."}),
-		errorCounts:   factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
+		options:         options,
+		connections:     socket.Quota{Limit: int64(options.MaxConnections)},
+		transfers:       transferSet{maxBytes: options.MaxSegmentBytes, readerCount: map[object.Key]int{}},
+		joinedTransfers: transferSet{maxBytes: options.MaxSegmentBytes},
+		joins:           make(chan struct{}, maxConcurrentJoins),
+		playlistCount:   responses.WithLabelValues("playlist"),
+		segmentCount:    responses.WithLabelValues("segment"),
+		segmentBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments served."}),
+		errorCounts:     factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
 	}, nil
 }
 
@@ -113,7 +115,24 @@ func (o *Origin) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET /hls/{channel}/master-gaps.m3u8", o.forChannel(o.serveMultivariant(true)))
 	router.HandleFunc("GET /hls/{channel}/{rendition}/{playlist}", o.forChannel(o.serveMedia))
 	router.HandleFunc("GET /hls/{channel}/"+playlist.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))
-	router.HandleFunc("OPTIONS /hls/", servePreflight)
+	o.LimitRoutes(router).HandleFunc("OPTIONS /hls/", servePreflight)
+}
+
+// LimitRoutes returns a router for viewers' other routes, whose requests and connections count against the same limits.
+func (o *Origin) LimitRoutes(router httpapi.Router) httpapi.Router { return limitedRouter{router, o} }
+
+type limitedRouter struct {
+	router httpapi.Router
+	origin *Origin
+}
+
+func (l limitedRouter) HandleFunc(pattern string, handle func(http.ResponseWriter, *http.Request)) {
+	l.router.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		l.origin.serveWithinLimits(w, r, func() error {
+			handle(w, r)
+			return nil
+		})
+	})
 }
 
 // channelHandler writes a response, or returns an error without having written one.
@@ -122,29 +141,35 @@ type channelHandler func(w http.ResponseWriter, r *http.Request, target channel.
 func (o *Origin) forChannel(handle channelHandler) func(http.ResponseWriter, *http.Request) {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header()["Access-Control-Allow-Origin"] = anyOrigin
-		if err := o.serveWithinLimits(w, r, handle); err != nil {
-			o.writeError(w, err)
-		}
+		o.serveWithinLimits(w, r, func() error {
+			target, err := o.findChannel(r)
+			if err != nil {
+				return err
+			}
+			return handle(w, r, target)
+		})
 	}
 }
 
-func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, handle channelHandler) error {
-	if !o.connections.Charge(r) {
-		w.Header().Set("Connection", "close")
-		return fmt.Errorf("server has its limit of %d viewer connections", o.options.MaxConnections)
-	}
+// serveWithinLimits responds with the error of a limit or of serve, if there is one.
+func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, serve func() error) {
 	defer o.requestCount.Add(-1)
-	if o.requestCount.Add(1) > int64(o.options.MaxRequests) {
-		return fmt.Errorf("server has its limit of %d viewer requests in progress", o.options.MaxRequests)
+	var err error
+	switch requestCount := o.requestCount.Add(1); {
+	case !o.connections.Charge(r):
+		w.Header().Set("Connection", "close")
+		err = fmt.Errorf("server has its limit of %d viewer connections", o.options.MaxConnections)
+	case requestCount > int64(o.options.MaxRequests):
+		err = fmt.Errorf("server has its limit of %d viewer requests in progress", o.options.MaxRequests)
+	default:
+		err = o.options.Pacer.Wait(r.Context(), 0)
 	}
-	if err := o.options.Pacer.Wait(r.Context(), 0); err != nil {
-		return err
+	if err == nil {
+		err = serve()
 	}
-	target, err := o.findChannel(r)
 	if err != nil {
-		return err
+		o.writeError(w, err)
 	}
-	return handle(w, r, target)
 }
 
 func (o *Origin) findChannel(r *http.Request) (channel.Channel, error) {

@@ -41,20 +41,30 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	if !isValid {
 		return fmt.Errorf("%w: channel %q has no segment %.80q", errNotFound, target.Name, r.PathValue("segment"))
 	}
+	// Anyone can write a URI, so its sizes count against the limits only once a read has verified them.
+	for _, ref := range refs {
+		stored, err := o.readObject(r.Context(), ref)
+		if err != nil {
+			return err
+		}
+		stored.Release() // It stays in the cache, and a response that waits holds no memory.
+	}
 	if err := o.options.Pacer.Wait(r.Context(), sumSizes(refs)); err != nil {
 		return err
 	}
 	controller := http.NewResponseController(w) // Both HTTP versions support its deadlines.
 	_ = controller.SetWriteDeadline(time.Now().Add(segmentWriteTimeout))
-	endTransfer, err := o.transfers.add(refs, func() { _ = controller.SetWriteDeadline(time.Now()) })
+	transfers := &o.transfers
+	if len(refs) > 1 {
+		transfers = &o.joinedTransfers
+	}
+	endTransfer, err := transfers.add(refs, func() { _ = controller.SetWriteDeadline(time.Now()) })
 	if err != nil {
 		return err
 	}
 	defer endTransfer()
 	segment, err := o.readSegment(r.Context(), refs)
-	if errors.Is(err, replica.ErrNotFound) {
-		return fmt.Errorf("%w: segment has expired or never existed", errNotFound)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer segment.Release()
@@ -87,10 +97,18 @@ func parseSegmentName(name string, id channel.ID) (refs []object.Ref, isValid bo
 	return refs, hasSuffix
 }
 
+func (o *Origin) readObject(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {
+	stored, err := o.options.Objects.Read(ctx, ref)
+	if errors.Is(err, replica.ErrNotFound) {
+		return nil, fmt.Errorf("%w: segment has expired or never existed", errNotFound)
+	}
+	return stored, err
+}
+
 // readSegment returns a stored object, or the last of refs joined with its preroll.
 func (o *Origin) readSegment(ctx context.Context, refs []object.Ref) (*buffer.Buffer, error) {
 	if len(refs) == 1 {
-		return o.options.Objects.Read(ctx, refs[0])
+		return o.readObject(ctx, refs[0])
 	}
 	select {
 	case o.joins <- struct{}{}:
@@ -100,7 +118,7 @@ func (o *Origin) readSegment(ctx context.Context, refs []object.Ref) (*buffer.Bu
 	}
 	var segments [][]byte
 	for _, ref := range refs {
-		stored, err := o.options.Objects.Read(ctx, ref)
+		stored, err := o.readObject(ctx, ref)
 		if err != nil {
 			return nil, err
 		}

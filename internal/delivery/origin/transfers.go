@@ -21,7 +21,7 @@ type transferSet struct {
 	mutex       sync.Mutex
 	usedBytes   int
 	transfers   list.List // Of *transfer, oldest first.
-	readerCount map[object.Ref]int
+	readerCount map[object.Key]int
 }
 
 type transfer struct {
@@ -65,9 +65,9 @@ func (s *transferSet) remove(t *transfer) {
 // countReader adds change, 1 or -1. Responses share a stored object, but not one joined with a preroll.
 func (s *transferSet) countReader(t *transfer, change int) {
 	if ref := t.refs[0]; len(t.refs) == 1 {
-		before := s.readerCount[ref]
-		if s.readerCount[ref] += change; before+change == 0 {
-			delete(s.readerCount, ref)
+		before := s.readerCount[ref.Key]
+		if s.readerCount[ref.Key] += change; before+change == 0 {
+			delete(s.readerCount, ref.Key)
 		} else if before > 0 {
 			return
 		}

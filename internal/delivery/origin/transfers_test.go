@@ -12,7 +12,7 @@ import (
 
 func TestStalledTransfersHoldBoundedMemoryAndGiveWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := transferSet{maxBytes: 250, readerCount: map[object.Ref]int{}}
+		s := transferSet{maxBytes: 250, readerCount: map[object.Key]int{}}
 		var interrupted []uint64
 		var removals []func()
 		add := func(nonce uint64) error {
