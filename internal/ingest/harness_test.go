@@ -22,6 +22,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/pki"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
@@ -148,8 +149,13 @@ func (b *backend) DescribeChannel(context.Context, channel.ID) (playlist.Descrip
 		return playlist.Description{}, nil
 	}
 	last := saved[len(saved)-1].Info
+	formats := map[int64]media.Format{}
+	for _, source := range saved {
+		formats[source.Index] = source.Info.Format
+	}
 	return playlist.Description{
-		Live: true, Broadcast: saved[len(saved)-1].Broadcast,
+		EarlierFormats: formats,
+		Live:           true, Broadcast: saved[len(saved)-1].Broadcast,
 		Segments: make([]playlist.SegmentDescription, len(saved)), Format: last.Format, EndTicks: last.StartTicks + mpegts.ConvertToTicks(last.Duration),
 	}, nil
 }

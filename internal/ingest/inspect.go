@@ -22,8 +22,8 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 		inspection, err := mpegts.InspectUpload(data, u.exactDuration)
 		var previousAudio mpegts.AudioConfig
 		if errors.Is(err, mpegts.ErrIrregular) || err == nil && inspection.Info.AudioCodec == "" {
-			previous, _, findErr := s.findPrevious(ctx, request.Channel)
-			if previousAudio = previous.Audio; findErr != nil {
+			var findErr error
+			if previousAudio, findErr = s.findAudioToContinue(ctx, request.Channel, u.source); findErr != nil {
 				return &statusError{getHTTPStatus(findErr), findErr}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -14,13 +15,30 @@ import (
 // FFmpeg and the players built on it ignore EXT-X-DISCONTINUITY, and mpv freezes for
 // as long as timestamps have gone back.
 func (s *Service) findPrevious(ctx context.Context, id channel.ID) (previous segmenter.Previous, exists bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	description, err := s.options.Router.DescribeChannel(ctx, id)
+	description, err := s.describeChannel(ctx, id)
 	if err != nil || len(description.Segments) == 0 {
 		return previous, false, err
 	}
 	return segmenter.Previous{EndTicks: description.EndTicks, Audio: mpegts.FindAudioConfig(description.Format)}, true, nil
+}
+
+func (s *Service) describeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	return s.options.Router.DescribeChannel(ctx, id)
+}
+
+// findAudioToContinue returns the audio of the silence that source gets if it has no audio frames. For a
+// retry it is that of the saved segment, so that the repair yields the same bytes after a change of audio.
+func (s *Service) findAudioToContinue(ctx context.Context, id channel.ID, source playlist.Source) (mpegts.AudioConfig, error) {
+	description, err := s.describeChannel(ctx, id)
+	if err != nil || len(description.Segments) == 0 {
+		return mpegts.AudioConfig{}, err
+	}
+	if format, found := description.EarlierFormats[source.Index]; found && description.Broadcast == source.Broadcast {
+		return mpegts.FindAudioConfig(format), nil
+	}
+	return mpegts.FindAudioConfig(description.Format), nil
 }
 
 // findPrevious ignores an error, so that a stream starts also without the owner's answer.

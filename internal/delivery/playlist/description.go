@@ -15,6 +15,8 @@ type Description struct {
 	EndTicks int64 `json:"end_ticks"`
 	// Format is that of the newest segment.
 	Format media.Format `json:"format"`
+	// EarlierFormats holds, by index, the formats of the segments of Broadcast that differ from Format.
+	EarlierFormats map[int64]media.Format `json:"earlier_formats,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
 }
@@ -45,7 +47,11 @@ func (c *Channel) GetSilence(now time.Duration) time.Duration { return now - c.a
 func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
+	description.EarlierFormats = map[int64]media.Format{}
 	for index, s := range c.segments {
+		if s.Broadcast == description.Broadcast && s.Info.Format != description.Format {
+			description.EarlierFormats[s.Index] = s.Info.Format
+		}
 		entries := make([]EntryDescription, len(s.entries))
 		for rendition, e := range s.entries {
 			d := EntryDescription{Name: c.settings.Ladder.GetName(rendition), State: "pending"}
