@@ -90,11 +90,12 @@ func createChannel(ctx context.Context, client *admin.Client, name string, updat
 	return created, err
 }
 
-// updateChannel keeps a mistyped name from creating a channel.
+// updateChannel creates no channel for a mistyped or deleted name. It reads first, because a server of release 0.3.0 ignores MustExist.
 func updateChannel(ctx context.Context, client *admin.Client, name string, update registry.ChannelUpdate) (admin.Channel, error) {
 	if _, err := client.GetChannel(ctx, name); err != nil {
 		return admin.Channel{}, err
 	}
+	update.MustExist = true
 	return client.PutChannel(ctx, name, update)
 }
 

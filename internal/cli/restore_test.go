@@ -11,21 +11,32 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRestoreSkipsAChannelThatIsDeletedAfterItsCheck(t *testing.T) {
-	t.Chdir(t.TempDir())
+// startDeletingProxy creates the channel news, and returns the URL of a proxy that deletes it before each write.
+func startDeletingProxy(t *testing.T) string {
 	server := selectNewCluster(t)
 	requireSuccess(t, "channel create news")
-	requireSuccess(t, "backup backup.json")
 	target, err := url.Parse(server.URL)
 	require.NoError(t, err)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/restore" {
+		if r.Method != http.MethodGet {
 			assert.NoError(t, server.Registry.DeleteChannel(r.Context(), "news"))
 		}
 		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 	}))
-	defer proxy.Close()
-	require.Regexp(t, "0 created, .* 1 skipped", requireSuccess(t, "restore backup.json --server "+proxy.URL))
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func TestUpdateDoesNotRecreateAChannelThatIsDeletedAfterItsCheck(t *testing.T) {
+	requireFailure(t, "channel enable news --server "+startDeletingProxy(t), "does not exist")
+	requireFailure(t, "channel get news", "does not exist")
+}
+
+func TestRestoreSkipsAChannelThatIsDeletedAfterItsCheck(t *testing.T) {
+	t.Chdir(t.TempDir())
+	proxyURL := startDeletingProxy(t)
+	requireSuccess(t, "backup backup.json")
+	require.Regexp(t, "0 created, .* 1 skipped", requireSuccess(t, "restore backup.json --server "+proxyURL))
 	requireFailure(t, "channel get news", "does not exist")
 }
 

@@ -35,6 +35,8 @@ type ChannelUpdate struct {
 	Protected *bool   `json:"protected,omitempty"`
 	Disabled  *bool   `json:"disabled,omitempty"`
 	StreamKey *string `json:"stream_key,omitempty"`
+	// MustExist refuses to create the channel.
+	MustExist bool `json:"-"`
 }
 
 // PutResult is the outcome of PutChannel.
@@ -84,7 +86,9 @@ func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUp
 	}
 	errFull := r.checkSpace()
 	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) {
-		if errFull != nil && !d.channels.getDrafted(d, name).exists() {
+		if exists := d.channels.getDrafted(d, name).exists(); !exists && update.MustExist {
+			return PutResult{}, channel.ErrNotFound
+		} else if !exists && errFull != nil {
 			return PutResult{}, errFull
 		}
 		return d.updateChannel(name, update)
@@ -108,12 +112,7 @@ func (r *Registry) checkProtectionIsStorable(name string) error {
 
 // RotateStreamKey replaces the stream key of an existing channel with a random one.
 func (r *Registry) RotateStreamKey(ctx context.Context, name string) (PutResult, error) {
-	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) {
-		if !d.channels.getDrafted(d, name).exists() {
-			return PutResult{}, channel.ErrNotFound
-		}
-		return d.updateChannel(name, ChannelUpdate{StreamKey: new(NewStreamKey())})
-	})
+	return r.PutChannel(ctx, name, ChannelUpdate{StreamKey: new(NewStreamKey()), MustExist: true})
 }
 
 // DeleteChannel replaces a channel with a tombstone. It succeeds again while the tombstone lasts, and renews it.

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
-	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 )
@@ -19,10 +17,9 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	query := r.URL.Query()
-	options := registry.RestoreOptions{OnConflict: cmp.Or(registry.ConflictPolicy(query.Get("on_conflict")), registry.ConflictFail)}
-	if options.SkipsDeleted, err = strconv.ParseBool(cmp.Or(query.Get("skip_deleted"), "false")); err != nil {
-		return 0, nil, fmt.Errorf("%w: skip_deleted is %.80q, expected true or false", registry.ErrInvalidArgument, query.Get("skip_deleted"))
+	options := registry.RestoreOptions{OnConflict: cmp.Or(registry.ConflictPolicy(r.URL.Query().Get("on_conflict")), registry.ConflictFail)}
+	if options.SkipsDeleted, err = parseFlag(r, "skip_deleted"); err != nil {
+		return 0, nil, err
 	}
 	result, err := h.registry.Restore(r.Context(), backup, options)
 	if err == nil {

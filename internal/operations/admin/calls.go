@@ -15,7 +15,8 @@ func getChannelPath(name string) string { return "/v1/channels/" + url.PathEscap
 // PutChannel creates or updates a channel. If the response to the creating attempt is lost, the
 // retry returns no StreamKey; a caller that must have the key sets update.StreamKey.
 func (c *Client) PutChannel(ctx context.Context, name string, update registry.ChannelUpdate) (Channel, error) {
-	return callAPI[Channel](ctx, c, request{method: http.MethodPut, path: getChannelPath(name), body: update})
+	path := getChannelPath(name) + "?must_exist=" + strconv.FormatBool(update.MustExist)
+	return callAPI[Channel](ctx, c, request{method: http.MethodPut, path: path, body: update})
 }
 
 // GetChannel returns a channel with its input status and recent segments.

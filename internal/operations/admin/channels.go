@@ -58,6 +58,9 @@ func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
 
 func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 	update, err := decodeBody[registry.ChannelUpdate](r, maxBodySize)
+	if err == nil {
+		update.MustExist, err = parseFlag(r, "must_exist")
+	}
 	if err != nil {
 		return 0, nil, err
 	}

@@ -3,6 +3,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -149,6 +151,16 @@ func writeError(w http.ResponseWriter, err error) {
 		status = http.StatusConflict
 	}
 	httpapi.WriteError(w, status, err)
+}
+
+// parseFlag reads a boolean query parameter, which defaults to false.
+func parseFlag(r *http.Request, name string) (bool, error) {
+	text := cmp.Or(r.URL.Query().Get(name), "false")
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, fmt.Errorf("%w: %s is %.80q, expected true or false", registry.ErrInvalidArgument, name, text)
+	}
+	return value, nil
 }
 
 // decodeBody reads one JSON value and rejects unknown fields. An empty body equals {}.
