@@ -15,10 +15,18 @@ nothing is stored anyway, because a repeated ban must also supersede a delayed l
 seconds, and would starve beside ordinary writes. Drains and removals have no record to compare, so they get 503 after the deadline, and the drained server
 refuses the call for 2 s after its own pause. HAProxy has a backend for admin routes with `abortonclose`.
 
+**The first fix was incomplete.** A further independent test, by a model, cut a server off for 14 s. The client's kernel retransmitted the closed connection's request up to 12 s after the
+partition, and 24 of 24 bans were undone, also behind HAProxy. So a request is also dated by its connection's previous request (`socket.RecordRequest`). If the server was interrupted since, that
+date sets the deadline. Otherwise the connection was idle, or cut off from the client only. A write that the date would refuse then waits 0.3 s for the client's close, and proceeds without one.
+Refusing those too would give 503 to ordinary connection pools in a healthy cluster.
+
+The first fix also made `restore --on-conflict overwrite` fail halfway beside the site's viewer updates, which a test of the operator's tools found. A restore now ignores changes of the count alone.
+
 **Rejected.** Refusing every write for 2 s after a pause misses delays inside the server, and refuses writes that conflict with nothing.
 `abortonclose` on all routes would drop FFmpeg's uploads, which close without waiting for the answer.
 
 **Cost.** For 2 s after an interruption of 0.5 s (pause) or 1 s (store), a second write to one channel, and any drain, gets 503. The CLI now retries for 3 s instead of 0.9 s.
-An unchanged PUT costs a commit. A server cannot see a delay in a proxy or the network while it runs normally; there it relies on the closed connection.
+An unchanged PUT costs a commit. After an interruption, each older connection can get one more 503. A delay that the server does not notice is harmless only if the client closes the connection.
 
-**Tests.** `TestAbandonedWriteUndoesNoLaterWrite`, `TestRequestOfUnknownAgeIsNotConfirmed`, `TestDelayedWriteSucceedsBesideOtherWrites`.
+**Tests.** `TestAbandonedWriteUndoesNoLaterWrite`, `TestRequestOfUnknownAgeIsNotConfirmed`, `TestDelayedWriteSucceedsBesideOtherWrites`,
+`TestWriteOnASilentConnectionWaitsForItsClose`, `TestRequestIsDatedByItsConnection`, `TestRestoreOverwritesMovedKeysBesideViewerUpdates`.

@@ -34,6 +34,9 @@ func (s *Service) RegisterRoutes(router httpapi.Router) {
 func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *http.Request, publisher) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		p := publisher{streamKey: httpapi.GetBearerToken(r), arrivedAt: time.Now(), arrivalRevision: s.options.GetArrivalRevision()}
+		if isInterruptedSince := s.options.IsInterruptedSince; isInterruptedSince != nil && isInterruptedSince(socket.RecordRequest(r)) {
+			p.arrivalRevision = UnknownRevision
+		}
 		err := newInputError(channel.ValidateName("channel", r.PathValue("channel")))
 		if err == nil {
 			p.channel, err = s.options.Registry.AuthenticatePublisher(r.Context(), r.PathValue("channel"), p.streamKey)

@@ -74,6 +74,8 @@ type Options struct {
 	// GetArrivalRevision, if set, returns the store's revision for a request that has just been read, or
 	// UnknownRevision. Otherwise a broadcast counts as started when its first segment is stored.
 	GetArrivalRevision func() int64
+	// IsInterruptedSince, if set, reports whether this server has been paused or cut off since instant.
+	IsInterruptedSince func(instant time.Time) bool
 	// RefusesHedges, if set, reports whether this server's writes are too slow to accept a hedged upload.
 	RefusesHedges func() bool
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.

@@ -2,8 +2,10 @@ package ingest_test
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +58,19 @@ func TestOutdatedStreamDoesNotReplaceALiveBroadcast(t *testing.T) {
 		dial(t, server).send(newStream(t, 2, 10))
 		require.Len(t, server.waitForDisconnect(t, "too old to replace").saved, 1)
 	})
+}
+
+func TestFirstSegmentOnAConnectionFromBeforeAnOutageIsRefusedOnce(t *testing.T) {
+	t.Parallel()
+	var resumedAt atomic.Pointer[time.Time]
+	resumedAt.Store(new(time.Time))
+	server := startServer(t, func(options *ingest.Options) {
+		options.IsInterruptedSince = func(instant time.Time) bool { return instant.Before(*resumedAt.Load()) }
+	})
+	server.httpClient.Transport.(*http.Transport).MaxConnsPerHost = 1
+	segment := mpegtstest.NewSegment(t, 0, 10)
+	require.Regexp(t, "^201 ", server.request(t, "PUT", "arena/a/0", streamKey, "", segment))
+	resumedAt.Store(new(time.Now()))
+	require.Regexp(t, "^503 .*cut off", server.request(t, "PUT", "arena/b/0", streamKey, "", segment))
+	require.Regexp(t, "^201 ", server.request(t, "PUT", "arena/b/0", streamKey, "", segment))
 }

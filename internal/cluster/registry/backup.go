@@ -3,7 +3,9 @@ package registry
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -113,7 +115,9 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		return RestoreResult{}, err
 	}
 	var steps []func(*restoration)
+	plan := restorePlan{options, rand.Text(), map[string]bool{}}
 	for _, settings := range backup.Channels {
+		plan.channelNames[settings.Name] = true
 		if err := r.checkProtectionIsStorable(settings.Name); settings.Protected && err != nil {
 			return RestoreResult{}, err
 		}
@@ -133,12 +137,13 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	}
 	steps = append(steps, finalSteps...)
 	result := RestoreResult{}
-	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) { return runRestoreSteps(newDraft(r.mirror), steps, options, result) }); err != nil {
+	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) { return runRestoreSteps(newDraft(r.mirror), steps, plan, result) }); err != nil {
 		return result, err
 	}
 	for chunk := range slices.Chunk(steps, maxBatchKeyCount/keysPerChannelWrite) {
-		total, err := commitWrite(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (RestoreResult, error) {
-			return runRestoreSteps(d, chunk, options, result)
+		// The restore may take seconds, and keeps the viewer counts, so their updates do not supersede it.
+		total, err := submitWrite(r, writeRequest{ctx: ctx, keyCount: keysPerChannelWrite * len(chunk)}, func(d *draft) (RestoreResult, error) {
+			return runRestoreSteps(d, chunk, plan, result)
 		})
 		if err != nil {
 			return result, fmt.Errorf("restore is incomplete and can be repeated: %w", err)
@@ -148,19 +153,35 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	return result, nil
 }
 
+// restorePlan is what the batches of one restore share.
+type restorePlan struct {
+	RestoreOptions
+	nonce        string
+	channelNames map[string]bool // Of the backup.
+}
+
+// getInterimKeyHash matches no stream key. A channel has it from the loss of its key to another until its own restoration.
+func (p restorePlan) getInterimKeyHash(name string) string { return hashSecret(p.nonce + "/" + name) }
+
 type restoration struct {
 	*draft
-	RestoreOptions
-	result    RestoreResult
-	conflicts []string
+	restorePlan
+	isSuperseded bool
+	result       RestoreResult
+	conflicts    []string
 }
 
 // runRestoreSteps adds to counts. After a conflict the draft still holds the other steps' writes,
 // each of which is valid by itself.
-func runRestoreSteps(d *draft, steps []func(*restoration), options RestoreOptions, counts RestoreResult) (RestoreResult, error) {
-	s := restoration{draft: d, RestoreOptions: options, result: counts}
+func runRestoreSteps(d *draft, steps []func(*restoration), plan restorePlan, counts RestoreResult) (RestoreResult, error) {
+	s := restoration{draft: d, restorePlan: plan, result: counts}
+	previous := maps.Clone(d.records)
 	for _, step := range steps {
 		step(&s)
+	}
+	if s.isSuperseded {
+		d.records = previous
+		return counts, errSuperseded
 	}
 	if len(s.conflicts) > 0 {
 		examples := strings.Join(s.conflicts[:min(len(s.conflicts), 5)], "; ")
@@ -200,7 +221,7 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 		s.result.Skipped++
 		return
 	}
-	if s.isKeyTaken(settings) {
+	if s.isKeyTaken(settings) && !s.releaseKey(settings.KeyHash) {
 		s.recordConflict("the stream key of channel " + settings.Name + " belongs to another channel")
 		return
 	}
@@ -208,14 +229,35 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 		settings.Viewers = existing.Viewers // The backup's count is outdated, and no conflict.
 	}
 	if s.decideWrite("channel "+settings.Name, existing.exists(), existing.exists() && existing.ChannelSettings == settings) {
-		s.putChannel(settings)
+		s.replaceChannel(existing, settings)
 	}
+}
+
+func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSettings) {
+	if existing != nil && existing.KeyHash != s.getInterimKeyHash(settings.Name) && s.isSupersededAt(existing.settingsWrittenAt) {
+		s.isSuperseded = true
+	}
+	s.putChannel(settings)
+}
+
+// releaseKey takes a stream key from its channel, if the restore will overwrite that channel.
+func (s *restoration) releaseKey(keyHash string) bool {
+	name := *s.keyOwners.getDrafted(s.draft, keyHash)
+	owner := s.channels.getDrafted(s.draft, name)
+	if s.OnConflict != ConflictOverwrite || !s.channelNames[name] || !owner.exists() {
+		return false
+	}
+	settings := owner.ChannelSettings
+	settings.KeyHash = s.getInterimKeyHash(name)
+	s.replaceChannel(owner, settings)
+	return true
 }
 
 func (s *restoration) restorePool(pool Pool) {
 	existing := s.pools.getDrafted(s.draft, pool.Name)
 	isEqual := existing != nil && *existing == pool
 	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && !s.isSeededPool(*existing), isEqual) {
+		s.isSuperseded = s.isSuperseded || s.isSupersededAt(s.versions[s.pools.prefix+pool.Name].appliedAt)
 		s.pools.putDrafted(s.draft, pool.Name, pool)
 	}
 }

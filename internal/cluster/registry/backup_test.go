@@ -127,3 +127,31 @@ func TestRestoreRevokesItsCallerLast(t *testing.T) {
 		require.Equal(t, RestoreResult{Created: maxBatchKeyCount, Overwritten: 1}, result)
 	})
 }
+
+func TestRestoreOverwritesMovedKeysBesideViewerUpdates(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, b testServer) {
+		const channelCount = 300
+		// The second backup gives each channel the key of the next one.
+		var backups [2]Backup
+		viewers := map[string]int{}
+		for shift := range backups {
+			backups[shift].Version = BackupVersion
+			for index := range channelCount {
+				viewers[fmt.Sprint(index)] = 7
+				backups[shift].Channels = append(backups[shift].Channels, ChannelSettings{Name: fmt.Sprint(index), KeyHash: hashSecret(fmt.Sprint((index + shift) % channelCount))})
+			}
+		}
+		require.NoError(t, getError(a.Restore(t.Context(), backups[0], RestoreOptions{OnConflict: ConflictFail})))
+		ctx := a.receiveRequest(t)
+		time.Sleep(time.Second)
+		require.NoError(t, getError(b.UpdateViewers(t.Context(), viewers)))
+		result, err := a.Restore(ctx, backups[1], RestoreOptions{OnConflict: ConflictOverwrite})
+		require.NoError(t, err)
+		require.Equal(t, RestoreResult{Overwritten: channelCount}, result)
+		for index := range channelCount {
+			found, err := a.FindChannelByKey(t.Context(), fmt.Sprint((index+1)%channelCount))
+			require.NoError(t, err)
+			require.Equal(t, channel.Channel{ID: found.ID, Name: fmt.Sprint(index), Viewers: 7}, found)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
@@ -16,6 +17,8 @@ const (
 	overwriteTimeout = timing.Failure / 2
 	// minOutage is the shortest time without a confirmation of the mirror that counts as an outage.
 	minOutage = timing.Failure
+	// closeTimeout is how long after a retransmitted request its client's close may arrive: a round trip and a delayed ACK.
+	closeTimeout = 3 * timing.Poll
 )
 
 // errSuperseded is retryable: a client that still waits sends the request again.
@@ -24,21 +27,44 @@ var errSuperseded = fmt.Errorf("%w: the request was delayed, and could undo a la
 // caller is the sender of an admin request.
 type caller struct {
 	tokenHash string
+	arrivedAt time.Time
 	// deadline is the instant from which the caller may have abandoned the request and sent later ones.
 	deadline time.Time
+	// connectionDeadline is deadline if the network has delayed the request unnoticed. Usually the
+	// connection was only idle, so it refuses a write only if the caller turns out to have left.
+	connectionDeadline time.Time
 }
 
 type callerKey struct{}
 
-// WithCaller returns the context for an admin request that has just arrived with the token secret.
+// WithCaller returns the context for an admin request that has just arrived with the token secret, on
+// a connection that was last active at sentAfter. ctx must end when the caller closes the connection.
 // Its reads and writes fail with ErrInvalidToken unless the token is valid in the state that they use,
 // and its writes replace no record that has changed since the caller may have abandoned the request.
-func (r *Registry) WithCaller(ctx context.Context, secret string) context.Context {
+func (r *Registry) WithCaller(ctx context.Context, secret string, sentAfter time.Time) context.Context {
 	sentAt := r.pauses.GetEarliestArrival()
 	if instant := r.outages.GetEarliestArrival(); instant.Before(sentAt) {
 		sentAt = instant
 	}
-	return context.WithValue(ctx, callerKey{}, &caller{hashSecret(secret), sentAt.Add(overwriteTimeout)})
+	if sentAfter.After(sentAt) {
+		sentAfter = sentAt
+	} else if r.IsInterruptedSince(sentAfter) {
+		sentAt = sentAfter
+	}
+	return context.WithValue(ctx, callerKey{}, &caller{hashSecret(secret), time.Now(), sentAt.Add(overwriteTimeout), sentAfter.Add(overwriteTimeout)})
+}
+
+// IsInterruptedSince reports whether this server has been paused or cut off from the store since instant.
+func (r *Registry) IsInterruptedSince(instant time.Time) bool {
+	return r.pauses.HasResumedWithin(time.Since(instant)) || r.outages.HasResumedWithin(time.Since(instant))
+}
+
+// waitForClose fails if the caller has closed its connection behind the request.
+func (c *caller) waitForClose(ctx context.Context) error {
+	if !monotonic.Sleep(ctx, closeTimeout-time.Since(c.arrivedAt)) {
+		return newUnavailableError(ctx)
+	}
+	return nil
 }
 
 // getCaller returns nil for the server's own work.
@@ -50,17 +76,22 @@ func getCaller(ctx context.Context) *caller {
 // ConfirmCaller precedes a change outside the registry, whose order among other changes is unknown. It
 // fails if the caller's token has been revoked, or if the caller may have abandoned the request.
 func (r *Registry) ConfirmCaller(ctx context.Context) error {
-	_, err := readCurrent(ctx, r, func() (any, error) {
-		if getCaller(ctx).isSupersededAt(time.Now()) {
-			return nil, errSuperseded
-		}
-		return nil, nil
-	})
-	return err
+	c := getCaller(ctx)
+	switch _, err := readCurrent(ctx, r, func() (any, error) { return nil, nil }); {
+	case err != nil:
+		return err
+	case time.Now().After(c.deadline):
+		return errSuperseded
+	case time.Now().After(c.connectionDeadline):
+		return c.waitForClose(ctx)
+	}
+	return nil
 }
 
 // isSupersededAt reports whether a change at instant may stem from a later request of the caller.
-func (c *caller) isSupersededAt(instant time.Time) bool { return c != nil && instant.After(c.deadline) }
+func (d *draft) isSupersededAt(instant time.Time) bool {
+	return !d.deadline.IsZero() && instant.After(d.deadline)
+}
 
 // draftRequest adds the writes of request to the draft, unless its caller may no longer make them.
 func (d *draft) draftRequest(request *writeRequest) error {
@@ -68,7 +99,7 @@ func (d *draft) draftRequest(request *writeRequest) error {
 	if c != nil && !d.tokens.getDrafted(d, c.tokenHash).isValidFor(RoleAdmin) {
 		return ErrInvalidToken
 	}
-	if !request.isFenced || !c.isSupersededAt(time.Now()) {
+	if d.deadline = request.deadline; !request.isFenced || !d.isSupersededAt(time.Now()) {
 		request.mutate(d)
 		return nil
 	}
@@ -76,7 +107,7 @@ func (d *draft) draftRequest(request *writeRequest) error {
 	request.mutate(d)
 	for key, record := range d.records {
 		previousRecord, isDrafted := previous[key]
-		if isDrafted && previousRecord != record || !isDrafted && c.isSupersededAt(d.versions[key].appliedAt) {
+		if isDrafted && previousRecord != record || !isDrafted && d.isSupersededAt(d.versions[key].appliedAt) {
 			d.records = previous
 			return errSuperseded
 		}

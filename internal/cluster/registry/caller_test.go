@@ -34,13 +34,17 @@ func newViewersWrite(count int) adminWrite {
 }
 
 func (s testServer) receiveRequest(t *testing.T) context.Context {
-	return s.WithCaller(t.Context(), testAdminToken)
+	return s.WithCaller(t.Context(), testAdminToken, time.Now())
 }
 
 func TestAbandonedWriteUndoesNoLaterWrite(t *testing.T) {
 	rotateKey := func(ctx context.Context, s testServer) error { return getError(s.RotateStreamKey(ctx, "news")) }
 	deleteChannel := func(ctx context.Context, s testServer) error { return s.DeleteChannel(ctx, "news") }
 	ban, liftBan := newChannelWrite(ChannelUpdate{Disabled: new(true)}), newChannelWrite(ChannelUpdate{Disabled: new(false)})
+	restore := func(ctx context.Context, s testServer) error {
+		backup := Backup{Version: BackupVersion, Channels: []ChannelSettings{{Name: "news", KeyHash: hashSecret("saved")}}}
+		return getError(s.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictOverwrite}))
+	}
 	// Each delay starts the abandoned write, calls sendLater, and returns the abandoned write's result.
 	delays := map[string]func(t *testing.T, s testServer, abandoned adminWrite, sendLater func()) error{
 		"handler": func(t *testing.T, s testServer, abandoned adminWrite, sendLater func()) error {
@@ -54,6 +58,14 @@ func TestAbandonedWriteUndoesNoLaterWrite(t *testing.T) {
 			go func() { result <- abandoned(s.receiveRequest(t), s) }()
 			sendLater()
 			return <-result
+		},
+		"retransmission": func(t *testing.T, s testServer, abandoned adminWrite, sendLater func()) error {
+			sentAfter := time.Now()
+			s.client.SetPartitioned(true)
+			sendLater()
+			s.client.SetPartitioned(false)
+			time.Sleep(time.Minute)
+			return abandoned(s.WithCaller(t.Context(), testAdminToken, sentAfter), s)
 		},
 		"socket": func(t *testing.T, s testServer, abandoned adminWrite, sendLater func()) error {
 			s.client.SetPartitioned(true)
@@ -70,6 +82,7 @@ func TestAbandonedWriteUndoesNoLaterWrite(t *testing.T) {
 		"repeated deletion": {deleteChannel, liftBan, deleteChannel},
 		"creation":          {liftBan, deleteChannel, liftBan},
 		"pool":              {newPoolWrite(true), newPoolWrite(false), newPoolWrite(true)},
+		"restore":           {liftBan, restore, ban},
 		"viewers":           {liftBan, newViewersWrite(1), newViewersWrite(2)},
 	} {
 		for delayName, delay := range delays {
@@ -93,6 +106,23 @@ func TestAbandonedWriteUndoesNoLaterWrite(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The server cannot tell an idle connection from one whose packets were dropped.
+func TestWriteOnASilentConnectionWaitsForItsClose(t *testing.T) {
+	for _, write := range []adminWrite{newChannelWrite(ChannelUpdate{Disabled: new(false)}), func(ctx context.Context, s testServer) error { return s.ConfirmCaller(ctx) }} {
+		runWithServers(t, func(t *testing.T, store *kvtest.Store, a, b testServer) {
+			sentAfter := time.Now()
+			time.Sleep(timing.Session)
+			a.putChannel(t, "news", ChannelUpdate{Disabled: new(true)})
+			expectedRevision := store.GetRevision()
+			ctx, closeConnection := context.WithCancel(t.Context())
+			time.AfterFunc(timing.Heartbeat, closeConnection)
+			require.ErrorIs(t, write(b.WithCaller(ctx, testAdminToken, sentAfter), b), context.Canceled)
+			require.Equal(t, expectedRevision, store.GetRevision())
+			require.NoError(t, write(b.WithCaller(t.Context(), testAdminToken, sentAfter), b))
+		})
 	}
 }
 
@@ -132,7 +162,7 @@ func TestLaggingServerRefusesARevokedAdminToken(t *testing.T) {
 				require.NoError(t, a.RevokeToken(t.Context(), created.ID))
 				expectedRevision := store.GetRevision()
 				time.AfterFunc(timing.Poll, func() { b.client.SetWatchPaused(false) })
-				require.ErrorIs(t, call(b.WithCaller(t.Context(), secret), b), ErrInvalidToken)
+				require.ErrorIs(t, call(b.WithCaller(t.Context(), secret, time.Now()), b), ErrInvalidToken)
 				require.Equal(t, expectedRevision, store.GetRevision())
 			})
 		})

@@ -142,13 +142,13 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 	}
 	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
 		// The update may take seconds, so only a change of the count itself supersedes it.
-		unknownInChunk, err := queueWrite(r, &writeRequest{ctx: ctx, keyCount: len(chunk)}, func(d *draft) (unknown []string, _ error) {
+		unknownInChunk, err := submitWrite(r, writeRequest{ctx: ctx, keyCount: len(chunk)}, func(d *draft) (unknown []string, _ error) {
 			for _, name := range chunk {
 				switch record := d.channels.getDrafted(d, name); {
 				case !record.exists():
 					unknown = append(unknown, name)
 				case record.Viewers == viewersByName[name]:
-				case getCaller(ctx).isSupersededAt(record.viewersChangedAt):
+				case d.isSupersededAt(record.viewersChangedAt):
 					return nil, errSuperseded
 				default:
 					settings := record.ChannelSettings

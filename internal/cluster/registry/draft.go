@@ -3,6 +3,7 @@ package registry
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 )
@@ -12,6 +13,7 @@ type draft struct {
 	*mirror
 	readRevisions map[string]int64 // By metadata key; 0 for an absent key.
 	records       map[string]any   // By metadata key; nil deletes the key.
+	deadline      time.Time        // Of the request that is being drafted; zero if it has no caller.
 }
 
 func newDraft(m *mirror) *draft {

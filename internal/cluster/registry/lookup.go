@@ -18,7 +18,9 @@ type channelRecord struct {
 	ChannelSettings
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 
-	viewersChangedAt time.Time // When Viewers changed in the mirror, whose mutex guards this field.
+	// When Viewers changed in the mirror, and when it applied the last write that changed more or nothing.
+	// The mirror's mutex guards both.
+	viewersChangedAt, settingsWrittenAt time.Time
 }
 
 // ChannelSettings is what is stored about a channel, apart from its ID.

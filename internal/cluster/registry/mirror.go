@@ -110,12 +110,25 @@ func broadcastSignal(signal *chan struct{}) {
 	*signal = make(chan struct{})
 }
 
+// setChangeTimes dates a record that has just replaced previous, which may be nil.
+func (c *channelRecord) setChangeTimes(previous *channelRecord) {
+	c.viewersChangedAt, c.settingsWrittenAt = time.Now(), time.Now()
+	if !c.exists() || !previous.exists() || previous.ID != c.ID {
+		return
+	}
+	settings := previous.ChannelSettings
+	if settings.Viewers == c.Viewers {
+		c.viewersChangedAt = previous.viewersChangedAt
+	} else if settings.Viewers = c.Viewers; settings == c.ChannelSettings {
+		c.settingsWrittenAt = previous.settingsWrittenAt
+	}
+}
+
 func (m *mirror) indexChannel(previous, current *channelRecord) {
+	if current != nil {
+		current.setChangeTimes(previous)
+	}
 	if current.exists() {
-		current.viewersChangedAt = time.Now()
-		if previous.exists() && previous.ID == current.ID && previous.Viewers == current.Viewers {
-			current.viewersChangedAt = previous.viewersChangedAt
-		}
 		m.channelsByID.Store(current.ID, current)
 	}
 	if previous.exists() {

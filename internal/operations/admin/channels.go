@@ -79,6 +79,7 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) rotateKey(r *http.Request) (int, any, error) {
+	discardBody(r)
 	result, err := h.registry.RotateStreamKey(r.Context(), r.PathValue("channel"))
 	if err == nil {
 		h.logChange(r, "stream key rotated", "channel", result.Channel.Name)
@@ -87,6 +88,7 @@ func (h *Handler) rotateKey(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) deleteChannel(r *http.Request) (int, any, error) {
+	discardBody(r)
 	err := h.registry.DeleteChannel(r.Context(), r.PathValue("channel"))
 	if err == nil {
 		h.logChange(r, "channel deleted", "channel", r.PathValue("channel"))

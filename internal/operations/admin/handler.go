@@ -20,6 +20,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -106,7 +107,7 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		secret := httpapi.GetBearerToken(r)
-		ctx := h.registry.WithCaller(r.Context(), secret)
+		ctx := h.registry.WithCaller(r.Context(), secret, socket.RecordRequest(r))
 		if err := h.registry.AuthenticateAdmin(r.Context(), secret); err != nil {
 			writeError(w, err)
 		} else {
@@ -119,6 +120,7 @@ func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 // a request that its client may have abandoned.
 func (h *Handler) RequireCurrentAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
+		discardBody(r)
 		if err := h.registry.ConfirmCaller(r.Context()); err != nil {
 			writeError(w, err)
 		} else {
@@ -152,6 +154,9 @@ func writeError(w http.ResponseWriter, err error) {
 	}
 	httpapi.WriteError(w, status, err)
 }
+
+// discardBody reads a body that the route ignores. Until then net/http does not notice a closed connection.
+func discardBody(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, maxBodySize) }
 
 // parseFlag reads a boolean query parameter, which defaults to false.
 func parseFlag(r *http.Request, name string) (bool, error) {
