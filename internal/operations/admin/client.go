@@ -72,7 +72,7 @@ func callAPI[Response any](ctx context.Context, c *Client, r request) (response 
 	for round := range roundCount {
 		for offset := range servers {
 			index := (firstIndex + offset) % len(servers)
-			data, err := c.sendAttempt(ctx, r.method, strings.TrimSuffix(servers[index], "/")+r.path, body, cmp.Or(r.timeout, defaultTimeout)<<round)
+			data, err := c.sendToServer(ctx, strings.TrimSuffix(servers[index], "/"), r, body, round)
 			if status := httpapi.GetErrorStatus(err); err == nil || (status != 0 && status < http.StatusInternalServerError) {
 				c.preferredIndex.Store(int64(index))
 				if len(data) > 0 {
@@ -87,6 +87,16 @@ func callAPI[Response any](ctx context.Context, c *Client, r request) (response 
 		}
 	}
 	return response, fmt.Errorf("no server completed the request:\n%w", errors.Join(errs...))
+}
+
+// sendToServer precedes a request that has a long timeout by a probe, so that a silent server costs only the default one.
+func (c *Client) sendToServer(ctx context.Context, baseURL string, r request, body []byte, round int) ([]byte, error) {
+	if r.timeout > defaultTimeout && len(c.options.Servers) > 1 {
+		if _, err := c.sendAttempt(ctx, http.MethodGet, baseURL+"/healthz", nil, defaultTimeout<<round); err != nil && httpapi.GetErrorStatus(err) == 0 {
+			return nil, err
+		}
+	}
+	return c.sendAttempt(ctx, r.method, baseURL+r.path, body, cmp.Or(r.timeout, defaultTimeout)<<round)
 }
 
 func (c *Client) sendAttempt(ctx context.Context, method, requestURL string, body []byte, timeout time.Duration) ([]byte, error) {
