@@ -44,6 +44,7 @@ func New(options Options) (*Store, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	disableProxy()
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, history: history{onLoss: options.OnCommitsLost, current: &generation{}}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

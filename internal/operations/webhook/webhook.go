@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/net/http/httpproxy"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
@@ -57,7 +58,11 @@ func New(options Options) (*Sender, error) {
 		return nil, fmt.Errorf("webhook option MaxAge is %v, expected a positive duration", options.MaxAge)
 	}
 	if options.Transport == nil {
-		options.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: timing.Housekeeping}
+		findProxy := httpproxy.FromEnvironment().ProxyFunc() // Package etcd disables http.ProxyFromEnvironment.
+		options.Transport = &http.Transport{
+			Proxy:               func(request *http.Request) (*url.URL, error) { return findProxy(request.URL) },
+			MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: timing.Housekeeping,
+		}
 	}
 	metrics := promauto.With(options.Registerer)
 	return &Sender{
