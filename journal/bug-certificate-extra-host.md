@@ -7,8 +7,8 @@
 **Cause.** Nothing recorded `--extra-host`, or `--data-dir`, of the first `init`.
 
 **Fix.** `init` writes both to `init.yaml`, and `init --add` applies them. They are not in `template.yaml`, because that is a server configuration, and
-older servers refuse unknown keys. Reading the names from another server's certificate fails when the directories have been moved away.
+older servers refuse unknown keys. A directory of 0.3.0 has no such file, so there they are read from the other servers' certificates and configurations.
 
-**Cost.** A directory written by 0.3.0 has no such file. `init --add` warns until the operator creates it.
+**Cost.** If a directory of 0.3.0 holds no server any more, the names are lost, and `init --add` says so.
 
 **Test.** `TestAddedServerInheritsTheFlagsOfTheFirstInit`.

@@ -94,13 +94,16 @@ func TestAddedServerInheritsTheFlagsOfTheFirstInit(t *testing.T) {
 	requireSuccess(t, "init --encoder ffmpeg --server a=a.invalid --extra-host lb.invalid --data-dir /data")
 	require.NoError(t, os.RemoveAll("sparecast-cluster/a"))
 	requireSuccess(t, "init --add --server a=a.invalid --extra-host cdn.invalid")
-	c, err := config.Load("sparecast-cluster/a/sparecast.yaml", os.Getenv, nil)
-	require.NoError(t, err)
-	require.Equal(t, "/data/a", c.DataDirectory)
-	mutual, err := pki.LoadMutualConfig(c.TLS.CA, c.TLS.Certificate, c.TLS.Key)
-	require.NoError(t, err)
-	require.Subset(t, mutual.Certificates[0].Leaf.DNSNames, []string{"a.invalid", "lb.invalid", "cdn.invalid"})
-
 	require.NoError(t, os.Remove("sparecast-cluster/init.yaml")) // Release 0.3.0 wrote none.
-	require.Contains(t, requireSuccess(t, "init --add --server b=b.invalid"), "only this command's --extra-host")
+	requireSuccess(t, "init --add --server b=b.invalid")
+	for _, name := range []string{"a", "b"} {
+		c, err := config.Load(filepath.Join("sparecast-cluster", name, "sparecast.yaml"), os.Getenv, nil)
+		require.NoError(t, err)
+		require.Equal(t, "/data/"+name, c.DataDirectory)
+		mutual, err := pki.LoadMutualConfig(c.TLS.CA, c.TLS.Certificate, c.TLS.Key)
+		require.NoError(t, err)
+		require.ElementsMatch(t, []string{name + ".invalid", "localhost", "lb.invalid", "cdn.invalid"}, mutual.Certificates[0].Leaf.DNSNames)
+		require.NoError(t, os.RemoveAll(filepath.Join("sparecast-cluster", name)))
+	}
+	require.Contains(t, requireSuccess(t, "init --add --server c=c.invalid"), "only this command's --extra-host")
 }
