@@ -45,9 +45,10 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 				session.stream.Close()
 				return nil, err
 			}
+			w.hasJoined = true
 			return session, nil
 		}
-		if err := findPermanentRefusal(failures); err != nil {
+		if err := findPermanentRefusal(failures); err != nil && !w.isAwaitingRestore(err) {
 			return nil, err
 		}
 		if slices.ContainsFunc(failures, func(failure error) bool { return httpapi.GetErrorStatus(failure) == http.StatusForbidden }) {
@@ -82,6 +83,11 @@ func findPermanentRefusal(failures []error) (permanent error) {
 		}
 	}
 	return permanent
+}
+
+// isAwaitingRestore reports whether refusal shows that the cluster has lost the worker's token with its disks.
+func (w *Worker) isAwaitingRestore(refusal error) bool {
+	return w.hasJoined && strings.Contains(refusal.Error(), workerproto.UnknownTokenAdvice)
 }
 
 func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.Duration) (*session, *workerproto.Welcome, error) {

@@ -33,6 +33,7 @@ type Worker struct {
 
 	// Only the goroutine that runs the sessions uses these fields.
 	directory       directory
+	hasJoined       bool
 	encoder         encoder.Encoder
 	encoderSettings encoder.Settings
 

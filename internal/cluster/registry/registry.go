@@ -38,7 +38,9 @@ var (
 	ErrConflict        = errors.New("conflict")
 	ErrNotFound        = errors.New("not found")
 	ErrInvalidToken    = errors.New("token is missing, wrong, expired or revoked")
-	ErrPoolDisabled    = errors.New("worker pool is disabled")
+	// ErrUnknownToken is for a join token. None is ever deleted, so one that has worked is unknown only after a loss of data.
+	ErrUnknownToken = fmt.Errorf("%w", ErrInvalidToken)
+	ErrPoolDisabled = errors.New("worker pool is disabled")
 )
 
 // Options configures a Registry.

@@ -169,6 +169,8 @@ func (r *Registry) authenticate(ctx context.Context, role, secret string) (pool 
 	return readOptimistically(ctx, r, func() (string, error) {
 		record := r.mirror.tokens.get(hash)
 		switch {
+		case record == nil && role == RoleJoin:
+			return "", ErrUnknownToken
 		case !record.isValidFor(role):
 			return "", ErrInvalidToken
 		case role == RoleJoin && !r.IsPoolEnabled(record.Pool):

@@ -30,6 +30,8 @@ func TestTokenHasOneRole(t *testing.T) {
 	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
 		require.ErrorIs(t, a.AuthenticateAdmin(t.Context(), testJoinToken), ErrInvalidToken)
 		require.ErrorIs(t, getError(a.AuthenticateWorker(t.Context(), testAdminToken)), ErrInvalidToken)
+		require.NotErrorIs(t, getError(a.AuthenticateWorker(t.Context(), testAdminToken)), ErrUnknownToken)
+		require.ErrorIs(t, getError(a.AuthenticateWorker(t.Context(), "unknown")), ErrUnknownToken)
 	})
 }
 

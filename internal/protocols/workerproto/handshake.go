@@ -76,3 +76,6 @@ func (r VersionRange) Negotiate(header string) (byte, error) {
 	}
 	return min(offered.Max, r.Max), nil
 }
+
+// UnknownTokenAdvice is in the refusal of a join token that the cluster has no record of.
+const UnknownTokenAdvice = "if it has worked before, restore the cluster's backup"

@@ -172,6 +172,15 @@ func TestRevokedTokenStopsWorker(t *testing.T) {
 	require.NotContains(t, err.Error(), joinToken)
 }
 
+func TestWorkerWaitsForTheRestoreOfItsToken(t *testing.T) {
+	c := startCluster(t)
+	w := c.startWorker("one", &testWorker{})
+	c.isTokenLost.Store(true)
+	c.waitUntil("every server has refused the worker twice", func() bool { return c.unknownTokenCount.Load() > int64(1+2*len(c.servers)) })
+	c.isTokenLost.Store(false)
+	c.waitUntil("the worker has rejoined", func() bool { return w.GetServer() != "" })
+}
+
 func TestDisabledPoolIsDisconnectedAndRejoins(t *testing.T) {
 	c := startCluster(t)
 	w := c.startWorker("one", &testWorker{})

@@ -50,6 +50,8 @@ type testCluster struct {
 	servers []*testServer
 
 	isTokenRevoked, isPoolDisabled atomic.Bool
+	isTokenLost                    atomic.Bool
+	unknownTokenCount              atomic.Int64
 
 	mutex          sync.Mutex
 	sequence       int64
@@ -141,7 +143,10 @@ func (s *testServer) sumCounter(t *testing.T, name string) (sum float64) {
 
 func (c *testCluster) AuthenticateWorker(_ context.Context, token string) (string, error) {
 	switch {
-	case token != joinToken || c.isTokenRevoked.Load():
+	case token != joinToken || c.isTokenLost.Load():
+		c.unknownTokenCount.Add(1)
+		return "", registry.ErrUnknownToken
+	case c.isTokenRevoked.Load():
 		return "", registry.ErrInvalidToken
 	case c.isPoolDisabled.Load():
 		return "", registry.ErrPoolDisabled

@@ -91,6 +91,8 @@ func (d *Dispatcher) authenticateWorker(ctx context.Context, token string) (pool
 	switch {
 	case err == nil:
 		return pool, http.StatusOK, nil
+	case errors.Is(err, registry.ErrUnknownToken):
+		return "", http.StatusUnauthorized, fmt.Errorf("join %w; %s", err, workerproto.UnknownTokenAdvice)
 	case errors.Is(err, registry.ErrInvalidToken):
 		return "", http.StatusUnauthorized, fmt.Errorf("join %w", err)
 	case errors.Is(err, registry.ErrPoolDisabled):
