@@ -12,7 +12,7 @@ Nothing related it to the time at which it was sent. HAProxy also hid the client
 the earliest arrival is the start of that interruption. The mirror notes when each key changed, and a write that would replace a record changed after
 the deadline gets 503. The transaction is conditional on those records, so a delay inside the store is covered too. A channel write that changes
 nothing is stored anyway, because a repeated ban must also supersede a delayed lift. A bulk update of viewers compares only the counts: it takes
-seconds, and would starve beside ordinary writes. Drains and removals have no record to compare, so they get 503 after the deadline, and the drained server
+seconds, and would starve beside ordinary writes. Drains and removals have no record to compare, so they get 503 if they arrive after the deadline or wait 1 s, and the drained server
 refuses the call for 2 s after its own pause. HAProxy has a backend for admin routes with `abortonclose`.
 
 **The first fix was incomplete.** A further independent test, by a model, cut a server off for 14 s. The client's kernel retransmitted the closed connection's request up to 12 s after the

@@ -7,7 +7,7 @@
 **Cause.** An empty cluster stores the tokens of its configuration and an enabled pool. The restore took those for an operator's choices. The manual's
 rotation left the old token in the servers' files.
 
-**Fix.** A default pool that still has the revision of its seeded token conflicts with nothing, and a seeded token takes the backup's expiry, pool and description.
+**Fix.** In a cluster without channels, a default pool that still has the revision of its seeded token conflicts with nothing, and a seeded token takes the backup's expiry, pool and description.
 The caller's own token is restored last, in case the backup revokes it.
 
 The rotation cannot be fixed in the server: with every disk empty, its files are all that it knows, and trusting a backup's own tokens would let anybody in.

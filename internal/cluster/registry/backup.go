@@ -115,16 +115,17 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 		return RestoreResult{}, err
 	}
 	var steps []func(*restoration)
-	plan := restorePlan{options, rand.Text(), map[string]bool{}}
+	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), channelNames: map[string]bool{}}
+	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.
+	for _, pool := range backup.Pools {
+		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
+	}
 	for _, settings := range backup.Channels {
 		plan.channelNames[settings.Name] = true
 		if err := r.checkProtectionIsStorable(settings.Name); settings.Protected && err != nil {
 			return RestoreResult{}, err
 		}
 		steps = append(steps, func(s *restoration) { s.restoreChannel(settings) })
-	}
-	for _, pool := range backup.Pools {
-		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
 	}
 	var finalSteps []func(*restoration)
 	for _, record := range backup.Tokens {
@@ -137,7 +138,10 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	}
 	steps = append(steps, finalSteps...)
 	result := RestoreResult{}
-	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) { return runRestoreSteps(newDraft(r.mirror), steps, plan, result) }); err != nil {
+	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) {
+		plan.isUnused = r.CountChannels().Total == 0
+		return runRestoreSteps(newDraft(r.mirror), steps, plan, result)
+	}); err != nil {
 		return result, err
 	}
 	for chunk := range slices.Chunk(steps, maxBatchKeyCount/keysPerChannelWrite) {
@@ -158,6 +162,7 @@ type restorePlan struct {
 	RestoreOptions
 	nonce        string
 	channelNames map[string]bool // Of the backup.
+	isUnused     bool            // The registry had no channel.
 }
 
 // getInterimKeyHash matches no stream key. A channel has it from the loss of its key to another until its own restoration.
@@ -256,14 +261,14 @@ func (s *restoration) releaseKey(keyHash string) bool {
 func (s *restoration) restorePool(pool Pool) {
 	existing := s.pools.getDrafted(s.draft, pool.Name)
 	isEqual := existing != nil && *existing == pool
-	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && !s.isSeededPool(*existing), isEqual) {
+	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && (!s.isUnused || !s.isSeededPool(*existing)), isEqual) {
 		s.isSuperseded = s.isSuperseded || s.isSupersededAt(s.versions[s.pools.prefix+pool.Name].appliedAt)
 		s.pools.putDrafted(s.draft, pool.Name, pool)
 	}
 }
 
 // isSeededPool reports whether the pool is unchanged since the commit that stored a configured join token.
-// No operator has chosen its setting, so it conflicts with no backup.
+// No operator has chosen its setting, so it is no conflict in an unused cluster.
 func (m *mirror) isSeededPool(pool Pool) bool {
 	if pool != (Pool{Name: DefaultPool}) {
 		return false

@@ -110,9 +110,11 @@ func TestRestoreReplacesWhatAnEmptyClusterSeeded(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, a.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
 
-		inUse := startServer(t, kvtest.NewStore())
-		require.NoError(t, getError(inUse.SetPoolDisabled(ctx, DefaultPool, false)))
-		require.ErrorContains(t, getError(inUse.Restore(ctx, backup, options)), "pool default exists")
+		for _, write := range []adminWrite{newPoolWrite(false), newChannelWrite(ChannelUpdate{})} {
+			inUse := startServer(t, kvtest.NewStore())
+			require.NoError(t, write(ctx, inUse))
+			require.ErrorContains(t, getError(inUse.Restore(ctx, backup, options)), "pool default exists")
+		}
 	})
 }
 

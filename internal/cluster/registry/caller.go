@@ -80,9 +80,9 @@ func (r *Registry) ConfirmCaller(ctx context.Context) error {
 	switch _, err := readCurrent(ctx, r, func() (any, error) { return nil, nil }); {
 	case err != nil:
 		return err
-	case time.Now().After(c.deadline):
+	case c.arrivedAt.After(c.deadline), time.Since(c.arrivedAt) > timing.Failure: // The read may take several round trips.
 		return errSuperseded
-	case time.Now().After(c.connectionDeadline):
+	case c.arrivedAt.After(c.connectionDeadline):
 		return c.waitForClose(ctx)
 	}
 	return nil

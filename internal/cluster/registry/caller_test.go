@@ -172,6 +172,9 @@ func TestLaggingServerRefusesARevokedAdminToken(t *testing.T) {
 func TestRequestOfUnknownAgeIsNotConfirmed(t *testing.T) {
 	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
 		require.NoError(t, a.ConfirmCaller(a.receiveRequest(t)))
+		a.client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{ResponseDelay: 3 * timing.Heartbeat} })
+		require.NoError(t, a.ConfirmCaller(a.receiveRequest(t)), "on a distant server")
+		a.client.SetFaultHook(nil)
 		a.client.SetPartitioned(true)
 		time.Sleep(timing.Failover)
 		a.client.SetPartitioned(false)
