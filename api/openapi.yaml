@@ -55,6 +55,11 @@ paths:
       operationId: putChannel
       tags: [channels]
       summary: Create or update a channel
+      parameters:
+        - name: must_exist
+          in: query
+          description: Answers 404 instead of creating the channel.
+          schema: {type: boolean, default: false}
       requestBody:
         description: An absent field keeps its value.
         content:

@@ -6,5 +6,6 @@
 | --- | --- | --- | --- |
 | The field `DISABLED` was accepted | `encoding/json` matches names in any case | A body's top-level names must be in lower case | `TestResponses` |
 | A blocking reload that a deletion ended did not get 410 | The channel was looked up again only after a successful wait | It is looked up after every wait | `TestBlockingReloadOfADeletedChannelIsGone` |
+| A header of 20,000 bytes was accepted | `net/http` allows 4 KiB above its limit | The server counts the header itself | `TestHeaderLimitIsExact` |
 
 **Cost.** A second pass over each JSON body.

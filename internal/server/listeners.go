@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 const (
@@ -39,8 +40,8 @@ func (s *server) listen() error {
 	streams := &streamQuota{limit: 3 * s.capacity.heapBytes / heapPerViewerRequest / 2} // Viewers may take two thirds.
 	return errors.Join(
 		s.serveHTTP("peer", addresses.Peer, s.tls.peer, peer.MaxStreams, s.credentials.RequireToken(s.newPeerHandler())),
-		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(streams.limitStreams(s.newPublicHandler())))),
-		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(streams.limitStreams(s.newViewerHandler())))),
+		s.serveHTTP("http", addresses.HTTP, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newPublicHandler()))))),
+		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newViewerHandler()))))),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
 		s.serveSRT(addresses.SRT),
@@ -56,6 +57,23 @@ func setDeadlines(next http.Handler) http.Handler {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout))
+		next.ServeHTTP(w, r)
+	})
+}
+
+// limitHeader makes maxHeaderBytes exact. net/http accepts 4 KiB more, but a smaller setting would lower the limit of HTTP/2.
+func limitHeader(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		size := len(r.RequestURI) + len(r.Host)
+		for name, values := range r.Header {
+			for _, value := range values {
+				size += len(name) + len(value)
+			}
+		}
+		if size > maxHeaderBytes {
+			httpapi.WriteError(w, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("request header has %d bytes; the limit is %d", size, maxHeaderBytes))
+			return
+		}
 		next.ServeHTTP(w, r)
 	})
 }
