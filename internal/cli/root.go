@@ -33,6 +33,7 @@ func NewRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newVersionCommand(),
 	)
+	refuseOctalFlags(root)
 	return root
 }
 

@@ -49,7 +49,7 @@ func (l Ladder) Validate() error {
 		switch {
 		case !renditionNamePattern.MatchString(r.Name) || r.Name == SourceName || l.FindIndex(r.Name) != index:
 			return fmt.Errorf("ladder name %q must be unique, match %s and differ from %q", r.Name, renditionNamePattern, SourceName)
-		case r.Height < 16 || r.Width < r.Height || r.FrameRate < 1 || r.Bitrate < 1000:
+		case r.Height < 16 || r.Width < r.Height || r.FrameRate < 1 || math.IsNaN(r.FrameRate) || math.IsInf(r.FrameRate, 0) || r.Bitrate < 1000:
 			return fmt.Errorf("ladder rendition %+v needs width >= height >= 16, frame_rate >= 1 and bitrate >= 1000", r)
 		case index > 0 && (r.Width < l[index-1].Width || r.Height < l[index-1].Height || r.FrameRate < l[index-1].FrameRate):
 			return fmt.Errorf("ladder rendition %q is smaller or slower than %q; list the lowest first", r.Name, l[index-1].Name)

@@ -92,12 +92,15 @@ func TestRelativePathsDependOnTheirSource(t *testing.T) {
 
 func TestInvalidFileIsRefused(t *testing.T) {
 	for addition, expected := range map[string]string{
-		"retension: 1m":                                `line 7: unknown key "retension"`,
-		"log:\n  colour: true":                         `line 8: unknown key "colour"`,
-		"name: b":                                      `line 7: mapping key "name" already defined`,
-		"version: 2\nnew_key: 1":                       "version is 2, expected 1",
-		"retention: 120":                               "line 7",
-		"shard_count: 0":                               "shard_count is 0",
+		"retension: 1m":               `line 7: unknown key "retension"`,
+		"log:\n  colour: true":        `line 8: unknown key "colour"`,
+		"name: b":                     `line 7: mapping key "name" already defined`,
+		"version: 2\nnew_key: 1":      "version is 2, expected 1",
+		"retention: 120":              "line 7",
+		"shard_count: 0":              "shard_count is 0",
+		"limits: {write_rate: 800Mb}": "in bits",
+		"reconnect_window: 3s":        "reconnect_window is 3s",
+		"ladder: [{name: low, width: 284, height: 160, frame_rate: .nan, bitrate: 230000}]": "frame_rate >= 1",
 		"storage: {disk_limit: 100MB}":                 "at least 128MiB",
 		"storage: {disk_limit: '1,5GiB'}":              `line 7: size "1,5GiB"`,
 		"storage: {memory_limit: 512}":                 "storage.memory_limit is 512 bytes",

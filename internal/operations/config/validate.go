@@ -10,6 +10,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // MaxShardCount is the largest shard_count.
@@ -39,7 +40,8 @@ func (c Config) Validate() error {
 	v.require(presetErr == nil, "encoder.ffmpeg.%w", presetErr)
 	requireRange(v, "shard_count", c.ShardCount, 1, MaxShardCount)
 	requireRange(v, "retention", c.Retention, time.Second, 24*time.Hour)
-	requireRange(v, "reconnect_window", c.ReconnectWindow, time.Second, time.Hour)
+	// A shorter window would end a broadcast between two punctual segments.
+	requireRange(v, "reconnect_window", c.ReconnectWindow, media.TargetDuration+time.Second, time.Hour)
 	requireRange(v, "commit_interval", c.CommitInterval, time.Millisecond, time.Second)
 	requireRange(v, "drain_timeout", c.DrainTimeout, 0, 24*time.Hour)
 	requireRange(v, "webhook.max_age", c.Webhook.MaxAge, time.Second, 7*24*time.Hour)

@@ -13,6 +13,9 @@ import (
 
 var octalPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
 
+// HasLeadingZero reports whether Go and YAML would read the integer text as octal.
+func HasLeadingZero(text string) bool { return octalPattern.MatchString(text) }
+
 // checkNumbers refuses what the decoder reads as another number without an error: it takes 064 for 52,
 // and for an integer it takes 50.000 for 50 and 10.5 for 10. node has been decoded into a value of type target.
 func checkNumbers(node *yaml.Node, target reflect.Type) error {
@@ -38,7 +41,7 @@ func checkNumbers(node *yaml.Node, target reflect.Type) error {
 			}
 		}
 	case !value.CanInt() && !value.CanUint() && !value.CanFloat():
-	case octalPattern.MatchString(node.Value):
+	case HasLeadingZero(node.Value):
 		return fmt.Errorf("line %d: %s has a leading zero, which YAML reads as octal; remove it", node.Line, node.Value)
 	case !value.CanFloat() && node.ShortTag() == "!!float":
 		var number float64
