@@ -1,7 +1,7 @@
 # Open: renditions of a run of B-frames that outlasts a segment
 
 - **Found by** the tests of [low frame rates](bug-low-frame-rate.md), written by a model.
-- **Symptom.** At 0.5 fps with three B-frames, or 1 fps with four, a rendition shows the frame that ends a run before the run's last frames. With open GOPs that segment's job may fail. The source and the sound are right.
+- **Symptom.** At 0.5 fps with three B-frames, at 1 fps with four, or with a gap of seconds inside a run below about 10 fps, a rendition shows the frame that ends a run before the run's last frames. With open GOPs that segment's job may fail. The source and the sound are right.
 - **Cause.** A segment lasts at most 4.499 s, so the run is cut. A job cannot see the next segment, and its preroll starts at a recovery point whose leading pictures need an earlier one.
 - **Fix.** None yet.
 - **Cost.** None.

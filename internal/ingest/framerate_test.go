@@ -75,6 +75,7 @@ func TestSparseVideoKeepsItsSound(t *testing.T) {
 		"2 fps":                           {frameRate: 2, seconds: 12, options: "-g 4"},
 		"1 fps, 3 B-frames":               {frameRate: 1, seconds: 22, options: "-g 10"},
 		"1 fps, open GOP, 5 B-frames":     {frameRate: 1, seconds: 20, options: "-g 6 -bf 5 -x264-params open-gop=1", splitsRuns: true},
+		"2 fps, open GOP":                 {frameRate: 2, seconds: 14, options: "-g 12 -bf 1 -x264-params open-gop=1"},
 		"0.5 fps":                         {frameRate: 0.5, seconds: 24, options: "-g 5", splitsRuns: true},
 		"0.2 fps":                         {frameRate: 0.2, seconds: 20, options: "-g 1", cutSeconds: 4},
 		"2 fps, audio leads by 12 s":      {frameRate: 2, seconds: 30, options: "-g 4", faults: []fault{delayVideo(12, 30)}},
@@ -129,6 +130,30 @@ func requireOrderedRenditions(t *testing.T, server *testServer) {
 	}
 	require.Equal(t, listPTS(server.getSegments()...), actual, "PTS of the rendition")
 	require.Len(t, hashPictures(t, slices.Concat(renditions[0]...)), len(actual))
+}
+
+func TestRenditionsOfADividedBFrameRunShowTheirOwnPictures(t *testing.T) {
+	t.Parallel()
+	const ramp = ",geq=lum=T*12:cb=128:cr=128"
+	listLumas := func(data []byte) []byte {
+		return mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -f rawvideo -")
+	}
+	for _, options := range []string{"-g 4 -bf 1" + omitVideo(8.6, 14.1), "-g 8 -bf 2" + omitVideo(8.6, 12.8)} {
+		server := publishOver(t, "mpegts", encodeNoise(t, 2, 18, options+ramp))["mpegts"]
+		source := slices.Concat(server.getSegments()...)
+		_, renditions := transcodeSegments(t, server)
+		expected, video := map[int64]byte{}, mpegtstest.ReadFrames(t, source).Video
+		lumas := listLumas(source)
+		for index, rank := range mpegts.RankByPTS(video) {
+			expected[video[index].PTS] = lumas[rank]
+		}
+		for _, segment := range renditions[0] {
+			video, lumas := mpegtstest.ReadFrames(t, segment).Video, listLumas(segment)
+			for index, rank := range mpegts.RankByPTS(video) {
+				require.InDelta(t, expected[video[index].PTS], lumas[rank], 2, "PTS %d", video[index].PTS)
+			}
+		}
+	}
 }
 
 // A run of B-frames that outlasts a segment must be cut, and a job cannot see the frames after its segment.

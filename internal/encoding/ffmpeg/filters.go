@@ -23,7 +23,7 @@ const (
 // decoder gave up on a damaged frame, or got none, they repeat the previous picture, as a player would.
 // The added tick keeps the last frame even if the stream declares no frame duration.
 func (t *timeline) buildSelectionFilters() string {
-	return fmt.Sprintf("trim=start_pts=%[1]d,setpts=PTS-%[1]d+1,fps=%d/%d:start_time=0:round=down:eof_action=pass,tpad=stop=%[4]d:stop_mode=clone,trim=end_frame=%[4]d",
+	return fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d))',setpts=PTS-%[1]d+1,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass,tpad=stop=%[4]d:stop_mode=clone,trim=end_frame=%[4]d",
 		t.startTicks, mpegts.TicksPerSecond, t.stepTicks, t.frames.Count())
 }
 

@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,6 +79,7 @@ func (t *track) findKeyframe(rank int) (keyframe int) {
 
 // timeline is what FFmpeg decodes for a range of frames. On FFmpeg's side a frame's PTS is its index
 // in presentation order times stepTicks, so that FFmpeg meets no wrap, jitter or variable frame rate.
+// A frame with a PTS between those is only decoded.
 type timeline struct {
 	format media.Format
 	frames media.FrameRange
@@ -108,6 +110,13 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 		}
 		frame.Data = removeOrientation(frame)
 		frame.DTS, frame.PTS = int64(index)*line.stepTicks, int64(rankOffset+rank)*line.stepTicks
+		if rank < 0 {
+			// A cut inside a run of B-frames leaves frames in the preroll that are presented between the segment's.
+			pts := mpegts.UnwrapTimestamp(t.frames[start+index].PTS, t.presented[0].PTS)
+			if count, _ := slices.BinarySearchFunc(t.presented, pts, func(own mpegts.Frame, pts int64) int { return cmp.Compare(own.PTS, pts) }); count > 0 {
+				frame.PTS = int64(rankOffset+t.firstRank+count)*line.stepTicks + int64(rank)
+			}
+		}
 		if line.input = append(line.input, frame); rank < frames.Start {
 			line.prerollCount++
 		}

@@ -20,10 +20,6 @@ func (s *Segmenter) recordJump(step videoStep) {
 			}
 		}
 	}
-	for index := range s.cuts {
-		s.cuts[index] = newCut(frames, s.cuts[index].frameCount)
-		frames = frames[s.cuts[index].frameCount:]
-	}
 	if keyframeIndex >= 0 {
 		s.video.frames[keyframeIndex].followsJump, s.hasJumped = true, false
 	}

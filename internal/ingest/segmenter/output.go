@@ -67,6 +67,9 @@ func (s *Segmenter) prepareOldestCut(isFinal bool) bool {
 		return false
 	}
 	c := &s.cuts[0]
+	if c.frameCount < len(s.video.frames) { // The leading pictures of an open GOP, or a jump, may have changed endPTS.
+		*c = newCut(s.video.frames, c.frameCount)
+	}
 	if s.audio.hasTaken { // Without a frame of its own, the segment would get silence that displaces one.
 		c.endPTS = max(c.endPTS, min(s.audio.takenEnd+second/100, c.endDTS+maxAudioCutDelay+maxJitter))
 	}
