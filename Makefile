@@ -74,14 +74,16 @@ test-damage: CASES = 200
 test-damage:
 	go test ./test/faults -count 1 -v -timeout 3h -faults short -run TestRandomDamage -fault-seed $(SEED) -damage-cases $(CASES)
 
-# Upgrades a cluster under load from the previous release, which it builds from the git history.
-RELEASE_COMMIT = 90693ca
-RELEASE_BINARY = $(CURDIR)/bin/$(RELEASE_COMMIT)
-test-upgrade: $(RELEASE_BINARY)
-	go test ./test/faults ./test/integration -count 1 -v -p 1 -run 'Upgrade|EarlierReleases' -release-binary $(RELEASE_BINARY)
+# Upgrades a cluster under load from releases 0.3.0 and 0.2.3, which it builds from the git history.
+RELEASE_COMMITS = abf0b7b 90693ca
+RELEASE_BINARIES = $(addprefix $(CURDIR)/bin/,$(RELEASE_COMMITS))
+test-upgrade: $(RELEASE_BINARIES)
+	status=0; for binary in $^; do \
+	  go test ./test/faults ./test/integration -count 1 -v -p 1 -run 'Upgrade|EarlierReleases' -release-binary $$binary || status=1; \
+	done; exit $$status
 
-$(RELEASE_BINARY):
-	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && git archive $(RELEASE_COMMIT) | tar -x -C "$$directory" && \
+$(RELEASE_BINARIES):
+	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && git archive $(@F) | tar -x -C "$$directory" && \
 		go build -C "$$directory" -o $@ ./cmd/sparecast
 
 # Needs root, cgroup v1, tc, mkfs.ext4, 4 idle cores and 20 GB free in TMPDIR, which should be a tmpfs. It takes about 10 minutes.

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -23,20 +24,35 @@ var (
 	releaseBinary      = flag.String("release-binary", "", "absolute path of the previous release's binary, for the upgrade tests; see 'make test-upgrade'")
 )
 
-// The workers are processes of either release, which really use their CPUs, so the channels are few. The viewers
-// join once a playlist has three segments: on the previous release, earlier ones stall even without an upgrade.
+// release describes an earlier release.
+type release struct {
+	formatVersion int
+	viewerStart   time.Duration
+	// Its log messages if it is started in an upgraded cluster, alone or together with all other servers.
+	startError, clusterStartError string
+}
+
+// releases is indexed by the name of the binary.
+var releases = map[string]release{
+	// On this release, viewers who join before a playlist has three segments stall even without an upgrade.
+	"90693ca": {formatVersion: 1, viewerStart: 14 * time.Second, startError: "but the cluster was created with", clusterStartError: "no member has a readable log"},
+	"abf0b7b": {formatVersion: 2, startError: "run a newer release", clusterStartError: "run a newer release"},
+}
+
+// The workers are processes of either release, which really use their CPUs, so the channels are few.
 const upgradeScenarioFormat = `
 duration: %v
 seed: %d
 load: 0.5
 channels: [{name: streams, count: 6}]
 workers: [{name: unused, count: 12}]
-viewers: {count: 24, start: 14s, link_mbps: [2, 30]}
+viewers: {count: 24, start: %v, link_mbps: [2, 30]}
 `
 
 // upgradeRun is a cluster of the previous release under load.
 type upgradeRun struct {
 	*loadRun
+	release       release
 	currentBinary string
 	oldWorkers    []*localcluster.Process
 }
@@ -48,10 +64,11 @@ func startUpgradeRun(t *testing.T, options localcluster.Options, duration time.D
 	t.Parallel()
 	self, err := os.Executable()
 	require.NoError(t, err)
-	r := &upgradeRun{currentBinary: self}
+	require.Contains(t, releases, filepath.Base(*releaseBinary))
+	r := &upgradeRun{currentBinary: self, release: releases[filepath.Base(*releaseBinary)]}
 	options.Binary, options.OmitsDefaults = *releaseBinary, true
 	run := loadrun.Start(t, loadrun.Options{
-		Cluster: options, LoadBinary: self, PayloadScale: 0.01, AllowsServerExits: true, ScenarioText: fmt.Appendf(nil, upgradeScenarioFormat, duration, *faultSeed),
+		Cluster: options, LoadBinary: self, PayloadScale: 0.01, AllowsServerExits: true, ScenarioText: fmt.Appendf(nil, upgradeScenarioFormat, duration, *faultSeed, r.release.viewerStart),
 		StartWorkers: func(c *localcluster.Cluster) {
 			r.oldWorkers = startWorkers(t, c)
 		},
@@ -99,7 +116,7 @@ func TestRollingUpgrade(t *testing.T) {
 	restartWith(*releaseBinary, servers[0])
 	for _, server := range servers[:3] {
 		restartWith(r.currentBinary, server)
-		require.Equal(t, 1, r.getFormatVersion(server), "while %s runs the previous release", servers[3].Name)
+		require.Equal(t, r.release.formatVersion, r.getFormatVersion(server), "while %s runs the previous release", servers[3].Name)
 	}
 	restartWith(r.currentBinary, servers[3])
 	r.waitForLatestFormat()
@@ -113,7 +130,7 @@ func TestRollingUpgrade(t *testing.T) {
 	recordRecovery := r.recordFault(servers[0].URL, "start of the previous release")
 	require.NoError(t, restart.inject(r.loadRun, servers[0])())
 	r.waitUntil("the previous release refuses to start", func() bool { return !servers[0].IsRunning() })
-	require.Contains(t, servers[0].DescribeLog(), "but the cluster was created with")
+	require.Contains(t, servers[0].DescribeLog(), r.release.startError)
 	r.SetBinary(r.currentBinary)
 	require.NoError(t, servers[0].Start())
 	require.NoError(t, servers[0].WaitUntilReady(t.Context()))
@@ -158,7 +175,7 @@ func TestUpgradeAfterAClusterCrash(t *testing.T) {
 	recordRecovery = r.recordFault("", "start of the previous release")
 	r.restartAll(*releaseBinary)
 	for _, server := range servers {
-		r.waitUntil("the previous release finds no log", func() bool { return strings.Contains(server.DescribeLog(), "no member has a readable log") })
+		r.waitUntil("the previous release refuses the data", func() bool { return strings.Contains(server.DescribeLog(), r.release.clusterStartError) })
 	}
 	r.restartAll(r.currentBinary)
 	require.NoError(t, r.WaitUntilReady(t.Context()))
