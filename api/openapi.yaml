@@ -472,7 +472,7 @@ paths:
       summary: Move a server's shards and workers to the others
       responses:
         "200": {$ref: "#/components/responses/DrainState"}
-        "409": {$ref: "#/components/responses/Error", description: "The server is not running, or fewer than two would remain."}
+        "409": {$ref: "#/components/responses/Error", description: "The server is not running, fewer than two would remain, or its stop would end etcd's quorum."}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: resumeServer

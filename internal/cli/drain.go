@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
@@ -20,7 +21,8 @@ func newDrainCommand() *cobra.Command {
 		Use:   "drain NAME",
 		Short: "Move a server's work to the others, and wait until it can be stopped",
 		Long: "Fails the server's /readyz, hands over its shards and workers, and copies its segments to other servers.\n" +
-			"Connected publishers stay until they leave or drain_timeout passes. The server keeps running.",
+			"Connected publishers stay until they leave or drain_timeout passes. The server keeps running.\n" +
+			"It refuses if fewer than two servers would store segments, or if the stop would end the etcd quorum.",
 		Args: cobra.ExactArgs(1),
 	}
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.ServerStatus, error) {
@@ -43,22 +45,43 @@ func waitUntilDrained(ctx context.Context, client *admin.Client, name string, pr
 		if err != nil {
 			return admin.ServerStatus{}, err
 		}
-		index := slices.IndexFunc(status.Servers, func(server admin.ServerStatus) bool { return server.Name == name })
-		if index < 0 || !status.Servers[index].Live {
-			return admin.ServerStatus{}, fmt.Errorf("server %s stopped or was silent before it was drained; repeat the command once it is live", name)
-		}
-		server := status.Servers[index]
-		if server.Draining && server.Error == "" && server.ShardCount+server.WorkerCount+server.PublisherCount+server.UnderReplicated == 0 {
-			return server, nil
-		}
-		line := fmt.Sprintf("Waiting for %d shards, %d workers, %d publishers and %d segments",
-			server.ShardCount, server.WorkerCount, server.PublisherCount, server.UnderReplicated)
-		if server.PublisherCount > 0 {
-			line += "; publishers are disconnected after drain_timeout, or when you stop the server"
+		server, line, err := describeDrain(status, name)
+		if err != nil || line == "" {
+			return server, err
 		}
 		if line != previousLine {
 			fmt.Fprintln(progress, line)
 		}
 		previousLine = line
 	}
+}
+
+// describeDrain returns what the drain is waiting for, or an empty line if the server can be stopped.
+func describeDrain(status admin.Status, name string) (server admin.ServerStatus, line string, err error) {
+	// A member with metadata_only is not among the servers, and has no work.
+	isRunningMember := slices.ContainsFunc(status.Metadata.Members, func(member admin.MemberStatus) bool {
+		return member.Name == name && member.State != string(etcd.StateUnreachable)
+	})
+	server = admin.ServerStatus{Name: name, Live: isRunningMember, Draining: true}
+	var draining []string
+	for _, other := range status.Servers {
+		if other.Name == name {
+			server = other
+		} else if other.Draining {
+			draining = append(draining, other.Name)
+		}
+	}
+	if !server.Live {
+		return admin.ServerStatus{}, "", fmt.Errorf("server %s stopped or was silent before it was drained; repeat the command once it is live", name)
+	}
+	if !server.Draining || server.Error != "" || server.ShardCount+server.WorkerCount+server.PublisherCount+server.UnderReplicated > 0 {
+		line = fmt.Sprintf("Waiting for %d shards, %d workers, %d publishers and %d segments",
+			server.ShardCount, server.WorkerCount, server.PublisherCount, server.UnderReplicated)
+		if server.PublisherCount > 0 {
+			line += "; publishers are disconnected after drain_timeout, or when you stop the server"
+		}
+	} else if err := status.Metadata.CheckStop(name, draining); err != nil {
+		line = "Waiting for the other etcd members: " + err.Error()
+	}
+	return server, line, nil
 }

@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -32,6 +34,10 @@ var setDraining = peer.Method[bool, struct{}]("/peer/v1/server/set-draining")
 type drainState struct {
 	mutex sync.Mutex
 	timer *time.Timer
+
+	// See runWithDrainLock.
+	approvalMutex sync.Mutex
+	isApproving   atomic.Bool
 }
 
 func (d *drainState) isActive() bool {
@@ -82,25 +88,32 @@ func (s *server) leave() {
 func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
 	view, _ := s.membership.GetView()
 	name, isDraining := r.PathValue("name"), r.Method == http.MethodPost
-	target, isKnown := view.FindServer(cluster.ComputeServerID(name))
+	_, isRegistered := view.FindServer(cluster.ComputeServerID(name))
+	isMember := slices.ContainsFunc(s.config.Members, func(member config.Member) bool { return member.Name == name })
+	peerURL, isRunning := s.listRunningServers()[name]
+	ctx, cancel := context.WithTimeout(r.Context(), handoverTimeout)
+	defer cancel()
+	var err error
+	status := http.StatusServiceUnavailable
 	switch {
 	case !view.HasQuorum:
-		httpapi.WriteError(w, http.StatusServiceUnavailable, cluster.ErrNoQuorum)
-	case !isKnown:
-		httpapi.WriteError(w, http.StatusNotFound, fmt.Errorf("server %.80q is not registered", name))
-	case !target.Live:
-		httpapi.WriteError(w, http.StatusConflict, fmt.Errorf("server %q is not running", name))
-	case isDraining && len(view.ListEligible(target.ID)) < 2:
-		httpapi.WriteError(w, http.StatusConflict, fmt.Errorf("draining server %q would leave fewer than two servers to store segments", name))
+		err = cluster.ErrNoQuorum
+	case !isRegistered && !isMember:
+		status, err = http.StatusNotFound, fmt.Errorf("server %.80q is not registered", name)
+	case !isRunning:
+		status, err = http.StatusConflict, fmt.Errorf("server %q is not running", name)
+	case !isDraining:
+		_, err = setDraining.Call(ctx, s.peerClient, peerURL, false)
 	default:
-		ctx, cancel := context.WithTimeout(r.Context(), peerCallTimeout)
-		defer cancel()
-		if _, err := setDraining.Call(ctx, s.peerClient, target.PeerURL, isDraining); err != nil {
-			httpapi.WriteError(w, http.StatusServiceUnavailable, err)
-			return
+		if err = s.startDrain(ctx, name, peerURL); errors.Is(err, errDrainRefused) {
+			status = http.StatusConflict
 		}
-		httpapi.WriteJSON(w, http.StatusOK, map[string]bool{"draining": isDraining})
 	}
+	if err != nil {
+		httpapi.WriteError(w, status, err)
+		return
+	}
+	httpapi.WriteJSON(w, http.StatusOK, map[string]bool{"draining": isDraining})
 }
 
 // serveRemoval forgets a stopped server. Its etcd member, if any, loses its vote without a request.

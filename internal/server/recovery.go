@@ -47,7 +47,7 @@ func (s *server) saveAdminTokens(ctx context.Context) {
 func (s *server) requireOperator(next http.HandlerFunc) http.HandlerFunc {
 	requireAdmin := s.admin.RequireAdmin(next)
 	return func(w http.ResponseWriter, r *http.Request) {
-		if s.isStarted.Load() || s.config.MetadataOnly || s.metadata.GetStatus().Leader != "" {
+		if s.isStarted.Load() || s.metadata.GetStatus().Leader != "" {
 			requireAdmin(w, r)
 			return
 		}

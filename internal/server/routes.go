@@ -9,8 +9,6 @@ import (
 	"net/netip"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/delivery/playerpage"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
@@ -40,6 +38,7 @@ func (s *server) newPeerHandler() http.Handler {
 	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
 	listClockSamples.Handle(mux, s.listClockSamples)
 	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
+	getDrainReport.Handle(mux, s.buildDrainReport)
 	setDraining.Handle(mux, func(ctx context.Context, isDraining bool) (struct{}, error) {
 		if s.hasBacklog() {
 			return struct{}{}, errors.New("server has just been paused or cut off, so the request may be outdated; send it again")
@@ -50,6 +49,9 @@ func (s *server) newPeerHandler() http.Handler {
 }
 
 func (s *server) newPublicHandler() http.Handler {
+	if s.config.MetadataOnly {
+		return s.newMetadataOnlyHandler()
+	}
 	mux := newMux()
 	s.registerPublicRoutes(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -84,7 +86,7 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireCurrentAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireCurrentAdmin(s.serveRemoval))
 	router.HandleFunc("POST /v1/metadata/recover", s.requireOperator(s.serveRecovery))
-	router.HandleFunc("GET /metrics", promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP)
+	router.HandleFunc("GET /metrics", newMetricsHandler(s.metrics).ServeHTTP)
 }
 
 // newViewerHandler serves only what a CDN may see. The probes need no secret.
@@ -148,6 +150,8 @@ func (s *server) registerProbes(router httpapi.Router) {
 func (s *server) checkReadiness() error {
 	view, _ := s.membership.GetView()
 	switch {
+	case s.config.MetadataOnly && s.drain.isActive():
+		return errDraining
 	case s.config.MetadataOnly && s.metadata.IsReady():
 		return nil
 	case !s.isStarted.Load():

@@ -53,7 +53,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: s.config.ShardCount, Channels: s.registry.CountChannels(),
-		Metadata: s.describeMetadata(), IsStarting: !s.isStarted.Load() && !s.config.MetadataOnly, LoadAgeSeconds: load.AgeSeconds,
+		Metadata: s.describeMetadata(), IsStarting: !s.isStarted.Load(), LoadAgeSeconds: load.AgeSeconds,
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
@@ -150,7 +150,7 @@ func getEtcdRole(status etcd.Status, name string) string {
 	for _, member := range status.Members {
 		switch {
 		case member.Name != name:
-		case member.IsLearner:
+		case member.IsLearner || (status.Leader != "" && !member.IsVoter): // It may have yet to join.
 			return admin.EtcdLearner
 		case !member.IsReplicating || !member.IsVoter:
 			return admin.EtcdLagging

@@ -1,0 +1,83 @@
+package integration
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
+)
+
+// requestDrain repeats the request while it gets 503, as on a busy machine.
+func (c *testCluster) requestDrain(through, target *localcluster.Server) (result response) {
+	for result.status = http.StatusServiceUnavailable; result.status == http.StatusServiceUnavailable; {
+		result = c.sendRequest(http.MethodPost, through.URL+"/v1/servers/"+target.Name+"/drain", "", "Authorization", "Bearer "+c.AdminToken)
+	}
+	return result
+}
+
+func TestDrainThatWouldEndTheQuorumIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{ServerCount: 4})
+	servers := c.GetServers()
+	servers[2].Kill()
+	c.waitUntil("the member is known to be down", func() bool {
+		status, err := c.Admin.GetStatus(t.Context())
+		return err == nil && status.HasQuorum && status.Metadata.Members[2].Role == "learner"
+	})
+	c.waitUntil("the drain is refused for the quorum", func() bool {
+		result := c.requestDrain(servers[0], servers[0])
+		require.Equal(t, http.StatusConflict, result.status, result.body)
+		return strings.Contains(result.body, "would end the metadata quorum")
+	})
+	c.waitUntil("a client may drain", func() bool { return c.requestDrain(servers[0], servers[3]).status == http.StatusOK })
+}
+
+func TestAtMostOneOfSimultaneousDrainsIsAccepted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	servers := c.GetServers()
+	for acceptedRoundCount := 0; acceptedRoundCount < 3; {
+		var requests sync.WaitGroup
+		statuses := make([]int, len(servers))
+		for index, server := range servers {
+			requests.Go(func() { statuses[index] = c.requestDrain(server, server).status })
+		}
+		requests.Wait()
+		slices.Sort(statuses)
+		require.Equal(t, []int{http.StatusConflict, http.StatusConflict}, statuses[1:])
+		if statuses[0] == http.StatusOK { // None is while a server is slow.
+			acceptedRoundCount++
+		}
+		for _, server := range servers {
+			c.waitUntil("the drain has ended", func() bool { return c.Admin.ResumeServer(t.Context(), server.Name) == nil })
+		}
+		c.waitUntilReady()
+	}
+}
+
+func TestMetadataOnlyMembersDrainOneAtATimeAndReportOnlyEtcd(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{ServerCount: 4}, func(configuration *config.Config) {
+		configuration.MetadataOnly = configuration.Name <= "server-2"
+	})
+	servers := c.GetServers()
+	metrics := c.fetchURL(servers[0].URL + "/metrics").body
+	require.Contains(t, metrics, "\nsparecast_metadata_configured_members 3\n")
+	require.Contains(t, metrics, "\nsparecast_has_quorum ")
+	require.NotContains(t, metrics, "sparecast_cluster_")
+	require.NotContains(t, metrics, "sparecast_shards_unowned")
+	require.Contains(t, c.fetchURL(servers[0].URL+"/v1/channels", "Authorization", "Bearer "+c.AdminToken).body, "metadata_only")
+
+	c.waitUntil("the drain is accepted", func() bool { return c.requestDrain(servers[3], servers[0]).status == http.StatusOK })
+	c.runCommand("server", "drain", servers[0].Name)
+	require.False(t, servers[0].IsReady(t.Context()))
+	require.Equal(t, http.StatusConflict, c.requestDrain(servers[3], servers[1]).status)
+	c.runCommand("server", "resume", servers[0].Name)
+	c.waitUntilReady()
+}
