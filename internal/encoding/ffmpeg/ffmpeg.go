@@ -18,10 +18,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
+// errReordering marks an output whose frames do not fit the source's timestamps.
+var errReordering = errors.New("frame order is invalid")
+
 // Encoder implements encoder.Encoder and encoder.Verifier.
 type Encoder struct {
 	options Options
 	scaler  string
+	// rateReduction is the share by which x264 stays below each output's bitrate, with otherwise equal settings.
+	rateReduction float64
 }
 
 // New validates the options and proves with a short encode that they give right pictures on this machine.
@@ -47,6 +52,9 @@ func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte
 	if err == nil || ctx.Err() != nil || errors.Is(err, errInterrupted) || errors.Is(err, encoder.ErrInput) {
 		return results, err
 	}
+	if errors.Is(err, errReordering) && len(e.options.OutputArguments) > 0 { // The sample allows more B-frames than this source.
+		return nil, fmt.Errorf("output arguments %q override the built-in ones: %w", e.options.OutputArguments, err)
+	}
 	// FFmpeg's exit status does not tell a bad input from a bad installation; a good input does.
 	if installationErr := e.checkInstallation(ctx); installationErr != nil {
 		return nil, installationErr
@@ -67,7 +75,7 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	results, sei := make([][]byte, len(videos)), source.extractSEI(frames)
 	for index, output := range request.Outputs {
 		if err := source.selectTimestamps(frames, output).apply(videos[index]); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errReordering, err)
 		}
 		sei.apply(videos[index], output)
 		stream := mpegts.Stream{Layout: source.stream.Layout, Video: videos[index], Audio: source.stream.Audio}

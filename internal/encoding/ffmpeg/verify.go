@@ -24,9 +24,9 @@ const (
 	comparedFrameCount = 4
 	// maxDifference is the root mean square, in 8-bit levels, up to which two thumbnails are the same picture.
 	maxDifference = 5
-	// A verifier's own encode starts ownLeadFrameCount frames before those that it compares, so that they
-	// are no keyframe's direct successors. The count is even. A wrong result differs ownDifferenceFactor times as much.
-	ownLeadFrameCount, ownDifferenceFactor = 16, 3
+	// A verifier's own encode has ownRateReduction less bitrate, because installations exhaust their buffers
+	// at different frames. A wrong result differs ownDifferenceFactor times as much as its worst frame.
+	ownRateReduction, ownDifferenceFactor = 0.2, 3
 )
 
 // errUndecodable marks a track for which the decoder logged an error or gave no picture.
@@ -35,7 +35,7 @@ var errUndecodable = errors.New("video does not decode cleanly")
 // Verify implements encoder.Verifier.
 //
 // A result that differs from its source may still be right: noise at a low bitrate has no better
-// encoding. So Verify then encodes those frames itself, and calls the result wrong only if its own are
+// encoding. So Verify then encodes the whole slice itself, and calls the result wrong only if all of its own frames are
 // far closer. For the same reason, a worker whose own pictures are wrong accuses no other.
 func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	output, frames := sample.Output, findResultFrames(sample.Description)
@@ -59,14 +59,7 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 		return resultErr
 	}
 
-	ownFrames := media.FrameRange{Start: max(frames.Start, window.Start-ownLeadFrameCount), End: window.End}
-	videos, err := e.encodeVideos(ctx, encoder.NewRequest(sample.Description), source, findSourceFrames(ownFrames, output))
-	if err != nil {
-		return fmt.Errorf("own result: %w", err)
-	}
-	ownResult := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: videos[0]})
-	ownWindow := media.FrameRange{Start: window.Start - ownFrames.Start, End: ownFrames.Count()}
-	ownDifference, err := e.compareResult(ctx, ownResult, ownFrames.Count(), ownWindow, expected)
+	ownDifference, err := e.measureOwnResult(ctx, sample.Description, source)
 	switch {
 	case err != nil:
 		return fmt.Errorf("own result: %w", err)
@@ -79,6 +72,23 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 			encoder.ErrWrongPictures, window.Start, window.End-1, difference, ownDifference)
 	}
 	return nil
+}
+
+// measureOwnResult encodes a slice as its worker did, and returns the largest difference of any frame from the source.
+// A shorter encode would not do: its rate control has a full buffer where the worker's had none left.
+func (e *Encoder) measureOwnResult(ctx context.Context, description encoder.Description, source *track) (float64, error) {
+	own, frames := *e, findResultFrames(description)
+	own.rateReduction = ownRateReduction
+	videos, err := own.encodeVideos(ctx, encoder.NewRequest(description), source, description.Info.FindFrames(description.Slice))
+	if err != nil {
+		return 0, err
+	}
+	expected, err := e.decodeThumbnails(ctx, source, findSourceFrames(frames, description.Output), description.Output)
+	if err != nil {
+		return 0, err
+	}
+	result := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: videos[0]})
+	return e.compareResult(ctx, result, frames.Count(), media.FrameRange{End: frames.Count()}, expected)
 }
 
 // findSourceFrames is the inverse of media.Output.SelectFrames.

@@ -99,3 +99,39 @@ func TestVerifyDoesNotBlameAWorkerForItsInput(t *testing.T) {
 		require.NotErrorIs(t, err, encoder.ErrWrongPictures)
 	}
 }
+
+const flashes = "color=s=16x16:r=30,geq=lum='16+219*mod(N,2)':cb='40+170*mod(floor(N/2),2)':cr='40+170*mod(floor(N/3),2)',scale=480:270"
+
+// The encoder's buffer is empty after a second of flashes, which the frames of a shorter encode do not show.
+func TestVerifyAccusesNoWorkerOfWhatTheBitrateCannotCarry(t *testing.T) {
+	t.Parallel()
+	source := runFFmpeg(t, nil, "-f lavfi -i "+flashes+" -t 4 -c:v libx264 -preset superfast -pix_fmt yuv420p -sc_threshold 0 -g 60 -b:v 200k -maxrate 200k -bufsize 800k -x264-params nal-hrd=cbr -f mpegts -")
+	request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 480, Height: 270, FrameDivisor: 1, Bitrate: 134_000})
+	sample := buildSample(t, newOtherEncoder(t), request)
+	for _, sample.Seed = range []uint64{12, 60} {
+		require.NotErrorIs(t, newEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures, "seed %d", sample.Seed)
+	}
+}
+
+func TestRenditionsOfALowBitrateSourceShowIt(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"smptehdbars=s=480x270:r=30", flashes} {
+		request := buildRequest(t, [][]byte{runFFmpeg(t, nil, "-f lavfi -i "+pattern+" -t 1 -c:v libx264 -preset veryfast -pix_fmt yuv420p -f mpegts -")}, 0)
+		output := media.NewDefaultLadder().FitUpToSource(request.Info.Format)[0]
+		request.Outputs = []media.Output{output.LimitBitrate(request.Info.Format, 8*request.Info.VideoSize/4)} // As with a keyframe every 4 s.
+		source, err := openSource(request.Describe(0), nil, request.Source)
+		require.NoError(t, err)
+		difference, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source)
+		require.NoError(t, err)
+		require.Less(t, difference, 3.0*maxDifference, pattern)
+	}
+}
+
+func TestFailureThatAWorkersArgumentsCauseIsNoInputError(t *testing.T) {
+	t.Parallel()
+	misconfigured := *newEncoder(t)
+	misconfigured.options.OutputArguments = []string{"-x264-params", "bframes=3:b-adapt=0"}
+	_, err := misconfigured.Encode(t.Context(), buildMotionRequest(t, "-bf 0"))
+	require.ErrorContains(t, err, "B-frames")
+	require.NotErrorIs(t, err, encoder.ErrInput)
+}

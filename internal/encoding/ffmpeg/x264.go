@@ -27,6 +27,9 @@ const (
 	// maxExcessShare is how far a keyframe's credit may take a slice above its bitrate. The BANDWIDTH of
 	// a multivariant playlist allows 25% for this and MPEG-TS.
 	maxExcessShare = 0.1
+	// Above quantizer 51, x264 drops coefficients. That keeps noise within the ladder's bitrates, and turns
+	// a slate or a flash gray. A bitrate below lowBitrate, or lowPixelBitrate per pixel, comes from a source that has no such noise.
+	lowBitrate, lowPixelBitrate = 100_000, 1
 
 	// Runs of three B-frames cost a fifth more CPU than single ones. They gain nothing in fast motion,
 	// and up to 20% of the bitrate in calm pictures. Those have a keyframe of more than
@@ -69,13 +72,16 @@ func (t *track) measureContent(frames media.FrameRange) contentHints {
 //
 // x264 steers its buffer toward half full, so the first frames may spend what it holds above that.
 // More than the keyframe needs would make them better than the rest, and less would make them worse.
-func buildX264Arguments(preset string, plan outputPlan) []string {
+func buildX264Arguments(preset string, plan outputPlan, rateShare float64) []string {
 	creditSeconds, maxRate := min(max(minCreditSeconds, plan.keyframeSeconds-refillSeconds), maxCreditSeconds), float64(plan.Bitrate)
 	if creditSeconds > minCreditSeconds { // The other frames pay for it.
 		maxRate *= min(1, 1+maxExcessShare-plan.keyframeShare*creditSeconds/plan.keyframeSeconds)
 	}
 	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
+	if plan.Bitrate < max(lowBitrate, lowPixelBitrate*plan.Width*plan.Height) {
+		parameters += ":qpmax=51"
+	}
 	switch {
 	case preset == DefaultPreset || (plan.IsEconomy && preset != presets[0]):
 		preset, parameters = "superfast", parameters+":"+tunedParameters+":"+selectAnalysis(plan)
@@ -89,8 +95,8 @@ func buildX264Arguments(preset string, plan outputPlan) []string {
 		rateFactor = stillRateFactor
 	}
 	return []string{
-		"-preset", preset, "-crf", strconv.Itoa(rateFactor), "-bufsize", strconv.Itoa(int(float64(plan.Bitrate) * bufferSeconds)),
-		"-maxrate", strconv.Itoa(int(maxRate)), "-a53cc", "0", "-x264-params", parameters,
+		"-preset", preset, "-crf", strconv.Itoa(rateFactor), "-bufsize", strconv.Itoa(int(rateShare * float64(plan.Bitrate) * bufferSeconds)),
+		"-maxrate", strconv.Itoa(int(rateShare * maxRate)), "-a53cc", "0", "-x264-params", parameters,
 	}
 }
 
