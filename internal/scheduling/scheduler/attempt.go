@@ -196,7 +196,7 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 	s.advanceClock(now)
 	g := s.segments[bundle.SegmentID]
 	if g != nil {
-		completed = g.addSlice(bundle)
+		completed, g.content.latestWorker = g.addSlice(bundle), workerID
 	}
 	if w := s.workersByID[workerID]; w != nil {
 		if a := w.findAttempt(bundle); a != nil {
@@ -208,6 +208,7 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 		}
 	}
 	if g != nil {
+		s.refuteInputErrors(g)
 		s.cancelRedundantAttempts(g)
 		s.updateSegment(g)
 	}

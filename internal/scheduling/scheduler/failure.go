@@ -13,13 +13,11 @@ type Failure uint8
 const (
 	// FailureWorker is a fault of the worker or its network. Repeated ones suspend the worker.
 	FailureWorker Failure = iota
-	// FailureInput is a source that the encoder cannot process. It does not count against the worker.
+	// FailureInput is a source that the encoder cannot process. It counts against the worker only if others complete the jobs.
 	FailureInput
 )
 
 const (
-	// maxInputFailureCount is the number of input errors after which a job's input is rejected.
-	maxInputFailureCount = 3
 	// toleratedFailureCount is the number of consecutive failures that do not suspend a worker.
 	toleratedFailureCount = 2
 	// The suspension starts at a heartbeat interval, and doubles up to maxSuspensionShift times.
@@ -54,22 +52,10 @@ func (s *Scheduler) FailAttempt(now time.Duration, workerID WorkerID, bundle job
 			s.recordUnproductiveTime(a)
 			s.recordFailure(a)
 		} else {
-			s.recordInputFailure(g, a.Renditions)
+			s.recordInputFailure(a)
 		}
 	}
 	s.updateWorker(a.worker)
-}
-
-// recordInputFailure rejects a job only after it has failed alone.
-func (s *Scheduler) recordInputFailure(g *segment, renditions job.RenditionSet) {
-	for rendition := range (renditions & g.open).All() {
-		t := g.tasks[rendition]
-		if t.inputFailureCount++; t.inputFailureCount >= min(maxInputFailureCount, len(s.workers)) && renditions.Count() == 1 {
-			s.counters.RejectedInputs++
-			s.closeTask(g, t)
-			s.actions = append(s.actions, Action{Kind: ActionRejectInput, Jobs: []*job.Job{&t.Job}})
-		}
-	}
 }
 
 // recordFailure suspends a worker that keeps failing, with exponential backoff. Otherwise a worker

@@ -115,6 +115,8 @@ func (s *Scheduler) tryAssignment(g *segment, renditions job.RenditionSet, w *wo
 // canAttempt excludes a worker that has failed the segment, or is late with it, while others could try.
 func (s *Scheduler) canAttempt(g *segment, w *worker) bool {
 	isLate := slices.ContainsFunc(g.attempts, func(a *attempt) bool { return a.worker == w && a.isLate })
-	couldTry := func(other *worker) bool { return other.isActive(s.now) && !slices.Contains(g.failedWorkers, other.id) }
-	return !isLate && (!slices.Contains(g.failedWorkers, w.id) || !slices.ContainsFunc(s.workers, couldTry))
+	couldTry := func(other *worker) bool {
+		return other.isActive(s.now) && !slices.Contains(g.failedWorkers, other.id) && !s.isExcludedByInputErrors(g, other)
+	}
+	return !isLate && !s.isExcludedByInputErrors(g, w) && (!slices.Contains(g.failedWorkers, w.id) || !slices.ContainsFunc(s.workers, couldTry))
 }

@@ -55,6 +55,8 @@ type costModel struct {
 type contentCost struct {
 	factor float64
 	usedAt time.Duration
+	// latestWorker has delivered the channel's latest result.
+	latestWorker WorkerID
 }
 
 // encodeSample is one encode as its worker reported it.

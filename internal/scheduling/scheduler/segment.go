@@ -16,9 +16,10 @@ type task struct {
 	job.Job
 	delivered []media.Slice
 	// missing are the parts that neither a delivered slice nor a reliable attempt covers.
-	missing                             partSet
-	lostAttemptCount, inputFailureCount int
-	isComplete, isAbandoned             bool
+	missing                 partSet
+	lostAttemptCount        int
+	isComplete, isAbandoned bool
+	inputErrors
 }
 
 // segment holds the jobs of one source segment, until expiryDelay after their deadline.
@@ -45,6 +46,7 @@ type segment struct {
 
 	addedAt, queuedAt time.Duration
 	failedWorkers     []WorkerID
+	inputFailures     []*attempt // Ended with an input error that is not refuted.
 	hasLostPart       bool
 	isDelegated       bool
 }

@@ -44,7 +44,7 @@ func (s *Scheduler) findMissingRun(g *segment, renditions job.RenditionSet) job.
 	first := g.tasks[renditions.GetFirst()]
 	run := job.Bundle{SegmentID: g.SegmentID, Renditions: job.NewRenditionSet(first.ID.Rendition), Slice: first.missing.findRun()}
 	// After an input error each job runs alone, because only one of them may be the cause.
-	if !s.tuning.Bundling || first.inputFailureCount > 0 {
+	if !s.tuning.Bundling || first.hasInputError {
 		return run
 	}
 	for rendition := range renditions.All() {

@@ -60,6 +60,7 @@ type worker struct {
 	failureCount   int           // Consecutive.
 	failedAt       time.Duration // Of the last one counted.
 	suspendedUntil time.Duration
+	refutedUntil   time.Duration // Until then, its input errors are not credible.
 	isLeaving      bool
 	stopAt         time.Duration // Of a worker that is leaving.
 	isRemoved      bool

@@ -1,0 +1,88 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// An input error is only a worker's claim: its own settings may fail on a source that others encode.
+
+// maxInputFailureCount is the number of credible workers whose input errors reject a job.
+const maxInputFailureCount = 3
+
+// inputErrors are those of one job.
+type inputErrors struct {
+	hasInputError bool
+	// reporters have failed the job alone, and credibleCount of them were credible.
+	reporters     []WorkerID
+	credibleCount int
+}
+
+// isCredible reports whether a worker has delivered a result, and no input error of its own was refuted lately.
+func (s *Scheduler) isCredible(w *worker) bool {
+	return w.meter.provenSlotCount > 0 && s.now >= w.refutedUntil
+}
+
+// recordInputFailure rejects a job only after it has failed alone: on every worker, or on
+// enough credible ones and on the one that has delivered the channel's latest result.
+func (s *Scheduler) recordInputFailure(a *attempt) {
+	g := a.segment
+	g.inputFailures = append(g.inputFailures, a)
+	for rendition := range (a.Renditions & g.open).All() {
+		t := g.tasks[rendition]
+		if t.hasInputError = true; a.Renditions.Count() > 1 || slices.Contains(t.reporters, a.worker.id) {
+			continue
+		}
+		if t.reporters = append(t.reporters, a.worker.id); s.isCredible(a.worker) {
+			t.credibleCount++
+		}
+		isUnanimous := !slices.ContainsFunc(s.workers, func(w *worker) bool { return !slices.Contains(t.reporters, w.id) })
+		if isUnanimous || t.credibleCount >= maxInputFailureCount && s.findWitness(g, t) == nil {
+			s.counters.RejectedInputs++
+			s.closeTask(g, t)
+			s.actions = append(s.actions, Action{Kind: ActionRejectInput, Jobs: []*job.Job{&t.Job}})
+		}
+	}
+}
+
+// findWitness returns the worker of the channel's latest result if it can still try a job, or nil.
+func (s *Scheduler) findWitness(g *segment, t *task) *worker {
+	if w := s.workersByID[g.content.latestWorker]; w != nil && w.isUsable(s.now) && !slices.Contains(t.reporters, w.id) {
+		return w
+	}
+	return nil
+}
+
+// isExcludedByInputErrors reports whether a segment's next job waits for other workers: for those that have not
+// failed it alone, or only for the witness.
+func (s *Scheduler) isExcludedByInputErrors(g *segment, w *worker) bool {
+	if g.pending == 0 {
+		return false
+	}
+	t := g.tasks[g.pending.GetFirst()]
+	if len(t.reporters) < maxInputFailureCount {
+		return slices.Contains(t.reporters, w.id)
+	}
+	witness := s.findWitness(g, t)
+	return slices.Contains(t.reporters, w.id) || witness != nil && witness != w
+}
+
+// refuteInputErrors counts an input error against its worker once all jobs of that bundle are complete.
+func (s *Scheduler) refuteInputErrors(g *segment) {
+	complete := g.finished
+	for rendition := range g.open.All() {
+		if g.tasks[rendition].isComplete {
+			complete |= job.NewRenditionSet(rendition)
+		}
+	}
+	g.inputFailures = slices.DeleteFunc(g.inputFailures, func(a *attempt) bool {
+		isRefuted := a.Renditions&^complete == 0
+		if isRefuted {
+			a.worker.refutedUntil = s.now + trustMemory
+			s.recordFailure(a)
+			s.updateWorker(a.worker)
+		}
+		return isRefuted
+	})
+}
