@@ -25,7 +25,11 @@ const (
 type capacityMeter struct {
 	reading           meterReading
 	work, slotSeconds float64 // Decaying sums over ended attempts.
-	deliveredSpeed    float64 // Per slot.
+	// lostSeconds is the part of slotSeconds without a result. It also decays while slots are idle, or the
+	// shedding that follows a stall would leave the worker too little work to outweigh it.
+	lostSeconds    float64
+	endedAt        time.Duration // Of the latest attempt.
+	deliveredSpeed float64       // Per slot.
 	// provenSlotCount is the most slots that were occupied at a delivery.
 	provenSlotCount int
 }
@@ -55,7 +59,11 @@ func (w *worker) meterAttempt(now time.Duration, a *attempt, acceptedWork float6
 	}
 	decay := math.Exp(-slotSeconds / (meterWindow * float64(max(1, w.getUsableSlots()))))
 	m.work = m.work*decay + acceptedWork
-	m.slotSeconds = m.slotSeconds*decay + slotSeconds
+	lostSeconds := m.lostSeconds * min(decay, math.Exp(-(now-m.endedAt).Seconds()/meterWindow))
+	m.slotSeconds = (m.slotSeconds-m.lostSeconds)*decay + lostSeconds + slotSeconds
+	if m.lostSeconds, m.endedAt = lostSeconds, now; acceptedWork == 0 {
+		m.lostSeconds += slotSeconds
+	}
 	m.deliveredSpeed = m.work / max(m.slotSeconds-transferAllowance, m.slotSeconds/3)
 	if acceptedWork > 0 {
 		m.provenSlotCount = max(m.provenSlotCount, w.countOccupiedSlots())

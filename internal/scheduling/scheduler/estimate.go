@@ -60,9 +60,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	if maxUnprovenFactor*w.countOccupiedSlots() > w.slotLimit && !w.isPenalized && w.isSpeedCredible() {
 		w.slotLimit = min(w.slotLimit+1, MaxSlotCount)
 	}
-	if w.isPenalized {
-		s.reviewPenalty(a)
-	}
+	s.reviewPenalty(a)
 	if speed := w.getSlotSpeed(); speed > 0 {
 		s.model.learnTypicalSpeed(speed)
 	}

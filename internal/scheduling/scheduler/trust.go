@@ -12,6 +12,8 @@ const (
 	// The shortest penalty grows fourfold with each repetition within trustMemory.
 	minPenaltyDuration = 2 * DefaultLeaseDuration
 	trustMemory        = 10 * time.Minute
+	// maxProbation is how long a penalty can outlast its duration while the deliveries are in time.
+	maxProbation = time.Minute
 	// lateUploadMemory is the time within which a second late upload is a contradiction. A single
 	// one is more likely a stall of the servers.
 	lateUploadMemory = 30 * time.Second
@@ -21,7 +23,11 @@ const (
 // would attract jobs that then miss their deadlines. A penalized worker keeps working, with fewer
 // slots, and only capacityMeter describes it.
 type trust struct {
-	isPenalized     bool
+	isPenalized bool
+	// hasExplainedTime is set once a reported encode time has accounted for most of its attempt.
+	hasExplainedTime bool
+	// hasDelivered is set by a delivery since contradictedAt.
+	hasDelivered    bool
 	contradictedAt  time.Duration
 	penaltyDuration time.Duration
 	lateUploadAt    time.Duration
@@ -66,18 +72,29 @@ func (s *Scheduler) recordContradiction(a *attempt) {
 		w.penaltyDuration = 0
 	}
 	s.counters.Contradictions++
-	w.isPenalized, w.contradictedAt = true, s.now
-	w.penaltyDuration = min(max(4*w.penaltyDuration, minPenaltyDuration), trustMemory/2)
+	if w.hasDelivered { // Otherwise this is still the same stall.
+		w.penaltyDuration *= 4
+	}
+	w.isPenalized, w.hasDelivered, w.contradictedAt = true, false, s.now
+	w.penaltyDuration = min(max(w.penaltyDuration, minPenaltyDuration), trustMemory/2)
 	w.slotLimit = max(1, w.getUsableSlots()/2)
 	s.replaceEstimates(w, min(w.speed, w.meter.deliveredSpeed))
 }
 
-// reviewPenalty is called for a penalized worker's accepted result. Trust returns once a reported
-// encode time accounts for most of the time that the server has measured.
+// reviewPenalty is called for each accepted result. Trust returns once a reported encode time accounts for
+// most of the time that the server has measured. The short jobs of a shed ladder consist mostly of transfers, and
+// cannot show that. So any delivery in time suffices if an earlier job has shown it, or else after maxProbation.
 func (s *Scheduler) reviewPenalty(a *attempt) {
-	w := a.worker
+	w, elapsed := a.worker, s.now-a.assignedAt
+	isExplained := a.encodeTime >= elapsed*2/3
+	w.hasDelivered, w.hasExplainedTime = true, w.hasExplainedTime || isExplained
+	if !w.isPenalized {
+		return
+	}
 	s.replaceEstimates(w, w.meter.deliveredSpeed)
-	w.isPenalized = s.now < w.contradictedAt+w.penaltyDuration || a.encodeTime < (s.now-a.assignedAt)*2/3
+	overtime := s.now - w.contradictedAt - w.penaltyDuration
+	isExcused := elapsed-a.encodeTime <= maxUnexplainedDelay && (w.hasExplainedTime || overtime > maxProbation)
+	w.isPenalized = overtime < 0 || !isExplained && !isExcused
 }
 
 // replaceEstimates takes a speed that includes the transfers.
