@@ -11,6 +11,9 @@ import (
 // maxFallbackCount bounds the time that a worker behind a load balancer spends on unreachable URLs.
 const maxFallbackCount = 3
 
+// minUnreachableCount is the number of consecutive failures after which the target of a move is reported as unreachable.
+const minUnreachableCount = 2
+
 // endpoint is a base URL and, if known, the name of the server that should answer there.
 type endpoint struct{ url, name string }
 
@@ -23,6 +26,9 @@ type directory struct {
 	usesBalancer bool
 	moveTarget   workerproto.Server
 	failed       endpoint
+	// failedMoveCount is the number of consecutive failures to join failedTarget.
+	failedTarget    string
+	failedMoveCount int
 }
 
 func newDirectory(urls []string) directory {
@@ -51,8 +57,8 @@ func (d *directory) listCandidates() []endpoint {
 	if index := slices.Index(candidates, d.failed); index >= 0 {
 		candidates = append(slices.Delete(candidates, index, index+1), d.failed)
 	}
-	if d.moveTarget.Name != "" {
-		candidates = slices.Insert(candidates, 0, d.locateServer(d.moveTarget))
+	if target := d.locateServer(d.moveTarget); target.name != "" {
+		candidates = slices.Insert(slices.DeleteFunc(candidates, func(e endpoint) bool { return e == target }), 0, target)
 	}
 	return candidates
 }
@@ -88,11 +94,33 @@ func (d *directory) markJoined(source endpoint, welcome *workerproto.Welcome) {
 	default:
 		d.usesBalancer = source.url != welcome.Self.URL
 	}
+	if welcome.Self.Name == d.failedTarget {
+		d.failedMoveCount = 0
+	}
 	d.servers = slices.Concat(welcome.Others, []workerproto.Server{welcome.Self})
 	d.moveTarget, d.failed = workerproto.Server{}, endpoint{}
 }
 
 func (d *directory) markFailed(failed endpoint) { d.failed = failed }
+
+// markJoinFailed records that a candidate did not accept the worker.
+func (d *directory) markJoinFailed(candidate endpoint) {
+	if candidate.name == "" || candidate.name != d.moveTarget.Name {
+		return
+	}
+	if candidate.name != d.failedTarget {
+		d.failedTarget, d.failedMoveCount = candidate.name, 0
+	}
+	d.failedMoveCount++
+}
+
+// getUnreachableTarget returns the value of workerproto.UnreachableHeader, or "".
+func (d *directory) getUnreachableTarget() string {
+	if d.failedTarget == d.moveTarget.Name && d.failedMoveCount >= minUnreachableCount {
+		return d.failedTarget
+	}
+	return ""
+}
 
 func shuffleEndpoints(endpoints []endpoint) {
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })

@@ -38,6 +38,7 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 		for _, candidate := range append(w.directory.listCandidates(), w.directory.listFallbacks()...) {
 			session, welcome, err := w.dialServer(ctx, candidate, timeout)
 			if err != nil {
+				w.directory.markJoinFailed(candidate)
 				failures = append(failures, fmt.Errorf("join %s: %w", candidate.url, err))
 				continue
 			}
@@ -97,6 +98,9 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 	header.Set(workerproto.ProtocolHeader, workerproto.SupportedVersions.String())
 	header.Set(workerproto.WorkerHeader, w.options.Name)
 	header.Set(workerproto.InstanceHeader, strconv.FormatUint(w.instance, 16))
+	if name := w.directory.getUnreachableTarget(); name != "" {
+		header.Set(workerproto.UnreachableHeader, name)
+	}
 	//nolint:bodyclose // Dial closes the body.
 	connection, response, err := websocket.Dial(ctx, target.url+workerproto.SessionPath,
 		&websocket.DialOptions{HTTPClient: w.controlClient, HTTPHeader: header})

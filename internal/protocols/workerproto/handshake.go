@@ -28,6 +28,8 @@ const (
 	WorkerHeader = "Sparecast-Worker"
 	// ServerHeader names the server that a load balancer should select. Servers ignore it.
 	ServerHeader = "Sparecast-Server"
+	// UnreachableHeader names the server to which the worker was last moved, if it has repeatedly failed to join that.
+	UnreachableHeader = "Sparecast-Unreachable"
 	// InstanceHeader holds a random hexadecimal number that distinguishes processes of the same name.
 	InstanceHeader = "Sparecast-Instance"
 	// ChecksumHeader holds the XXH3-64 of an input in hexadecimal.

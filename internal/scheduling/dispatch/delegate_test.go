@@ -1,6 +1,9 @@
 package dispatch_test
 
 import (
+	"context"
+	"net"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
+	"github.com/pocket-arena/sparecast/internal/worker"
 )
 
 func (s *testServer) setDelegate(delegate *testServer) {
@@ -84,4 +88,23 @@ func TestDelegateIsRetriedAfterATransientFailure(t *testing.T) {
 	delegate.network.open()
 	c.addJob(owner)
 	c.waitUntil("the delegate has both jobs", func() bool { return delegate.GetStatus().Load.QueuedJobCount == 2 })
+}
+
+func TestWorkerThatCannotReachTheDelegateStaysAndIsReported(t *testing.T) {
+	c := startCluster(t)
+	server, delegate := c.servers[0], c.servers[1]
+	c.startWorker("one", &testWorker{}, func(o *worker.Options) {
+		o.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if "http://"+address != server.identity.PublicURL {
+				return nil, syscall.EHOSTUNREACH
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	})
+	directive := shedding.Directive{Moves: []shedding.Move{{To: delegate.identity.ID, Capacity: scheduler.AllCapacity}}}
+	c.waitUntil("the server keeps the worker, and reports it", func() bool {
+		server.ApplyDirective(directive)
+		return server.BuildReport().Load.Unreachable[delegate.identity.ID] == 1
+	})
+	c.requireResult(c.addJob(server), "one")
 }

@@ -66,7 +66,7 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	d.lastWorkerID++
 	s.id, s.slots, s.lastHeard = d.lastWorkerID, heartbeat.Slots, monotonic.Now()
 	d.sessions[s.id], d.sessionsByIdentity[s.identity] = s, s
-	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Running: appendProgress(nil, heartbeat)}
+	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Unreachable: s.unreachable, Running: appendProgress(nil, heartbeat)}
 	d.scheduler.AddWorker(s.lastHeard, hello)
 	s.encodedBundles, s.previousBundles = make(map[job.Bundle]bool), make(map[job.Bundle]bool)
 	s.checks = make(map[job.Bundle]chan workerproto.State)

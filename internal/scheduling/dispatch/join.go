@@ -52,6 +52,11 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 		stream:    workerproto.NewStream(connection, version, workerproto.MaxHeartbeatSize),
 		signer:    d.signer,
 	}
+	for _, server := range view.Servers {
+		if server.Name == r.Header.Get(workerproto.UnreachableHeader) && server.ID != view.Self {
+			s.unreachable = server.ID
+		}
+	}
 	// Returning from the handler frees the request, which would otherwise last as long as the session.
 	go d.runSession(s, d.buildWelcome(view))
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
@@ -13,10 +14,11 @@ import (
 // session is the control stream of one worker. It has one goroutine, which reads; another exists
 // only while queued messages are being written.
 type session struct {
-	identity  workerproto.Identity
-	joinToken string
-	stream    *workerproto.Stream
-	signer    *workerproto.Signer
+	identity    workerproto.Identity
+	joinToken   string
+	unreachable cluster.ServerID // As in scheduler.Worker.
+	stream      *workerproto.Stream
+	signer      *workerproto.Signer
 
 	// Dispatcher.mutex guards these fields.
 	id        scheduler.WorkerID

@@ -16,6 +16,8 @@ type Load struct {
 	UnprovenCapacity float64 `json:"unproven_capacity"`
 	// Outgoing is the capacity on its way to other servers. It is not part of Capacity.
 	Outgoing map[cluster.ServerID]float64 `json:"outgoing,omitempty"`
+	// Unreachable has, for each other server, the slots of the usable workers that have failed to move to it.
+	Unreachable map[cluster.ServerID]int `json:"unreachable,omitempty"`
 	// Backlog is the work of the jobs that wait for a worker.
 	Backlog float64 `json:"backlog"`
 	// AbandonedWork is the total work for which no worker had room before its deadline. It only grows.
@@ -72,7 +74,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 	s.advanceClock(now)
 	load := Load{
 		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs, SlotSpeed: s.model.typicalSpeed,
-		OpenJobCount: s.openJobCount,
+		OpenJobCount: s.openJobCount, Unreachable: map[cluster.ServerID]int{},
 	}
 	var total PoolStatus
 	var leavingCapacity float64
@@ -85,6 +87,9 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			leavingCapacity += w.getBusyCapacity() * efficiency
 		case w.isUsable(s.now):
 			total.addWorker(w, efficiency)
+			if server := w.getUnreachable(s.now); server != 0 {
+				load.Unreachable[server] += w.slots
+			}
 			load.UsableSlotCount += w.getUsableSlots()
 			load.BusyWorkerCount += min(len(w.attempts), 1)
 			if w.meter.slotSeconds == 0 {

@@ -7,10 +7,14 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // transferDuration is how long a released worker takes to reconnect and be measured elsewhere.
 const transferDuration = DefaultLeaseDuration
+
+// moveRetryDelay is how long a worker stays after it has failed to move to a server, before it is sent there again.
+const moveRetryDelay = timing.Session
 
 // AllCapacity makes ReleaseWorkers release every worker.
 const AllCapacity = math.MaxFloat32
@@ -29,7 +33,7 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 	s.advanceClock(now)
 	var candidates []*worker
 	for _, w := range s.workers {
-		if w.isUsable(s.now) && w.liveness == responsive {
+		if w.isUsable(s.now) && w.liveness == responsive && w.getUnreachable(s.now) != destination {
 			candidates = append(candidates, w)
 		}
 	}
@@ -53,6 +57,14 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 			s.updateWorker(w)
 		}
 	}
+}
+
+// getUnreachable returns the server to which the worker must not be moved, or 0.
+func (w *worker) getUnreachable(now time.Duration) cluster.ServerID {
+	if now-w.addedAt > moveRetryDelay {
+		return 0
+	}
+	return w.unreachable
 }
 
 func (s *Scheduler) estimateDrain(w *worker) time.Duration {

@@ -20,6 +20,8 @@ type Worker struct {
 	Slots int
 	// Running lists the bundles that the worker received from an earlier server and is still encoding.
 	Running []Progress
+	// Unreachable is a server to which the worker has failed to move, or 0.
+	Unreachable cluster.ServerID
 }
 
 // Progress says how far one encode is.
@@ -65,6 +67,8 @@ type worker struct {
 	stopAt         time.Duration // Of a worker that is leaving.
 	isRemoved      bool
 	destination    cluster.ServerID // Set while the worker drains in order to move.
+	unreachable    cluster.ServerID // As in Worker.
+	addedAt        time.Duration
 
 	lastAssignedAt time.Duration
 	freeAt         time.Duration // When the next slot is predicted to be free.
@@ -121,7 +125,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	s.RemoveWorker(now, hello.ID)
 	w := &worker{
 		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
-		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers),
+		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), unreachable: hello.Unreachable, addedAt: s.now,
 	}
 	w.attempts = w.attemptStorage[:0]
 	s.workersByID[w.id] = w

@@ -80,6 +80,9 @@ type serverState struct {
 	moves        []Move // To be sent with the next directive.
 	// nextStarvationMoveAt is when the workers that planStarvationMoves sent to this server should have arrived.
 	nextStarvationMoveAt time.Duration
+	// excludedSlotCount is the most slots that could not reach this server while it was the delegate, last at excludedAt.
+	excludedSlotCount int
+	excludedAt        time.Duration
 }
 
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
@@ -94,7 +97,7 @@ type Controller struct {
 
 	hasDecided                        bool
 	startupEndsAt                     time.Duration
-	delegateHoldUntil                 time.Duration
+	delegateHoldUntil, nextHandoverAt time.Duration
 	holdUntil                         time.Duration
 	decidedAt                         time.Duration
 	nextRebalanceAt                   time.Duration

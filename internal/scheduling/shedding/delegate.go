@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
@@ -18,6 +19,8 @@ const (
 	delegationHysteresis = 2
 	// delegationHold distinguishes a small pool from a large one that is connecting.
 	delegationHold = 2 * ReportInterval
+	// exclusionMemory is how long a server is known as one that some workers cannot reach.
+	exclusionMemory = 10 * timing.Housekeeping
 )
 
 // selectDelegate sets the server that schedules the jobs of all servers, or none if the pool is
@@ -30,7 +33,8 @@ func (c *Controller) selectDelegate(now time.Duration) {
 		workerCount, channelCount = workerCount+server.Load.WorkerCount, channelCount+server.ChannelCount
 		slotCount += server.Load.SlotCount
 	}
-	if candidates := slices.DeleteFunc(slices.Clone(c.servers), func(s *serverState) bool { return s.Draining }); len(candidates) > 0 {
+	candidates := slices.DeleteFunc(slices.Clone(c.servers), func(s *serverState) bool { return s.Draining })
+	if len(candidates) > 0 {
 		largest = slices.MaxFunc(candidates, func(a, b *serverState) int { return cmp.Compare(a.Load.WorkerCount, b.Load.WorkerCount) })
 	}
 	if index, found := c.findServer(c.delegate.Server); found && !c.servers[index].Draining {
@@ -46,13 +50,41 @@ func (c *Controller) selectDelegate(now time.Duration) {
 		c.delegate, c.delegateHoldUntil = Delegate{}, now+delegationHold
 	case now < c.delegateHoldUntil:
 	case current != nil && (current.Load.WorkerCount > 0 || current.incoming > 0 || largest.Load.WorkerCount == 0):
-		c.delegate = describeDelegate(current)
+		c.delegate = describeDelegate(c.selectReachableDelegate(now, current, candidates))
 	case largest != nil && largest.Load.WorkerCount > 0:
 		if c.delegate.Server != 0 { // The successor has to measure all workers.
 			c.holdUntil = now + failoverHold
 		}
 		c.delegate = describeDelegate(largest)
 	}
+}
+
+// selectReachableDelegate returns current, unless work waits or is shed while workers cannot reach it. Then it returns
+// the candidate that has excluded the fewest slots. An untried one has excluded none, so each is tried at most once.
+func (c *Controller) selectReachableDelegate(now time.Duration, current *serverState, candidates []*serverState) *serverState {
+	excludedSlotCount := 0
+	for _, server := range c.servers {
+		excludedSlotCount += server.Load.Unreachable[current.Server]
+	}
+	if excludedSlotCount == 0 {
+		return current
+	}
+	getExcluded := func(s *serverState) int {
+		if now-s.excludedAt > exclusionMemory {
+			return 0
+		}
+		return s.excludedSlotCount
+	}
+	current.excludedSlotCount, current.excludedAt = max(getExcluded(current), excludedSlotCount), now
+	best := slices.MinFunc(candidates, func(a, b *serverState) int {
+		return cmp.Or(cmp.Compare(getExcluded(a), getExcluded(b)), cmp.Compare(b.Load.WorkerCount, a.Load.WorkerCount))
+	})
+	if now < c.nextHandoverAt || getExcluded(best) == getExcluded(current) || !c.line.IsActive() && current.Load.QueuedJobCount == 0 {
+		return current
+	}
+	// The successor may have no worker yet.
+	c.delegateHoldUntil, c.nextHandoverAt = now+serverTimeout, now+timing.Session
+	return best
 }
 
 func describeDelegate(server *serverState) Delegate {

@@ -2,6 +2,7 @@ package shedding
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -109,4 +110,46 @@ func TestOutdatedDelegateMovesNoWorkerOfALargePool(t *testing.T) {
 		require.Empty(t, f.directives[1].Moves)
 	}
 	require.Zero(t, f.directives[0].Delegate.Server)
+}
+
+// reportSites runs a pool whose sites have one worker per slot. Each site is at the delegate if it can reach that, and
+// otherwise at the first server that it can. It returns each new delegate.
+func (f *poolFixture) reportSites(interval time.Duration, queuedJobCount int, sites map[int][]cluster.ServerID) (delegates []cluster.ServerID) {
+	for end := f.now + interval; f.now < end; f.now += ReportInterval {
+		delegate := f.directives[0].Delegate
+		for index := range f.directives {
+			report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Delegate: delegate}
+			report.Load.QueuedJobCount, report.Load.Unreachable = queuedJobCount, map[cluster.ServerID]int{}
+			for slotCount, reachable := range sites {
+				if isReachable := slices.Contains(reachable, delegate.Server); isReachable && report.Server == delegate.Server {
+					report.Load.WorkerCount += slotCount
+				} else if !isReachable && report.Server == reachable[0] {
+					report.Load.WorkerCount += slotCount
+					report.Load.Unreachable[delegate.Server] += slotCount
+				}
+			}
+			f.directives[index] = f.controller.HandleReport(f.now, report)
+		}
+		if next := f.directives[0].Delegate.Server; next != delegate.Server {
+			delegates = append(delegates, next)
+		}
+	}
+	return delegates
+}
+
+func TestDelegateSettlesWhereTheMostSlotsReachIt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		queuedJobCount int
+		sites          map[int][]cluster.ServerID
+		expected       []cluster.ServerID
+	}{
+		"all reach another":   {1, map[int][]cluster.ServerID{4: {2, 3}, 1: {1, 2, 3}}, []cluster.ServerID{2}},
+		"all reach the third": {1, map[int][]cluster.ServerID{4: {2, 3}, 1: {1, 3}}, []cluster.ServerID{2, 3}},
+		"no server suits all": {1, map[int][]cluster.ServerID{1: {2, 3}, 4: {1}}, []cluster.ServerID{2, 3, 1}},
+		"no work waits":       {0, map[int][]cluster.ServerID{4: {2, 3}, 1: {1}}, nil},
+	} {
+		f := newPoolFixture(t)
+		require.EqualValues(t, 1, f.reportWorkers(time.Second, 5, 0, 0))
+		require.Equal(t, testCase.expected, f.reportSites(5*time.Minute, testCase.queuedJobCount, testCase.sites), name)
+	}
 }

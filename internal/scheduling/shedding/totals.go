@@ -27,7 +27,10 @@ func (c *Controller) sumReports() totals {
 	}
 	for _, server := range c.servers {
 		total.capacity += server.Load.Capacity + server.incoming
-		total.unprovenCapacity += server.Load.UnprovenCapacity
+		if server.Load.Unreachable[c.delegate.Server] == 0 { // Otherwise its workers are idle because they get no job.
+			total.unprovenCapacity += server.Load.UnprovenCapacity
+			total.workerCount += float64(server.Load.WorkerCount)
+		}
 		total.demand += server.Demand
 		total.admitted += server.Admitted
 		total.backlog += server.Load.Backlog
@@ -46,7 +49,6 @@ func (c *Controller) sumReports() totals {
 				total.largestStep += float64(work[len(work)-1])
 			}
 		}
-		total.workerCount += float64(server.Load.WorkerCount)
 		total.busyWorkerCount += float64(server.Load.BusyWorkerCount)
 		total.isLineApplied = total.isLineApplied && server.Line == c.line
 		server.abandonedWork, server.missedWork = 0, 0
