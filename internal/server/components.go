@@ -117,7 +117,7 @@ func (s *server) buildScheduling() (err error) {
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
-		HasEconomy: s.hasEconomy, HasClusterStatus: func() bool { return s.controller.HasStatus() },
+		Format: &s.format, HasEconomy: s.hasEconomy, HasClusterStatus: func() bool { return s.controller.HasStatus() },
 		IsOverloaded: s.admission.IsOverloaded, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
