@@ -33,7 +33,7 @@ func (p sequenceProgress) getNextBefore(instant time.Duration) int {
 }
 
 // checkNativePlaylists requires that the playlists for Chromium's native player show the same log as
-// the ordinary ones, never go backward, end together, and end no earlier than documented.
+// the ordinary ones without its dates, never go backward, end together, and end no earlier than documented.
 func (c *channelChecker) checkNativePlaylists() {
 	var ordinary [sourceLevel + 1]sequenceProgress
 	for level := range ordinary {
@@ -56,7 +56,8 @@ func (c *channelChecker) checkNativePlaylists() {
 			continue
 		}
 		for offset, e := range p.Entries {
-			if l, ok := c.listings[r.Level][p.FirstSequence+offset]; ok && l.entry != e {
+			l, ok := c.listings[r.Level][p.FirstSequence+offset]
+			if l.Date = 0; ok && l.entry != e {
 				c.addViolation("native-append-only", "%s sequence %d is %v, expected %v: %v", name, p.FirstSequence+offset, e, l.entry, r.exchange)
 			}
 		}

@@ -67,6 +67,9 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 	// addNativeRead adds the lowest rendition's first entryCount entries.
 	addNativeRead := func(c *channelHistory, seconds float64, entryCount int, isStart bool) *playlist {
 		p := &playlist{Entries: slices.Clone(getLastRead(c, 0).Playlist.Entries[:entryCount])}
+		for index := range p.Entries {
+			p.Entries[index].Date = 0
+		}
 		c.NativeReads = append(c.NativeReads, nativeRead{playlistRead{exchange: newExchange(200, seconds), Playlist: p}, isStart})
 		return p
 	}
@@ -127,6 +130,7 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		{"aligned playlist too short", "native-stale", func(c *channelHistory) { addNativeRead(c, 17, 3, false) }},
 		{"aligned playlist ahead of a rendition", "native-alignment", func(c *channelHistory) { addNativeRead(c, 8, 4, false) }},
 		{"other entry in an aligned playlist", "native-append-only", func(c *channelHistory) { addNativeRead(c, 17, 3, false).Entries[0].Segment = "0-1" }},
+		{"date in an aligned playlist", "native-append-only", func(c *channelHistory) { addNativeRead(c, 18, 4, false).Entries[0].Date = getDate(0) }},
 		{"aligned playlist not found", "native-format", func(c *channelHistory) {
 			c.NativeReads = []nativeRead{{playlistRead: playlistRead{exchange: newExchange(404, 14)}}}
 		}},

@@ -17,3 +17,11 @@ test('measurePlayback reports stalls, skips, rewinds and a final freeze', () => 
   assert.deepEqual(measureEditedPlayback((frame) => frame.mediaTime -= 4), [0, 0, 3.875, true]);
   assert.deepEqual(measureEditedPlayback(() => {}, 13), [3.125, 0, 0, false]);
 });
+
+test('measurePlayback reports the longest step of either clock', () => {
+  for (const field of ['time', 'mediaTime']) {
+    const frames = [0, 1, 2].map((seconds) => ({time: seconds, mediaTime: seconds}));
+    frames[2][field] += 2;
+    assert.equal(measurePlayback({frames, errors: [], endTime: frames[2].time}).longestStepSeconds, 3);
+  }
+});

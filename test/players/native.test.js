@@ -8,7 +8,7 @@ import {Cluster} from './harness/cluster.js';
 import {startEdge} from './harness/edge.js';
 import {fastWorker, ladder, ladderArguments, source} from './harness/ladder.js';
 import {measurePlayback} from './harness/measure.js';
-import {sleepSeconds, waitUntil} from './harness/processes.js';
+import {killProcess, sleepSeconds, waitUntil} from './harness/processes.js';
 import {createCaseDirectory, prepareSource} from './harness/source.js';
 
 const joinCount = Number(process.env.JOIN_COUNT ?? 10);
@@ -43,7 +43,7 @@ test("Chromium's native player", async (t) => {
   t.after(() => edge.stop());
   const browser = await launchChromium();
   t.after(() => browser.close());
-  cluster.startBroadcaster(path);
+  const broadcaster = cluster.startBroadcaster(path);
 
   await t.test('does not fail in the first seconds of a broadcast', async () => {
     await waitUntil('a segment is saved', 30, () => cluster.sourceSequences.size > 0);
@@ -62,4 +62,20 @@ test("Chromium's native player", async (t) => {
       });
     }
   }
+
+  await t.test('resumes after a broadcast whose last segment is shorter than 1 s', async () => {
+    const players = await Promise.all(playlists.map((playlist, index) =>
+      startBrowserPlayer(browser, 'native', {url: `${cluster.getChannelURL()}/${playlist}`, logPath: join(directory, `short-${index}.log`)})));
+    await cluster.waitForSegments(2);
+    const sourceURL = `${cluster.getChannelURL()}/source/index.m3u8`;
+    await fetch(`${sourceURL}?_HLS_msn=${Math.max(...cluster.sourceSequences) + 1}`);
+    await sleepSeconds(0.3);
+    await killProcess(broadcaster);
+    await sleepSeconds(20);
+    assert.match(await (await fetch(sourceURL)).text(), /#EXTINF:0\.\d+,\n.*\n$/);
+    cluster.startBroadcaster(path);
+    await cluster.waitForSegments(5);
+    const results = await Promise.all(players.map(async (player) => measurePlayback(await player.readRecording())));
+    assert.deepEqual(results.filter(({errors, isPlaying}) => errors.length > 0 || !isPlaying), []);
+  });
 });

@@ -8,7 +8,7 @@ import {Cluster} from './harness/cluster.js';
 import {startEdge} from './harness/edge.js';
 import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
 import {isRunning, killProcess, sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
-import {createCaseDirectory, prepareSource} from './harness/source.js';
+import {createCaseDirectory, isSourceTone, prepareSource} from './harness/source.js';
 
 const maxInterruptionSeconds = 0.5;
 /** Longer than a player's distance from the live edge, so that it plays what a fault left behind. */
@@ -17,6 +17,8 @@ const drainSeconds = 30;
 const reconnectDelaySeconds = 2;
 /** How much longer than the broadcaster's absence a player may stall. */
 const maxReconnectOverheadSeconds = 10;
+
+const audioStartSeconds = 50;
 
 const [lowest, middle, highest] = ladder;
 
@@ -82,13 +84,13 @@ const cases = {
     let owner = await cluster.findOwner();
     if (owner === broadcaster.server) { // Its loss would also end the broadcast.
       await broadcaster.restart(cluster.servers.find((server) => server !== owner));
-      await waitForSegments(cluster, 8);
+      await cluster.waitForSegments(8);
       owner = await cluster.findOwner();
     }
     await joinAudience();
     cluster.killServer(owner);
     await cluster.findOwner();
-    await waitForSegments(cluster, 2);
+    await cluster.waitForSegments(2);
     return {};
   },
 
@@ -119,6 +121,26 @@ const cases = {
     return {absenceSeconds};
   },
 
+  /** The viewers have buffered a stream that declares no audio track before it gains one, at another sample rate than the servers' silence. */
+  async 'audio-appears'({cluster, joinAudience}) {
+    await joinAudience();
+    assert.equal(cluster.discontinuitySequences.size, 0);
+    await waitUntil('the audio has started', audioStartSeconds, () => cluster.discontinuitySequences.size > 0);
+    return {checksTone: true};
+  },
+
+  /** The broadcaster's encoder skips 3 frames of each GOP, at changing positions. */
+  async 'dropped-frames'({joinAudience}) {
+    await joinAudience();
+    return {};
+  },
+
+  /** It skips 3 of every 23 frames, and so also in the last frames of some segments. The limits are those of docs/players.md. */
+  async 'dropped-last-frames'({joinAudience}) {
+    await joinAudience();
+    return {maxStepSeconds: 0.7, maxTotalSeconds: 1.5};
+  },
+
   async 'rtmp-server-killed'({cluster, joinAudience, broadcaster}) {
     await joinAudience();
     cluster.killServer(broadcaster.server);
@@ -127,23 +149,23 @@ const cases = {
   },
 };
 
-function waitForSegments(cluster, count) {
-  const expectedCount = cluster.sourceSequences.size + count;
-  return waitUntil(`${count} more segments are saved`, 30 + 4 * count, () => cluster.sourceSequences.size >= expectedCount);
-}
-
 async function waitForDiscontinuity(cluster) {
   await waitUntil('the playlists have a discontinuity', 30, () => cluster.discontinuitySequences.size > 0);
-  await waitForSegments(cluster, 3);
+  await cluster.waitForSegments(3);
   return {absenceSeconds: reconnectDelaySeconds};
 }
 
-function createBroadcaster(cluster, path, usesPush) {
+function createBroadcaster(cluster, path, protocol) {
+  const publishers = {
+    rtmp: (server) => cluster.startBroadcaster(path, server),
+    push: (server) => cluster.startPush(path, server),
+    http: (server) => cluster.startStreamWithLateAudio(path, audioStartSeconds, server),
+  };
   return {
     async restart(server, delaySeconds = 0) {
       if (this.process) await killProcess(this.process);
       await sleepSeconds(delaySeconds);
-      Object.assign(this, {server, process: usesPush ? cluster.startPush(path, server) : cluster.startBroadcaster(path, server)});
+      Object.assign(this, {server, process: publishers[protocol](server)});
     },
   };
 }
@@ -151,13 +173,14 @@ function createBroadcaster(cluster, path, usesPush) {
 /** A source whose GOPs span segments is not in the viewers' multivariant playlist. */
 const getBestHeight = (mode, keyframeInterval) => mode === 'capped' || keyframeInterval > 4 * source.frameRate ? highest.height : source.height;
 
-function listFailures(result, keyframeInterval, {expectedHeights = [], absenceSeconds = 0}) {
+function listFailures(result, keyframeInterval, {expectedHeights = [], absenceSeconds = 0, maxStepSeconds = Infinity, maxTotalSeconds = maxInterruptionSeconds}) {
   const checks = {
     'had a fatal error': result.errors.length > 0,
     'is not playing': !result.isPlaying || result.playedSeconds < drainSeconds,
-    'stalled': result.stallSeconds >= (absenceSeconds ? absenceSeconds + maxReconnectOverheadSeconds : maxInterruptionSeconds),
+    'stalled': result.stallSeconds >= (absenceSeconds ? absenceSeconds + maxReconnectOverheadSeconds : maxTotalSeconds),
+    'had a long stall or skip': result.longestStepSeconds > maxStepSeconds,
     'stalled after it had resumed': result.laterStallSeconds >= maxInterruptionSeconds,
-    'skipped or repeated media': (absenceSeconds ? 0 : result.skippedSeconds) + result.rewoundSeconds >= maxInterruptionSeconds,
+    'skipped or repeated media': (absenceSeconds ? 0 : result.skippedSeconds) + result.rewoundSeconds >= maxTotalSeconds,
     'did not show the fallbacks': result.mode === 'capped' && !expectedHeights.every((height) => result.heights.includes(height)),
     'is not at its original quality': result.heights.at(-1) !== getBestHeight(result.mode, keyframeInterval),
   };
@@ -169,8 +192,8 @@ function formatResult({name, playedSeconds, stallSeconds, laterStallSeconds, ski
   return `${name.padEnd(22)}${times.map(([label, seconds]) => `${label} ${seconds.toFixed(2).padStart(6)}`).join('  ')}  heights ${heights}  ${errors.join('; ')}`;
 }
 
-async function runCase(t, {play, keyframeInterval, workers, usesEdge, usesPush, joinsEarly, size = source}) {
-  const path = await prepareSource({...source, width: size.width, height: size.height, keyframeInterval, container: usesPush ? 'mpegts' : 'flv'});
+async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol = 'rtmp', joinsEarly, videoFilter, audioFilter, size = source}) {
+  const path = await prepareSource({...source, width: size.width, height: size.height, keyframeInterval, videoFilter, audioFilter, container: protocol === 'push' ? 'mpegts' : 'flv'});
   const directory = createCaseDirectory(t.name);
   const cluster = new Cluster(directory);
   const audience = new Audience(directory);
@@ -180,9 +203,9 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge, usesPush, 
   workers.forEach((workerArguments) => cluster.addWorker(workerArguments));
   const edge = usesEdge ? await startEdge(cluster.servers.map((server) => server.viewer_url), directory) : undefined;
   t.after(() => edge?.stop());
-  const broadcaster = createBroadcaster(cluster, path, usesPush);
+  const broadcaster = createBroadcaster(cluster, path, protocol);
   await broadcaster.restart(cluster.servers[0]);
-  await (joinsEarly ? waitForSegments(cluster, 1) : cluster.waitForOutcome(highest.name, 'published', 4));
+  await (joinsEarly ? cluster.waitForSegments(1) : cluster.waitForOutcome(highest.name, 'published', 4));
 
   const joinAudience = async (group) => {
     await audience.join(cluster.getChannelURL(edge?.url), highest, group);
@@ -195,6 +218,10 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge, usesPush, 
   const results = await audience.measure();
   results.forEach((result) => t.diagnostic(formatResult(result)));
   const failures = results.flatMap((result) => listFailures(result, keyframeInterval, expectations));
+  for (const {name, measureTone} of audience.viewers.filter(({measureTone}) => measureTone && expectations.checksTone)) {
+    const frequency = await measureTone();
+    if (!isSourceTone(frequency)) failures.push(`${name} plays ${frequency} Hz`);
+  }
   assert.ok(failures.length === 0, failures.join('\n'));
 }
 
@@ -204,9 +231,11 @@ const matrix = [
   ['shed', 60, slowWorkers], ['shed', 250, slowWorkers],
   ['missed-deadlines', 60, slowWorkers], ['missed-deadlines', 250, slowWorkers],
   ['owner-killed', 60, fastWorkers, {usesEdge: true}], ['rtmp-server-killed', 60, fastWorkers, {usesEdge: true}],
-  ['reconnect', 60, fastWorkers], ['reconnect', 60, fastWorkers, {usesPush: true, suffix: '-push'}],
+  ['reconnect', 60, fastWorkers], ['reconnect', 60, fastWorkers, {protocol: 'push', suffix: '-push'}],
   ['waiting', 60, fastWorkers, {joinsEarly: true}], ['long-reconnect', 60, fastWorkers],
-  ['worker-killed', 60, slowWorkers],
+  ['worker-killed', 60, slowWorkers], ['audio-appears', 60, fastWorkers, {protocol: 'http', audioFilter: 'aresample=44100', usesEdge: true}],
+  ['dropped-frames', 57, fastWorkers, {videoFilter: "select='not(between(mod(n,60)-mod(7*floor(n/60),45),3,5))'"}],
+  ['dropped-last-frames', 53, fastWorkers, {videoFilter: "select='lt(mod(n,23),20)'"}],
   // The highest rendition has the source's size, so it exists only because the source is not offered.
   ['worker-killed', 250, slowWorkers, {size: highest, suffix: '-source-size'}],
 ];

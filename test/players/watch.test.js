@@ -3,12 +3,12 @@
 import assert from 'node:assert/strict';
 import {availableParallelism} from 'node:os';
 import test from 'node:test';
-import {launchChromium} from './harness/browser.js';
+import {launchChromium, measureTone} from './harness/browser.js';
 import {Cluster} from './harness/cluster.js';
 import {startEdge} from './harness/edge.js';
 import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
 import {killProcess, sendSignal, sleepSeconds} from './harness/processes.js';
-import {createCaseDirectory, prepareSource} from './harness/source.js';
+import {createCaseDirectory, isSourceTone, prepareSource} from './harness/source.js';
 import {getUnixTime, WatchPage} from './harness/watch.js';
 
 const maxInterruptionSeconds = 0.5;
@@ -25,6 +25,9 @@ async function requireSmoothPlayback(t, viewer, since, broadcaster, {frameRate =
   assert.ok(stallSeconds + skippedSeconds + rewoundSeconds < maxInterruptionSeconds, `${viewer.name} stalled for ${stallSeconds} s and skipped ${skippedSeconds} s`);
   assert.ok(range[2] <= maxDelay, `${viewer.name} was ${range[2]} s behind the broadcaster`);
 }
+
+/** Lets every check finish and report before the first failure is thrown. */
+const requireAll = (checks) => Promise.allSettled(checks).then(() => Promise.all(checks));
 
 const cases = {
   /** Viewers who waited for the broadcast, one on each variant, see paused workers, a killed worker and a killed server. */
@@ -57,9 +60,28 @@ const cases = {
     cluster.killServer(await cluster.findOwner());
     await viewers[0].waitForPlayback(25);
     cluster.formatOutcomes().forEach((line) => t.diagnostic(line));
-    const checks = viewers.map((viewer) => requireSmoothPlayback(t, viewer, since, broadcaster, format));
-    await Promise.allSettled(checks); // Every viewer is reported.
-    await Promise.all(checks);
+    await requireAll(viewers.map((viewer) => requireSmoothPlayback(t, viewer, since, broadcaster, format)));
+  },
+
+  /** Viewers join through one cache at each phase of the segment clock. Every second one has a wall clock that is a minute fast. */
+  async joins({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster();
+    const edge = await startEdge(cluster.servers.map((server) => server.viewer_url), cluster.directory);
+    t.after(edge.stop);
+    const broadcaster = cluster.startBroadcaster(await prepareSmallSource());
+    await cluster.waitForOutcome(highest.name, 'published', 3);
+    await requireAll(Array.from({length: 10}, async (_, index) => {
+      await sleepSeconds(2.4 * index);
+      const since = getUnixTime();
+      const viewer = await openPage(`viewer-${index}`, {clockErrorSeconds: 60 * (index % 2)}, cluster.getWatchURL(edge.url));
+      await viewer.waitForText(/^Live$/);
+      const joinSeconds = getUnixTime() - since;
+      t.diagnostic(`${viewer.name}: live after ${joinSeconds.toFixed(1)} s`);
+      await viewer.waitForPlayback(10);
+      await requireSmoothPlayback(t, viewer, since, broadcaster);
+      assert.ok(joinSeconds < 8, `${viewer.name} needed ${joinSeconds} s to join`);
+      await viewer.page.close();
+    }));
   },
 
   async fallback({cluster, openPage}) {
@@ -127,17 +149,33 @@ const cases = {
       await viewer.waitForText(/^Live$/);
       return getUnixTime();
     };
-    assert.equal((await viewer.readVideo()).hasAudio, false);
+    assert.equal(await measureTone(viewer.page), 0);
 
     let since = await reconnect(paths[1], 2);
     await viewer.waitForPlayback(30);
     await requireSmoothPlayback(t, viewer, since, broadcaster);
-    assert.equal((await viewer.readVideo()).hasAudio, true);
+    assert.ok(isSourceTone(await measureTone(viewer.page)));
 
     since = await reconnect(paths[0], 10);
     await cluster.pauseWorkers(middle.name);
     await viewer.waitForPlayback(8);
     await requireSmoothPlayback(t, viewer, since, broadcaster);
+  },
+
+  /** The stream declares no audio, and then has some at another sample rate than the servers' silence. */
+  async 'audio-appears'({t, cluster, openPage, startFastCluster}) {
+    await startFastCluster();
+    cluster.startStreamWithLateAudio(await prepareSmallSource({audioFilter: 'aresample=44100'}), 18);
+    const viewer = await openPage('viewer');
+    await viewer.selectQuality(middle.name);
+    await viewer.waitForPlayback(2);
+    assert.equal(await measureTone(viewer.page), 0);
+    const since = getUnixTime();
+    await viewer.waitForPlayback(22);
+    const {stallSeconds} = await viewer.measure(since);
+    t.diagnostic(`stalled ${stallSeconds.toFixed(2)} s`);
+    assert.ok(stallSeconds < maxInterruptionSeconds);
+    assert.ok(isSourceTone(await measureTone(viewer.page)));
   },
 
   async pause({t, cluster, openPage, startFastCluster}) {

@@ -47,7 +47,8 @@ func (c *Channel) appendEntry(text []byte, s *segment, rendition int, view View)
 	if s.Discontinuity {
 		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 	}
-	if s.date != 0 {
+	// Chromium continues with the entry whose date is within 1 s of its buffer's end. It would repeat a shorter last entry, and fail.
+	if s.date != 0 && view <= ViewFilled {
 		text = time.Unix(0, s.date).UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 	}
 	if rendition != SourceIndex && s.entries[rendition].gap != NoGap {

@@ -15,7 +15,7 @@ const (
 	ViewGaps View = iota
 	// ViewFilled has only the private tag, so players fetch the fallback.
 	ViewFilled
-	// ViewAligned is ViewFilled up to the newest segment that every playlist lists, without blocking reload.
+	// ViewAligned is ViewFilled up to the newest segment that every playlist lists, without dates and blocking reload.
 	ViewAligned
 	// ViewStart is ViewAligned without its last entry, until the playlist ends.
 	ViewStart
@@ -101,7 +101,9 @@ func (c *Channel) IsReady(rendition int, view View) bool {
 	// After a reconnect the source is not held: its blocking reloads have already waited longest, and would time out.
 	isHeld := isStarting || (c.isHeld && rendition != SourceIndex && position.NextSequence > c.heldSequence)
 	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
-	return !isHeld && hasStartBuffer
+	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
+	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence
+	return !isHeld && hasStartBuffer && !isEntryLate
 }
 
 // proposeRelease ends the hold of a broadcast's first segment. A new window is held until

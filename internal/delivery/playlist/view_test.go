@@ -133,6 +133,7 @@ func TestRenditionResumesAtTheDeadlineAfterAReconnect(t *testing.T) {
 
 func TestAlignedViewsEndWithTheSlowestRendition(t *testing.T) {
 	o := newOwner(t)
+	o.settings.GetDate = time.Now
 	o.broadcastSegments("a", startEntryCount)
 	require.False(t, o.IsReady(0, ViewStart))
 	o.save(o.newSource("a", 3), 1)
@@ -142,7 +143,7 @@ func TestAlignedViewsEndWithTheSlowestRendition(t *testing.T) {
 	o.advance(testTiming.ListingOffset - commitInterval)
 	require.True(t, o.IsReady(0, ViewStart))
 	for rendition := SourceIndex; rendition < 4; rendition++ {
-		filled := strings.Replace(string(o.RenderMedia(rendition, ViewFilled)), "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n", "", 1)
+		filled := regexp.MustCompile("#EXT-X-(SERVER-CONTROL|PROGRAM-DATE-TIME):.*\n").ReplaceAllString(string(o.RenderMedia(rendition, ViewFilled)), "")
 		entries := strings.SplitAfter(filled, ".ts\n")
 		require.Equal(t, strings.Join(entries[:4], ""), string(o.RenderMedia(rendition, ViewAligned)))
 		require.Equal(t, strings.Join(entries[:3], ""), string(o.RenderMedia(rendition, ViewStart)))
@@ -150,4 +151,18 @@ func TestAlignedViewsEndWithTheSlowestRendition(t *testing.T) {
 	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/aligned\.m3u8\n){4}`+
 		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/aligned\.m3u8\n`+
 		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/start\.m3u8\n$`, string(o.RenderMultivariant(ViewAligned)))
+}
+
+func TestAlignedViewsWaitForALateEntry(t *testing.T) {
+	o := newOwner(t)
+	o.broadcastSegments("a", startEntryCount+1)
+	o.save(o.newSource("a", 4), 1)
+	o.advance(testTiming.ListingOffset - commitInterval)
+	require.True(t, o.IsReady(0, ViewAligned) && o.IsReady(0, ViewStart))
+	o.advance(commitInterval)
+	require.False(t, o.IsReady(SourceIndex, ViewAligned) || o.IsReady(0, ViewStart))
+	require.True(t, o.IsReady(0, ViewFilled))
+	o.advance(testTiming.ResultTimeout - testTiming.ListingOffset)
+	require.True(t, o.IsReady(0, ViewAligned) && o.IsReady(0, ViewStart))
+	require.EqualValues(t, 5, o.GetPosition(0, ViewAligned).NextSequence)
 }

@@ -70,6 +70,23 @@ async function playInPage({kind, url, maxHeight, startsLate}) {
   }
 }
 
+/** Returns the frequency in Hz of the loudest tone that a page's video plays, or 0 if it is silent. */
+export function measureTone(page) {
+  return page.evaluate(async () => {
+    const stream = document.querySelector('video').captureStream();
+    const context = new AudioContext();
+    const analyser = new AnalyserNode(context, {fftSize: 16384, smoothingTimeConstant: 0});
+    if (stream.getAudioTracks().length > 0) context.createMediaStreamSource(stream).connect(analyser);
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+    const decibels = new Float32Array(analyser.frequencyBinCount);
+    analyser.getFloatFrequencyData(decibels);
+    stream.getTracks().forEach((track) => track.stop());
+    await context.close();
+    const peak = Math.max(...decibels);
+    return peak < -70 ? 0 : decibels.indexOf(peak) * context.sampleRate / analyser.fftSize;
+  });
+}
+
 /** Starts a player in its own context, so that it shares no cache or connection with another. */
 export async function startBrowserPlayer(browser, kind, {url, maxHeight, startsLate, logPath}) {
   const page = await browser.newPage({viewport: {width: 340, height: 200}});
@@ -93,6 +110,8 @@ export async function startBrowserPlayer(browser, kind, {url, maxHeight, startsL
       frames.push(...newFrames);
       return {frames, errors, endTime};
     },
+    // A page cannot capture another origin's media.
+    measureTone: kind === 'native' ? undefined : () => measureTone(page),
     stop: () => page.close(),
   };
 }

@@ -83,6 +83,11 @@ export class Cluster {
       () => this.listOutcomes(rendition).slice(-count).filter((value) => value === outcome).length === count);
   }
 
+  waitForSegments(count) {
+    const expectedCount = this.sourceSequences.size + count;
+    return waitUntil(`${count} more segments are saved`, 30 + 4 * count, () => this.sourceSequences.size >= expectedCount);
+  }
+
   /** Returns one line per rendition, with one character per entry: '.' or the first letter of the gap's reason. */
   formatOutcomes() {
     return [...this.outcomes.keys()].map((name) =>
@@ -162,6 +167,15 @@ export class Cluster {
   /** Publishes an MPEG-TS file as numbered segments in real time. */
   startPush(path, server = this.servers[0]) {
     return this.startChild('push', [binary, 'push', channelName, path, '--server', server.url], {environment: {SPARECAST_STREAM_KEY: this.streamKey}});
+  }
+
+  /** Publishes a file as one MPEG-TS stream in real time. Its PMT has no audio track before the keyframe at audioStartSeconds. */
+  startStreamWithLateAudio(path, audioStartSeconds, server = this.servers[0]) {
+    const script = `{
+      ffmpeg -nostdin -v warning -re -i "$0" -an -frames:v $(($1 * 30)) -c copy -copyts -f mpegts -
+      ffmpeg -nostdin -v warning -re -ss $1.1 -i "$0" -c copy -copyts -tables_version 1 -f mpegts -
+    } | curl -sS -X POST -T - -H "Authorization: Bearer $2" "$3"`;
+    return this.startChild('broadcaster', ['sh', '-c', script, path, audioStartSeconds, this.streamKey, `${server.url}/v1/ingest/${channelName}`]);
   }
 
   /** Stops all processes and deletes the servers' data. The logs remain. */

@@ -3,16 +3,16 @@ import {mkdtempSync, readFileSync, rmSync, writeFileSync} from 'node:fs';
 import {tmpdir, userInfo} from 'node:os';
 import {join} from 'node:path';
 import {originSecret, repositoryDirectory} from './cluster.js';
-import {findFreePort, killProcess, startProcess, waitUntil} from './processes.js';
+import {findFreeAddress, killProcess, startProcess, waitUntil} from './processes.js';
 
 /** Starts an edge before three origins. */
 export async function startEdge(originURLs, logDirectory) {
   const directory = mkdtempSync(join(tmpdir(), 'sparecast-edge-'));
-  const address = `127.0.0.1:${await findFreePort()}`;
+  const address = await findFreeAddress();
   const site = readFileSync(join(repositoryDirectory, 'deploy/nginx/sparecast.conf'), 'utf8')
     .replace(/127\.0\.0\.1:820(\d)/g, (_, number) => new URL(originURLs[number - 1]).host)
     .replace('listen 8080', `listen ${address}`)
-    .replaceAll('127.0.0.1:8079', `127.0.0.1:${await findFreePort()}`)
+    .replaceAll('127.0.0.1:8079', await findFreeAddress())
     .replace('replace-with-the-origin-secret', originSecret)
     .replaceAll('/var/lib/nginx', directory)
     .replaceAll('/var/log/nginx', logDirectory);

@@ -8,11 +8,12 @@ const startupSeconds = 0.5;
 /**
  * stallSeconds sums the times for which one picture stood still, up to endTime. skippedSeconds sums
  * the media that went by faster than the clock. rewoundSeconds sums the steps back in media time.
+ * longestStepSeconds is the longest step between two frames, by the clock or in media time.
  * heights lists the picture heights in the order in which they appeared.
  */
 export function measurePlayback({frames: allFrames, errors, endTime}) {
   const frames = allFrames.filter((_, index) => !(allFrames[index + 1]?.time < allFrames[0].time + startupSeconds));
-  const result = {playedSeconds: 0, stallSeconds: 0, skippedSeconds: 0, rewoundSeconds: 0, heights: [], errors: [...new Set(errors)]};
+  const result = {playedSeconds: 0, stallSeconds: 0, skippedSeconds: 0, rewoundSeconds: 0, longestStepSeconds: 0, heights: [], errors: [...new Set(errors)]};
   frames.forEach(({time, mediaTime, height}, index) => {
     if (result.heights.at(-1) !== height) result.heights.push(height);
     const next = frames[index + 1] ?? {time: endTime, mediaTime};
@@ -21,6 +22,7 @@ export function measurePlayback({frames: allFrames, errors, endTime}) {
     if (shownSeconds > jitterSeconds) result.stallSeconds += shownSeconds;
     else result.playedSeconds += Math.max(0, shownSeconds);
     if (mediaStep - Math.max(0, shownSeconds) > jitterSeconds) result.skippedSeconds += mediaStep;
+    result.longestStepSeconds = Math.max(result.longestStepSeconds, shownSeconds, mediaStep);
     if (mediaStep < -jitterSeconds) result.rewoundSeconds -= mediaStep;
   });
   result.isPlaying = frames.length > 0 && endTime - frames.at(-1).time < 1;

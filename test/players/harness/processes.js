@@ -77,10 +77,12 @@ export function listChildren(pid) {
   return childPids.map((childPid) => ({pid: Number(childPid), command: readProcessFile(childPid, 'cmdline')}));
 }
 
-export async function findFreePort() {
+/** No connection has this host as its source, so none can take the port before its listener starts. */
+export async function findFreeAddress() {
+  const host = '127.0.0.3';
   const server = createServer();
-  await new Promise((resolve) => server.listen(0, '127.0.0.1', resolve));
+  await new Promise((resolve) => server.listen(0, host, resolve));
   const {port} = server.address();
   await new Promise((resolve) => server.close(resolve));
-  return port;
+  return `${host}:${port}`;
 }

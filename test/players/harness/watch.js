@@ -6,10 +6,12 @@ import {getTime, waitUntil} from './processes.js';
 import {barcodeBitCount} from './source.js';
 
 /** Runs in the page. It records every frame's time, each state, and twice a second the index in the picture's barcode. */
-function recordInPage(bitCount) {
+function recordInPage({bitCount, clockErrorSeconds}) {
   const recording = window.recording = {frames: [], barcodes: [], states: []};
   const context = new OffscreenCanvas(bitCount * 4, 32).getContext('2d', {willReadFrequently: true});
-  const getUnixTime = () => Date.now() / 1000;
+  const readClock = Date.now;
+  const getUnixTime = window.getUnixTime = () => readClock() / 1000;
+  Date.now = () => readClock() + clockErrorSeconds * 1000;
   addEventListener('DOMContentLoaded', () => {
     const video = document.querySelector('video');
     const recordFrame = (_, {mediaTime, height}) => {
@@ -33,14 +35,14 @@ export const getUnixTime = () => Date.now() / 1000;
 export class WatchPage {
   errors = [];
 
-  /** Opens url in its own context. options are those of Playwright's newPage. */
-  static async open(browser, url, directory, name, options) {
+  /** Opens url in its own context. Its Date.now is fast by clockErrorSeconds; the other options are those of Playwright's newPage. */
+  static async open(browser, url, directory, name, {clockErrorSeconds = 0, ...options} = {}) {
     const viewer = Object.assign(new WatchPage(), {directory, name, page: await browser.newPage({viewport: {width: 400, height: 500}, ...options})});
     const log = createWriteStream(join(directory, `${name}.log`));
     const writeLog = (text) => log.write(`${getTime().toFixed(2)} ${text}\n`);
     viewer.page.on('pageerror', (error) => viewer.errors.push(error.stack)).on('response', (response) => writeLog(`${response.status()} ${response.url()}`));
     viewer.page.on('console', (message) => message.text().includes('Content Security Policy') ? viewer.errors.push(message.text()) : writeLog(message.text()));
-    await viewer.page.addInitScript(recordInPage, barcodeBitCount);
+    await viewer.page.addInitScript(recordInPage, {bitCount: barcodeBitCount, clockErrorSeconds});
     await viewer.page.goto(url);
     return viewer;
   }
@@ -61,8 +63,8 @@ export class WatchPage {
 
   readVideo() {
     return this.page.evaluate(() => {
-      const {paused, muted, videoHeight, webkitAudioDecodedByteCount} = document.querySelector('video');
-      return {paused, muted, videoHeight, hasAudio: webkitAudioDecodedByteCount > 0};
+      const {paused, muted, videoHeight} = document.querySelector('video');
+      return {paused, muted, videoHeight};
     });
   }
 
@@ -77,10 +79,9 @@ export class WatchPage {
   /** Measures playback since a Unix time. With a broadcaster, delays holds how long after it each sampled frame was shown. */
   async measure(since, broadcaster, frameRate) {
     const {frames, barcodes, endTime} = JSON.parse(await this.page.evaluate((since) => JSON.stringify({
-      frames: window.recording.frames.filter(({time}) => time >= since), barcodes: window.recording.barcodes.filter(({time}) => time >= since), endTime: Date.now() / 1000,
+      frames: window.recording.frames.filter(({time}) => time >= since), barcodes: window.recording.barcodes.filter(({time}) => time >= since), endTime: window.getUnixTime(),
     }), since));
-    // The first picture can be that of the segment's start, until the player has reached its position.
-    const delays = barcodes.slice(1).map(({time, frameIndex}) => time - broadcaster?.startTime - frameIndex / frameRate);
+    const delays = barcodes.map(({time, frameIndex}) => time - broadcaster?.startTime - frameIndex / frameRate);
     const stalls = frames.slice(1).flatMap((frame, index) => frame.time - frames[index].time > 0.25
       ? [`${(frame.time - frames[index].time).toFixed(2)} s at ${frames[index].mediaTime.toFixed(2)}`] : []);
     return {stalls, ...measurePlayback({frames, errors: this.errors, endTime}), delays};

@@ -43,23 +43,23 @@ function closeSession() {
 /** Starts a session once the target position is listed. Until then, the previous one's last picture stays. */
 function startSessionIfReady() {
   const canStart = channel.status === 'live' || (channel.status === 'ended' && session);
-  const start = canStart && channel.timeline.findTarget(session?.timeline === channel.timeline ? session.nextSequence : 0);
+  const start = canStart && channel.timeline.findStart(session?.timeline === channel.timeline ? session.nextSequence : 0);
   if (!start) return;
   closeSession();
   session = new (Hls.isSupported() ? Session : NativeSession)(video, channel, start, preferences);
-  if (!preferences.isPaused) video.play().catch(() => {}); // If autoplay is refused, the controls remain.
 }
 
 /** Returns a key of notices, or undefined while the video plays or the viewer has paused it. */
 function findObstacle() {
   const isPlayable = session && session.nextSequence === undefined;
-  if (isPlayable && (video.paused || video.readyState >= video.HAVE_FUTURE_DATA)) return undefined;
+  if (isPlayable && !session.isStarting && (video.paused || video.readyState >= video.HAVE_FUTURE_DATA)) return undefined;
   const {status, timeline} = channel;
   if (status === 'offline') return progress === 'nothing' ? status : 'ended';
   if (status === 'connecting' && timeline.entries.length === 0) return status;
   if (status !== 'live' && status !== 'connecting') return status;
   if (isPlayable && session.levels.length === 0 && progress !== 'broadcast') return 'starting';
-  if (isPlayable) return timeline.getBroadcasterPosition() - timeline.getEnd() > 2 * segmentSeconds ? 'interrupted' : 'buffering';
+  const isJoining = !timeline.isLocated && timeline.entries.length > 2;
+  if (isPlayable || isJoining) return timeline.getBroadcasterPosition() - timeline.getEnd() > 2 * segmentSeconds ? 'interrupted' : 'buffering';
   return progress === 'broadcast' ? 'interrupted' : 'starting';
 }
 

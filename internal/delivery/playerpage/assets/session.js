@@ -1,12 +1,10 @@
 // Plays a channel from one position to its next discontinuity. Tracks, codecs and picture sizes can
 // change there, which Media Source Extensions cannot follow, so the page starts another session.
 import {clipPlaylist, parsePlaylist} from './playlist.js';
-import {getTime} from './timeline.js';
+import {getTime, startupSeconds} from './timeline.js';
 
 /** Further behind its target, as after a pause, playback does not catch up by itself. */
 const maxCatchUpSeconds = 5;
-/** The time from the multivariant playlist to the first picture, on a slow device. */
-const startupSeconds = 0.7;
 const toleranceSeconds = 0.15;
 const maxRateChange = 0.1;
 /** How long the picture may stand still although later media has arrived. */
@@ -22,11 +20,17 @@ function createLoadPolicy(firstByteTimeoutSeconds) {
 /** Returns the directory of a variant's playlist, which stays the same across broadcasts. */
 export const getLevelID = (level) => level.uri.split('/').at(-2);
 
+function startPlayback(video, {isPaused}) {
+  if (!isPaused) video.play().catch(() => {}); // If autoplay is refused, the controls remain.
+}
+
 export class Session {
   /** The variants, lowest first, and the entry at the playback position. */
   levels = [];
   fragment;
   isReloading = true;
+  /** The session loads ahead of the target position, and plays once that has reached it. */
+  isStarting = true;
   /** The first sequence number that the next session may play. It is set once this one is over. */
   nextSequence;
   timeline;
@@ -34,15 +38,18 @@ export class Session {
   #hls;
   #video;
   #channel;
+  #preferences;
   #start;
+  #startOffset = 0;
   /** The channel's position at the video's time 0. */
   #origin;
   #bufferedSequence = -1;
   #newestSequence;
   #progress = {currentTime: -1, time: getTime()};
 
-  /** start is a result of Timeline.findTarget. */
-  constructor(video, channel, start, {quality, bandwidth}) {
+  /** start is a result of Timeline.findStart. */
+  constructor(video, channel, start, preferences) {
+    const {quality, bandwidth} = this.#preferences = preferences;
     this.#video = video;
     this.#channel = channel;
     this.timeline = channel.timeline;
@@ -59,9 +66,9 @@ export class Session {
       const index = this.#findLevel(quality);
       if (index >= 0) hls.loadLevel = hls.startLevel = index;
       // The response may have been held. After a discontinuity that was reached in time, nothing is skipped.
-      const offset = this.timeline.getTargetPosition() - start.start;
-      start.offset = offset < startupSeconds ? 0 : offset + startupSeconds;
-      hls.startLoad(start.offset);
+      const lag = this.timeline.getTargetPosition() - start.start;
+      this.#startOffset = lag < startupSeconds / 2 ? 0 : lag + startupSeconds;
+      hls.startLoad(this.#startOffset);
     });
     hls.on(Hls.Events.FRAG_CHANGED, (_, {frag}) => {
       this.fragment = frag;
@@ -71,6 +78,7 @@ export class Session {
       this.#bufferedSequence = frag.sn;
       if (frag.sn > this.#newestSequence && !video.paused && !this.isBehind()) this.timeline.addDownload(frag.sn);
       this.#newestSequence = Math.max(this.#newestSequence, frag.sn);
+      if (this.isStarting) this.update();
     });
     hls.on(Hls.Events.ERROR, (_, {fatal}) => fatal && this.#finish(this.#getSequence() + 1));
     hls.loadSource(channel.masterURL);
@@ -124,7 +132,7 @@ export class Session {
   }
 
   getPosition() {
-    return this.#origin + (this.#video.currentTime || this.#start.offset);
+    return this.#origin + (this.#video.currentTime || this.#startOffset);
   }
 
   isBehind() {
@@ -142,6 +150,10 @@ export class Session {
     else if (isStuck) this.#finish(this.#getSequence());
 
     const lag = this.timeline.getTargetPosition() - this.getPosition();
+    if (this.isStarting && this.#bufferedSequence >= 0 && lag > -toleranceSeconds) {
+      this.isStarting = false;
+      startPlayback(video, this.#preferences);
+    }
     const rateChange = Math.abs(lag) < toleranceSeconds || this.isBehind() ? 0 : Math.sign(lag) * (Math.abs(lag) > 1 ? maxRateChange : maxRateChange / 2);
     if (video.playbackRate !== 1 + rateChange) video.playbackRate = 1 + rateChange;
   }
@@ -157,9 +169,10 @@ export class NativeSession {
   isReloading = false;
   nextSequence;
 
-  constructor(video, channel) {
+  constructor(video, channel, _start, preferences) {
     Object.assign(this, {video, timeline: channel.timeline});
     video.src = channel.masterURL;
+    startPlayback(video, preferences);
   }
 
   getBandwidth() {}

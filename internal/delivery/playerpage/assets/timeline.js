@@ -2,11 +2,13 @@
 
 export const segmentSeconds = 4;
 /** Covers a segment, its latest deadline and its download, or else its usual listing and a server's failure. */
-const baseDelaySeconds = 11.1;
+const baseDelaySeconds = 10.9;
 /** Playback stays this far behind the latest recent download, up to maxDelaySeconds behind the broadcaster. */
 const downloadMarginSeconds = 0.3;
 const maxDelaySeconds = 22;
 const sampleLifetimeSeconds = 120;
+/** The time from the multivariant playlist to the first picture, on a slow device. */
+export const startupSeconds = 0.7;
 
 export const getTime = () => performance.now() / 1000;
 
@@ -28,12 +30,14 @@ class OffsetSamples {
 export class Timeline {
   /** The newest entries in order, each with the position of its start. */
   entries = [];
+  /** Whether the broadcaster's position is known, from a plausible date or from an observed listing. */
+  isLocated = false;
   /** The broadcaster had reached each listing, so the earliest one, which is the source's, locates it. */
   #listings = new OffsetSamples();
   /** Playback could have reached each download, so the latest one limits it. */
   #downloads = new OffsetSamples();
-  /** The listing time of the first playlist is a guess, which the next new entry replaces. */
-  #isGuess = true;
+  /** When the first playlist arrived. Its listing time is an estimate, until an observed listing clears this. */
+  #estimateTime;
   #runSequence = -1;
 
   /** Adds a playlist that has just arrived. */
@@ -47,9 +51,12 @@ export class Timeline {
     if (isFirst) {
       // The viewer's wall clock may be wrong, and dates lag after a reconnect.
       const age = Date.now() / 1000 - newest.date - newest.duration;
-      listingAge = age >= 0 && age <= segmentSeconds + 0.5 ? age : segmentSeconds / 2;
-    } else if (this.#isGuess && newEntries.length > 0) {
-      this.#isGuess = false;
+      this.isLocated = age >= -0.5 && age <= segmentSeconds + 0.5;
+      this.#estimateTime = getTime();
+      listingAge = this.isLocated ? Math.max(0, age) : 0;
+    } else if (newEntries.length > 0 && getTime() - this.#estimateTime > 0.75) { // An earlier entry may only have been missing from a cache.
+      this.isLocated = true;
+      this.#estimateTime = undefined;
       this.#listings = new OffsetSamples();
     }
     this.#listings.add(this.findEntry(newest.sequence).start + newest.duration + listingAge);
@@ -91,10 +98,9 @@ export class Timeline {
     return Math.max(broadcaster - maxDelaySeconds, Math.min(broadcaster - baseDelaySeconds, ...this.#downloads.listPositions()));
   }
 
-  /** Returns the entry at the target position, unless that precedes minSequence or is not listed. */
-  findTarget(minSequence) {
-    const position = this.getTargetPosition();
-    const entry = this.entries.find(({sequence, start, duration}) => sequence >= minSequence && position >= start && position < start + duration);
-    return entry && {...entry, offset: position - entry.start};
+  /** Returns the entry at which a new session would start to play, unless that precedes minSequence or is not listed. */
+  findStart(minSequence) {
+    const position = this.isLocated ? this.getTargetPosition() + startupSeconds : NaN;
+    return this.entries.find(({sequence, start, duration}) => sequence >= minSequence && position >= start && position < start + duration);
   }
 }
