@@ -24,7 +24,9 @@ func TestDistantWorkerRecoversSoonAfterAStallOfItsEncoder(t *testing.T) {
 	for _, stallTime := range []time.Duration{15 * time.Second, time.Minute} {
 		f := newFixture(t)
 		f.addWorker(1, 2)
-		f.runJob(2200*time.Millisecond, 2*time.Second)
+		id := f.addJob(0, 200*time.Millisecond, timeout)
+		f.advance(500 * time.Millisecond)
+		f.deliverResult(1, id, 200*time.Millisecond)
 		f.runDistantJobs(time.Minute)
 		expectedCapacity := f.GetLoad(f.time).Capacity
 		for end := f.time + stallTime; f.time < end; f.advance(time.Second) {
@@ -45,7 +47,7 @@ func TestPenaltyEndsEvenIfAllJobsConsistMostlyOfTransfers(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1, 2)
 	f.runDistantJobs(10 * time.Second)
-	f.runJob(7*time.Second, 2*time.Second)
+	f.runJob(9*time.Second, 2*time.Second)
 	f.runDistantJobs(maxProbation / 2)
 	require.True(t, f.workers[0].isPenalized)
 	f.runDistantJobs(maxProbation)

@@ -24,7 +24,7 @@ const (
 // slots, and only capacityMeter describes it.
 type trust struct {
 	isPenalized bool
-	// hasExplainedTime is set once a reported encode time has accounted for most of its attempt.
+	// hasExplainedTime is set once a reported encode time has accounted for a quarter of its attempt.
 	hasExplainedTime bool
 	// hasDelivered is set by a delivery since contradictedAt.
 	hasDelivered    bool
@@ -83,11 +83,11 @@ func (s *Scheduler) recordContradiction(a *attempt) {
 
 // reviewPenalty is called for each accepted result. Trust returns once a reported encode time accounts for
 // most of the time that the server has measured. The short jobs of a shed ladder consist mostly of transfers, and
-// cannot show that. So any delivery in time suffices if an earlier job has shown it, or else after maxProbation.
+// cannot show that. So any delivery in time suffices if an earlier report was plausible, or else after maxProbation.
 func (s *Scheduler) reviewPenalty(a *attempt) {
 	w, elapsed := a.worker, s.now-a.assignedAt
 	isExplained := a.encodeTime >= elapsed*2/3
-	w.hasDelivered, w.hasExplainedTime = true, w.hasExplainedTime || isExplained
+	w.hasDelivered, w.hasExplainedTime = true, w.hasExplainedTime || a.encodeTime >= elapsed/4
 	if !w.isPenalized {
 		return
 	}
