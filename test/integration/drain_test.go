@@ -14,7 +14,9 @@ import (
 func TestDrainKeepsPublisherUntilTimeout(t *testing.T) {
 	t.Parallel()
 	const drainTimeout = 10 * time.Second
-	c := startCluster(t, localcluster.Options{}, func(configuration *config.Config) { configuration.DrainTimeout = drainTimeout })
+	c := startCluster(t, localcluster.Options{}, func(configuration *config.Config) {
+		configuration.DrainTimeout, configuration.Secrets.OriginSecretFile = drainTimeout, "" // Viewers use the public port.
+	})
 	b, streamKey := c.startBalancer(), c.createChannel("finals")
 	publisher := c.publishRTMP(b.rtmpURL, streamKey)
 	segmentCount := len(c.waitForSegments(b.url, "finals", 1))
