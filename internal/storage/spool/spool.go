@@ -12,10 +12,15 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
-const chunkSize = 64 << 10
+const (
+	chunkSize = 64 << 10
+	// stallTimeout is the time without a further chunk after which an upload is stalled: it is below 1 Mbit/s.
+	stallTimeout = timing.Failure / 2
+)
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
@@ -29,7 +34,7 @@ var (
 //
 // The store reserves a buffer for a whole body before it reads it, which saves a copy. Uploads get that
 // up to MaxReservedBytes. The others are spooled: they hold only the bytes that have arrived, and
-// enter the store when they are complete. A full spool evicts uploads that are older than EvictionAge.
+// enter the store when they are complete. A full spool evicts uploads that are stalled or older than EvictionAge.
 type Receiver struct {
 	MaxReservedBytes, MaxSpooledBytes int
 	EvictionAge                       time.Duration
@@ -37,6 +42,7 @@ type Receiver struct {
 	mutex                       sync.Mutex
 	reservedBytes, spooledBytes int
 	incomplete                  list.List // Of *spool, oldest first.
+	byProgress                  list.List // Those that hold a chunk, by ascending progressAt.
 }
 
 // spool is one body in chunks.
@@ -46,9 +52,10 @@ type spool struct {
 	chunks    []*[chunkSize]byte
 
 	// Guarded by Receiver.mutex.
-	element      *list.Element
-	spooledBytes int
-	isEvicted    bool
+	element, progressElement *list.Element
+	progressAt               time.Duration // When the newest chunk was added.
+	spooledBytes             int
+	isEvicted                bool
 }
 
 // Body is the input of a replica.WriteRequest. Release frees its share of the Receiver, and is idempotent.
@@ -71,7 +78,7 @@ func (r *Receiver) ReceiveBody(body io.Reader, size int, interrupt func()) (Body
 	buffers, size, err := r.readChunks(s, body, max(size, media.MaxSegmentSize))
 
 	r.mutex.Lock()
-	r.incomplete.Remove(s.element)
+	r.removeSpool(s)
 	if s.isEvicted {
 		err = fmt.Errorf("%w; send each segment within %v", ErrEvicted, r.EvictionAge)
 	}
@@ -119,15 +126,25 @@ func (r *Receiver) addChunk(s *spool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for !s.isEvicted && r.spooledBytes+chunkSize > r.MaxSpooledBytes {
-		// Evicting a faster upload would let the retries of an overloaded server evict each other for ever.
-		oldest := r.incomplete.Front().Value.(*spool) // The list holds s.
-		if monotonic.Now()-oldest.startedAt <= r.EvictionAge {
+		now, oldest, idlest := monotonic.Now(), r.incomplete.Front().Value.(*spool), s // The list holds s.
+		if front := r.byProgress.Front(); front != nil {
+			idlest = front.Value.(*spool)
+		}
+		switch {
+		case idlest != s && now-idlest.progressAt >= stallTimeout:
+			r.evictSpool(idlest)
+		case now-oldest.startedAt > r.EvictionAge:
+			r.evictSpool(oldest)
+		case idlest != s && idlest.progressAt < s.startedAt:
+			// idlest has been silent throughout this upload. Within stallTimeout it continues or is evicted.
+			delay := min(timing.Tick, idlest.progressAt+stallTimeout-now)
+			r.mutex.Unlock()
+			time.Sleep(delay)
+			r.mutex.Lock()
+		default:
+			// Evicting a faster upload would let the retries of an overloaded server evict each other for ever.
 			return ErrFull
 		}
-		r.incomplete.Remove(oldest.element)
-		r.spooledBytes -= oldest.spooledBytes
-		oldest.spooledBytes, oldest.isEvicted = 0, true
-		oldest.interrupt()
 	}
 	if s.isEvicted {
 		return ErrEvicted
@@ -135,7 +152,25 @@ func (r *Receiver) addChunk(s *spool) error {
 	r.spooledBytes += chunkSize
 	s.spooledBytes += chunkSize
 	s.chunks = append(s.chunks, chunkPool.Get().(*[chunkSize]byte))
+	if s.progressAt = monotonic.Now(); s.progressElement == nil {
+		s.progressElement = r.byProgress.PushBack(s)
+	}
+	r.byProgress.MoveToBack(s.progressElement)
 	return nil
+}
+
+func (r *Receiver) evictSpool(s *spool) {
+	r.removeSpool(s)
+	r.spooledBytes -= s.spooledBytes
+	s.spooledBytes, s.isEvicted = 0, true
+	s.interrupt()
+}
+
+func (r *Receiver) removeSpool(s *spool) {
+	r.incomplete.Remove(s.element)
+	if s.progressElement != nil {
+		r.byProgress.Remove(s.progressElement)
+	}
 }
 
 func (r *Receiver) releaseSpool(s *spool) {

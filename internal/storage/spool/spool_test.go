@@ -21,11 +21,30 @@ const (
 
 // startStalledUpload sends sentSize bytes of a segment, and returns the upload's error when it has one.
 func startStalledUpload(t *testing.T, r *Receiver, sentSize int) <-chan error {
+	return startUpload(t, r, bytes.NewReader(make([]byte, sentSize)))
+}
+
+// pacedReader returns each full chunk after interval.
+type pacedReader struct {
+	remainingSize int
+	interval      time.Duration
+}
+
+func (r *pacedReader) Read(buffer []byte) (int, error) {
+	if r.remainingSize < len(buffer) {
+		return r.remainingSize, io.EOF
+	}
+	time.Sleep(r.interval)
+	r.remainingSize -= len(buffer)
+	return len(buffer), nil
+}
+
+func startUpload(t *testing.T, r *Receiver, sent io.Reader) <-chan error {
 	reader, writer := io.Pipe()
 	t.Cleanup(func() { writer.CloseWithError(io.ErrUnexpectedEOF) })
 	result := make(chan error, 1)
 	go func() {
-		_, err := r.ReceiveBody(io.MultiReader(bytes.NewReader(make([]byte, sentSize)), reader), testSegmentSize,
+		_, err := r.ReceiveBody(io.MultiReader(sent, reader), testSegmentSize,
 			func() { writer.CloseWithError(os.ErrDeadlineExceeded) })
 		result <- err
 	}()
@@ -59,22 +78,43 @@ func TestSlowUploadsHoldOnlyWhatTheySent(t *testing.T) {
 
 func TestFullSpoolEvictsOnlyUploadsSlowerThanRealTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const sentSize = 2<<20 - 1
+		const chunkCount = 32
+		const sentSize, interval = chunkCount*chunkSize - 1, media.MaxSegmentDuration / chunkCount
 		r := &Receiver{MaxSpooledBytes: testSpoolSize, EvictionAge: media.MaxSegmentDuration}
 		var results []<-chan error
-		for range testSpoolSize / sentSize {
-			results = append(results, startStalledUpload(t, r, sentSize))
+		for range testSpoolSize/sentSize - 1 {
+			results = append(results, startUpload(t, r, &pacedReader{sentSize, interval}))
 		}
-		time.Sleep(media.MaxSegmentDuration)
-		require.ErrorIs(t, <-startStalledUpload(t, r, sentSize), ErrFull)
+		require.ErrorIs(t, <-startUpload(t, r, &pacedReader{sentSize + chunkSize, interval}), ErrFull)
+		require.Empty(t, results[0])
 		time.Sleep(time.Millisecond)
 		requireUpload(t, r, testSegmentSize)
 		synctest.Wait()
 		require.ErrorIs(t, <-results[0], ErrEvicted)
-		require.ErrorIs(t, <-results[1], ErrEvicted)
-		require.Empty(t, results[2])
+		require.Empty(t, results[1])
 		require.Equal(t, testSpoolSize-2*(sentSize+1), r.spooledBytes)
 	})
+}
+
+func TestStalledUploadsRefuseNoOther(t *testing.T) {
+	for _, stallDuration := range []time.Duration{time.Millisecond, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const sentSize = 2<<20 - 1
+			r := &Receiver{MaxSpooledBytes: testSpoolSize, EvictionAge: media.MaxSegmentDuration}
+			var results []<-chan error
+			for range 3 { // The clients renew their stalled uploads.
+				for r.spooledBytes+sentSize < testSpoolSize {
+					results = append(results, startStalledUpload(t, r, sentSize))
+				}
+				time.Sleep(stallDuration)
+				startedAt := time.Now()
+				requireUpload(t, r, testSegmentSize)
+				require.Less(t, time.Since(startedAt), 600*time.Millisecond)
+			}
+			require.ErrorIs(t, <-results[0], ErrEvicted)
+			require.Empty(t, results[6], "only the needed memory is taken")
+		})
+	}
 }
 
 func TestSpooledBodyIsBoundedAndComplete(t *testing.T) {
