@@ -17,6 +17,7 @@ import (
 var (
 	errDraining  = newStatusError(http.StatusServiceUnavailable, "server is draining; reconnect to another server")
 	errCongested = errors.New("server is congested too; wait for the attempt in progress")
+	errIsolated  = newStatusError(http.StatusServiceUnavailable, "server has been cut off from the other servers for %v; reconnect to another server", isolationTimeout)
 	errReplaced  = newStatusError(http.StatusGone, "another publisher took over the channel")
 )
 

@@ -76,6 +76,10 @@ type Options struct {
 	GetArrivalRevision func() int64
 	// IsInterruptedSince, if set, reports whether this server has been paused or cut off since instant.
 	IsInterruptedSince func(instant time.Time) bool
+	// IsIsolated, if set, reports whether this server has no quorum and hears no other server.
+	IsIsolated func() bool
+	// AnnouncePublisher, if set, tells the channel's owner that a stream's first segment is to come.
+	AnnouncePublisher func(context.Context, channel.ID) error
 	// RefusesHedges, if set, reports whether this server's writes are too slow to accept a hedged upload.
 	RefusesHedges func() bool
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
@@ -102,9 +106,9 @@ type Service struct {
 	failures       failedAttempts
 	receiver       spool.Receiver
 
-	mutex    sync.Mutex
-	sessions map[*session]struct{}
-	newest   map[channel.ID]*session
+	mutex     sync.Mutex
+	sessions  map[*session]struct{}
+	byChannel map[channel.ID][]*session // Oldest first.
 }
 
 // New returns a Service. It receives nothing until RegisterRoutes or a Serve method is called.
@@ -133,7 +137,7 @@ func New(options Options) (*Service, error) {
 		receiver:       spool.Receiver{MaxReservedBytes: options.MaxReservedBytes, MaxSpooledBytes: options.MaxSpooledBytes, EvictionAge: media.MaxSegmentDuration},
 		failures:       failedAttempts{byChannel: map[channel.ID]uploadAttempt{}},
 		sessions:       map[*session]struct{}{},
-		newest:         map[channel.ID]*session{},
+		byChannel:      map[channel.ID][]*session{},
 	}, nil
 }
 

@@ -87,7 +87,7 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
 	var isStale, wasPaced bool
 	err = s.retryUntilFinal(func() (err error) {
-		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) {
+		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) && !s.hasCleanEnd.Load() {
 			return errReplaced // Index 0 would take the channel back.
 		}
 		ctx, cancel := context.WithTimeout(s.saveContext, commitTimeout)

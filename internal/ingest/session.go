@@ -14,8 +14,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -23,6 +25,8 @@ import (
 const (
 	// checkInterval is the period of a session's authentication and idle checks.
 	checkInterval = timing.Failure / 2
+	// isolationTimeout is how long an isolated server keeps its publishers. A shorter partition loses nothing.
+	isolationTimeout = timing.Session / 2
 	// queueLength segments, of maxQueuedBytes in all, may wait for a failover or for the owner's pacing
 	// before the socket is no longer read.
 	queueLength    = 8
@@ -35,8 +39,8 @@ const (
 	reasonCleanEnd = "publisher ended the broadcast"
 )
 
-// session is one continuous stream, and one broadcast. It runs three goroutines: the caller's reads
-// and cuts, one saves the segments in order, and one watches the stream key and the idle time.
+// session is one continuous stream, and one broadcast. The caller's goroutine reads and cuts,
+// one saves the segments in order, one watches the connection, and one announces the first segment.
 type session struct {
 	publisher
 	service   *Service
@@ -48,6 +52,8 @@ type session struct {
 	readContext, saveContext context.Context
 	stopReading, abort       context.CancelCauseFunc
 	done                     chan struct{}
+	predecessorsDone         []chan struct{} // Of the channel's earlier sessions on this server.
+	hasCleanEnd              atomic.Bool     // The publisher has ended the stream, which may not be read to its end yet.
 
 	segmenter  *segmenter.Segmenter
 	queue      chan queuedSegment
@@ -59,7 +65,7 @@ type session struct {
 	isBlocked  atomic.Bool // The session waits for the cluster, so silence is not the publisher's fault.
 }
 
-// openSession admits a stream and disconnects the channel's previous one on this server. One on
+// openSession admits a stream, which replaces the channel's previous one on this server. One on
 // another server is refused by the channel's owner once this one has saved a segment. The caller
 // must call run.
 func (s *Service) openSession(ctx context.Context, p publisher, protocol string) (*session, error) {
@@ -77,31 +83,20 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string)
 	}); err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previous := s.newest[p.channel.ID]
-	switch {
-	case previous != nil:
-		previous.stopReading(errReplaced)
-	case len(s.sessions) >= s.options.MaxConnections:
-		return nil, newStatusError(http.StatusServiceUnavailable, "server has reached its limit of %d publishers", s.options.MaxConnections)
-	}
 	opened.saveContext, opened.abort = context.WithCancelCause(ctx)
 	opened.readContext, opened.stopReading = context.WithCancelCause(opened.saveContext)
-	s.sessions[opened], s.newest[p.channel.ID] = struct{}{}, opened
+	if err := s.addSession(ctx, opened); err != nil {
+		opened.abort(err)
+		return nil, err
+	}
 	s.metrics.publishers.WithLabelValues(protocol).Inc()
 	return opened, nil
 }
 
 func (s *Service) closeSession(closed *session) {
 	closed.abort(nil)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.sessions, closed)
-	if s.newest[closed.channel.ID] == closed {
-		delete(s.newest, closed.channel.ID)
-	}
 	s.metrics.publishers.WithLabelValues(closed.protocol).Dec()
+	s.removeSession(closed.channel.ID, closed)
 	close(closed.done)
 }
 
@@ -114,6 +109,7 @@ func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) err
 
 	var group sync.WaitGroup
 	group.Go(s.saveSegments)
+	group.Go(s.announceFirstSegment)
 	group.Go(func() {
 		s.watchPublisher()
 		interrupt()
@@ -144,6 +140,7 @@ func (s *session) readStream(read func(mpegts.FrameWriter) error) (err error) {
 	defer s.service.recoverPanic(&err)
 	err = read(s)
 	if err == nil {
+		s.hasCleanEnd.Store(true)
 		return newInputError(s.segmenter.Flush())
 	}
 	if cause := context.Cause(s.readContext); cause != nil {
@@ -184,7 +181,8 @@ func (s *session) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
 func (s *session) watchPublisher() {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	// Idle time is counted in ticks, so that a pause of this process does not look like silence.
+	// Times are counted in ticks, so that a pause of this process does not look like silence.
+	var isolatedTime time.Duration
 	for idleTime := -s.latency; ; {
 		select {
 		case <-s.readContext.Done():
@@ -198,11 +196,25 @@ func (s *session) watchPublisher() {
 		if !s.hasFrame.Load() {
 			idleTimeout *= firstFrameTimeoutFactor
 		}
-		if idleTime >= idleTimeout {
+		if isolatedTime += checkInterval; s.service.options.IsIsolated == nil || !s.service.options.IsIsolated() {
+			isolatedTime = 0
+		}
+		if isolatedTime >= isolationTimeout && !s.hasCleanEnd.Load() {
+			s.abort(errIsolated)
+		} else if idleTime >= idleTimeout {
 			s.stopReading(newStatusError(http.StatusRequestTimeout, "no audio or video frame arrived for %v", idleTimeout))
 		} else if err := s.checkStreamKey(); err != nil {
 			s.abort(err)
 		}
+	}
+}
+
+// announceFirstSegment keeps the broadcast of a reconnecting publisher from ending before the new one has a segment.
+func (s *session) announceFirstSegment() {
+	announce := s.service.options.AnnouncePublisher
+	for announce != nil && s.savedCount.Load() == 0 && s.readContext.Err() == nil {
+		_ = announce(s.readContext, s.channel.ID) // The next call replaces a failed one.
+		monotonic.Sleep(s.readContext, playlist.AnnouncementInterval)
 	}
 }
 

@@ -20,6 +20,7 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 		return
 	}
 	endHandshake()
+	request.OnCleanEnd = func() { session.hasCleanEnd.Store(true) }
 	conn, err := request.Accept()
 	if err != nil {
 		s.closeSession(session)

@@ -41,11 +41,18 @@ func (s *Service) findAudioToContinue(ctx context.Context, id channel.ID, source
 	return mpegts.FindAudioConfig(description.Format), nil
 }
 
-// findPrevious ignores an error, so that a stream starts also without the owner's answer.
+// findPrevious is retried like a save, and its failure aborts the session.
 func (s *session) findPrevious() (previous segmenter.Previous, exists bool) {
 	s.isBlocked.Store(true)
 	defer s.isBlocked.Store(false)
-	previous, exists, _ = s.service.findPrevious(s.saveContext, s.channel.ID)
+	s.waitForPredecessors()
+	err := s.retryUntilFinal(func() (err error) {
+		previous, exists, err = s.service.findPrevious(s.saveContext, s.channel.ID)
+		return err
+	})
+	if err != nil {
+		s.abort(err)
+	}
 	return previous, exists
 }
 

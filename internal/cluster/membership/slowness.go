@@ -31,6 +31,13 @@ func (t *Tracker) SetHealth(report health.Report) {
 	})
 }
 
+// IsIsolated reports whether this server has no quorum and hears no other server. An election is not that.
+func (t *Tracker) IsIsolated() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.health.IsIsolated && !t.hasQuorum
+}
+
 func (t *Tracker) isSelfAtFaultLocked() bool {
 	// Only a neighbor of all servers can tell a fault from a busy cluster; see countSlowAccusersLocked.
 	return t.health.IsSelfAtFault || t.health.IsAccusationConfirmed && len(t.records) <= 1+cluster.MaxNeighborCount

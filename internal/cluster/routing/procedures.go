@@ -37,6 +37,13 @@ var (
 			return empty{}, m.AdmitBroadcast(request)
 		},
 	}
+	announcePublisher = procedure[channel.ID, empty]{
+		"announce-publisher", failoverTimeout,
+		func(id channel.ID) channel.ID { return id },
+		func(_ context.Context, m *shard.Manager, id channel.ID) (empty, error) {
+			return empty{}, m.AnnouncePublisher(id)
+		},
+	}
 	endBroadcast = procedure[endRequest, empty]{
 		"end-broadcast", failoverTimeout,
 		func(request endRequest) channel.ID { return request.Channel },
@@ -78,6 +85,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	procedures := peer.Procedures{}
 	appendSource.register(procedures, r.manager)
 	admitBroadcast.register(procedures, r.manager)
+	announcePublisher.register(procedures, r.manager)
 	endBroadcast.register(procedures, r.manager)
 	checkJob.register(procedures, r.manager)
 	rejectInput.register(procedures, r.manager)
@@ -97,6 +105,14 @@ func (r *Router) AppendSource(ctx context.Context, source playlist.Source) (play
 // AdmitBroadcast returns an error that wraps channel.ErrOverloaded if a broadcast may not start.
 func (r *Router) AdmitBroadcast(ctx context.Context, request admission.Request) error {
 	_, err := admitBroadcast.call(ctx, r, request)
+	return err
+}
+
+// AnnouncePublisher postpones the timeout of a channel's live broadcast. Owners of a format version below 3 lack the procedure.
+func (r *Router) AnnouncePublisher(ctx context.Context, id channel.ID) (err error) {
+	if r.manager.GetFormatVersion() >= 3 {
+		_, err = announcePublisher.call(ctx, r, id)
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 )
 
@@ -18,6 +19,19 @@ func (m *Manager) AdmitBroadcast(request admission.Request) error {
 		return nil
 	}
 	return m.options.Admission.Admit(m.options.Now(), request)
+}
+
+// AnnouncePublisher notes that a publisher is connected and has no segment yet.
+func (m *Manager) AnnouncePublisher(id channel.ID) error {
+	s, err := m.lockShard(id)
+	if err != nil {
+		return err
+	}
+	defer s.mutex.Unlock()
+	if state := s.channels[id]; state != nil {
+		state.log.AwaitPublisher(m.options.Now())
+	}
+	return nil
 }
 
 // ListLiveChannels returns the live channels of the owned shards.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -18,10 +19,21 @@ const (
 	// maxPrerollDuration bounds what a job decodes before a Dependent segment. It exceeds the keyframe
 	// interval that the segmenter accepts, and is below minWindowDuration, so the window holds it.
 	maxPrerollDuration = 4 * media.TargetDuration
+	// maxFirstSegmentDelay bounds the extension of a reconnect window: the wait for a keyframe, and one segment.
+	maxFirstSegmentDelay = maxPrerollDuration + media.TargetDuration
+
+	// AnnouncementInterval is the period of AwaitPublisher.
+	AnnouncementInterval = timing.Failure
 )
 
 // SelectFunc decides on the jobs of a new segment.
 type SelectFunc func(outputs []media.Output) job.Selection
+
+// MustDelay reports whether source has to wait before ProposeSource. It would remove an ended window
+// whose last entry has not been listed for a reload interval, which is at most a segment's duration.
+func (c *Channel) MustDelay(source *Source, now time.Duration) bool {
+	return !c.IsOffline() && c.hasEndTag() && now < c.listedAt+media.MaxSegmentDuration && !c.isClosed(source.Broadcast)
+}
 
 // ProposeSource decides on an uploaded segment. For a new segment it calls selectJobs and returns
 // records, and the receipt is valid once they are committed; a retry gets a receipt only.
@@ -124,13 +136,20 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 	if c.isEnded {
 		return records
 	}
-	if c.hasReached(c.activeAt+c.settings.ReconnectWindow, now) {
+	windowEnd := c.activeAt + c.settings.ReconnectWindow
+	if c.hasReached(max(windowEnd, min(c.awaitedUntil, windowEnd+maxFirstSegmentDelay)), now) {
 		return append(records, Record{Kind: KindTimeout, Channel: c.id})
 	}
 	if count := c.countCompleteSegments(); !c.isAnnounced && count > 0 && c.segments[count-1].Broadcast == c.broadcast.name {
 		return append(records, Record{Kind: KindAnnounce, Channel: c.id})
 	}
 	return records
+}
+
+// AwaitPublisher extends the reconnect window for a publisher that is connected and has no segment yet.
+// It must be repeated every AnnouncementInterval, which also informs a new owner.
+func (c *Channel) AwaitPublisher(now time.Duration) {
+	c.awaitedUntil = now + AnnouncementInterval + timing.Failover
 }
 
 // EndOutage must follow a period in which the channel could not be served. Publishers get a new

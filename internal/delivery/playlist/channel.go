@@ -69,6 +69,10 @@ type Channel struct {
 	mediaClock time.Duration
 	// initialLead is how far mediaClock was ahead at the start of the broadcast.
 	initialLead time.Duration
+	// awaitedUntil is when the last call of AwaitPublisher expires.
+	awaitedUntil time.Duration
+	// listedAt is when a rendition's playlist last gained an entry. A successor's value is an estimate.
+	listedAt time.Duration
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.

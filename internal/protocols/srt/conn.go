@@ -25,6 +25,7 @@ const queueLength = 16 << 10
 type Conn struct {
 	conn           gosrt.Conn
 	hook           *shutdownHook
+	onCleanEnd     func()
 	hasShutDown    atomic.Bool
 	hasTimedOut    atomic.Bool // The shutdown was no clean end.
 	answers        answerTracker
@@ -35,8 +36,8 @@ type Conn struct {
 	unread         bytes.Buffer
 }
 
-func newConn(inner gosrt.Conn, hook *shutdownHook) *Conn {
-	c := &Conn{conn: inner, hook: hook, queue: make(chan packet.Packet, queueLength)}
+func newConn(inner gosrt.Conn, hook *shutdownHook, onCleanEnd func()) *Conn {
+	c := &Conn{conn: inner, hook: hook, onCleanEnd: onCleanEnd, queue: make(chan packet.Packet, queueLength)}
 	c.receiveContext, c.stopReceiving = context.WithCancelCause(context.Background())
 	hook.conns.Store(inner.SocketId(), c)
 	go func() {
@@ -158,6 +159,9 @@ func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() stri
 		h.accepting.Unlock()
 		if conn, isOpen := value.(*Conn); isOpen && !conn.hasShutDown.Swap(true) {
 			conn.hasTimedOut.Store(conn.answers.hasCallerTimedOut())
+			if conn.onCleanEnd != nil && !conn.hasTimedOut.Load() {
+				conn.onCleanEnd()
+			}
 			conn.waitUntilDrained()
 		}
 	}

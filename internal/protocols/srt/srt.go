@@ -103,6 +103,8 @@ func parseStreamID(streamID string) (streamKey string, isPublisher bool) {
 // Request is a caller that waits for Accept or Reject.
 type Request struct {
 	StreamKey string
+	// OnCleanEnd, if set before Accept, is called when the caller ends its stream, one latency before Read reaches that end.
+	OnCleanEnd func()
 
 	request gosrt.ConnRequest
 	hook    *shutdownHook
@@ -124,5 +126,5 @@ func (r *Request) Accept() (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("complete SRT handshake: %w", err)
 	}
-	return newConn(inner, r.hook), nil
+	return newConn(inner, r.hook, r.OnCleanEnd), nil
 }

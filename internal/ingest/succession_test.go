@@ -1,0 +1,91 @@
+package ingest_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// failingRouter has no quorum for the next failureCount calls of DescribeChannel.
+type failingRouter struct {
+	ingest.Router
+	failureCount atomic.Int64
+}
+
+func (r *failingRouter) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+	if r.failureCount.Add(-1) >= 0 {
+		return playlist.Description{}, cluster.ErrNoQuorum
+	}
+	return r.Router.DescribeChannel(ctx, id)
+}
+
+func requireContinuousTimestamps(t *testing.T, saved []playlist.Source) {
+	t.Helper()
+	for index, source := range saved[1:] {
+		previous := saved[index].Info
+		require.Equal(t, previous.StartTicks+mpegts.ConvertToTicks(previous.Duration), source.Info.StartTicks, "segment %d", index+1)
+	}
+}
+
+// The SRT streams end within their latency, and the others while their first save is retried.
+func TestCleanlyEndedStreamIsSavedBeforeItsSuccessor(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		server := startServer(t)
+		server.update(func(state *backendState) {
+			state.appendErrors = []error{cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum}
+		})
+		first := dial(t, server)
+		first.send(mpegtstest.NewSegment(t, 0, 10))
+		server.waitForPublishers(t, 1)
+		first.end()
+		successor := dialRTMP(t, server)
+		successor.send(newStream(t, 2, 10))
+		successor.end()
+		state := server.waitForState(t, "both streams end", func(state backendState) bool { return len(state.disconnects) == 2 })
+		require.Equal(t, []string{cleanEnd, cleanEnd}, state.disconnects)
+		require.Len(t, state.saved, 3)
+		require.Equal(t, []string{state.saved[0].Broadcast, state.saved[2].Broadcast}, state.ended)
+		require.Equal(t, state.saved[1].Info.FrameCount, state.saved[0].Info.FrameCount)
+		requireContinuousTimestamps(t, state.saved)
+	})
+}
+
+func TestMoreStreamsThanAChannelMayHaveAreSavedInOrder(t *testing.T) {
+	t.Parallel()
+	const streamCount = 7
+	server := startServer(t)
+	server.update(func(state *backendState) {
+		state.appendErrors = []error{cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum}
+	})
+	for range streamCount {
+		client := dialRTMP(t, server)
+		client.send(newStream(t, 1, 10))
+		client.end()
+		require.LessOrEqual(t, server.service.CountPublishers(), 4)
+	}
+	state := server.waitForState(t, "all streams end", func(state backendState) bool { return len(state.disconnects) == streamCount })
+	require.Len(t, state.ended, streamCount)
+	require.Len(t, state.saved, streamCount)
+	requireContinuousTimestamps(t, state.saved)
+}
+
+func TestTimestampsContinueAfterAReconnectWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	router := &failingRouter{}
+	server := startServer(t, func(options *ingest.Options) { router.Router, options.Router = options.Router, router })
+	for range 2 {
+		router.failureCount.Store(2)
+		require.Regexp(t, "^200 ", server.request(t, "POST", channelName, streamKey, "", newStream(t, 2, 10)))
+	}
+	require.Len(t, server.getState().saved, 4)
+	requireContinuousTimestamps(t, server.getState().saved)
+}

@@ -1,0 +1,118 @@
+package virtual
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// stream is a continuous MPEG-TS upload.
+type stream struct {
+	writer *io.PipeWriter
+	answer chan string
+}
+
+func createChannel(c *Cluster, name string) (streamKey string) {
+	created, err := c.Admin.PutChannel(c.t.Context(), name, registry.ChannelUpdate{})
+	require.NoError(c.t, err)
+	return created.StreamKey
+}
+
+// startStream sends segmentCount times 4 s of media, each once it would have been recorded, and then stays connected.
+func startStream(c *Cluster, s *Server, name, streamKey string, segmentCount int64) stream {
+	reader, writer := io.Pipe()
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, s.URL+"/v1/ingest/"+name, reader)
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+streamKey)
+	var segments [][]byte
+	for index := range segmentCount {
+		segments = append(segments, mpegtstest.NewSegment(c.t, index, 100))
+	}
+	go func() {
+		for _, segment := range segments {
+			select {
+			case <-time.After(4 * time.Second):
+				_, _ = writer.Write(segment) // The answer has the cause of a failure.
+			case <-c.t.Context().Done():
+			}
+		}
+		<-c.t.Context().Done()
+		writer.CloseWithError(io.ErrClosedPipe)
+	}()
+	answer := make(chan string, 1)
+	go func() {
+		response, err := c.HTTPClient.Do(request)
+		if err != nil {
+			answer <- err.Error()
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		answer <- fmt.Sprintf("%d %s", response.StatusCode, body)
+	}()
+	return stream{writer, answer}
+}
+
+func TestOnlyAnIsolatedServerDisconnectsItsStreams(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		leader := c.FindLeader()
+		streams := map[*Server]stream{}
+		for _, s := range c.Servers {
+			streams[s] = startStream(c, s, s.Name, createChannel(c, s.Name), 20)
+		}
+		time.Sleep(9 * time.Second)
+		endFault := PeerPartition.Inject(c, leader)
+		time.Sleep(3 * time.Second)
+		endFault()
+		time.Sleep(8 * time.Second)
+		require.Empty(t, streams[leader].answer, "a short partition disconnects nobody")
+
+		leader = c.FindLeader()
+		defer PeerPartition.Inject(c, leader)()
+		time.Sleep(7 * time.Second)
+		require.Len(t, streams[leader].answer, 1, "the isolated server keeps its stream")
+		require.Regexp(t, "^503 .*cut off", <-streams[leader].answer)
+		time.Sleep(20 * time.Second)
+		for s, other := range streams {
+			require.Empty(t, other.answer, s.Name)
+		}
+	})
+}
+
+func TestConnectedPublisherExtendsTheReconnectWindow(t *testing.T) {
+	t.Parallel()
+	for name, segmentCount := range map[string]int64{"with frames": 10, "without frames": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := createChannel(c, "news")
+				first := startStream(c, c.Servers[0], "news", streamKey, 2)
+				time.Sleep(9 * time.Second)
+				first.writer.CloseWithError(io.ErrClosedPipe)
+				time.Sleep(29 * time.Second)
+				startStream(c, c.Servers[1], "news", streamKey, segmentCount)
+				fetchPlaylist := func() string {
+					status, body := c.FetchURL(c.Servers[2].URL+"/hls/news/source/index.m3u8", time.Second)
+					require.Equal(t, http.StatusOK, status)
+					return body
+				}
+				time.Sleep(7 * time.Second)
+				require.NotContains(t, fetchPlaylist(), "#EXT-X-ENDLIST")
+				time.Sleep(15 * time.Second)
+				if segmentCount == 0 {
+					require.Contains(t, fetchPlaylist(), "#EXT-X-ENDLIST", "the extension is bounded")
+				} else {
+					require.NotContains(t, fetchPlaylist(), "#EXT-X-ENDLIST")
+				}
+			})
+		})
+	}
+}
