@@ -6,16 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
-const maxResponseSize = 16 << 10
+const (
+	maxResponseSize = 16 << 10
+	// watchdogInterval is how often a running attempt's socket is checked for progress.
+	watchdogInterval = progressTimeout / 10
+)
 
 // Attempt records one request to one server.
 type Attempt struct {
@@ -66,6 +73,7 @@ func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body.startWatchdog(func() { cancel(fmt.Errorf("no progress for %v", attemptTimeout)) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: body.recordConn})
 	attempt.StartTime = time.Now()
 	var fields responseFields
 	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt, r, body, &fields)
@@ -123,6 +131,8 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 
 // bodyReader is a request body that records its progress. A transport may read a body after the
 // response has arrived, so detach cuts it off from the caller's bytes.
+//
+// The draining of the socket is progress too. On a narrow uplink it takes seconds, and a second upload would only slow it.
 type bodyReader struct {
 	mutex        sync.Mutex
 	remaining    []byte
@@ -130,6 +140,9 @@ type bodyReader struct {
 	progressTime time.Time
 	endTime      time.Time
 	watchdog     *time.Timer
+
+	conn           net.Conn
+	deliveredCount uint32
 }
 
 func newBodyReader(data []byte) *bodyReader {
@@ -153,6 +166,21 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+func (b *bodyReader) recordConn(info httptrace.GotConnInfo) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.conn = info.Conn
+}
+
+// pollSocket requires the mutex. Without a backlog, acknowledged packets are those of other HTTP/2 requests.
+func (b *bodyReader) pollSocket() {
+	count, hasBacklog := socket.MeasureDelivery(b.conn)
+	if hasBacklog && count != b.deliveredCount {
+		b.progressTime = time.Now()
+	}
+	b.deliveredCount = count
+}
+
 func (b *bodyReader) getIdleTime() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -163,13 +191,13 @@ func (b *bodyReader) getIdleTime() time.Duration {
 func (b *bodyReader) startWatchdog(onTimeout func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.watchdog = time.AfterFunc(attemptTimeout, func() {
+	b.watchdog = time.AfterFunc(watchdogInterval, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if remaining := attemptTimeout - time.Since(b.progressTime); remaining <= 0 {
+		if b.pollSocket(); time.Since(b.progressTime) >= attemptTimeout {
 			onTimeout()
 		} else if !b.isDetached {
-			b.watchdog.Reset(remaining)
+			b.watchdog.Reset(watchdogInterval)
 		}
 	})
 }

@@ -1,0 +1,26 @@
+package socket
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// MeasureDelivery returns the number of packets that the peer of a TCP or TLS connection has acknowledged, and whether
+// written bytes still await that. Both are zero for a connection that is closed or has no socket.
+func MeasureDelivery(conn net.Conn) (packetCount uint32, hasBacklog bool) {
+	switch conn := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return MeasureDelivery(conn.NetConn())
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					packetCount, hasBacklog = info.Delivered, info.Unacked > 0 || info.Notsent_bytes > 0
+				}
+			})
+		}
+	}
+	return packetCount, hasBacklog
+}
