@@ -104,9 +104,11 @@ func (s *Segmenter) cutAtEnd() {
 	if s.clock.shorterStep > maxJitter { // frameTicks does not follow such a low frame rate.
 		lastTicks = s.clock.shorterStep
 	}
-	endDTS := min(lastDTS+lastTicks, open[0].DTS+maxSegmentTicks)
 	s.clearWildPTS(open)
-	endPTS := min(lastDTS+lastTicks, endDTS+maxAudioCutDelay) + max(0, findHighestPTS(open)-lastDTS)
+	endDelay, startDelay := max(0, findHighestPTS(open)-lastDTS), slices.MinFunc(open, comparePTS).PTS-open[0].DTS
+	// The time of B-frames that never arrived counts, or the next broadcast's first PTS would precede the last one here.
+	endDTS := min(lastDTS+lastTicks+max(0, endDelay-max(0, startDelay)), open[0].DTS+maxSegmentTicks)
+	endPTS := min(lastDTS+lastTicks, endDTS+maxAudioCutDelay) + endDelay
 	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endPTS})
 	s.openIndex += len(open)
 }

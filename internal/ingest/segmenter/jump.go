@@ -1,6 +1,11 @@
 package segmenter
 
-import "github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
 
 // An encoder with B-frames derives each DTS from an earlier PTS. So a forward jump in its input shows in
 // the PTS of a few queued frames before the clock meets it in the DTS.
@@ -43,10 +48,6 @@ func (s *Segmenter) clearWildPTS(frames []queuedFrame) {
 	}
 }
 
-func findHighestPTS(frames []queuedFrame) int64 {
-	highest := frames[0].PTS
-	for _, frame := range frames {
-		highest = max(highest, frame.PTS)
-	}
-	return highest
-}
+func findHighestPTS(frames []queuedFrame) int64 { return slices.MaxFunc(frames, comparePTS).PTS }
+
+func comparePTS(a, b queuedFrame) int { return cmp.Compare(a.PTS, b.PTS) }

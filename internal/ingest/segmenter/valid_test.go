@@ -108,3 +108,14 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 		})
 	}
 }
+
+func TestPTSIncreaseAfterAStreamEndsInsideARunOfBFrames(t *testing.T) {
+	checked := newCheckedSegmenter(t)
+	for range 2 {
+		for index, rank := range []int64{0, 4, 2, 1, 3, 8} {
+			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame((rank+2)*frameTicks, int64(index)*frameTicks, index == 0, 20)))
+		}
+		require.NoError(t, checked.Flush())
+	}
+	require.EqualValues(t, frameTicks, checked.streams[1].Video[0].PTS-checked.streams[0].Video[5].PTS)
+}
