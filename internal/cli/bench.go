@@ -33,7 +33,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench SCENARIO",
 		Short: "Run a scenario on real servers and check the promises",
 		Long: "Runs a scenario file on real server processes, checks what the clients saw against the promises,\n" +
-			"and exits non-zero after a violation or an invalid run. Without --server it starts a local cluster.",
+			"and exits non-zero after a violation, a stall or an invalid run. Without --server it starts a local cluster.",
 		Example: "  sparecast bench scenarios/smoke.yaml --report smoke.json\n" +
 			"  sparecast bench scenarios/steady.yaml --payload-scale 0.01 --report steady.json --html steady.html",
 		Args: cobra.ExactArgs(1),

@@ -77,7 +77,7 @@ func TestRunFailsUnlessItIsValidAndWithoutViolation(t *testing.T) {
 		"no rendition was published":  func(_ *Result, totals *report.Totals, _ *part.Health) { totals.Seconds = nil },
 		"up to 2s late":               func(_ *Result, _ *report.Totals, h *part.Health) { h.MaxLag = 2 * time.Second },
 		"for 10s in total":            func(_ *Result, _ *report.Totals, h *part.Health) { h.LaggingTime = 10 * time.Second },
-		"lost 21% of its CPU time":    func(r *Result, _ *report.Totals, h *part.Health) { h.StealShare, r.Coverage.ViolationCount = 0.21, 1 },
+		"stalled for 0.250 s":         func(r *Result, _ *report.Totals, _ *part.Health) { r.StallSeconds = 0.25 },
 		"refused 3 attempts":          func(_ *Result, _ *report.Totals, h *part.Health) { h.OverloadCount = 3 },
 		"had 1 errors":                func(_ *Result, _ *report.Totals, h *part.Health) { h.ErrorCount = 1 },
 	} {
@@ -93,6 +93,20 @@ func TestRunFailsUnlessItIsValidAndWithoutViolation(t *testing.T) {
 			require.ErrorContains(t, result.Err(), expected)
 		}
 	}
+}
+
+func TestRunWithAViolationIsFailedAndNeverInvalid(t *testing.T) {
+	result := &Result{Report: &report.Report{ClusterFigures: &report.ClusterFigures{Coverage: history.Coverage{ViolationCount: 1}}}}
+	result.Violations = make([]history.Violation, 1)
+	result.addHealth(0, part.Health{StealShare: 0.41}, time.Minute)
+	require.Empty(t, result.InvalidReasons)
+
+	result.addHealth(1, part.Health{MaxLag: 2 * time.Second, OverloadCount: 3}, time.Minute)
+	result.checkRefusals(false)
+	verdict, err := result.computeVerdict()
+	require.Equal(t, "failed", verdict)
+	require.ErrorContains(t, err, "the run failed: promises were violated")
+	require.NotContains(t, err.Error(), "invalid")
 }
 
 func TestExpectedRefusalsKeepARunValid(t *testing.T) {

@@ -22,13 +22,13 @@ const (
 	maxLag               = time.Second // About one lease.
 	maxLaggingShare      = 0.05
 	maxInconclusiveShare = 0.01
-	// maxStealShare lies between a load machine that caused late listings and those that did not (journal/release-runs.md).
-	maxStealShare = 0.1
 )
 
 // Result is the report of a run, with the fields that only the load tool has.
 type Result struct {
 	*report.Report
+	// Verdict is passed, failed or invalid. A run that broke a promise is failed, whatever its InvalidReasons.
+	Verdict string `json:"verdict"`
 	// InvalidReasons is empty if the figures can be trusted.
 	InvalidReasons []string `json:"invalid_reasons"`
 	// CapacitySource is scenario, given, or unknown; the timeline's capacity then repeats the demand.
@@ -49,15 +49,27 @@ type LoadToolUsage struct {
 	StealShareMax float64 `json:"steal_share_max"`
 }
 
-// Err is nil if the run was valid and violated no promise.
-func (r *Result) Err() (err error) {
-	if len(r.Violations) > 0 {
-		err = fmt.Errorf("promises were violated %d times; the first: %v", r.Coverage.ViolationCount, r.Violations[0])
-	}
-	if len(r.InvalidReasons) > 0 {
-		err = errors.Join(err, fmt.Errorf("the run is invalid: %s", strings.Join(r.InvalidReasons, "; ")))
-	}
+// Err is nil if the run was valid, violated no promise, and stalled no viewer.
+func (r *Result) Err() error {
+	_, err := r.computeVerdict()
 	return err
+}
+
+func (r *Result) computeVerdict() (verdict string, err error) {
+	var failures []string
+	if len(r.Violations) > 0 {
+		failures = append(failures, fmt.Sprintf("promises were violated %d times; the first: %v", r.Coverage.ViolationCount, r.Violations[0]))
+	}
+	if r.StallSeconds > 0 {
+		failures = append(failures, fmt.Sprintf("viewers stalled for %.3f s", r.StallSeconds))
+	}
+	switch {
+	case len(failures) > 0:
+		return "failed", errors.New("the run failed: " + strings.Join(append(failures, r.InvalidReasons...), "; "))
+	case len(r.InvalidReasons) > 0:
+		return "invalid", errors.New("the run is invalid: " + strings.Join(r.InvalidReasons, "; "))
+	}
+	return "passed", nil
 }
 
 // WriteJSON writes the result as indented JSON.
@@ -112,6 +124,7 @@ func (r *run) collectResult(ctx context.Context) (*Result, error) {
 	}
 	result.checkCoverage(results[0].Totals)
 	result.checkRefusals(r.options.AllowsRefusals)
+	result.Verdict, _ = result.computeVerdict()
 	return result, nil
 }
 
@@ -153,10 +166,6 @@ func (r *Result) addHealth(partIndex int, health part.Health, runTime time.Durat
 			partIndex, health.MaxLag.Round(time.Millisecond), part.LagThreshold, health.LaggingTime.Round(time.Millisecond))
 	}
 	r.LoadTool.StealShareMax = max(r.LoadTool.StealShareMax, health.StealShare)
-	// Steal only delays observations. It can cause a violation, so it casts doubt on a failure but not on a pass.
-	if health.StealShare > maxStealShare && r.Coverage.ViolationCount > 0 {
-		r.addInvalidReason("part %d lost %.0f%% of its CPU time to steal, expected at most %.0f%%; use another machine", partIndex, 100*health.StealShare, 100*maxStealShare)
-	}
 	if health.ErrorCount > 0 {
 		r.addInvalidReason("part %d had %d errors, such as: %s", partIndex, health.ErrorCount, strings.Join(health.Errors, "; "))
 	}

@@ -45,6 +45,7 @@ func runBench(t *testing.T, arguments ...string) *bench.Result {
 	require.NoError(t, err)
 	var result bench.Result
 	require.NoError(t, json.Unmarshal(data, &result))
+	require.Equal(t, "passed", result.Verdict)
 	require.Equal(t, 2, result.LoadTool.PartCount)
 	require.EqualValues(t, 6*3, result.Coverage.SegmentCount)
 	require.Greater(t, result.Coverage.ObjectCount, result.Coverage.SegmentCount)
