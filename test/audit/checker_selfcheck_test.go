@@ -207,3 +207,13 @@ func TestCheckerExemptsALateRenditionOnlyDuringAServerFailure(t *testing.T) {
 		require.Equal(t, isViolation, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "rendition-late" }), "scope %d", faultScope)
 	}
 }
+
+func TestCheckerLimitsTheDelayOfAServerFailureToItsTakeover(t *testing.T) {
+	channel := newValidChannel(100, 3)
+	getLastRead(channel, 0).exchange = newExchange(200, 21.3)
+	faults := []fault{{interval: interval{11 * time.Second, 14 * time.Second}, Scope: scopeServerFailure}}
+	violations, _ := checkHistory(&history{Channels: []*channelHistory{channel}, Faults: faults})
+	for _, rule := range []string{"rendition-late", "freeze"} {
+		require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == rule }), rule)
+	}
+}

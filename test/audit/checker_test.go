@@ -18,6 +18,8 @@ const (
 	resultTimeout   = 5500 * time.Millisecond
 	maxExtension    = time.Second
 	appendLimit     = 6 * time.Second
+	// takeoverLimit is how much a server failure may delay a rendition: as much as it delays a source in docs/guarantees.md.
+	takeoverLimit = 3 * time.Second
 	// commitAllowance covers a commit and the response to a blocking reload. After a handover it also
 	// covers the successor's error, which dates each save by an earlier heartbeat.
 	commitAllowance = 500 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 
 // checkTimeliness requires every saved segment in all five playlists. The source's time counts from
 // the start of the first attempt, which is stricter than the promise. Only a server failure may
-// delay a rendition, and by no more than it may delay a source. The workers are too fast for an extension.
+// delay a rendition, and only by the takeover. The workers are too fast for an extension.
 func (c *channelChecker) checkTimeliness() {
 	for sequence, s := range c.saved {
 		for level, listings := range c.listings {
@@ -16,7 +16,7 @@ func (c *channelChecker) checkTimeliness() {
 			if level != sourceLevel {
 				rule, span = "rendition-late", interval{s.End, s.End + resultTimeout + commitAllowance}
 				if c.history.hasFault(span, scopeServerFailure) {
-					span.End += listingLimit
+					span.End += takeoverLimit
 				}
 			}
 			switch {
@@ -33,7 +33,7 @@ func (c *channelChecker) checkTimeliness() {
 }
 
 // checkAppendIntervals requires that no playlist stands still for longer than players tolerate,
-// while the source is on time and no server fails. Handovers and graceful restarts are not failures.
+// while the source is on time. A server failure adds its takeover; a handover or a graceful restart adds nothing.
 func (c *channelChecker) checkAppendIntervals() {
 	const maxSourceInterval = 4300 * time.Millisecond
 	for level, listings := range c.listings {
@@ -42,8 +42,12 @@ func (c *channelChecker) checkAppendIntervals() {
 			source, hasSource := c.saved[sequence+1]
 			previousSource := c.saved[sequence]
 			span := interval{previousSource.Start, next.seenAt}
+			limit := appendLimit + commitAllowance
+			if c.history.hasFault(span, scopeServerFailure) {
+				limit += takeoverLimit
+			}
 			if isListed && hasSource && source.Index > 0 && source.End-previousSource.End < maxSourceInterval &&
-				next.seenAt-previous.seenAt > appendLimit+commitAllowance && !c.history.hasFault(span, scopeServerFailure) && !c.mayBeBanned(span) {
+				next.seenAt-previous.seenAt > limit && !c.history.hasFault(span, scopeCluster) && !c.mayBeBanned(span) {
 				c.addViolation("freeze", "%s had no append between sequence %d at %v and the next at %v", renditions[level], sequence, previous.seenAt, next.seenAt)
 			}
 		}

@@ -38,7 +38,7 @@ func (c *videoChecker) checkListingTimes() {
 		source := c.listings[sourceLevel][sequence]
 		span := interval{source.seenAt, source.seenAt + resultTimeout + maxExtension + commitAllowance}
 		if c.history.hasFault(span, scopeServerFailure) {
-			span.End += listingLimit
+			span.End += takeoverLimit
 		}
 		if l := c.listings[0][sequence]; l.GapReason != "" {
 			c.t.Logf("%s: %s sequence %d, of second %.1f, is a gap", c.Name, renditions[0], sequence, source.seenAt.Seconds())
