@@ -27,8 +27,9 @@ const (
 	sectorSize = 512
 	// The channels are few, so that many cases can run side by side.
 	damageChannelCount = 4
-	damageDuration     = time.Minute
-	// maxRoundDuration must remain for a round to begin, so that all of it is under load even on a busy machine.
+	minRoundCount      = 3
+	damageDuration     = warmUp + minRoundCount*maxRoundDuration
+	// maxRoundDuration must remain for a further round to begin, so that all of it is under load even on a busy machine.
 	maxRoundDuration = 25 * time.Second
 )
 
@@ -46,7 +47,7 @@ func TestRandomDamage(t *testing.T) {
 				d.victim = r.findOther(d.victim)
 			}
 			stopWrites, sources := r.startTokenWrites(), map[string]string{}
-			for hasTime := true; hasTime; hasTime = time.Until(r.endTime) > maxRoundDuration {
+			for round := 0; round < minRoundCount || time.Until(r.endTime) > maxRoundDuration; round++ {
 				time.Sleep(time.Duration(d.random.Int64N(int64(4 * time.Second))))
 				maps.Copy(sources, r.fetchSources(r.findOther(d.victim)))
 				d.damageFiles()
@@ -54,6 +55,7 @@ func TestRandomDamage(t *testing.T) {
 				d.runOperation()
 				r.waitUntilRepaired()
 			}
+			require.True(t, time.Now().Before(r.endTime), "the load ended before the rounds did")
 			tokens := stopWrites()
 			for _, server := range r.GetServers() {
 				r.requireSources(server, sources)

@@ -73,9 +73,10 @@ func TestQuorumLossAndClusterCrash(t *testing.T) {
 		time.Sleep(outage)
 	})
 	result := r.finish()
+	r.requireValidDespiteOutages(result)
 	recoveryTime := result.Faults[len(result.Faults)-1].TimeSeconds
 	for _, violation := range result.Violations {
-		require.Contains(t, []string{"source_late", "entry_late"}, violation.Kind, violation)
+		require.Contains(t, []string{"source_late", "entry_late", "append_late"}, violation.Kind, violation)
 		require.Less(t, violation.TimeSeconds, recoveryTime+8, violation)
 	}
 	last := result.Timeline[len(result.Timeline)-8:]

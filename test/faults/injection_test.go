@@ -123,6 +123,10 @@ func (r *loadRun) runFault(f fault, server *localcluster.Server, duration time.D
 	recordRecovery := r.recordFault(server.URL, f.name)
 	revert := f.inject(r, server)
 	time.Sleep(max(duration, f.minDuration))
+	if f.name == oldDisk.name { // The crash comes only now.
+		recordRecovery()
+		recordRecovery = r.recordFault(server.URL, crash.name)
+	}
 	require.NoError(r.t, revert())
 	recordRecovery()
 	revertTime := time.Now()

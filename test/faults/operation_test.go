@@ -15,9 +15,14 @@ import (
 
 func TestRollingRestartAndReplacement(t *testing.T) {
 	requireFaultSet(t, "short")
-	// A smaller pool would stay on one server.
-	const duration, minChannelCount = time.Minute, 34
-	r := startRunWithChannels(t, localcluster.Options{ServerCount: 4, MemberCount: 3}, duration, max(*channelCount, minChannelCount))
+	// A pool of 48 workers may stay on one server, and one of 102 is divided.
+	t.Run("small pool", func(t *testing.T) { testRollingRestartAndReplacement(t, 16, 0) })
+	t.Run("divided pool", func(t *testing.T) { testRollingRestartAndReplacement(t, max(*channelCount, 34), 1) })
+}
+
+func testRollingRestartAndReplacement(t *testing.T, channelCount, minAddedWorkerCount int) {
+	t.Parallel()
+	r := startRunWithChannels(t, localcluster.Options{ServerCount: 4, MemberCount: 3}, time.Minute, channelCount)
 	servers := r.GetServers()
 	sources := r.fetchSources(servers[0])
 
@@ -27,7 +32,7 @@ func TestRollingRestartAndReplacement(t *testing.T) {
 	require.NoError(t, err)
 	r.waitUntil("the added server has shards and workers", func() bool {
 		return slices.ContainsFunc(r.getStatus().Servers, func(server admin.ServerStatus) bool {
-			return server.Name == added.Name && server.ShardCount > 3 && server.WorkerCount > 0
+			return server.Name == added.Name && server.ShardCount > 3 && server.WorkerCount >= minAddedWorkerCount
 		})
 	})
 

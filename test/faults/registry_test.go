@@ -44,10 +44,18 @@ func (r *loadRun) requireTokens(server *localcluster.Server, expected []registry
 	require.Subset(r.t, list.Tokens, expected)
 }
 
+// requireValidDespiteOutages allows only that no server could tell whether an entry was late.
+func (r *loadRun) requireValidDespiteOutages(result *bench.Result) {
+	require.Zero(r.t, result.OverloadRefusals, "the run had less load than its scenario")
+	for _, reason := range result.InvalidReasons {
+		require.Contains(r.t, reason, "not observed in time to be judged")
+	}
+}
+
 // requireOnlyDelays judges a run with more than one failure at a time: entries may be late, but not lost or wrong.
 func (r *loadRun) requireOnlyDelays(result *bench.Result) {
-	require.Positive(r.t, result.Coverage.SegmentCount)
+	r.requireValidDespiteOutages(result)
 	for kind := range result.ViolationCounts {
-		require.Contains(r.t, []string{"source_late", "entry_late", "result_delayed"}, kind, result.Violations)
+		require.Contains(r.t, []string{"source_late", "entry_late", "result_delayed", "append_late"}, kind, result.Violations)
 	}
 }

@@ -96,11 +96,8 @@ func (r *loadRun) finish() *bench.Result {
 func (r *loadRun) requirePromises() *bench.Result {
 	result := r.finish()
 	require.NoError(r.t, result.Err())
-	if *faultSet == "long" { // The short set also runs on small machines, which may have to refuse a start.
-		require.Zero(r.t, result.OverloadRefusals, "the run had less load than its scenario")
-		require.Zero(r.t, result.LowestGapCount, "channels whose owner did not fail have gaps in the lowest rendition")
-	}
-	require.Zero(r.t, result.StallSeconds)
+	require.Zero(r.t, result.OverloadRefusals, "the run had less load than its scenario")
+	require.Zero(r.t, result.LowestGapCount, "channels whose owner did not fail have gaps in the lowest rendition")
 	require.Less(r.t, result.SourcePublishMsMax, int64(8000))
 	return result
 }

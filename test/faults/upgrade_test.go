@@ -137,10 +137,7 @@ func TestRollingUpgrade(t *testing.T) {
 	recordRecovery()
 	r.waitUntilRepaired()
 
-	result := r.finish()
-	require.NoError(t, result.Err())
-	require.Zero(t, result.StallSeconds)
-	requireTranscodingAtEnd(t, result)
+	requireTranscodingAtEnd(t, r.requirePromises())
 }
 
 func requireTranscodingAtEnd(t *testing.T, result *bench.Result) {

@@ -20,7 +20,7 @@ import (
 const lateBroadcasts = "events: [{at: 40s, action: add, target: streams, fraction: 0.05}]"
 
 // latenessKinds are the violations that a cluster cannot avoid while even the sources do not fit.
-var latenessKinds = []string{"source_late", "entry_late", "result_delayed", "source_unread", "object_unread", "window_short"}
+var latenessKinds = []string{"source_late", "entry_late", "result_delayed", "append_late", "source_unread", "object_unread"}
 
 // requireOrderlyDegradation checks a run whose capacity was about two thirds of its need from 16 s to 72 s.
 func (r *loadRun) requireOrderlyDegradation() {

@@ -118,6 +118,10 @@ func (r *Run) RunFault(fault Fault, s *Server, duration time.Duration) {
 	recordRecovery := r.RecordFault(s.URL, fault.Name)
 	revert := fault.Inject(r.Cluster, s)
 	time.Sleep(duration)
+	if fault.Name == OldDisk.Name { // The crash comes only now.
+		recordRecovery()
+		recordRecovery = r.RecordFault(s.URL, Crash.Name)
+	}
 	revert()
 	recordRecovery()
 	r.WaitUntilRepaired()
@@ -136,7 +140,6 @@ func (r *Run) RequirePromises() *bench.Result {
 	result := r.WaitForResult()
 	require.NoError(r.t, result.Err())
 	require.Zero(r.t, result.LowestGapCount, "gaps in the lowest rendition of channels whose owner did not fail")
-	require.Zero(r.t, result.StallSeconds, "seconds for which viewers stalled")
 	return result
 }
 

@@ -154,6 +154,7 @@ func (ch *channel) settleSegment(s *segment, isEndOfRun bool) {
 	ch.checkWindow(s)
 	ch.checkObjects(s)
 	ch.checkRenditionEntries(s)
+	ch.checkAppendIntervals(s)
 	ch.addShedObservation(s)
 	ch.stripe.coverage.SegmentCount++
 	if onOutcome := ch.checker.options.OnOutcome; onOutcome != nil {

@@ -19,12 +19,16 @@ import (
 )
 
 const (
-	// promiseLimit bounds both the listing of a source segment and the acceptance of a result.
+	// promiseLimit bounds the listing of an entry and the acceptance of a result.
 	promiseLimit = 8 * time.Second
+	// appendLimit bounds the time between two appends while the source is at most maxSourceDelay late.
+	appendLimit    = 6 * time.Second
+	maxSourceDelay = time.Second
 
-	// listingOffset is the time after the source's save at which an earlier result is listed, with the
-	// extension for slow workers, which clients cannot see.
-	listingOffset = 4700 * time.Millisecond
+	// listingOffset is the time after the source's save at which an earlier result is listed.
+	// Slow workers extend it by up to maxExtension.
+	listingOffset = 3700 * time.Millisecond
+	maxExtension  = time.Second
 	// listingAllowance is how long listing a decided entry may take while no server fails.
 	listingAllowance = time.Second
 	// deliveryAllowance is how long a response may take from the server to the recorder. It matters

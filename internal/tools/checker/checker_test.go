@@ -88,7 +88,18 @@ func TestHistories(t *testing.T) {
 	rewind := func(r *history.PlaylistResponse) { r.Body = reference.renderPlaylist(segments, 0, 21*second) }
 	refuse := editResponses("source", 22*second, 31*second, func(r *history.PlaylistResponse) { r.Status = 503 })
 	missHigh := func(s []*modelSegment) { s[5].setGaps("deadline", 3) }
-	delayHigh := func(s []*modelSegment) { s[5].entries[3].listedAt += 3500 * millisecond }
+	delayHigh := func(s []*modelSegment) { s[5].entries[3].listedAt += 2 * second }
+	listAllAt := func(s *modelSegment, offset time.Duration) {
+		for index := 1; index < len(s.entries); index++ {
+			s.entries[index].listedAt = s.savedAt + offset
+		}
+	}
+	listHighGapAt := func(offset time.Duration) func([]*modelSegment) {
+		return func(s []*modelSegment) { missHigh(s); s[5].entries[3].listedAt = s[5].savedAt + offset }
+	}
+	recordAt := func(at time.Duration, action string, isRecovery bool) eventEdit {
+		return insertEvents(at, history.ServerFault{Server: "b", Action: action, Time: at, IsRecovery: isRecovery})
+	}
 	delaySource := func(s []*modelSegment) { s[5].entries[0].listedAt += 9 * second }
 
 	tests := []struct {
@@ -102,7 +113,13 @@ func TestHistories(t *testing.T) {
 		{name: "idempotent retry", editEvents: insertRetry(200, 5)},
 		{name: "lost acknowledgement", editEvents: editUpload(5, func(u *history.Upload) { u.Status, u.Sequence = 0, 0 })},
 		{name: "refused zombie", editEvents: insertResult(80*second, 7, 410)},
-		{name: "result listed at the offset", editModel: func(s []*modelSegment) { s[5].entries[1].listedAt = s[5].savedAt + listingOffset }},
+		{name: "result listed at the offset", editModel: func(s []*modelSegment) {
+			listAllAt(s[4], 3*second)
+			s[5].entries[1].listedAt = s[5].savedAt + listingOffset
+		}},
+		{name: "results listed at the extended offset", editModel: func(s []*modelSegment) { listAllAt(s[4], 3*second); listAllAt(s[5], listingOffset+maxExtension) }},
+		{name: "appends 6 s apart", editModel: listHighGapAt(5 * second)},
+		{name: "append delayed by a fault", editModel: listHighGapAt(6 * second), editEvents: killServer},
 		{name: "listing delayed by a fault", editModel: delayHigh, editEvents: killServer},
 		{name: "failed server refuses", editEvents: combineEdits(refuse, insertEvents(21*second, history.ServerFault{Server: "a", Time: 21 * second}))},
 		{name: "old response from a cache", editEvents: editResponses("source", 23*second, 24*second, func(r *history.PlaylistResponse) { rewind(r); r.IsCached = true })},
@@ -174,7 +191,12 @@ func TestHistories(t *testing.T) {
 		{name: "slice of a missed job", editModel: missHigh, editEvents: insertResult(21*second, 0, 202)},
 		{name: "second result accepted", expectedKinds: "object_wrong", editEvents: insertResult(26*second, 7, 201)},
 
-		{name: "gap listed late", expectedKinds: "entry_late", editModel: func(s []*modelSegment) { s[19].setGaps("deadline", 3); s[19].entries[3].listedAt += 6 * second }},
+		{name: "gap listed after 8.5 s", expectedKinds: "append_late entry_late", editModel: func(s []*modelSegment) { s[19].setGaps("deadline", 3); s[19].entries[3].listedAt += 5500 * millisecond }},
+		{name: "appends 7 s apart", expectedKinds: "append_late", editModel: listHighGapAt(6 * second)},
+		{name: "appends 7 s apart in a drain", expectedKinds: "append_late", editModel: listHighGapAt(6 * second), editEvents: recordAt(23*second, "drain", false)},
+		{name: "listing delayed by a graceful restart", expectedKinds: "result_delayed", editModel: delayHigh, editEvents: recordAt(23*second, "restart", false)},
+		{name: "listing delayed by a recovery", expectedKinds: "result_delayed", editModel: delayHigh, editEvents: combineEdits(recordAt(second, "kill", false), recordAt(23*second, "kill", true))},
+		{name: "listing delayed for over 8 s by a fault", expectedKinds: "result_delayed", editModel: delayHigh, editEvents: recordAt(18500*millisecond, "kill", false)},
 		{name: "fallback skips a rendition", expectedKinds: "gap_fallback", editModel: func(s []*modelSegment) { missHigh(s); s[5].entries[3].uri = s[5].entries[1].uri }},
 		{name: "fallback skips a higher rendition", expectedKinds: "gap_fallback", editModel: func(s []*modelSegment) { s[5].setGaps("deadline", 1); s[5].entries[1].uri = s[5].entries[0].uri }},
 		{name: "fallback of another segment", expectedKinds: "gap_fallback", editModel: func(s []*modelSegment) { missHigh(s); s[5].entries[3].uri = s[4].entries[2].uri }},

@@ -8,7 +8,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
 
-// recoveryLimit is how long after a fault, or its reversal, listings may be delayed by it.
+// recoveryLimit is how long after its reversal a fault may keep its own server from answering.
 const recoveryLimit = 8 * time.Second
 
 // faultList holds faults in the order of their times.
@@ -35,14 +35,15 @@ func (l *faultLog) getFaults() faultList {
 	return l.faults
 }
 
-// computeListingLimit returns the time by which an entry that was decided at decidedAt is listed.
-func (f faultList) computeListingLimit(decidedAt time.Duration) time.Duration {
+// extendListingLimit moves limit to the end of any takeover that has begun by then. A takeover that
+// lasted longer than promiseLimit would make sources late.
+func (f faultList) extendListingLimit(limit time.Duration) time.Duration {
 	for _, fault := range f {
-		if fault.Time <= decidedAt+listingAllowance {
-			decidedAt = max(decidedAt, fault.Time+recoveryLimit)
+		if fault.IsFailure() && fault.Time <= limit {
+			limit = max(limit, fault.Time+promiseLimit)
 		}
 	}
-	return decidedAt + listingAllowance
+	return limit
 }
 
 // isHealthy reports whether the server was neither failed nor recovering from start to end.

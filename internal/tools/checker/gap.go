@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 )
@@ -9,7 +10,7 @@ import (
 // checkRenditionEntries tests that every rendition is decided in time, for a true reason, and in
 // agreement with what the workers saw.
 func (ch *channel) checkRenditionEntries(s *segment) {
-	limit := ch.checker.faults.getFaults().computeListingLimit(s.getSavedBy() + promiseLimit)
+	limit := ch.checker.faults.getFaults().extendListingLimit(s.getSavedBy() + promiseLimit)
 	for index := 1; index < len(s.entries); index++ {
 		e := &s.entries[index]
 		if absentAt, isConclusive := e.findLateness(limit); absentAt > 0 {
@@ -25,6 +26,38 @@ func (ch *channel) checkRenditionEntries(s *segment) {
 		}
 		ch.checkJob(ch.buildJobEntry(s, index), e.workerEvents)
 	}
+}
+
+// checkAppendIntervals tests that no rendition playlist stands still between the previous segment and s.
+func (ch *channel) checkAppendIntervals(s *segment) {
+	previous := ch.previous
+	if previous == nil || previous.sequence+1 != s.sequence || s.upload.index == 0 ||
+		s.getSavedBy()-previous.upload.firstStart > s.upload.duration+maxSourceDelay {
+		return
+	}
+	for index := 1; index < len(s.entries); index++ {
+		before := &previous.entries[index]
+		if before.state == history.Unobserved {
+			continue
+		}
+		limit := ch.checker.faults.getFaults().extendListingLimit(before.listedAt + appendLimit)
+		if absentAt, _ := s.entries[index].findLateness(limit); absentAt > 0 {
+			ch.reportViolation(appendLate, index, s.sequence, absentAt,
+				"the previous entry was listed by %v and the source was on time; the entry was due by %v and not listed at %v", before.listedAt, limit, absentAt)
+		}
+	}
+}
+
+// getDueBy returns the latest time at which the segment's offset can have passed. Clients cannot see the
+// extension, but it has ended once any rendition is listed.
+func (s *segment) getDueBy() time.Duration {
+	dueBy := s.getSavedBy() + listingOffset + maxExtension
+	for index := 1; index < len(s.entries); index++ {
+		if e := &s.entries[index]; e.state != history.Unobserved {
+			dueBy = min(dueBy, e.listedAt)
+		}
+	}
+	return max(dueBy, s.getSavedBy()+listingOffset)
 }
 
 func (ch *channel) checkFallbacks(s *segment) {

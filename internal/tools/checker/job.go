@@ -31,6 +31,7 @@ type jobEntry struct {
 	jobKey
 	listing
 	savedBy  time.Duration
+	dueBy    time.Duration // See segment.getDueBy.
 	isRead   bool
 	isSalted bool
 	hash     uint64
@@ -61,7 +62,7 @@ func (ch *channel) checkLateWorkerEvent(key jobKey, event workerEvent) {
 
 func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
 	e := &s.entries[index]
-	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy()}
+	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy(), dueBy: s.getDueBy()}
 	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published {
 		job.isRead, job.isSalted, job.hash = o.isRead, o.isSalted, o.hash
 	}
@@ -104,7 +105,7 @@ func (ch *channel) checkWorkerEvent(job jobEntry, event workerEvent) {
 	case job.isRead && job.hash != event.hash:
 		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, event.end, "a result with hash %x was accepted by %v, but the object has hash %x", event.hash, event.end, job.hash)
 	default:
-		limit := ch.checker.faults.getFaults().computeListingLimit(max(event.end, job.savedBy+listingOffset))
+		limit := ch.checker.faults.getFaults().extendListingLimit(max(event.end, job.dueBy) + listingAllowance)
 		if absentAt, _ := job.findLateness(limit); absentAt > 0 {
 			ch.reportViolation(resultDelayed, job.playlistIndex, job.sequence, absentAt, "a result was accepted by %v and due by %v, but not listed at %v", event.end, limit, absentAt)
 		}

@@ -72,7 +72,7 @@ func newModel(channelCount, segmentCount int) *model {
 // setGaps turns entries into gaps, from the lowest upward, with valid fallbacks.
 func (s *modelSegment) setGaps(reason string, indexes ...int) {
 	for _, index := range indexes {
-		s.entries[index] = modelEntry{reason: reason, uri: s.entries[index-1].uri, listedAt: s.savedAt + 4*second}
+		s.entries[index] = modelEntry{reason: reason, uri: s.entries[index-1].uri, listedAt: s.savedAt + 3*second}
 		if index == 1 && !slices.Contains(indexes, 2) {
 			s.entries[index].uri = s.entries[2].uri
 		}

@@ -36,6 +36,7 @@ var (
 	objectChanged  = kind{"append-only", "object_changed"}
 	objectWrong    = kind{"append-only", "object_wrong"}
 	entryLate      = kind{"gaps", "entry_late"}
+	appendLate     = kind{"gaps", "append_late"}
 	gapFallback    = kind{"gaps", "gap_fallback"}
 	gapReason      = kind{"gaps", "gap_reason"}
 	resultLate     = kind{"gaps", "result_late"}

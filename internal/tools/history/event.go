@@ -126,6 +126,11 @@ type ServerFault struct {
 	IsRecovery bool
 }
 
+// IsFailure reports whether a failure begins. A recovery is none, and neither is a graceful operation.
+func (f ServerFault) IsFailure() bool {
+	return !f.IsRecovery && f.Action != "drain" && f.Action != "restart" && f.Action != "removal"
+}
+
 // WorkerFault is recorded at the end of a worker that had wrong pictures, or that the cluster removed.
 type WorkerFault struct {
 	Worker    string

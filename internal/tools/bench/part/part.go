@@ -173,7 +173,7 @@ func (p *Part) Exchange(received WorkerEvents, progress *Progress) error {
 
 // RecordFault records a fault that the coordinator is about to inject, or has reverted.
 func (p *Part) RecordFault(fault history.ServerFault, _ *Empty) error {
-	if !fault.IsRecovery {
+	if fault.IsFailure() {
 		if err := p.markOwnedChannels(fault.Server); err != nil {
 			return err
 		}
