@@ -582,7 +582,7 @@ paths:
         - {name: Sparecast-Encode-Time, in: header, required: true, description: "The duration of the encode, such as 2.5s.", schema: {type: string}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
-        "200": {description: "`outcomes` has a `status` per result: 201 if committed, 200 if an earlier upload of the worker had committed the same bytes, 202 if it waits for other slices, 410 if its job is closed.", content: {application/json: {}}}
+        "200": {description: "`outcomes` has a `status` per result: 201 if committed (with `repeat` if an earlier upload of the worker had committed the same bytes), 202 if it waits for other slices, 410 if its job is closed.", content: {application/json: {}}}
         "410": {$ref: "#/components/responses/Error", description: All jobs of the bundle are closed.}
         "422": {$ref: "#/components/responses/Error", description: A result is invalid.}
         default: {$ref: "#/components/responses/Error"}

@@ -57,7 +57,7 @@ type Upload struct {
 	Server string // The server's name.
 	// Checksum is that of the committed object if Status is 200 or 201, and otherwise that of the worker's bytes.
 	Checksum   uint64
-	Status     int // See workerproto.Outcome; otherwise that of the response, or 0 without one.
+	Status     int // See workerproto.Outcome, with 200 for a repeat; otherwise that of the response, or 0 without one.
 	Start, End time.Time
 }
 

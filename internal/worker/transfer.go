@@ -168,6 +168,9 @@ func (w *Worker) observeUpload(upload Upload, bundle job.Bundle, digests []worke
 		}
 		if len(outcomes) == len(digests) {
 			upload.Status, upload.Checksum = outcomes[index].Status, cmp.Or(upload.Checksum, outcomes[index].Checksum)
+			if outcomes[index].IsRepeat {
+				upload.Status = http.StatusOK
+			}
 		}
 		w.options.OnUpload(upload)
 	}

@@ -56,9 +56,10 @@ type Receipt struct {
 
 // Outcome says what became of one result.
 type Outcome struct {
-	// Status is 201 if the job's result is committed, 200 if this worker had uploaded the same committed bytes before,
-	// 202 if its slice waits for the others, and 410 if the job is closed.
+	// Status is 201 if the job's result is committed, 202 if its slice waits for the others, and 410 if the job is closed.
 	Status int `json:"status"`
+	// IsRepeat is set with 201 if an earlier upload of this worker had committed the same bytes.
+	IsRepeat bool `json:"repeat,omitempty"`
 	// Checksum is that of the committed object, which may have been joined from several workers' slices.
 	Checksum uint64 `json:"checksum,omitempty,string"`
 }

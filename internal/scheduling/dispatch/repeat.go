@@ -19,7 +19,7 @@ func (d *Dispatcher) answerRefusals(ctx context.Context, u *upload, refusals []e
 		if err != nil {
 			return receipt, err
 		}
-		if receipt.Outcomes[index] = outcome; outcome.Status == http.StatusOK {
+		if receipt.Outcomes[index] = outcome; outcome.IsRepeat {
 			findErr = nil
 		}
 	}
@@ -45,5 +45,5 @@ func (d *Dispatcher) answerRefusal(ctx context.Context, u *upload, index int, re
 			return workerproto.Outcome{}, fmt.Errorf("commit job %v: %w", earlier.ID, err)
 		}
 	}
-	return workerproto.Outcome{Status: http.StatusOK, Checksum: earlier.Object.Checksum}, nil
+	return workerproto.Outcome{Status: http.StatusCreated, IsRepeat: true, Checksum: earlier.Object.Checksum}, nil
 }

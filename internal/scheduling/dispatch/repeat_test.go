@@ -14,10 +14,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-func (c *testCluster) formatReceipt(status int, id job.ID) string {
+func (c *testCluster) formatRepeatReceipt(id job.ID) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return fmt.Sprintf(`{"outcomes": [{"status": %d, "checksum": "%d"}]}`, status, c.results[id].Object.Checksum)
+	return fmt.Sprintf(`{"outcomes": [{"status": 201, "repeat": true, "checksum": "%d"}]}`, c.results[id].Object.Checksum)
 }
 
 func TestRepeatedUploadOfACommittedResultIsConfirmed(t *testing.T) {
@@ -25,7 +25,7 @@ func TestRepeatedUploadOfACommittedResultIsConfirmed(t *testing.T) {
 	jobs := c.addJobs(c.servers[0], 1)
 	c.servers[0].uploadSlice(t, jobs, media.Slice{End: 8}, 0)
 	_, text := c.servers[1].uploadSlice(t, jobs, media.Slice{End: 8}, 0)
-	require.JSONEq(t, c.formatReceipt(http.StatusOK, jobs[0].ID), text)
+	require.JSONEq(t, c.formatRepeatReceipt(jobs[0].ID), text)
 	require.Zero(t, c.servers[1].writeCount.Load())
 
 	status, _ := c.servers[1].uploadSlice(t, jobs, media.Slice{End: 8}, 7)
@@ -41,7 +41,7 @@ func TestOverloadedServerConfirmsACommittedResult(t *testing.T) {
 	jobs := c.addJobs(c.servers[0], 2)[1:]
 	c.servers[0].uploadSlice(t, jobs, media.Slice{End: 8}, 0)
 	_, text := c.servers[1].uploadSlice(t, jobs, media.Slice{End: 8}, 0)
-	require.JSONEq(t, c.formatReceipt(http.StatusOK, jobs[0].ID), text)
+	require.JSONEq(t, c.formatRepeatReceipt(jobs[0].ID), text)
 }
 
 // overtakenOwner calls checkJob instead of the cluster's method.
@@ -58,7 +58,7 @@ func TestRepeatedUploadThatOverlapsTheCommitIsConfirmed(t *testing.T) {
 	c.servers[0].uploadSlice(t, jobs, media.Slice{End: 8}, 0)
 	c.servers[1].SetJobOwner(overtakenOwner{c, func() error { return nil }})
 	_, text := c.servers[1].uploadSlice(t, jobs, media.Slice{End: 8}, 0)
-	require.JSONEq(t, c.formatReceipt(http.StatusOK, jobs[0].ID), text)
+	require.JSONEq(t, c.formatRepeatReceipt(jobs[0].ID), text)
 }
 
 func TestResultWhoseCommitFailsIsNotConfirmed(t *testing.T) {
