@@ -22,7 +22,10 @@ Refusing those too would give 503 to ordinary connection pools in a healthy clus
 
 The first fix also made `restore --on-conflict overwrite` fail halfway beside the site's viewer updates, which a test of the operator's tools found. A restore now ignores changes of the count alone.
 
-**Rejected.** Refusing every write for 2 s after a pause misses delays inside the server, and refuses writes that conflict with nothing.
+A test of the fix, by a model, found that a bulk update which repeats the stored counts is not stored, so an abandoned one undid it. A bulk update that arrives delayed now gets 503 (`TestViewerUpdateOfUnknownAgeIsRefused`).
+It also showed that [a delay at or before a proxy](bug-write-delayed-by-proxy.md) is still open.
+
+**Rejected.** Ignoring changes of the viewer count for all writes, which would spare 7 of 838 bans a 503 at a round trip of 80 ms: in a snapshot of the mirror, a lift and a ban beside a new count look like such a change. Refusing every write for 2 s after a pause misses delays inside the server, and refuses writes that conflict with nothing.
 `abortonclose` on all routes would drop FFmpeg's uploads, which close without waiting for the answer.
 
 **Cost.** For 2 s after an interruption of 0.5 s (pause) or 1 s (store), a second write to one channel, and any drain, gets 503. The CLI now retries for 3 s instead of 0.9 s.

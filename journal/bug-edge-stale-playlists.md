@@ -11,6 +11,6 @@ That response is never older than an earlier one: a miss in second S means that 
 
 `stale-while-revalidate` would bound the age, but the origin would have to send it to every CDN, and the requests after the bound would still not be collapsed.
 
-**Cost.** A request that arrives during an update waits for it, in steps of 500 ms. A miss takes one more loopback request and one more cache file. The edge's peak rate was not measured again.
+**Cost.** A request that arrives during an update waits for it, in steps of 500 ms. A miss takes one more loopback request and one more cache file. In single runs by an independent tester, the edge needed 16 to 24% more CPU, and with a paused origin 24% of plain reloads waited over 0.4 s, against 1.6%. Its peak rate was not measured again.
 
 **Test.** `TestExpiredPlaylistIsNotServedDuringItsUpdate`.

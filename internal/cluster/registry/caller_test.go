@@ -183,3 +183,17 @@ func TestRequestOfUnknownAgeIsNotConfirmed(t *testing.T) {
 		require.NoError(t, a.ConfirmCaller(a.receiveRequest(t)))
 	})
 }
+
+// An update that repeats the stored count leaves no trace against which the abandoned one could be compared.
+func TestViewerUpdateOfUnknownAgeIsRefused(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, b testServer) {
+		a.putChannel(t, "news", ChannelUpdate{})
+		time.Sleep(timing.Failure)
+		b.client.SetPartitioned(true)
+		time.Sleep(timing.Failover)
+		require.NoError(t, newViewersWrite(0)(a.receiveRequest(t), a))
+		b.client.SetPartitioned(false)
+		time.Sleep(timing.Failure)
+		require.ErrorIs(t, newViewersWrite(900)(b.receiveRequest(t), b), errSuperseded)
+	})
+}

@@ -140,6 +140,9 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 			return nil, err
 		}
 	}
+	if c := getCaller(ctx); c != nil && c.arrivedAt.After(c.deadline) {
+		return nil, errSuperseded // A later update that repeated the stored counts has left no trace.
+	}
 	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
 		// The update may take seconds, so only a change of the count itself supersedes it.
 		unknownInChunk, err := submitWrite(r, writeRequest{ctx: ctx, keyCount: len(chunk)}, func(d *draft) (unknown []string, _ error) {

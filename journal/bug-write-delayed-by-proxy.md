@@ -1,0 +1,18 @@
+# An admin write that is delayed at or before a load balancer undoes later ones (open)
+
+**Found by** an independent test of the [fix for abandoned writes](bug-abandoned-admin-write.md), by a model. Release 0.3.0 has it too.
+
+**How it shows.** A client's link to HAProxy fails for 4 s, or HAProxy is paused. The client abandons the lift of a ban, repeats it elsewhere, and bans again. Then the old request arrives: 36 of 36 bans were undone after the partition, and 30 of 48 after a pause. Without HAProxy, none.
+
+**Cause.** A server dates a request by its connection, and relies on the client's close. HAProxy forwards the request on a fresh connection, and version 2.6 often does not pass the close on, despite `abortonclose`.
+
+| Tried | Result |
+| --- | --- |
+| An inspection delay in HAProxy; no reuse of server connections | 36 of 36 undone, each |
+| The server waits 0.3 s for a close before every proxied write that replaces a record | Still all undone after the partition, and on new connections to a paused HAProxy |
+| The same, after a `100 Continue` that should draw a reset from the closed client | The same |
+
+**Left to try.** HAProxy can report the connection's idle time (`%Ti`). Refusing on that would cover the partition, but not the pause, and would give connection pools 503 in a healthy cluster.
+Only a precondition from the client, such as `If-Match`, covers every proxy; that is an addition to the API.
+
+**Test.** `TestWriteAbandonedAtAPausedBalancerUndoesNoBan`, expected to fail.
