@@ -31,6 +31,7 @@ const (
 	startEntryCount = 3
 	startDuration   = startEntryCount * media.TargetDuration
 	// maxStartHold is how long after its first save a real-time source has reached startDuration, with its jitter.
+	// A source whose segments exceed the target duration needs that much longer for its entries.
 	maxStartHold = startDuration - media.TargetDuration + media.TargetDuration/16
 )
 
@@ -115,7 +116,7 @@ func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
 	if held := c.findSegment(c.heldSequence); held != nil {
 		releaseAt := c.getDeadline(held)
 		if c.heldSequence == c.firstSequence {
-			releaseAt = held.savedAt + maxStartHold
+			releaseAt = held.savedAt + maxStartHold + (startEntryCount-1)*max(0, held.Info.Duration-media.TargetDuration)
 		}
 		if sumDurations(c.segments[c.heldSequence-c.firstSequence:]) < startDuration && !c.hasReached(releaseAt, now) {
 			return records

@@ -166,3 +166,14 @@ func TestAlignedViewsWaitForALateEntry(t *testing.T) {
 	require.True(t, o.IsReady(0, ViewAligned) && o.IsReady(0, ViewStart))
 	require.EqualValues(t, 5, o.GetPosition(0, ViewAligned).NextSequence)
 }
+
+func TestLongSegmentsAlsoGetAStartBuffer(t *testing.T) {
+	const duration = 4400 * time.Millisecond
+	o := newOwner(t)
+	for range startEntryCount {
+		require.False(t, o.GetNextSequence() > 0 && o.IsReady(SourceIndex, ViewFilled), "ready with %d entries", o.GetNextSequence())
+		o.saveSegment(duration, 3_000_000, 1)
+		o.advance(duration)
+	}
+	require.True(t, o.IsReady(SourceIndex, ViewFilled))
+}

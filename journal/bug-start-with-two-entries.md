@@ -1,0 +1,11 @@
+# With segments of 4.4 s, viewers start with two entries
+
+**Found by** an independent check of a recorded history, by a model.
+
+**Cause.** A new window was held for at most 8.25 s, the time of two more segments of 4 s. The third segment of 4.4 s comes after 8.8 s.
+
+**Fix.** The limit grows with the first segment's excess over 4 s.
+
+**Cost.** Such a broadcast becomes playable up to 1 s later.
+
+**Test.** `TestLongSegmentsAlsoGetAStartBuffer`.
