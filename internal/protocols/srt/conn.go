@@ -21,7 +21,7 @@ import (
 // discards acknowledged packets once 1,024 are unread, which is less than a failover lasts.
 const queueLength = 16 << 10
 
-// Conn is the transport stream of one caller. It has no timeout: its reader must close it if the caller is silent.
+// Conn is the transport stream of one caller. Its reader must close it if the caller sends only control packets.
 type Conn struct {
 	conn           gosrt.Conn
 	hook           *shutdownHook
@@ -29,6 +29,7 @@ type Conn struct {
 	hasShutDown    atomic.Bool
 	hasTimedOut    atomic.Bool // The shutdown was no clean end.
 	answers        answerTracker
+	controlCount   atomic.Uint64 // Keepalives and answers to acknowledgements.
 	packetCount    atomic.Uint64 // Taken from gosrt so far.
 	queue          chan packet.Packet
 	receiveContext context.Context
@@ -50,11 +51,20 @@ func newConn(inner gosrt.Conn, hook *shutdownHook, onCleanEnd func()) *Conn {
 // receivePackets returns io.EOF after the caller's shutdown message.
 func (c *Conn) receivePackets() error {
 	const checkInterval = 250 * time.Millisecond
-	for {
+	var arrivedCount uint64
+	// Silence is counted in checks, so that a pause of this process does not look like it.
+	for silentTime := time.Duration(0); ; silentTime += checkInterval {
 		if err := c.checkHeldPackets(); err != nil {
 			return err
 		}
-		c.answers.addSample(c.getStatistics().Accumulated.PktSentACK)
+		statistics := c.getStatistics()
+		if count := statistics.Accumulated.PktRecv + c.controlCount.Load(); count != arrivedCount {
+			arrivedCount, silentTime = count, 0
+		}
+		if silentTime >= max(maxSilentDuration, c.GetLatency()+time.Second) && !c.hasShutDown.Load() {
+			return errCallerSilent
+		}
+		c.answers.addSample(statistics.Accumulated.PktSentACK)
 		err := c.conn.SetReadDeadline(time.Now().Add(checkInterval))
 		for err == nil {
 			err = c.receivePacket()
@@ -148,10 +158,13 @@ type shutdownHook struct {
 }
 
 func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() string) {
+	const answerTopic = "control:recv:ACKACK:dump"
 	switch topic {
-	case "control:recv:ACKACK:dump":
+	case answerTopic, "control:recv:keepalive:dump":
 		if value, isOpen := h.conns.Load(socketID); isOpen {
-			value.(*Conn).answers.hasNewAnswer.Store(true)
+			conn := value.(*Conn)
+			conn.controlCount.Add(1)
+			conn.answers.hasNewAnswer.CompareAndSwap(false, topic == answerTopic)
 		}
 	case "control:recv:shutdown:dump":
 		h.accepting.Lock()

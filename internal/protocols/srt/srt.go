@@ -21,7 +21,7 @@ const (
 	// With SRT's default of 120 ms, a brief pause of the server or the network damages frames.
 	minLatency = time.Second
 	// maxLatency is the most that a handshake can ask for. gosrt discards the packets that it holds when
-	// it times out, so its timeout is longer, and the reader of a Conn detects a silent caller.
+	// it times out, so its timeout is longer, and Conn detects a silent caller.
 	maxLatency = 65535 * time.Millisecond
 	// maxHeldPackets bounds the packets of one caller that wait for their latency to pass.
 	// They are 45 s of a 6 Mbit/s stream, and 5 s at 50 Mbit/s.

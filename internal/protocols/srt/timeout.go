@@ -2,6 +2,7 @@ package srt
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,11 @@ import (
 
 // maxUnansweredDuration is somewhat less than the 5 s after which libsrt gives up on a silent listener.
 const maxUnansweredDuration = 3 * time.Second
+
+// maxSilentDuration is libsrt's timeout. A caller that is alive sends a packet at least every second.
+const maxSilentDuration = 5 * time.Second
+
+var errCallerSilent = fmt.Errorf("SRT caller sent no packet for %v", maxSilentDuration)
 
 var errCallerTimeout = errors.New("SRT caller gave up, because it received nothing from this server")
 
