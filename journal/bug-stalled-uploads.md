@@ -9,6 +9,8 @@
 **Fix.** A full spool first evicts an upload that has not added a chunk of 64 KiB for 0.5 s. If another has been silent since the requesting upload began, that waits
 until the other continues or is evicted, instead of failing. Uploads that all make progress still never evict each other within 4.5 s, so retries cannot starve one another.
 
+With real processes, 9 of 10 healthy uploads beside 400 stalled ones got 503 before, and none after (one run each).
+
 **Cost.** While the spool is full, an upload below 1 Mbit/s can get 408, and a healthy one can wait 0.5 s.
 Uploads that keep the spool full while each makes progress are an overload, and the excess still gets 503.
 

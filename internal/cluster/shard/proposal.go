@@ -106,6 +106,9 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		switch {
 		case state.isDeleted:
 			r.err = channel.ErrGone
+		case r.source == nil && !state.log.PrepareClose(r.closedBroadcast):
+			hasRecord[state.id] = true // The channel's later requests stay behind this one.
+			return false
 		case r.source == nil:
 			records, r.err = state.log.ProposeClose(r.closedBroadcast)
 		case r.source.Object.Revision < s.head.floor:

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"encoding/json"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -40,4 +42,28 @@ func TestNextBroadcastLeavesTheLastEntryListedForAReload(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBroadcastThatEndsBeforeItsFirstListingHasBothEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		for _, name := range []string{"first", "second"} {
+			source := c.newSource(1, 0)
+			source.Broadcast = name
+			c.save(source)
+			for range 2 { // A repeated end has no effect.
+				require.NoError(t, c.getServer(c.findOwner()).EndBroadcast(t.Context(), 1, name))
+			}
+		}
+		time.Sleep(time.Minute)
+		entries, _, err := c.store.NewClient().List(t.Context(), channel.EventKeyPrefix)
+		require.NoError(t, err)
+		var events []string
+		for _, entry := range entries {
+			var event channel.Event
+			require.NoError(t, json.Unmarshal(entry.Value, &event))
+			events = append(events, event.Type+" "+event.Broadcast)
+		}
+		require.Equal(t, []string{"broadcast.started first", "broadcast.ended first", "broadcast.started second", "broadcast.ended second"}, events)
+	})
 }

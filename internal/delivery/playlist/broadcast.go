@@ -119,6 +119,16 @@ func (c *Channel) findReceipt(source *Source) (Receipt, error) {
 	return Receipt{Sequence: saved.sequence, IsDuplicate: saved.Object.Key != source.Object.Key}, nil
 }
 
+// PrepareClose reports whether ProposeClose may follow. Otherwise the next Propose announces the named
+// broadcast, which would end without events although its playlists are served.
+func (c *Channel) PrepareClose(name string) (isReady bool) {
+	if name != c.broadcast.name || c.isEnded || c.isAnnounced {
+		return true
+	}
+	c.isClosing, c.wakeAt = true, 0
+	return false
+}
+
 // ProposeClose ends the named broadcast for good. Ending the current broadcast again has no effect.
 func (c *Channel) ProposeClose(name string) ([]Record, error) {
 	switch {
@@ -140,7 +150,7 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 	if c.hasReached(max(windowEnd, min(c.awaitedUntil, windowEnd+maxFirstSegmentDelay)), now) {
 		return append(records, Record{Kind: KindTimeout, Channel: c.id})
 	}
-	if count := c.countCompleteSegments(); !c.isAnnounced && count > 0 && c.segments[count-1].Broadcast == c.broadcast.name {
+	if count := c.countCompleteSegments(); !c.isAnnounced && (c.isClosing || count > 0 && c.segments[count-1].Broadcast == c.broadcast.name) {
 		return append(records, Record{Kind: KindAnnounce, Channel: c.id})
 	}
 	return records

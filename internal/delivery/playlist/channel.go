@@ -75,6 +75,8 @@ type Channel struct {
 	listedAt time.Duration
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
+	// isClosing is set from PrepareClose until the broadcast ends.
+	isClosing bool
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
 	hasRequestRecord bool
 	rendered         [][ViewCount][]byte // By ladder index + 1 and View; nil after a change.

@@ -160,7 +160,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		c.closeBroadcast()
 		fallthrough
 	case KindTimeout:
-		c.isEnded, c.isAnnounced, c.activeAt = true, false, commit.ConfirmedAt
+		c.isEnded, c.isAnnounced, c.isClosing, c.activeAt = true, false, false, commit.ConfirmedAt
 		c.endedRevision = commit.Revision
 	}
 	c.rendered, c.wakeAt = nil, 0

@@ -1,0 +1,13 @@
+# A short broadcast had no webhooks
+
+**Found by** an independent test of publishing clients, by a model, as a lead.
+
+**Symptom.** A broadcast of 2 s had playlists, but neither `broadcast.started` nor `broadcast.ended` was posted.
+
+**Cause.** A broadcast is announced when its first segment is listed in every playlist, 3.7 s after the save, and only while it is live. The end of an unannounced one has no event.
+
+**Fix.** The request to end such a broadcast first commits its announcement (`Channel.PrepareClose`). No record is new, so older servers read the log.
+
+**Cost.** That request takes two commits instead of one.
+
+**Test.** `TestBroadcastThatEndsBeforeItsFirstListingHasBothEvents`.
