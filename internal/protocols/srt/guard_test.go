@@ -70,9 +70,9 @@ func (c *rawCaller) conclude(latency time.Duration) {
 }
 
 // sendPackets sends count packets of 4 bytes, and waits until conn has seen them.
-func (c *rawCaller) sendPackets(conn *Conn, count, timestamp uint32) {
+func (c *rawCaller) sendPackets(conn *Conn, count uint32) {
 	for index := range count {
-		c.send(firstSequence+index, 0xC000_0001, timestamp, c.peerSocketID, index)
+		c.send(firstSequence+index, 0xC000_0001, 0, c.peerSocketID, index)
 		for start := time.Now(); index%100 == 99 && conn.getStatistics().Accumulated.PktRecv <= uint64(index); time.Sleep(time.Millisecond) {
 			require.Less(c.t, time.Since(start), 10*time.Second, "packet %d did not arrive", index)
 		}
@@ -95,7 +95,7 @@ func TestUnsolicitedControlPacketsAreIgnored(t *testing.T) {
 	for subtype := range uint32(8) {
 		caller.send(controlUser|subtype, 0, 0, caller.peerSocketID, 0x010203, 0x3F, 120<<16|120)
 	}
-	caller.sendPackets(conn, 1, 0)
+	caller.sendPackets(conn, 1)
 	_, err := io.ReadFull(conn, make([]byte, 4))
 	require.NoError(t, err)
 }
@@ -116,7 +116,7 @@ func TestReceiveBufferIsBounded(t *testing.T) {
 	caller.conclude(time.Minute)
 	conn := <-caller.accepted
 	defer conn.Close()
-	caller.sendPackets(conn, maxHeldPackets+1000, 0)
+	caller.sendPackets(conn, maxHeldPackets+1000)
 	require.LessOrEqual(t, conn.getStatistics().Instantaneous.PktRecvBuf, uint64(maxHeldPackets))
 	_, err := io.ReadAll(conn)
 	require.ErrorContains(t, err, "lower the latency")
@@ -130,7 +130,7 @@ func TestShutdownKeepsThePacketsOfALongLatency(t *testing.T) {
 	conn := <-caller.accepted
 	defer conn.Close()
 	require.Equal(t, 6*time.Second, conn.GetLatency())
-	caller.sendPackets(conn, 3, 0)
+	caller.sendPackets(conn, 3)
 	caller.send(controlShutdown, 0, 0, caller.peerSocketID, 0)
 	received, err := io.ReadAll(conn)
 	require.NoError(t, err)

@@ -15,7 +15,7 @@ func TestSilentCallerIsClosedAfterItsLastPacketIsRead(t *testing.T) {
 	conn := <-caller.accepted
 	defer conn.Close()
 	defer time.AfterFunc(20*time.Second, func() { conn.Close() }).Stop()
-	caller.sendPackets(conn, 3, 0)
+	caller.sendPackets(conn, 3)
 	received, err := io.ReadAll(conn)
 	require.ErrorContains(t, err, "sent no packet")
 	require.Len(t, received, 3*4)
