@@ -63,7 +63,7 @@ members: []
 listen:
   # Ingest, HLS, admin API, workers, metrics and dashboard.
   http: 127.0.0.1:8100
-  # HLS only, for a CDN or an edge cache.
+  # Only HLS and the watch page, for a CDN or an edge cache.
   viewer: ""
   rtmp: 127.0.0.1:8101
   # Needs a certificate.
