@@ -147,6 +147,16 @@ func TestFloorSparesListedObjectsAndRefusesExpiredUploads(t *testing.T) {
 	})
 }
 
+func (c *testCluster) listEvents() []channel.Event {
+	entries, _, err := c.store.NewClient().List(c.t.Context(), channel.EventKeyPrefix)
+	require.NoError(c.t, err)
+	events := make([]channel.Event, len(entries))
+	for index, entry := range entries {
+		require.NoError(c.t, json.Unmarshal(entry.Value, &events[index]))
+	}
+	return events
+}
+
 func TestEventsFollowTheBroadcast(t *testing.T) {
 	for name, end := range map[string]func(*testCluster){
 		"clean end": func(c *testCluster) {
@@ -164,17 +174,13 @@ func TestEventsFollowTheBroadcast(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startTestCluster(t, 1, nil)
 				requireEvents := func(liveCount int, expectedTypes ...string) {
-					entries, _, err := c.store.NewClient().List(t.Context(), channel.EventKeyPrefix)
-					require.NoError(t, err)
 					var types []string
-					for _, entry := range entries {
-						var event channel.Event
-						require.NoError(t, json.Unmarshal(entry.Value, &event))
+					for _, event := range c.listEvents() {
 						require.Equal(t, "channel-1", event.Channel)
 						types = append(types, event.Type)
 					}
 					require.Equal(t, expectedTypes, types)
-					entries, _, err = c.store.NewClient().List(t.Context(), channel.LiveKeyPrefix)
+					entries, _, err := c.store.NewClient().List(t.Context(), channel.LiveKeyPrefix)
 					require.NoError(t, err)
 					require.Len(t, entries, liveCount)
 				}

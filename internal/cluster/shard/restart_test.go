@@ -1,14 +1,12 @@
 package shard
 
 import (
-	"encoding/json"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -56,12 +54,8 @@ func TestBroadcastThatEndsBeforeItsFirstListingHasBothEvents(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
-		entries, _, err := c.store.NewClient().List(t.Context(), channel.EventKeyPrefix)
-		require.NoError(t, err)
 		var events []string
-		for _, entry := range entries {
-			var event channel.Event
-			require.NoError(t, json.Unmarshal(entry.Value, &event))
+		for _, event := range c.listEvents() {
 			events = append(events, event.Type+" "+event.Broadcast)
 		}
 		require.Equal(t, []string{"broadcast.started first", "broadcast.ended first", "broadcast.started second", "broadcast.ended second"}, events)
