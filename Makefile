@@ -2,7 +2,7 @@
 
 PREFIX ?= /usr/local
 NFPM ?= bin/nfpm
-RELEASE := 0.3.0
+RELEASE := 0.3.1
 # In a git checkout the commit's time and hash follow, so that a later package has a higher version.
 VERSION ?= $(RELEASE)$(if $(wildcard .git),$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=+git%cd.%h 2>/dev/null))
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -buildvcs=false
@@ -130,7 +130,7 @@ install-files:
 	install -D -m 644 -t "$(prefix)/lib/systemd/system" deploy/systemd/*.service deploy/systemd/*.slice
 	install -D -m 644 deploy/systemd/sysusers.conf "$(prefix)/lib/sysusers.d/sparecast.conf"
 	install -D -m 644 LICENSE "$(prefix)/share/doc/sparecast/copyright"
-	find README.md api docs deploy scenarios -type f ! -path 'deploy/debian/*' -exec install -D -m 644 {} "$(prefix)/share/doc/sparecast/{}" ';'
+	find README.md CHANGELOG.md api docs deploy scenarios -type f ! -path 'deploy/debian/*' -exec install -D -m 644 {} "$(prefix)/share/doc/sparecast/{}" ';'
 	for entry in bash:bash-completion/completions/sparecast zsh:zsh/vendor-completions/_sparecast fish:fish/vendor_completions.d/sparecast.fish; do \
 	  bin/sparecast completion $${entry%:*} > bin/completion && install -D -m 644 bin/completion "$(prefix)/share/$${entry#*:}" || exit; \
 	done
