@@ -95,11 +95,15 @@ func (r *loadRun) finish() *bench.Result {
 // requirePromises finishes a run in which only one server failed at a time.
 func (r *loadRun) requirePromises() *bench.Result {
 	result := r.finish()
+	r.requireCleanResult(result)
+	return result
+}
+
+func (r *loadRun) requireCleanResult(result *bench.Result) {
 	require.NoError(r.t, result.Err())
 	require.Zero(r.t, result.OverloadRefusals, "the run had less load than its scenario")
 	require.Zero(r.t, result.LowestGapCount, "channels whose owner did not fail have gaps in the lowest rendition")
 	require.Less(r.t, result.SourcePublishMsMax, int64(8000))
-	return result
 }
 
 func (r *loadRun) waitUntil(description string, condition func() bool) {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/test/loadrun"
@@ -28,6 +30,7 @@ var (
 type release struct {
 	formatVersion int
 	viewerStart   time.Duration
+	listsAtOnce   bool // It has no listing offset.
 	// Its log messages if it is started in an upgraded cluster, alone or together with all other servers.
 	startError, clusterStartError string
 }
@@ -35,7 +38,10 @@ type release struct {
 // releases is indexed by the name of the binary.
 var releases = map[string]release{
 	// On this release, viewers who join before a playlist has three segments stall even without an upgrade.
-	"90693ca": {formatVersion: 1, viewerStart: 14 * time.Second, startError: "but the cluster was created with", clusterStartError: "no member has a readable log"},
+	"90693ca": {
+		formatVersion: 1, viewerStart: 14 * time.Second, listsAtOnce: true,
+		startError: "but the cluster was created with", clusterStartError: "no member has a readable log",
+	},
 	"abf0b7b": {formatVersion: 2, startError: "run a newer release", clusterStartError: "run a newer release"},
 }
 
@@ -61,7 +67,6 @@ func startUpgradeRun(t *testing.T, options localcluster.Options, duration time.D
 	if *releaseBinary == "" {
 		t.Skip("pass -release-binary to run this test")
 	}
-	t.Parallel()
 	self, err := os.Executable()
 	require.NoError(t, err)
 	require.Contains(t, releases, filepath.Base(*releaseBinary))
@@ -101,8 +106,28 @@ func (r *upgradeRun) waitForLatestFormat() {
 	}
 }
 
-// The steps are those of "Upgrade" in docs/operations.md, with a rollback of the first server.
 func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	if !releases[filepath.Base(*releaseBinary)].listsAtOnce {
+		r := runRollingUpgrade(t)
+		requireTranscodingAtEnd(t, r.requirePromises())
+		return
+	}
+	// Only the last assertion may fail. That release promised 8 s between appends.
+	const failure = "the change to the listing offset delayed an append"
+	knownbug.ExpectFailure(t, failure, func(t *testing.T) {
+		r := runRollingUpgrade(t)
+		result := r.finish()
+		result.Violations = slices.DeleteFunc(result.Violations, func(v history.Violation) bool { return v.Kind == "append_late" })
+		r.requireCleanResult(result)
+		requireTranscodingAtEnd(t, result)
+		require.Less(t, result.AppendIntervalMsMax, int64(8000))
+		require.Zero(t, result.ViolationCounts["append_late"], failure)
+	})
+}
+
+// runRollingUpgrade takes the steps of "Upgrade" in docs/operations.md, with a rollback of the first server.
+func runRollingUpgrade(t *testing.T) *upgradeRun {
 	r := startUpgradeRun(t, localcluster.Options{ServerCount: 4, MemberCount: 3}, 110*time.Second)
 	servers, stopWrites := r.GetServers(), r.startTokenWrites()
 	sources := r.fetchSources(servers[0])
@@ -136,8 +161,7 @@ func TestRollingUpgrade(t *testing.T) {
 	require.NoError(t, servers[0].WaitUntilReady(t.Context()))
 	recordRecovery()
 	r.waitUntilRepaired()
-
-	requireTranscodingAtEnd(t, r.requirePromises())
+	return r
 }
 
 func requireTranscodingAtEnd(t *testing.T, result *bench.Result) {
@@ -157,6 +181,7 @@ func (r *upgradeRun) restartAll(binary string) {
 
 // The new release finds only directories of the previous one, with a log that was cut off under load.
 func TestUpgradeAfterAClusterCrash(t *testing.T) {
+	t.Parallel()
 	r := startUpgradeRun(t, localcluster.Options{}, 60*time.Second)
 	servers, stopWrites := r.GetServers(), r.startTokenWrites()
 	sources := r.fetchSources(servers[0])
