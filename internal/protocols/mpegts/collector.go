@@ -18,6 +18,8 @@ type frameCollector struct {
 	storage   []byte
 	reference int64 // The first frame's DTS.
 
+	// videoCounts holds, for each audio frame, the number of video frames that were complete before it.
+	videoCounts     []int
 	videoSize       int
 	hasIrregularPTS bool // A frame had no PTS, or a part of one had its own.
 }
@@ -65,7 +67,7 @@ func (c *frameCollector) WriteAudio(frame Frame) error {
 	if c.keepsOnlyHeaders {
 		frame.Data = frame.Data[:ADTSHeaderSize]
 	}
-	c.stream.Audio = append(c.stream.Audio, c.copyFrame(frame))
+	c.stream.Audio, c.videoCounts = append(c.stream.Audio, c.copyFrame(frame)), append(c.videoCounts, len(c.stream.Video))
 	return nil
 }
 

@@ -121,7 +121,7 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 			hasChanged = true
 		}
 	}
-	if err := checkForwardJump(audio, endDTS-startDTS); err != nil {
+	if err := c.checkForwardJump(endDTS - startDTS); err != nil {
 		return false, err
 	}
 	for index := range audio {
@@ -139,16 +139,20 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 	return hasChanged || filled.SilenceTicks > 0 || len(filled.Frames) != len(audio), nil
 }
 
-// checkForwardJump refuses a gap in audio that has all the samples for videoTicks, and so has lost none.
-func checkForwardJump(audio []Frame, videoTicks int64) error {
+// checkForwardJump refuses a gap in the audio that no loss of frames explains: the audio has all the
+// samples for videoTicks, and it resumes ahead of the video that is interleaved with it.
+func (c *frameCollector) checkForwardJump(videoTicks int64) error {
 	const minJump, tolerance = TicksPerSecond, TicksPerSecond / 4
+	audio, video := c.stream.Audio, c.stream.Video
 	sampleTicks, jumpIndex := GetAudioTicks(audio[0].Data), 0
 	for index := 1; index < len(audio); index++ {
 		if sampleTicks += GetAudioTicks(audio[index].Data); audio[index].PTS-audio[index-1].PTS > minJump {
 			jumpIndex = index
 		}
 	}
-	if jumpIndex > 0 && max(sampleTicks-videoTicks, videoTicks-sampleTicks) < tolerance {
+	nextIndex := c.videoCounts[jumpIndex] + 1 // The frame before it was still open in the demuxer.
+	isAhead := jumpIndex > 0 && nextIndex < len(video) && audio[jumpIndex].PTS-video[nextIndex].PTS > minJump/2
+	if isAhead && max(sampleTicks-videoTicks, videoTicks-sampleTicks) < tolerance {
 		return fmt.Errorf("audio PTS jumps from %d to %d inside the segment; give both tracks the same clock, or send a continuous stream", audio[jumpIndex-1].PTS, audio[jumpIndex].PTS)
 	}
 	return nil
