@@ -234,6 +234,7 @@ paths:
                 type: object
                 properties:
                   end_ticks: {type: integer, description: The 33-bit video DTS after the newest segment. Absent if the channel is offline.}
+                  video_only: {type: boolean, description: "True if the playlists are live and have no audio track, else absent. Most players stop where a track appears."}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: postStream

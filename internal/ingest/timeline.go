@@ -19,7 +19,9 @@ func (s *Service) findPrevious(ctx context.Context, id channel.ID) (previous seg
 	if err != nil || len(description.Segments) == 0 {
 		return previous, false, err
 	}
-	return segmenter.Previous{EndTicks: description.EndTicks, Audio: mpegts.FindAudioConfig(description.Format)}, true, nil
+	return segmenter.Previous{
+		EndTicks: description.EndTicks, Audio: mpegts.FindAudioConfig(description.Format), IsVideoOnly: description.Live && description.Format.AudioCodec == "",
+	}, true, nil
 }
 
 func (s *Service) describeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
@@ -63,10 +65,11 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 		return err
 	}
 	var timeline struct {
-		EndTicks *int64 `json:"end_ticks,omitempty"`
+		EndTicks    *int64 `json:"end_ticks,omitempty"`
+		IsVideoOnly bool   `json:"video_only,omitempty"`
 	}
 	if exists {
-		timeline.EndTicks = &previous.EndTicks
+		timeline.EndTicks, timeline.IsVideoOnly = &previous.EndTicks, previous.IsVideoOnly
 	}
 	httpapi.WriteJSON(w, http.StatusOK, timeline)
 	return nil

@@ -202,6 +202,11 @@ func checkUploads(t *testing.T, input []byte, segments [][]byte, expectedStatus,
 // publishInTurn sends each input as a broadcast of its own.
 func publishInTurn(t *testing.T, protocol string, inputs ...[]byte) *testServer {
 	server := startServer(t)
+	publishAll(t, server, protocol, inputs...)
+	return server
+}
+
+func publishAll(t *testing.T, server *testServer, protocol string, inputs ...[]byte) {
 	for index, data := range inputs {
 		if protocol == "http" {
 			require.NoError(t, pushSegments(t, server, data))
@@ -212,7 +217,6 @@ func publishInTurn(t *testing.T, protocol string, inputs ...[]byte) *testServer 
 		client.end()
 		server.waitForState(t, "the broadcast has ended", func(state backendState) bool { return len(state.disconnects) > index })
 	}
-	return server
 }
 
 // Players can neither add nor remove a track, so findBeeps requires one in every segment.

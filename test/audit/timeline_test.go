@@ -53,7 +53,7 @@ func TestAPITimeline(t *testing.T) {
 				result = getIngestState((index+offset)%3, key)
 				return !isRetryable(result.status)
 			})
-			assert.JSONEq(t, fmt.Sprintf(`{"end_ticks": %d}`, endTicks), string(result.body))
+			assert.JSONEq(t, fmt.Sprintf(`{"end_ticks": %d, "video_only": true}`, endTicks), string(result.body))
 			assert.Equal(t, "no-store", result.header.Get("Cache-Control"))
 		}
 		waitUntil(t, 15*time.Second, "the paused server is ready", func() bool { return paused.IsReady(t.Context()) })

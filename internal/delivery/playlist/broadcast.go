@@ -16,11 +16,11 @@ const (
 	tickModulus    = 1 << 33
 	// maxTimestampError is the largest difference from the expected start that is not a discontinuity.
 	maxTimestampError = ticksPerSecond / 2
-	// maxPrerollDuration bounds what a job decodes before a Dependent segment. It exceeds the keyframe
-	// interval that the segmenter accepts, and is below minWindowDuration, so the window holds it.
-	maxPrerollDuration = 4 * media.TargetDuration
+	// maxPrerollDuration bounds what a job decodes before a Dependent segment. It is the segmenter's keyframe
+	// interval of 15 s plus 4 s of pauses, and is below minWindowDuration, so the window holds it.
+	maxPrerollDuration = 19 * time.Second
 	// maxFirstSegmentDelay bounds the extension of a reconnect window: the wait for a keyframe, and one segment.
-	maxFirstSegmentDelay = maxPrerollDuration + media.TargetDuration
+	maxFirstSegmentDelay = 5 * media.TargetDuration
 
 	// AnnouncementInterval is the period of AwaitPublisher.
 	AnnouncementInterval = timing.Failure

@@ -31,6 +31,7 @@ type outputState struct {
 
 	// audioConfig is the latest one that was output or inherited.
 	audioConfig mpegts.AudioConfig
+	isVideoOnly bool // See Previous.IsVideoOnly.
 	// lastAudioPTS and audioEnd are those of the latest output frame.
 	lastAudioPTS, audioEnd int64
 }
@@ -86,7 +87,7 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 	if output.index == 0 && s.options.FindPrevious != nil {
 		if previous, exists := s.options.FindPrevious(); exists {
 			output.startTicks, output.lastAudioPTS = previous.EndTicks, previous.EndTicks+minDTSLead-1
-			output.audioConfig = cmp.Or(output.audioConfig, previous.Audio)
+			output.audioConfig, output.isVideoOnly = cmp.Or(output.audioConfig, previous.Audio), previous.IsVideoOnly
 		}
 	}
 	s.clearWildPTS(s.video.frames[:c.frameCount])
@@ -112,18 +113,18 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 	mpegts.LimitDTSSteps(video)
 	info.Duration, info.StartTicks, info.EndsInGOP = mpegts.ConvertToDuration(durationTicks), output.startTicks&mpegts.TimestampMask, c.endsInGOP
 	// The format changes only where a discontinuity is possible.
-	if first.picture.IsRandomAccess() {
-		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, mpegts.DefaultAudioConfig)
-	} else {
+	if !first.picture.IsRandomAccess() {
 		info.Interlaced = output.format.Interlaced
+	} else if !output.isVideoOnly || s.audioTrackCount > 0 {
+		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, mpegts.DefaultAudioConfig)
 	}
 	output.audioConfig.Describe(&info.Format)
 	audio, droppedCount := s.takeAudio(min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, ptsOffset)
 
 	segment := Segment{
-		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, true), Video: video, Audio: audio.Frames}),
+		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
 		Info: info, Discontinuity: output.index > 0 && (first.followsJump || !isSameFormat(info.Format, output.format)),
-		KeyframeInterval: mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime)),
+		KeyframeInterval: min(MaxKeyframeInterval, mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
 		Silence:          mpegts.ConvertToDuration(audio.SilenceTicks),
 		AudioTrackCount:  s.audioTrackCount, DroppedAudioFrameCount: droppedCount, FollowsShortenedPause: s.hasShortenedPause,
 	}
@@ -148,10 +149,14 @@ func (s *Segmenter) countAudioBefore(pts int64) int {
 // startPTS and endPTS are output timestamps, which exceed the timeline's by ptsOffset.
 func (s *Segmenter) takeAudio(startPTS, endPTS, ptsOffset int64) (audio mpegts.FilledAudio, droppedCount int) {
 	output, minPTS := &s.output, int64(math.MinInt64)
-	if output.index == 0 || s.video.frames[0].followsJump {
+	if output.audioConfig == (mpegts.AudioConfig{}) {
+		return audio, 0
+	}
+	startsTrack := output.format.AudioCodec == ""
+	if startsTrack || s.video.frames[0].followsJump {
 		minPTS = s.video.frames[0].DTS - maxAudioLead
 	}
-	if output.index == 0 {
+	if startsTrack {
 		output.audioEnd = startPTS
 	}
 	queued := s.audio.frames[:s.countAudioBefore(endPTS-ptsOffset)]

@@ -9,7 +9,7 @@
 //     timestamps do, so a player that ignores discontinuity tags still sees one timeline.
 //   - DTS increase in decode order, and PTS in presentation order.
 //   - There is an audio track, with no gap and one configuration per segment. It is silent where the
-//     input has none, because players can neither add nor remove a track.
+//     input has none, because players can neither add nor remove a track. See Previous.IsVideoOnly.
 package segmenter
 
 import (
@@ -21,7 +21,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// MaxKeyframeInterval bounds the preroll that a job must decode before a Dependent segment.
+// MaxKeyframeInterval bounds the preroll that a job must decode before a Dependent segment. Pauses
+// hold no frames and do not count, but they add at most maxFrameGap to the preroll's duration.
 const MaxKeyframeInterval = 15 * time.Second
 
 // Durations in ticks.
@@ -56,6 +57,8 @@ type Previous struct {
 	EndTicks int64 // A 33-bit DTS.
 	// Audio is continued with silence if the new broadcast has none, because players stall otherwise.
 	Audio mpegts.AudioConfig
+	// IsVideoOnly means that live playlists have no audio track. A broadcast without audio then adds none.
+	IsVideoOnly bool
 }
 
 // Options configures a Segmenter.
@@ -91,6 +94,7 @@ type Segmenter struct {
 	// presentation order. Those that precede it refer to pictures that were never sent.
 	startPicture                   *mpegts.Picture
 	keyframeTime, previousGOPTicks int64
+	gopPauseTicks                  int64 // The pauses since keyframeTime, which has moved forward by this much.
 
 	declaredAudio   mpegts.AudioConfig
 	audioTrackCount int
@@ -144,11 +148,17 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	if !isReordered {
 		s.lastPresented = picture
 	}
-	// Pauses alone must not take a GOP to MaxKeyframeInterval.
-	pauseTicks := min(maxFrameGap, s.keyframeTime+2*maxFrameGap-s.clock.getTime())
+	pauseTicks := maxFrameGap - s.gopPauseTicks
+	if picture.IsIDR { // No preroll includes this pause.
+		pauseTicks = maxFrameGap
+	}
 	pts, dts, step := s.clock.advance(frame, picture.IsIDR, isReordered, pauseTicks, &s.audio)
 	if step.isJump {
 		s.recordJump(step)
+	}
+	if step.isPause {
+		addedTicks := max(0, pauseTicks-s.clock.frameTicks)
+		s.keyframeTime, s.gopPauseTicks = s.keyframeTime+addedTicks, s.gopPauseTicks+addedTicks
 	}
 	s.audio.observeVideo(&s.clock, step)
 	if err := s.checkKeyframeInterval(picture); err != nil {
@@ -193,7 +203,7 @@ func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
 		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
 	}
 	if picture.IsRandomAccess() {
-		s.previousGOPTicks, s.keyframeTime = now-s.keyframeTime, now
+		s.previousGOPTicks, s.keyframeTime, s.gopPauseTicks = now-s.keyframeTime, now, 0
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ type Demuxer struct {
 	audio    audioReader
 	counters struct{ pat, pmt, video, audio packetCounter }
 	hasPCR   bool
+	// isVideoStuffed is set if the latest video packet has stuffing, with which muxers end a PES packet.
+	isVideoStuffed bool
 	// audioTrackCount counts the PMT's audio tracks in any codec.
 	audioTrackCount int
 
@@ -75,7 +77,12 @@ func (d *Demuxer) Write(data []byte) (int, error) {
 
 // Flush emits the last frames. Call it only at a clean end of the stream: a video PES packet need
 // not declare its length, so after an interruption the last one may be incomplete.
-func (d *Demuxer) Flush() error {
+func (d *Demuxer) Flush() error { return d.flush(true) }
+
+// FlushCompleteFrames is Flush after an interruption. It drops the last video frame unless that is known to be complete.
+func (d *Demuxer) FlushCompleteFrames() error { return d.flush(false) }
+
+func (d *Demuxer) flush(isCleanEnd bool) error {
 	rest, err := d.readPackets(d.pending, true)
 	switch d.pending = nil; {
 	case err != nil:
@@ -87,7 +94,15 @@ func (d *Demuxer) Flush() error {
 	case d.layout.Video.Number == 0:
 		return fmt.Errorf("%d bytes of MPEG-TS data hold no PAT and PMT", d.offset)
 	}
+	if hasWholePES := d.video.pes.isComplete() || d.isVideoStuffed; !isCleanEnd && (!hasWholePES || d.video.isUnaligned) {
+		return errors.Join(d.video.scan(), d.audio.flush())
+	}
 	return errors.Join(d.video.flush(), d.audio.flush())
+}
+
+// hasStuffing reports whether an adaptation field, which is nil if absent, serves only to fill its packet.
+func hasStuffing(adaptation []byte) bool {
+	return adaptation != nil && (len(adaptation) == 0 || adaptation[0] == 0)
 }
 
 func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
@@ -112,6 +127,7 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 		}
 	case d.layout.Video.Number:
 		if d.counters.video.acceptPacket(&d.layout.Video, counter, payload) {
+			d.isVideoStuffed = hasStuffing(adaptation)
 			err := d.video.readPayload(payload, isStart)
 			if isStart && !d.hasPCR {
 				d.readPCR(adaptation)

@@ -41,7 +41,9 @@ type Attempt struct {
 
 	serverIndex int
 	isHedge     bool
-	endTicks    *int64 // The answer to a GET.
+	// The answer to a GET.
+	endTicks    *int64
+	isVideoOnly bool
 }
 
 // RefusedError is a response that no retry can change.
@@ -64,6 +66,7 @@ type request struct {
 type responseFields struct {
 	Sequence      *int64 `json:"sequence"`
 	EndTicks      *int64 `json:"end_ticks"`
+	IsVideoOnly   bool   `json:"video_only"`
 	Error         string `json:"error"`
 	ExpectedIndex int64  `json:"expected_index"`
 }
@@ -77,7 +80,7 @@ func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader
 	attempt.StartTime = time.Now()
 	var fields responseFields
 	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt, r, body, &fields)
-	attempt.endTicks = fields.EndTicks
+	attempt.endTicks, attempt.isVideoOnly = fields.EndTicks, fields.IsVideoOnly
 	if fields.Sequence != nil {
 		attempt.Sequence = *fields.Sequence
 	}

@@ -25,7 +25,7 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	return p.endAfter(ctx, p.publishPaced(ctx, uploadContext, source))
 }
 
-// cancellableReader returns io.EOF when ctx ends, even from a read of a blocking pipe or terminal, which Close
+// cancellableReader returns ErrStopped when ctx ends, even from a read of a blocking pipe or terminal, which Close
 // does not interrupt. The abandoned read may still write to its buffer, which must not be used again.
 type cancellableReader struct {
 	ctx    context.Context
@@ -34,7 +34,7 @@ type cancellableReader struct {
 
 func (r cancellableReader) Read(buffer []byte) (int, error) {
 	if r.ctx.Err() != nil {
-		return 0, io.EOF
+		return 0, ErrStopped
 	}
 	var count int
 	result := make(chan error, 1)
@@ -47,6 +47,6 @@ func (r cancellableReader) Read(buffer []byte) (int, error) {
 	case err := <-result:
 		return count, err
 	case <-r.ctx.Done():
-		return 0, io.EOF
+		return 0, ErrStopped
 	}
 }

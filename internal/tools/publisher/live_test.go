@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/publisher"
 )
@@ -32,6 +33,24 @@ func TestStopUploadsTheFramesThatWereRead(t *testing.T) {
 		require.NoError(t, runUntilStop(t, broadcast))
 		require.Equal(t, []string{"PUT 0 a 0s-0s 201", "PUT 1 a 1s-1s 201", "DELETE 2 a 1s-1s 201"}, (*log)[1:])
 	})
+}
+
+// FFmpeg declares no length for a video PES packet, so only the stuffing after a frame shows that it is complete.
+func TestStopSavesOnlyCompleteFrames(t *testing.T) {
+	stream := mpegts.Stream{Layout: mpegts.NewLayout(0, false)}
+	for index := range int64(3) {
+		stream.Video = append(stream.Video, mpegtstest.NewVideoFrame(index*3000, index*3000, index == 0, 70_000))
+	}
+	data := mpegts.Mux(nil, stream)
+	for missingSize, expectedCount := range map[int]int{0: 3, mpegts.PacketSize: 2, 100: 2} {
+		source, err := publisher.NewStreamSource(io.MultiReader(bytes.NewReader(data[:len(data)-missingSize]), iotest.ErrReader(publisher.ErrStopped)), nil, nil)
+		require.NoError(t, err)
+		segment, err := source.ReadSegment()
+		require.NoError(t, err)
+		require.Len(t, mpegtstest.ReadFrames(t, segment.Data).Video, expectedCount, "%d bytes are missing", missingSize)
+		_, err = source.ReadSegment()
+		require.Equal(t, io.EOF, err)
+	}
 }
 
 func TestStopFailsIfFramesStayUnsaved(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
+// ErrStopped from the reader of a StreamSource ends the stream like io.EOF, but possibly inside a frame.
+var ErrStopped = errors.New("reading was stopped")
+
 // StreamSource is a Source that cuts MPEG-TS as a server would.
 type StreamSource struct {
 	reader     io.Reader
@@ -54,7 +57,7 @@ func (p *Publisher) findPrevious(ctx context.Context) (previous segmenter.Previo
 	if err != nil || attempt.endTicks == nil {
 		return previous, false
 	}
-	return segmenter.Previous{EndTicks: *attempt.endTicks}, true
+	return segmenter.Previous{EndTicks: *attempt.endTicks, IsVideoOnly: attempt.isVideoOnly}, true
 }
 
 // ReadSegment implements Source.
@@ -77,11 +80,15 @@ func (s *StreamSource) readMore() error {
 	if _, err := s.demuxer.Write(s.buffer[:count]); err != nil {
 		return err
 	}
-	if !errors.Is(readErr, io.EOF) {
+	if !errors.Is(readErr, io.EOF) && !errors.Is(readErr, ErrStopped) {
 		return readErr
 	}
+	flush := s.demuxer.Flush
+	if errors.Is(readErr, ErrStopped) {
+		flush = s.demuxer.FlushCompleteFrames
+	}
 	// A recording that was interrupted ends inside a packet; its complete frames are still usable.
-	if err := s.demuxer.Flush(); err != nil && !errors.Is(err, mpegts.ErrTruncated) {
+	if err := flush(); err != nil && !errors.Is(err, mpegts.ErrTruncated) {
 		return err
 	}
 	if err := s.segmenter.Flush(); err != nil {

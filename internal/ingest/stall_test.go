@@ -1,0 +1,75 @@
+package ingest_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+func omitAudio(start, end float64) string {
+	return fmt.Sprintf(" -af aselect=not(between(t\\,%v\\,%v))", start, end)
+}
+
+// In each input, one segment has as many samples as video, although its audio has a gap of over 1 s.
+func TestLostFramesDoNotRefuseANumberedSegment(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"both tracks stall before a keyframe": omitVideo(2.8, 4.05) + omitAudio(2.8, 4),
+		"audio stalls before the video":       omitVideo(2.8, 3.99) + omitAudio(1.2, 2.4),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input, directory := encodeNoise(t, 30, 8, "-bf 0 -g 999 -force_key_frames expr:gte(t,n_forced*4)"+options), t.TempDir()
+			mpegtstest.RunFFmpeg(t, input, "-i - -c copy -f hls -hls_time 2 -hls_segment_filename "+directory+"/%d.ts "+directory+"/index.m3u8")
+			server, segments := startServer(t), make([][]byte, 2)
+			for index := range segments {
+				var err error
+				segments[index], err = os.ReadFile(filepath.Join(directory, fmt.Sprint(index, ".ts")))
+				require.NoError(t, err)
+			}
+			uploadSegments(t, server, segments...)
+			require.Equal(t, hashPictures(t, input), hashPictures(t, slices.Concat(server.getSegments()...)))
+		})
+	}
+}
+
+// An encoder counts its GOP in frames, so pauses add to the keyframe interval.
+func TestPausesDoNotCountTowardsTheKeyframeLimit(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"GOP of 8.3 s, two pauses": "-g 83 -vf select=not(between(t\\,0.5\\,5)+between(t\\,5.5\\,10))",
+		"GOP of 14.9 s, one pause": "-g 149" + omitVideo(2, 7),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := encodeNoise(t, 10, 24, options)
+			for protocol, server := range publishOver(t, "http rtmp", input) {
+				require.Less(t, requireSameMedia(t, input, server), 5.5, protocol)
+			}
+		})
+	}
+}
+
+// Players cannot gain a track, and servers of version 0.3.0 added no silent one.
+func TestBroadcastContinuesLivePlaylistsWithoutAudio(t *testing.T) {
+	t.Parallel()
+	videoOnly := encodeClips(t, clip{seconds: 2, options: "-an"})
+	for _, protocol := range []string{"rtmp", "http"} {
+		server := startServer(t)
+		uploadSegments(t, server, videoOnly)
+		publishAll(t, server, protocol, videoOnly, encodeSignal(t, ""))
+		segments := server.getSegments()
+		stream, err := mpegts.Demux(segments[1])
+		require.NoError(t, err)
+		require.Zero(t, stream.Layout.Audio.Number, protocol)
+		require.Empty(t, server.getState().saved[1].Info.AudioCodec, protocol)
+		requireSync(t, segments[2:], signalSeconds)
+	}
+}
