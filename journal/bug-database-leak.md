@@ -13,6 +13,9 @@ That leaves the leak for a failure while the member is still copying the databas
 **What failed.** The first version relied on `PauseSending` alone. Reading etcd's transport showed that it does not pause the answers to a sender that is not yet in the configuration.
 Calling `Cleanup` from outside was rejected: a second call by etcd itself would end the process.
 
+**Still open.** A joining member answers the leader through a channel that etcd cannot pause: `CutPeer` closes it, and etcd's shutdown would panic on closing it again.
+Freeing the file's pages from outside would crash the goroutines that still read it. Marking the leader as removed would silence the member, but writes to a database whose locks may be lost. These were rejected by reading, not tried.
+
 **Cost.** None measured.
 
-**Test.** `TestFailedInstanceReleasesItsDatabase`.
+**Tests.** `TestFailedInstanceReleasesItsDatabase`, and `TestFailedJoinReleasesItsDatabase`, an expected failure.

@@ -1,16 +1,18 @@
 package etcd
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -54,11 +56,55 @@ func TestFailedInstanceReleasesItsDatabase(t *testing.T) {
 		c.waitUntilRecovered()
 	}
 	testenv.WaitUntil(t, testTimeout, "only the running instance has a database", func() bool {
-		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", c.processes[0].Process.Pid))
-		require.NoError(t, err)
-		return len(slices.DeleteFunc(paths, func(path string) bool {
-			target, _ := os.Readlink(path)
-			return !strings.Contains(target, "sparecast-metadata")
-		})) == 1
+		return len(listDescriptors(t, c.processes[0].Process.Pid, "memfd:sparecast-metadata")) == 1
 	})
+}
+
+// See journal/bug-database-leak.md.
+func TestFailedJoinReleasesItsDatabase(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected that only the running instances have a database", func(t *testing.T) {
+		specs := createSpecs(t, 3)
+		var raftTraffic gate
+		raftTraffic.insertProxy(t, &specs[2].EtcdPeerListenAddress)
+		servers := startServers(t, specs)
+		waitUntilHealthy(t, servers[0].Store)
+		servers[2].stop()
+		testenv.WaitUntil(t, testTimeout, "the member has no vote", func() bool { return servers[0].GetStatus().Members[2].IsLearner })
+
+		// The first write of the joining member's log fails.
+		raftTraffic.Lock()
+		joining := startServer(t, specs[2]).supervisor
+		var failing *instance
+		testenv.WaitUntil(t, testTimeout, "the member runs", func() bool { failing = joining.instance.Load(); return failing != nil })
+		fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer fullDevice.Close()
+		paths, err := listLogFiles(failing.directory)
+		require.NoError(t, err)
+		for _, descriptor := range listDescriptors(t, os.Getpid(), paths[0]) {
+			require.NoError(t, unix.Dup3(int(fullDevice.Fd()), descriptor, unix.O_CLOEXEC))
+		}
+		raftTraffic.Unlock()
+		waitUntilHealthy(t, servers[0].Store)
+		require.ErrorContains(t, context.Cause(failing.ctx), saveFailureMessage)
+
+		testenv.WaitUntil(t, closeTimeout, "only the running instances have a database", func() bool {
+			return len(listDescriptors(t, os.Getpid(), "memfd:sparecast-metadata")) == len(specs)
+		})
+	})
+}
+
+// listDescriptors returns the file descriptors of a process whose path contains substring.
+func listDescriptors(t *testing.T, pid int, substring string) (descriptors []int) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	require.NoError(t, err)
+	for _, path := range paths {
+		if target, _ := os.Readlink(path); strings.Contains(target, substring) {
+			descriptor, err := strconv.Atoi(filepath.Base(path))
+			require.NoError(t, err)
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	return descriptors
 }
