@@ -8,6 +8,6 @@
 
 **Fix.** Each report lists the identities that its member reaches. The leader demotes none that another member reaches, so the second failure needs only an election.
 
-**Cost.** While the link is bad, the follower keeps a vote that it cannot use. It had none before.
+**Cost.** While the link is bad, the follower keeps a vote that it cannot use. It had none before. At first that also [blocked a recovery](bug-failed-link-blocks-recovery.md).
 
 **Test.** `TestLeaderLeavesTheVoteOfAMemberThatAnotherReaches`.

@@ -109,10 +109,14 @@ func (rs reports) selectRecoverySource(names []string) (*report, error) {
 	if _, err := rs.planRoles(source, names); err != nil {
 		return nil, err
 	}
-	if missing := rs.listMissing(merged); len(missing) > 0 && !rs.provesCompleteness(source, rs.listGroup(source, names)) {
+	switch missing, group := rs.listMissing(merged), rs.listGroup(source, names); {
+	case len(missing) == 0 || rs.provesCompleteness(source, group):
+		return source, nil
+	case len(group) == 1:
+		return source, fmt.Errorf("%w: the disk of %q lists no other member, but may be an old copy; start the added members %q", errNoProof, source.Name, missing)
+	default:
 		return source, fmt.Errorf("%w while members %q are unreachable", errNoProof, missing)
 	}
-	return source, nil
 }
 
 // selectFirstMember returns the member that starts a cluster without data, or the reason to wait.

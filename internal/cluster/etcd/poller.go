@@ -91,6 +91,32 @@ func (p *poller) fetchReports(ctx context.Context, timeout time.Duration) report
 	return fresh
 }
 
+// addForwardedReports returns direct, plus fresh reports of the members that only those in direct reach.
+func (p *poller) addForwardedReports(ctx context.Context, direct reports) reports {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	forwarded := make([]reports, len(p.options.Members))
+	var calls sync.WaitGroup
+	for index, member := range p.options.Members {
+		if member.Name != p.options.Name && direct[member.Name] != nil {
+			// After an error, as from a release before 0.3.1, the members stay unreachable.
+			calls.Go(func() {
+				forwarded[index], _ = forwardReportsMethod.Call(ctx, p.options.PeerClient, member.PeerURL, struct{}{})
+			})
+		}
+	}
+	calls.Wait()
+	merged := maps.Clone(direct)
+	for _, name := range direct.listMissing(p.options.listMemberNames()) {
+		for _, rs := range forwarded {
+			if r := rs[name]; r != nil {
+				merged[name] = r
+			}
+		}
+	}
+	return merged
+}
+
 func (p *poller) getReports() reports {
 	p.mutex.Lock()
 	latest := maps.Clone(p.latest)

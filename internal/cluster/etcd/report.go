@@ -12,6 +12,8 @@ import (
 
 const (
 	getReportMethod = peer.Method[reportRequest, *report]("/peer/v1/metadata/report")
+	// forwardReportsMethod returns the reports that the callee fetches during the call.
+	forwardReportsMethod = peer.Method[struct{}, reports]("/peer/v1/metadata/forward-reports")
 
 	reportTimeout      = timing.Failure
 	fastPollInterval   = timing.Poll // While this server is not ready, or the member is slow.

@@ -81,6 +81,9 @@ func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
 		r.ReachedIDs = s.poller.listReachedIDs()
 		return r, nil
 	})
+	forwardReportsMethod.Handle(router, func(ctx context.Context, _ struct{}) (reports, error) {
+		return s.poller.fetchReports(ctx, reportTimeout/2), nil
+	})
 	announceStopMethod.Handle(router, func(_ context.Context, log finalLog) (struct{}, error) {
 		if _, isMember := s.options.findMember(log.Name); isMember {
 			s.supervisor.finalLogs.store(log)

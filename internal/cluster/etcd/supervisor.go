@@ -162,19 +162,30 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 
 // checkRecoverySource returns a positive term gap if this member must lead a recovery. It fetches every
 // report a second time, which proves that there was one instant at which all of them were true.
+//
+// Forwarded reports only complete a proof. Their members cannot fetch an invitation, so they count toward no majority.
 func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) (termGap uint64, err error) {
 	names := s.options.listMemberNames()
 	source, err := latest.selectRecoverySource(names)
 	isForced := errors.Is(err, errNoProof) && source.StopID == s.acceptedStopID.Load()
+	areMissingAbsent := s.poller.areAbsent(latest.listMissing(names)...)
+	needsForwarding := errors.Is(err, errNoProof) && !isForced && source.Name == s.options.Name && areMissingAbsent
+	if needsForwarding {
+		latest = s.poller.addForwardedReports(ctx, latest)
+		source, err = latest.selectRecoverySource(names)
+	}
 	switch {
 	case err != nil && !isForced:
 		return 0, err
 	case source.Name != s.options.Name:
 		return 0, fmt.Errorf("member %q has the newest log", source.Name)
-	case !s.poller.areAbsent(latest.listMissing(names)...):
+	case !areMissingAbsent:
 		return 0, fmt.Errorf("members %q may be about to start", latest.listMissing(names))
 	}
 	fresh := s.poller.fetchReports(ctx, reportTimeout)
+	if needsForwarding {
+		fresh = s.poller.addForwardedReports(ctx, fresh)
+	}
 	if !maps.EqualFunc(fresh, latest, func(a, b *report) bool { return a.StopID == b.StopID }) {
 		return 0, errors.New("a member has changed its state")
 	}
