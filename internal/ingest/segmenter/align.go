@@ -67,7 +67,8 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 	offset := clock.offset + a.correction
 	skew := a.inputEnd + offset - a.arrivalTime - 2*clock.frameTicks
 	if !a.isMapped {
-		if !isFinal && getDistance(skew, 0) > maxAudioWait && now-frame.arrivalTime < maxAudioWait {
+		// The audio of a still first picture looks like a lead until the second picture arrives.
+		if !isFinal && getDistance(skew, 0) > maxAudioWait && (now-frame.arrivalTime < maxAudioWait || clock.gapTicks == 0) {
 			return false
 		}
 		a.startAlignment(clock)

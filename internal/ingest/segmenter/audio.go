@@ -42,6 +42,9 @@ type audioTrack struct {
 
 func (a *audioTrack) push(frame mpegts.Frame, now int64) {
 	ticks, step := mpegts.GetAudioTicks(frame.Data), frame.PTS-a.inputEnd
+	if !a.hasFrames {
+		step = 0
+	}
 	a.frameQueue.push(queuedFrame{Frame: mpegts.Frame{PTS: frame.PTS}, arrivalTime: now, step: step}, nil, frame.Data)
 	if !a.hasFrames || a.frames[len(a.frames)-1].hasStep() || now-a.arrivalTime > maxAudioWait {
 		a.restartWindow(now)
@@ -62,22 +65,29 @@ func (a *audioTrack) dateEarlyFrames(now int64) {
 
 // mapFrames moves frames to the timeline, until one reaches endPTS. Later ones may follow a step of the video.
 func (a *audioTrack) mapFrames(clock *videoClock, endPTS int64, isFinal bool) {
-	for ; a.mappedCount < len(a.frames) && (!a.isMapped || a.mappedPTS < endPTS); a.mappedCount++ {
-		frame, previousOffset := &a.frames[a.mappedCount], a.offset
+	for a.mappedCount < len(a.frames) && (!a.isMapped || a.mappedPTS < endPTS) {
+		previousOffset := a.offset
 		if !a.alignFrame(clock, isFinal) {
 			return
 		}
-		frame.PTS += a.offset
-		ticks := mpegts.GetAudioTicks(frame.Data)
-		if !a.isMapped {
-			a.isMapped, a.mappedPTS = true, frame.PTS-1
-		} else if frame.PTS <= a.mappedPTS && frame.step <= -ticks && !frame.hasStep() && a.offset == previousOffset && a.mappedPTS-frame.PTS < maxJitter {
-			frame.PTS = a.mappedPTS + ticks/4 // An inversion loses no sound.
-		}
-		if frame.DTS = frame.PTS; frame.PTS > a.mappedPTS {
-			a.mappedPTS, a.mappedEnd = frame.PTS, frame.PTS+ticks
-		}
+		a.mapFrame(previousOffset)
 	}
+}
+
+// mapFrame moves the first unmapped frame by a.offset. The frame before it was moved by previousOffset.
+func (a *audioTrack) mapFrame(previousOffset int64) {
+	frame := &a.frames[a.mappedCount]
+	frame.PTS += a.offset
+	ticks := mpegts.GetAudioTicks(frame.Data)
+	if !a.isMapped {
+		a.isMapped, a.mappedPTS = true, frame.PTS-1
+	} else if frame.PTS <= a.mappedPTS && frame.step <= -ticks && !frame.hasStep() && a.offset == previousOffset && a.mappedPTS-frame.PTS < maxJitter {
+		frame.PTS = a.mappedPTS + ticks/4 // An inversion loses no sound.
+	}
+	if frame.DTS = frame.PTS; frame.PTS > a.mappedPTS {
+		a.mappedPTS, a.mappedEnd = frame.PTS, frame.PTS+ticks
+	}
+	a.mappedCount++
 }
 
 // isMissingAt reports whether audio was arriving at now, but has not played up to time.
@@ -103,6 +113,24 @@ func (a *audioTrack) continuesUntil(clock *videoClock, time int64) bool {
 func (a *audioTrack) shortenPause(clock *videoClock, endPTS, shift int64) {
 	a.mapFrames(clock, endPTS-mpegts.GetAudioTicks(a.frames[a.mappedCount].Data), true)
 	a.offset += shift
+}
+
+// settleFrames maps the frames that still wait for evidence about an earlier step, before a jump of the video
+// changes clock.offset. It takes only those whose timestamps agree with the video that they arrived with.
+func (a *audioTrack) settleFrames(clock *videoClock) {
+	offset := clock.offset + a.confirmed
+	for a.isMapped && a.mappedCount < len(a.frames) {
+		frame := &a.frames[a.mappedCount]
+		if pts := frame.PTS + offset; !frame.hasStep() && a.offset != offset || pts > clock.getTime()+maxEvenStep ||
+			getDistance(pts, frame.arrivalTime+a.getUsualLead()) > maxAudioWait+clock.gapTicks {
+			return
+		}
+		previousOffset := a.offset
+		if frame.hasStep() {
+			a.offset, a.correction, a.alternatives = offset, a.confirmed, nil
+		}
+		a.mapFrame(previousOffset)
+	}
 }
 
 // isComplete reports whether a cut segment need not wait for more audio.

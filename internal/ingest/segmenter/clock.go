@@ -85,6 +85,7 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, pauseT
 	result = videoStep{isJump: isBackward || isForward || isReturn, excess: step - c.frameTicks, startPTS: now + c.keyframeDelay}
 	result.isIrregular = result.isJump || goesBack || step > min(maxEvenStep, max(c.previousStep, c.frameTicks)+maxJitter)
 	if c.previousJump = 0; result.isJump {
+		audio.settleFrames(c)
 		result.shift, result.isPause = c.frameTicks-step, step > maxFrameGap && audio.continuesUntil(c, dts-step/2)
 		if result.isPause {
 			result.shift = max(c.frameTicks, pauseTicks) - step

@@ -54,8 +54,11 @@ func newModel(random *rand.Rand, isVariable bool) (frames []modelFrame) {
 	return frames
 }
 
-// measureSyncError returns how far the audio of the last seconds has moved against the video.
-func measureSyncError(t *testing.T, frames []modelFrame) int64 {
+// outputFrame is a frame of a segment. Its PTS is captureTime plus delay.
+type outputFrame struct{ captureTime, delay int64 }
+
+// publishModel returns the frames that the segments hold, without silence.
+func publishModel(t *testing.T, frames []modelFrame) (audio, video []outputFrame) {
 	slices.SortStableFunc(frames, func(a, b modelFrame) int { return cmp.Compare(a.sendTime, b.sendTime) })
 	checked := newCheckedSegmenter(t)
 	for _, frame := range frames {
@@ -71,31 +74,38 @@ func measureSyncError(t *testing.T, frames []modelFrame) int64 {
 		require.NoError(t, write(input))
 	}
 	require.NoError(t, checked.Flush())
-	var audio, video []mpegts.Frame
-	for _, stream := range checked.streams {
-		audio, video = append(audio, stream.Audio...), append(video, stream.Video...)
-	}
-	getDelay := func(track []mpegts.Frame) int64 {
+	appendFrames := func(output []outputFrame, track []mpegts.Frame) []outputFrame {
 		for _, frame := range track {
 			if data := frame.Data[len(frame.Data)-8:]; len(frame.Data) > 20 { // Silence is shorter.
 				var captureTime int64
 				for _, value := range data {
 					captureTime = captureTime<<4 | int64(value&0x0f)
 				}
-				if captureTime >= modelTicks-5*second {
-					return frame.PTS - captureTime
-				}
+				output = append(output, outputFrame{captureTime, frame.PTS - captureTime})
 			}
 		}
-		require.Fail(t, "a track has lost its last seconds")
-		return 0
+		return output
+	}
+	for _, stream := range checked.streams {
+		audio, video = appendFrames(audio, stream.Audio), appendFrames(video, stream.Video)
+	}
+	return audio, video
+}
+
+// measureSyncError returns how far the audio of the last seconds has moved against the video.
+func measureSyncError(t *testing.T, frames []modelFrame) int64 {
+	audio, video := publishModel(t, frames)
+	getDelay := func(track []outputFrame) int64 {
+		index := slices.IndexFunc(track, func(frame outputFrame) bool { return frame.captureTime >= modelTicks-5*second })
+		require.NotEqual(t, -1, index, "a track has lost its last seconds")
+		return track[index].delay
 	}
 	return getDelay(audio) - getDelay(video)
 }
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomPublishersStayInSync")
-	seedCount = flag.Uint64("seeds", 10, "publishers in each case of TestRandomPublishersStayInSync")
+	seedCount = flag.Uint64("seeds", 20, "publishers in each case of TestRandomPublishersStayInSync")
 )
 
 // modelFault holds the random parameters of a fault.

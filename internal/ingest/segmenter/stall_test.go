@@ -1,0 +1,78 @@
+package segmenter_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// checkStalledStream requires the audio of a valid stream to be kept, and each frame of it to play with its picture.
+func checkStalledStream(t *testing.T, frames []modelFrame, maxLostTicks int64, description string) {
+	audio, video := publishModel(t, frames)
+	var wrongCount, lostCount int
+	for _, frame := range frames {
+		if frame.isAudio {
+			lostCount++
+		}
+	}
+	for _, frame := range audio {
+		index, _ := slices.BinarySearchFunc(video, frame.captureTime, func(f outputFrame, time int64) int { return cmp.Compare(f.captureTime, time) })
+		if lostCount--; !slices.ContainsFunc(video[max(0, index-1):min(index+1, len(video))], func(f outputFrame) bool { return max(f.delay-frame.delay, frame.delay-f.delay) <= frameTicks }) {
+			wrongCount++
+		}
+	}
+	assert.True(t, wrongCount == 0 && int64(lostCount)*mpegtstest.AudioFrameTicks <= maxLostTicks, "%s: %d audio frames are out of sync, and %d are lost", description, wrongCount, lostCount)
+}
+
+// newStalledModel omits the intervals from the video, and with stallsAudio from the audio too.
+func newStalledModel(frameRate, audioDelay int64, delaysVideo, stallsAudio bool, intervals ...[2]int64) (frames []modelFrame) {
+	isOmitted := func(time int64) bool {
+		return slices.ContainsFunc(intervals, func(interval [2]int64) bool { return time > interval[0] && time < interval[1] })
+	}
+	for time := int64(0); time < modelTicks; time += second / frameRate {
+		if count := len(frames); !isOmitted(time) {
+			if delaysVideo && count > 0 {
+				frames[count-1].sendTime = time
+			}
+			frames = append(frames, modelFrame{captureTime: time, sendTime: time, isKeyframe: int64(count)%(2*frameRate) == 0})
+		}
+	}
+	for time := int64(0); time < modelTicks-second; time += mpegtstest.AudioFrameTicks {
+		if !stallsAudio || !isOmitted(time) {
+			frames = append(frames, modelFrame{isAudio: true, captureTime: time, sendTime: time + audioDelay})
+		}
+	}
+	return frames
+}
+
+// MPEG-TS reveals the first frame only with the second, so the audio of a still picture precedes it.
+func TestStreamThatStartsOnAStillPictureStaysInSync(t *testing.T) {
+	t.Parallel()
+	for stillTicks := int64(second / 2); stillTicks < 7*second; stillTicks += 7 * second / 10 {
+		for _, audioDelay := range []int64{-second / 2, 0, second / 10, second / 2} {
+			frames := newStalledModel(30, audioDelay, true, false, [2]int64{0, stillTicks})
+			checkStalledStream(t, frames, max(0, stillTicks-39*second/10), fmt.Sprintf("still picture of %d ticks, audio delay %d", stillTicks, audioDelay))
+		}
+	}
+}
+
+func TestRepeatedStallsOfBothTracksStayInSync(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+5**seedCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 13))
+		frameRate, audioDelay, delaysVideo := []int64{5, 10, 30}[random.IntN(3)], random.Int64N(2)*(random.Int64N(second/2)-second/10), random.IntN(2) == 0
+		var stalls [][2]int64
+		for time := 5*second + random.Int64N(4*second); len(stalls) < 2; {
+			end := time + random.Int64N(6*second)
+			stalls, time = append(stalls, [2]int64{time, end}), end+second/4+random.Int64N(3*second)
+		}
+		frames := newStalledModel(frameRate, audioDelay, delaysVideo, true, stalls...)
+		checkStalledStream(t, frames, 4*second/frameRate, fmt.Sprintf("seed %d, %d fps, delay %d %v, stalls %v", seed, frameRate, audioDelay, delaysVideo, stalls))
+	}
+}
