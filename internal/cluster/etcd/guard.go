@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 )
@@ -19,6 +21,8 @@ type guard struct {
 	logger *zap.Logger
 	// isolated receives one value: whether the stopping member can no longer apply an entry or send a message.
 	isolated chan bool
+	// stopMainLoop returns once etcd schedules no further entries. It is nil until startServer.
+	stopMainLoop atomic.Pointer[func()]
 }
 
 // etcd's messages for the failures of its log.
@@ -41,7 +45,22 @@ func (g *guard) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	if entry.Message == closeFailureMessage || (entry.Message == saveFailureMessage && <-g.isolated) {
 		return
 	}
+	// If this is the goroutine that applies entries, the main loop would panic on scheduling one after its end.
+	if stop := g.stopMainLoop.Load(); stop != nil {
+		(*stop)()
+	}
 	runtime.Goexit()
+}
+
+func (g *guard) startServer(server *etcdserver.EtcdServer) {
+	started := make(chan struct{})
+	defer close(started)
+	g.stopMainLoop.Store(new(func() {
+		<-started // Start creates the channels.
+		go server.HardStop()
+		<-server.StoppingNotify()
+	}))
+	server.Start()
 }
 
 // run calls into etcd. It returns early if the member fails, because the call may then never return.

@@ -135,7 +135,7 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), peerSockets.Close(), clientListener.Close())
 	}
 	i.updateObservation()
-	i.server.Start()
+	g.startServer(i.server)
 	i.kv = v3rpc.NewKVServer(i.server)
 	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),

@@ -1,0 +1,44 @@
+package etcd
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
+)
+
+// No supervisor stops the instance, as when it is slower than Raft's next batch.
+func TestFailureWhileApplyingDoesNotEndTheProcess(t *testing.T) {
+	t.Parallel()
+	store, err := New(createSpecs(t, 1)[0].buildOptions())
+	require.NoError(t, err)
+	defer store.Close()
+	stopped := &report{Name: store.options.Name, MemberNames: store.options.listMemberNames()}
+	i, err := store.supervisor.recoverGroup(raftLog{}, reports{stopped.Name: stopped}, 1)
+	require.NoError(t, err)
+	defer i.close()
+	testenv.WaitUntil(t, testTimeout, "the member votes", i.isCaughtUp)
+
+	database := i.server.Backend()
+	database.SetTxPostLockInsideApplyHook(func() {
+		database.BatchTx().Unlock() // No lock is held when etcd fails to save a snapshot.
+		i.logger.Panic("injected failure")
+	})
+	request := &pb.PutRequest{Key: []byte("key")}
+	_, err = i.kv.Put(i.ctx, request)
+	require.Error(t, err)
+	require.ErrorContains(t, context.Cause(i.ctx), "injected failure")
+	_, err = i.kv.Put(t.Context(), request)
+	require.Error(t, err)
+	testenv.WaitUntil(t, testTimeout, "etcd has stopped", func() bool {
+		select {
+		case <-i.server.StopNotify():
+			return true
+		default:
+			return false
+		}
+	})
+}
