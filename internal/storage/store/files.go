@@ -35,29 +35,64 @@ func (s *Store) MeasureAvailableBytes() (int64, error) {
 	return max(0, available), nil
 }
 
-// checkRoomForRepairs keeps repair from taking the last tenth of the files, for lack of which live
-// channels would stop. Repair goes from new to old, so the objects that it leaves out expire first.
-func (s *Store) checkRoomForRepairs() error {
+// countFiles returns how many more files can be started, and how many the disk holds in all.
+func (s *Store) countFiles() (freeCount, totalCount int64, err error) {
 	s.measureFilesystem()
 	available, err := s.MeasureAvailableBytes()
-	if err != nil {
-		return err
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	freeCount := int(available/int64(s.options.FileSize)) + len(s.spares)
-	if reservedCount := (freeCount + len(s.files)) / 10; freeCount <= reservedCount {
-		return fmt.Errorf("%w for repair: %d files are free, and %d are reserved for new objects", ErrFull, freeCount, reservedCount)
-	}
-	return nil
+	freeCount = available/int64(s.options.FileSize) + int64(len(s.spares))
+	return freeCount, freeCount + int64(len(s.files)), err
 }
 
-// isUnfitForRepairs reports whether an open file has only expired objects, or precedes a copy that a
-// repair may replace: Open prefers the copy in the later file.
-func (s *Store) isUnfitForRepairs(file *logFile) bool {
+// selectRepairTail keeps repair from taking the last tenth of the disk, for lack of which live channels
+// would stop. Repair goes from new to old, so the objects that it leaves out expire first.
+//
+// New objects cannot use the rest of a file of repairs, so the last free file is shared with them.
+func (w *writer) selectRepairTail(requests []*putRequest) (*logTail, error) {
+	s := w.store
+	if s.hasRoom(&w.repairTail, requests) {
+		return &w.repairTail, nil
+	}
+	s.sealFile(&w.repairTail)
+	freeCount, totalCount, err := s.countFiles()
+	if err != nil || freeCount > max(1, totalCount/10) {
+		return &w.repairTail, err
+	}
+	fileSize := int64(s.options.FileSize)
+	freeBytes, reservedBytes := freeCount*fileSize, totalCount*fileSize/10
+	canAppend := s.hasRoom(&w.newTail, requests) && !s.precedesReplacedCopy(w.newTail.file)
+	if canAppend {
+		freeBytes += fileSize - int64(w.newTail.offset)
+	}
+	for _, request := range requests {
+		freeBytes -= int64(request.ref.Size)
+	}
+	if freeBytes < reservedBytes {
+		return nil, fmt.Errorf("%w for repair: the last %d bytes are reserved for new objects", ErrFull, reservedBytes)
+	}
+	if !canAppend {
+		s.sealFile(&w.newTail)
+	}
+	return &w.newTail, nil
+}
+
+// precedesReplacedCopy reports whether a later file has a copy that a repair may replace. Open would prefer that copy.
+func (s *Store) precedesReplacedCopy(file *logFile) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return file != nil && (file.expiredCount == len(file.entries) || file.id.sequence < s.replacedSequence)
+	return file.id.sequence < s.replacedSequence
+}
+
+// isUnfitForRepairs reports whether an open file has only expired objects, or precedes a replaced copy.
+func (s *Store) isUnfitForRepairs(file *logFile) bool {
+	if file == nil {
+		return false
+	}
+	s.mutex.Lock()
+	isExpired := file.expiredCount == len(file.entries)
+	s.mutex.Unlock()
+	return isExpired || s.precedesReplacedCopy(file)
 }
 
 // startFile makes a recycled or new file the file of tail. The name is durable before the first

@@ -69,3 +69,30 @@ func TestRepairedCopyReplacesACorruptOneOfALaterFileAfterARestart(t *testing.T) 
 		requireStored(t, openStore(t, disk.Mount(), 0), ref)
 	})
 }
+
+func TestRepairLeavesTheLastFileOfASmallDiskToNewObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, refs := vfstest.NewDisk(0), []object.Ref{newRef(100, 1, quarterFileSize)}
+		s := openStore(t, disk.Mount(), 2*testFileSize)
+		for index := range uint64(7) {
+			if index == 3 {
+				require.NoError(t, putRepair(t, s, refs[0]))
+			}
+			refs = append(refs, newRef(index, 2, quarterFileSize))
+			require.NoError(t, <-startPut(t, s, refs[index+1]))
+		}
+		require.NoError(t, s.Close())
+		requireStored(t, openStore(t, disk.Mount(), 0), refs...)
+	})
+}
+
+func TestRepairLeavesATenthOfASmallDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfstest.NewDisk(0).Mount(), 2*testFileSize)
+		for index := range uint64(7) {
+			require.NoError(t, putRepair(t, s, newRef(index, 1, quarterFileSize)))
+		}
+		require.ErrorIs(t, putRepair(t, s, newRef(100, 1, quarterFileSize)), ErrFull)
+		require.NoError(t, <-startPut(t, s, newRef(200, 2, quarterFileSize)))
+	})
+}

@@ -96,8 +96,8 @@ func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.It
 // writer is the state of the one goroutine that appends to the log. A page that holds a confirmed
 // object is never written again before its file is recycled, so a torn write cannot damage it.
 //
-// Repaired copies have files of their own. A file is freed with its last object, so among new objects
-// they would stay for another retention.
+// Repaired copies have files of their own if the disk has enough. A file is freed with its last object,
+// so among new objects they would stay for another retention.
 type writer struct {
 	store                   *Store
 	sequence                uint64 // The highest in use.
@@ -172,20 +172,17 @@ func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
 		return len(requests), w.failure
 	}
 	s, tail, isRepair := w.store, &w.newTail, requests[0].isRepair
-	if isRepair {
-		tail = &w.repairTail
-	}
 	if end := slices.IndexFunc(requests, func(r *putRequest) bool { return r.isRepair != isRepair }); end > 0 {
 		requests = requests[:end]
 	}
-	if tail.file == nil || s.countFittingRequests(tail, requests[:1]) == 0 {
+	if isRepair {
+		if tail, err = w.selectRepairTail(requests); err != nil {
+			return len(requests), err
+		}
+	}
+	if !s.hasRoom(tail, requests) {
 		s.sealFile(tail)
-		if isRepair {
-			err = s.checkRoomForRepairs()
-		}
-		if err == nil {
-			err = w.startFile(tail)
-		}
+		err = w.startFile(tail)
 	}
 	if isRepair && errors.Is(err, ErrFull) { // New objects may still fit, so they get no backoff.
 		return len(requests), err
@@ -216,6 +213,11 @@ func (w *writer) recordOutcome(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.status.Failing = err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, syscall.ENOSPC) && time.Since(w.firstFailedAt) > failingThreshold
+}
+
+// hasRoom reports whether the first of requests fits into the file of tail.
+func (s *Store) hasRoom(tail *logTail, requests []*putRequest) bool {
+	return tail.file != nil && s.countFittingRequests(tail, requests[:1]) > 0
 }
 
 // countFittingRequests returns how many requests form a batch that leaves room for the summary.
