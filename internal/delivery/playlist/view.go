@@ -31,8 +31,9 @@ const (
 	startEntryCount = 3
 	startDuration   = startEntryCount * media.TargetDuration
 	// maxStartHold is how long after its first save a real-time source has reached startDuration, with its jitter.
-	// A source whose segments exceed the target duration needs that much longer for its entries.
 	maxStartHold = startDuration - media.TargetDuration + media.TargetDuration/16
+	// maxEntryHold applies while only the last of startEntryCount entries is missing. It allows for the longest segments.
+	maxEntryHold = maxStartHold + (startEntryCount-1)*(media.MaxSegmentDuration-media.TargetDuration)
 )
 
 // GetFileName returns the last path element of a media playlist in this view.
@@ -116,7 +117,10 @@ func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
 	if held := c.findSegment(c.heldSequence); held != nil {
 		releaseAt := c.getDeadline(held)
 		if c.heldSequence == c.firstSequence {
-			releaseAt = held.savedAt + maxStartHold + (startEntryCount-1)*max(0, held.Info.Duration-media.TargetDuration)
+			releaseAt = held.savedAt + maxStartHold
+			if len(c.segments) == startEntryCount-1 {
+				releaseAt = held.savedAt + maxEntryHold
+			}
 		}
 		if sumDurations(c.segments[c.heldSequence-c.firstSequence:]) < startDuration && !c.hasReached(releaseAt, now) {
 			return records

@@ -177,3 +177,18 @@ func TestLongSegmentsAlsoGetAStartBuffer(t *testing.T) {
 	}
 	require.True(t, o.IsReady(SourceIndex, ViewFilled))
 }
+
+func TestStartBufferDoesNotDependOnTheFirstSegmentsDuration(t *testing.T) {
+	const longest = 4499 * time.Millisecond
+	for _, durations := range [][]time.Duration{{longest, longest}, {4 * time.Second, longest}} {
+		o := newOwner(t)
+		o.saveSegment(4*time.Second, 3_000_000, 1)
+		for _, duration := range durations {
+			o.advance(duration)
+			require.False(t, o.IsReady(SourceIndex, ViewFilled), "ready with %d entries", o.GetNextSequence())
+			o.saveSegment(duration, 3_000_000, 1)
+		}
+		o.advance(time.Millisecond)
+		require.True(t, o.IsReady(SourceIndex, ViewFilled))
+	}
+}
