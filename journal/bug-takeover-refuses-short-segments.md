@@ -8,6 +8,6 @@
 
 **Fix.** The limit counts the segments saved in the last 24 s. The window may reach 192 entries in those 12 s, and slides beyond that also if takeovers follow each other.
 
-**Cost.** A snapshot of such a channel is up to half as large again. After a restart of all servers the saves cannot be dated, so such a publisher can still get 429 for a while.
+**Cost.** A snapshot of such a channel is up to half as large again.
 
 **Test.** `TestTakeoversRefuseNoRealTimeSegmentAndBoundTheWindow`.

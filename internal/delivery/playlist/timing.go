@@ -91,14 +91,16 @@ func (c *Channel) proposeDue(records []Record, now time.Duration) []Record {
 type FindInstantFunc func(revision int64) (instant time.Duration, isKnown bool)
 
 // Recover prepares a channel that was read from the log, and returns the jobs that can still finish.
-// If findInstant cannot date a save, its deadline counts as passed.
+// If findInstant cannot date a save, its deadline counts as passed, and its age is that in a real-time stream.
 func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs []job.Job) {
 	c.EndOutage(now)
 	c.mediaClock, c.initialLead = now-maxBacklog, 0 // They are not stored, and the outage may have been long.
+	laterDuration := sumDurations(c.segments)
 	for _, s := range c.segments {
+		laterDuration -= s.Info.Duration
 		var isKnown bool
 		if s.savedAt, isKnown = findInstant(s.savedRevision); !isKnown {
-			s.savedAt = now - MaxResultTimeout
+			s.savedAt = now - max(MaxResultTimeout, laterDuration)
 		}
 		c.listedAt = min(now, c.getDeadline(s))
 		if now < c.getDeadline(s) {
