@@ -180,6 +180,7 @@ paths:
         - {name: keyframe_interval, in: query, description: "The source's keyframe interval in seconds.", schema: {type: number}}
         - {name: ends_in_gop, in: query, description: "For MPEG-TS: the next segment does not start with an IDR frame.", schema: {type: boolean}}
         - {name: extra_audio, in: query, description: "For MPEG-TS: the publisher has omitted an audio track.", schema: {type: boolean}}
+        - {name: shortened_pause, in: query, description: "For MPEG-TS: the publisher has cut audio during a pause of the video.", schema: {type: boolean}}
         - {name: duration, in: query, description: "Required for `application/octet-stream`: seconds.", schema: {type: number}}
         - {name: source, in: query, description: "Required for `application/octet-stream`.", schema: {type: string, examples: [1080p60]}}
       requestBody:
@@ -235,6 +236,8 @@ paths:
                 properties:
                   end_ticks: {type: integer, description: The 33-bit video DTS after the newest segment. Absent if the channel is offline.}
                   video_only: {type: boolean, description: "True if the playlists are live and have no audio track, else absent. Most players stop where a track appears."}
+                  sample_rate: {type: integer, description: Of the newest segment's audio. Absent if it has none.}
+                  channel_count: {type: integer, description: Of the newest segment's audio. Absent if it has none.}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: postStream

@@ -41,6 +41,7 @@ type upload struct {
 	exactDuration, keyframeInterval time.Duration
 	receiveTime                     time.Time // Of the body's last byte.
 	hasExtraAudio, isRepaired       bool
+	hasShortenedPause               bool
 }
 
 func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher) error {
@@ -124,7 +125,9 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 		return upload{}, newStatusError(http.StatusRequestEntityTooLarge, "body is too large: %d bytes; the limit is %d", r.ContentLength, media.MaxSegmentSize)
 	}
 	query := r.URL.Query()
-	for name, flag := range map[string]*bool{"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio} {
+	for name, flag := range map[string]*bool{
+		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio, "shortened_pause": &u.hasShortenedPause,
+	} {
 		if !query.Has(name) {
 			continue
 		}

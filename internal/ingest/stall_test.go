@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func omitAudio(start, end float64) string {
@@ -72,4 +73,46 @@ func TestBroadcastContinuesLivePlaylistsWithoutAudio(t *testing.T) {
 		require.Empty(t, server.getState().saved[1].Info.AudioCodec, protocol)
 		requireSync(t, segments[2:], signalSeconds)
 	}
+}
+
+func TestPauseIsReportedAsAPause(t *testing.T) {
+	t.Parallel()
+	for protocol, server := range publishOver(t, "http rtmp", encodeNoise(t, 10, 9, "-g 20 -bf 0"+omitVideo(2.5, 7.5))) {
+		warnings := server.getState().status.Warnings
+		require.Len(t, warnings, 1, protocol)
+		require.Contains(t, warnings[0], "video paused", protocol)
+	}
+}
+
+// A capture device that delivers a second of sound at once gives such timestamps if they are read from the wall clock.
+func TestAudioWithTimestampsInBurstsIsKept(t *testing.T) {
+	t.Parallel()
+	for _, period := range []float64{0.5, 1} {
+		input := encodeNoise(t, 10, 12, fmt.Sprintf("-g 20 -b:a 96k -af asetpts=(floor(T/%v)*%[1]v+mod(T\\,%[1]v)/10)/TB", period))
+		expected := mpegtstest.ReadFrames(t, input).Audio
+		actual := mpegtstest.ReadFrames(t, slices.Concat(publishOver(t, "mpegts", input)["mpegts"].getSegments()...)).Audio
+		actual = slices.DeleteFunc(actual, func(frame mpegts.Frame) bool { return len(frame.Data) < 30 }) // Silence.
+		require.InDelta(t, len(expected), len(actual), period*24000/1024, "no later burst confirms the last one")
+		for index := 1; index < len(expected)*5/6; index++ {
+			require.InDelta(t, mpegts.GetAudioTicks(actual[index].Data), actual[index].PTS-actual[index-1].PTS, second/20, "frame %d", index)
+		}
+	}
+}
+
+// A segment lasts at most 4.499 s and needs a picture of its own.
+func TestSoundOfALongPauseIsKept(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
+		input := encodeNoise(t, 10, 10, "-g 20 -bf 0"+omitVideo(2.5, 8.5))
+		require.Zero(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), "seconds of sound are missing")
+	})
+}
+
+// FFmpeg's MPEG-TS muxer writes the last group of frames before a dropout only after it, when their segment is complete.
+func TestSoundBeforeADropoutIsKept(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
+		input := encodeNoise(t, 10, 12, "-g 20"+omitAudio(3, 8))
+		require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
+	})
 }

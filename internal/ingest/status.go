@@ -31,7 +31,7 @@ const (
 )
 
 func appendAudioWarnings(warnings []string, segment segmenter.Segment) []string {
-	if segment.DroppedAudioFrameCount > maxUnreportedAudioDrops {
+	if segment.DroppedAudioFrameCount > maxUnreportedAudioDrops && !segment.FollowsShortenedPause { // The count includes the audio that was cut.
 		warnings = append(warnings, warningDroppedAudio)
 	}
 	if segment.AudioTrackCount > 0 && segment.Silence > maxUnreportedSilence {
@@ -55,7 +55,7 @@ func (s *Service) describeInput(protocol string, info media.SegmentInfo, size in
 	}
 	if info.Recovers {
 		status.Warnings = append(status.Warnings, warningOpenGOP)
-	} else if info.Dependent || keyframeInterval > media.MaxSegmentDuration {
+	} else if info.Dependent && keyframeInterval == 0 || keyframeInterval > media.MaxSegmentDuration { // A pause also divides a short GOP.
 		status.Warnings = append(status.Warnings, warningLongGOP)
 	}
 	if receipt.IsAhead {
@@ -70,6 +70,9 @@ func (s *Service) describeInput(protocol string, info media.SegmentInfo, size in
 func (u *upload) appendWarnings(warnings []string) []string {
 	if u.hasExtraAudio {
 		warnings = append(warnings, warningAudioTracks)
+	}
+	if u.hasShortenedPause {
+		warnings = append(warnings, warningPause)
 	}
 	if u.isRepaired {
 		warnings = append(warnings, warningRepaired)

@@ -7,6 +7,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -65,11 +66,16 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 		return err
 	}
 	var timeline struct {
-		EndTicks    *int64 `json:"end_ticks,omitempty"`
-		IsVideoOnly bool   `json:"video_only,omitempty"`
+		EndTicks     *int64 `json:"end_ticks,omitempty"`
+		IsVideoOnly  bool   `json:"video_only,omitempty"`
+		SampleRate   int    `json:"sample_rate,omitempty"`
+		ChannelCount int    `json:"channel_count,omitempty"`
 	}
 	if exists {
 		timeline.EndTicks, timeline.IsVideoOnly = &previous.EndTicks, previous.IsVideoOnly
+		var format media.Format
+		previous.Audio.Describe(&format)
+		timeline.SampleRate, timeline.ChannelCount = format.SampleRate, format.ChannelCount
 	}
 	httpapi.WriteJSON(w, http.StatusOK, timeline)
 	return nil

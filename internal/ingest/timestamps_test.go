@@ -219,6 +219,21 @@ func publishAll(t *testing.T, server *testServer, protocol string, inputs ...[]b
 	}
 }
 
+func TestAudioTrackSurvivesAReconnectWithoutIt(t *testing.T) {
+	t.Parallel()
+	first, second := encodeClips(t, clip{seconds: 2, options: "-ar 44100"}), encodeClips(t, clip{seconds: 4, options: "-an"})
+	for _, protocol := range []string{"mpegts", "rtmp", "srt", "http"} {
+		server := publishInTurn(t, protocol, first, second)
+		saved := server.getState().saved
+		require.Len(t, saved, 2)
+		require.Equal(t, saved[0].Info.Format, saved[1].Info.Format, protocol)
+		require.Empty(t, findBeeps(t, server.getSegments()[1:]))
+		stream, err := mpegts.Demux(server.getSegments()[1])
+		require.NoError(t, err)
+		require.InDelta(t, 4*44100/1024, len(stream.Audio), 4)
+	}
+}
+
 // Players can neither add nor remove a track, so findBeeps requires one in every segment.
 func TestAudioTrackExistsBeforeAndAfterTheInputHasOne(t *testing.T) {
 	t.Parallel()
@@ -238,9 +253,7 @@ func TestAudioTrackExistsBeforeAndAfterTheInputHasOne(t *testing.T) {
 			requireSync(t, segments[:last], signalSeconds-6)
 			require.Empty(t, findBeeps(t, segments[last:]))
 			require.InDelta(t, 2*saved[last].Info.SampleRate/1024, len(mpegtstest.ReadFrames(t, segments[last]).Audio), 4)
-			if protocol != "http" { // push does not know the previous format.
-				require.Equal(t, 44100, saved[last].Info.SampleRate)
-			}
+			require.Equal(t, 44100, saved[last].Info.SampleRate)
 		})
 	}
 }

@@ -204,16 +204,20 @@ func requireSameTransport(t *testing.T, description encoder.Description, sourceD
 		timestamps = append(timestamps, frame.PTS)
 	}
 	slices.Sort(timestamps)
-	expected := slices.Clone(rendition.Video)
-	for index := range expected {
-		expected[index].DTS = source.Video[index*description.Output.FrameDivisor].DTS
-	}
-	mpegts.LimitDTSSteps(expected)
-	for index, rank := range mpegts.RankByPTS(rendition.Video) {
-		frame := rendition.Video[index]
+	ranks, divisor := mpegts.RankByPTS(rendition.Video), description.Output.FrameDivisor
+	for index, rank := range ranks {
+		frame, sourceDTS := rendition.Video[index], source.Video[index*divisor].DTS
 		require.LessOrEqual(t, frame.DTS, frame.PTS)
-		require.Equal(t, timestamps[rank*description.Output.FrameDivisor], frame.PTS)
-		require.Equal(t, expected[index].DTS, frame.DTS)
+		require.Equal(t, timestamps[rank*divisor], frame.PTS)
+		// The source's DTS stays, unless its step nears twice the previous frame's duration, at which browsers stall.
+		if index > 0 && index < len(ranks)-1 && ranks[index-1] < len(ranks)-1 {
+			previous := rendition.Video[index-1]
+			if duration := timestamps[(ranks[index-1]+1)*divisor] - previous.PTS; sourceDTS-previous.DTS > duration*15/8 {
+				require.Equal(t, duration*15/8, frame.DTS-previous.DTS)
+				continue
+			}
+		}
+		require.Equal(t, sourceDTS, frame.DTS)
 	}
 	info, err := mpegts.Probe(result)
 	require.NoError(t, err)

@@ -46,12 +46,30 @@ func (a *audioTrack) push(frame mpegts.Frame, now int64) {
 		step = 0
 	}
 	a.frameQueue.push(queuedFrame{Frame: mpegts.Frame{PTS: frame.PTS}, arrivalTime: now, step: step}, nil, frame.Data)
+	a.spreadBurst()
 	if !a.hasFrames || a.frames[len(a.frames)-1].hasStep() || now-a.arrivalTime > maxAudioWait {
 		a.restartWindow(now)
 	}
 	a.hasFrames, a.inputPTS, a.inputEnd, a.arrivalTime = true, frame.PTS, frame.PTS+ticks, now
 	a.latestArrivalTime, a.laterFrameCount = now, 0
 	a.ticksSinceVideo += ticks
+}
+
+// spreadBurst undoes the backward steps of unmapped frames if the latest frame's forward step cancels them. Such
+// frames were dated when they were read, in a burst. They would overlap, although their samples fill the time exactly.
+func (a *audioTrack) spreadBurst() {
+	frames := a.frames[a.mappedCount:]
+	last := len(frames) - 1
+	for first, sum := last-1, frames[last].step; first >= 0 && sum > maxJitter && sum < maxAudioSkew; first-- {
+		if sum += frames[first].step; frames[first].hasStep() && getDistance(sum, 0) <= maxJitter {
+			var shift int64
+			for index := first; index < last; index++ {
+				shift += frames[index].step
+				frames[index].PTS, frames[index].step = frames[index].PTS-shift, 0
+			}
+			frames[last].step = sum
+		}
+	}
 }
 
 // dateEarlyFrames gives the frames that preceded the video an arrival time.
@@ -117,11 +135,12 @@ func (a *audioTrack) shortenPause(clock *videoClock, endPTS, shift int64) {
 
 // settleFrames maps the frames that still wait for evidence about an earlier step, before a jump of the video
 // changes clock.offset. It takes only those whose timestamps agree with the video that they arrived with.
+// A backward step may be that same jump, in audio that leads.
 func (a *audioTrack) settleFrames(clock *videoClock) {
 	offset := clock.offset + a.confirmed
 	for a.isMapped && a.mappedCount < len(a.frames) {
 		frame := &a.frames[a.mappedCount]
-		if pts := frame.PTS + offset; !frame.hasStep() && a.offset != offset || pts > clock.getTime()+maxEvenStep ||
+		if pts := frame.PTS + offset; !frame.hasStep() && a.offset != offset || frame.step < -maxJitter || pts > clock.getTime()+maxEvenStep ||
 			getDistance(pts, frame.arrivalTime+a.getUsualLead()) > maxAudioWait+clock.gapTicks {
 			return
 		}

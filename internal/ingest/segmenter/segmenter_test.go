@@ -244,18 +244,28 @@ func FuzzTimestamps(f *testing.F) {
 	})
 }
 
+// writeAccessUnits lets the demuxer divide a frame that may hold a second access unit, because WriteVideo takes one.
+func writeAccessUnits(checked *checkedSegmenter, frame mpegts.Frame) error {
+	for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
+		if mpegts.IsSlice(unitType) && bytes.Contains(unit, []byte{0, 0, 1}) {
+			demuxer := mpegts.NewDemuxer(checked)
+			if _, err := demuxer.Write(mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: []mpegts.Frame{frame}})); err != nil {
+				return err
+			}
+			return demuxer.Flush()
+		}
+	}
+	return checked.WriteVideo(frame)
+}
+
 func FuzzAccessUnits(f *testing.F) {
 	f.Add(mpegtstest.NewVideoFrame(0, 0, true, 9).Data, []byte(mpegtstest.PPS+"\x01\x00\x00\x01\x06\x05\x00\x00\x01\x41\x9a"))
+	f.Add(slices.Repeat(mpegtstest.NewVideoFrame(0, 0, true, 9).Data, 2), slices.Repeat(mpegtstest.NewVideoFrame(0, 0, false, 9).Data, 2))
 	f.Fuzz(func(t *testing.T, first, later []byte) {
 		checked := newCheckedSegmenter(t)
 		for index, data := range [][]byte{first, later, later, first} {
-			for unitType, unit := range mpegts.IterateHeaders(data) {
-				if mpegts.IsSlice(unitType) && bytes.Contains(unit, []byte{0, 0, 1}) {
-					t.Skip("WriteVideo takes one access unit, and does not scan for a second")
-				}
-			}
 			ticks := int64(index) * 3 * second
-			if checked.WriteVideo(mpegts.Frame{PTS: ticks, DTS: ticks, Data: data}) != nil {
+			if writeAccessUnits(checked, mpegts.Frame{PTS: ticks, DTS: ticks, Data: data}) != nil {
 				break
 			}
 		}

@@ -41,9 +41,7 @@ type Attempt struct {
 
 	serverIndex int
 	isHedge     bool
-	// The answer to a GET.
-	endTicks    *int64
-	isVideoOnly bool
+	timeline    timelineFields
 }
 
 // RefusedError is a response that no retry can change.
@@ -63,10 +61,17 @@ type request struct {
 	body                      []byte
 }
 
+// timelineFields is the answer to a GET.
+type timelineFields struct {
+	EndTicks     *int64 `json:"end_ticks"`
+	IsVideoOnly  bool   `json:"video_only"`
+	SampleRate   int    `json:"sample_rate"`
+	ChannelCount int    `json:"channel_count"`
+}
+
 type responseFields struct {
+	timelineFields
 	Sequence      *int64 `json:"sequence"`
-	EndTicks      *int64 `json:"end_ticks"`
-	IsVideoOnly   bool   `json:"video_only"`
 	Error         string `json:"error"`
 	ExpectedIndex int64  `json:"expected_index"`
 }
@@ -80,7 +85,7 @@ func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader
 	attempt.StartTime = time.Now()
 	var fields responseFields
 	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt, r, body, &fields)
-	attempt.endTicks, attempt.isVideoOnly = fields.EndTicks, fields.IsVideoOnly
+	attempt.timeline = fields.timelineFields
 	if fields.Sequence != nil {
 		attempt.Sequence = *fields.Sequence
 	}

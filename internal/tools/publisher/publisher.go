@@ -67,6 +67,8 @@ type Segment struct {
 	EndsInGOP bool
 	// AudioTrackCount is the number of audio tracks in the input from which Data was cut.
 	AudioTrackCount int
+	// FollowsShortenedPause is set once the audio during a long pause of the input's video has been cut.
+	FollowsShortenedPause bool
 }
 
 // encodeQuery returns "" or a query with its question mark.
@@ -89,6 +91,9 @@ func (s Segment) encodeQuery() string {
 	}
 	if s.EndsInGOP {
 		query.Set("ends_in_gop", "true")
+	}
+	if s.FollowsShortenedPause {
+		query.Set("shortened_pause", "true")
 	}
 	if s.AudioTrackCount > 1 {
 		query.Set("extra_audio", "true")

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -42,7 +43,7 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 			source.hasSegment = true
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
-				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount,
+				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, FollowsShortenedPause: segment.FollowsShortenedPause,
 			})
 			return nil
 		},
@@ -54,10 +55,15 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 // findPrevious ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
 func (p *Publisher) findPrevious(ctx context.Context) (previous segmenter.Previous, exists bool) {
 	attempt, err := p.sendUntilAnswered(ctx, request{method: http.MethodGet, path: "/v1/ingest/" + p.options.Channel})
-	if err != nil || attempt.endTicks == nil {
+	timeline := attempt.timeline
+	if err != nil || timeline.EndTicks == nil {
 		return previous, false
 	}
-	return segmenter.Previous{EndTicks: *attempt.endTicks, IsVideoOnly: attempt.isVideoOnly}, true
+	previous = segmenter.Previous{EndTicks: *timeline.EndTicks, IsVideoOnly: timeline.IsVideoOnly}
+	if timeline.SampleRate > 0 {
+		previous.Audio = mpegts.FindAudioConfig(media.Format{AudioCodec: mpegts.DefaultAudioCodec, SampleRate: timeline.SampleRate, ChannelCount: timeline.ChannelCount})
+	}
+	return previous, true
 }
 
 // ReadSegment implements Source.
