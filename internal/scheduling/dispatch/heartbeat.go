@@ -67,6 +67,9 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	s.id, s.slots, s.lastHeard = d.lastWorkerID, heartbeat.Slots, monotonic.Now()
 	d.sessions[s.id], d.sessionsByIdentity[s.identity] = s, s
 	hello := scheduler.Worker{ID: s.id, Pool: s.identity.Pool, Slots: s.slots, Unreachable: s.unreachable, Running: appendProgress(nil, heartbeat)}
+	for _, attempt := range heartbeat.Attempts {
+		hello.Held = append(hello.Held, attempt.Bundle)
+	}
 	d.scheduler.AddWorker(s.lastHeard, hello)
 	s.encodedBundles, s.previousBundles = make(map[job.Bundle]bool), make(map[job.Bundle]bool)
 	s.checks = make(map[job.Bundle]chan workerproto.State)

@@ -61,6 +61,7 @@ func (s *Scheduler) startAttempt(g *segment, sized assignment, w *worker) *attem
 	}
 	a := s.addAttempt(w, sized)
 	a.hadFreeSlot = w.freeAt <= s.now
+	a.isInherited = slices.Contains(w.heldBundles, sized.Bundle)
 	a.isFirstTry = !g.hasLostPart && !s.isLateStart(g, s.now)
 	s.bindAttempt(a, g)
 	if w.isMeasured() {
@@ -178,7 +179,7 @@ func (s *Scheduler) finishEncode(a *attempt, encodeTime time.Duration) {
 	if a.phase == uploading {
 		return
 	}
-	// A worker may be assigned a bundle that it has encoded for an earlier server, and is sending again.
+	// An encode that is longer than the attempt began before it, even if Worker.Held does not list the bundle.
 	a.isInherited = a.isInherited || encodeTime > s.now-a.assignedAt+TickInterval
 	a.encodeTime = min(max(encodeTime, time.Microsecond), max(s.now-a.assignedAt, time.Microsecond))
 	s.checkEncode(a, a.encodeTime)

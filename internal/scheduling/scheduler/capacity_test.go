@@ -77,17 +77,30 @@ func TestRenditionCostsAreLearned(t *testing.T) {
 }
 
 func TestResultThatWasEncodedForAnEarlierServerProvesNoCapacity(t *testing.T) {
-	f := newFixture(t)
-	j := f.newJob(0, 2*time.Second, time.Minute)
-	held := job.NewBundle(j.ID)
-	f.AddWorker(f.time, Worker{ID: 1, Slots: 1})
-	f.heartbeats[1] = nil
-	f.AddJob(f.time, j)
-	f.requireAssignment(f.advance(TickInterval), 1, held)
-	f.advance(TickInterval)
-	f.deliverResult(1, held, 2*time.Second)
-	require.Zero(t, f.GetLoad(f.time).Capacity)
+	for name, test := range map[string]struct {
+		isListed   bool
+		encodeTime time.Duration
+	}{
+		"short encode, listed in Held": {true, TickInterval},
+		"long encode, not listed":      {false, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			j := f.newJob(0, 2*time.Second, time.Minute)
+			held, hello := job.NewBundle(j.ID), Worker{ID: 1, Slots: 1}
+			if test.isListed {
+				hello.Held = []job.Bundle{held}
+			}
+			f.AddWorker(f.time, hello)
+			f.heartbeats[1] = nil
+			f.AddJob(f.time, j)
+			f.requireAssignment(f.advance(TickInterval), 1, held)
+			f.advance(TickInterval)
+			f.deliverResult(1, held, test.encodeTime)
+			require.Zero(t, f.GetLoad(f.time).Capacity)
 
-	f.runJob(2*time.Second, 2*time.Second)
-	require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
+			f.runJob(2*time.Second, 2*time.Second)
+			require.InEpsilon(t, unitSpeed, f.GetLoad(f.time).Capacity, 0.01)
+		})
+	}
 }

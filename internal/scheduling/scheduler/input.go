@@ -24,8 +24,7 @@ func (s *Scheduler) isCredible(w *worker) bool {
 	return w.meter.provenSlotCount > 0 && s.now >= w.refutedUntil
 }
 
-// recordInputFailure rejects a job only after it has failed alone: on every worker, or on
-// enough credible ones and on the one that has delivered the channel's latest result.
+// recordInputFailure counts a worker as a job's reporter only if the job has failed alone.
 func (s *Scheduler) recordInputFailure(a *attempt) {
 	g := a.segment
 	g.inputFailures = append(g.inputFailures, a)
@@ -37,11 +36,32 @@ func (s *Scheduler) recordInputFailure(a *attempt) {
 		if t.reporters = append(t.reporters, a.worker.id); s.isCredible(a.worker) {
 			t.credibleCount++
 		}
-		isUnanimous := !slices.ContainsFunc(s.workers, func(w *worker) bool { return !slices.Contains(t.reporters, w.id) })
-		if isUnanimous || t.credibleCount >= maxInputFailureCount && s.findWitness(g, t) == nil {
-			s.counters.RejectedInputs++
-			s.closeTask(g, t)
-			s.actions = append(s.actions, Action{Kind: ActionRejectInput, Jobs: []*job.Job{&t.Job}})
+		s.reviewInputErrors(g, t)
+	}
+}
+
+// reviewInputErrors rejects a job that has failed on every worker with slots, or on enough credible
+// ones and on the one that has delivered the channel's latest result.
+func (s *Scheduler) reviewInputErrors(g *segment, t *task) {
+	canRefute := func(w *worker) bool {
+		isEncoding := slices.ContainsFunc(w.attempts, func(a *attempt) bool { return a.segment == g })
+		// A credible worker without slots still outweighs reporters that are not credible.
+		return !slices.Contains(t.reporters, w.id) && (w.slots > 0 || isEncoding || t.credibleCount == 0 && s.isCredible(w))
+	}
+	if !slices.ContainsFunc(s.workers, canRefute) || t.credibleCount >= maxInputFailureCount && s.findWitness(g, t) == nil {
+		s.counters.RejectedInputs++
+		s.closeTask(g, t)
+		s.actions = append(s.actions, Action{Kind: ActionRejectInput, Jobs: []*job.Job{&t.Job}})
+	}
+}
+
+// reviewQueuedInputErrors is called when a worker loses its slots, because a rejection may have waited only for it.
+func (s *Scheduler) reviewQueuedInputErrors() {
+	for _, g := range slices.Clone(s.queue) { // A rejection may dequeue its segment.
+		for rendition := range g.pending.All() {
+			if t := g.tasks[rendition]; len(t.reporters) > 0 {
+				s.reviewInputErrors(g, t)
+			}
 		}
 	}
 }

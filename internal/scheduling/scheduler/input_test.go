@@ -81,3 +81,35 @@ func TestOnlyTheLatestWorkerOfAChannelCanConfirmItsRejection(t *testing.T) {
 	_, isRejected = f.runWithInputErrors(4, 1, 2, 3, 4, 5)
 	require.True(t, isRejected)
 }
+
+func TestWorkerWithoutSlotsDelaysNoRejection(t *testing.T) {
+	for name, isPausedFirst := range map[string]bool{"paused before the error": true, "paused after the error": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.addMeasuredWorkers(2, 1)
+			if isPausedFirst {
+				f.SetSlots(f.time, 2, 0)
+			}
+			id := f.addJob(0, time.Second, timeout)
+			f.requireAssignment(f.takeActions(), 1, id)
+			f.FailAttempt(f.time, 1, id, FailureInput)
+			if !isPausedFirst {
+				f.SetSlots(f.time, 2, 0)
+			}
+			require.Equal(t, []step{{ActionRejectInput, 0, id}}, summarizeActions(f.takeActions()))
+		})
+	}
+}
+
+func TestWorkerThatHasDeliveredNothingRejectsNoInputWhileACredibleOneIsPaused(t *testing.T) {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1)
+	f.SetSlots(f.time, 1, 0)
+	f.addWorker(2, 1)
+	id := f.addJob(0, time.Second, timeout)
+	f.requireAssignment(f.takeActions(), 2, id)
+	f.FailAttempt(f.time, 2, id, FailureInput)
+	require.Empty(t, f.advance(DefaultHeartbeatInterval))
+	f.SetSlots(f.time, 1, 1)
+	f.requireAssignment(f.advance(TickInterval), 1, id)
+}

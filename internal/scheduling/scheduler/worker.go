@@ -20,6 +20,8 @@ type Worker struct {
 	Slots int
 	// Running lists the bundles that the worker received from an earlier server and is still encoding.
 	Running []Progress
+	// Held lists all bundles that it has from an earlier server, including those that it is uploading.
+	Held []job.Bundle
 	// Unreachable is a server to which the worker has failed to move, or 0.
 	Unreachable cluster.ServerID
 }
@@ -49,6 +51,8 @@ type worker struct {
 	attempts  []*attempt // In order of assignment.
 	// attemptStorage backs attempts for most workers, which saves a cache miss per heartbeat.
 	attemptStorage [4]*attempt
+	// heldBundles is Worker.Held. If one of them is assigned here too, its result may arrive at once.
+	heldBundles []job.Bundle
 
 	lease
 	trust
@@ -126,6 +130,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	w := &worker{
 		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
 		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), unreachable: hello.Unreachable, addedAt: s.now,
+		heldBundles: hello.Held,
 	}
 	w.attempts = w.attemptStorage[:0]
 	s.workersByID[w.id] = w
@@ -162,6 +167,9 @@ func (s *Scheduler) SetSlots(now time.Duration, id WorkerID, slots int) {
 	if w := s.renewLease(now, id); w != nil {
 		w.slots = min(max(slots, 0), MaxSlotCount)
 		s.cancelAttempts(w, func(a *attempt) bool { return a.phase == waiting })
+		if w.slots == 0 {
+			s.reviewQueuedInputErrors()
+		}
 	}
 }
 
