@@ -7,3 +7,4 @@
 - **Cost.** A suspicious result costs each verifier a whole slice instead of 20 frames, and is inconclusive if any frame of it is hard. A right result costs the same. Renditions of such sources can exceed their bitrate: 101 instead of 59 kbit/s with MPEG-TS. Flashes just above those limits still lose frames, and now accuse no worker.
 - **Tried.** A limit of 51 at every bitrate took noise to four times the advertised bitrate.
 - **Test.** `TestVerifyAccusesNoWorkerOfWhatTheBitrateCannotCarry`, `TestRenditionsOfALowBitrateSourceShowIt`.
+- **Later.** This fix caused two bugs, whose fixes narrow both of its rules: [one](bug-noise-hides-wrong-worker.md) in verification, and [one](bug-low-ladder-loses-cap.md) in the bitrate.

@@ -25,8 +25,9 @@ var errReordering = errors.New("frame order is invalid")
 type Encoder struct {
 	options Options
 	scaler  string
-	// rateReduction is the share by which x264 stays below each output's bitrate, with otherwise equal settings.
-	rateReduction float64
+	// isReference selects the worst rate control that a right worker may have, for a verifier's own encode:
+	// x264 gets referenceRateShare of each output's bitrate, and no quantizer limit, which other codecs lack too.
+	isReference bool
 }
 
 // New validates the options and proves with a short encode that they give right pictures on this machine.
@@ -95,7 +96,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	line := source.newTimeline(frames, func(rank int) bool {
 		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })
 	})
-	hints := source.measureContent(frames)
+	hints := source.measureContent(request.Info, frames)
 
 	var plans []outputPlan
 	var writers []io.Writer

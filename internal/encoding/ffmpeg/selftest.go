@@ -18,6 +18,8 @@ import (
 //go:embed sample.ts
 var sample []byte
 
+const sampleFrameCount = 8
+
 // drawSampleThumbnails does not depend on FFmpeg, so a wrong decoder cannot agree with itself.
 func drawSampleThumbnails(frameCount int) (thumbnails []byte) {
 	appendPlane := func(width, height int, getValue func(x, y int) int) {
@@ -54,10 +56,10 @@ func (e *Encoder) encodeSample(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	difference, err := e.compareResult(ctx, results[0], info.FrameCount, media.FrameRange{End: info.FrameCount}, drawSampleThumbnails(info.FrameCount))
+	differences, err := e.compareResult(ctx, results[0], info.FrameCount, media.FrameRange{End: info.FrameCount}, drawSampleThumbnails(info.FrameCount))
 	if errors.Is(err, errUndecodable) {
 		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, err)
-	} else if err == nil && difference > maxDifference {
+	} else if difference := findLargestDifference(differences); difference > maxDifference {
 		return fmt.Errorf("%w: its pictures are wrong by %.1f levels, expected at most %d", encoder.ErrWrongPictures, difference, maxDifference)
 	}
 	return err

@@ -24,18 +24,25 @@ const (
 	comparedFrameCount = 4
 	// maxDifference is the root mean square, in 8-bit levels, up to which two thumbnails are the same picture.
 	maxDifference = 5
-	// A verifier's own encode has ownRateReduction less bitrate, because installations exhaust their buffers
-	// at different frames. A wrong result differs ownDifferenceFactor times as much as its worst frame.
-	ownRateReduction, ownDifferenceFactor = 0.2, 3
+	// Installations exhaust their buffers at different frames. So a verifier's own encode has referenceRateShare
+	// of the bitrate, and a wrong result differs ownDifferenceFactor times as much as the worst own frame
+	// within ownMarginFrameCount of the compared ones.
+	referenceRateShare, ownDifferenceFactor, ownMarginFrameCount = 0.8, 3, 16
+	// failureRoundCount is the number of rounds in which confirmDecoderFailure must reproduce a failure.
+	// Failures at random pass a round with a probability of at most 15%.
+	failureRoundCount = 5
 )
 
 // errUndecodable marks a track for which the decoder logged an error or gave no picture.
 var errUndecodable = errors.New("video does not decode cleanly")
 
+// errDecoderExit marks a nonzero exit status, whose cause may be the track or a shortage of threads or memory.
+var errDecoderExit = errors.New("decoder failed")
+
 // Verify implements encoder.Verifier.
 //
 // A result that differs from its source may still be right: noise at a low bitrate has no better
-// encoding. So Verify then encodes the whole slice itself, and calls the result wrong only if all of its own frames are
+// encoding. So Verify then encodes the whole slice itself, and calls the result wrong only if its own frames there are
 // far closer. For the same reason, a worker whose own pictures are wrong accuses no other.
 func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	output, frames := sample.Output, findResultFrames(sample.Description)
@@ -54,38 +61,45 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 		return fmt.Errorf("source: %w", err)
 	}
 	frameCount := output.SelectFrames(sample.Info.FindFrames(media.Slice{})).Count()
-	difference, resultErr := e.compareResult(ctx, sample.Result, frameCount, window, expected)
+	differences, resultErr := e.compareResult(ctx, sample.Result, frameCount, window, expected)
+	difference := findLargestDifference(differences)
 	if (resultErr == nil && difference <= maxDifference) || (resultErr != nil && !errors.Is(resultErr, errUndecodable)) {
 		return resultErr
 	}
 
-	ownDifference, err := e.measureOwnResult(ctx, sample.Description, source)
-	switch {
-	case err != nil:
+	reference := *e
+	reference.isReference = true
+	ownDifferences, err := reference.measureOwnResult(ctx, sample.Description, source)
+	if err != nil {
 		return fmt.Errorf("own result: %w", err)
-	case ownDifference > maxDifference:
+	}
+	findOwnDifference := func(margin int) float64 {
+		return findLargestDifference(ownDifferences[max(0, window.Start-margin-frames.Start) : min(frames.End, window.End+margin)-frames.Start])
+	}
+	ownDifference := findOwnDifference(ownMarginFrameCount)
+	switch isFarOff := difference > maxDifference+ownDifferenceFactor*ownDifference; {
+	case findOwnDifference(0) > maxDifference, !isFarOff && resultErr == nil && ownDifference > maxDifference:
 		return fmt.Errorf("own result differs from the source by %.1f levels, and the checked one by %.1f", ownDifference, difference)
 	case resultErr != nil:
 		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
-	case difference > maxDifference+ownDifferenceFactor*ownDifference:
+	case isFarOff:
 		return fmt.Errorf("%w: frames %d to %d differ from the source by %.1f levels, expected about %.1f",
 			encoder.ErrWrongPictures, window.Start, window.End-1, difference, ownDifference)
 	}
 	return nil
 }
 
-// measureOwnResult encodes a slice as its worker did, and returns the largest difference of any frame from the source.
+// measureOwnResult encodes a slice as its worker did, and returns the difference of each frame from the source.
 // A shorter encode would not do: its rate control has a full buffer where the worker's had none left.
-func (e *Encoder) measureOwnResult(ctx context.Context, description encoder.Description, source *track) (float64, error) {
-	own, frames := *e, findResultFrames(description)
-	own.rateReduction = ownRateReduction
-	videos, err := own.encodeVideos(ctx, encoder.NewRequest(description), source, description.Info.FindFrames(description.Slice))
+func (e *Encoder) measureOwnResult(ctx context.Context, description encoder.Description, source *track) ([]float64, error) {
+	frames := findResultFrames(description)
+	videos, err := e.encodeVideos(ctx, encoder.NewRequest(description), source, description.Info.FindFrames(description.Slice))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	expected, err := e.decodeThumbnails(ctx, source, findSourceFrames(frames, description.Output), description.Output)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	result := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: videos[0]})
 	return e.compareResult(ctx, result, frames.Count(), media.FrameRange{End: frames.Count()}, expected)
@@ -99,17 +113,41 @@ func findSourceFrames(frames media.FrameRange, output media.Output) media.FrameR
 	return media.FrameRange{Start: frames.Start * output.FrameDivisor, End: (frames.End-1)*output.FrameDivisor + 1}
 }
 
-// compareResult returns the difference between a window of a result's frames and the expected thumbnails.
-func (e *Encoder) compareResult(ctx context.Context, result []byte, frameCount int, window media.FrameRange, expected []byte) (float64, error) {
+// compareResult returns the differences between a window of a result's frames and the expected thumbnails.
+func (e *Encoder) compareResult(ctx context.Context, result []byte, frameCount int, window media.FrameRange, expected []byte) ([]float64, error) {
+	decode := func() ([]byte, error) { return e.decodeResult(ctx, result, frameCount, window) }
+	actual, err := decode()
+	if errors.Is(err, errDecoderExit) {
+		actual, err = e.confirmDecoderFailure(ctx, decode)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return measureDifferences(expected, actual), nil
+}
+
+// confirmDecoderFailure repeats a decode that ended with errDecoderExit, and returns its first other outcome. It adds
+// errUndecodable only if every repetition fails, while the sample decodes in between.
+func (e *Encoder) confirmDecoderFailure(ctx context.Context, decode func() ([]byte, error)) (thumbnails []byte, err error) {
+	for range failureRoundCount {
+		for range 2 {
+			if thumbnails, err = decode(); !errors.Is(err, errDecoderExit) {
+				return thumbnails, err
+			}
+		}
+		if _, err := e.decodeResult(ctx, sample, sampleFrameCount, media.FrameRange{End: sampleFrameCount}); err != nil {
+			return nil, errors.New("decoder fails on a valid sample: " + err.Error()) // Not wrapped: it says nothing about the result.
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", errUndecodable, err)
+}
+
+func (e *Encoder) decodeResult(ctx context.Context, result []byte, frameCount int, window media.FrameRange) ([]byte, error) {
 	rendition, err := openTrack(media.SegmentInfo{Duration: media.TargetDuration, FrameCount: frameCount}, media.FrameRange{End: frameCount}, nil, result)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", errUndecodable, err)
+		return nil, fmt.Errorf("%w: %w", errUndecodable, err)
 	}
-	actual, err := e.decodeThumbnails(ctx, rendition, window, media.Output{FrameDivisor: 1})
-	if err != nil {
-		return 0, err
-	}
-	return measureDifference(expected, actual), nil
+	return e.decodeThumbnails(ctx, rendition, window, media.Output{FrameDivisor: 1})
 }
 
 // decodeThumbnails returns the pictures that output takes from a range of frames, whose first it takes.
@@ -127,16 +165,22 @@ func (e *Encoder) decodeThumbnails(ctx context.Context, video *track, frames med
 	case errors.Is(err, errInterrupted):
 		return nil, err
 	case err != nil:
-		return nil, fmt.Errorf("%w: %w", errUndecodable, err)
+		return nil, fmt.Errorf("%w: %w", errDecoderExit, err)
 	case len(log) > 0 || thumbnails.Len() != expectedSize:
 		return nil, fmt.Errorf("%w: thumbnails have %d bytes of %d; log: %q", errUndecodable, thumbnails.Len(), expectedSize, log)
 	}
 	return thumbnails.Bytes(), nil
 }
 
-// measureDifference returns the largest root mean square difference of any plane of any thumbnail.
-func measureDifference(expected, actual []byte) (difference float64) {
+// findLargestDifference returns 0 for no differences.
+func findLargestDifference(differences []float64) float64 {
+	return slices.Max(append([]float64{0}, differences...))
+}
+
+// measureDifferences returns, for each thumbnail, the largest root mean square difference of any plane.
+func measureDifferences(expected, actual []byte) (differences []float64) {
 	for offset := 0; offset < len(expected); {
+		difference := 0.0
 		for _, size := range []int{thumbnailLumaSize, thumbnailLumaSize / 4, thumbnailLumaSize / 4} {
 			sum := 0
 			for end := offset + size; offset < end; offset++ {
@@ -145,6 +189,7 @@ func measureDifference(expected, actual []byte) (difference float64) {
 			}
 			difference = max(difference, math.Sqrt(float64(sum)/float64(size)))
 		}
+		differences = append(differences, difference)
 	}
-	return difference
+	return differences
 }

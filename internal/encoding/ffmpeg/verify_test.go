@@ -1,6 +1,8 @@
 package ffmpeg
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // buildSample has e encode the request's slice, which ends the segment, and a right worker the rest.
@@ -121,9 +124,9 @@ func TestRenditionsOfALowBitrateSourceShowIt(t *testing.T) {
 		request.Outputs = []media.Output{output.LimitBitrate(request.Info.Format, 8*request.Info.VideoSize/4)} // As with a keyframe every 4 s.
 		source, err := openSource(request.Describe(0), nil, request.Source)
 		require.NoError(t, err)
-		difference, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source)
+		differences, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source)
 		require.NoError(t, err)
-		require.Less(t, difference, 3.0*maxDifference, pattern)
+		require.Less(t, findLargestDifference(differences), 3.0*maxDifference, pattern)
 	}
 }
 
@@ -134,4 +137,51 @@ func TestFailureThatAWorkersArgumentsCauseIsNoInputError(t *testing.T) {
 	_, err := misconfigured.Encode(t.Context(), buildMotionRequest(t, "-bf 0"))
 	require.ErrorContains(t, err, "B-frames")
 	require.NotErrorIs(t, err, encoder.ErrInput)
+}
+
+const binaryNoise = "color=gray:s=120x68:r=30,geq=lum='255*gt(random(1),0.5)':cb='255*random(2)':cr='255*random(3)',scale=480:270:flags=neighbor"
+
+func TestVerifyFindsWrongResultsBetweenBurstsOfNoise(t *testing.T) {
+	t.Parallel()
+	source := runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=480x270:r=30 -f lavfi -i "+binaryNoise+" -filter_complex overlay=enable='between(n,20,35)' -t 3 -c:v libx264 -preset superfast -pix_fmt yuv420p -f mpegts -")
+	request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000})
+	for filter, seed := range map[string]uint64{"drawbox=t=fill": 4, "hue=s=0": 88} {
+		wrong := *newEncoder(t)
+		wrong.options.Filter = filter
+		sample := buildSample(t, &wrong, request)
+		sample.Seed = seed
+		require.ErrorIs(t, newEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures, filter)
+	}
+	sample := buildSample(t, newOtherEncoder(t), request)
+	sample.Seed = 30
+	require.NotErrorIs(t, newEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures)
+}
+
+func TestLowBitrateOfALadderCapsANoisySource(t *testing.T) {
+	t.Parallel()
+	const seconds, bitrate = 2, 90_000
+	source := runFFmpeg(t, nil, fmt.Sprintf("-f lavfi -i %s -t %d -c:v libx264 -preset superfast -pix_fmt yuv420p -b:v 4M -f mpegts -", binaryNoise, seconds))
+	result, err := newEncoder(t).encodeOutput(t.Context(), buildRequest(t, [][]byte{source}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: bitrate}))
+	require.NoError(t, err)
+	info, err := mpegts.Probe(result)
+	require.NoError(t, err)
+	require.Less(t, 8*info.VideoSize/seconds, bitrate*5/4)
+}
+
+// The job's encode is the program's start 1, the sample's is start 2, and the later starts decode.
+func TestOnlyARepeatableDecoderFailureMeansWrongPictures(t *testing.T) {
+	for condition, isWrong := range map[string]bool{
+		"count == 3":                  false,
+		"count >= 3":                  false,
+		"count % 2 == 1":              false,
+		"count >= 3 && count != 6":    false,
+		"count == 3 || count % 3 > 0": true, // Of the decodes, only those of the valid sample succeed.
+	} {
+		script := fmt.Sprintf(`echo >>"$0.starts"; count=$(wc -l <"$0.starts"); [ $((count == 1 || count > 2 && (%s))) = 1 ] && exit 1; exec %s "$@"`,
+			condition, testenv.RequireProgram(t, "ffmpeg"))
+		e, request := replaceProgram(t, Options{KeepsPriority: true}, script)
+		_, err := e.Encode(t.Context(), request)
+		require.Error(t, err)
+		require.Equal(t, isWrong, errors.Is(err, encoder.ErrWrongPictures), "%s: %v", condition, err)
+	}
 }

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -28,7 +29,7 @@ const (
 	// a multivariant playlist allows 25% for this and MPEG-TS.
 	maxExcessShare = 0.1
 	// Above quantizer 51, x264 drops coefficients. That keeps noise within the ladder's bitrates, and turns
-	// a slate or a flash gray. A bitrate below lowBitrate, or lowPixelBitrate per pixel, comes from a source that has no such noise.
+	// a slate or a flash gray at a bitrate below lowBitrate, or lowPixelBitrate per pixel.
 	lowBitrate, lowPixelBitrate = 100_000, 1
 
 	// Runs of three B-frames cost a fifth more CPU than single ones. They gain nothing in fast motion,
@@ -44,9 +45,11 @@ type contentHints struct {
 	// keyframeShare is that as a share of the slice.
 	keyframeShare float64
 	bFrameShare   float64
+	// motionBitrate is the video bitrate of the source segment without one keyframe, or math.MaxInt32 if it is unknown.
+	motionBitrate int
 }
 
-func (t *track) measureContent(frames media.FrameRange) contentHints {
+func (t *track) measureContent(info media.SegmentInfo, frames media.FrameRange) contentHints {
 	keyframeSize, otherSize := measurePictureSize(t.frames[t.findKeyframe(frames.Start)]), 0
 	for _, frame := range t.listPresented(frames)[1:] {
 		if !frame.IsKeyframe {
@@ -60,7 +63,12 @@ func (t *track) measureContent(frames media.FrameRange) contentHints {
 		}
 	}
 	keyframeShare := float64(keyframeSize) / float64(max(1, keyframeSize+otherSize))
+	motionBitrate := math.MaxInt32
+	if info.VideoSize > 0 {
+		motionBitrate = int(8 * float64(max(0, info.VideoSize-keyframeSize)) / info.Duration.Seconds())
+	}
 	return contentHints{
+		motionBitrate:   motionBitrate,
 		keyframeSeconds: keyframeShare * mpegts.ConvertToDuration(t.stepTicks*int64(frames.Count())).Seconds(),
 		keyframeShare:   keyframeShare,
 		bFrameShare:     float64(bFrameCount) / float64(len(t.stream.Video)),
@@ -72,14 +80,14 @@ func (t *track) measureContent(frames media.FrameRange) contentHints {
 //
 // x264 steers its buffer toward half full, so the first frames may spend what it holds above that.
 // More than the keyframe needs would make them better than the rest, and less would make them worse.
-func buildX264Arguments(preset string, plan outputPlan, rateShare float64) []string {
+func buildX264Arguments(preset string, plan outputPlan, isReference bool) []string {
 	creditSeconds, maxRate := min(max(minCreditSeconds, plan.keyframeSeconds-refillSeconds), maxCreditSeconds), float64(plan.Bitrate)
 	if creditSeconds > minCreditSeconds { // The other frames pay for it.
 		maxRate *= min(1, 1+maxExcessShare-plan.keyframeShare*creditSeconds/plan.keyframeSeconds)
 	}
 	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
-	if plan.Bitrate < max(lowBitrate, lowPixelBitrate*plan.Width*plan.Height) {
+	if !isReference && needsQuantizerLimit(plan) {
 		parameters += ":qpmax=51"
 	}
 	switch {
@@ -90,7 +98,10 @@ func buildX264Arguments(preset string, plan outputPlan, rateShare float64) []str
 	case plan.reorderDepth == 1:
 		parameters += ":b-pyramid=none"
 	}
-	rateFactor := constantRateFactor
+	rateFactor, rateShare := constantRateFactor, 1.0
+	if isReference {
+		rateShare = referenceRateShare
+	}
 	if plan.keyframeSeconds > calmKeyframeSeconds {
 		rateFactor = stillRateFactor
 	}
@@ -98,6 +109,19 @@ func buildX264Arguments(preset string, plan outputPlan, rateShare float64) []str
 		"-preset", preset, "-crf", strconv.Itoa(rateFactor), "-bufsize", strconv.Itoa(int(rateShare * float64(plan.Bitrate) * bufferSeconds)),
 		"-maxrate", strconv.Itoa(int(rateShare * maxRate)), "-a53cc", "0", "-x264-params", parameters,
 	}
+}
+
+// needsQuantizerLimit reports whether an output's bitrate is low, and the source's, scaled to the output, is too.
+// If only the ladder's bitrate is low, the source may have noise, which the limit would take far above that bitrate.
+func needsQuantizerLimit(plan outputPlan) bool {
+	uncapped := plan.Output
+	uncapped.Bitrate = math.MaxInt32
+	scaledBitrate := uncapped.LimitBitrate(plan.source, plan.motionBitrate).Bitrate
+	return hasLowBitrate(plan.Output) && float64(scaledBitrate) <= max(lowBitrate, (1+maxExcessShare)*float64(plan.Bitrate))
+}
+
+func hasLowBitrate(output media.Output) bool {
+	return output.Bitrate < max(lowBitrate, lowPixelBitrate*output.Width*output.Height)
 }
 
 func selectAnalysis(plan outputPlan) string {
