@@ -119,7 +119,7 @@ The load tool keeps up to 341 per server for 30 s after a burst, which would cov
 
 ## Open
 
-- The saturation limit probes blindly, so a lasting shortfall has a few missed deadlines every 20 s or so. It does not survive a change of controller.
+- The saturation limit probes blindly, so a lasting shortfall has a few missed deadlines every 20 s or so.
 - etcd still waits behind each batch, and a probe counts a large object's transfer as fixed cost. With objects of 750 KB at 11 MB/s, that allows batches of about 230 ms.
 - A reload that arrives after its entry's commit was sent needs one more answer from etcd, to confirm the epoch. If etcd takes over 1.5 s, that listing is still late.
 - A publisher's backlog is saved before any higher rendition returns.

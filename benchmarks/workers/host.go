@@ -142,7 +142,7 @@ func (h *Host) readLog(workerLog io.Reader) {
 func (h *Host) TakeSample(_ Empty, sample *Sample) error {
 	elapsed := time.Since(h.sampledAt)
 	h.sampledAt = h.sampledAt.Add(elapsed)
-	_, busyShare := h.meter.Measure(elapsed)
+	busyShare := h.meter.Measure(elapsed).BusyShare
 	times, total := h.machine.ReadProcessTimes(h.worker.Process.Pid), h.machine.GetCores()*elapsed.Seconds()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

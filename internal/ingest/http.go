@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -36,6 +37,9 @@ func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *
 		p := publisher{streamKey: httpapi.GetBearerToken(r), arrivedAt: time.Now(), arrivalRevision: s.options.GetArrivalRevision()}
 		if isInterruptedSince := s.options.IsInterruptedSince; isInterruptedSince != nil && isInterruptedSince(socket.RecordRequest(r)) {
 			p.arrivalRevision = UnknownRevision
+		}
+		if s.options.WaitForCore != nil { // After the arrival is recorded, so that the wait reorders no broadcasts.
+			s.options.WaitForCore(strings.TrimSuffix(r.PathValue("index"), ".ts") == "0")
 		}
 		err := newInputError(channel.ValidateName("channel", r.PathValue("channel")))
 		if err == nil {

@@ -82,6 +82,8 @@ type Options struct {
 	AnnouncePublisher func(context.Context, channel.ID) error
 	// RefusesHedges, if set, reports whether this server's writes are too slow to accept a hedged upload.
 	RefusesHedges func() bool
+	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.
+	WaitForCore func(isStart bool)
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.

@@ -44,7 +44,7 @@ type Metadata interface {
 type Machine interface {
 	GetCores() float64
 	ReadMemoryLimit() int64
-	Measure(elapsed time.Duration) (ownCores, busyShare float64)
+	Measure(elapsed time.Duration) host.Load
 }
 
 func openEnvironment() (Environment, error) {

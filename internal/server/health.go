@@ -1,9 +1,14 @@
 package server
 
 import (
+	"slices"
+	"time"
+
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 func (s *server) buildHealth() error {
@@ -14,10 +19,25 @@ func (s *server) buildHealth() error {
 			other, isKnown := view.FindServer(id)
 			return isKnown && !other.Live && view.HasQuorum && view.GetSelf().IsEligible()
 		},
-		OnReport: func(report health.Report) { s.membership.SetHealth(report) },
-		Logger:   s.logger,
+		IsStarved: s.newStarvationCheck(),
+		OnReport:  func(report health.Report) { s.membership.SetHealth(report) },
+		Logger:    s.logger,
 	})
 	return nil
+}
+
+// newStarvationCheck returns health.Options.IsStarved. A server keeps its work if another has just given up its
+// own, if too few remain, or if the cluster is saturated: the work would only circulate, at the cost of each takeover.
+func (s *server) newStarvationCheck() func() bool {
+	var suppressedUntil time.Duration
+	return func() bool {
+		view, _ := s.membership.GetView()
+		if slices.ContainsFunc(view.Servers, func(other cluster.Server) bool { return other.ID != view.Self && other.Slow }) {
+			suppressedUntil = monotonic.Now() + timing.Session
+		}
+		return s.isStarted.Load() && s.admission.IsStarved() && monotonic.Now() >= suppressedUntil &&
+			len(view.ListEligible(view.Self)) >= health.MinAccuserCount && !s.controller.IsClusterSaturated()
+	}
 }
 
 // buildDialer follows the components that judge the direct links, which are the probes and etcd.

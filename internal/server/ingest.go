@@ -28,7 +28,8 @@ func (s *server) buildIngest() (err error) {
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
 		GetArrivalRevision: s.getArrivalRevision, IsInterruptedSince: s.registry.IsInterruptedSince, RefusesHedges: s.refusesHedges,
-		IsIsolated: s.membership.IsIsolated, AnnouncePublisher: s.router.AnnouncePublisher, Logger: s.logger, Registerer: s.metrics,
+		WaitForCore: s.waitForCore,
+		IsIsolated:  s.membership.IsIsolated, AnnouncePublisher: s.router.AnnouncePublisher, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
 }
@@ -36,6 +37,14 @@ func (s *server) buildIngest() (err error) {
 func (s *server) refusesHedges() bool {
 	view, _ := s.membership.GetView()
 	return s.admission.RefusesHedges(len(view.ListEligible(0)) == len(view.Servers))
+}
+
+func (s *server) waitForCore(isStart bool) {
+	if isStart {
+		s.pacer.WaitForCore(admission.ClassStart)
+	} else {
+		s.pacer.WaitForCore(admission.ClassSource)
+	}
 }
 
 // hasBacklog reports whether a request may have waited in a socket. Its age is then unknown, and an

@@ -135,22 +135,24 @@ func (s *server) measureLoad(ctx context.Context) {
 		}
 		storage, now := s.replica.GetStatus(), monotonic.Now()
 		elapsed := now - previousTime
-		ownCores, busyShare := s.environment.Machine.Measure(elapsed)
-		viewerCPU := s.pacer.AddSample(elapsed, busyShare) / s.environment.Machine.GetCores()
+		load := s.environment.Machine.Measure(elapsed)
+		viewerCPU := s.pacer.AddSample(elapsed, load.BusyShare) / s.environment.Machine.GetCores()
 		writeRate := float64(storage.WrittenBytes-previous.WrittenBytes) / elapsed.Seconds()
-		usage := s.computeUsage(ownCores, readLiveHeap(), writeRate)
+		usage := s.computeUsage(load.OwnCores, readLiveHeap(), writeRate)
 		// Repair is no rate that lasts for a retention.
 		repairRate := float64(storage.RepairedBytes-previous.RepairedBytes) / elapsed.Seconds()
 		usage[admission.DiskSpace] = s.computeUsage(0, 0, writeRate-repairRate)[admission.DiskSpace]
 		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.capacity.bufferBytes)
 		usage[admission.WriteLatency] = admission.ComputeLatencyShare(computeWriteLatency(previous, storage))
+		usage[admission.CPUQueue] = admission.ComputeLatencyShare(s.pacer.TakeCoreWait())
 		if s.controller.IsClusterSaturated() {
 			usage[admission.Bandwidth] = 1
 		}
 		view, _ := s.membership.GetView()
+		isDegraded := len(view.ListEligible(0)) < len(view.Servers) && !s.shards.HasPendingTakeover()
 		s.admission.AddSample(now, admission.Sample{
-			Usage: usage, ViewerCPU: viewerCPU, Channels: s.shards.ListLiveChannels(),
-			ServerCount: len(view.Servers), IsDegraded: len(view.ListEligible(0)) < len(view.Servers),
+			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: s.shards.ListLiveChannels(),
+			ServerCount: len(view.Servers), IsDegraded: isDegraded,
 		})
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now

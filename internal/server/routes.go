@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/delivery/playerpage"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -72,12 +73,25 @@ func (s *server) lacksOriginSecret(r *http.Request) bool {
 	return secret != "" && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), []byte(secret)) != 1
 }
 
+// workerRouter makes the requests of its routes wait for a core.
+type workerRouter struct {
+	httpapi.Router
+	pacer *admission.Pacer
+}
+
+func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	w.Router.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+		w.pacer.WaitForCore(admission.ClassWorker)
+		handler(response, request)
+	})
+}
+
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.origin.RegisterRoutes(router)
 	playerpage.RegisterRoutes(s.origin.LimitRoutes(router))
 	s.ingest.RegisterRoutes(router)
-	s.dispatcher.RegisterRoutes(router)
+	s.dispatcher.RegisterRoutes(workerRouter{router, s.pacer})
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)
 	router.HandleFunc("GET /v1/status", s.requireOperator(s.serveStatus))

@@ -11,6 +11,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/server"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
@@ -111,9 +112,9 @@ func (s *Server) impairDisk(operation vfstest.Operation) error {
 // idleMachine has room for any load, because computation takes no virtual time.
 type idleMachine struct{}
 
-func (idleMachine) GetCores() float64                                   { return 64 }
-func (idleMachine) ReadMemoryLimit() int64                              { return 1 << 40 }
-func (idleMachine) Measure(time.Duration) (ownCores, busyShare float64) { return 0, 0 }
+func (idleMachine) GetCores() float64               { return 64 }
+func (idleMachine) ReadMemoryLimit() int64          { return 1 << 40 }
+func (idleMachine) Measure(time.Duration) host.Load { return host.Load{} }
 
 // processLog drops what a paused or killed process logs.
 type processLog struct {

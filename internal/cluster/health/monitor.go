@@ -31,6 +31,9 @@ type Options struct {
 	// IsSilent, if set, reports whether a server's heartbeats are missing. It is then accused too, because
 	// without the metadata store only a probe can tell it that it has lost its work.
 	IsSilent func(cluster.ServerID) bool
+	// IsStarved, if set, reports whether this server's clients wait because the machine withholds CPU time.
+	// Probes do not wait behind them, so the server fails the probes instead.
+	IsStarved func() bool
 	// OnReport receives the state after every tick.
 	OnReport func(Report)
 	Logger   *slog.Logger
@@ -60,6 +63,7 @@ type Monitor struct {
 	avoidance    map[cluster.ServerID]hold // From ReportLate.
 	report       Report
 	hasLateLinks bool
+	isStarved    bool
 	// The latest ticks at which most links of this server worked, at which a peer had late links, and at which one accused this server.
 	workedAt, peerHadLateLinksAt, accusedAt tick
 }
@@ -75,8 +79,10 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer probes.Wait()
 	monotonic.Repeat(ctx, timing.Tick, func() {
 		peerURLs := m.options.ListPeers()
+		isStarved := m.options.IsStarved != nil && m.options.IsStarved()
 		m.mutex.Lock()
 		m.now++
+		m.isStarved = isStarved
 		m.updateLinks(peerURLs)
 		m.updateReport()
 		report, request := m.report, m.encodeProbe()
@@ -121,7 +127,7 @@ func (m *Monitor) updateReport() {
 		}
 	}
 	majority := (len(m.links)+1)/2 + 1
-	m.hasLateLinks = cleanCount < majority
+	m.hasLateLinks = cleanCount < majority || m.isStarved // Beside two starved servers, the third must not blame itself.
 	if workingCount >= majority || len(m.links) < MinAccuserCount {
 		m.workedAt = m.now
 	}

@@ -27,7 +27,10 @@ const (
 	paddingTicks     = tick(timing.Failure / timing.Tick)
 )
 
-var errOtherServer = errors.New("leads to another server")
+var (
+	errOtherServer = errors.New("leads to another server")
+	errStarved     = errors.New("server gets too little CPU time")
+)
 
 type probe struct {
 	sender       cluster.ServerID
@@ -114,6 +117,9 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 		} else if p.hasLateLinks {
 			m.peerHadLateLinksAt = m.now
 		}
+	}
+	if m.isStarved {
+		return nil, errStarved
 	}
 	return []byte(m.options.Self.String()), nil
 }

@@ -34,16 +34,34 @@ func (m *Manager) AnnouncePublisher(id channel.ID) error {
 	return nil
 }
 
+// HasPendingTakeover reports whether ListLiveChannels may yet grow by the channels of a failed or draining server.
+func (m *Manager) HasPendingTakeover() bool {
+	view, _ := m.options.Membership.GetView()
+	for index, ownership := range *m.directory.owners.Load() {
+		owner, _ := view.FindServer(ownership.server)
+		if !owner.IsEligible() || !ownership.isRunning(view) || owner.ID == view.Self && m.shards[index].Load() == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // ListLiveChannels returns the live channels of the owned shards.
 func (m *Manager) ListLiveChannels() (channels []admission.LiveChannel) {
 	for _, s := range m.listShards() {
 		s.mutex.Lock()
-		for id, state := range s.channels {
-			if state.log.IsLive() {
-				channels = append(channels, admission.LiveChannel{ID: id, SegmentSize: state.log.GetSegmentSize()})
-			}
-		}
+		channels = s.appendLiveChannels(channels)
 		s.mutex.Unlock()
+	}
+	return channels
+}
+
+// appendLiveChannels requires the mutex.
+func (s *shard) appendLiveChannels(channels []admission.LiveChannel) []admission.LiveChannel {
+	for id, state := range s.channels {
+		if state.log.IsLive() {
+			channels = append(channels, admission.LiveChannel{ID: id, SegmentSize: state.log.GetSegmentSize()})
+		}
 	}
 	return channels
 }

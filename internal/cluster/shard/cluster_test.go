@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -21,6 +22,9 @@ import (
 )
 
 const testShardCount = 4
+
+// testChannelShare is the share of the cores that admission estimates for a channel.
+const testChannelShare = 1e-4
 
 // testCluster runs managers with the real membership on a simulated store, in virtual time.
 type testCluster struct {
@@ -37,9 +41,10 @@ type testCluster struct {
 type testServer struct {
 	*Manager
 	*membership.Tracker
-	origin time.Duration // Each server has its own monotonic clock.
-	client *kvtest.Client
-	stop   func()
+	origin    time.Duration // Each server has its own monotonic clock.
+	client    *kvtest.Client
+	admission *admission.Controller // Gets no samples unless a test adds them.
+	stop      func()
 }
 
 func (s *testServer) getNow() time.Duration { return monotonic.Now() - s.origin }
@@ -75,10 +80,15 @@ func (c *testCluster) startServer(index int) {
 		Store: server.client, Name: fmt.Sprint("server-", index), PeerURL: "http://peer", PublicURL: "http://public", Logger: logger,
 	})
 	require.NoError(c.t, err)
+	server.admission, err = admission.NewController(admission.Options{
+		MaxChannels: 10_000, MaxUtilization: 0.8, EstimateUsage: func(int) admission.Usage { return admission.Usage{admission.CPU: testChannelShare} },
+	})
+	require.NoError(c.t, err)
 	server.Manager, err = NewManager(Options{
 		ShardCount: testShardCount, CommitInterval: 50 * time.Millisecond, EmitsEvents: true,
 		Settings: playlist.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second},
 		Store:    server.client, Membership: server, Registry: c, Dispatcher: c, Now: server.getNow, Logger: logger,
+		Admission: server.admission,
 	})
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -43,7 +43,9 @@ func (m *Manager) runPlacement(ctx context.Context) {
 		}
 		servedViewers = servesViewers
 		now := m.options.Now()
-		if !view.GetSelf().IsEligible() || !view.HasQuorum || now-previousRun > pauseThreshold {
+		// A server that was slow for lack of CPU time looks healthy without its shards, and would take them back.
+		lacksCPU := m.options.Admission != nil && !m.options.Admission.HasSpareCPU()
+		if !view.GetSelf().IsEligible() || !view.HasQuorum || now-previousRun > pauseThreshold || lacksCPU {
 			nextRebalanceAt = now + rebalanceDelay
 		}
 		previousRun = now
@@ -191,6 +193,9 @@ func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
 	defer s.mutex.Unlock()
 	m.shards[index].Store(s)
 	now := m.options.Now()
+	if m.options.Admission != nil {
+		m.options.Admission.AddLiveChannels(now, s.appendLiveChannels(nil))
+	}
 	for _, state := range s.channels {
 		s.addJobs(m.options.Dispatcher, state.log.Recover(now, m.options.Membership.GetInstantBefore))
 		if m.failures[index].Load() == nil {

@@ -52,10 +52,12 @@ type LiveChannel struct {
 type Sample struct {
 	Usage Usage
 	// ViewerCPU is an upper bound on the part of Usage[CPU] that pacing can take back from viewers.
-	ViewerCPU   float64
+	ViewerCPU float64
+	// ForeignCPU is the share of the cores that others used, and that this server cannot take back.
+	ForeignCPU  float64
 	Channels    []LiveChannel
 	ServerCount int // Registered servers.
-	// IsDegraded is set while any of them has failed or drains.
+	// IsDegraded is set while any of them has failed or drains, once the others have taken over its channels.
 	IsDegraded bool
 }
 
@@ -102,7 +104,7 @@ func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	for _, r := range c.reservations {
 		c.totalEstimate.add(r.estimate, 1)
 	}
-	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU})
+	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU, sample.ForeignCPU})
 }
 
 // Admit reserves room for a channel, or returns an error that wraps channel.ErrOverloaded.
@@ -118,13 +120,38 @@ func (c *Controller) Admit(now time.Duration, request Request) error {
 	if c.liveCount+len(c.reservations) >= c.options.MaxChannels {
 		return fmt.Errorf("%w: the channel's server has reached limits.channels, %d", channel.ErrOverloaded, c.options.MaxChannels)
 	}
-	estimate, total := c.options.EstimateUsage(request.SegmentSize), c.totalEstimate
-	total.add(estimate, 1)
+	total := c.totalEstimate
+	total.add(c.options.EstimateUsage(request.SegmentSize), 1)
 	if excess := c.describeExcess(c.model.predictUsage(total), request.Priority); excess != "" {
 		return fmt.Errorf("%w: the channel's server would use %s", channel.ErrOverloaded, excess)
 	}
-	c.reservations[request.Channel], c.totalEstimate = reservation{estimate, now + reservationTimeout}, total
+	c.addReservation(now, LiveChannel{request.Channel, request.SegmentSize})
 	return nil
+}
+
+// AddLiveChannels counts the channels of a shard that this server has taken over, until the next sample
+// lists them. The starts that have waited for the takeover arrive before that sample.
+func (c *Controller) AddLiveChannels(now time.Duration, channels []LiveChannel) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, live := range channels {
+		c.addReservation(now, live)
+	}
+}
+
+func (c *Controller) addReservation(now time.Duration, target LiveChannel) {
+	estimate := c.options.EstimateUsage(target.SegmentSize)
+	c.totalEstimate.add(c.reservations[target.ID].estimate, -1)
+	c.totalEstimate.add(estimate, 1)
+	c.reservations[target.ID] = reservation{estimate, now + reservationTimeout}
+}
+
+// HasSpareCPU reports whether this server may take shards from a healthy owner.
+func (c *Controller) HasSpareCPU() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	usage := c.model.predictUsage(c.totalEstimate)
+	return c.describeExcess(Usage{CPU: usage[CPU], CPUQueue: usage[CPUQueue]}, 0) == ""
 }
 
 // GetIngestRefusal returns why this server should not receive another broadcast, or "".

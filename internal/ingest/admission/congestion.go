@@ -7,9 +7,19 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 )
 
-// ComputeLatencyShare converts a write latency to Usage[WriteLatency].
+// ComputeLatencyShare converts a latency to Usage[WriteLatency] or Usage[CPUQueue].
 func ComputeLatencyShare(latency time.Duration) float64 {
 	return latency.Seconds() / writelatency.Limit.Seconds()
+}
+
+// minStarvedShare of the cores must go to others before a CPU queue counts as the machine's fault.
+const minStarvedShare = 1.0 / 3
+
+// IsStarved reports whether requests queue for the cores because others use them. Another server would then be faster.
+func (c *Controller) IsStarved() bool {
+	return c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool {
+		return m.usage[CPUQueue] > ComputeLatencyShare(writelatency.Congested) && m.foreignCPU >= minStarvedShare
+	})
 }
 
 // IsCongested reports whether this server's writes wait for a disk, a link or a core. Traffic that
@@ -34,10 +44,15 @@ func (c *Controller) IsOverloaded() bool {
 	return c.hasLatencyAbove(writelatency.Congested, writelatency.OverloadDuration)
 }
 
-// hasLatencyAbove reports whether every sample of the last duration, which must fit in the window, exceeds threshold.
 func (c *Controller) hasLatencyAbove(threshold, duration time.Duration) bool {
+	return c.holdsForDuration(duration, func(m measurement) bool {
+		return m.usage[WriteLatency]+m.usage[CPUQueue] > ComputeLatencyShare(threshold)
+	})
+}
+
+// holdsForDuration reports whether every sample of the last duration, which must fit in the window, meets the condition.
+func (c *Controller) holdsForDuration(duration time.Duration, isMet func(measurement) bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	samples, share := c.model.window[windowLength-int(duration/SampleInterval):], ComputeLatencyShare(threshold)
-	return !slices.ContainsFunc(samples, func(m measurement) bool { return m.usage[WriteLatency] <= share })
+	return !slices.ContainsFunc(c.model.listSamples(duration), func(m measurement) bool { return !isMet(m) })
 }

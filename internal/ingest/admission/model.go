@@ -2,8 +2,10 @@ package admission
 
 import (
 	"math"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	historyLength = 2 * windowLength
 	// usualExcess is the share by which channels exceed their CPU estimates on an ordinary machine.
 	usualExcess = 0.5
+	// minAvailableShare of the cores counts as available whatever others use. A process that never sleeps
+	// leaves no idle time, but the kernel gives a server its share of that core on demand.
+	minAvailableShare = 1.0 / 3
 )
 
 // usageModel predicts a server's usage from the estimates of its channels, corrected by measurements.
@@ -26,14 +31,15 @@ type usageModel struct {
 }
 
 type measurement struct {
-	usage     Usage
-	estimate  Usage // Sum over the live channels.
-	viewerCPU float64
+	usage                 Usage
+	estimate              Usage // Sum over the live channels.
+	viewerCPU, foreignCPU float64
 }
 
 type windowMean struct {
-	estimate Usage
-	excess   Usage // Measured less estimated usage.
+	estimate   Usage
+	excess     Usage // Measured less estimated usage.
+	foreignCPU float64
 }
 
 func (m *usageModel) addMeasurement(newest measurement) {
@@ -46,6 +52,7 @@ func (m *usageModel) addMeasurement(newest measurement) {
 		mean.estimate.add(sample.estimate, weight)
 		mean.excess.add(sample.usage, weight)
 		viewerCPU += weight * sample.viewerCPU
+		mean.foreignCPU += weight * sample.foreignCPU
 	}
 	mean.excess.add(mean.estimate, -1)
 	// viewerCPU is an upper bound, so it must not hide the excess that channels usually have.
@@ -65,14 +72,27 @@ func (m *usageModel) predictUsage(estimate Usage) (usage Usage) {
 		}
 		usage[resource] = max(0, estimate[resource]+max(lowest, min(highest, 0))) // The excess nearest to 0.
 	}
+	foreignCPU := 1.0
+	for index := range m.history {
+		foreignCPU = min(foreignCPU, m.history[index].foreignCPU)
+	}
+	usage[CPU] /= max(minAvailableShare, 1-foreignCPU)
 	for resource := firstQueueResource; resource < Bandwidth; resource++ {
+		samples := m.window[:]
+		if resource == CPUQueue { // A server that gets too little CPU time measures too little usage, so nothing else refuses.
+			samples = m.listSamples(writelatency.CongestionDuration)
+		}
 		usage[resource] = math.Inf(1)
-		for index := range m.window {
-			usage[resource] = min(usage[resource], m.window[index].usage[resource])
+		for index := range samples {
+			usage[resource] = min(usage[resource], samples[index].usage[resource])
 		}
 	}
 	usage[Bandwidth] = m.window[windowLength-1].usage[Bandwidth]
 	return usage
+}
+
+func (m *usageModel) listSamples(duration time.Duration) []measurement {
+	return m.window[windowLength-int(duration/SampleInterval):]
 }
 
 // extrapolateExcess scales the excess of the measured channels to all, given the sums of their estimates.

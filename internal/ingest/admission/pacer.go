@@ -38,15 +38,18 @@ type Pacer struct {
 	viewers, handshakes cpuPacer
 	offlineLimiter      *rate.Limiter
 	link                linkPacer
+	gate                gate
 }
 
 // NewPacer returns a pacer for a machine with the given number of cores.
 func NewPacer(cores float64) *Pacer {
 	minRate := guaranteedShare * cores / tokenTime.Seconds()
-	return &Pacer{
+	p := &Pacer{
 		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: minRate},
 		offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)},
 	}
+	p.gate.setCores(cores)
+	return p
 }
 
 // Wait returns when a request may proceed: with size 0 at its start, and again to send size bytes.
@@ -64,6 +67,7 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 		}
 	}
 	p.viewers.tokenCount.Add(int64(tokens))
+	p.WaitForCore(classViewer)
 	return nil
 }
 
@@ -77,6 +81,7 @@ func (p *Pacer) WaitForHandshake(ctx context.Context) error {
 	})
 	if err == nil {
 		p.handshakes.tokenCount.Add(handshakeTokens)
+		p.WaitForCore(classHandshake)
 	}
 	return err
 }
@@ -102,6 +107,7 @@ func (p *Pacer) IsActive() bool {
 // AddSample adapts the rates to the busy share of the machine's cores. It returns an upper bound on the
 // cores that pacing could take back from viewers. Their guaranteed share is part of the channels' cost.
 func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (viewerCores float64) {
+	p.gate.addSample(busyShare)
 	p.handshakes.addSample(elapsed, busyShare)
 	return max(0, p.viewers.addSample(elapsed, busyShare)-p.viewers.minRate) * tokenTime.Seconds()
 }

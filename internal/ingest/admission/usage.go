@@ -12,6 +12,8 @@ const (
 	WriteRate
 	BufferMemory
 	WriteLatency
+	// CPUQueue is the wait in Pacer.WaitForCore.
+	CPUQueue
 	// Bandwidth is 1 while renditions are shed because the cluster is saturated, which empties the queues.
 	Bandwidth
 	ResourceCount
@@ -20,7 +22,7 @@ const (
 )
 
 func (r Resource) String() string {
-	return [ResourceCount]string{"cpu", "heap_memory", "disk_space", "write_rate", "buffer_memory", "write_latency", "bandwidth"}[r]
+	return [ResourceCount]string{"cpu", "heap_memory", "disk_space", "write_rate", "buffer_memory", "write_latency", "cpu_queue", "bandwidth"}[r]
 }
 
 // Usage holds the used share of each resource.

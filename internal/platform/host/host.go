@@ -17,7 +17,7 @@ const (
 	// clockTick is the unit of CPU times in /proc.
 	clockTick = 10 * time.Millisecond
 	// The columns of /proc/stat.
-	idleIndex, ioWaitIndex, stealIndex = 4, 5, 8
+	niceIndex, idleIndex, ioWaitIndex, stealIndex = 2, 4, 5, 8
 )
 
 // Host is the part of a machine that this process's CPU affinity and cgroups allow.
@@ -51,6 +51,7 @@ type usage struct {
 	idle   time.Duration // Of the allowed CPUs.
 	own    time.Duration // Of this process and its children.
 	cgroup time.Duration // Of all processes under the quota.
+	nice   time.Duration // Of processes with a low priority on the allowed CPUs. Only Meter reads it.
 }
 
 // readUsage counts the time that a hypervisor has withheld as idle: giving up a slot would not return it to the host.

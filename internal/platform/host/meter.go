@@ -15,14 +15,33 @@ func (h *Host) NewMeter() *Meter { return &Meter{host: h, previous: h.readProces
 
 // readProcessUsage is readUsage without running children, whose search reads a file per thread.
 func (h *Host) readProcessUsage() usage {
-	return usage{idle: h.sumCPUTimes(idleIndex, ioWaitIndex), own: h.readStatTimes("self").sum(), cgroup: h.quota.readUsage()}
+	return usage{
+		idle: h.sumCPUTimes(idleIndex, ioWaitIndex), nice: h.sumCPUTimes(niceIndex),
+		own: h.readStatTimes("self").sum(), cgroup: h.quota.readUsage(),
+	}
 }
 
-// Measure returns the cores that this process used, and the share of GetCores that was not idle.
-func (m *Meter) Measure(elapsed time.Duration) (ownCores, busyShare float64) {
+// Load is the use of the cores between two calls of Meter.Measure.
+type Load struct {
+	OwnCores float64 // Used by this process.
+	// BusyShare is the share of GetCores that was not idle.
+	BusyShare float64
+	// ForeignShare is the part of BusyShare that this process cannot take back: the time of other processes
+	// with a normal priority, of the kernel's interrupts and of the hypervisor.
+	ForeignShare float64
+}
+
+// Measure returns the load since the previous call.
+func (m *Meter) Measure(elapsed time.Duration) Load {
 	before, after := m.previous, m.host.readProcessUsage()
 	m.previous = after
-	return (after.own - before.own).Seconds() / elapsed.Seconds(), max(0, 1-m.host.computeUnusedCores(before, after, elapsed)/m.host.GetCores())
+	load := Load{
+		OwnCores:  (after.own - before.own).Seconds() / elapsed.Seconds(),
+		BusyShare: max(0, 1-m.host.computeUnusedCores(before, after, elapsed)/m.host.GetCores()),
+	}
+	after.idle += after.nice - before.nice
+	load.ForeignShare = max(0, 1-m.host.computeSpareCores(before, after, elapsed)/m.host.GetCores())
+	return load
 }
 
 func (h *Host) computeUnusedCores(before, after usage, elapsed time.Duration) float64 {

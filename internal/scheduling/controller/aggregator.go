@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -22,6 +23,8 @@ var errNotController = errors.New("server is not the controller, or has no metad
 // aggregator is the receiving side, which has state only while this server is the controller.
 type aggregator struct {
 	membership cluster.Membership
+	// isClusterSaturated is from the last directive that this server has received.
+	isClusterSaturated atomic.Bool
 
 	mutex          sync.Mutex // Guards the fields below.
 	shedder        *shedding.Controller
@@ -40,7 +43,7 @@ func (a *aggregator) handleReport(_ context.Context, request reportRequest) (res
 	defer a.mutex.Unlock()
 	now := monotonic.Now()
 	if a.shedder == nil || now-a.lastReportTime > maxReportGap {
-		if a.shedder, err = shedding.NewController(shedding.Options{}); err != nil {
+		if a.shedder, err = shedding.NewController(shedding.Options{IsSaturated: a.isClusterSaturated.Load()}); err != nil {
 			return response, err
 		}
 		a.servers = make(map[cluster.ServerID]dispatch.Status)

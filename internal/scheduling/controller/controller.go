@@ -68,10 +68,9 @@ type Options struct {
 
 // Controller reports for this server, and answers all servers' reports while it is elected.
 type Controller struct {
-	options            Options
-	aggregator         aggregator
-	status             atomic.Pointer[receivedStatus]
-	isClusterSaturated atomic.Bool
+	options    Options
+	aggregator aggregator
+	status     atomic.Pointer[receivedStatus]
 }
 
 type receivedStatus struct {
@@ -114,7 +113,7 @@ func (c *Controller) HasStatus() bool {
 }
 
 // IsClusterSaturated reports whether, by the latest directive, the servers cannot carry all renditions.
-func (c *Controller) IsClusterSaturated() bool { return c.isClusterSaturated.Load() }
+func (c *Controller) IsClusterSaturated() bool { return c.aggregator.isClusterSaturated.Load() }
 
 // Run reports until ctx is cancelled.
 func (c *Controller) Run(ctx context.Context) {
@@ -148,7 +147,7 @@ func (c *Controller) sendReport(ctx context.Context) error {
 		return err
 	}
 	dispatcher.ApplyDirective(response.Directive)
-	c.isClusterSaturated.Store(response.Directive.IsSaturated)
+	c.aggregator.isClusterSaturated.Store(response.Directive.IsSaturated)
 	if response.Status != nil {
 		dispatcher.SetRemoteQuarantine(response.Status.Quarantined)
 		dispatcher.AdoptQuarantines(response.Status.Quarantines)

@@ -28,6 +28,8 @@ const (
 // Options configures a Controller. A zero field selects its default.
 type Options struct {
 	Tuning *Tuning
+	// IsSaturated is Directive.IsSaturated of the predecessor, whose limit then stays.
+	IsSaturated bool
 }
 
 // Tuning holds the policy parameters. The simulator varies them to measure each mechanism;
@@ -118,7 +120,7 @@ func NewController(options Options) (*Controller, error) {
 	if min(t.RestoreHold, t.FastRestoreHold, t.TargetBacklog, t.DrainTime) < 0 {
 		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)
 	}
-	return &Controller{tuning: t, budget: newBudgetState(t)}, nil
+	return &Controller{tuning: t, budget: newBudgetState(t), saturation: saturationLimit{isInherited: options.IsSaturated}}, nil
 }
 
 // HandleReport records a server's report and returns its directive. It decides at most twice per
@@ -136,12 +138,12 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	}
 	if now < c.startupEndsAt {
 		c.delegate = cmp.Or(c.delegate, report.Delegate)
-		return Directive{Line: c.line, Delegate: report.Delegate, IsSaturated: c.saturation.isActive}
+		return Directive{Line: c.line, Delegate: report.Delegate, IsSaturated: c.saturation.isActive || c.saturation.isInherited}
 	}
 	if c.delegate.Server != 0 {
 		c.selectDelegate(now) // This report may show that the pool has grown.
 	}
-	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate, IsSaturated: c.saturation.isActive}
+	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate, IsSaturated: c.saturation.isActive || c.saturation.isInherited}
 	if server.moves = nil; c.delegate.Server != 0 {
 		directive.Moves = c.planDelegateMoves(server)
 	}
@@ -185,6 +187,9 @@ func (c *Controller) decide(now time.Duration) {
 	hasAllReports := now >= c.startupEndsAt
 	if c.tuning.Delegation && hasAllReports {
 		c.selectDelegate(now)
+	}
+	if c.saturation.isInherited && hasAllReports {
+		c.saturation.inheritLimit(now, total)
 	}
 	c.saturation.update(now, elapsed, c.servers, total)
 	if now >= c.holdUntil {

@@ -21,9 +21,18 @@ const (
 // bytes of all renditions. Their capacity is unknown, so it is probed as by a congestion window.
 type saturationLimit struct {
 	isActive    bool
+	isInherited bool    // Until inheritLimit.
 	share       float64 // Of the demand, at saturatedAt.
 	saturatedAt time.Duration
 	limit       float64 // Work per second.
+}
+
+// inheritLimit continues from the work that the predecessor admitted. The servers report no saturation
+// under its line, so everything would otherwise be restored at once.
+func (l *saturationLimit) inheritLimit(now time.Duration, total totals) {
+	if l.isInherited = false; !l.isActive {
+		l.isActive, l.saturatedAt, l.share = true, now, total.admitted/max(total.demand, math.SmallestNonzeroFloat64)
+	}
 }
 
 // update moves the limit. One slow server is avoided by the writes of the others, so the cluster is

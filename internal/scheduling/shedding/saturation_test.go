@@ -40,6 +40,27 @@ func TestSaturationShedsWhileAFailedServerHoldsTheLine(t *testing.T) {
 	require.Less(t, c.getAdmittedShare(), 0.7)
 }
 
+func TestSaturationLimitSurvivesAChangeOfController(t *testing.T) {
+	const channelCount, carriedShare = 100, 0.4
+	c := newTestCluster(t, 3, channelCount)
+	for _, server := range c.servers {
+		server.maxWork = carriedShare * channelWork * channelCount
+	}
+	c.advance(5 * time.Second)
+	var err error
+	c.controller, err = NewController(Options{IsSaturated: true})
+	require.NoError(t, err)
+	for range time.Minute / ReportInterval {
+		c.advance(ReportInterval)
+		require.InDelta(t, carriedShare-0.05, c.getAdmittedShare(), 0.11)
+	}
+	for _, server := range c.servers {
+		server.maxWork = 0
+	}
+	c.advance(saturationHold + saturationRecovery)
+	require.False(t, c.controller.line.IsActive())
+}
+
 func TestSaturationLimitKeepsTheRestoreDelay(t *testing.T) {
 	limit := saturationLimit{isActive: true, limit: 1}
 	require.Equal(t, time.Second, limit.limitBudget(budgetRange{restoreDelay: time.Second}).restoreDelay)

@@ -1,0 +1,68 @@
+package admission
+
+import (
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+// Class is a kind of clients' work that has its own queue for the cores.
+type Class int
+
+// Each class starts requests at the same rate, so the sources, which have the fewest, wait the least.
+const (
+	ClassSource Class = iota
+	ClassWorker
+	// ClassStart is the first segment of a broadcast. A flood of them must not delay the live channels.
+	ClassStart
+	classViewer
+	classHandshake
+	classCount
+)
+
+// gate keeps the backlog of a busy server out of the Go scheduler's run queue. There, each step of a
+// heartbeat, a probe or a commit would wait behind all of it, and the server would lose its quorum.
+type gate struct {
+	semaphores [classCount]chan struct{}
+	// activeUntil is a monotonic instant. A server with idle cores saves the cost of yielding.
+	activeUntil atomic.Int64
+	// The waits of sources and workers since the last sample.
+	waitTime, waitCount atomic.Int64
+}
+
+func (g *gate) setCores(cores float64) {
+	for class := range g.semaphores {
+		g.semaphores[class] = make(chan struct{}, int(math.Ceil(cores)))
+	}
+}
+
+func (g *gate) addSample(busyShare float64) {
+	if busyShare > targetShare {
+		g.activeUntil.Store(int64(monotonic.Now() + timing.Session))
+	}
+}
+
+// WaitForCore returns when a request may start. It must yield to the runnable goroutines first, and
+// one request per class and core does so at a time. So the longer the run queue is, the fewer start.
+func (p *Pacer) WaitForCore(class Class) {
+	g, startedAt := &p.gate, monotonic.Now()
+	if int64(startedAt) >= g.activeUntil.Load() {
+		return
+	}
+	g.semaphores[class] <- struct{}{}
+	runtime.Gosched()
+	<-g.semaphores[class]
+	if class <= ClassWorker {
+		g.waitTime.Add(int64(monotonic.Now() - startedAt))
+		g.waitCount.Add(1)
+	}
+}
+
+// TakeCoreWait returns the mean wait of the sources and workers since the previous call.
+func (p *Pacer) TakeCoreWait() time.Duration {
+	return time.Duration(p.gate.waitTime.Swap(0) / max(1, p.gate.waitCount.Swap(0)))
+}

@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (m *model) addSamples(duration time.Duration, sample Sample) {
+	for range duration / SampleInterval {
+		m.now += SampleInterval
+		sample.ServerCount = 4
+		m.AddSample(m.now, sample)
+	}
+}
+
+func TestFloodIsBoundedByTheCoresThatOthersLeave(t *testing.T) {
+	for _, test := range []struct {
+		foreignCPU    float64
+		duration      time.Duration
+		expectedCount int
+	}{{0.5, time.Minute, 300}, {1, time.Minute, 200}, {1, 6 * time.Second, 600}} {
+		m := newModel(t, 10_000, 0.8)
+		m.addSamples(test.duration, Sample{ForeignCPU: test.foreignCPU})
+		count, err := m.admitUntilRefused(Request{}, true)
+		require.InDelta(t, test.expectedCount, count, 1, "%+v", test)
+		require.ErrorContains(t, err, "60% of its cpu")
+	}
+}
+
+func TestStandingCPUQueueRefusesAndSheds(t *testing.T) {
+	m := newModel(t, 10_000, 0.8)
+	queued := Sample{Usage: Usage{CPUQueue: ComputeLatencyShare(time.Second)}}
+	m.addSamples(500*time.Millisecond, queued)
+	require.Empty(t, m.GetIngestRefusal(0))
+	m.addSamples(SampleInterval, queued)
+	require.Contains(t, m.GetIngestRefusal(0), "cpu_queue")
+	require.True(t, m.RefusesHedges(false))
+	require.False(t, m.HasSpareCPU())
+	m.addSamples(2*time.Second, queued)
+	require.True(t, m.IsOverloaded())
+	require.True(t, m.IsSaturated())
+	require.False(t, m.IsStarved(), "the load is the server's own, and would overload its successor too")
+	queued.ForeignCPU = 0.5
+	m.addSamples(time.Second, queued)
+	require.True(t, m.IsStarved())
+	m.addSamples(SampleInterval, Sample{ForeignCPU: 0.5})
+	require.False(t, m.IsStarved())
+	require.Empty(t, m.GetIngestRefusal(0))
+}
+
+// Each request stays runnable for stepCount rounds of the scheduler.
+func TestBacklogStaysOutOfTheRunQueue(t *testing.T) {
+	const requestCount, stepCount = 2000, 10
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	p := NewPacer(1)
+	p.AddSample(SampleInterval, 1)
+	var runningCount atomic.Int64
+	runningCounts := make([]int64, requestCount)
+	var group sync.WaitGroup
+	for index := range requestCount {
+		group.Go(func() {
+			p.WaitForCore(ClassWorker)
+			runningCounts[index] = runningCount.Add(1)
+			for range stepCount {
+				runtime.Gosched()
+			}
+			runningCount.Add(-1)
+		})
+	}
+	group.Wait()
+	require.Less(t, slices.Max(runningCounts), int64(requestCount/10))
+	require.Positive(t, p.TakeCoreWait())
+	require.Zero(t, p.TakeCoreWait())
+}

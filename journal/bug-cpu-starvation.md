@@ -1,0 +1,43 @@
+# A short lack of CPU time collapses the cluster
+
+**Found by** the load runs in [admission](admission.md#the-flood-reproduced) and [scaling](scaling.md), and reproduced by a model.
+
+**How it showed.** Three servers with one core each ran `broadcast-flood.yaml --tls --scale 0.75 --payload-scale 0.01`, which passes. With two busy loops on each core for 8 s, they lost the quorum and were late for half a minute.
+With the loops on one core only, the slow verdict went from server to server, and at times one owned all shards.
+
+**Cause.** Goroutines have no priorities. Each step of a heartbeat, a probe or a commit waited behind the whole backlog of requests. Without a quorum every client retried, and handshakes then took a fifth of the cores.
+Nothing shed in time, because only write latency counted as saturation.
+
+**Fix.**
+
+- On a busy machine a request starts only after a yield to the runnable goroutines, one per class and core at a time. The backlog waits outside the run queue, where it can be measured.
+- That wait adds to the write latency, so hedges are refused, jobs are given up and renditions are shed. It also refuses starts.
+- Probes no longer wait, so a server whose queue is due to other processes fails them, and hands over its shards.
+- A server takes shards from a healthy owner only within its CPU limit.
+
+These are single runs on a shared host whose speed varied by a factor of two. The faults were not declared to the checker, so it made no allowance for a takeover.
+
+| Busy loops | Build | Violations | Of them `source_late` | Slowest source, s | 160p30 gaps | `capacity_share` |
+| --- | --- | --- | --- | --- | --- | --- |
+| All cores, 8 s, in the flood | Before, two runs | 8,772; 8,429 | 880; 835 | 25.2; 24.1 | 6,956; 5,051 | 0.08; 0.15 |
+| | After | 320 | 0 | 7.6 | 443 | 0.40 |
+| One core, 24 s, 1,125 channels, no flood | Before | 160 | 0 | 4.4 | 10 | 0.81 |
+| | After | 11 | 0 | 1.2 | 22 | 0.49 |
+| One core, 24 s, in the flood | Before | 21,271 | 774 | 24.7 | 2,599 | 0.28 |
+| | After, without [the takeover's fix](bug-takeover-admits-flood.md) | 36,762 | 4,142 | 33.3 | 7,950 | 0.15 |
+| | After, on a host at half speed | 8,266 | 1,035 | 28.8 | 3,076 | 0.06 |
+
+The load tool's timers were 1 to 4 s late in the first row and in the last three.
+
+**What failed.**
+
+- The Go runtime's mean scheduling latency as the only signal. The quorum was gone at a mean of 20 to 40 ms, before any response: 28,360 violations.
+- The queues without the failed probes. The starved server looked healthy and kept its shards, with waits of 12 s: 18,241 violations.
+- Scaling the viewers' guaranteed share by the available cores. A busy loop never leaves idle time, so viewers stayed at that floor: 4,830 violations instead of 11.
+
+**Cost.** Shedding starts sooner and lasts for up to 40 s; see `capacity_share`. A request on a busy machine yields once more; that was not measured.
+
+**Open.** One starved server during a flood still makes sources late on servers of one core: the refused publishers and their viewers use the room for a failure.
+The other cases still have late appends. No test shows this, because computation takes no virtual time. RTMP and SRT streams do not pass the queues, and shards are still placed by count.
+
+**Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.
