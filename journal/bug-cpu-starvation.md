@@ -21,13 +21,16 @@ These are single runs on a shared host whose speed varied by a factor of two. Th
 | --- | --- | --- | --- | --- | --- | --- |
 | All cores, 8 s, in the flood | Before, two runs | 8,772; 8,429 | 880; 835 | 25.2; 24.1 | 6,956; 5,051 | 0.08; 0.15 |
 | | After | 320 | 0 | 7.6 | 443 | 0.40 |
+| | After, on a host at half speed | 13,049 | 1,351 | 33.2 | 5,553 | 0.05 |
 | One core, 24 s, 1,125 channels, no flood | Before | 160 | 0 | 4.4 | 10 | 0.81 |
 | | After | 11 | 0 | 1.2 | 22 | 0.49 |
-| One core, 24 s, in the flood | Before | 21,271 | 774 | 24.7 | 2,599 | 0.28 |
+| One core, 24 s, in the flood | Before, two runs | 21,271; 27,862 | 774; 1,422 | 24.7; 25.9 | 2,599; 4,272 | 0.28; 0.01 |
 | | After, without [the takeover's fix](bug-takeover-admits-flood.md) | 36,762 | 4,142 | 33.3 | 7,950 | 0.15 |
 | | After, on a host at half speed | 8,266 | 1,035 | 28.8 | 3,076 | 0.06 |
+| | After, also with a queue for starts, two runs | 2; 22,567 | 0; 2,091 | 4.6; 27.6 | 135; 6,404 | 0.14; 0.01 |
 
-The load tool's timers were 1 to 4 s late in the first row and in the last three.
+In every run with late sources the load tool's timers were 1 to 4 s late too. That may be the cause or the effect; the runs count as failures.
+"Half speed" means that the same 450 channels took 0.55 cores per server before any fault, instead of 0.25 to 0.3.
 
 **What failed.**
 
@@ -37,7 +40,7 @@ The load tool's timers were 1 to 4 s late in the first row and in the last three
 
 **Cost.** Shedding starts sooner and lasts for up to 40 s; see `capacity_share`. A request on a busy machine yields once more; that was not measured.
 
-**Open.** One starved server during a flood still makes sources late on servers of one core: the refused publishers and their viewers use the room for a failure.
+**Open.** Starvation during a flood still made sources late in three of five runs with the takeover's fix or on all cores. I infer that on servers of one core the refused publishers and their viewers use the room for a failure.
 The other cases still have late appends. No test shows this, because computation takes no virtual time. RTMP and SRT streams do not pass the queues, and shards are still placed by count.
 
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.

@@ -8,7 +8,7 @@ they admitted about 1,000 channels, lost their quorum and never recovered: 47,05
 **Cause.** Admission divided the process's CPU time by the nominal cores. A server that got half a core measured 50%, however long its backlog was.
 
 **Fix.** The share that others take is measured: all busy time but the server's own and that of niced processes, so steal and interrupts count. What has stood for 12 s is deducted from the cores.
-The same run then had no violation, 310 channels and sources within 1.3 s.
+Two such runs then had no violation and no 160p30 gap, with about 310 channels and sources within 1.3 s.
 
 A third of the cores always counts as available. A busy loop leaves no idle time, so without a floor an idle server would seem full.
 
