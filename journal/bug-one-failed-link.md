@@ -7,7 +7,7 @@
 **Cause.** One accuser gives no verdict, by design, and no request had a second path.
 
 **Fix.** All peer traffic now uses one dialer, which opens a tunnel through a third server while the direct link has failed and both ends are healthy. TLS stays end to end.
-Neighbors notice after 1 s of late probes. Other pairs notice when a connection has timed out and its replacement fails, after about 5 s. Probes and etcd stay direct, so verdicts do not change.
+Neighbors notice after 1 s of late probes. Other pairs took about 5 s, until [a later fix](bug-distant-link-fails-unnoticed.md). Probes and etcd stay direct, so verdicts do not change.
 Each second the probes carry 9 KiB in both directions, because small ones pass a link that drops only large packets.
 
 Draining one end was the alternative. It gives up a healthy server, does nothing for pairs that do not probe each other, and leaves that end's publishers without a path. Forwarding each kind of request would have needed five mechanisms.

@@ -47,6 +47,9 @@ type Server struct {
 // IsEligible reports whether the server may receive shards and workers, and is a regular target for copies.
 func (s Server) IsEligible() bool { return s.Live && !s.Draining }
 
+// IsResponsive reports whether the server is neither silent nor slow.
+func (s Server) IsResponsive() bool { return s.Live && !s.Slow }
+
 func (s Server) getStableSinceRevision() int64 { return max(s.StartRevision, s.RecoveryRevision) }
 
 // View is an immutable snapshot of the membership. It is a hint: no promise depends on its accuracy.

@@ -14,6 +14,7 @@ import (
 func (s *server) buildHealth() error {
 	s.health = health.New(health.Options{
 		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.listProbedPeers,
+		ListRelayablePeers: s.listRelayablePeers,
 		IsSilent: func(id cluster.ServerID) bool {
 			view, _ := s.membership.GetView()
 			other, isKnown := view.FindServer(id)
@@ -64,5 +65,20 @@ func (s *server) listProbedPeers() map[cluster.ServerID]string {
 		peerURLs[neighbor.ID] = neighbor.PeerURL
 	}
 	delete(peerURLs, view.Self)
+	return peerURLs
+}
+
+// listRelayablePeers omits the links whose silence a fault of either server explains.
+func (s *server) listRelayablePeers() map[cluster.ServerID]string {
+	view, _ := s.membership.GetView()
+	if s.format.GetVersion() < 2 || !view.GetSelf().IsResponsive() {
+		return nil
+	}
+	peerURLs := map[cluster.ServerID]string{}
+	for _, other := range view.Servers {
+		if other.ID != view.Self && other.IsResponsive() {
+			peerURLs[other.ID] = other.PeerURL
+		}
+	}
 	return peerURLs
 }

@@ -18,7 +18,7 @@ func countShards(c *Cluster, s *Server) int {
 	return servers[slices.IndexFunc(servers, func(status admin.ServerStatus) bool { return status.Name == s.Name })].ShardCount
 }
 
-// Of seven servers, those at a distance of three do not probe each other.
+// Of seven servers, those at a distance of three are not neighbors.
 func TestServersReachEachOtherAroundAFailedLink(t *testing.T) {
 	for serverCount, distance := range map[int]int{3: 1, 7: 3} {
 		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
@@ -48,6 +48,29 @@ func TestServersReachEachOtherAroundAFailedLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDistantServersNoticeAFailedLinkAsSoonAsNeighbors(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{ServerCount: 7}, func(t *testing.T, c *Cluster) {
+		const channelCount = 40
+		for index := range channelCount {
+			createChannel(c, fmt.Sprint("c", index))
+		}
+		first, other := c.Servers[3], c.Servers[6]
+		requireOwnersAnswer := func() {
+			for index := range channelCount {
+				for _, s := range []*Server{first, other} {
+					status, text := c.FetchURL(fmt.Sprint(s.URL, "/hls/c", index, "/source/index.m3u8"), 100*time.Millisecond)
+					require.Equal(t, http.StatusNotFound, status, text)
+				}
+			}
+		}
+		requireOwnersAnswer()
+		c.Network.AddRules(nettest.Rule{From: first.Host, To: other.Host, LossShare: 1})
+		time.Sleep(1500 * time.Millisecond)
+		requireOwnersAnswer()
+	})
 }
 
 func TestSlowServerLosesItsShardsWhileAnotherDrains(t *testing.T) {

@@ -28,6 +28,8 @@ type Options struct {
 	Client *peer.StreamClient
 	// ListPeers returns the peer URL of each server to probe. Those servers must probe this one too.
 	ListPeers func() map[cluster.ServerID]string
+	// ListRelayablePeers, if set, returns the peer URL of each further server for which IsLinkFailed must have an answer.
+	ListRelayablePeers func() map[cluster.ServerID]string
 	// IsSilent, if set, reports whether a server's heartbeats are missing. It is then accused too, because
 	// without the metadata store only a probe can tell it that it has lost its work.
 	IsSilent func(cluster.ServerID) bool
@@ -60,6 +62,7 @@ type Monitor struct {
 	mutex        sync.Mutex
 	now          tick
 	links        map[cluster.ServerID]*link
+	distantLinks map[cluster.ServerID]*distantLink
 	avoidance    map[cluster.ServerID]hold // From ReportLate.
 	report       Report
 	hasLateLinks bool
@@ -70,7 +73,10 @@ type Monitor struct {
 
 // New returns a monitor that suspects no server.
 func New(options Options) *Monitor {
-	return &Monitor{options: options, processID: rand.Uint64(), links: map[cluster.ServerID]*link{}, avoidance: map[cluster.ServerID]hold{}}
+	return &Monitor{
+		options: options, processID: rand.Uint64(),
+		links: map[cluster.ServerID]*link{}, distantLinks: map[cluster.ServerID]*distantLink{}, avoidance: map[cluster.ServerID]hold{},
+	}
 }
 
 // Run probes until ctx ends.
@@ -95,8 +101,12 @@ func (m *Monitor) Run(ctx context.Context) {
 				probes.Go(func() { m.sendPadding(ctx, peerURLs[id]) })
 			}
 		}
+		isDistantProbeDue := m.now%distantProbeTicks == 0
 		m.mutex.Unlock()
 		m.options.OnReport(report)
+		if isDistantProbeDue && m.options.ListRelayablePeers != nil {
+			m.probeDistantPeers(ctx, &probes, m.options.ListRelayablePeers())
+		}
 	})
 }
 
@@ -191,8 +201,11 @@ func (m *Monitor) IsSlow(id cluster.ServerID) bool {
 func (m *Monitor) IsLinkFailed(id cluster.ServerID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	l := m.links[id]
-	return l != nil && l.isFailed
+	if l := m.links[id]; l != nil {
+		return l.isFailed
+	}
+	l := m.distantLinks[id]
+	return l != nil && l.failure.isActive(m.now)
 }
 
 // IsSuspect implements cluster.Health.

@@ -58,6 +58,9 @@ func (m *Monitor) encodeProbe() []byte {
 	return wire.Append(nil, probeVersion, &probe{m.options.Self, m.processID, m.report.Accusations[m.options.Self], m.hasLateLinks})
 }
 
+// encodeEmptyProbe returns a probe without a sender, which changes nothing in its receiver.
+func encodeEmptyProbe() []byte { return wire.Append(nil, probeVersion, new(probe)) }
+
 // callProbe fails if another server than expected answers. An earlier release does not say who it is.
 func (m *Monitor) callProbe(ctx context.Context, expected cluster.ServerID, peerURL string, request []byte) error {
 	actual, err := m.options.Client.Call(ctx, peerURL+probePath, probeProcedure, request)
@@ -71,7 +74,7 @@ func (m *Monitor) callProbe(ctx context.Context, expected cluster.ServerID, peer
 func (m *Monitor) CheckOwnURL(ctx context.Context, peerURL string) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.Failure)
 	defer cancel()
-	if err := m.callProbe(ctx, m.options.Self, peerURL, wire.Append(nil, probeVersion, new(probe))); errors.Is(err, errOtherServer) {
+	if err := m.callProbe(ctx, m.options.Self, peerURL, encodeEmptyProbe()); errors.Is(err, errOtherServer) {
 		return err
 	}
 	return nil

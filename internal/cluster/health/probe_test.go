@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -37,6 +38,11 @@ func (c *blackHoleConn) Write(data []byte) (int, error) {
 }
 
 func TestLinkThatDropsOnlyLargePacketsFails(t *testing.T) {
+	t.Run("neighbor", func(t *testing.T) { testLargePacketLoss(t, true) })
+	t.Run("distant peer", func(t *testing.T) { testLargePacketLoss(t, false) })
+}
+
+func testLargePacketLoss(t *testing.T, isNeighbor bool) {
 	nettest.Run(t, 1, func(t *testing.T, network *nettest.Network) {
 		peerURLs := map[cluster.ServerID]string{}
 		for _, id := range []cluster.ServerID{faulty, healthy} {
@@ -54,9 +60,14 @@ func TestLinkThatDropsOnlyLargePacketsFails(t *testing.T) {
 			}
 			return conn, err
 		})
+		neighborURLs := maps.Clone(peerURLs)
+		if !isNeighbor {
+			delete(neighborURLs, faulty)
+		}
 		m := New(Options{
 			Self: self, Client: peer.NewStreamClient(credentials.NewDataClient()), OnReport: func(Report) {}, Logger: slog.New(slog.DiscardHandler),
-			ListPeers: func() map[cluster.ServerID]string { return peerURLs },
+			ListPeers:          func() map[cluster.ServerID]string { return neighborURLs },
+			ListRelayablePeers: func() map[cluster.ServerID]string { return peerURLs },
 		})
 		go m.Run(t.Context())
 		time.Sleep(3 * time.Second)

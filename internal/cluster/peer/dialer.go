@@ -117,12 +117,12 @@ func (d *Dialer) Run(ctx context.Context) {
 func (d *Dialer) findRelay(ctx context.Context, address string, current cluster.ServerID) cluster.Server {
 	view, _ := d.options.Membership.GetView()
 	target := findServerAt(view, address)
-	if !isResponsive(target) || !d.options.IsLinkFailed(target.ID) && d.canConnect(ctx, address, "") {
+	if !target.IsResponsive() || !d.options.IsLinkFailed(target.ID) && d.canConnect(ctx, address, "") {
 		return cluster.Server{}
 	}
 	view, _ = d.options.Membership.GetView() // A failed dial takes as long as the detection of a failed server.
 	relay, isFound := selectRelay(view, target.ID, current)
-	if !isFound || !isResponsive(view.GetSelf()) || !isResponsive(findServerAt(view, address)) || !d.canConnect(ctx, address, relay.PeerURL) {
+	if !isFound || !view.GetSelf().IsResponsive() || !findServerAt(view, address).IsResponsive() || !d.canConnect(ctx, address, relay.PeerURL) {
 		return cluster.Server{}
 	}
 	return relay

@@ -46,15 +46,13 @@ func getPeerAddress(server cluster.Server) string {
 	return net.JoinHostPort(parsed.Hostname(), port)
 }
 
-func isResponsive(server cluster.Server) bool { return server.Live && !server.Slow }
-
 // selectRelay prefers the current relay, and returns false if no server can be one.
 func selectRelay(view *cluster.View, target, current cluster.ServerID) (cluster.Server, bool) {
-	if relay, _ := view.FindServer(current); isResponsive(relay) {
+	if relay, _ := view.FindServer(current); relay.IsResponsive() {
 		return relay, true
 	}
 	relays := slices.DeleteFunc(slices.Clone(view.Servers), func(s cluster.Server) bool {
-		return !isResponsive(s) || s.ID == target || s.ID == view.Self
+		return !s.IsResponsive() || s.ID == target || s.ID == view.Self
 	})
 	if len(relays) == 0 {
 		return cluster.Server{}, false
