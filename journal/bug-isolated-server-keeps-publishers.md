@@ -13,7 +13,7 @@ With real processes, publishers were disconnected after 5.5 s, and playlists sto
 **Rejected.** The lack of a quorum alone would disconnect every publisher of a cluster whose etcd stalls, with no better server to go to.
 A shorter timeout would drop streams in partitions that lose nothing, and FFmpeg does not reconnect by itself.
 
-**Cost.** A partition of 5.5 to 20 s, or the loss of both other servers for that long, now ends the connection and loses its unsaved frames; before, they were listed late.
+**Cost.** A partition of 5.5 to 20 s, or the loss of both other servers for that long, now ends the connection. Its unsaved frames are [saved later](bug-outage-discards-streams.md), unless the publisher has continued elsewhere.
 A server that still hears a peer, such as one of two that are cut off together, keeps the limit of 20 s.
 
 **Test.** `TestOnlyAnIsolatedServerDisconnectsItsStreams`.

@@ -11,7 +11,7 @@ A replaced stream was also not allowed to save index 0, and its tail raced with 
 A replaced stream is read for another 0.5 s, not counting waits for the cluster, because its end may be in the socket. If it has ended cleanly by then, it is saved whole.
 A successor's arrival revision is no lower than its predecessor's, so the owner accepts both in this order.
 
-**Cost.** A takeover disconnects the old publisher 0.5 s later. If that one is being paced, its successor waits up to 20 s. A channel has at most four streams on a server,
+**Cost.** A takeover disconnects the old publisher 0.5 s later. A channel has at most four streams on a server,
 which bounds their memory; a fifth waits up to 10 s and then gets 503.
 Streams on different servers are not ordered: there the successor's first segment, about 4 s after its start, closes the previous broadcast.
 

@@ -90,6 +90,9 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) && !s.hasCleanEnd.Load() {
 			return errReplaced // Index 0 would take the channel back.
 		}
+		if wasPaced && s.isReplaced.Load() && !s.hasCleanEnd.Load() {
+			return errReplaced // Each queued segment would delay the successor by its duration.
+		}
 		ctx, cancel := context.WithTimeout(s.saveContext, commitTimeout)
 		defer cancel()
 		if source.Index == 0 && isStale {
@@ -103,7 +106,8 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 			}
 		}
 		receipt, err = s.service.appendSource(ctx, s.publisher, source)
-		isStale, wasPaced = errors.Is(err, playlist.ErrStaleObject), wasPaced || errors.Is(err, playlist.ErrRateExceeded)
+		s.isPaced.Store(errors.Is(err, playlist.ErrRateExceeded))
+		isStale, wasPaced = errors.Is(err, playlist.ErrStaleObject), wasPaced || s.isPaced.Load()
 		return err
 	})
 	receipt.IsAhead = receipt.IsAhead || wasPaced

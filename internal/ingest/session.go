@@ -1,11 +1,13 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
@@ -63,6 +65,8 @@ type session struct {
 	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
 	hasFrame   atomic.Bool // A frame has arrived, not only parameter sets.
 	isBlocked  atomic.Bool // The session waits for the cluster, so silence is not the publisher's fault.
+	isPaced    atomic.Bool // The owner's latest answer was playlist.ErrRateExceeded.
+	isReplaced atomic.Bool // A successor waits, and replacementDelay has passed without a clean end.
 }
 
 // openSession admits a stream, which replaces the channel's previous one on this server. One on
@@ -101,27 +105,42 @@ func (s *Service) closeSession(closed *session) {
 }
 
 // run calls read, which returns nil at a clean end of the stream, and records the outcome. interrupt
-// makes read return; it is called at most once, and not after run has returned.
+// makes read return; it is called at most once, and not after run has returned. With errIsolated, run
+// returns before the saves have finished, because its caller has to disconnect the publisher.
 func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) error {
-	defer s.service.closeSession(s)
 	logger := s.service.options.Logger.With("channel", s.channel.Name, "protocol", s.protocol, "broadcast", s.broadcast)
 	logger.Info("publisher connected")
 
-	var group sync.WaitGroup
+	var group, watcher sync.WaitGroup
 	group.Go(s.saveSegments)
 	group.Go(s.announceFirstSegment)
-	group.Go(func() {
+	watcher.Go(func() {
 		s.watchPublisher()
 		interrupt()
 	})
 	err := s.readStream(read)
+	defer watcher.Wait()
+	if errors.Is(err, errIsolated) {
+		go func() { _ = s.finishStream(err, &group, logger) }() // It records the outcome.
+		return err
+	}
+	return s.finishStream(err, &group, logger)
+}
+
+// finishStream saves the rest of a stream whose reading has ended with err, and closes the session.
+func (s *session) finishStream(err error, group *sync.WaitGroup, logger *slog.Logger) error {
+	defer s.service.closeSession(s)
+	err = cmp.Or(err, s.flushFrames(err))
 	s.stopReading(err)
 	close(s.queue)
 	group.Wait()
 
-	if cause := context.Cause(s.saveContext); cause != nil {
+	switch cause := context.Cause(s.saveContext); {
+	case cause != nil && errors.Is(err, errIsolated):
+		err = fmt.Errorf("%w; the end of the stream was not saved", err)
+	case cause != nil:
 		err = cause
-	} else if err == nil {
+	case err == nil:
 		err = s.retryUntilFinal(func() error { return s.service.options.Router.EndBroadcast(s.saveContext, s.channel.ID, s.broadcast) })
 	}
 	if err != nil {
@@ -135,25 +154,31 @@ func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) err
 	return nil
 }
 
-// readStream reads to the end of the stream and queues its last complete frames.
+// readStream reads to the end of the stream, and returns nil if that is clean.
 func (s *session) readStream(read func(mpegts.FrameWriter) error) (err error) {
 	defer s.service.recoverPanic(&err)
 	err = read(s)
 	if err == nil {
 		s.hasCleanEnd.Store(true)
-		return newInputError(s.segmenter.Flush())
+		return nil
 	}
 	if cause := context.Cause(s.readContext); cause != nil {
 		err = cause
 	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = fmt.Errorf("connection closed before the end of the stream: %w", err)
 	}
+	return newInputError(err)
+}
+
+// flushFrames queues the last complete frames, unless readErr is a panic's.
+func (s *session) flushFrames(readErr error) (err error) {
+	defer s.service.recoverPanic(&err)
 	// A segment with index 0 replaces the channel's broadcast. The publisher may have reconnected
 	// elsewhere by now, so a dead connection only ever extends a broadcast that it has begun.
-	if s.cutCount > 0 {
-		_ = s.segmenter.Flush() // err is the cause to report.
+	if readErr != nil && (s.cutCount == 0 || getHTTPStatus(readErr) == http.StatusInternalServerError) {
+		return nil
 	}
-	return newInputError(err)
+	return newInputError(s.segmenter.Flush())
 }
 
 func (s *session) WriteVideo(frame mpegts.Frame) error {
@@ -200,13 +225,22 @@ func (s *session) watchPublisher() {
 			isolatedTime = 0
 		}
 		if isolatedTime >= isolationTimeout && !s.hasCleanEnd.Load() {
-			s.abort(errIsolated)
+			s.releasePublisher()
 		} else if idleTime >= idleTimeout {
 			s.stopReading(newStatusError(http.StatusRequestTimeout, "no audio or video frame arrived for %v", idleTimeout))
 		} else if err := s.checkStreamKey(); err != nil {
 			s.abort(err)
 		}
 	}
+}
+
+// releasePublisher lets the publisher of an isolated server reconnect to another one. If all servers are out,
+// it cannot, so a broadcast that has begun is still saved. A first segment would replace the reconnected stream.
+func (s *session) releasePublisher() {
+	if s.savedCount.Load() == 0 {
+		s.abort(errIsolated)
+	}
+	s.stopReading(errIsolated)
 }
 
 // announceFirstSegment keeps the broadcast of a reconnecting publisher from ending before the new one has a segment.

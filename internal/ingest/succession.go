@@ -72,13 +72,14 @@ func (s *Service) removeSession(id channel.ID, closed *session) {
 func (s *session) yieldChannel() {
 	deadline := time.Now().Add(replacementTimeout)
 	for readTime := time.Duration(0); readTime < replacementDelay && time.Now().Before(deadline) && monotonic.Sleep(s.saveContext, timing.Tick); {
-		if !s.isBlocked.Load() {
+		if !s.isBlocked.Load() || s.isPaced.Load() {
 			readTime += timing.Tick
 		}
 	}
 	if s.hasCleanEnd.Load() {
 		return
 	}
+	s.isReplaced.Store(true)
 	s.stopReading(errReplaced)
 	monotonic.Sleep(s.saveContext, replacementTimeout)
 	if !s.hasCleanEnd.Load() {

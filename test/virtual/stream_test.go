@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,6 +85,25 @@ func TestOnlyAnIsolatedServerDisconnectsItsStreams(t *testing.T) {
 		for s, other := range streams {
 			require.Empty(t, other.answer, s.Name)
 		}
+	})
+}
+
+// The server cannot tell this outage from its own partition.
+func TestIsolatedServerSavesWhatItHasReceivedAfterTheOutage(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		upload := startStream(c, c.Servers[0], "news", createChannel(c, "news"), 3)
+		time.Sleep(9 * time.Second)
+		reverts := []func(){Pause.Inject(c, c.Servers[1]), Pause.Inject(c, c.Servers[2])}
+		time.Sleep(7 * time.Second)
+		require.Len(t, upload.answer, 1, "the disconnect does not wait for the saves")
+		for _, revert := range reverts {
+			revert()
+		}
+		time.Sleep(8 * time.Second)
+		_, text := c.FetchURL(c.Servers[0].URL+"/hls/news/source/index.m3u8", time.Second)
+		require.Equal(t, 3, strings.Count(text, "#EXTINF"), text)
+		require.NotContains(t, text, "#EXT-X-ENDLIST")
 	})
 }
 
