@@ -130,7 +130,8 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 		c.startupEndsAt, c.holdUntil, c.decidedAt = now+startupHold, now+startupHold, now
 	}
 	server := c.recordReport(now, report)
-	if !c.hasDecided && report.Line.isBeyond(c.line) {
+	// A predecessor that was cut off returns as draining, with the line that it drew without any worker.
+	if !c.hasDecided && !report.Draining && report.Line.isBeyond(c.line) {
 		c.line = report.Line
 	}
 	if now-c.decidedAt >= ReportInterval/2 {
@@ -187,6 +188,9 @@ func (c *Controller) decide(now time.Duration) {
 	hasAllReports := now >= c.startupEndsAt
 	if c.tuning.Delegation && hasAllReports {
 		c.selectDelegate(now)
+	}
+	if hasAllReports && !c.hasDecided && c.delegate.Server != 0 && total.workerCount == 0 { // The delegate has failed together with the predecessor.
+		c.holdUntil = max(c.holdUntil, c.startupEndsAt-startupHold+failoverHold)
 	}
 	if c.saturation.isInherited && hasAllReports {
 		c.saturation.inheritLimit(now, total)

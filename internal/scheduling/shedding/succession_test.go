@@ -1,0 +1,36 @@
+package shedding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+)
+
+// newSurvivorReport returns the report of a server whose jobs wait, because its controller and delegate has failed.
+func newSurvivorReport() Report {
+	return Report{
+		Server: 2, Delegate: Delegate{Server: 1}, Load: scheduler.Load{Backlog: 10}, ChannelCount: 1, Demand: 3, Admitted: 3,
+		Groups: []DemandGroup{{Rank: Rank{IsProtected: true}, Work: []float32{1, 2}}},
+	}
+}
+
+func TestLineIsHeldWhenTheDelegateWasTheController(t *testing.T) {
+	c, err := NewController(Options{})
+	require.NoError(t, err)
+	for elapsed := time.Duration(0); elapsed <= failoverHold; elapsed += ReportInterval {
+		require.Equal(t, elapsed == failoverHold, c.HandleReport(time.Hour+elapsed, newSurvivorReport()).Line.IsActive(), "after %v", elapsed)
+	}
+}
+
+func TestLineOfAReturningControllerIsNotAdopted(t *testing.T) {
+	c, err := NewController(Options{})
+	require.NoError(t, err)
+	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += ReportInterval {
+		c.HandleReport(time.Hour+elapsed, newSurvivorReport())
+	}
+	returning := Report{Server: 1, Draining: true, Line: Line{Rendition: 1, Rank: getTopRank(true)}}
+	require.Zero(t, c.HandleReport(time.Hour+time.Second, returning).Line)
+}
