@@ -5,5 +5,5 @@
 - **Cause.** Only that server knew the end time. The others replaced their copies with each list from the controller.
 - **Fix.** Every server keeps each quarantine with its end time, and reports the remaining time. It adopts a reported one only if that ends over 10 s later than its own, so copies cannot prolong each other. A server that has just started admits workers only after its first cluster status, or after 10 s.
 - **Cost.** A start admits workers up to 250 ms later. The status between servers has a new optional field; quarantines of a server of release 0.3.0 still end with it. `sparecast_workers_quarantined` now counts on every server.
-- **Tried.** A record in etcd would also outlast the stop of all servers at once, which the copies do not. It needs a new format and a clock that all servers share, and was not built.
+- **Later.** The copies did not outlast [a stop of all servers](bug-stop-of-all-servers-ends-quarantine.md).
 - **Test.** `TestQuarantineOutlastsTheRestartOfEachServer`, `TestAdoptedQuarantineIsNotProlongedByItsEchoes`, `TestServerAdmitsNoWorkerBeforeItKnowsTheQuarantines`.

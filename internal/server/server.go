@@ -156,6 +156,9 @@ func (s *server) start(ctx context.Context) error {
 		return fmt.Errorf("load the registry: %w", err)
 	}
 	s.runTask(s.saveAdminTokens)
+	if err := s.loadQuarantines(ctx); err != nil {
+		return err
+	}
 	// Registering announces that this server can take shards, workers and copies, so it comes last.
 	s.runFallibleTask(s.membership.Run)
 	if err := s.membership.WaitUntilRegistered(ctx); err != nil {
@@ -170,6 +173,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.measureLoad)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)
+	s.runTask(s.runQuarantineSaves)
 	s.runTask(s.shards.Run)
 	s.runTask(func(ctx context.Context) {
 		s.shards.PublishFloors(ctx, s.config.Retention, s.replica.SetFloors)

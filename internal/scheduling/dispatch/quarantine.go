@@ -93,3 +93,10 @@ func (d *Dispatcher) AdoptQuarantines(quarantines []Quarantine) {
 		}
 	}
 }
+
+// ListQuarantines returns the quarantines that this server keeps.
+func (d *Dispatcher) ListQuarantines() []Quarantine {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.quarantine.listRemaining(monotonic.Now())
+}
