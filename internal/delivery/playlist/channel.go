@@ -99,6 +99,8 @@ type segment struct {
 
 	// savedAt is when the owner listed the source. A successor's value is no later.
 	savedAt time.Duration
+	// savedAtError is by how much a successor's savedAt may be too early.
+	savedAtError time.Duration
 }
 
 // NewChannel returns a channel without history.

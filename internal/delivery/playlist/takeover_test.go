@@ -38,3 +38,24 @@ func TestRestartsOfAllServersRefuseNoRealTimeSegment(t *testing.T) {
 		}
 	}
 }
+
+// A successor dates a save by its own last heartbeat before it, and a failure delays that heartbeat too.
+func TestTakeoverShortensNoListing(t *testing.T) {
+	const saveInterval, datingError = 500 * time.Millisecond, 2 * time.Second
+	o := newOwner(t)
+	var savedAt []time.Duration
+	instants := map[int64]time.Duration{}
+	for index := range int64(80) {
+		source := o.newShortSource(index)
+		source.Info.Duration = 2 * saveInterval // The publisher catches up.
+		o.save(source, 0)
+		savedAt, instants[o.findSegment(index).savedRevision] = append(savedAt, o.now), o.now-datingError
+		if index == 4 {
+			o.Recover(o.now, func(revision int64) (time.Duration, bool) { return instants[revision], true })
+		}
+		if o.advance(saveInterval); o.firstSequence > 0 {
+			require.GreaterOrEqual(t, o.now-savedAt[o.firstSequence-1], minListingDuration)
+		}
+	}
+	require.Greater(t, o.firstSequence, int64(30))
+}

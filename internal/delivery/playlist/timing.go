@@ -102,6 +102,7 @@ func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs 
 		if s.savedAt, isKnown = findInstant(s.savedRevision); !isKnown {
 			s.savedAt = now - max(MaxResultTimeout, laterDuration)
 		}
+		s.savedAtError = min(now-s.savedAt, maxSavedAtError)
 		c.listedAt = min(now, c.getDeadline(s))
 		if now < c.getDeadline(s) {
 			jobs = append(jobs, c.GetJobs(s.sequence)...)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	minListingDuration = 6 * media.TargetDuration
 	// reloadGrace is how long the window's start stays after an outage, in which no client could reload.
 	reloadGrace = 3 * media.TargetDuration
+	// maxSavedAtError covers a failure that delays the heartbeat before a save, or the save's listing until the takeover.
+	maxSavedAtError = timing.Failover
 	// maxWindowLength bounds the state of a channel, and thereby its segment rate.
 	maxWindowLength = 128
 	// maxGraceLength is what the highest rate reaches in one reloadGrace. Further outages do not lengthen the window.
@@ -66,7 +69,7 @@ func countExpiredSegments(segments []*segment, now time.Duration) int {
 	for index, s := range segments {
 		remainingDuration -= s.Info.Duration
 		remainingCount := len(segments) - index - 1
-		if now < s.savedAt+minListingDuration || remainingCount < minWindowLength ||
+		if now < s.savedAt+s.savedAtError+minListingDuration || remainingCount < minWindowLength ||
 			(remainingDuration < minWindowDuration && remainingCount < maxWindowLength/2) {
 			return index
 		}
