@@ -29,8 +29,8 @@ const (
 type pendingEvent struct {
 	channel.Event
 	entry kv.Entry
-	// expiry is on this process's clock, because Event.Time comes from another machine's.
-	expiry time.Time
+	// pendingSince is on this process's clock, because Event.Time comes from another machine's.
+	pendingSince time.Time
 }
 
 // outbox is the delivery state of one term as controller.
@@ -41,9 +41,10 @@ type outbox struct {
 	failureLog   rate.Sometimes
 	// finishedKeys is deleted in order, so a successor never finds an event without the later ones of its channel.
 	finishedKeys chan string
+	checkpoints  []checkpoint // Of the previous controller.
 
-	mutex      sync.Mutex
-	storedKeys map[string]bool
+	mutex        sync.Mutex
+	storedEvents map[string]pendingEvent // By key.
 	// queues has an entry, by channel name, exactly while a goroutine serves that channel.
 	queues map[string][]pendingEvent
 }
@@ -54,12 +55,15 @@ func newOutbox(sender *Sender) *outbox {
 		requestSlots: semaphore.NewWeighted(maxConcurrentRequests),
 		failureLog:   rate.Sometimes{Interval: timing.Session},
 		finishedKeys: make(chan string, maxDeleteBatchSize),
-		storedKeys:   map[string]bool{},
+		storedEvents: map[string]pendingEvent{},
 		queues:       map[string][]pendingEvent{},
 	}
 }
 
 func (o *outbox) run(ctx context.Context) {
+	o.loadAges(ctx)
+	saveInterval := max(minRetryDelay, o.options.MaxAge/checkpointCount)
+	o.group.Go(func() { monotonic.Repeat(ctx, saveInterval, func() { o.saveAges(ctx, saveInterval) }) })
 	o.group.Go(func() { o.deleteFinishedEvents(ctx) })
 	o.options.Store.Watch(ctx, channel.EventKeyPrefix, func(change kv.Change) { o.applyChange(ctx, change) })
 	o.group.Wait()
@@ -68,26 +72,28 @@ func (o *outbox) run(ctx context.Context) {
 func (o *outbox) applyChange(ctx context.Context, change kv.Change) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	var added []kv.Entry
+	var added []pendingEvent
 	present := map[string]bool{}
 	for _, entry := range change.Entries {
 		if present[entry.Key] = true; entry.Revision == 0 {
-			delete(o.storedKeys, entry.Key)
-		} else if !o.storedKeys[entry.Key] {
-			o.storedKeys[entry.Key], added = true, append(added, entry)
+			delete(o.storedEvents, entry.Key)
+		} else if _, isKnown := o.storedEvents[entry.Key]; !isKnown {
+			o.storedEvents[entry.Key] = pendingEvent{entry: entry, pendingSince: time.Now().Add(-o.findAge(entry.Revision))}
+			added = append(added, o.storedEvents[entry.Key])
 		}
 	}
 	if change.IsSnapshot {
-		maps.DeleteFunc(o.storedKeys, func(key string, _ bool) bool { return !present[key] })
+		maps.DeleteFunc(o.storedEvents, func(key string, _ pendingEvent) bool { return !present[key] })
 	}
-	o.backlog.Set(float64(len(o.storedKeys)))
+	o.backlog.Set(float64(len(o.storedEvents)))
 	// The revision also orders the events of a deleted channel and of its successor with the same name.
-	slices.SortFunc(added, func(a, b kv.Entry) int { return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Key, b.Key)) })
-	for _, entry := range added {
-		event := pendingEvent{entry: entry, expiry: time.Now().Add(o.options.MaxAge)}
-		if err := json.Unmarshal(entry.Value, &event.Event); err != nil {
-			o.options.Logger.Error("webhook event is malformed", "key", entry.Key, "error", err)
-			event.expiry = time.Time{}
+	slices.SortFunc(added, func(a, b pendingEvent) int {
+		return cmp.Or(cmp.Compare(a.entry.Revision, b.entry.Revision), cmp.Compare(a.entry.Key, b.entry.Key))
+	})
+	for _, event := range added {
+		if err := json.Unmarshal(event.entry.Value, &event.Event); err != nil {
+			o.options.Logger.Error("webhook event is malformed", "key", event.entry.Key, "error", err)
+			event.pendingSince = time.Time{}
 		}
 		queue, isServed := o.queues[event.Channel]
 		o.queues[event.Channel] = append(queue, event)
@@ -112,7 +118,8 @@ func (o *outbox) takeEvent(channelName string) (event pendingEvent, found bool) 
 func (o *outbox) isStored(key string) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.storedKeys[key]
+	_, isStored := o.storedEvents[key]
+	return isStored
 }
 
 func (o *outbox) serveChannel(ctx context.Context, channelName string) {
@@ -148,7 +155,7 @@ func (o *outbox) attemptDelivery(ctx context.Context, event pendingEvent) (isFin
 	if !o.isStored(event.entry.Key) {
 		return true
 	}
-	if time.Now().After(event.expiry) {
+	if time.Since(event.pendingSince) > o.options.MaxAge {
 		o.expired.Inc()
 		o.options.Logger.Error("webhook event discarded", "id", event.ID, "type", event.Type, "channel", event.Channel, "max_age", o.options.MaxAge)
 		return true

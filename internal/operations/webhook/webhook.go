@@ -27,7 +27,7 @@ import (
 type Options struct {
 	URL    string
 	Secret string
-	// MaxAge is how long one controller tries to deliver an event before it discards it.
+	// MaxAge is how long the controllers together try to deliver an event before they discard it.
 	MaxAge     time.Duration
 	Store      kv.Store
 	Membership cluster.Membership

@@ -157,3 +157,20 @@ func TestEventIsDiscardedAfterMaxAge(t *testing.T) {
 		f.requireAfter(3*time.Minute, 0, "a2")
 	})
 }
+
+func TestMaxAgeContinuesAcrossControllers(t *testing.T) {
+	runWithFixture(t, map[string]int{"a1": http.StatusBadRequest, "b1": http.StatusBadRequest}, func(_ *testing.T, f *fixture) {
+		f.setController(1)
+		f.commitEvents("a", "a1")
+		f.requireAfter(20*time.Minute+time.Second, 1)
+		f.commitEvents("a", "a2")
+		f.commitEvents("b", "b1")
+		for index := range 13 {
+			f.setController(cluster.ServerID(2 - index%2))
+			f.requireAfter(3*time.Minute+time.Second, 3)
+		}
+		f.requireAfter(3*time.Minute, 1, "a2")
+		f.requireAfter(17*time.Minute, 1, "a2")
+		f.requireAfter(3*time.Minute, 0, "a2")
+	})
+}
