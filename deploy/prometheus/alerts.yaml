@@ -35,8 +35,12 @@ groups:
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "Segments have only one copy, and repair does not catch up."}
+      # A server finds damage at its start, so the counter may have risen before its first scrape.
       - alert: SparecastCopyCorrupted
-        expr: increase(sparecast_store_corruptions_total[15m]) > 0
+        expr: |
+          increase(sparecast_store_corruptions_total[15m]) > 0
+            or (sparecast_store_corruptions_total > 0 unless sparecast_store_corruptions_total offset 15m)
+            or (sparecast_store_corruptions_total > 0 and changes(process_start_time_seconds[15m]) > 0)
         labels: {severity: warning}
         annotations: {summary: A stored copy had a wrong checksum.}
       - alert: SparecastPlaybackFailing
@@ -131,7 +135,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The cluster waits for an unreachable etcd member, which may hold the last commits."}
       - alert: SparecastMetadataDamaged
-        expr: sparecast_metadata_damage_total > 0 unless sparecast_metadata_damage_total == sparecast_metadata_damage_total offset 15m
+        expr: |
+          increase(sparecast_metadata_damage_total[15m]) > 0
+            or (sparecast_metadata_damage_total > 0 unless sparecast_metadata_damage_total offset 15m)
+            or (sparecast_metadata_damage_total > 0 and changes(process_start_time_seconds[15m]) > 0)
         labels: {severity: warning}
         annotations: {summary: The server's copy of the metadata was damaged.}
       - alert: SparecastQuorumAtRisk

@@ -362,3 +362,27 @@ tests:
         exp_alerts:
           - exp_labels: {job: sparecast-bad, instance: a, severity: warning}
             exp_annotations: {summary: "The server's copy of the metadata was damaged."}
+
+  # A server reads all its copies at its start, so its first scrape can already show damage.
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_store_corruptions_total{job="sparecast-good",instance="a"}', values: 1+0x35 0+0x4}
+      - {series: 'sparecast_metadata_damage_total{job="sparecast-good",instance="a"}', values: 1+0x35 0+0x4}
+      - {series: 'process_start_time_seconds{job="sparecast-good",instance="a"}', values: 0+0x35 2130+0x4}
+      - {series: 'sparecast_store_corruptions_total{job="sparecast-bad",instance="a"}', values: _x35 1+0x5}
+      - {series: 'sparecast_store_corruptions_total{job="sparecast-bad",instance="b"}', values: 1+0x40}
+      - {series: 'sparecast_metadata_damage_total{job="sparecast-bad",instance="b"}', values: 1+0x40}
+      - {series: 'process_start_time_seconds{job="sparecast-bad",instance="b"}', values: 0+0x35 2130+0x4}
+    alert_rule_test:
+      - alertname: SparecastCopyCorrupted
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, instance: a, severity: warning}
+            exp_annotations: {summary: A stored copy had a wrong checksum.}
+          - exp_labels: {job: sparecast-bad, instance: b, severity: warning}
+            exp_annotations: {summary: A stored copy had a wrong checksum.}
+      - alertname: SparecastMetadataDamaged
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, instance: b, severity: warning}
+            exp_annotations: {summary: "The server's copy of the metadata was damaged."}
