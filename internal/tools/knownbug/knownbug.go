@@ -2,6 +2,7 @@
 package knownbug
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"regexp"
@@ -13,11 +14,18 @@ import (
 // testVariable holds the name of the test whose body a child process runs.
 const testVariable = "TEST_EXPECTS_FAILURE"
 
+const skipMarker = "the body was skipped, as for a missing program"
+
 // ExpectFailure runs body in a child process, and passes only if it fails with output that matches the
 // regular expression failurePattern. It must be the only statement of its test, apart from t.Parallel.
 func ExpectFailure(t *testing.T, failurePattern string, body func(t *testing.T)) {
 	t.Helper()
 	if os.Getenv(testVariable) == t.Name() {
+		t.Cleanup(func() {
+			if t.Skipped() {
+				fmt.Println(skipMarker)
+			}
+		})
 		body(t)
 		return
 	}
@@ -31,6 +39,8 @@ func checkFailure(t *testing.T, failurePattern string) error {
 	command.Env = append(command.Env, testVariable+"="+t.Name())
 	output, err := command.CombinedOutput()
 	switch {
+	case err == nil && bytes.Contains(output, []byte(skipMarker)):
+		t.Skip(skipMarker)
 	case err == nil:
 		return fmt.Errorf("expected a failure, but the test passed; if the bug is fixed, remove ExpectFailure and the README's entry:\n%s", output)
 	case !regexp.MustCompile(failurePattern).Match(output):

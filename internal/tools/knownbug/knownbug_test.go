@@ -23,3 +23,10 @@ func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 		}
 	})
 }
+
+func TestSkippedBodySkipsItsTest(t *testing.T) {
+	t.Run("missing program", func(t *testing.T) {
+		ExpectFailure(t, "lost", func(t *testing.T) { t.Skip("program is not on PATH") })
+		t.Error("expected a skip")
+	})
+}
