@@ -1,4 +1,4 @@
-# A fast rolling restart fills small disks (open)
+# A fast rolling restart fills small disks (a limit)
 
 **Found by** an independent test of storage, by a model. It remains from [the missing expiry](bug-no-expiry-after-restart.md).
 
@@ -14,4 +14,4 @@ and the fourth drain took 109 s instead of 4. No upload failed, and the slowest 
 
 **Workaround.** Wait for `retention` between servers.
 
-**Test.** None. It takes minutes, and no promise was seen to break.
+**Test.** None, because no promise was seen to break. In virtual time, where a run takes a minute, the fifth drain took 78 s, the slowest source 2.3 s, and no job missed its deadline.
