@@ -12,7 +12,11 @@
 | The server waits 0.3 s for a close before every proxied write that replaces a record | Still all undone after the partition, and on new connections to a paused HAProxy |
 | The same, after a `100 Continue` that should draw a reset from the closed client | The same |
 
-**Left to try.** HAProxy can report the connection's idle time (`%Ti`). Refusing on that would cover the partition, but not the pause, and would give connection pools 503 in a healthy cluster.
+**Fixed for the commands**, and for any client that does as they do. They send `Expect: 100-continue`, and the body only after the 100. A server has then dated the request, so every later delay is visible to it,
+and a request that was abandoned earlier never gets its body. Writes without a body send `{}`, and the routes that ignore a body now fail if it is incomplete.
+It costs a round trip for each write, and a proxy that drops the header makes the commands time out.
+
+**Left to try** for other clients, the dashboard included. HAProxy can report the connection's idle time (`%Ti`). Refusing on that would cover the partition, but not the pause, and would give connection pools 503 in a healthy cluster.
 Only a precondition from the client, such as `If-Match`, covers every proxy; that is an addition to the API.
 
-**Test.** `TestWriteAbandonedAtAPausedBalancerUndoesNoBan`, expected to fail.
+**Tests.** `TestCommandAbandonedAtAPausedBalancerUndoesNoBan`, and `TestWriteAbandonedAtAPausedBalancerUndoesNoBan`, expected to fail.

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
@@ -45,4 +47,40 @@ func TestWriteAbandonedAtAPausedBalancerUndoesNoBan(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each command times out at the paused balancer, and is then confirmed by a server.
+func TestCommandAbandonedAtAPausedBalancerUndoesNoBan(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	b := c.startBalancer()
+	commandsByChannel := map[string]string{}
+	for index := range 8 {
+		name := fmt.Sprint("c", index)
+		c.createChannel(name)
+		commandsByChannel[name] = []string{"enable", "delete"}[index%2]
+	}
+	callServer := func(method, name, body string) response {
+		return c.sendRequest(method, c.GetURLs()[0]+"/v1/channels/"+name, body, "Authorization", "Bearer "+c.AdminToken)
+	}
+	require.NoError(t, b.Pause())
+	var commands []*localcluster.Process
+	for name, command := range commandsByChannel {
+		commands = append(commands, c.startProcess(command, binaryPath, "channel", command, name, "--client", c.ClientFile, "--server", b.url, "--server", c.GetURLs()[0]))
+	}
+	c.waitUntil("the commands have ended", func() bool { return !slices.ContainsFunc(commands, (*localcluster.Process).IsRunning) })
+	for name := range commandsByChannel {
+		c.waitUntil("the ban is confirmed", func() bool { return callServer(http.MethodPut, name, `{"disabled":true}`).status/100 == 2 })
+	}
+	require.NoError(t, b.Resume())
+	c.waitUntil("HAProxy forwards requests", func() bool { return c.fetchURL(b.url+"/readyz").status == http.StatusOK })
+	time.Sleep(time.Second) // For the commits of the forwarded writes.
+	for name, command := range commandsByChannel {
+		var answer response
+		c.waitUntil("the server answers", func() bool {
+			answer = callServer(http.MethodGet, name, "")
+			return answer.status == http.StatusOK || answer.status == http.StatusNotFound
+		})
+		assert.Contains(t, answer.body, `"disabled":true`, "the abandoned command %q undid a confirmed ban", command)
+	}
 }

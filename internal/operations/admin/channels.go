@@ -79,7 +79,9 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) rotateKey(r *http.Request) (int, any, error) {
-	discardBody(r)
+	if err := discardBody(r); err != nil {
+		return 0, nil, err
+	}
 	result, err := h.registry.RotateStreamKey(r.Context(), r.PathValue("channel"))
 	if err == nil {
 		h.logChange(r, "stream key rotated", "channel", result.Channel.Name)
@@ -88,7 +90,9 @@ func (h *Handler) rotateKey(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) deleteChannel(r *http.Request) (int, any, error) {
-	discardBody(r)
+	if err := discardBody(r); err != nil {
+		return 0, nil, err
+	}
 	err := h.registry.DeleteChannel(r.Context(), r.PathValue("channel"))
 	if err == nil {
 		h.logChange(r, "channel deleted", "channel", r.PathValue("channel"))

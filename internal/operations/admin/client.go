@@ -25,6 +25,8 @@ const (
 	roundDelay     = monotonic.BacklogDuration / 2
 	defaultTimeout = timing.Failover + timing.Failure
 	bulkTimeout    = timing.Housekeeping
+	// ExpectContinueTimeout is the value for the http.Transport of a Client. It outlasts every attempt.
+	ExpectContinueTimeout = bulkTimeout << roundCount
 )
 
 // ClientOptions configures a Client.
@@ -67,6 +69,9 @@ func callAPI[Response any](ctx context.Context, c *Client, r request) (response 
 			return response, fmt.Errorf("encode request: %w", err)
 		}
 	}
+	if r.body == nil && r.method != http.MethodGet {
+		body = []byte("{}") // See sendAttempt.
+	}
 	servers, firstIndex := c.options.Servers, int(c.preferredIndex.Load())
 	errs := make([]error, len(servers))
 	for round := range roundCount {
@@ -108,6 +113,10 @@ func (c *Client) sendAttempt(ctx context.Context, method, requestURL string, bod
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	httpRequest.Header.Set("Content-Type", "application/json")
+	if method != http.MethodGet {
+		// The body waits until a server has dated the request, so a write that is abandoned in a proxy stays incomplete.
+		httpRequest.Header.Set("Expect", "100-continue")
+	}
 	response, err := c.options.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return nil, errors.Unwrap(err) // The *url.Error only repeats the URL.

@@ -120,8 +120,9 @@ func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 // a request that its client may have abandoned.
 func (h *Handler) RequireCurrentAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
-		discardBody(r)
-		if err := h.registry.ConfirmCaller(r.Context()); err != nil {
+		if err := discardBody(r); err != nil {
+			writeError(w, err)
+		} else if err := h.registry.ConfirmCaller(r.Context()); err != nil {
 			writeError(w, err)
 		} else {
 			next(w, r)
@@ -155,8 +156,12 @@ func writeError(w http.ResponseWriter, err error) {
 	httpapi.WriteError(w, status, err)
 }
 
-// discardBody reads a body that the route ignores. Until then net/http does not notice a closed connection.
-func discardBody(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, maxBodySize) }
+// discardBody reads a body that the route ignores. Until then net/http does not notice a closed connection,
+// and a client that has sent "Expect: 100-continue" has not confirmed its request.
+func discardBody(r *http.Request) error {
+	_, err := io.Copy(io.Discard, io.LimitReader(r.Body, maxBodySize))
+	return err
+}
 
 // parseFlag reads a boolean query parameter, which defaults to false.
 func parseFlag(r *http.Request, name string) (bool, error) {
