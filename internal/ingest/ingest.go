@@ -76,7 +76,7 @@ type Options struct {
 	GetArrivalRevision func() int64
 	// IsInterruptedSince, if set, reports whether this server has been paused or cut off since instant.
 	IsInterruptedSince func(instant time.Time) bool
-	// IsIsolated, if set, reports whether this server has no quorum and hears no other server.
+	// IsIsolated, if set, reports whether this server cannot reach any other server.
 	IsIsolated func() bool
 	// AnnouncePublisher, if set, tells the channel's owner that a stream's first segment is to come.
 	AnnouncePublisher func(context.Context, channel.ID) error

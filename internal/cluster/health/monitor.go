@@ -50,6 +50,8 @@ type Report struct {
 	// IsSelfAtFault is set while most links of this server are bad, and most links of each peer are clean.
 	// Accusations must cross the bad links, so two may not arrive together for seconds.
 	IsSelfAtFault bool
+	// IsEgressBlocked is set, with IsSelfAtFault, while the peers' probes arrive but no peer responds, not even late.
+	IsEgressBlocked bool
 	// IsAccusationConfirmed is set while most links of this server are bad, and one peer accuses it.
 	IsAccusationConfirmed bool
 }
@@ -69,6 +71,8 @@ type Monitor struct {
 	isStarved    bool
 	// The latest ticks at which most links of this server worked, at which a peer had late links, and at which one accused this server.
 	workedAt, peerHadLateLinksAt, accusedAt tick
+	// The latest ticks at which a peer responded, and at which no peer was heard.
+	respondedAt, isolatedAt tick
 }
 
 // New returns a monitor that suspects no server.
@@ -99,6 +103,9 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 			if m.now%paddingTicks == 0 {
 				probes.Go(func() { m.sendPadding(ctx, peerURLs[id]) })
+				if report.IsSelfAtFault {
+					probes.Go(func() { m.checkEgress(ctx, id, peerURLs[id]) })
+				}
 			}
 		}
 		isDistantProbeDue := m.now%distantProbeTicks == 0
@@ -147,6 +154,10 @@ func (m *Monitor) updateReport() {
 		IsAccusationConfirmed: m.workedAt < m.now && isRecent(m.accusedAt),
 		IsSelfAtFault:         m.now-m.workedAt >= silenceTicks && !isRecent(m.peerHadLateLinksAt),
 	}
+	if report.IsIsolated {
+		m.isolatedAt = m.now // After a partition, the connections of one direction may recover first.
+	}
+	report.IsEgressBlocked = report.IsSelfAtFault && !isRecent(m.respondedAt) && !isRecent(m.isolatedAt)
 	isAccused := m.report.countAccusers(m.options.Self) >= MinAccuserCount
 	for id, l := range m.links {
 		wasAccused := l.accusation.isActive(m.now)

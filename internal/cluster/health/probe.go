@@ -95,6 +95,7 @@ func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL st
 		l.addLateProbe(m.now)
 	} else {
 		l.addTimelyProbe()
+		m.respondedAt = m.now
 	}
 }
 
@@ -102,6 +103,17 @@ func (m *Monitor) sendPadding(ctx context.Context, peerURL string) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	_, _ = m.options.Client.Call(ctx, peerURL+probePath, paddingProcedure, make([]byte, paddingSize)) // Only the probes count.
+}
+
+// checkEgress waits longer than a probe, because a server with slow links can still save segments.
+func (m *Monitor) checkEgress(ctx context.Context, id cluster.ServerID, peerURL string) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
+	defer cancel()
+	if m.callProbe(ctx, id, peerURL, encodeEmptyProbe()) == nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.respondedAt = m.now
+	}
 }
 
 func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error) {

@@ -31,11 +31,12 @@ func (t *Tracker) SetHealth(report health.Report) {
 	})
 }
 
-// IsIsolated reports whether this server has no quorum and hears no other server. An election is not that.
+// IsIsolated reports whether this server has no quorum and hears no other server, or cannot connect to any
+// while they are healthy. An election is neither.
 func (t *Tracker) IsIsolated() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.health.IsIsolated && !t.hasQuorum
+	return t.health.IsIsolated && !t.hasQuorum || t.health.IsEgressBlocked
 }
 
 func (t *Tracker) isSelfAtFaultLocked() bool {

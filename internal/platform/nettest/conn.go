@@ -37,7 +37,7 @@ type conn struct {
 	received                    []packet // In flight or unread.
 	readDeadline, writeDeadline time.Time
 	isClosed, resetsOnClose     bool
-	hasSentReset                bool
+	hasSentReset, isClient      bool
 	// The writes of an HTTP/2 client never block; only its flow control limits them. net/http makes them
 	// with a mutex held, and a second request that waited for that mutex would stop virtual time.
 	isHTTP2Client bool
@@ -162,6 +162,7 @@ func (c *conn) flush() {
 	for c.retransmission == nil && len(c.unsent) > 0 && !c.process.isPaused {
 		p := c.unsent[0]
 		arrival, isDelivered := n.transmit(from, to, len(p.data))
+		isDelivered = isDelivered && (!c.isClient || !n.isEgressBlocked(from, to))
 		if isDelivered {
 			p.arrival, c.unsent = arrival, c.unsent[1:]
 			c.peer.deliver(p)

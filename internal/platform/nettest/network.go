@@ -30,6 +30,12 @@ type Rule struct {
 	From, To  *Host
 	Delay     time.Duration
 	LossShare float64 // 1 is a partition.
+	// BlocksEgress drops all that From sends on the connections that it opens, like a firewall. Those that To opens work.
+	BlocksEgress bool
+}
+
+func (r Rule) matchesPath(from, to *Host) bool {
+	return from != to && (r.From == nil || r.From == from) && (r.To == nil || r.To == to)
 }
 
 // Network is a set of hosts. One mutex guards all of its hosts, processes and connections.
@@ -106,12 +112,18 @@ func (n *Network) getPath(from, to *Host) (delay time.Duration, deliveryShare fl
 	}
 	for _, rules := range n.ruleSets {
 		for _, rule := range *rules {
-			if (rule.From == nil || rule.From == from) && (rule.To == nil || rule.To == to) {
+			if rule.matchesPath(from, to) {
 				delay, deliveryShare = delay+rule.Delay, deliveryShare*(1-rule.LossShare)
 			}
 		}
 	}
 	return delay, deliveryShare
+}
+
+func (n *Network) isEgressBlocked(from, to *Host) bool {
+	return slices.ContainsFunc(n.ruleSets, func(rules *[]Rule) bool {
+		return slices.ContainsFunc(*rules, func(rule Rule) bool { return rule.BlocksEgress && rule.matchesPath(from, to) })
+	})
 }
 
 func (n *Network) getRoundTrip(from, to *Host) (roundTrip time.Duration, isConnected bool) {

@@ -142,7 +142,7 @@ func (p *Process) sendSYN(address string) (*conn, time.Duration, error) {
 	}
 	requestArrival, isDelivered := n.transmit(p.host, target, 0)
 	responseArrival, isAnswered := n.transmit(target, p.host, 0)
-	if !isDelivered || !isAnswered {
+	if !isDelivered || !isAnswered || n.isEgressBlocked(p.host, target) {
 		return nil, 0, nil
 	}
 	roundTrip, l := time.Until(requestArrival)+time.Until(responseArrival), n.listeners[address]
@@ -150,7 +150,7 @@ func (p *Process) sendSYN(address string) (*conn, time.Duration, error) {
 		return nil, roundTrip, syscall.ECONNREFUSED
 	}
 	client, server := p.newConn(addr(p.host.name+":0")), l.process.newConn(l.address)
-	client.peer, server.peer = server, client
+	client.peer, server.peer, client.isClient = server, client, true
 	l.backlog <- server
 	return client, roundTrip, nil
 }
