@@ -70,6 +70,12 @@ func (v *View) FindServer(id ServerID) (Server, bool) {
 	return Server{}, false
 }
 
+// IsDown reports whether the server is registered, but not live.
+func (v *View) IsDown(id ServerID) bool {
+	server, isKnown := v.FindServer(id)
+	return isKnown && !server.Live
+}
+
 // GetSelf returns this server, or the zero Server, which is not live, before it has registered.
 func (v *View) GetSelf() Server {
 	self, _ := v.FindServer(v.Self)
@@ -98,18 +104,24 @@ func (v *View) ListEligible(excluded ServerID) (servers []Server) {
 	return servers
 }
 
-// MaxNeighborCount is the length of ListNeighbors in a large cluster.
+// MaxNeighborCount is the number of live servers in ListNeighbors in a large cluster.
 const MaxNeighborCount = 4
 
-// ListNeighbors returns the two servers before this one and the two after it, in the ring of all
-// servers by name. The relation is symmetric, and its size does not grow with the cluster's.
+// ListNeighbors returns the servers up to the second live one before this one and after it, in the ring of
+// all servers by name. The relation is symmetric, and its size does not grow with the cluster's.
 func (v *View) ListNeighbors() (neighbors []Server) {
-	const maxDistance = MaxNeighborCount / 2
 	selfIndex := slices.IndexFunc(v.Servers, func(server Server) bool { return server.ID == v.Self })
-	for index, server := range v.Servers {
-		if distance := max(index-selfIndex, selfIndex-index); selfIndex >= 0 && distance > 0 && min(distance, len(v.Servers)-distance) <= maxDistance {
-			neighbors = append(neighbors, server)
+	if selfIndex < 0 {
+		return nil
+	}
+	others := slices.Concat(v.Servers[selfIndex+1:], v.Servers[:selfIndex])
+	for range 2 {
+		for liveCount := 0; liveCount < MaxNeighborCount/2 && len(others) > 0; others = others[1:] {
+			if neighbors = append(neighbors, others[0]); others[0].Live {
+				liveCount++
+			}
 		}
+		slices.Reverse(others)
 	}
 	return neighbors
 }

@@ -17,8 +17,11 @@ func (s *server) buildHealth() error {
 		ListRelayablePeers: s.listRelayablePeers,
 		IsSilent: func(id cluster.ServerID) bool {
 			view, _ := s.membership.GetView()
-			other, isKnown := view.FindServer(id)
-			return isKnown && !other.Live && view.HasQuorum && view.GetSelf().IsEligible()
+			return view.IsDown(id) && view.HasQuorum && view.GetSelf().IsEligible()
+		},
+		IsDown: func(id cluster.ServerID) bool {
+			view, _ := s.membership.GetView()
+			return view.IsDown(id)
 		},
 		IsStarved: s.newStarvationCheck(),
 		OnReport:  func(report health.Report) { s.membership.SetHealth(report) },

@@ -109,6 +109,40 @@ func TestSlowServerReturnsWhenAnotherFails(t *testing.T) {
 	})
 }
 
+func TestServerOutlivesMostOfItsNeighbors(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{ServerCount: 7}, func(t *testing.T, c *Cluster) {
+		c.Servers[4].Stop()
+		c.Servers[5].Stop()
+		time.Sleep(5 * time.Second)
+		c.Servers[2].Kill()
+		time.Sleep(time.Second)
+		requireUnready(t, c, 5*time.Second, "s3", "s5", "s6")
+	})
+}
+
+func TestSlowServerIsDetectedBesideStoppedOnes(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		serverCount int
+		slow        string
+		stopped     []string
+	}{{5, "s3", []string{"s4", "s5"}}, {8, "s6", []string{"s4", "s5", "s7", "s8"}}} {
+		t.Run(fmt.Sprint(test.serverCount, " servers"), func(t *testing.T) {
+			Test(t, Options{ServerCount: test.serverCount}, func(t *testing.T, c *Cluster) {
+				for _, name := range test.stopped {
+					c.FindServer(name).Stop()
+					time.Sleep(2 * time.Second)
+				}
+				requireUnready(t, c, 2*time.Second, test.stopped...)
+				impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, c.FindServer(test.slow))
+				time.Sleep(time.Second)
+				requireUnready(t, c, 3*time.Second, slices.Sorted(slices.Values(append(test.stopped, test.slow)))...)
+			})
+		})
+	}
+}
+
 func TestServersThatBecomeSlowTogetherNeverDrain(t *testing.T) {
 	for _, serverCount := range []int{3, 5} {
 		Test(t, Options{ServerCount: serverCount}, func(t *testing.T, c *Cluster) {

@@ -33,6 +33,8 @@ type Options struct {
 	// IsSilent, if set, reports whether a server's heartbeats are missing. It is then accused too, because
 	// without the metadata store only a probe can tell it that it has lost its work.
 	IsSilent func(cluster.ServerID) bool
+	// IsDown, if set, reports whether a registered server is not live. Its link then says nothing about this server.
+	IsDown func(cluster.ServerID) bool
 	// IsStarved, if set, reports whether this server's clients wait because the machine withholds CPU time.
 	// Probes do not wait behind them, so the server fails the probes instead.
 	IsStarved func() bool
@@ -131,19 +133,23 @@ func (m *Monitor) updateLinks(peerURLs map[cluster.ServerID]string) {
 }
 
 func (m *Monitor) updateReport() {
-	cleanCount, workingCount, heardCount := 1, 1, 0 // The first two include this server.
-	for _, l := range m.links {
+	serverCount, cleanCount, workingCount, heardCount := 1, 1, 1, 0 // The first three include this server.
+	for id, l := range m.links {
+		if m.now-l.heardAt < silenceTicks {
+			heardCount++
+		}
+		if m.options.IsDown != nil && m.options.IsDown(id) {
+			continue
+		}
+		serverCount++
 		if l.isClean(m.now) {
 			cleanCount++
 		}
 		if l.countLateProbes(m.now) < maxLateCount {
 			workingCount++
 		}
-		if m.now-l.heardAt < silenceTicks {
-			heardCount++
-		}
 	}
-	majority := (len(m.links)+1)/2 + 1
+	majority := serverCount/2 + 1
 	m.hasLateLinks = cleanCount < majority || m.isStarved // Beside two starved servers, the third must not blame itself.
 	if workingCount >= majority || len(m.links) < MinAccuserCount {
 		m.workedAt = m.now
