@@ -1,4 +1,4 @@
-# Four of the overload tests fail (open)
+# Four of the overload tests failed
 
 **Found by** a model that ran `make test-overload` whole, on six cores of a shared machine, with the data on tmpfs. The four failing tests were then repeated, side by side with the commit before 5a9045b.
 
@@ -13,7 +13,6 @@
 
 No failing run had a late source. In the four collapses, all 8,160 acknowledged sources were listed and read back, so the [unlisted sources](overload.md#was-anything-lost) did not recur.
 
-**Cause.** Not traced. `append_late` is a newer rule of the checker; the entries were overdue by up to 0.4 s when last seen missing, nearly all at the onset of the limit.
-The viewers' gaps were more frequent with 5a9045b, but three runs do not show whether it is their cause. Release 0.3.0 was not run.
+**Causes and fixes.** [Viewers' reads from peers](bug-viewers-fill-peer-reads.md), [the lowest rendition behind the sources](bug-lowest-rendition-behind-sources.md) and [slow commits](bug-slow-commits-delay-gaps.md). Release 0.3.0 was compared by its code only.
 
 **Test.** These, unchanged. They need root and are not part of CI.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -154,7 +156,11 @@ func (s *server) buildHandlers() (err error) {
 		Ladder: s.config.Ladder, Format: &s.format, MasterListsGaps: s.config.MasterListsGaps, Pacer: s.pacer,
 		MaxConnections: s.capacity.viewerConnections, MaxRequests: int(s.capacity.heapBytes / heapPerViewerRequest),
 		MaxSegmentBytes: int(s.capacity.bufferBytes / 4),
-		Registry:        s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
+		// A read before the wait would escape the pacing. Without a wait, it saves a round trip.
+		IsStored: func(ctx context.Context, ref object.Ref) bool {
+			return s.pacer.IsActive() && s.replica.IsStored(ctx, ref)
+		},
+		Registry: s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

@@ -19,8 +19,14 @@ const (
 )
 
 func (m *Manager) runCommits(ctx context.Context) {
+	var slow slowCommits
 	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
 		sentAt := m.options.Now()
+		if leadTime := slow.computeLeadTime(sentAt); leadTime > 0 {
+			for _, s := range m.listShards() {
+				s.closeEntriesEarly(sentAt, leadTime)
+			}
+		}
 		var proposals []*proposal
 		allowsSnapshot := true // One part per transaction keeps its size, and so everyone's latency, bounded.
 		for _, s := range m.listShards() {
@@ -30,6 +36,7 @@ func (m *Manager) runCommits(ctx context.Context) {
 		}
 		if len(proposals) > 0 {
 			m.commit(ctx, proposals, sentAt)
+			slow.addCommit(sentAt, m.options.Now())
 		}
 		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
 		view, _ := m.options.Membership.GetView()

@@ -63,6 +63,8 @@ type Options struct {
 	// These limits keep what viewers hold away from publishers and workers. MaxSegmentBytes bounds
 	// the distinct segments that are being sent.
 	MaxConnections, MaxRequests, MaxSegmentBytes int
+	// IsStored, if set, may verify a ref without a read.
+	IsStored func(context.Context, object.Ref) bool
 
 	Registry   Registry
 	Playlists  Playlists

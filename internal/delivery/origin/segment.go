@@ -41,8 +41,11 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	if !isValid {
 		return fmt.Errorf("%w: channel %q has no segment %.80q", errNotFound, target.Name, r.PathValue("segment"))
 	}
-	// Anyone can write a URI, so its sizes count against the limits only once a read has verified them.
+	// Anyone can write a URI, so its sizes count against the limits only once they are verified.
 	for _, ref := range refs {
+		if o.options.IsStored != nil && o.options.IsStored(r.Context(), ref) {
+			continue
+		}
 		stored, err := o.readObject(r.Context(), ref)
 		if err != nil {
 			return err

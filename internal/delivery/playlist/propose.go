@@ -63,6 +63,22 @@ func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
 	}
 }
 
+// CloseEntriesEarly precedes Propose while commits are slow. It closes the open entries whose deadline is
+// within leadTime, so that their gaps are still listed in time. No entry closes before it is due, and the
+// lowest rendition keeps its deadline.
+func (c *Channel) CloseEntriesEarly(now, leadTime time.Duration) {
+	for _, s := range c.segments[c.countCompleteSegments():] {
+		if now < max(c.getDueTime(s), c.getDeadline(s)-leadTime) {
+			continue
+		}
+		for rendition := 1; rendition < s.selectedCount; rendition++ {
+			if e := &s.entries[rendition]; e.state == open {
+				e.gap, e.state, c.wakeAt = GapDeadline, decided, 0
+			}
+		}
+	}
+}
+
 // proposeEntries commits each decided entry whose predecessor in its playlist is committed. A
 // segment's results come before its gaps, which may use them as fallbacks.
 func (c *Channel) proposeEntries(records []Record, segments []*segment) []Record {

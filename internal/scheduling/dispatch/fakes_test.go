@@ -79,9 +79,9 @@ func (s countingStore) Write(ctx context.Context, request replica.WriteRequest) 
 	return s.Objects.Write(ctx, request)
 }
 
-func (s countingStore) Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {
+func (s countingStore) ReadInput(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {
 	s.server.fetchCount.Add(1)
-	return s.Objects.Read(ctx, ref)
+	return s.Objects.ReadInput(ctx, ref)
 }
 
 // testWorker is a real worker whose encodes and network a test controls.

@@ -40,7 +40,7 @@ type Objects interface {
 	Allocate(size int) (*buffer.Buffer, error)
 	Receive(body io.Reader, size int) (*buffer.Buffer, error)
 	Write(ctx context.Context, request replica.WriteRequest) (object.Ref, error)
-	Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error)
+	ReadInput(ctx context.Context, ref object.Ref) (*buffer.Buffer, error)
 }
 
 // JobOwner reaches the current owner of a job's shard, on any server. Its errors wrap job.ErrClosed

@@ -163,7 +163,7 @@ func (d *Dispatcher) commitResult(ctx context.Context, u *upload, complete resul
 
 func (d *Dispatcher) storeResult(ctx context.Context, grant *workerproto.Grant, complete result) (object.Ref, error) {
 	defer releaseAll(complete.slices)
-	request := replica.WriteRequest{Channel: complete.id.Channel, Rendition: complete.id.Rendition, Content: complete.slices[0]}
+	request := replica.WriteRequest{Channel: complete.id.Channel, Rendition: complete.id.Rendition, IsResult: true, Content: complete.slices[0]}
 	if len(complete.slices) > 1 {
 		joined, err := d.joinSlices(grant.Describe(complete.index), complete.slices)
 		if err != nil {

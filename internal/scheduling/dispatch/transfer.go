@@ -134,7 +134,7 @@ func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
 				return err
 			}
 		}
-		input, err := d.options.Objects.Read(ctx, inputs[index])
+		input, err := d.options.Objects.ReadInput(ctx, inputs[index])
 		if err != nil {
 			return err
 		}

@@ -37,6 +37,18 @@ var (
 // responseHandler receives a reference to the response's payload, if any. It must not block.
 type responseHandler func(payload *buffer.Buffer, err error)
 
+// streamClass selects one of a peer's streams. A stream delivers in order, and no priority passes the bytes
+// in its socket, which take seconds on a full link. So calls that must not wait for each other have different classes.
+type streamClass int
+
+const (
+	classWrite  streamClass = iota // Queries and most puts. No acknowledgement waits behind an object.
+	classLowest                    // Puts of the lowest rendition, which are small and have less time than sources.
+	classRead                      // Gets for viewers and for repair.
+	classInput                     // Gets for workers.
+	streamClassCount
+)
+
 // peerClient calls one process of one server. It connects on demand.
 type peerClient struct {
 	replica *Replica
@@ -44,9 +56,8 @@ type peerClient struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	mutex sync.Mutex // Acquired before clientStream.mutex.
-	// Gets have their own stream, so that no acknowledgement waits behind an object.
-	writeStream, readStream *clientStream
+	mutex   sync.Mutex // Acquired before clientStream.mutex.
+	streams [streamClassCount]*clientStream
 }
 
 func newPeerClient(r *Replica, server cluster.Server) *peerClient {
@@ -56,9 +67,9 @@ func newPeerClient(r *Replica, server cluster.Server) *peerClient {
 }
 
 // startCall sends request, taking over the reference to its payload, and calls done exactly once.
-// cancel withdraws a put from the queue in which it waits, here or at the peer.
-func (p *peerClient) startCall(request frame, done responseHandler) (cancel func()) {
-	stream := p.getStream(request.kind)
+// cancel withdraws a put or a get from the queue in which it waits, here or at the peer.
+func (p *peerClient) startCall(class streamClass, request frame, done responseHandler) (cancel func()) {
+	stream := p.getStream(class)
 	item, err := stream.enqueueCall(request, done)
 	if err != nil {
 		request.releasePayload()
@@ -73,13 +84,10 @@ func (p *peerClient) startCall(request frame, done responseHandler) (cancel func
 	}
 }
 
-func (p *peerClient) getStream(kind frameKind) *clientStream {
+func (p *peerClient) getStream(class streamClass) *clientStream {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current := &p.writeStream
-	if kind == kindGet {
-		current = &p.readStream
-	}
+	current := &p.streams[class]
 	if *current == nil || (*current).isReplaceable() {
 		stream := &clientStream{calls: map[uint64]pendingCall{}}
 		stream.sender = newSender(func(callID uint64) { stream.failCall(callID, errOverdue) })

@@ -30,7 +30,7 @@ func (r *Replica) CountLogEntries() int { return len(r.store.ListObjects()) }
 func (r *Replica) CountGets() (count int) {
 	for _, t := range r.getTargets().ordered {
 		if t.client != nil {
-			stream := t.client.getStream(kindGet)
+			stream := t.client.getStream(classRead)
 			stream.mutex.Lock()
 			count += int(stream.lastCallID)
 			stream.mutex.Unlock()

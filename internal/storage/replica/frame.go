@@ -37,7 +37,7 @@ const (
 	kindSuccess
 	kindNotFound // The object is absent or expired.
 	kindFailure  // Payload: the error text.
-	kindCancel   // Withdraws the put with this call ID from the disk's queue, and has no response. Since version 2.
+	kindCancel   // Fails the put or get with this call ID if it still waits in a queue, and has no response. Since version 2.
 )
 
 type frame struct {
@@ -47,6 +47,7 @@ type frame struct {
 	payloadSize int
 	level       priority.Level // In the sender's queue, and of a put in the receiver's disk queue.
 	payload     *buffer.Buffer
+	onRelease   func() // If set, it is called when the frame has been sent or discarded.
 }
 
 func (f *frame) CodeFields(c *wire.Codec) {
@@ -62,6 +63,9 @@ func (f *frame) CodeFields(c *wire.Codec) {
 func (f *frame) releasePayload() {
 	if f.payload != nil {
 		f.payload.Release()
+	}
+	if f.onRelease != nil {
+		f.onRelease()
 	}
 }
 

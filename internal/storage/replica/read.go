@@ -22,6 +22,12 @@ const (
 	maxSearches = 64
 )
 
+// fetchKey keeps the input of a job from waiting for a fetch in another stream.
+type fetchKey struct {
+	ref   object.Ref
+	class streamClass
+}
+
 // sharedFetch is one fetch and the reads that wait for it. Replica.fetchesMutex guards waiterCount
 // and the closing of done.
 type sharedFetch struct {
@@ -34,18 +40,28 @@ type sharedFetch struct {
 // Read returns the verified content of an object. The caller must not modify it, and releases it
 // exactly once. Errors wrap ErrNotFound or ErrUnavailable.
 func (r *Replica) Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {
+	return r.readObject(ctx, ref, classRead)
+}
+
+// ReadInput is Read for the input of a job. It does not queue behind calls of Read.
+func (r *Replica) ReadInput(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {
+	return r.readObject(ctx, ref, classInput)
+}
+
+func (r *Replica) readObject(ctx context.Context, ref object.Ref, class streamClass) (*buffer.Buffer, error) {
 	if ref.Size <= 0 || ref.Size > media.MaxSegmentSize || r.store.IsExpired(ref.Key) {
 		return nil, ErrNotFound
 	}
 	if content := r.pool.FindCached(ref); content != nil {
 		return content, nil
 	}
+	key := fetchKey{ref, class}
 	r.fetchesMutex.Lock()
-	shared := r.fetches[ref]
+	shared := r.fetches[key]
 	if shared == nil {
 		shared = &sharedFetch{done: make(chan struct{})}
-		r.fetches[ref] = shared
-		go r.runSharedFetch(ref, shared)
+		r.fetches[key] = shared
+		go r.runSharedFetch(key, shared)
 	}
 	shared.waiterCount++
 	r.fetchesMutex.Unlock()
@@ -57,18 +73,34 @@ func (r *Replica) Read(ctx context.Context, ref object.Ref) (*buffer.Buffer, err
 	}
 	r.fetchesMutex.Lock()
 	defer r.fetchesMutex.Unlock()
-	if r.fetches[ref] != shared {
+	if r.fetches[key] != shared {
 		return shared.content, shared.err
 	}
 	shared.waiterCount--
 	return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 }
 
-func (r *Replica) runSharedFetch(ref object.Ref, shared *sharedFetch) {
-	content, err := r.fetchObject(ref)
+// IsStored reports whether the first of ref's holders confirms it, with its size. It transfers no content,
+// and after false the object may still exist.
+func (r *Replica) IsStored(ctx context.Context, ref object.Ref) bool {
+	if r.store.IsExpired(ref.Key) {
+		return false
+	}
+	if content := r.pool.FindCached(ref); content != nil {
+		content.Release()
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout/3)
+	defer cancel()
+	holders := r.listHolders(r.getTargets(), ref)
+	return len(holders) > 0 && slices.Equal(holders[0].queryObjects(ctx, classRead, refList{ref}), []byte{1})
+}
+
+func (r *Replica) runSharedFetch(key fetchKey, shared *sharedFetch) {
+	content, err := r.fetchObject(key.ref, key.class)
 	if err == nil {
 		defer content.Release()
-		r.pool.AddToCache(ref, content)
+		r.pool.AddToCache(key.ref, content)
 	}
 	r.fetchesMutex.Lock()
 	defer r.fetchesMutex.Unlock()
@@ -76,7 +108,7 @@ func (r *Replica) runSharedFetch(ref object.Ref, shared *sharedFetch) {
 		content.Retain()
 	}
 	shared.content, shared.err = content, err
-	delete(r.fetches, ref)
+	delete(r.fetches, key)
 	close(shared.done)
 }
 
@@ -118,20 +150,24 @@ type getOutcome struct {
 
 // fetch is the state of one read from the disk or from peers.
 type fetch struct {
-	ref          object.Ref
+	fetchKey
 	outcomes     chan getOutcome // Has room for every server, so a late outcome never blocks.
 	pendingCount int
+	cancels      []func()
 	failures     []error
 	deadline     time.Duration
 }
 
 // fetchObject asks the holders, and then the servers that may have a repaired copy. The result is
 // ErrNotFound only if every registered holder and every live server has denied having the object.
-func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
+func (r *Replica) fetchObject(ref object.Ref, class streamClass) (*buffer.Buffer, error) {
 	set, start := r.getTargets(), monotonic.Now()
-	f := &fetch{ref: ref, outcomes: make(chan getOutcome, len(set.ordered)+1+copyCount), deadline: start + readTimeout}
+	f := &fetch{fetchKey: fetchKey{ref, class}, outcomes: make(chan getOutcome, len(set.ordered)+1+copyCount), deadline: start + readTimeout}
 	defer func() {
 		if f.pendingCount > 0 {
+			for _, cancel := range f.cancels {
+				cancel()
+			}
 			go releaseOutcomes(f.outcomes, f.pendingCount)
 		}
 	}()
@@ -152,7 +188,7 @@ func (r *Replica) fetchObject(ref object.Ref) (*buffer.Buffer, error) {
 		content, _ = f.waitForContent(readTimeout)
 	}
 	if f.pendingCount > 0 || content != nil { // The quick denials of an invented ref must not lower the mean.
-		r.readHedging.addLatency(ref.Size, monotonic.Now()-start)
+		r.readHedging[class].addLatency(ref.Size, monotonic.Now()-start)
 	}
 	if content != nil {
 		return content, nil
@@ -179,9 +215,9 @@ func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buf
 		}
 		for _, t := range batch {
 			f.pendingCount++
-			t.startGet(f.ref, func(content *buffer.Buffer, err error) { f.outcomes <- getOutcome{t, content, err} })
+			f.cancels = append(f.cancels, t.startGet(f.ref, f.class, func(content *buffer.Buffer, err error) { f.outcomes <- getOutcome{t, content, err} }))
 		}
-		content, answered := f.waitForContent(min(r.readHedging.getDelay(f.ref.Size), readTimeout/3))
+		content, answered := f.waitForContent(min(r.readHedging[f.class].getDelay(f.ref.Size), readTimeout/3))
 		if content != nil {
 			return content
 		} else if len(batch) == 1 && !slices.Contains(answered, batch[0]) {

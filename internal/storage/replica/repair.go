@@ -241,7 +241,7 @@ func (p *repairer) copyObject(ctx context.Context, ref object.Ref, t *target) er
 	defer content.Release()
 	ref.Holders = [copyCount]cluster.ServerID{p.replica.getTargets().view.Self, t.ID}
 	outcome := make(chan error, 1)
-	cancel := t.startPut(ref, content, repairLevel, func(err error) { outcome <- err })
+	cancel := t.startPut(ref, content, repairLevel, classWrite, func(err error) { outcome <- err })
 	defer cancel()
 	select {
 	case err = <-outcome:

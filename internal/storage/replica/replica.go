@@ -19,7 +19,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
-	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -85,11 +84,12 @@ type Replica struct {
 	targets       atomic.Pointer[targetSet]
 	targetsMutex  sync.Mutex // Serializes the replacement of targets.
 	fetchesMutex  sync.Mutex
-	fetches       map[object.Ref]*sharedFetch
+	fetches       map[fetchKey]*sharedFetch
 	diskReadBytes *semaphore.Weighted
+	sendingBytes  atomic.Int64 // Of the responses to peers' gets.
 	searchSlots   chan struct{}
-	writeHedging  [repairLevel]hedgeTimer // By level.
-	readHedging   hedgeTimer
+	writeHedging  [streamClassCount][repairLevel]hedgeTimer // By class and level.
+	readHedging   [streamClassCount]hedgeTimer
 	hedgeCount    atomic.Int64
 	replications  latencyMeter
 }
@@ -136,7 +136,7 @@ func Open(options Options) (*Replica, error) {
 		return nil, fmt.Errorf("open object store %q: %w", options.Directory, err)
 	}
 	r := &Replica{
-		options: options, pool: pool, store: local, fetches: map[object.Ref]*sharedFetch{},
+		options: options, pool: pool, store: local, fetches: map[fetchKey]*sharedFetch{},
 		diskReadBytes: semaphore.NewWeighted(options.getMaxDiskReadBytes()), searchSlots: make(chan struct{}, maxSearches),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())

@@ -23,7 +23,7 @@ const (
 	directSize = 16 << 10
 )
 
-// A sender holds a staging buffer only while it has frames, because a server has two per peer.
+// A sender holds a staging buffer only while it has frames, because a server has several per peer.
 var stagingBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // sender is the outgoing half of a stream. Queueing never blocks, so a paused peer stalls no caller.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -64,8 +65,8 @@ func (r *Replica) serveStream(conn link) error {
 		cancel()
 	}()
 	var request frame
-	puts := &pendingPuts{cancels: map[uint64]func(){}}
-	defer puts.cancelAll()
+	calls := &cancelableCalls{cancels: map[uint64]func(){}}
+	defer calls.cancelAll()
 	for requests := newReceiver(conn, r.pool); ; {
 		payloadErr, err := requests.receiveFrame(&request)
 		if err != nil {
@@ -74,26 +75,26 @@ func (r *Replica) serveStream(conn link) error {
 			responses.sendFrame(newResponse(request.callID, payloadErr))
 			continue
 		}
-		r.handleRequest(&request, responses, puts)
+		r.handleRequest(&request, responses, calls)
 		request.releasePayload()
 	}
 }
 
-// pendingPuts are the puts of one stream that wait for the disk. A write that has failed elsewhere
-// cancels its put, because a saturated disk would otherwise spend its time on single copies.
-type pendingPuts struct {
+// cancelableCalls are the puts of one stream that wait for the disk, and its gets that wait for the link. A saturated
+// disk would otherwise spend its time on single copies, and a full link on the objects of reads that have ended.
+type cancelableCalls struct {
 	mutex   sync.Mutex
 	cancels map[uint64]func() // By call ID.
 }
 
-func (p *pendingPuts) addPut(callID uint64) {
+func (p *cancelableCalls) addCall(callID uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.cancels[callID] = nil
 }
 
-// setCancel has no effect if the put has ended.
-func (p *pendingPuts) setCancel(callID uint64, cancel func()) {
+// setCancel has no effect if the call has ended.
+func (p *cancelableCalls) setCancel(callID uint64, cancel func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if _, isPending := p.cancels[callID]; isPending {
@@ -101,7 +102,7 @@ func (p *pendingPuts) setCancel(callID uint64, cancel func()) {
 	}
 }
 
-func (p *pendingPuts) takeCancel(callID uint64) (cancel func()) {
+func (p *cancelableCalls) takeCancel(callID uint64) (cancel func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	cancel = p.cancels[callID]
@@ -109,7 +110,7 @@ func (p *pendingPuts) takeCancel(callID uint64) (cancel func()) {
 	return cancel
 }
 
-func (p *pendingPuts) cancelAll() {
+func (p *cancelableCalls) cancelAll() {
 	p.mutex.Lock()
 	cancels := slices.Collect(maps.Values(p.cancels))
 	p.mutex.Unlock()
@@ -119,27 +120,29 @@ func (p *pendingPuts) cancelAll() {
 }
 
 // handleRequest never waits for the disk, which would delay the requests behind it.
-func (r *Replica) handleRequest(request *frame, responses *sender, puts *pendingPuts) {
+func (r *Replica) handleRequest(request *frame, responses *sender, calls *cancelableCalls) {
 	callID, ref := request.callID, request.ref
 	switch {
 	case request.kind == kindPut && request.payload != nil:
 		r.pool.AddToCache(ref, request.payload)
-		puts.addPut(callID)
-		puts.setCancel(callID, r.store.Put(ref, request.payload, request.level, func(err error) {
-			puts.takeCancel(callID)
+		calls.addCall(callID)
+		calls.setCancel(callID, r.store.Put(ref, request.payload, request.level, func(err error) {
+			calls.takeCancel(callID)
 			responses.sendFrame(newResponse(callID, err))
 		}))
 	case request.kind == kindCancel:
-		if cancel := puts.takeCancel(callID); cancel != nil {
+		if cancel := calls.takeCancel(callID); cancel != nil {
 			cancel()
 		}
 	case request.kind == kindGet:
+		level := request.level
 		r.getLocally(ref, func(content *buffer.Buffer, err error) {
-			response := newResponse(callID, err)
 			if err == nil {
-				response.ref, response.payload = ref, content
+				err = r.sendObject(frame{kind: kindSuccess, callID: callID, ref: ref, level: level, payload: content}, responses, calls)
 			}
-			responses.sendFrame(response)
+			if err != nil {
+				responses.sendFrame(newResponse(callID, err))
+			}
 		})
 	case request.kind == kindQuery && request.payload != nil:
 		var refs refList
@@ -151,6 +154,31 @@ func (r *Replica) handleRequest(request *frame, responses *sender, puts *pending
 	default:
 		responses.sendFrame(newResponse(callID, fmt.Errorf("request kind %d with %d payload bytes is not supported", request.kind, request.payloadSize)))
 	}
+}
+
+// sendObject queues the response to a get, and takes over the reference to its payload. The queued
+// objects of all streams may hold a quarter of the memory, or half for the inputs of jobs.
+func (r *Replica) sendObject(response frame, responses *sender, calls *cancelableCalls) error {
+	callID, size, limit := response.callID, int64(response.ref.Size), r.options.MaxMemoryBytes/4
+	if response.level == priority.Highest {
+		limit *= 2
+	}
+	response.onRelease = func() {
+		r.sendingBytes.Add(-size)
+		calls.takeCancel(callID)
+	}
+	if r.sendingBytes.Add(size)-size >= limit {
+		response.releasePayload()
+		return fmt.Errorf("objects that wait for peers hold their limit of %d bytes", limit)
+	}
+	calls.addCall(callID)
+	item := responses.sendFrame(response)
+	calls.setCancel(callID, func() {
+		if responses.withdrawFrame(item) {
+			responses.sendFrame(newResponse(callID, context.Canceled))
+		}
+	})
+	return nil
 }
 
 func newResponse(callID uint64, err error) frame {

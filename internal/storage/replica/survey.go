@@ -100,7 +100,7 @@ func (s *survey) queryTargets(ctx context.Context, placements []placement, listT
 			refs[position] = placements[index].ref
 		}
 		group.Go(func() {
-			present := t.queryObjects(ctx, refs)
+			present := t.queryObjects(ctx, classWrite, refs)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if len(present) != len(refs) {
@@ -118,13 +118,13 @@ func (s *survey) queryTargets(ctx context.Context, placements []placement, listT
 }
 
 // queryObjects returns 1 for each ref that is durable on t and 0 for the others, or nil on failure.
-func (t *target) queryObjects(ctx context.Context, refs refList) []byte {
+func (t *target) queryObjects(ctx context.Context, class streamClass, refs refList) []byte {
 	if t.client == nil {
 		return t.replica.queryLocally(refs)
 	}
 	answer := make(chan []byte, 1)
 	request := frame{kind: kindQuery, payload: buffer.Wrap(wire.Append(nil, refListVersion, &refs))}
-	t.client.startCall(request, func(payload *buffer.Buffer, _ error) {
+	t.client.startCall(class, request, func(payload *buffer.Buffer, _ error) {
 		if payload == nil {
 			answer <- nil
 		} else {

@@ -30,10 +30,10 @@ func (t *target) getWeight(ref object.Ref) uint64 {
 
 // startPut calls done exactly once: with nil if the copy is durable, or ErrNotFound if it has expired.
 // cancel withdraws a put that still waits in a queue.
-func (t *target) startPut(ref object.Ref, content *buffer.Buffer, level priority.Level, done func(error)) (cancel func()) {
+func (t *target) startPut(ref object.Ref, content *buffer.Buffer, level priority.Level, class streamClass, done func(error)) (cancel func()) {
 	if t.client != nil {
 		request := frame{kind: kindPut, ref: ref, level: level, payload: content.Retain()}
-		return t.client.startCall(request, func(_ *buffer.Buffer, err error) { done(err) })
+		return t.client.startCall(class, request, func(_ *buffer.Buffer, err error) { done(err) })
 	}
 	return t.replica.store.Put(ref, content, level, func(err error) {
 		if errors.Is(err, store.ErrExpired) {
@@ -43,12 +43,16 @@ func (t *target) startPut(ref object.Ref, content *buffer.Buffer, level priority
 	})
 }
 
-func (t *target) startGet(ref object.Ref, done responseHandler) {
+func (t *target) startGet(ref object.Ref, class streamClass, done responseHandler) (cancel func()) {
 	if t.client == nil {
 		t.replica.getLocally(ref, done)
-		return
+		return func() {}
 	}
-	t.client.startCall(frame{kind: kindGet, ref: ref}, done)
+	request := frame{kind: kindGet, ref: ref}
+	if class != classInput {
+		request.level = priority.Lowest
+	}
+	return t.client.startCall(class, request, done)
 }
 
 // describeError hides err's identity: one server's ErrNotFound says nothing about the cluster.

@@ -43,6 +43,7 @@ type WriteRequest struct {
 	Preferred cluster.ServerID
 	// Rendition is a result's ladder index, and 0 for a source. The lowest goes first, at every disk and peer.
 	Rendition int
+	IsResult  bool
 	// Validate, if set, can refuse the body before anything is stored. It must not retain data.
 	Validate func(data []byte, checksum uint64) error
 }
@@ -70,6 +71,9 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 		}
 	}
 	w := replication{ref: ref, content: content, preferred: request.Preferred, level: priority.Level(min(request.Rendition, int(repairLevel)-1))}
+	if request.IsResult && request.Rendition == 0 {
+		w.class = classLowest
+	}
 	if err := r.replicate(ctx, &w); err != nil {
 		return object.Ref{}, fmt.Errorf("%w: %d of %d copies are durable: %w", ErrUnavailable, len(w.durable), copyCount, err)
 	}
@@ -108,6 +112,7 @@ type replication struct {
 	content   *buffer.Buffer
 	preferred cluster.ServerID
 	level     priority.Level
+	class     streamClass
 	outcomes  chan putOutcome // Has room for every put, so a late outcome never blocks.
 	cancels   []func()
 
@@ -119,7 +124,7 @@ type replication struct {
 
 // replicate replaces a server that fails, is late or stops being eligible, until two have the copy.
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
-	hedging, start := &r.writeHedging[w.level], monotonic.Now()
+	hedging, start := &r.writeHedging[w.class][w.level], monotonic.Now()
 	r.replications.beginOperation()
 	defer func() {
 		latency := monotonic.Now() - start
@@ -192,7 +197,7 @@ func (w *replication) startPuts() int64 {
 	}
 	outcomes := w.outcomes
 	for _, t := range w.tried[firstIndex:] {
-		w.cancels = append(w.cancels, t.startPut(w.ref, w.content, w.level, func(err error) { outcomes <- putOutcome{t, err} }))
+		w.cancels = append(w.cancels, t.startPut(w.ref, w.content, w.level, w.class, func(err error) { outcomes <- putOutcome{t, err} }))
 	}
 	return int64(len(w.tried) - firstIndex)
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,6 +54,8 @@ type Node struct {
 	*replica.Replica
 	ID   cluster.ServerID
 	Disk *vfstest.Disk
+	// NanosecondsPerByte slows each connection that the node has accepted, as a full link does.
+	NanosecondsPerByte atomic.Int64
 
 	cluster *Cluster
 	index   int
@@ -199,8 +202,18 @@ type pausableConn struct {
 	node *Node
 }
 
+func (c pausableConn) waitForLink(byteCount int) {
+	time.Sleep(time.Duration(int64(byteCount) * c.node.NanosecondsPerByte.Load()))
+}
+
+func (c pausableConn) Write(data []byte) (int, error) {
+	c.waitForLink(len(data))
+	return c.Conn.Write(data)
+}
+
 func (c pausableConn) Read(data []byte) (int, error) {
 	count, err := c.Conn.Read(data)
+	c.waitForLink(count)
 	if resumed := c.node.resumed.Load(); resumed != nil {
 		<-*resumed
 	}
