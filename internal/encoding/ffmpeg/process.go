@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pocket-arena/sparecast/internal/platform/host"
 )
 
 const (
@@ -93,7 +95,7 @@ func superviseProcess(command *exec.Cmd, keepsPriority bool) error {
 		return fmt.Errorf("%w: %w", errInterrupted, err)
 	}
 	if !keepsPriority {
-		if err := lowerPriority(command.Process.Pid); err != nil && !errors.Is(err, syscall.ESRCH) {
+		if err := host.LowerPriority(command.Process.Pid); err != nil && !errors.Is(err, syscall.ESRCH) {
 			_, _ = command.Cancel(), command.Wait() // Their errors follow from err.
 			return fmt.Errorf("%w: lower its CPU priority: %w", errInterrupted, err)
 		}

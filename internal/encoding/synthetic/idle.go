@@ -12,9 +12,8 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/platform/host"
 )
 
 // idleRoundsPerCall is about 120 ms of computation. Each call wakes several threads, which is slow in
@@ -106,7 +105,7 @@ func lowerPriority() error {
 		}
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name()) // Each name is a number.
-			if err := unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil {
+			if err := host.LowerPriority(id); err != nil {
 				return err
 			}
 		}
