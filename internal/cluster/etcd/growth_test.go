@@ -63,3 +63,17 @@ func TestOnlyMemberNamesTheAddedMembersThatItWaitsFor(t *testing.T) {
 	waitUntilHealthy(t, server.Store)
 	require.Len(t, listUntilAnswered(t, server, "key/"), 1)
 }
+
+func TestEmptyMemberWithAnOutdatedListFoundsNoSecondGroup(t *testing.T) {
+	t.Parallel()
+	specs := createSpecs(t, 3)
+	servers := startPartialGroup(t, specs, 3)
+	servers[0].stop()
+	specs[0].Directory = t.TempDir()
+	outdated := startServer(t, specs[0], func(o *Options) { o.Members = o.Members[:1] })
+	require.Never(t, outdated.IsReady, 2*absenceTimeout, fastPollInterval, "the member has founded a second group")
+	outdated.stop()
+	corrected := startServer(t, specs[0])
+	waitUntilHealthy(t, corrected.Store)
+	require.Len(t, listUntilAnswered(t, corrected, "key/"), 1)
+}

@@ -22,6 +22,8 @@ type poller struct {
 	// absences holds how long each member's polls have failed. A pause of this process counts as one poll at most.
 	absences map[string]time.Duration
 	askedAt  map[string]time.Time // When each member last polled this one.
+	// unlistedAskedAt is the latest time at which a member with data that is not in options.Members may have done so.
+	unlistedAskedAt time.Time
 }
 
 // pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
@@ -54,6 +56,7 @@ func (p *poller) fetchReport(ctx context.Context, member Member, timeout time.Du
 		if r = p.getLocalReport(); r.IsDiskHung {
 			request.From = "" // This request must not count as a sign of life.
 		}
+		request.HasLog = r.Last.Index > 0 || r.AppliedIndex > 0
 	}
 	if member.Name != p.options.Name {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -171,12 +174,21 @@ func (p *poller) areAbsent(names ...string) bool {
 }
 
 // recordRequest notes a sign of life of a member that may be unreachable only at its configured address.
-func (p *poller) recordRequest(name string) {
-	if _, isMember := p.options.findMember(name); isMember {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.askedAt[name] = time.Now()
+func (p *poller) recordRequest(request reportRequest) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, isMember := p.options.findMember(request.From); isMember {
+		p.askedAt[request.From] = time.Now()
+	} else if request.HasLog {
+		p.unlistedAskedAt = time.Now()
 	}
+}
+
+// areUnlistedAbsent reports whether no member that the configuration omits can be running with data and reach this one.
+func (p *poller) areUnlistedAbsent() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.unlistedAskedAt) >= absenceTimeout
 }
 
 func (p *poller) hasRecentRequest(name string) bool {

@@ -24,6 +24,8 @@ const (
 
 type reportRequest struct {
 	From string `json:"from,omitempty"` // The name of the server that asks.
+	// HasLog is set if that server is a member with data.
+	HasLog bool `json:"has_log,omitempty"`
 }
 
 // State is what a member's etcd is doing.

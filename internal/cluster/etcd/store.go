@@ -52,6 +52,9 @@ func New(options Options) (*Store, error) {
 		options: &s.options, latest: reports{}, errors: map[string]error{},
 		absences: map[string]time.Duration{}, askedAt: map[string]time.Time{},
 	}
+	if len(options.Members) == 1 { // With more, one of the others has the data.
+		s.poller.unlistedAskedAt = time.Now()
+	}
 	if _, isMember := options.findMember(options.Name); isMember {
 		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}
 		s.supervisor = &supervisor{options: &s.options, disk: directory, poller: s.poller}
@@ -76,7 +79,7 @@ func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
 		return
 	}
 	getReportMethod.Handle(router, func(_ context.Context, request reportRequest) (*report, error) {
-		s.poller.recordRequest(request.From)
+		s.poller.recordRequest(request)
 		r := s.supervisor.getPublicReport()
 		r.ReachedIDs = s.poller.listReachedIDs()
 		return r, nil
