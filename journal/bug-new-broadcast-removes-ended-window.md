@@ -1,18 +1,16 @@
-# A new broadcast removed an entry that no viewer had seen
+# A new broadcast removes an entry that no viewer has seen
 
-**Found by** an independent test of fault histories, by a model.
+**Found by** an independent test of fault histories, by a model. It is open, and 0.3.0 has it too.
 
 **Symptom.** An encoder ended its broadcast and restarted at once. The last rendition entry was listed for 0.5 s, and 6 or 7 of 8 viewers that reloaded every 4 s never saw it.
+Blocking reloads get the entry, the source playlist lists it for at least 3.7 s, and the removed segments stay readable.
 
-**Cause.** A playlist with `EXT-X-ENDLIST` gets no further entry, so the next broadcast's first segment removes the whole window. It did so however recent the last entry was.
+**Cause.** A playlist with `EXT-X-ENDLIST` gets no further entry, so the next broadcast's first segment removes the whole window, however recent its last entry is.
+That segment must be listed within 8 s under the same URL, so no design keeps the ended playlist for its 15 s, or an entry for its 24 s.
 
-**Fix.** The owner holds that segment's request until the last entry has been listed for 4.499 s, the longest reload interval (`Channel.MustDelay`).
-The removed segments stay readable as usual. A new owner takes the last segment's deadline for the time of the listing, so nothing new is stored.
+**Tried.** The owner held the first segment until the last entry had been listed for 4.5 s. That [lost frames and outlasted bans](bug-held-first-segment.md), which is worse, and was undone.
 
-**Rejected.** A later `EXT-X-ENDLIST` would leave the source playlist of every broadcast unchanged for 8 s, beyond the 6 s of RFC 8216, and needs a new record.
-Serving the ended window beside the new one needs two windows in the snapshot, and would hide the new source just as long.
+**Rejected.** A later `EXT-X-ENDLIST` would leave the source playlist of every broadcast unchanged for 8 s, beyond the 6 s of RFC 8216.
+Serving the ended window after the new segment's acknowledgement would show a live channel as ended.
 
-**Cost.** A first segment that arrives in those 4.5 s is acknowledged and listed at their end, which leaves 3.5 s of the promised 8 s for a failure.
-The next broadcast still replaces an ended window before its 15 s are over.
-
-**Test.** `TestNextBroadcastLeavesTheLastEntryListedForAReload`.
+**Test.** `TestNextBroadcastLeavesTheLastEntryListedForAReload`, which is expected to fail.

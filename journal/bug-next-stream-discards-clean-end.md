@@ -13,6 +13,9 @@ A successor's arrival revision is no lower than its predecessor's, so the owner 
 
 **Cost.** A takeover disconnects the old publisher 0.5 s later. A channel has at most four streams on a server,
 which bounds their memory; a fifth waits up to 10 s and then gets 503.
-Streams on different servers are not ordered: there the successor's first segment, about 4 s after its start, closes the previous broadcast.
+
+**Open.** Streams on different servers are not ordered: there the successor's first segment, about 4 s after its start, closes the previous broadcast.
+The owner cannot tell a delayed tail from one that was lost with its server, and a wait for it would prolong the stall of every reconnect.
+`TestCleanlyEndedStreamIsSavedBeforeItsSuccessorOnAnotherServer` is expected to fail.
 
 **Tests.** `TestCleanlyEndedStreamIsSavedBeforeItsSuccessor`, `TestMoreStreamsThanAChannelMayHaveAreSavedInOrder`.

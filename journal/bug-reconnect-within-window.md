@@ -11,7 +11,10 @@ Nothing is stored: the repetition informs a new owner. The call is made from clu
 
 **Rejected.** A longer timeout for all would delay the end of every abandoned broadcast.
 
-**Cost.** About five calls per connection. The window still starts at the last saved segment, so after its server's crash a publisher has up to 4 s less, counted from the disconnect.
-A publisher of numbered segments has no connection; its next segment must arrive within the window.
+**Cost.** About five calls per connection. A publisher of numbered segments has no connection; its next segment must arrive within the window.
+
+**Open.** The window starts at the last saved segment, so after its server's crash a publisher has up to 4 s less, counted from the disconnect.
+Two promises conflict there: the broadcast ends 30 s after its last segment, and a reconnect within 30 s causes no event. The first is kept,
+because the owner does not know when the crash happened. `TestReconnectWindowCountsFromTheCrashOfTheServer` is expected to fail.
 
 **Test.** `TestConnectedPublisherExtendsTheReconnectWindow`.

@@ -2,12 +2,14 @@ package virtual
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // sendBurst sends segmentCount times 4 s of media at once, and then stays connected.
@@ -43,4 +45,83 @@ func TestPacedStreamDoesNotDelayItsSuccessor(t *testing.T) {
 			})
 		})
 	}
+}
+
+func fetchSourcePlaylist(c *Cluster, name string) string {
+	_, text := c.FetchURL(c.Servers[2].URL+"/hls/"+name+"/source/index.m3u8", time.Second)
+	return text
+}
+
+// createEndedChannel returns right after the playlists of a first broadcast have ended.
+func createEndedChannel(c *Cluster, name string) (streamKey string) {
+	streamKey = createChannel(c, name)
+	sendBurst(c, c.Servers[0], name, streamKey, 1).writer.Close()
+	c.WaitUntil("the playlists end", func() bool { return strings.Contains(fetchSourcePlaylist(c, name), "#EXT-X-ENDLIST") })
+	return streamKey
+}
+
+func TestBroadcastAfterAnEndedOneSavesNothingAfterItsKeyRotation(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		sendBurst(c, c.Servers[0], "news", createEndedChannel(c, "news"), 1).writer.Close()
+		time.Sleep(time.Second)
+		_, err := c.Admin.RotateStreamKey(t.Context(), "news")
+		require.NoError(t, err)
+		expected := fetchSourcePlaylist(c, "news")
+		time.Sleep(8 * time.Second)
+		require.Contains(t, fetchSourcePlaylist(c, "news"), expected, "the window was replaced after the rotation")
+	})
+}
+
+func TestShortStreamAfterAnEndedOneIsSavedWhole(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createEndedChannel(c, "news")
+		var uploads []stream
+		for _, s := range c.Servers {
+			upload := sendBurst(c, s, "news", streamKey, 2)
+			upload.writer.Close()
+			uploads = append(uploads, upload)
+			time.Sleep(time.Second)
+		}
+		for _, upload := range uploads {
+			require.Regexp(t, `^200 .*"segment_count":2\b`, <-upload.answer)
+		}
+	})
+}
+
+// A partition delays the first stream's tail here, as pacing or a high SRT latency can.
+func TestCleanlyEndedStreamIsSavedBeforeItsSuccessorOnAnotherServer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "answer to the first stream: 410", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			streamKey := createChannel(c, "news")
+			first := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+			time.Sleep(2 * time.Second)
+			endFault := PeerPartition.Inject(c, c.Servers[0])
+			first.writer.Close()
+			time.Sleep(4 * time.Second)
+			successor := sendBurst(c, c.Servers[1], "news", streamKey, 1)
+			successor.writer.Close()
+			require.Regexp(t, "^200 ", <-successor.answer)
+			endFault()
+			answer := <-first.answer
+			require.Regexp(t, "^200 ", answer, "answer to the first stream: %s", answer)
+		})
+	})
+}
+
+func TestReconnectWindowCountsFromTheCrashOfTheServer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the broadcast has ended 29 s after the crash", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			sendBurst(c, c.Servers[0], "news", createChannel(c, "news"), 2)
+			time.Sleep(3900 * time.Millisecond)
+			defer Crash.Inject(c, c.Servers[0])()
+			time.Sleep(29 * time.Second)
+			text := fetchSourcePlaylist(c, "news")
+			require.Contains(t, text, "#EXTINF")
+			require.NotContains(t, text, "#EXT-X-ENDLIST", "the broadcast has ended 29 s after the crash")
+		})
+	})
 }

@@ -113,8 +113,6 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 			records, r.err = state.log.ProposeClose(r.closedBroadcast)
 		case r.source.Object.Revision < s.head.floor:
 			r.err = playlist.ErrStaleObject
-		case state.log.MustDelay(r.source, now):
-			return false
 		default:
 			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, func(outputs []media.Output) job.Selection {
 				return m.options.Dispatcher.SelectJobs(r.channel, r.source.Info, outputs)

@@ -9,37 +9,40 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
-func TestNextBroadcastLeavesTheLastEntryListedForAReload(t *testing.T) {
+// checkRestart starts a broadcast restartDelay after the last entry of an ended one was listed.
+func checkRestart(t *testing.T, restartDelay time.Duration, hasHandover bool) {
 	listingDelay := playlist.NewDefaultTiming().ResultTimeout // No job has a result.
-	for name, test := range map[string]struct {
-		restartDelay time.Duration
-		hasHandover  bool
-	}{
-		"at once": {listingDelay + 200*time.Millisecond, false}, "after a handover": {listingDelay + 1500*time.Millisecond, true},
-		"after the reload": {listingDelay + 5*time.Second, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := startTestCluster(t, 1, nil)
-				c.save(c.newSource(1, 0))
-				savedAt, owner := time.Now(), c.getServer(c.findOwner())
-				require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
-				time.Sleep(listingDelay)
-				owner.SetDraining(test.hasHandover)
-				time.Sleep(time.Until(savedAt.Add(test.restartDelay)))
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		c.save(c.newSource(1, 0))
+		listedAt, owner := time.Now().Add(listingDelay), c.getServer(c.findOwner())
+		require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
+		time.Sleep(listingDelay)
+		owner.SetDraining(hasHandover)
+		time.Sleep(time.Until(listedAt.Add(restartDelay)))
 
-				next := c.newSource(1, 0)
-				next.Broadcast = "next"
-				receipt, err := c.getServer(c.findOwner()).AppendSource(t.Context(), next)
-				require.NoError(t, err)
-				require.EqualValues(t, 1, receipt.Sequence)
-				require.Len(t, c.describeFirstChannel().Segments, 1, "the ended window is removed")
-				require.InDelta(t, max(test.restartDelay, listingDelay+media.MaxSegmentDuration).Seconds(), time.Since(savedAt).Seconds(), 0.3)
-			})
-		})
-	}
+		next := c.newSource(1, 0)
+		next.Broadcast = "next"
+		receipt, err := c.getServer(c.findOwner()).AppendSource(t.Context(), next)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, receipt.Sequence)
+		require.Len(t, c.describeFirstChannel().Segments, 1, "the ended window is removed")
+		require.InDelta(t, max(restartDelay, media.MaxSegmentDuration).Seconds(), time.Since(listedAt).Seconds(), 0.3, "seconds for which the last entry was listed")
+	})
+}
+
+func TestNextBroadcastReplacesAnEndedWindowAtOnceAfterAReload(t *testing.T) {
+	checkRestart(t, 5*time.Second, false)
+}
+
+func TestNextBroadcastLeavesTheLastEntryListedForAReload(t *testing.T) {
+	knownbug.ExpectFailure(t, "seconds for which the last entry was listed", func(t *testing.T) {
+		t.Run("at once", func(t *testing.T) { checkRestart(t, 200*time.Millisecond, false) })
+		t.Run("after a handover", func(t *testing.T) { checkRestart(t, 1500*time.Millisecond, true) })
+	})
 }
 
 func TestBroadcastThatEndsBeforeItsFirstListingHasBothEvents(t *testing.T) {

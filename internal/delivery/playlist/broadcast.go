@@ -29,12 +29,6 @@ const (
 // SelectFunc decides on the jobs of a new segment.
 type SelectFunc func(outputs []media.Output) job.Selection
 
-// MustDelay reports whether source has to wait before ProposeSource. It would remove an ended window
-// whose last entry has not been listed for a reload interval, which is at most a segment's duration.
-func (c *Channel) MustDelay(source *Source, now time.Duration) bool {
-	return !c.IsOffline() && c.hasEndTag() && now < c.listedAt+media.MaxSegmentDuration && !c.isClosed(source.Broadcast)
-}
-
 // ProposeSource decides on an uploaded segment. For a new segment it calls selectJobs and returns
 // records, and the receipt is valid once they are committed; a retry gets a receipt only.
 // At most one call of ProposeSource or ProposeClose may precede each call of Propose.

@@ -71,8 +71,6 @@ type Channel struct {
 	initialLead time.Duration
 	// awaitedUntil is when the last call of AwaitPublisher expires.
 	awaitedUntil time.Duration
-	// listedAt is when a rendition's playlist last gained an entry. A successor's value is an estimate.
-	listedAt time.Duration
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
 	// isClosing is set from PrepareClose until the broadcast ends.

@@ -132,7 +132,6 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		}
 		s := c.findSegment(record.Sequence)
 		s.entries[record.Rendition] = entry{decision: *record.decision, state: committed}
-		c.listedAt = commit.ConfirmedAt
 		if record.decision.gap == NoGap {
 			c.recordBitrate(record.Rendition, s)
 		}
@@ -151,7 +150,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		if record.Sequence < c.nextDueSequence || record.Sequence > c.GetNextSequence() {
 			return fmt.Errorf("channel %s: due sequence is %d, expected %d to %d", c.id, record.Sequence, c.nextDueSequence, c.GetNextSequence())
 		}
-		c.nextDueSequence, c.listedAt = record.Sequence, commit.ConfirmedAt
+		c.nextDueSequence = record.Sequence
 	case KindRelease:
 		c.isHeld = false
 	case KindAnnounce:

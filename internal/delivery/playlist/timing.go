@@ -103,7 +103,6 @@ func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs 
 			s.savedAt = now - max(MaxResultTimeout, laterDuration)
 		}
 		s.savedAtError = min(now-s.savedAt, maxSavedAtError)
-		c.listedAt = min(now, c.getDeadline(s))
 		if now < c.getDeadline(s) {
 			jobs = append(jobs, c.GetJobs(s.sequence)...)
 		}
