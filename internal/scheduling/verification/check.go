@@ -42,6 +42,8 @@ type Check struct {
 	startedAt              time.Duration
 	suspect                WorkerID
 	participants           []string // The suspect and the verifiers so far.
+	approvedNames          []string // The workers whose approver is the suspect.
+	approver               string   // The latest verifier that found the result right.
 	roundCount             int
 	rightCount, wrongCount int
 }
@@ -50,7 +52,9 @@ type Check struct {
 func (c *Check) StartRound() (count int, excluded []string) {
 	switch c.roundCount++; {
 	case c.roundCount == 1:
-		count = 1
+		return 1, slices.Concat(c.participants, c.approvedNames) // Two wrong workers would approve each other.
+	case c.roundCount == 2 && len(c.participants) == 1 && len(c.approvedNames) > 0:
+		count, c.roundCount, c.approvedNames = 1, 1, nil // There is no other verifier.
 	case c.roundCount == 2 && c.wrongCount > 0:
 		count = panelSize
 	}
@@ -66,7 +70,7 @@ func (c *Check) RecordVerdict(verdict Verdict) {
 	if verdict.IsWrong {
 		c.wrongCount++
 	} else if verdict.IsRight {
-		c.rightCount++
+		c.rightCount, c.approver = c.rightCount+1, verdict.Verifier
 	}
 }
 

@@ -39,7 +39,8 @@ type worker struct {
 	name string // The same across servers and connections.
 	// isVerified is set while the latest verdict on the worker says that its pictures are right.
 	isVerified bool
-	hasCheck   bool // A check of its result is running.
+	approver   string // The verifier of the latest check that ended with OutcomeRight.
+	hasCheck   bool   // A check of its result is running.
 	retryDelay time.Duration
 	dueAt      time.Duration
 	listIndex  int
@@ -68,7 +69,7 @@ func (p *Policy) AddWorker(id WorkerID, name string) {
 	p.workersByID[id], p.workers = w, append(p.workers, w)
 }
 
-// RemoveWorker detaches a worker.
+// RemoveWorker detaches a worker. Those that it has approved are due for a check, because it may have been wrong.
 func (p *Policy) RemoveWorker(id WorkerID) {
 	w, last := p.workersByID[id], len(p.workers)-1
 	if w == nil {
@@ -77,6 +78,11 @@ func (p *Policy) RemoveWorker(id WorkerID) {
 	delete(p.workersByID, id)
 	p.swapWorkers(w.listIndex, last)
 	p.workers = slices.Delete(p.workers, last, last+1)
+	for _, other := range p.workers {
+		if other.approver == w.name {
+			other.approver, other.dueAt = "", 0
+		}
+	}
 }
 
 func (p *Policy) swapWorkers(i, j int) {
@@ -110,7 +116,13 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 	}
 	p.tokens--
 	w.hasCheck = true
-	return &Check{Seed: p.random.Int64(), startedAt: now, suspect: id, participants: []string{w.name}}
+	check := &Check{Seed: p.random.Int64(), startedAt: now, suspect: id, participants: []string{w.name}}
+	for _, other := range p.workers {
+		if other.approver == w.name {
+			check.approvedNames = append(check.approvedNames, other.name)
+		}
+	}
+	return check
 }
 
 // SelectVerifiers returns up to count workers, with distinct names that are not excluded, for which
@@ -147,7 +159,7 @@ func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
 		if now < p.alertUntil {
 			interval /= peakRateFactor
 		}
-		w.isVerified, w.retryDelay, w.dueAt = true, 0, check.startedAt+time.Duration(interval)
+		w.isVerified, w.approver, w.retryDelay, w.dueAt = true, check.approver, 0, check.startedAt+time.Duration(interval)
 	case OutcomeWrong, OutcomeDisputed:
 		w.isVerified = false
 	}

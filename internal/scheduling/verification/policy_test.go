@@ -80,6 +80,24 @@ func TestWrongWorkersAreRemovedAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestWrongVerifierDoesNotProtectAWrongWorker(t *testing.T) {
+	for seed := range uint64(200) {
+		p := newPool(12)
+		p.random = rand.New(rand.NewPCG(seed, 0))
+		p.runFor(Interval + time.Duration(p.random.Int64N(int64(Interval))))
+		p.isWrong[1], p.isWrong[2] = true, true
+		p.runFor(45 * time.Second) // Of the promised 60 s, the rest is for the verdicts, which take no time here.
+		require.Contains(t, p.removedAt, WorkerID(1), "seed %d", seed)
+		require.Contains(t, p.removedAt, WorkerID(2), "seed %d", seed)
+	}
+}
+
+func TestTwoWorkersVerifyEachOther(t *testing.T) {
+	p := newPool(2)
+	p.runFor(2 * time.Second)
+	require.Equal(t, 2, p.CountVerified())
+}
+
 func TestTwoWorkersCannotRemoveEachOther(t *testing.T) {
 	p := newPool(MinWorkerCount - 1)
 	p.isWrong[1] = true
