@@ -8,6 +8,6 @@
 
 **Fix.** A connection ends after 5 s without any packet, as libsrt's does, or 1 s after its latency if that is longer. The same run now saves 328 frames.
 
-**Cost.** None for libsrt's defaults. The tail of a half-open connection of any protocol is still lost if a successor on another server saves a segment before the timeout.
+**Cost.** None for libsrt's defaults. A quicker reconnect has [its own fix](bug-reconnect-discards-silent-tail.md).
 
 **Tests.** `TestSilentCallerIsClosedAfterItsLastPacketIsRead`, `TestKeepalivesAreNoSilence`.

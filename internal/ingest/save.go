@@ -86,6 +86,7 @@ func (s *session) saveSegments() {
 func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Receipt, err error) {
 	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
 	var isStale, wasPaced bool
+	objectRevision := s.arrivalRevision
 	err = s.retryUntilFinal(func() (err error) {
 		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) && !s.hasCleanEnd.Load() {
 			return errReplaced // Index 0 would take the channel back.
@@ -96,12 +97,13 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 		ctx, cancel := context.WithTimeout(s.saveContext, commitTimeout)
 		defer cancel()
 		if source.Index == 0 && isStale {
-			if err := s.renewArrivalRevision(ctx); err != nil {
+			if objectRevision, err = s.renewObjectRevision(ctx); err != nil {
 				return err
 			}
+			source.ArrivalRevision = s.arrivalRevision
 		}
 		if source.Object.Size == 0 || isStale {
-			if source.Object, err = s.storeSegment(ctx, source.Index, segment.Data); err != nil {
+			if source.Object, err = s.storeSegment(ctx, source.Index, objectRevision, segment.Data); err != nil {
 				return err
 			}
 		}
@@ -114,11 +116,11 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 	return receipt, err
 }
 
-func (s *session) storeSegment(ctx context.Context, index int64, data []byte) (object.Ref, error) {
+func (s *session) storeSegment(ctx context.Context, index, firstRevision int64, data []byte) (object.Ref, error) {
 	options := &s.service.options
 	request := replica.WriteRequest{Channel: s.channel.ID, Body: bytes.NewReader(data), Size: len(data), Preferred: options.Router.GetOwner(s.channel.ID)}
 	if index == 0 {
-		request.Revision = s.arrivalRevision
+		request.Revision = firstRevision
 	}
 	return options.Objects.Write(ctx, request)
 }

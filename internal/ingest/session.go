@@ -42,7 +42,7 @@ const (
 )
 
 // session is one continuous stream, and one broadcast. The caller's goroutine reads and cuts,
-// one saves the segments in order, one watches the connection, and one announces the first segment.
+// one saves the segments in order, one watches the connection, and one announces the first segment and then watches for successors.
 type session struct {
 	publisher
 	service   *Service
@@ -65,6 +65,7 @@ type session struct {
 	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
 	hasFrame   atomic.Bool // A frame has arrived, not only parameter sets.
 	isBlocked  atomic.Bool // The session waits for the cluster, so silence is not the publisher's fault.
+	isSilent   atomic.Bool // No frame has arrived for timing.Failure.
 	isPaced    atomic.Bool // The owner's latest answer was playlist.ErrRateExceeded.
 	isReplaced atomic.Bool // A successor waits, and replacementDelay has passed without a clean end.
 }
@@ -113,7 +114,10 @@ func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) err
 
 	var group, watcher sync.WaitGroup
 	group.Go(s.saveSegments)
-	group.Go(s.announceFirstSegment)
+	group.Go(func() {
+		s.announceFirstSegment()
+		s.watchRemoteSuccessors()
+	})
 	watcher.Go(func() {
 		s.watchPublisher()
 		interrupt()
@@ -217,6 +221,7 @@ func (s *session) watchPublisher() {
 		if idleTime += checkInterval; s.hasNewData.Swap(false) || s.isBlocked.Load() {
 			idleTime = 0
 		}
+		s.isSilent.Store(idleTime >= timing.Failure)
 		idleTimeout := s.service.options.IdleTimeout
 		if !s.hasFrame.Load() {
 			idleTimeout *= firstFrameTimeoutFactor
@@ -247,7 +252,7 @@ func (s *session) releasePublisher() {
 func (s *session) announceFirstSegment() {
 	announce := s.service.options.AnnouncePublisher
 	for announce != nil && s.savedCount.Load() == 0 && s.readContext.Err() == nil {
-		_ = announce(s.readContext, s.channel.ID) // The next call replaces a failed one.
+		_ = announce(s.readContext, s.channel.ID, s.arrivalRevision) // The next call replaces a failed one.
 		monotonic.Sleep(s.readContext, playlist.AnnouncementInterval)
 	}
 }

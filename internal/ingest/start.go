@@ -39,21 +39,20 @@ func (s *Service) admitBroadcast(ctx context.Context, p publisher, isStream bool
 	return nil
 }
 
-// renewArrivalRevision lets a stream store its first segment again, after the owner has found it too
+// renewObjectRevision lets a stream store its first segment again, after the owner has found it too
 // old. The publisher may have reconnected elsewhere by now, so no other broadcast may be live.
-func (s *session) renewArrivalRevision(ctx context.Context) error {
+func (s *session) renewObjectRevision(ctx context.Context) (int64, error) {
 	revision := s.service.options.GetArrivalRevision()
 	if revision == UnknownRevision {
-		return errArrivalUnknown
+		return 0, errArrivalUnknown
 	}
 	description, err := s.service.options.Router.DescribeChannel(ctx, s.channel.ID)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if description.Live && description.Broadcast != s.broadcast {
 		s.abort(errStartOutdated)
-		return errStartOutdated
+		return 0, errStartOutdated
 	}
-	s.arrivalRevision = revision
-	return nil
+	return revision, nil
 }

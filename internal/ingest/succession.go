@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -84,6 +85,20 @@ func (s *session) yieldChannel() {
 	monotonic.Sleep(s.saveContext, replacementTimeout)
 	if !s.hasCleanEnd.Load() {
 		s.abort(errReplaced)
+	}
+}
+
+// watchRemoteSuccessors ends a silent session once a later stream has connected to another server. That
+// stream's first segment closes this broadcast, long before the idle timeout would save its last frames.
+func (s *session) watchRemoteSuccessors() {
+	for monotonic.Sleep(s.readContext, playlist.AnnouncementInterval) {
+		if !s.isSilent.Load() {
+			continue
+		}
+		if description, err := s.service.describeChannel(s.readContext, s.channel.ID); err == nil && description.AwaitedRevision > s.arrivalRevision {
+			go s.yieldChannel()
+			return
+		}
 	}
 }
 

@@ -2,12 +2,14 @@ package virtual
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
@@ -122,6 +124,88 @@ func TestReconnectWindowCountsFromTheCrashOfTheServer(t *testing.T) {
 			text := fetchSourcePlaylist(c, "news")
 			require.Contains(t, text, "#EXTINF")
 			require.NotContains(t, text, "#EXT-X-ENDLIST", "the broadcast has ended 29 s after the crash")
+		})
+	})
+}
+
+// The first stream has its first segment only after later streams have connected.
+func TestDelayedStreamNeitherFollowsNorReplacesALaterOne(t *testing.T) {
+	t.Parallel()
+	for name, hasEndedBroadcast := range map[string]bool{"after a later broadcast": true, "older than the shard's floor": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := createChannel(c, "news")
+				delayed, data := sendBurst(c, c.Servers[0], "news", streamKey, 0), mpegtstest.NewSegment(t, 0, 10)
+				for part := range slices.Chunk(data, len(data)/8+1) {
+					_, err := delayed.writer.Write(part)
+					require.NoError(t, err)
+					time.Sleep(5 * time.Second)
+				}
+				if hasEndedBroadcast {
+					sendBurst(c, c.Servers[1], "news", streamKey, 1).writer.Close()
+					time.Sleep(time.Second)
+				}
+				latest := sendBurst(c, c.Servers[1], "news", streamKey, 1)
+				time.Sleep(time.Second)
+				_, err := delayed.writer.Write(mpegtstest.NewSegment(t, 1, 10))
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				require.Equal(t, 1, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"))
+				latest.writer.Close()
+				require.Regexp(t, "^200 ", <-latest.answer)
+				require.Regexp(t, "^410 ", <-delayed.answer)
+			})
+		})
+	}
+}
+
+func TestSilentStreamSavesItsTailBeforeAReconnectToAnotherServer(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		silent := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+		time.Sleep(4 * time.Second)
+		require.Empty(t, silent.answer, "a stream's own announcement does not replace it")
+		successor := sendBurst(c, c.Servers[1], "news", streamKey, 1)
+		time.Sleep(3 * time.Second)
+		successor.writer.Close()
+		require.Regexp(t, "^200 ", <-successor.answer)
+		require.Regexp(t, "^410 ", <-silent.answer)
+		require.Equal(t, 3, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"))
+	})
+}
+
+// The first stream's segment is committed while the successor's first one is being stored.
+func TestTimestampsContinueInATakeoverFromAnotherServer(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the successor repeats the timestamps", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			streamKey := createChannel(c, "news")
+			first := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+			time.Sleep(300 * time.Millisecond)
+			successor := sendBurst(c, c.Servers[1], "news", streamKey, 1)
+			time.Sleep(300 * time.Millisecond)
+			for _, s := range c.Servers {
+				s.SetSyncLatency(80 * time.Millisecond)
+			}
+			successor.writer.Close()
+			time.Sleep(70 * time.Millisecond)
+			resume := Pause.Inject(c, c.Servers[1])
+			first.writer.Close()
+			require.Regexp(t, "^200 ", <-first.answer)
+			resume()
+			require.Regexp(t, "^200 ", <-successor.answer)
+			var startTicks []int64
+			for line := range strings.Lines(fetchSourcePlaylist(c, "news")) {
+				if path, isURI := strings.CutPrefix(strings.TrimSpace(line), ".."); isURI {
+					_, body := c.FetchURL(c.Servers[2].URL+"/hls/news"+path, time.Second)
+					segment, err := mpegts.Demux([]byte(body))
+					require.NoError(t, err)
+					startTicks = append(startTicks, segment.Video[0].DTS)
+				}
+			}
+			require.IsIncreasing(t, startTicks, "the successor repeats the timestamps")
 		})
 	})
 }

@@ -20,6 +20,11 @@ type endRequest struct {
 	Broadcast string
 }
 
+type announcement struct {
+	Channel         channel.ID
+	ArrivalRevision int64
+}
+
 func getJobChannel(id job.ID) channel.ID { return id.Channel }
 
 var (
@@ -37,11 +42,11 @@ var (
 			return empty{}, m.AdmitBroadcast(request)
 		},
 	}
-	announcePublisher = procedure[channel.ID, empty]{
+	announcePublisher = procedure[announcement, empty]{
 		"announce-publisher", failoverTimeout,
-		func(id channel.ID) channel.ID { return id },
-		func(_ context.Context, m *shard.Manager, id channel.ID) (empty, error) {
-			return empty{}, m.AnnouncePublisher(id)
+		func(request announcement) channel.ID { return request.Channel },
+		func(_ context.Context, m *shard.Manager, request announcement) (empty, error) {
+			return empty{}, m.AnnouncePublisher(request.Channel, request.ArrivalRevision)
 		},
 	}
 	endBroadcast = procedure[endRequest, empty]{
@@ -109,9 +114,9 @@ func (r *Router) AdmitBroadcast(ctx context.Context, request admission.Request) 
 }
 
 // AnnouncePublisher postpones the timeout of a channel's live broadcast. Owners of a format version below 3 lack the procedure.
-func (r *Router) AnnouncePublisher(ctx context.Context, id channel.ID) (err error) {
+func (r *Router) AnnouncePublisher(ctx context.Context, id channel.ID, arrivalRevision int64) (err error) {
 	if r.manager.GetFormatVersion() >= 3 {
-		_, err = announcePublisher.call(ctx, r, id)
+		_, err = announcePublisher.call(ctx, r, announcement{id, arrivalRevision})
 	}
 	return err
 }

@@ -233,6 +233,7 @@ func (c Confirmation) DescribeChannel(id channel.ID) (playlist.Description, erro
 	if state := s.channels[id]; state != nil {
 		description := state.log.Describe()
 		description.Silence = state.log.GetSilence(c.manager.options.Now())
+		description.AwaitedRevision = state.log.GetAwaitedRevision(c.manager.options.Now())
 		return description, nil
 	}
 	return playlist.Description{Segments: []playlist.SegmentDescription{}}, nil

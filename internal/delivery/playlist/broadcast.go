@@ -49,6 +49,8 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	case !isCurrent && source.Object.Revision < c.broadcast.firstRevision:
 		// This upload began before the current broadcast did, so it must not replace that.
 		return Receipt{}, nil, fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
+	case !isCurrent && source.getArrivalRevision() < c.broadcast.firstRevision:
+		return Receipt{}, nil, fmt.Errorf("broadcast %q arrived later: %w", c.broadcast.name, ErrBroadcastClosed)
 	}
 	isAhead, err := c.checkRate(&source, now)
 	if err != nil {
@@ -59,6 +61,9 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
 	record := &sourceRecord{Source: source}
+	if c.settings.Format.GetVersion() < 3 {
+		record.ArrivalRevision = 0
+	}
 	if c.settings.Format.GetVersion() >= 2 {
 		record.resultTimeout, record.date = c.computeResultTimeout(&source, now), c.computeDate(&source)
 	}
@@ -152,8 +157,17 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 
 // AwaitPublisher extends the reconnect window for a publisher that is connected and has no segment yet.
 // It must be repeated every AnnouncementInterval, which also informs a new owner.
-func (c *Channel) AwaitPublisher(now time.Duration) {
+func (c *Channel) AwaitPublisher(arrivalRevision int64, now time.Duration) {
+	c.awaitedRevision = max(c.GetAwaitedRevision(now), arrivalRevision)
 	c.awaitedUntil = now + AnnouncementInterval + timing.Failover
+}
+
+// GetAwaitedRevision returns the arrival revision of the latest publisher that is awaited, or 0.
+func (c *Channel) GetAwaitedRevision(now time.Duration) int64 {
+	if now >= c.awaitedUntil {
+		return 0
+	}
+	return c.awaitedRevision
 }
 
 // EndOutage must follow a period in which the channel could not be served. Publishers get a new

@@ -71,6 +71,8 @@ type Channel struct {
 	initialLead time.Duration
 	// awaitedUntil is when the last call of AwaitPublisher expires.
 	awaitedUntil time.Duration
+	// awaitedRevision is the highest arrival revision of the publishers that are awaited until then.
+	awaitedRevision int64
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
 	// isClosing is set from PrepareClose until the broadcast ends.
@@ -84,7 +86,7 @@ type Channel struct {
 type broadcast struct {
 	name          string
 	nextIndex     int64
-	firstRevision int64             // Key.Revision of the segment with index 0.
+	firstRevision int64             // The arrival revision of the segment with index 0.
 	lastInfo      media.SegmentInfo // Of the newest segment.
 	peakBitrates  []int             // By ladder index + 1, since the last change of format.
 }

@@ -19,6 +19,8 @@ type Description struct {
 	EarlierFormats map[int64]media.Format `json:"earlier_formats,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
+	// AwaitedRevision is the result of GetAwaitedRevision, which the owner adds.
+	AwaitedRevision int64 `json:"awaited_revision,omitempty"`
 }
 
 // SegmentDescription is one source segment with its renditions.

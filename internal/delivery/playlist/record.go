@@ -91,6 +91,9 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 		wire.Int(codec, &s.date)
 		wire.Int(codec, &s.extension)
 	}
+	if codec.Version() >= 3 && s.Index == 0 {
+		wire.Int(codec, &s.ArrivalRevision)
+	}
 }
 
 // GetJobID returns the entry that a KindEntry record decides.
@@ -169,7 +172,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 	if source.Broadcast != c.broadcast.name {
 		c.closeBroadcast()
-		c.broadcast.name, c.broadcast.firstRevision = source.Broadcast, source.Object.Revision
+		c.broadcast.name, c.broadcast.firstRevision = source.Broadcast, source.getArrivalRevision()
 	}
 	if source.Index == 0 || hasNewFormat(&c.broadcast.lastInfo, &source.Info) {
 		clear(c.broadcast.peakBitrates)

@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -41,7 +42,12 @@ type Source struct {
 	Object        object.Ref
 	Info          media.SegmentInfo
 	Discontinuity bool
+	// ArrivalRevision is set for index 0 if Object.Revision is later than the broadcast's arrival.
+	ArrivalRevision int64 `json:",omitempty"`
 }
+
+// getArrivalRevision orders the broadcast that the source starts.
+func (s *Source) getArrivalRevision() int64 { return cmp.Or(s.ArrivalRevision, s.Object.Revision) }
 
 // Receipt confirms that a source segment is saved.
 type Receipt struct {
