@@ -62,7 +62,9 @@ func planClaims(view *cluster.View, owners []ownerRecord, mayRebalance bool) (cl
 		}
 	}
 	mostLoaded, leastLoaded := slices.MaxFunc(candidates, compareLoad), slices.MinFunc(candidates, compareLoad)
-	if mayRebalance && len(orphans) == 0 && len(self.shards) == len(leastLoaded.shards) && len(mostLoaded.shards) >= len(self.shards)+2 {
+	// The least loaded server may lack the CPU time to take any, so one below its share does not wait for it.
+	isUnderloaded := len(self.shards) == len(leastLoaded.shards) || len(self.shards) < len(owners)/len(candidates)
+	if mayRebalance && len(orphans) == 0 && isUnderloaded && len(mostLoaded.shards) >= len(self.shards)+2 {
 		count := min(max(1, int(rebalanceShare*float64(len(owners)))), (len(mostLoaded.shards)-len(self.shards))/2)
 		for offset := range count {
 			claims = append(claims, mostLoaded.shards[(int(view.Self)+offset)%len(mostLoaded.shards)])

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,4 +29,16 @@ func TestAddedServerGetsItsShareWithinAMinuteWithAnyShardCount(t *testing.T) {
 		}
 		require.InDelta(t, shardCount/4, claimedCount, 1, "%d shards", shardCount)
 	}
+}
+
+func TestServerWithoutSpareCPUKeepsNoOtherFromItsShare(t *testing.T) {
+	view := &cluster.View{Self: 3, Servers: []cluster.Server{{ID: 1, Live: true}, {ID: 2, Live: true}, {ID: 3, Live: true}}}
+	owners, claimedCount := slices.Repeat([]ownerRecord{{server: 1}}, 63), 0
+	for range owners { // Server 2 claims nothing.
+		for _, index := range planClaims(view, owners, true) {
+			owners[index].server = view.Self
+			claimedCount++
+		}
+	}
+	require.Equal(t, len(owners)/3, claimedCount)
 }
