@@ -41,6 +41,7 @@ In every run with late sources the load tool's timers were 1 to 4 s late too. Th
 **Cost.** Shedding starts sooner and lasts for up to 40 s; see `capacity_share`. A request on a busy machine yields once more; that was not measured.
 
 **Open.** Starvation during a flood still made sources late in three of five runs with the takeover's fix or on all cores. I infer that on servers of one core the refused publishers and their viewers use the room for a failure.
-The other cases still have late appends. No test shows this, because computation takes no virtual time. RTMP and SRT streams do not pass the queues, and shards are still placed by count.
+The other cases still have late appends. RTMP and SRT streams do not pass the queues, and shards are still placed by count.
 
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.
+`TestFloodedServersRecoverFromCPUStarvation`, in `make test-overload`, is expected to fail. With six loops per core, sources that were saved 8 s or more after the loops had ended took up to 12 to 25 s, in each of four runs.

@@ -14,5 +14,6 @@
 No failing run had a late source. In the four collapses, all 8,160 acknowledged sources were listed and read back, so the [unlisted sources](overload.md#was-anything-lost) did not recur.
 
 **Causes and fixes.** [Viewers' reads from peers](bug-viewers-fill-peer-reads.md), [the lowest rendition behind the sources](bug-lowest-rendition-behind-sources.md) and [slow commits](bug-slow-commits-delay-gaps.md). Release 0.3.0 was compared by its code only.
+With the fixes the whole suite passed once on five cores, and these four tests in all of their eleven further runs.
 
 **Test.** These, unchanged. They need root and are not part of CI.
