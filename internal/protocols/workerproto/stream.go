@@ -3,6 +3,8 @@ package workerproto
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 
 	"github.com/coder/websocket"
 
@@ -45,6 +47,10 @@ func (s *Stream) Receive(message wire.Message) error {
 	s.receiveBuffer.Reset()
 	if _, err := s.receiveBuffer.ReadFrom(reader); err != nil {
 		return err
+	}
+	// The library reports the connection's end as the message's. An empty read ends only if the frame is complete.
+	if _, err := reader.Read(nil); !errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
 	}
 	return wire.Decode(s.receiveBuffer.Bytes(), s.version, message)
 }
