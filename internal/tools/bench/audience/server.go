@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,7 +96,12 @@ func (a *Audience) ProbeServers(ctx context.Context) {
 func (a *Audience) probeServer(ctx context.Context, s *server, transport *http.Transport) {
 	probe := request{transport: transport, server: s, path: "/readyz", timeout: probeTimeout, isPinned: true}
 	for a.sleep(ctx, probeInterval) {
-		status := probe.send(ctx, discardBody)
+		var attemptCount atomic.Int32
+		status := probe.send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { attemptCount.Add(1) }}), discardBody)
+		if attemptCount.Load() > 1 {
+			// net/http has hidden a broken connection, as after a reboot. A blocked request sends nothing, so it gets no reset.
+			s.abandonRequests()
+		}
 		isReady := status == http.StatusOK
 		// A server that still answers other requests is slow, not paused. Abandoning those requests
 		// would replace them with new connections and retries, and overload the other servers too.
