@@ -11,6 +11,6 @@ whether a later one is announced, and then yields as to a successor on its own s
 
 **Rejected.** A shorter idle timeout would disconnect publishers that recover, and FFmpeg does not reconnect by itself.
 
-**Cost.** One call per second of silence. It needs format version 3, and takes up to 3 s, so a successor that is faster than real time [can still overtake the tail](bug-next-stream-discards-clean-end.md).
+**Cost.** One call per second of silence. It needs format version 3, and takes up to 3 s, so a successor that is shorter than that, or faster than real time, [can still overtake the tail](bug-next-stream-discards-clean-end.md).
 
 **Test.** `TestSilentStreamSavesItsTailBeforeAReconnectToAnotherServer`.

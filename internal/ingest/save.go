@@ -85,7 +85,9 @@ func (s *session) saveSegments() {
 // saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
 func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Receipt, err error) {
 	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
-	var isStale, wasPaced bool
+	shiftSource(&source, segment.Data, s.shiftTicks)
+	var isStale, wasPaced, needsShift bool
+	var shiftCount int
 	objectRevision := s.arrivalRevision
 	err = s.retryUntilFinal(func() (err error) {
 		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) && !s.hasCleanEnd.Load() {
@@ -102,12 +104,20 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 			}
 			source.ArrivalRevision = s.arrivalRevision
 		}
+		if needsShift {
+			if err := s.continueTimeline(ctx, &source, segment.Data); err != nil {
+				return err
+			}
+			needsShift, shiftCount = false, shiftCount+1
+		}
+		source.MustContinue = source.Index == 0 && shiftCount < maxShiftCount
 		if source.Object.Size == 0 || isStale {
 			if source.Object, err = s.storeSegment(ctx, source.Index, objectRevision, segment.Data); err != nil {
 				return err
 			}
 		}
 		receipt, err = s.service.appendSource(ctx, s.publisher, source)
+		needsShift = errors.Is(err, playlist.ErrTimelineAdvanced)
 		s.isPaced.Store(errors.Is(err, playlist.ErrRateExceeded))
 		isStale, wasPaced = errors.Is(err, playlist.ErrStaleObject), wasPaced || s.isPaced.Load()
 		return err

@@ -61,6 +61,7 @@ type session struct {
 	queue      chan queuedSegment
 	queueSpace *semaphore.Weighted
 	cutCount   int64
+	shiftTicks int64 // Added to the segmenter's timestamps by the goroutine that saves.
 	savedCount atomic.Int64
 	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
 	hasFrame   atomic.Bool // A frame has arrived, not only parameter sets.

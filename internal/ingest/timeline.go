@@ -10,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // findPrevious returns how a channel's playlists end, for a new broadcast or segment to continue them.
@@ -57,6 +58,28 @@ func (s *session) findPrevious() (previous segmenter.Previous, exists bool) {
 		s.abort(err)
 	}
 	return previous, exists
+}
+
+// maxShiftCount lets a stream take over from one that saves segments faster than it can follow.
+const maxShiftCount = 3
+
+// continueTimeline moves the session behind what a predecessor on another server has saved since findPrevious.
+func (s *session) continueTimeline(ctx context.Context, first *playlist.Source, data []byte) error {
+	previous, exists, err := s.service.findPrevious(ctx, s.channel.ID)
+	if exists {
+		ticks := previous.EndTicks - first.Info.StartTicks
+		shiftSource(first, data, ticks)
+		s.shiftTicks += ticks
+	}
+	return err
+}
+
+// shiftSource changes data in place, after which it has to be stored.
+func shiftSource(source *playlist.Source, data []byte, ticks int64) {
+	if ticks != 0 {
+		mpegts.ShiftTimestamps(data, ticks)
+		source.Info.StartTicks, source.Object = (source.Info.StartTicks+ticks)&mpegts.TimestampMask, object.Ref{}
+	}
 }
 
 // getTimeline serves publishers of numbered segments, whose timestamps are stored unchanged.

@@ -179,33 +179,34 @@ func TestSilentStreamSavesItsTailBeforeAReconnectToAnotherServer(t *testing.T) {
 // The first stream's segment is committed while the successor's first one is being stored.
 func TestTimestampsContinueInATakeoverFromAnotherServer(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the successor repeats the timestamps", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			streamKey := createChannel(c, "news")
-			first := sendBurst(c, c.Servers[0], "news", streamKey, 2)
-			time.Sleep(300 * time.Millisecond)
-			successor := sendBurst(c, c.Servers[1], "news", streamKey, 1)
-			time.Sleep(300 * time.Millisecond)
-			for _, s := range c.Servers {
-				s.SetSyncLatency(80 * time.Millisecond)
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		first := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+		time.Sleep(300 * time.Millisecond)
+		successor := sendBurst(c, c.Servers[1], "news", streamKey, 1)
+		time.Sleep(300 * time.Millisecond)
+		for _, s := range c.Servers {
+			s.SetSyncLatency(80 * time.Millisecond)
+		}
+		_, err := successor.writer.Write(mpegtstest.NewSegment(t, 1, 10))
+		require.NoError(t, err)
+		successor.writer.Close()
+		time.Sleep(70 * time.Millisecond)
+		resume := Pause.Inject(c, c.Servers[1])
+		first.writer.Close()
+		require.Regexp(t, "^200 ", <-first.answer)
+		resume()
+		require.Regexp(t, "^200 ", <-successor.answer)
+		var startTicks []int64
+		for line := range strings.Lines(fetchSourcePlaylist(c, "news")) {
+			if path, isURI := strings.CutPrefix(strings.TrimSpace(line), ".."); isURI {
+				_, body := c.FetchURL(c.Servers[2].URL+"/hls/news"+path, time.Second)
+				segment, err := mpegts.Demux([]byte(body))
+				require.NoError(t, err)
+				startTicks = append(startTicks, segment.Video[0].DTS)
 			}
-			successor.writer.Close()
-			time.Sleep(70 * time.Millisecond)
-			resume := Pause.Inject(c, c.Servers[1])
-			first.writer.Close()
-			require.Regexp(t, "^200 ", <-first.answer)
-			resume()
-			require.Regexp(t, "^200 ", <-successor.answer)
-			var startTicks []int64
-			for line := range strings.Lines(fetchSourcePlaylist(c, "news")) {
-				if path, isURI := strings.CutPrefix(strings.TrimSpace(line), ".."); isURI {
-					_, body := c.FetchURL(c.Servers[2].URL+"/hls/news"+path, time.Second)
-					segment, err := mpegts.Demux([]byte(body))
-					require.NoError(t, err)
-					startTicks = append(startTicks, segment.Video[0].DTS)
-				}
-			}
-			require.IsIncreasing(t, startTicks, "the successor repeats the timestamps")
-		})
+		}
+		require.IsIncreasing(t, startTicks, "the successor repeats the timestamps")
+		require.Len(t, startTicks, 4)
 	})
 }

@@ -17,6 +17,7 @@ var sentinels = []error{
 	playlist.ErrBroadcastClosed, playlist.ErrIndexExpired, playlist.ErrRateExceeded, playlist.ErrStaleObject,
 	playlist.ErrKeyframeOverdue,
 	channel.ErrOverloaded,
+	playlist.ErrTimelineAdvanced,
 }
 
 // failure is an error on the wire.

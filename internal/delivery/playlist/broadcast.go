@@ -51,6 +51,8 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		return Receipt{}, nil, fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
 	case !isCurrent && source.getArrivalRevision() < c.broadcast.firstRevision:
 		return Receipt{}, nil, fmt.Errorf("broadcast %q arrived later: %w", c.broadcast.name, ErrBroadcastClosed)
+	case source.MustContinue && !c.IsOffline() && hasTimestampJump(&c.broadcast.lastInfo, &source.Info):
+		return Receipt{}, nil, ErrTimelineAdvanced
 	}
 	isAhead, err := c.checkRate(&source, now)
 	if err != nil {
@@ -61,6 +63,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
 	record := &sourceRecord{Source: source}
+	record.MustContinue = false
 	if c.settings.Format.GetVersion() < 3 {
 		record.ArrivalRevision = 0
 	}

@@ -17,6 +17,8 @@ var (
 	ErrKeyframeOverdue = errors.New("no segment has started with an IDR keyframe")
 	// ErrStaleObject means that the upload began too long ago. Storing the bytes again resolves it.
 	ErrStaleObject = errors.New("upload is too old to be committed")
+	// ErrTimelineAdvanced refuses a source with MustContinue.
+	ErrTimelineAdvanced = errors.New("first segment does not continue the channel's timestamps")
 )
 
 // IndexConflictError refuses a skipped index, or different bytes for a saved index.
@@ -44,6 +46,8 @@ type Source struct {
 	Discontinuity bool
 	// ArrivalRevision is set for index 0 if Object.Revision is later than the broadcast's arrival.
 	ArrivalRevision int64 `json:",omitempty"`
+	// MustContinue is set for index 0 if its sender can shift timestamps that do not continue the playlists. It is not stored.
+	MustContinue bool `json:",omitempty"`
 }
 
 // getArrivalRevision orders the broadcast that the source starts.
