@@ -476,7 +476,7 @@ paths:
       summary: Move a server's shards and workers to the others
       responses:
         "200": {$ref: "#/components/responses/DrainState"}
-        "409": {$ref: "#/components/responses/Error", description: "The server is not running, fewer than two would remain, or its stop would end etcd's quorum."}
+        "409": {$ref: "#/components/responses/Error", description: "The server is not running, fewer than two with a writable disk would remain, or its stop would end etcd's quorum."}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: resumeServer
@@ -905,6 +905,7 @@ components:
         publisher_count: {type: integer, description: Connected continuous streams.}
         under_replicated: {type: integer, description: Objects that lack two copies on servers that are not draining.}
         disk_failing: {type: boolean}
+        disk_full: {type: boolean}
         failed_shards: {type: object, additionalProperties: {type: string}, description: "By index, why the server cannot load or commit a shard that it owns."}
         renditions: {$ref: "#/components/schemas/RenditionCounts", description: Since the server started.}
         error: {type: string, description: Why the server's own figures are missing.}

@@ -11,4 +11,6 @@ Only reserving a file would have stopped all repair on a disk of two.
 
 **Cost.** The copies in a shared file stay for up to another retention.
 
+**Replaced** by [files that follow the disk's size](bug-file-size-fills-small-disks.md). No file is shared any more.
+
 **Tests.** `TestRepairLeavesTheLastFileOfASmallDiskToNewObjects` and `TestRepairLeavesATenthOfASmallDisk`.

@@ -99,6 +99,8 @@ func describeServerState(server admin.ServerStatus, status admin.Status) string 
 		return "unreachable"
 	case server.DiskFailing:
 		return "disk failing"
+	case server.DiskFull:
+		return "disk full"
 	case server.Slow:
 		return "slow"
 	case server.Draining:

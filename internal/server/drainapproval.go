@@ -29,14 +29,20 @@ var errDrainRefused = errors.New("drain refused")
 
 // drainReport is a server's part in the drains.
 type drainReport struct {
-	IsDraining  bool
-	IsApproving bool // It holds the lock, or asks for it.
+	IsDraining       bool
+	IsApproving      bool // It holds the lock, or asks for it.
+	IsDiskUnwritable bool // Its disk is failing or full.
 }
 
 var getDrainReport = peer.Method[struct{}, drainReport]("/peer/v1/server/drain-report")
 
 func (s *server) buildDrainReport(context.Context, struct{}) (drainReport, error) {
-	return drainReport{IsDraining: s.drain.isActive(), IsApproving: s.drain.isApproving.Load()}, nil
+	report := drainReport{IsDraining: s.drain.isActive(), IsApproving: s.drain.isApproving.Load()}
+	if !s.config.MetadataOnly && s.isStarted.Load() {
+		storage := s.replica.GetStatus()
+		report.IsDiskUnwritable = storage.Failing || storage.Full
+	}
+	return report, nil
 }
 
 // listRunningServers returns the peer URLs by name, also of the members with metadata_only, which never register.
@@ -57,23 +63,36 @@ func (s *server) listRunningServers() map[string]string {
 	return peerURLs
 }
 
-// listServersByDrainReport returns the names of the running servers whose current report matches.
-func (s *server) listServersByDrainReport(ctx context.Context, isMatch func(drainReport) bool) (names []string) {
+// drainReports is keyed by server name.
+type drainReports map[string]drainReport
+
+func (r drainReports) listNames(isMatch func(drainReport) bool) (names []string) {
+	for name, report := range r {
+		if isMatch(report) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// fetchDrainReports returns the current reports of the running servers that answer.
+func (s *server) fetchDrainReports(ctx context.Context) drainReports {
+	reports := drainReports{}
 	ctx, cancel := context.WithTimeout(ctx, drainReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for name, peerURL := range s.listRunningServers() {
 		calls.Go(func() {
-			if report, err := getDrainReport.Call(ctx, s.peerClient, peerURL, struct{}{}); err == nil && isMatch(report) {
+			if report, err := getDrainReport.Call(ctx, s.peerClient, peerURL, struct{}{}); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				names = append(names, name)
+				reports[name] = report
 			}
 		})
 	}
 	calls.Wait()
-	return names
+	return reports
 }
 
 // startDrain drains the server name, unless the cluster could not continue without it and the other draining servers.
@@ -100,7 +119,7 @@ func (s *server) runWithDrainLock(ctx context.Context, run func() error) error {
 	defer s.drain.isApproving.Store(false)
 	for {
 		s.drain.isApproving.Store(true)
-		others := s.listServersByDrainReport(ctx, func(report drainReport) bool { return report.IsApproving })
+		others := s.fetchDrainReports(ctx).listNames(func(report drainReport) bool { return report.IsApproving })
 		if others = slices.DeleteFunc(others, func(name string) bool { return name == s.config.Name }); len(others) == 0 && ctx.Err() == nil {
 			return run()
 		}
@@ -112,14 +131,15 @@ func (s *server) runWithDrainLock(ctx context.Context, run func() error) error {
 }
 
 func (s *server) checkDrain(ctx context.Context, name string) error {
-	draining := s.listServersByDrainReport(ctx, func(report drainReport) bool { return report.IsDraining })
+	reports := s.fetchDrainReports(ctx)
+	draining := reports.listNames(func(report drainReport) bool { return report.IsDraining })
 	view, _ := s.membership.GetView()
 	remainingCount := 0
 	for _, server := range view.Servers {
 		if server.Draining && !server.Slow { // It may not have answered.
 			draining = append(draining, server.Name)
 		}
-		if server.IsEligible() && server.Name != name && !slices.Contains(draining, server.Name) {
+		if server.IsEligible() && server.Name != name && !slices.Contains(draining, server.Name) && !reports[server.Name].IsDiskUnwritable {
 			remainingCount++
 		}
 	}

@@ -107,6 +107,12 @@ func estimateCPUSeconds(size float64, usesTLS bool) float64 {
 	return cpuTimePerSegment.Seconds() + secondsPerMegabyte*size/1e6
 }
 
+// computeStorageTime returns how long written bytes can occupy the disk. The entries of a silent publisher
+// stay listed for reconnect_window, and keep every file that has a later object of the same shard.
+func computeStorageTime(configuration *config.Config) time.Duration {
+	return max(configuration.Retention, minStorageTime+configuration.ReconnectWindow)
+}
+
 // computeUsage counts the disk space that writeRate, in bytes per second, will fill, not what it has filled.
 func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usage {
 	usage := admission.Usage{
@@ -114,7 +120,7 @@ func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usa
 		admission.HeapMemory: heapBytes / float64(s.capacity.heapBytes),
 	}
 	if diskBytes := s.capacity.diskBytes.Load(); diskBytes > 0 {
-		usage[admission.DiskSpace] = writeRate * max(s.config.Retention, minStorageTime).Seconds() / float64(diskBytes)
+		usage[admission.DiskSpace] = writeRate * computeStorageTime(&s.config).Seconds() / float64(diskBytes)
 	}
 	if limit := s.config.Limits.WriteRate; limit > 0 {
 		usage[admission.WriteRate] = writeRate / float64(limit)

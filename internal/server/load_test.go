@@ -2,9 +2,11 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
@@ -28,3 +30,15 @@ func TestMemoryFitsTheMachineOrTheStartIsRefused(t *testing.T) {
 	_, _, err = divideMemory(&configuration, 768<<20)
 	require.ErrorContains(t, err, "limits.memory is 2048 MiB")
 }
+
+func TestDiskUsageCoversTheReconnectWindow(t *testing.T) {
+	s := &server{config: config.NewDefault(), environment: Environment{Machine: singleCoreMachine{}}}
+	s.capacity.diskBytes.Store(1000)
+	require.InDelta(t, 0.12, s.computeUsage(0, 0, 1)[admission.DiskSpace], 1e-9, "the defaults count the retention")
+	s.config.ReconnectWindow = 10 * time.Minute
+	require.InDelta(t, 0.69, s.computeUsage(0, 0, 1)[admission.DiskSpace], 1e-9)
+}
+
+type singleCoreMachine struct{ Machine }
+
+func (singleCoreMachine) GetCores() float64 { return 1 }

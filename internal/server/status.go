@@ -25,6 +25,7 @@ type serverReport struct {
 	PublisherCount  int
 	UnderReplicated int
 	DiskFailing     bool
+	DiskFull        bool
 }
 
 var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/report")
@@ -34,7 +35,7 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	return serverReport{
 		FailedShards: s.shards.ListFailures(),
 		Shards:       s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
-		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing,
+		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full,
 	}, nil
 }
 
@@ -127,7 +128,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 				return
 			}
 			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
-			status.FailedShards = report.FailedShards
+			status.FailedShards, status.DiskFull = report.FailedShards, report.DiskFull
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated
 		})
 	}

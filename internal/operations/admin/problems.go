@@ -104,6 +104,9 @@ func (d *diagnosis) checkServers() {
 		if server.DiskFailing {
 			d.addProblem(SeverityCritical, "Disk failing", "Writes fail on %s; its disk is broken or hangs.", server.Name)
 		}
+		if server.DiskFull {
+			d.addProblem(SeverityCritical, "Disk full", "Server %s has no space for segments. Free some, or raise storage.disk_limit.", server.Name)
+		}
 		objectCount += server.UnderReplicated
 	}
 	if len(downNames) > 0 {

@@ -91,6 +91,7 @@ type ServerStatus struct {
 	// UnderReplicated counts the server's objects that lack two copies on servers that are not draining.
 	UnderReplicated int  `json:"under_replicated"`
 	DiskFailing     bool `json:"disk_failing"`
+	DiskFull        bool `json:"disk_full,omitempty"`
 	// Renditions counts the entries that this server has listed since it started.
 	Renditions []RenditionStatus `json:"renditions,omitempty"`
 	// FailedShards says, by index, why the server cannot load or commit a shard that it owns.

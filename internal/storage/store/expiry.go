@@ -53,7 +53,7 @@ func (s *Store) runExpiry() {
 		}
 		notify.Send(s.writeReady) // The writer seals a file of repairs that have expired.
 		for spare := s.takeSurplusSpare(); spare != nil; spare = s.takeSurplusSpare() {
-			s.removeFile(spare)
+			_ = s.removeFile(spare) // It is retried after spareLifetime.
 		}
 	}
 }

@@ -37,15 +37,18 @@ func (s *Store) recoverFiles() (sequence uint64, err error) {
 			}
 		}
 		sequence = id.sequence
-		s.status.DiskBytes += int64(s.options.FileSize)
-		group.Go(func() (err error) {
-			if files[index], err = s.recoverFile(id); errors.Is(err, wire.ErrMalformed) {
+		group.Go(func() error {
+			file := &logFile{id: id}
+			switch err := s.recoverFile(file); {
+			case err == nil:
+				files[index] = file
+			case errors.Is(err, wire.ErrMalformed):
 				return fmt.Errorf("log file %s: %w", id, err)
-			} else if err != nil {
+			default:
 				s.options.Logger.Error("skipping an unreadable log file", "file", id.String(), "error", err)
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				s.unreadable = append(s.unreadable, id)
+				s.unreadable = append(s.unreadable, file)
 			}
 			return nil
 		})
@@ -68,17 +71,16 @@ func (s *Store) recoverFiles() (sequence uint64, err error) {
 
 // retryUnreadableFiles adds the files that Open had to skip, once the disk works again.
 func (s *Store) retryUnreadableFiles() {
-	s.unreadable = slices.DeleteFunc(s.unreadable, func(id fileID) bool {
-		file, err := s.recoverFile(id)
-		if err != nil {
+	s.unreadable = slices.DeleteFunc(s.unreadable, func(file *logFile) bool {
+		if s.recoverFile(file) != nil {
 			return false
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.files[id.sequence] = file
+		s.files[file.id.sequence] = file
 		for entryIndex, e := range file.entries {
 			if _, found := s.index[e.Nonce]; !found {
-				s.index[e.Nonce] = location{id.sequence, entryIndex}
+				s.index[e.Nonce] = location{file.id.sequence, entryIndex}
 			}
 		}
 		s.discardForeignEntries(file)
@@ -122,25 +124,32 @@ func (s *Store) discardForeignEntries(file *logFile) (count int) {
 	return count
 }
 
-func (s *Store) recoverFile(id fileID) (*logFile, error) {
-	handle, err := s.options.Directory.OpenFile(id.String())
-	if err != nil {
-		return nil, err
+// recoverFile opens the file with file.id and reads its entries. After an error it is closed, and can be recovered again.
+func (s *Store) recoverFile(file *logFile) (err error) {
+	if file.File, err = s.options.Directory.OpenFile(file.id.String()); err != nil {
+		return err
 	}
-	file := &logFile{File: handle, id: id}
-	summary, err := file.readHeader(0, pageSize)
-	if summary != nil {
-		summary, err = file.readHeader(summary.summaryOffset, summary.summarySize)
+	size, err := file.GetSize()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.recordFileSize(file, size)
+	var summary *header
+	locator, err := file.readHeader(0, pageSize)
+	if locator != nil {
+		summary, err = file.readHeader(locator.summaryOffset, locator.summarySize)
 	}
 	if summary != nil {
 		file.entries = summary.entries
+		s.truncateSealedFile(file, locator.summaryOffset+locator.summarySize)
 	} else if !errors.Is(err, wire.ErrMalformed) {
 		err = s.scanFile(file)
 	}
 	if err != nil {
-		return nil, errors.Join(err, handle.Close())
+		file.entries = nil
+		return errors.Join(err, file.Close())
 	}
-	return file, nil
+	return nil
 }
 
 // inspectRange passes a temporary copy of a range of the file to inspect.
@@ -170,12 +179,8 @@ func (f *logFile) readHeader(offset, size int) (h *header, err error) {
 // scanFile recovers and seals a file that has no valid summary. It tries every page as a header, so
 // a damaged batch hides no other, and verifies every object, so a torn batch contributes only intact ones.
 func (s *Store) scanFile(file *logFile) error {
-	size, err := file.GetSize()
-	if err != nil {
-		return err
-	}
 	end := 0
-	err = file.inspectRange(0, int(size)&^(pageSize-1), func(data []byte) error {
+	err := file.inspectRange(0, int(file.size)&^(pageSize-1), func(data []byte) error {
 		seenOffsets := map[int]bool{} // A summary repeats the entries of the batches.
 		for offset := pageSize; offset < len(data); offset += pageSize {
 			h, err := decodeHeader(data[offset:], file.id, offset)

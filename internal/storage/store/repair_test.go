@@ -73,7 +73,7 @@ func TestRepairedCopyReplacesACorruptOneOfALaterFileAfterARestart(t *testing.T) 
 func TestRepairLeavesTheLastFileOfASmallDiskToNewObjects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, refs := vfstest.NewDisk(0), []object.Ref{newRef(100, 1, quarterFileSize)}
-		s := openStore(t, disk.Mount(), 2*testFileSize)
+		s := openStoreWithFileSize(t, disk.Mount(), 2*testFileSize, 0)
 		for index := range uint64(7) {
 			if index == 3 {
 				require.NoError(t, putRepair(t, s, refs[0]))
@@ -88,7 +88,7 @@ func TestRepairLeavesTheLastFileOfASmallDiskToNewObjects(t *testing.T) {
 
 func TestRepairLeavesATenthOfASmallDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := openStore(t, vfstest.NewDisk(0).Mount(), 2*testFileSize)
+		s := openStoreWithFileSize(t, vfstest.NewDisk(0).Mount(), 2*testFileSize, 0)
 		for index := range uint64(7) {
 			require.NoError(t, putRepair(t, s, newRef(index, 1, quarterFileSize)))
 		}

@@ -76,6 +76,12 @@ func (f timedFile) Allocate(size int64) error {
 	return f.File.Allocate(size)
 }
 
+// Truncate has the longer timeout, because freeing blocks can be slow on a healthy disk.
+func (f timedFile) Truncate(size int64) error {
+	defer f.detector.beginOperation(readStallTimeout)()
+	return f.File.Truncate(size)
+}
+
 func (f timedFile) Sync() error {
 	defer f.detector.beginOperation(failingThreshold)()
 	return f.File.Sync()

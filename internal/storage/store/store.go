@@ -29,7 +29,7 @@ var (
 	ErrClosed     = errors.New("store is closed")
 )
 
-// DefaultFileSize is the default of Options.FileSize.
+// DefaultFileSize is the size of the log files on a large disk, and bounds the size of an object on any.
 const DefaultFileSize = 64 << 20
 
 // Options configures a Store.
@@ -38,6 +38,7 @@ type Options struct {
 	Directory vfs.Directory
 	Pool      *buffer.Pool
 	// FileSize is the unit in which space is allocated and freed, and bounds the size of an object.
+	// With 0, the unit follows the disk's capacity, up to DefaultFileSize.
 	FileSize int
 	// MaxDiskBytes is at least 2*FileSize, or 0 for the filesystem's capacity.
 	MaxDiskBytes int64
@@ -58,12 +59,15 @@ type Status struct {
 	// Failing is set while writes have failed for a few seconds, for another reason than a full disk, or
 	// while a disk operation has been in progress for as long. The stored objects are then at risk.
 	Failing bool
+	// Full is set while there is no space for another file, or for the new object that was last refused.
+	Full bool
 }
 
 // logFile's mutable fields are guarded by Store.mutex.
 type logFile struct {
 	vfs.File
 	id      fileID
+	size    int64   // Its part of Status.DiskBytes.
 	entries []entry // Durable; append-only.
 	// expiredCount entries at the start of entries are below their floors and out of the index.
 	expiredCount int
@@ -88,7 +92,7 @@ type Store struct {
 	stalls     stallDetector
 	// filesystemBytes is what the filesystem has available above its reserve, or -1 if unknown.
 	filesystemBytes atomic.Int64
-	unreadable      []fileID // After Open, used only by runExpiry.
+	unreadable      []*logFile // After Open, used only by runExpiry.
 	// recoveredSequence is the latest file that Open has found.
 	recoveredSequence uint64
 
@@ -103,13 +107,15 @@ type Store struct {
 	replacedSequence uint64
 	// maxRecoveredRevision is the argument of DiscardForeignObjects, or 0.
 	maxRecoveredRevision int64
-	closed               bool
-	status               Status
+	// refusedFileSize is what the latest write needed if it failed for lack of space, at refusedAt, or 0.
+	refusedFileSize int64
+	refusedAt       time.Time
+	closed          bool
+	status          Status
 }
 
 // Open recovers the objects in options.Directory.
 func Open(options Options) (*Store, error) {
-	options.FileSize = cmp.Or(options.FileSize, DefaultFileSize)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Directory == nil {
 		return nil, errors.New("option Directory is nil")
@@ -135,8 +141,8 @@ func (s *Store) prepareWriter() (*writer, error) {
 	switch o := s.options; {
 	case o.Pool == nil:
 		return nil, errors.New("option Pool is nil")
-	case o.FileSize < 16*pageSize || o.FileSize%pageSize != 0:
-		return nil, fmt.Errorf("option FileSize is %d, expected a multiple of %d and at least %d", o.FileSize, pageSize, 16*pageSize)
+	case o.FileSize != 0 && o.FileSize < minFileSize || o.FileSize%pageSize != 0:
+		return nil, fmt.Errorf("option FileSize is %d, expected 0, or a multiple of %d and at least %d", o.FileSize, pageSize, minFileSize)
 	case o.MaxDiskBytes != 0 && o.MaxDiskBytes < 2*int64(o.FileSize):
 		return nil, fmt.Errorf("option MaxDiskBytes is %d, expected 0 or at least %d", o.MaxDiskBytes, 2*o.FileSize)
 	case o.MaxQueuedBytes <= 0:
@@ -180,7 +186,7 @@ func (s *Store) GetStatus() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := s.status
-	status.Objects, status.Failing = len(s.index), s.isFailing()
+	status.Objects, status.Failing, status.Full = len(s.index), s.isFailing(), s.isFull()
 	return status
 }
 

@@ -23,10 +23,15 @@ const testFileSize = 512 << 10
 
 func openStore(t testing.TB, directory vfs.Directory, maxDiskBytes int64) *Store {
 	t.Helper()
+	return openStoreWithFileSize(t, directory, maxDiskBytes, testFileSize)
+}
+
+func openStoreWithFileSize(t testing.TB, directory vfs.Directory, maxDiskBytes int64, fileSize int) *Store {
+	t.Helper()
 	pool, err := buffer.NewPool(16 << 20)
 	require.NoError(t, err)
 	s, err := Open(Options{
-		Directory: directory, Pool: pool, FileSize: testFileSize, MaxDiskBytes: maxDiskBytes,
+		Directory: directory, Pool: pool, FileSize: fileSize, MaxDiskBytes: maxDiskBytes,
 		MaxQueuedBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func (s *Store) Put(ref object.Ref, content *buffer.Buffer, level priority.Level
 
 func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.Item[*putRequest], error) {
 	ref := request.ref
-	if limit := s.options.FileSize - 4*pageSize; ref.Size > limit || ref.Size != len(request.content.Bytes()) {
+	if limit := cmp.Or(s.options.FileSize, DefaultFileSize) - 4*pageSize; ref.Size > limit || ref.Size != len(request.content.Bytes()) {
 		return nil, fmt.Errorf("ref.Size is %d, expected the content's length %d and at most %d", ref.Size, len(request.content.Bytes()), limit)
 	}
 	s.mutex.Lock()
@@ -96,7 +97,7 @@ func (s *Store) enqueue(request *putRequest, level priority.Level) (*priority.It
 // writer is the state of the one goroutine that appends to the log. A page that holds a confirmed
 // object is never written again before its file is recycled, so a torn write cannot damage it.
 //
-// Repaired copies have files of their own if the disk has enough. A file is freed with its last object,
+// Repaired copies have files of their own. A file is freed with its last object,
 // so among new objects they would stay for another retention.
 type writer struct {
 	store                   *Store
@@ -176,13 +177,11 @@ func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
 		requests = requests[:end]
 	}
 	if isRepair {
-		if tail, err = w.selectRepairTail(requests); err != nil {
-			return len(requests), err
-		}
+		tail = &w.repairTail
 	}
 	if !s.hasRoom(tail, requests) {
 		s.sealFile(tail)
-		err = w.startFile(tail)
+		err = w.startFile(tail, requests[0])
 	}
 	if isRepair && errors.Is(err, ErrFull) { // New objects may still fit, so they get no backoff.
 		return len(requests), err
@@ -191,14 +190,14 @@ func (w *writer) commitBatch(requests []*putRequest) (count int, err error) {
 		count = s.countFittingRequests(tail, requests)
 		err = w.writeBatch(tail, requests[:count])
 	}
-	if w.recordOutcome(err); err != nil {
+	if w.recordOutcome(requests[0], err); err != nil {
 		s.sealFile(tail) // The next attempt uses another file, in case only this one is damaged.
 		return len(requests), err
 	}
 	return count, nil
 }
 
-func (w *writer) recordOutcome(err error) {
+func (w *writer) recordOutcome(firstRequest *putRequest, err error) {
 	s := w.store
 	switch {
 	case err == nil && w.failure == nil:
@@ -212,7 +211,11 @@ func (w *writer) recordOutcome(err error) {
 	w.failure, w.failedAt = err, time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.status.Failing = err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, syscall.ENOSPC) && time.Since(w.firstFailedAt) > failingThreshold
+	isFull := errors.Is(err, ErrFull) || errors.Is(err, syscall.ENOSPC)
+	if s.refusedFileSize = 0; isFull {
+		s.refusedFileSize, s.refusedAt = computeMinFileSize(firstRequest.ref.Size), w.failedAt
+	}
+	s.status.Failing = err != nil && !isFull && time.Since(w.firstFailedAt) > failingThreshold
 }
 
 // hasRoom reports whether the first of requests fits into the file of tail.
@@ -233,7 +236,7 @@ func (s *Store) countFittingRequests(tail *logTail, requests []*putRequest) int 
 		stagedSize := buffer.AlignUp(getMaxHeaderSize(index+1) + packedSize)
 		summarySize := buffer.AlignUp(getMaxHeaderSize(len(tail.file.entries) + index + 1))
 		if stagedSize > stagingSize || vectorLength > vfs.MaxVectorLength ||
-			tail.offset+stagedSize+alignedSize+summarySize > s.options.FileSize {
+			int64(tail.offset+stagedSize+alignedSize+summarySize) > tail.file.size {
 			return index
 		}
 	}

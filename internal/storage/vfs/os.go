@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +11,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-type osDirectory struct{ *os.File }
+// linkedFile is a file or directory that detects its removal, after which system calls on its descriptor still succeed.
+type linkedFile struct {
+	*os.File
+	hasLinkCount bool // Some network and FUSE filesystems always report 0.
+}
+
+func newLinkedFile(handle *os.File) linkedFile {
+	return linkedFile{handle, linkedFile{handle, true}.checkLinkCount() == nil}
+}
+
+func (f linkedFile) checkLinkCount() error {
+	var status unix.Stat_t
+	err := unix.Fstat(int(f.Fd()), &status)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Fstat(int(f.Fd()), &status)
+	}
+	if err == nil && f.hasLinkCount && status.Nlink == 0 {
+		return fmt.Errorf("%q was deleted while it was open", f.Name())
+	}
+	return os.NewSyscallError("fstat", err)
+}
+
+type osDirectory struct{ linkedFile }
 
 // OpenDirectory creates the directory at path if necessary, and locks it until Close.
 func OpenDirectory(path string) (Directory, error) {
@@ -25,7 +48,7 @@ func OpenDirectory(path string) (Directory, error) {
 		handle.Close()
 		return nil, fmt.Errorf("lock directory %q, which another process may be using: %w", path, err)
 	}
-	return osDirectory{handle}, nil
+	return osDirectory{newLinkedFile(handle)}, nil
 }
 
 // createDirectory is os.MkdirAll with each new entry made durable.
@@ -66,7 +89,7 @@ func (d osDirectory) OpenFile(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{handle}, nil
+	return osFile{newLinkedFile(handle)}, nil
 }
 
 func (d osDirectory) Rename(oldName, newName string) error {
@@ -82,7 +105,14 @@ func (d osDirectory) GetSpace() (available, total int64, err error) {
 	return int64(status.Bavail * blockSize), int64(status.Blocks * blockSize), os.NewSyscallError("fstatfs", err)
 }
 
-type osFile struct{ *os.File }
+func (d osDirectory) Sync() error { return cmp.Or(d.File.Sync(), d.checkLinkCount()) }
+
+type osFile struct{ linkedFile }
+
+func (f osFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	return count, cmp.Or(err, f.checkLinkCount())
+}
 
 func (f osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }
 

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"os"
 
@@ -9,7 +10,9 @@ import (
 
 const directFlag = unix.O_DIRECT
 
-func (f osFile) Sync() error { return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd()))) }
+func (f osFile) Sync() error {
+	return cmp.Or(os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd()))), f.checkLinkCount())
+}
 
 func (f osFile) Allocate(size int64) error {
 	err := unix.Fallocate(int(f.Fd()), 0, 0, size)

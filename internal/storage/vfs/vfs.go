@@ -18,7 +18,7 @@ type Directory interface {
 }
 
 // File bypasses the page cache, so addresses, lengths and offsets must be multiples of
-// buffer.Alignment. Writes survive a power loss only after Sync.
+// buffer.Alignment. Writes survive a power loss only after Sync. Sync and ReadAt fail once the file is unlinked.
 type File interface {
 	io.Closer
 	io.ReaderAt
@@ -26,6 +26,8 @@ type File interface {
 	WriteVectorAt(vector [][]byte, offset int64) error
 	// Allocate reserves disk space for the first size bytes.
 	Allocate(size int64) error
+	// Truncate frees the bytes from offset size on.
+	Truncate(size int64) error
 	GetSize() (int64, error)
 	Sync() error
 }

@@ -3,7 +3,7 @@
 /**
  * @typedef {{name: string, published: number, shed: number, missed: number, input_errors: number, not_applicable: number}} RenditionCounts
  * @typedef {{name: string, zone?: string, live: boolean, draining: boolean, slow?: boolean, etcd_role?: string, shard_count: number,
- *   worker_count: number, publisher_count: number, under_replicated: number, disk_failing: boolean,
+ *   worker_count: number, publisher_count: number, under_replicated: number, disk_failing: boolean, disk_full?: boolean,
  *   failed_shards?: Record<string, string>, error?: string}} Server
  * @typedef {{name: string, disabled: boolean, worker_count: number, slot_count: number, capacity: number}} Pool
  * @typedef {{description: string, protected: boolean, protected_channel_count: number, economy_channel_count: number,

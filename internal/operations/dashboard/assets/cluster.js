@@ -120,10 +120,10 @@ function createRenditionChart(timeline, name, index) {
 }
 
 /** @type {(server: Server, status: Status) => Element} */
-function createServerState({ name, live, error, disk_failing: isDiskFailing, slow, draining, failed_shards: failedShards }, status) {
+function createServerState({ name, live, error, disk_failing: isDiskFailing, disk_full: isDiskFull, slow, draining, failed_shards: failedShards }, status) {
   const [color, label] = name === status.server && !status.has_quorum ? ["missed", "No quorum"] : !live ? ["missed", "Down"]
     : error ? ["missed", "Unreachable"] : isDiskFailing ? ["missed", "Disk failing"] : failedShards ? ["missed", "Shards failed"]
-    : slow ? ["missed", "Slow"] : draining ? ["shed", "Draining"] : ["published", "Up"];
+    : isDiskFull ? ["missed", "Disk full"] : slow ? ["missed", "Slow"] : draining ? ["shed", "Draining"] : ["published", "Up"];
   return createElement(`span.state.${color}`, { title: error ?? "" }, label);
 }
 

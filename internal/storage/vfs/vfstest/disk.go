@@ -27,6 +27,7 @@ const (
 	Rename   Operation = "rename"
 	Remove   Operation = "remove"
 	Allocate Operation = "allocate"
+	Truncate Operation = "truncate"
 	Read     Operation = "read"
 	Write    Operation = "write"
 	Sync     Operation = "sync"

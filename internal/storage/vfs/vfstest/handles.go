@@ -110,6 +110,16 @@ func (f file) Allocate(size int64) error {
 	})
 }
 
+func (f file) Truncate(size int64) error {
+	return f.directory.runOperation(Truncate, func() error {
+		isPastEnd := func(offset int64, _ []byte) bool { return offset >= size }
+		maps.DeleteFunc(f.durable, isPastEnd)
+		maps.DeleteFunc(f.unsynced, isPastEnd)
+		f.size = size
+		return nil
+	})
+}
+
 func (f file) ReadAt(data []byte, offset int64) (count int, err error) {
 	err = f.directory.runOperation(Read, func() error {
 		if !isAligned(data, offset) {
