@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -35,6 +36,10 @@ const (
 
 // errUndecodable marks a track for which the decoder logged an error or gave no picture.
 var errUndecodable = errors.New("video does not decode cleanly")
+
+// missingReferencePattern matches the log lines of a decoder that starts at a recovery point of a valid stream.
+var missingReferencePattern = regexp.MustCompile(`(?m)^.*(mmco: unref short failure|Missing reference picture|reference picture missing during reorder|` +
+	`number of reference frames .* exceeds max|illegal short term buffer state|co located POCs unavailable|Last message repeated).*\n`)
 
 // errDecoderExit marks a nonzero exit status, whose cause may be the track or a shortage of threads or memory.
 var errDecoderExit = errors.New("decoder failed")
@@ -161,6 +166,9 @@ func (e *Encoder) decodeThumbnails(ctx context.Context, video *track, frames med
 		strings.Fields(fmt.Sprintf("-map [output0] -fps_mode passthrough -threads 1 -protocol_whitelist pipe -f rawvideo pipe:%d", firstOutputDescriptor)))
 	var thumbnails bytes.Buffer
 	log, err := runProcess(ctx, &e.options, arguments, line.muxInput(), []io.Writer{&thumbnails})
+	if !line.input[0].IsKeyframe && len(log) < maxLogSize { // A truncated log may have lost other errors.
+		log = missingReferencePattern.ReplaceAll(log, nil)
+	}
 	switch expectedSize := output.SelectFrames(frames).Count() * thumbnailSize; {
 	case errors.Is(err, errInterrupted):
 		return nil, err

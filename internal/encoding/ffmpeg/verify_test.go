@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -183,5 +184,29 @@ func TestOnlyARepeatableDecoderFailureMeansWrongPictures(t *testing.T) {
 		_, err := e.Encode(t.Context(), request)
 		require.Error(t, err)
 		require.Equal(t, isWrong, errors.Is(err, encoder.ErrWrongPictures), "%s: %v", condition, err)
+	}
+}
+
+// A decoder that starts at a recovery point logs errors about the reference pictures before it.
+func TestVerifyJudgesResultsOfSourcesWithRecoveryPoints(t *testing.T) {
+	for name, arguments := range map[string]string{
+		"intra refresh":            "-intra-refresh 1",
+		"16 reference frames":      "-preset veryslow -x264-params open-gop=1",
+		"open GOP":                 "-preset medium -x264-params open-gop=1",
+		"open GOP, interlaced":     "-preset medium -flags +ildct+ilme -x264-params open-gop=1",
+		"refresh, no B-frames":     "-intra-refresh 1 -tune zerolatency",
+		"open GOP, strict pyramid": "-preset slow -bf 5 -b_strategy 0 -x264-params open-gop=1:b-pyramid=strict:direct=temporal",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			segments := cutStream(t, runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=160x96:r=30 -frames:v 160 -c:v libx264 -threads 1 -preset veryfast -g 31 "+arguments+" -f mpegts -"), 50)
+			wrong := *newEncoder(t)
+			wrong.options.Filter = "drawbox=t=fill"
+			for index := 1; index < len(segments); index++ {
+				request := buildRequest(t, segments, index, media.Output{Width: 160, Height: 96, FrameDivisor: 1, Bitrate: 400_000})
+				assert.NoError(t, newEncoder(t).Verify(t.Context(), buildSample(t, newOtherEncoder(t), request)), "segment %d", index)
+				assert.ErrorIs(t, newEncoder(t).Verify(t.Context(), buildSample(t, &wrong, request)), encoder.ErrWrongPictures, "segment %d", index)
+			}
+		})
 	}
 }
