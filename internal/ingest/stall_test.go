@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
@@ -115,4 +117,66 @@ func TestSoundBeforeADropoutIsKept(t *testing.T) {
 		input := encodeNoise(t, 10, 12, "-g 20"+omitAudio(3, 8))
 		require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
 	})
+}
+
+// Each audio frame has a timestamp of its own, as in RTMP, so no single step goes back far.
+func TestAudioFramesInBurstsGetNoSilence(t *testing.T) {
+	t.Parallel()
+	input := encodeNoise(t, 10, 12, "-g 20")
+	for _, period := range []int64{second / 4, second} {
+		for _, divisor := range []int64{10, 1000} {
+			frames := listSentFrames(t, input)
+			burstPTS := int64(-second * 2)
+			frames = changeFrames("audio", -1, 10, func(frame *sentFrame) {
+				if frame.PTS+mpegts.GetAudioTicks(frame.Data)-burstPTS > period {
+					burstPTS = frame.PTS
+				}
+				shift := (frame.PTS - burstPTS) * (divisor - 1) / divisor
+				frame.PTS, frame.DTS, frame.time = frame.PTS-shift, frame.PTS-shift, frame.time-float64(shift)/second
+			})(frames)
+			for protocol, server := range publishOver(t, "mpegts rtmp", muxSentFrames(frames)) {
+				t.Run(fmt.Sprint(protocol, period, divisor), func(t *testing.T) { require.Less(t, requireSameMedia(t, input, server), 0.1) })
+			}
+		}
+	}
+}
+
+// An encoder counts its intra refresh in frames, so a gap in the video makes one outlast its segment.
+func TestVideoGapsDoNotCountTowardsTheIntraRefreshLimit(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"pause after a recovery point":  omitVideo(4.15, 10),
+		"pause before a recovery point": omitVideo(5.55, 11),
+		"dropped frames":                omitVideo(4.15, 7.95),
+		"pause in each refresh":         " -vf select=not(between(mod(t\\,7)\\,0.15\\,5.15))",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := encodeNoise(t, 10, 42, "-g 20 -tune zerolatency -intra-refresh 1"+options)
+			for protocol, server := range publishOver(t, "http rtmp", input) {
+				requireSameMedia(t, input, server)
+				var prerollDuration time.Duration
+				for _, source := range server.getState().saved {
+					require.False(t, source.Discontinuity, "%s: a job gets no preroll across a discontinuity", protocol)
+					require.LessOrEqual(t, prerollDuration, segmenter.MaxKeyframeInterval, protocol)
+					if prerollDuration += source.Info.Duration; source.Info.IsDecodingStart() {
+						prerollDuration = source.Info.Duration
+					}
+				}
+			}
+		})
+	}
+}
+
+// MPEG-TS declares no audio configuration, and a guessed one lasts until the next keyframe.
+func TestAudioThatStartsAfterAnInitialStallIsKept(t *testing.T) {
+	t.Parallel()
+	for _, stallSeconds := range []float64{1.5, 2.7, 3.8} {
+		for _, options := range []string{"-g 20", "-g 20 -bf 0"} {
+			input := encodeNoise(t, 10, 9, options+omitVideo(0.01, stallSeconds)+omitAudio(0, stallSeconds))
+			for protocol, server := range publishOver(t, "http mpegts", input) {
+				require.Less(t, requireSameMedia(t, input, server), 0.1, "%s, %s, stall of %v s", protocol, options, stallSeconds)
+			}
+		}
+	}
 }

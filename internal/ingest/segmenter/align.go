@@ -10,6 +10,9 @@ import (
 // maxAlternativeCount bounds alignment.alternatives in a stream whose frames are never evenly spaced.
 const maxAlternativeCount = 4
 
+// minJumpTicks is the smallest forward step that is realigned.
+const minJumpTicks = second / 4
+
 // alignment relates the audio's timestamps to the video's.
 //
 // A step in one track's timestamps means that frames were lost, or that its clock jumped. Only the
@@ -19,19 +22,42 @@ const maxAlternativeCount = 4
 type alignment struct {
 	// correction is added to an audio timestamp, besides the video's offset. confirmed is its value before the open steps.
 	correction, confirmed int64
-	// alternatives holds the corrections that undo the open steps, those of the audio first.
-	alternatives []int64
+	openSteps
 	// videoStepStart is the PTS on the timeline from which the video's open steps affect the audio.
 	videoStepStart int64
 
 	meter skewMeter
 	peak  skewPeak // Of the latest window, if no step has followed it.
 	usual skewRange
+	// uncorrected is usual as of the latest window without a correction.
+	uncorrected skewRange
+}
+
+// openSteps describes the steps that no window has decided yet.
+type openSteps struct {
+	// alternatives holds the corrections that undo them, those of the audio first.
+	alternatives []int64
+	// netStep is the sum of the audio's steps minus that of the video's.
+	netStep int64
+	// mayRaiseSkew and mayLowerSkew are set by a step that took another time to arrive than lost frames do.
+	mayRaiseSkew, mayLowerSkew bool
+	// hasStillPeriod is set by consecutive gaps in the video, which blur those times.
+	hasStillPeriod bool
+	// isInvalid is set if a step goes back, or exceeds the time that it took by more than maxAudioWait.
+	isInvalid bool
 }
 
 func (a *alignment) insertAlternatives(index int, corrections ...int64) {
 	a.alternatives = slices.Insert(a.alternatives, index, corrections...)
 	a.alternatives = a.alternatives[:min(len(a.alternatives), maxAlternativeCount)]
+}
+
+// classifyStep takes a step of one track during which the other advanced by elapsedTicks, and updates isInvalid.
+// It reports whether the frame after the step may have arrived earlier or later than it would after a loss.
+func (a *alignment) classifyStep(step, elapsedTicks int64, clock *videoClock) (isEarly, isLate bool) {
+	a.isInvalid = a.isInvalid || step < 0 || step-elapsedTicks > maxAudioWait
+	usualTicks := a.usual.groupTicks + 2*clock.frameTicks + maxJitter/2
+	return step >= minJumpTicks && elapsedTicks <= max(usualTicks, step*2/3-usualTicks), elapsedTicks > step*4/3+usualTicks
 }
 
 func (a *alignment) restartWindow(now int64) {
@@ -44,6 +70,8 @@ func (a *audioTrack) observeVideo(clock *videoClock, step videoStep) {
 	if a.laterFrameCount < 2 {
 		a.latestArrivalTime, a.laterFrameCount = clock.getTime(), a.laterFrameCount+1
 	}
+	arrivedTicks := a.ticksSinceVideo + a.ticksBeforeVideo // MPEG-TS reveals the frame before a gap only after the gap's audio.
+	a.ticksBeforeVideo, a.ticksSinceVideo = a.ticksSinceVideo, 0
 	if step.isPause {
 		a.restartWindow(clock.getTime())
 	} else if step.isIrregular {
@@ -52,6 +80,9 @@ func (a *audioTrack) observeVideo(clock *videoClock, step videoStep) {
 			a.videoStepStart = step.startPTS
 		}
 		a.insertAlternatives(len(a.alternatives), a.correction+step.excess)
+		isEarly, isLate := a.classifyStep(step.excess, arrivedTicks, clock)
+		a.mayLowerSkew, a.mayRaiseSkew = a.mayLowerSkew || isEarly, a.mayRaiseSkew || isLate
+		a.netStep, a.hasStillPeriod = a.netStep-step.excess, a.hasStillPeriod || step.followsGap
 	} else if peak := a.meter.addVideoFrame(clock.getTime(), a.inputEnd); peak.exists && clock.getTime()-a.arrivalTime < skewWindow/2 { // Audio may stop inside a group.
 		a.peak = peak
 		if a.isMapped && len(a.alternatives) == 0 && !slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep) {
@@ -94,6 +125,8 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 	}
 	if frame.hasStep() {
 		a.insertAlternatives(0, a.offset-clock.offset-frame.step, a.correction-frame.step)
+		isEarly, _ := a.classifyStep(frame.step, frame.arrivalStep, clock)
+		a.netStep, a.mayRaiseSkew = a.netStep+frame.step, a.mayRaiseSkew || isEarly
 	}
 	if isMeasured {
 		a.confirmCorrection(clock)
@@ -131,24 +164,44 @@ func (a *audioTrack) confirmCorrection(clock *videoClock) {
 		maxError = 2 * maxJitter
 	}
 	a.correction = a.chooseCorrection(peak, peak-tolerance, peak+tolerance, maxError-tolerance)
-	a.confirmed, a.offset, a.alternatives = a.correction, clock.offset+a.correction, nil
-	a.usual.addPeak(peak + a.correction)
+	// A latency that was taken for a jump may end too slowly for any one window to be unusual.
+	if a.correction != 0 && a.uncorrected.isMeasured && a.uncorrected.getError(peak, peak) <= maxJitter/4 {
+		a.correction, a.usual = 0, a.uncorrected
+	}
+	a.confirmed, a.offset, a.openSteps = a.correction, clock.offset+a.correction, openSteps{}
+	if a.usual.addPeak(peak+a.correction, a.peak.spread, tolerance); a.correction == 0 {
+		a.uncorrected = a.usual
+	}
 }
 
 // chooseCorrection takes the uncorrected skew, which was measured as peak and is between low and high.
 // It returns the first correction that makes the skew usual: one that the timestamps imply, or else one
 // that undoes a step. Without any, an error up to maxError counts as a new latency of the publisher.
 func (a *alignment) chooseCorrection(peak, low, high, maxError int64) int64 {
-	for _, correction := range append([]int64{a.confirmed, 0, a.correction}, a.alternatives...) {
+	candidates, isLatency := []int64{a.confirmed, 0}, a.isLatencyChange(low+a.confirmed, high+a.confirmed)
+	if !isLatency {
+		candidates = append(append(candidates, a.correction), a.alternatives...)
+	}
+	for _, correction := range candidates {
 		if a.usual.getError(low+correction, high+correction) == 0 {
 			return correction
 		}
 	}
 	// Without a step, audio that leads further only shows a longer delay of the video.
-	if a.usual.getError(low+a.confirmed, high+a.confirmed) <= maxError || len(a.alternatives) == 0 && high+a.confirmed > a.usual.high {
+	if isLatency || a.usual.getError(low+a.confirmed, high+a.confirmed) <= maxError || len(a.alternatives) == 0 && high+a.confirmed > a.usual.high {
 		return a.confirmed
 	}
 	return a.usual.latest - peak
+}
+
+// isLatencyChange reports whether the open steps count as lost frames, even if the skew, which is between low and high,
+// is unusual. Where both a jump and a change of the latency explain that, the timestamps count.
+func (a *alignment) isLatencyChange(low, high int64) bool {
+	if len(a.alternatives) == 0 || !a.usual.isMeasured || a.isInvalid || a.usual.low-high > maxAudioSkew/2 {
+		return false
+	}
+	mayBeJump := getDistance(a.netStep, 0) > 3*maxJitter/2 && (a.mayRaiseSkew && low > a.usual.high || a.mayLowerSkew && high < a.usual.low)
+	return a.usual.isChanging || !mayBeJump && !a.hasStillPeriod
 }
 
 // getRun returns the unmapped frames up to the next step.

@@ -19,6 +19,7 @@ const (
 type audioTrack struct {
 	frameQueue
 	alignment
+	burstState
 	mappedCount int // The leading frames that are on the timeline. The others have input timestamps.
 
 	hasFrames   bool
@@ -30,6 +31,7 @@ type audioTrack struct {
 	latestArrivalTime int64
 	laterFrameCount   int
 	ticksSinceVideo   int64
+	ticksBeforeVideo  int64 // The audio that arrived between the two latest video frames.
 
 	isMapped  bool  // Some frame has been mapped.
 	offset    int64 // That of the latest mapped frame.
@@ -41,35 +43,20 @@ type audioTrack struct {
 }
 
 func (a *audioTrack) push(frame mpegts.Frame, now int64) {
+	frame.PTS += a.burstShift
 	ticks, step := mpegts.GetAudioTicks(frame.Data), frame.PTS-a.inputEnd
 	if !a.hasFrames {
 		step = 0
 	}
-	a.frameQueue.push(queuedFrame{Frame: mpegts.Frame{PTS: frame.PTS}, arrivalTime: now, step: step}, nil, frame.Data)
-	a.spreadBurst()
+	a.frameQueue.push(queuedFrame{Frame: mpegts.Frame{PTS: frame.PTS}, arrivalTime: now, arrivalStep: now - a.arrivalTime, step: step}, nil, frame.Data)
+	a.spreadBurst(a.frames[a.mappedCount:], ticks)
+	frame.PTS = a.frames[len(a.frames)-1].PTS
 	if !a.hasFrames || a.frames[len(a.frames)-1].hasStep() || now-a.arrivalTime > maxAudioWait {
 		a.restartWindow(now)
 	}
 	a.hasFrames, a.inputPTS, a.inputEnd, a.arrivalTime = true, frame.PTS, frame.PTS+ticks, now
 	a.latestArrivalTime, a.laterFrameCount = now, 0
 	a.ticksSinceVideo += ticks
-}
-
-// spreadBurst undoes the backward steps of unmapped frames if the latest frame's forward step cancels them. Such
-// frames were dated when they were read, in a burst. They would overlap, although their samples fill the time exactly.
-func (a *audioTrack) spreadBurst() {
-	frames := a.frames[a.mappedCount:]
-	last := len(frames) - 1
-	for first, sum := last-1, frames[last].step; first >= 0 && sum > maxJitter && sum < maxAudioSkew; first-- {
-		if sum += frames[first].step; frames[first].hasStep() && getDistance(sum, 0) <= maxJitter {
-			var shift int64
-			for index := first; index < last; index++ {
-				shift += frames[index].step
-				frames[index].PTS, frames[index].step = frames[index].PTS-shift, 0
-			}
-			frames[last].step = sum
-		}
-	}
 }
 
 // dateEarlyFrames gives the frames that preceded the video an arrival time.
@@ -85,7 +72,7 @@ func (a *audioTrack) dateEarlyFrames(now int64) {
 func (a *audioTrack) mapFrames(clock *videoClock, endPTS int64, isFinal bool) {
 	for a.mappedCount < len(a.frames) && (!a.isMapped || a.mappedPTS < endPTS) {
 		previousOffset := a.offset
-		if !a.alignFrame(clock, isFinal) {
+		if !isFinal && a.isInBurst(&a.frames[a.mappedCount], clock.getTime()) || !a.alignFrame(clock, isFinal) {
 			return
 		}
 		a.mapFrame(previousOffset)
@@ -109,8 +96,9 @@ func (a *audioTrack) mapFrame(previousOffset int64) {
 }
 
 // isMissingAt reports whether audio was arriving at now, but has not played up to time.
+// It assumes the lowest lead so far, to which a sender returns when it drops its backlog of video.
 func (a *audioTrack) isMissingAt(now, time int64) bool {
-	return a.usual.isMeasured && now-a.arrivalTime < maxAudioWait && (a.inputPTS+a.offset-a.getUsualLead() < time || a.hasPendingJump())
+	return a.usual.isMeasured && now-a.arrivalTime < maxAudioWait && (a.inputPTS+a.offset-min(a.usual.low, maxAudioWait) < time || a.hasPendingJump())
 }
 
 // getUsualLead omits a lead that comes from the video encoder's delay, which varies with the frame rate.
@@ -146,7 +134,7 @@ func (a *audioTrack) settleFrames(clock *videoClock) {
 		}
 		previousOffset := a.offset
 		if frame.hasStep() {
-			a.offset, a.correction, a.alternatives = offset, a.confirmed, nil
+			a.offset, a.correction, a.openSteps = offset, a.confirmed, openSteps{}
 		}
 		a.mapFrame(previousOffset)
 	}

@@ -48,6 +48,7 @@ type videoStep struct {
 	isIrregular bool  // It is a jump, or frames may be missing.
 	excess      int64 // The step of the input, minus an ordinary one.
 	startPTS    int64 // On the timeline.
+	followsGap  bool  // The previous step exceeded maxEvenStep.
 }
 
 // getTime returns the highest DTS on the timeline.
@@ -77,12 +78,15 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, pauseT
 		}
 	}
 	step := dts - now
+	if step > maxSilentGap && c.gapTicks <= maxEvenStep && audio.hasPendingJump() { // It may belong to an earlier jump of the video.
+		audio.settleFrames(c)
+	}
 	// A B-frame whose DTS is its PTS goes back by design. Any other frame may go back behind one late frame only.
 	goesBack := step < -maxJitter && (!isReordered || c.keyframeDelay > 0)
 	isBackward := dts < c.latest[0]-maxJitter || (isIDR && step < -maxJitter/2) || (goesBack && dts < c.latest[len(c.latest)-2])
 	isForward := step > maxFrameGap || (step > maxSilentGap && c.gapTicks <= maxEvenStep && audio.isMissingAt(now, dts-step/2))
 	isReturn := c.previousJump < 0 && getDistance(step, -c.previousJump) <= 3*c.frameTicks // After one wrong timestamp.
-	result = videoStep{isJump: isBackward || isForward || isReturn, excess: step - c.frameTicks, startPTS: now + c.keyframeDelay}
+	result = videoStep{isJump: isBackward || isForward || isReturn, excess: step - c.frameTicks, startPTS: now + c.keyframeDelay, followsGap: c.previousStep > maxEvenStep}
 	result.isIrregular = result.isJump || goesBack || step > min(maxEvenStep, max(c.previousStep, c.frameTicks)+maxJitter)
 	if c.previousJump = 0; result.isJump {
 		audio.settleFrames(c)

@@ -11,7 +11,7 @@ import (
 // the PTS of a few queued frames before the clock meets it in the DTS.
 
 // recordJump moves those frames along with the clock, whose time is that after the jump. The first
-// keyframe or recovery point among them gets the discontinuity, or else the next one does.
+// among them that canMarkJump accepts gets the discontinuity, or else the next one does.
 func (s *Segmenter) recordJump(step videoStep) {
 	s.hasJumped, s.hasShortenedPause = true, s.hasShortenedPause || step.isPause
 	if step.shift >= 0 {
@@ -20,7 +20,7 @@ func (s *Segmenter) recordJump(step videoStep) {
 	frames, keyframeIndex := s.video.frames, -1
 	for index := range frames {
 		if frame := &frames[index]; frame.PTS+step.shift >= s.clock.getTime()-maxJitter && frame.PTS-frame.DTS > maxSilentGap/2 {
-			if frame.PTS += step.shift; keyframeIndex < 0 && frame.picture.IsRandomAccess() && index >= s.openIndex {
+			if frame.PTS += step.shift; keyframeIndex < 0 && canMarkJump(frame.picture) && index >= s.openIndex {
 				keyframeIndex = index
 			}
 		}
@@ -31,6 +31,12 @@ func (s *Segmenter) recordJump(step videoStep) {
 	if keyframeIndex > s.openIndex {
 		s.cutBefore(keyframeIndex - s.openIndex)
 	}
+}
+
+// canMarkJump reports whether picture may get the discontinuity of a jump. A job gets no preroll across a
+// discontinuity, so one at an intra refresh would freeze the renditions until that refresh is complete.
+func canMarkJump(picture mpegts.Picture) bool {
+	return picture.IsRandomAccess() && !picture.StartsRefresh()
 }
 
 // mayPrecedeJump reports whether a PTS of the oldest cut segment, or that at its end, awaits the DTS that confirm it.

@@ -43,7 +43,8 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	}
 	for len(s.cuts) > 0 && s.prepareOldestCut(isFinal) {
 		s.cutAtAudioChange()
-		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint
+		// An encoder counts its refresh in frames, so one that spans a gap says nothing about its settings.
+		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint && !hasVideoGap(s.video.frames)
 		segment := s.buildSegment(s.cuts[0])
 		s.cuts = s.cuts[1:]
 		if len(segment.Data) > media.MaxSegmentSize {
@@ -62,9 +63,26 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	return nil
 }
 
+// hasVideoGap reports whether the DTS steps of frames differ by more than maxEvenStep.
+func hasVideoGap(frames []queuedFrame) bool {
+	shortestStep, longestStep := maxSegmentTicks, int64(0)
+	for index, frame := range frames[1:] {
+		step := frame.DTS - frames[index].DTS
+		shortestStep, longestStep = min(shortestStep, step), max(longestStep, step)
+	}
+	return longestStep-shortestStep > maxEvenStep
+}
+
+// isAwaitingFirstAudio reports whether a declared audio track of unknown configuration may have stalled with the
+// video. Silence in a guessed configuration would displace its frames up to the next keyframe.
+func (s *Segmenter) isAwaitingFirstAudio() bool {
+	return s.audioTrackCount > 0 && !s.audio.hasFrames && s.declaredAudio == mpegts.AudioConfig{} && s.output.index == 0 &&
+		s.clock.gapTicks > maxSilentGap && s.clock.getTime()-s.clock.gapEnd < maxAudioWait && len(s.cuts) <= 2
+}
+
 // prepareOldestCut maps the audio of the oldest cut segment, and reports whether that segment is ready.
 func (s *Segmenter) prepareOldestCut(isFinal bool) bool {
-	if !isFinal && s.mayPrecedeJump() {
+	if !isFinal && (s.mayPrecedeJump() || s.isAwaitingFirstAudio()) {
 		return false
 	}
 	c := &s.cuts[0]

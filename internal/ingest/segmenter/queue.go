@@ -13,15 +13,21 @@ type queuedFrame struct {
 	// Video only.
 	picture     mpegts.Picture
 	parameters  *activeParameters
-	followsJump bool // It is the first keyframe or recovery point since a jump.
+	followsJump bool // It is the first frame since a jump that canMarkJump accepts.
 
 	// Audio only.
 	arrivalTime int64 // The video's time on the timeline.
+	arrivalStep int64 // arrivalTime minus that of the previous frame.
 	step        int64 // The input PTS minus the end of the previous frame.
 }
 
 // hasStep reports whether an audio frame does not continue the previous one.
 func (f queuedFrame) hasStep() bool { return getDistance(f.step, 0) > maxJitter }
+
+// overlapsPrevious reports whether an audio frame starts before the middle of the previous one.
+func (f queuedFrame) overlapsPrevious() bool {
+	return f.step < 0 && f.step < -mpegts.GetAudioTicks(f.Data)/2
+}
 
 func splitFrames(queued []queuedFrame) (frames []mpegts.Frame, pictures []mpegts.Picture) {
 	frames, pictures = make([]mpegts.Frame, len(queued)), make([]mpegts.Picture, len(queued))

@@ -95,6 +95,8 @@ type Segmenter struct {
 	startPicture                   *mpegts.Picture
 	keyframeTime, previousGOPTicks int64
 	gopPauseTicks                  int64 // The pauses since keyframeTime, which has moved forward by this much.
+	// inheritedPauseTicks is gopPauseTicks of the GOP before an intra refresh, because one preroll may span both.
+	inheritedPauseTicks int64
 
 	declaredAudio   mpegts.AudioConfig
 	audioTrackCount int
@@ -139,7 +141,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 		}
 		return nil
 	}
-	if s.audio.ticksSinceVideo = 0; !s.clock.hasStarted {
+	if !s.clock.hasStarted {
 		s.keyframeTime = mpegts.UnwrapTimestamp(frame.DTS, s.audio.inputPTS)
 		s.clock.start(frame, s.keyframeTime)
 		s.audio.dateEarlyFrames(s.keyframeTime)
@@ -148,7 +150,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	if !isReordered {
 		s.lastPresented = picture
 	}
-	pauseTicks := maxFrameGap - s.gopPauseTicks
+	pauseTicks := maxFrameGap - s.gopPauseTicks - s.inheritedPauseTicks
 	if picture.IsIDR { // No preroll includes this pause.
 		pauseTicks = maxFrameGap
 	}
@@ -166,7 +168,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	}
 	if s.isFrameQueued = s.isDecodable(picture); s.isFrameQueued {
 		queued := queuedFrame{Frame: mpegts.Frame{PTS: pts, DTS: dts, IsKeyframe: picture.IsIDR}, picture: picture, parameters: s.parameters.active}
-		if picture.IsRandomAccess() {
+		if canMarkJump(picture) {
 			queued.followsJump, s.hasJumped = s.hasJumped, false
 		}
 		s.video.push(queued, unit.headers, unit.slices)
@@ -203,6 +205,9 @@ func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
 		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
 	}
 	if picture.IsRandomAccess() {
+		if s.inheritedPauseTicks = 0; picture.StartsRefresh() {
+			s.inheritedPauseTicks = s.gopPauseTicks
+		}
 		s.previousGOPTicks, s.keyframeTime, s.gopPauseTicks = now-s.keyframeTime, now, 0
 	}
 	return nil

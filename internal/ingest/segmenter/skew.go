@@ -10,15 +10,16 @@ const skewWindow = maxAudioWait
 // Audio that arrives during a gap in the video would raise it. MPEG-TS reveals a frame only with the
 // next one, so the video's time is that of the second frame after the audio.
 type skewMeter struct {
-	startTime  int64
-	frameCount int
-	audioEnds  [2]int64 // At the two latest video frames, on the input's clock.
-	peak       int64
+	startTime    int64
+	frameCount   int
+	audioEnds    [2]int64 // At the two latest video frames, on the input's clock.
+	peak, trough int64
 }
 
 // skewPeak is the result of a window.
 type skewPeak struct {
 	value  int64
+	spread int64 // The peak minus the lowest skew.
 	exists bool
 }
 
@@ -26,12 +27,14 @@ func (m *skewMeter) restart(now int64) { *m = skewMeter{startTime: now} }
 
 // addVideoFrame returns the peak of the window, if that ends at now.
 func (m *skewMeter) addVideoFrame(now, audioEnd int64) (peak skewPeak) {
-	if skew := m.audioEnds[0] - now; m.frameCount <= len(m.audioEnds) || skew > m.peak {
-		m.peak = skew
+	skew := m.audioEnds[0] - now
+	if m.frameCount <= len(m.audioEnds) {
+		m.peak, m.trough = skew, skew
 	}
+	m.peak, m.trough = max(m.peak, skew), min(m.trough, skew)
 	m.audioEnds = [2]int64{m.audioEnds[1], audioEnd}
 	if m.frameCount++; m.frameCount > len(m.audioEnds) && now-m.startTime >= skewWindow {
-		peak = skewPeak{value: m.peak, exists: true}
+		peak = skewPeak{value: m.peak, spread: m.peak - m.trough, exists: true}
 		m.restart(now)
 	}
 	return peak
@@ -42,14 +45,18 @@ func (m *skewMeter) addVideoFrame(now, audioEnd int64) (peak skewPeak) {
 // drops its backlog.
 type skewRange struct {
 	low, high, latest int64
-	isMeasured        bool // Otherwise the values are estimated from the first frames.
+	// groupTicks is the lowest spread of a window: how much audio the publisher sends at once.
+	groupTicks int64
+	isChanging bool // The two latest peaks differ.
+	isMeasured bool // Otherwise the values are estimated from the first frames.
 }
 
-func (r *skewRange) addPeak(skew int64) {
+func (r *skewRange) addPeak(skew, spread, tolerance int64) {
+	r.isChanging = r.isMeasured && getDistance(skew, r.latest) > tolerance
 	if !r.isMeasured {
-		r.low, r.high, r.isMeasured = skew, skew, true
+		r.low, r.high, r.groupTicks, r.isMeasured = skew, skew, spread, true
 	}
-	r.low, r.high, r.latest = min(r.low, skew), max(r.high, skew), skew
+	r.low, r.high, r.latest, r.groupTicks = min(r.low, skew), max(r.high, skew), skew, min(r.groupTicks, spread)
 }
 
 // getError returns the distance between the range and a skew that is between low and high.

@@ -76,3 +76,18 @@ func TestRepeatedStallsOfBothTracksStayInSync(t *testing.T) {
 		checkStalledStream(t, frames, 4*second/frameRate, fmt.Sprintf("seed %d, %d fps, delay %d %v, stalls %v", seed, frameRate, audioDelay, delaysVideo, stalls))
 	}
 }
+
+func TestVideoLossAfterAStallKeepsItsAudio(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 19))
+		frameRate, audioDelay, delaysVideo := []int64{5, 10, 30}[random.IntN(3)], random.Int64N(2)*(random.Int64N(second/2)-second/10), random.IntN(2) == 0
+		stall := [2]int64{5*second + random.Int64N(4*second)}
+		stall[1] = stall[0] + random.Int64N(6*second)
+		loss := [2]int64{stall[1] + second/4 + random.Int64N(2*second)}
+		loss[1] = loss[0] + second + random.Int64N(5*second/2)
+		video := slices.DeleteFunc(newStalledModel(frameRate, audioDelay, delaysVideo, true, stall, loss), func(f modelFrame) bool { return f.isAudio })
+		audio := slices.DeleteFunc(newStalledModel(frameRate, audioDelay, delaysVideo, true, stall), func(f modelFrame) bool { return !f.isAudio })
+		checkStalledStream(t, append(video, audio...), 2*second/frameRate, fmt.Sprintf("seed %d, %d fps, delay %d %v, stall %v, loss %v", seed, frameRate, audioDelay, delaysVideo, stall, loss))
+	}
+}

@@ -32,6 +32,9 @@ type Picture struct {
 // IsRandomAccess reports whether decoding can start at the picture.
 func (p Picture) IsRandomAccess() bool { return p.IsIDR || p.IsRecoveryPoint }
 
+// StartsRefresh reports whether the picture is a recovery point whose output is correct only after later frames.
+func (p Picture) StartsRefresh() bool { return !p.IsIDR && p.IsRecoveryPoint && p.recoveryCount > 0 }
+
 // ExtendsFrame reports whether the access unit belongs to the frame of the previous one.
 func (p Picture) ExtendsFrame() bool { return p.IsSecondField || p.IsContinuation }
 

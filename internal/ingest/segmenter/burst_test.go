@@ -1,0 +1,49 @@
+package segmenter_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// Only the first frame of a packet has a timestamp. An RTMP message holds one frame, and a PES packet several.
+func TestAudioBurstsAreSpreadWithAnyPacketSize(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 23))
+		packetTicks := []int64{1, 1, 2, 4, 8, 16}[random.IntN(6)] * mpegtstest.AudioFrameTicks
+		burstTicks := max(2*packetTicks, (4+random.Int64N(44))*mpegtstest.AudioFrameTicks)
+		divisor, frames := []int64{4, 10, 1000}[random.IntN(3)], newStalledModel(30, 0, random.IntN(2) == 0, false)
+		for index := range frames {
+			frame := &frames[index]
+			if packetTime := frame.captureTime / packetTicks * packetTicks; frame.isAudio && packetTime/burstTicks < 2*faultTicks/burstTicks {
+				frame.step = -(packetTime % burstTicks) * (divisor - 1) / divisor
+				frame.sendTime = packetTime + frame.step
+			}
+		}
+		checkStalledStream(t, frames, 0, fmt.Sprintf("seed %d, packets of %d ticks, bursts of %d, divisor %d", seed, packetTicks, burstTicks, divisor))
+	}
+}
+
+// The sound card delivers 1% more samples than the wall clock, from which the timestamps are read, has time for.
+func TestJitterOfAFastAudioClockIsNoBurst(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 25))
+		packetTicks, frames := (1+random.Int64N(16))*mpegtstest.AudioFrameTicks, newStalledModel(30, 0, false, false)
+		var step int64
+		for index := range frames {
+			if frame := &frames[index]; frame.isAudio {
+				if frame.captureTime%packetTicks == 0 {
+					step = random.Int64N(second/25) - second/50 - frame.captureTime/100
+				}
+				frame.step, frame.sendTime = step, frame.captureTime*99/100
+			}
+		}
+		assert.InDelta(t, -(modelTicks-5*second)/100, measureSyncError(t, frames), second/15, "seed %d", seed)
+	}
+}

@@ -1,0 +1,117 @@
+package segmenter_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+)
+
+// latencyChange delays a track from faultTicks on. The delay rises linearly, lasts 3 s, and falls linearly.
+type latencyChange struct{ maxDelay, riseTicks, fallTicks int64 }
+
+// applyTo also drops lossTicks of lostTrack, from lossStart on. Every timestamp stays correct.
+func (c latencyChange) applyTo(frames []modelFrame, delayedTrack, lostTrack int, lossStart, lossTicks int64) []modelFrame {
+	for index := range frames {
+		if frame := &frames[index]; frame.isIn(delayedTrack) {
+			elapsed := frame.sendTime - faultTicks
+			remaining := c.riseTicks + 3*second + c.fallTicks - elapsed
+			frame.sendTime += max(0, min(c.maxDelay, c.maxDelay*elapsed/c.riseTicks, c.maxDelay*remaining/c.fallTicks))
+		}
+	}
+	return slices.DeleteFunc(frames, func(frame modelFrame) bool {
+		return frame.isIn(lostTrack) && frame.captureTime > lossStart && frame.captureTime < lossStart+lossTicks
+	})
+}
+
+// measureAudioGroup returns the longest interval between the send times of audio frames.
+func measureAudioGroup(frames []modelFrame) (groupTicks int64) {
+	for index, frame := range frames[1:] {
+		if frames[index].isAudio {
+			groupTicks = max(groupTicks, frame.sendTime-frames[index].sendTime)
+		}
+	}
+	return groupTicks
+}
+
+func countMovedFrames(t *testing.T, frames []modelFrame) int {
+	audio, video := publishModel(t, frames)
+	return len(slices.DeleteFunc(slices.Concat(audio, video), func(frame outputFrame) bool { return frame.delay == video[0].delay }))
+}
+
+func TestLossDuringALatencyChangeMovesNoAudio(t *testing.T) {
+	t.Parallel()
+	for name, tracks := range map[string][2]int{
+		"late video, lost audio": {videoTrack, audioTrack},
+		"late video, lost video": {videoTrack, videoTrack},
+		"late video, both lost":  {videoTrack, bothTracks},
+		"late audio, lost audio": {audioTrack, audioTrack},
+		"late audio, lost video": {audioTrack, videoTrack},
+		"late audio, both lost":  {audioTrack, bothTracks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+				random := rand.New(rand.NewPCG(seed, 15))
+				change := latencyChange{random.Int64N(second), 3*second + random.Int64N(3*second), 2*second + random.Int64N(8*second)}
+				lossStart, lossTicks := faultTicks+random.Int64N(change.riseTicks), second/10+random.Int64N(7*second/10)
+				frames := newModel(random, false)
+				lossTicks = max(lossTicks, min(4*measureAudioGroup(frames), 8*second/10)) // A group of audio hides a shorter loss.
+				frames = change.applyTo(frames, tracks[0], tracks[1], lossStart, lossTicks)
+				assert.Zero(t, countMovedFrames(t, frames), "seed %d, %+v, loss of %d ticks at %d", seed, change, lossTicks, lossStart)
+			}
+		})
+	}
+}
+
+// If one track is held back just while the other loses frames, the order of arrival is that of a jump.
+func TestLossAtASuddenLatencyChangeMovesNoAudio(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "frames have moved", func(t *testing.T) {
+		frames := latencyChange{second / 2, 1, 5 * second}.applyTo(newStalledModel(30, 0, false, false), videoTrack, audioTrack, faultTicks, second/2)
+		assert.Zero(t, countMovedFrames(t, frames), "frames have moved")
+	})
+}
+
+func TestFalseCorrectionEndsWithTheLatency(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		for _, tracks := range [][2]int{{videoTrack, audioTrack}, {audioTrack, videoTrack}} {
+			random := rand.New(rand.NewPCG(seed, 17))
+			change := latencyChange{3*second/10 + random.Int64N(second/2), 1, 2*second + random.Int64N(12*second)}
+			frames := change.applyTo(newModel(random, false), tracks[0], tracks[1], faultTicks, change.maxDelay)
+			assert.Zero(t, measureSyncError(t, frames), "seed %d, tracks %v, %+v", seed, tracks, change)
+		}
+	}
+}
+
+func checkDroppedBacklog(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 21))
+	frames, backlog, riseTicks := newModel(random, false), second/2+random.Int64N(3*second), 2*second+random.Int64N(6*second)
+	for index := range frames {
+		if frame := &frames[index]; !frame.isAudio && frame.captureTime < faultTicks {
+			frame.sendTime += max(0, backlog-backlog*(faultTicks-frame.captureTime)/riseTicks)
+		}
+	}
+	frames = slices.DeleteFunc(frames, func(f modelFrame) bool {
+		return !f.isAudio && f.captureTime >= faultTicks && f.captureTime < faultTicks+backlog
+	})
+	checkStalledStream(t, frames, second/10, fmt.Sprintf("seed %d, backlog of %d ticks after %d", seed, backlog, riseTicks))
+}
+
+func TestDroppedVideoBacklogKeepsItsAudio(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
+		checkDroppedBacklog(t, seed)
+	}
+}
+
+// This seed sends its audio in groups of 0.3 s, and about 1 s late.
+func TestDroppedVideoBacklogKeepsLateAudio(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, " 0 audio frames are out of sync, and [1-9]", func(t *testing.T) { checkDroppedBacklog(t, 1131) })
+}
