@@ -48,7 +48,7 @@ type session struct {
 	service   *Service
 	protocol  string
 	broadcast string
-	latency   time.Duration // For which the protocol holds the stream back. It is not idle time.
+	latency   atomic.Int64 // The time.Duration for which the protocol holds the stream back. It is not idle time.
 
 	// stopReading disconnects the publisher; what it sent is still saved. abort also stops that.
 	readContext, saveContext context.Context
@@ -213,7 +213,7 @@ func (s *session) watchPublisher() {
 	defer ticker.Stop()
 	// Times are counted in ticks, so that a pause of this process does not look like silence.
 	var isolatedTime time.Duration
-	for idleTime := -s.latency; ; {
+	for idleTime := -time.Duration(s.latency.Load()); ; {
 		select {
 		case <-s.readContext.Done():
 			return

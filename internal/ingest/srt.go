@@ -27,7 +27,7 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 		s.recordRefusal(session.channel, protocolSRT, err)
 		return
 	}
-	session.latency = conn.GetLatency()
+	session.latency.Store(int64(conn.GetLatency()))
 	// SRT cannot carry a reason after the handshake; the session has recorded it.
 	_ = session.run(func(writer mpegts.FrameWriter) error { return readTransportStream(conn, writer) }, func() { conn.Close() })
 }

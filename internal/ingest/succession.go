@@ -72,7 +72,11 @@ func (s *Service) removeSession(id channel.ID, closed *session) {
 // yieldChannel ends a session that has a successor. One whose publisher has ended it cleanly is saved whole.
 func (s *session) yieldChannel() {
 	deadline := time.Now().Add(replacementTimeout)
-	for readTime := time.Duration(0); readTime < replacementDelay && time.Now().Before(deadline) && monotonic.Sleep(s.saveContext, timing.Tick); {
+	readDuration := replacementDelay
+	if !s.isSilent.Load() {
+		readDuration += time.Duration(s.latency.Load())
+	}
+	for readTime := time.Duration(0); readTime < readDuration && time.Now().Before(deadline) && monotonic.Sleep(s.saveContext, timing.Tick); {
 		if !s.isBlocked.Load() || s.isPaced.Load() {
 			readTime += timing.Tick
 		}

@@ -89,3 +89,17 @@ func TestTimestampsContinueAfterAReconnectWithoutQuorum(t *testing.T) {
 	require.Len(t, server.getState().saved, 4)
 	requireContinuousTimestamps(t, server.getState().saved)
 }
+
+func TestReplacedSRTStreamKeepsTheFramesWithinItsLatency(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	first := dialSRT(t, server)
+	first.send(newStream(t, 2, 10))
+	server.waitForState(t, "a segment is saved", func(state backendState) bool { return len(state.saved) > 0 })
+	first.send(mpegtstest.NewSegment(t, 2, 10))
+	successor := dialRTMP(t, server)
+	successor.send(newStream(t, 1, 10))
+	successor.end()
+	state := server.waitForState(t, "both streams end", func(state backendState) bool { return len(state.disconnects) == 2 })
+	require.Len(t, state.saved, 4)
+}
