@@ -14,7 +14,9 @@
 
 **Fixed for the commands**, and for any client that does as they do. They send `Expect: 100-continue`, and the body only after the 100. A server has then dated the request, so every later delay is visible to it,
 and a request that was abandoned earlier never gets its body. Writes without a body send `{}`, and the routes that ignore a body now fail if it is incomplete.
-It costs a round trip for each write, and a proxy that drops the header makes the commands time out.
+It costs a round trip for each write, and a proxy that drops the header makes the commands time out. A drain or removal gets 503 if the operator's round trip exceeds 1 s.
+An independent test of this, by a model, showed that it does not help behind nginx, which answers the 100 itself. It also found that `server recover` did not read the new body, so an interrupted one
+ran after a pause. All write routes now read it (`TestWritesWithoutParametersWaitForTheirBody`).
 
 **Left to try** for other clients, the dashboard included. HAProxy can report the connection's idle time (`%Ti`). Refusing on that would cover the partition, but not the pause, and would give connection pools 503 in a healthy cluster.
 Only a precondition from the client, such as `If-Match`, covers every proxy; that is an addition to the API.

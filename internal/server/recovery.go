@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -66,6 +67,10 @@ func (s *server) requireOperator(next http.HandlerFunc) http.HandlerFunc {
 func (s *server) serveRecovery(w http.ResponseWriter, r *http.Request) {
 	if value := r.URL.Query().Get("accept_data_loss"); value != "true" {
 		httpapi.WriteError(w, http.StatusBadRequest, fmt.Errorf("accept_data_loss is %.20q, expected true: commits that only an unreachable member holds will be lost", value))
+		return
+	}
+	if err := admin.DiscardBody(r); err != nil {
+		httpapi.WriteError(w, http.StatusServiceUnavailable, err)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), recoveryTimeout)

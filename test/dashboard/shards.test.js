@@ -22,7 +22,6 @@ test('names shards without an owner, until a server claims them', async (t) => {
   manifest.servers.slice(2).forEach(({pid}) => sendSignal(pid, 'SIGKILL'));
   await waitForText('#notices', /Shards without an owner.* 64 of 64 shards/);
   assert.doesNotMatch(await page.locator('#notices').innerText(), /Healthy/);
-  await callAPI('DELETE', '/v1/servers/server-4');
   await callAPI('DELETE', '/v1/servers/server-1/drain');
   await page.locator('#notices', {hasNotText: 'Shards without an owner'}).waitFor();
 });

@@ -1,6 +1,8 @@
 package integration
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -82,5 +84,23 @@ func TestCommandAbandonedAtAPausedBalancerUndoesNoBan(t *testing.T) {
 			return answer.status == http.StatusOK || answer.status == http.StatusNotFound
 		})
 		assert.Contains(t, answer.body, `"disabled":true`, "the abandoned command %q undid a confirmed ban", command)
+	}
+}
+
+// A route that acted first would not notice that its client has left.
+func TestWritesWithoutParametersWaitForTheirBody(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	for _, route := range []string{
+		"DELETE /v1/channels/a", "POST /v1/channels/a/rotate-key", "DELETE /v1/tokens/a", "POST /v1/servers/a/drain",
+		"DELETE /v1/servers/a/drain", "DELETE /v1/servers/a", "POST /v1/metadata/recover?accept_data_loss=true",
+	} {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(c.GetURLs()[0], "http://"))
+		require.NoError(t, err)
+		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n", route, c.AdminToken)
+		require.NoError(t, err)
+		statusLine, err := bufio.NewReader(conn).ReadString('\n')
+		require.NoError(t, errors.Join(err, conn.Close()))
+		assert.Equal(t, "HTTP/1.1 100 Continue\r\n", statusLine, route)
 	}
 }

@@ -72,8 +72,11 @@ func TestEmptyMemberWithAnOutdatedListFoundsNoSecondGroup(t *testing.T) {
 	specs[0].Directory = t.TempDir()
 	outdated := startServer(t, specs[0], func(o *Options) { o.Members = o.Members[:1] })
 	require.Never(t, outdated.IsReady, 2*absenceTimeout, fastPollInterval, "the member has founded a second group")
+	servers[1].stop()
+	servers[2].stop()
+	require.Never(t, outdated.IsReady, 2*absenceTimeout, fastPollInterval, "the member has forgotten the others")
 	outdated.stop()
-	corrected := startServer(t, specs[0])
+	corrected := startServers(t, specs)[0]
 	waitUntilHealthy(t, corrected.Store)
 	require.Len(t, listUntilAnswered(t, corrected, "key/"), 1)
 }

@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,7 @@ import (
 type poller struct {
 	options        *Options
 	getLocalReport func() *report // Nil on a server that is only a client.
+	startTime      time.Time
 
 	mutex  sync.Mutex
 	latest reports
@@ -22,8 +24,8 @@ type poller struct {
 	// absences holds how long each member's polls have failed. A pause of this process counts as one poll at most.
 	absences map[string]time.Duration
 	askedAt  map[string]time.Time // When each member last polled this one.
-	// unlistedAskedAt is the latest time at which a member with data that is not in options.Members may have done so.
-	unlistedAskedAt time.Time
+	// hasUnlistedMember is set once a member with data that is not in options.Members has done so.
+	hasUnlistedMember bool
 }
 
 // pollMember polls one member until ctx ends. Members are polled independently, so a paused one delays no other.
@@ -180,15 +182,21 @@ func (p *poller) recordRequest(request reportRequest) {
 	if _, isMember := p.options.findMember(request.From); isMember {
 		p.askedAt[request.From] = time.Now()
 	} else if request.HasLog {
-		p.unlistedAskedAt = time.Now()
+		p.hasUnlistedMember = true
 	}
 }
 
-// areUnlistedAbsent reports whether no member that the configuration omits can be running with data and reach this one.
-func (p *poller) areUnlistedAbsent() bool {
+// checkFounding returns why the listed members, which have no data, must not start a group.
+func (p *poller) checkFounding() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Since(p.unlistedAskedAt) >= absenceTimeout
+	switch {
+	case p.hasUnlistedMember:
+		return fmt.Errorf("the setting members is %q, but a member outside that list has data; correct it, and restart this server", p.options.listMemberNames())
+	case len(p.options.Members) == 1 && time.Since(p.startTime) < absenceTimeout: // With more, one of the others would have the data.
+		return errors.New("a member with data may be about to poll this one")
+	}
+	return nil
 }
 
 func (p *poller) hasRecentRequest(name string) bool {

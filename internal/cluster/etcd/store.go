@@ -50,10 +50,7 @@ func New(options Options) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.poller = &poller{
 		options: &s.options, latest: reports{}, errors: map[string]error{},
-		absences: map[string]time.Duration{}, askedAt: map[string]time.Time{},
-	}
-	if len(options.Members) == 1 { // With more, one of the others has the data.
-		s.poller.unlistedAskedAt = time.Now()
+		absences: map[string]time.Duration{}, askedAt: map[string]time.Time{}, startTime: time.Now(),
 	}
 	if _, isMember := options.findMember(options.Name); isMember {
 		directory := &disk{root: options.Directory, name: options.Name, clusterID: options.computeEtcdClusterID(), logger: options.Logger}

@@ -181,8 +181,9 @@ func (s *supervisor) checkRecoverySource(ctx context.Context, latest reports) (t
 		return 0, fmt.Errorf("member %q has the newest log", source.Name)
 	case !areMissingAbsent:
 		return 0, fmt.Errorf("members %q may be about to start", latest.listMissing(names))
-	case source.Last.Index == 0 && !s.poller.areUnlistedAbsent():
-		return 0, fmt.Errorf("members %q have no data, but a member outside that list may; if this lasts, correct the setting members", names)
+	}
+	if err := s.poller.checkFounding(); err != nil && source.Last.Index == 0 {
+		return 0, err
 	}
 	fresh := s.poller.fetchReports(ctx, reportTimeout)
 	if needsForwarding {

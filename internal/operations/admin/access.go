@@ -83,6 +83,9 @@ func (h *Handler) createToken(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) revokeToken(r *http.Request) (int, any, error) {
+	if err := DiscardBody(r); err != nil {
+		return 0, nil, err
+	}
 	err := h.registry.RevokeToken(r.Context(), r.PathValue("id"))
 	if err == nil {
 		h.logChange(r, "token revoked", "token_id", r.PathValue("id"))

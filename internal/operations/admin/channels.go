@@ -79,7 +79,7 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) rotateKey(r *http.Request) (int, any, error) {
-	if err := discardBody(r); err != nil {
+	if err := DiscardBody(r); err != nil {
 		return 0, nil, err
 	}
 	result, err := h.registry.RotateStreamKey(r.Context(), r.PathValue("channel"))
@@ -90,7 +90,7 @@ func (h *Handler) rotateKey(r *http.Request) (int, any, error) {
 }
 
 func (h *Handler) deleteChannel(r *http.Request) (int, any, error) {
-	if err := discardBody(r); err != nil {
+	if err := DiscardBody(r); err != nil {
 		return 0, nil, err
 	}
 	err := h.registry.DeleteChannel(r.Context(), r.PathValue("channel"))

@@ -120,7 +120,7 @@ func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 // a request that its client may have abandoned.
 func (h *Handler) RequireCurrentAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
-		if err := discardBody(r); err != nil {
+		if err := DiscardBody(r); err != nil {
 			writeError(w, err)
 		} else if err := h.registry.ConfirmCaller(r.Context()); err != nil {
 			writeError(w, err)
@@ -156,9 +156,9 @@ func writeError(w http.ResponseWriter, err error) {
 	httpapi.WriteError(w, status, err)
 }
 
-// discardBody reads a body that the route ignores. Until then net/http does not notice a closed connection,
+// DiscardBody reads a body that the route ignores. Until then net/http does not notice a closed connection,
 // and a client that has sent "Expect: 100-continue" has not confirmed its request.
-func discardBody(r *http.Request) error {
+func DiscardBody(r *http.Request) error {
 	_, err := io.Copy(io.Discard, io.LimitReader(r.Body, maxBodySize))
 	return err
 }
