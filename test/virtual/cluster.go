@@ -60,11 +60,12 @@ type Cluster struct {
 	Random     *rand.Rand // For the test's goroutine.
 	Logger     *slog.Logger
 
-	t         *testing.T
-	seed      uint64
-	group     *group
-	tasks     sync.WaitGroup
-	logOrigin atomic.Pointer[time.Time]
+	t          *testing.T
+	seed       uint64
+	group      *group
+	clientHost *nettest.Host
+	tasks      sync.WaitGroup
+	logOrigin  atomic.Pointer[time.Time]
 }
 
 // Test calls test in virtual time, with a cluster whose servers are ready. A failure prints the servers' log.
@@ -118,7 +119,8 @@ func (c *Cluster) start(ctx context.Context, options Options, secrets config.Sec
 	}
 	c.group = newGroup(options.Seed, memberNames)
 	c.tasks.Go(func() { c.group.runElections(ctx) })
-	c.Clients = c.Network.AddHost("clients").StartProcess()
+	c.clientHost = c.Network.AddHost("clients")
+	c.Clients = c.clientHost.StartProcess()
 	c.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: c.Clients.DialContext, DisableKeepAlives: true}}
 	var err error
 	c.Admin, err = admin.NewClient(admin.ClientOptions{Servers: c.ListURLs(), Token: adminToken, HTTPClient: c.HTTPClient})

@@ -72,6 +72,10 @@ var (
 	Delay             = newLinkFault("300 ms of delay", false, nettest.Rule{}, nettest.Rule{Delay: 300 * time.Millisecond})
 	PeerDelay         = newLinkFault("700 ms of delay to and from peers", true, distant, distant)
 	PacketLoss        = newLinkFault("15% loss", false, nettest.Rule{}, nettest.Rule{LossShare: 0.15})
+	// ClientPartition separates a server from workers, publishers and viewers, but not from its peers.
+	ClientPartition = Fault{"partition from clients", func(c *Cluster, s *Server) func() {
+		return c.Network.AddRules(nettest.Rule{From: s.Host, To: c.clientHost, LossShare: 1}, nettest.Rule{From: c.clientHost, To: s.Host, LossShare: 1})
+	}}
 
 	blocked = nettest.Rule{LossShare: 1}
 	distant = nettest.Rule{Delay: 700 * time.Millisecond}

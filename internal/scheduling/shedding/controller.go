@@ -85,6 +85,8 @@ type serverState struct {
 	// excludedSlotCount is the most slots that could not reach this server while it was the delegate, last at excludedAt.
 	excludedSlotCount int
 	excludedAt        time.Duration
+	// lineBeforeLoss is the line of the latest report in which the server's capacity did not fall.
+	lineBeforeLoss Line
 }
 
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
@@ -100,7 +102,7 @@ type Controller struct {
 	hasDecided                        bool
 	startupEndsAt                     time.Duration
 	delegateHoldUntil, nextHandoverAt time.Duration
-	holdUntil                         time.Duration
+	holdUntil, nextSilenceHoldAt      time.Duration
 	decidedAt                         time.Duration
 	nextRebalanceAt                   time.Duration
 	shedAt, restoredAt, nextRestoreAt time.Duration
@@ -161,10 +163,28 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	if report.Draining && (!found || !server.Draining) && report.ChannelCount+report.Load.WorkerCount > 0 {
 		c.holdUntil = now + failoverHold
 	}
+	if report.Load.Capacity >= server.Load.Capacity {
+		server.lineBeforeLoss = report.Line
+	} else if report.Server == c.delegate.Server && report.Load.Capacity == 0 && report.Load.WorkerCount > 0 {
+		c.holdLineForSilentPool(now, server.lineBeforeLoss)
+	}
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
 	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)
 	server.Report, server.reportedAt = report, now
 	return server
+}
+
+// holdLineForSilentPool treats a delegate whose workers have all missed a heartbeat as failed, because they reconnect
+// to other servers. Their heartbeats have different phases, so it undoes what was shed for the first of them.
+// It acts once per timing.Session, so that a single worker with irregular heartbeats cannot prevent shedding.
+func (c *Controller) holdLineForSilentPool(now time.Duration, lineBeforeLoss Line) {
+	if now < c.nextSilenceHoldAt {
+		return
+	}
+	c.holdUntil, c.nextSilenceHoldAt = now+failoverHold, now+timing.Session
+	if c.line.isBeyond(lineBeforeLoss) && !c.saturation.isActive {
+		c.line = lineBeforeLoss
+	}
 }
 
 func (c *Controller) findServer(id cluster.ServerID) (index int, found bool) {

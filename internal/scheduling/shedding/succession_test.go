@@ -34,3 +34,23 @@ func TestLineOfAReturningControllerIsNotAdopted(t *testing.T) {
 	returning := Report{Server: 1, Draining: true, Line: Line{Rendition: 1, Rank: getTopRank(true)}}
 	require.Zero(t, c.HandleReport(time.Hour+time.Second, returning).Line)
 }
+
+func TestLineIsHeldOnceWhenAllWorkersOfTheDelegateMissAHeartbeat(t *testing.T) {
+	c, err := NewController(Options{})
+	require.NoError(t, err)
+	now, report := time.Hour, newSurvivorReport()
+	report.Server, report.Load.WorkerCount = report.Delegate.Server, 4
+	reportCapacity := func(capacity float64, duration time.Duration) (isShedding bool) {
+		report.Load.Capacity = capacity
+		for end := now + duration; now < end; now += ReportInterval {
+			report.Line = c.HandleReport(now, report).Line
+		}
+		return report.Line.IsActive()
+	}
+	require.False(t, reportCapacity(8, 2*time.Second))
+	require.True(t, reportCapacity(2, ReportInterval), "three workers are silent")
+	require.False(t, reportCapacity(0, failoverHold), "all workers are silent")
+	require.True(t, reportCapacity(0, ReportInterval), "failoverHold has ended")
+	reportCapacity(1, ReportInterval)
+	require.True(t, reportCapacity(0, ReportInterval), "a second silence follows within timing.Session")
+}
