@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const (
@@ -227,21 +228,29 @@ func FuzzTimestamps(f *testing.F) {
 	steady := slices.Repeat([]byte{1, 6, 0, 3, 0, 0}, 70) // Long enough to measure the skew.
 	f.Add(slices.Concat([]byte{0, 0, 0}, steady, []byte{3, 25, 0, 0, 25, 0}, steady))
 	f.Add([]byte{0, 3, 0, 1, 3, 2, 3, 1, 0, 1, 60, 0, 1, 60, 0, 0, 200, 0, 3, 127, 0, 1, 0, 250, 0, 70, 80})
-	f.Fuzz(func(t *testing.T, script []byte) {
-		checked := newCheckedSegmenter(t)
-		convertTicks := func(value byte) int64 { signed := int64(int8(value)); return signed * max(signed, -signed) * 90 }
-		var dts int64
-		var err error
-		for ; len(script) >= 3 && err == nil; script = script[3:] {
-			if kind := script[0] % 4; kind == 3 {
-				err = checked.WriteAudio(mpegtstest.NewAudioFrame(t, dts+convertTicks(script[1]), 20))
-			} else {
-				dts += convertTicks(script[1])
-				err = checked.WriteVideo(mpegtstest.NewVideoFrame(dts+convertTicks(script[2]), dts, kind == 0, 20))
-			}
-		}
-		require.Equal(t, checked.Flush() == nil, len(checked.segments) > 0)
+	f.Fuzz(runTimestampScript)
+}
+
+func TestWildPTSAtTheEndLeavesAValidSegment(t *testing.T) {
+	knownbug.ExpectFailure(t, "is outside the segment's video", func(t *testing.T) {
+		runTimestampScript(t, []byte("\xd1md\x00$\x02\xff\xd6\x16\x16\xd6\xc2\xd69\x02\x16ja\x16\x16a\x12\xde\x80~\x00\xd4\xff\xff\x00m bb\x80\xff\xff\xff\x00"))
 	})
+}
+
+func runTimestampScript(t *testing.T, script []byte) {
+	checked := newCheckedSegmenter(t)
+	convertTicks := func(value byte) int64 { signed := int64(int8(value)); return signed * max(signed, -signed) * 90 }
+	var dts int64
+	var err error
+	for ; len(script) >= 3 && err == nil; script = script[3:] {
+		if kind := script[0] % 4; kind == 3 {
+			err = checked.WriteAudio(mpegtstest.NewAudioFrame(t, dts+convertTicks(script[1]), 20))
+		} else {
+			dts += convertTicks(script[1])
+			err = checked.WriteVideo(mpegtstest.NewVideoFrame(dts+convertTicks(script[2]), dts, kind == 0, 20))
+		}
+	}
+	require.Equal(t, checked.Flush() == nil, len(checked.segments) > 0)
 }
 
 // writeAccessUnits lets the demuxer divide a frame that may hold a second access unit, because WriteVideo takes one.
