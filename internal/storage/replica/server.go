@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -85,6 +86,8 @@ func (r *Replica) serveStream(conn link) error {
 type cancelableCalls struct {
 	mutex   sync.Mutex
 	cancels map[uint64]func() // By call ID.
+
+	sendingBytes atomic.Int64 // This stream's part of Replica.sendingBytes.
 }
 
 func (p *cancelableCalls) addCall(callID uint64) {
@@ -156,18 +159,19 @@ func (r *Replica) handleRequest(request *frame, responses *sender, calls *cancel
 	}
 }
 
-// sendObject queues the response to a get, and takes over the reference to its payload. The queued
-// objects of all streams may hold a quarter of the memory, or half for the inputs of jobs.
+// sendObject queues the response to a get, and takes over the reference to its payload. The queued objects
+// of all streams share a limit. A stream's own count twice, so that a slow peer leaves room for the others.
 func (r *Replica) sendObject(response frame, responses *sender, calls *cancelableCalls) error {
-	callID, size, limit := response.callID, int64(response.ref.Size), r.options.MaxMemoryBytes/4
+	callID, size, limit := response.callID, int64(response.ref.Size), r.options.MaxMemoryBytes/2
 	if response.level == priority.Highest {
-		limit *= 2
+		limit += limit / 4
 	}
 	response.onRelease = func() {
 		r.sendingBytes.Add(-size)
+		calls.sendingBytes.Add(-size)
 		calls.takeCancel(callID)
 	}
-	if r.sendingBytes.Add(size)-size >= limit {
+	if r.sendingBytes.Add(size)+calls.sendingBytes.Add(size)-2*size >= limit {
 		response.releasePayload()
 		return fmt.Errorf("objects that wait for peers hold their limit of %d bytes", limit)
 	}
