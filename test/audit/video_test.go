@@ -108,21 +108,23 @@ func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source vid
 	width, _, _ := strings.Cut(size, "x")
 	graph := fmt.Sprintf("testsrc2=s=%[1]s:r=%[2]g[picture];color=s=%[3]dx2:r=%[2]g,format=gray,geq='255*mod(floor(N/pow(2,X)),2)',scale=%[4]s:%[4]s/6:flags=neighbor[bars];"+
 		"[picture][bars]overlay,format=yuv420p[out0];sine=r=48000[out1]", size, source.frameRate, barCount, width)
-	encoder := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i "+graph+" -c:v libx264 -preset ultrafast -coder 1 -threads 2 -crf 20 -maxrate 6M -bufsize 6M -sc_threshold 0 "+
+	encoder := exec.CommandContext(ctx, "ffmpeg", strings.Fields("-v error -f lavfi -i "+graph+" -c:v libx264 -preset ultrafast -coder 1 -threads 2 -crf 20 -maxrate 6M -bufsize 6M -sc_threshold 0 "+
 		source.arguments+" -c:a aac -f mpegts -")...)
-	push := exec.CommandContext(ctx, binaryPath, "push", c.history.Name, "-", "--ca-file", c.cluster.CAFile)
+	// The encoder ends the stream, because an interrupted push may save a last picture without the B-frames before it.
+	encoder.Cancel = func() error { return encoder.Process.Signal(os.Interrupt) }
+	push := exec.CommandContext(t.Context(), binaryPath, "push", c.history.Name, "-", "--ca-file", c.cluster.CAFile)
 	for _, server := range c.cluster.servers {
 		push.Args = append(push.Args, "--server", server.URL)
 	}
-	push.Env, push.Cancel = append(os.Environ(), "SPARECAST_STREAM_KEY="+c.streamKey), func() error { return push.Process.Signal(os.Interrupt) }
+	push.Env = append(os.Environ(), "SPARECAST_STREAM_KEY="+c.streamKey)
 	var err error
 	if push.Stdin, err = encoder.StdoutPipe(); !assert.NoError(t, err) || !assert.NoError(t, encoder.Start()) {
 		return
 	}
-	log, _ := push.CombinedOutput() // The error is that of ctx.
+	log, _ := push.CombinedOutput() // ProcessState has the outcome.
 	assert.True(t, ctx.Err() != nil && push.ProcessState.Success(), "%s: %v: %s", source.name, push.ProcessState, log)
 	assert.NoError(t, os.WriteFile(filepath.Join(c.cluster.directory, source.name+".log"), log, 0o600))
-	_, _ = push.Stdin.(io.Closer).Close(), encoder.Wait() // FFmpeg fails with a broken pipe.
+	_, _ = push.Stdin.(io.Closer).Close(), encoder.Wait() // An interrupted FFmpeg exits with 255.
 }
 
 // watchEconomy requires that the unprotected channels have economy settings whenever a rendition is shed.
