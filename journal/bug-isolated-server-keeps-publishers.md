@@ -14,6 +14,6 @@ With real processes, publishers were disconnected after 5.5 s, and playlists sto
 A shorter timeout would drop streams in partitions that lose nothing, and FFmpeg does not reconnect by itself.
 
 **Cost.** A partition of 5.5 to 20 s, or the loss of both other servers for that long, now ends the connection. Its unsaved frames are [saved later](bug-outage-discards-streams.md), unless the publisher has continued elsewhere.
-A server that still hears a peer, such as one of two that are cut off together, keeps the limit of 20 s.
+Two servers that are cut off together keep the limit of 20 s.
 
 **Test.** `TestOnlyAnIsolatedServerDisconnectsItsStreams`.

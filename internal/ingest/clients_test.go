@@ -60,6 +60,10 @@ func connectSRT(address, streamID string) (gosrt.Conn, error) {
 func dialSRT(t testing.TB, server *testServer) streamClient {
 	conn, err := connectSRT(server.srtAddress, streamKey)
 	require.NoError(t, err)
+	return newSRTClient(t, server, conn)
+}
+
+func newSRTClient(t testing.TB, server *testServer, conn gosrt.Conn) streamClient {
 	t.Cleanup(func() { conn.Close() })
 	const payloadSize, batchLength = 7 * mpegts.PacketSize, 100
 	var packetCount uint64

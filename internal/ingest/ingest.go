@@ -79,7 +79,7 @@ type Options struct {
 	// IsIsolated, if set, reports whether this server cannot reach any other server.
 	IsIsolated func() bool
 	// AnnouncePublisher, if set, tells the channel's owner that a stream's first segment is to come.
-	AnnouncePublisher func(ctx context.Context, id channel.ID, arrivalRevision int64) error
+	AnnouncePublisher func(ctx context.Context, id channel.ID, arrivalRevision int64, isSending bool) error
 	// RefusesHedges, if set, reports whether this server's writes are too slow to accept a hedged upload.
 	RefusesHedges func() bool
 	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.

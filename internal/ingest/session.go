@@ -250,11 +250,21 @@ func (s *session) releasePublisher() {
 }
 
 // announceFirstSegment keeps the broadcast of a reconnecting publisher from ending before the new one has a segment.
+// From its first frame on, and unless it fails, it also makes a silent predecessor yield.
 func (s *session) announceFirstSegment() {
 	announce := s.service.options.AnnouncePublisher
+	isSending := false
 	for announce != nil && s.savedCount.Load() == 0 && s.readContext.Err() == nil {
-		_ = announce(s.readContext, s.channel.ID, s.arrivalRevision) // The next call replaces a failed one.
-		monotonic.Sleep(s.readContext, playlist.AnnouncementInterval)
+		isSending = s.hasFrame.Load()
+		_ = announce(s.readContext, s.channel.ID, s.arrivalRevision, isSending) // The next call replaces a failed one.
+		for dueAt := time.Now().Add(playlist.AnnouncementInterval); time.Now().Before(dueAt) && s.hasFrame.Load() == isSending && s.readContext.Err() == nil; {
+			monotonic.Sleep(s.readContext, timing.Tick)
+		}
+	}
+	if isSending && s.savedCount.Load() == 0 && !s.hasCleanEnd.Load() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.readContext), checkInterval)
+		defer cancel()
+		_ = announce(ctx, s.channel.ID, s.arrivalRevision, false) // If it fails, the announcement expires.
 	}
 }
 

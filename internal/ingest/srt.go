@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -29,5 +30,11 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 	}
 	session.latency.Store(int64(conn.GetLatency()))
 	// SRT cannot carry a reason after the handshake; the session has recorded it.
-	_ = session.run(func(writer mpegts.FrameWriter) error { return readTransportStream(conn, writer) }, func() { conn.Close() })
+	_ = session.run(func(writer mpegts.FrameWriter) error { return readTransportStream(conn, writer) }, func() {
+		// The other causes must disconnect a live caller at once, so that it reconnects or stops.
+		if errors.Is(context.Cause(session.readContext), errReplaced) {
+			conn.WaitUntilDrained(session.saveContext)
+		}
+		conn.Close()
+	})
 }

@@ -72,11 +72,7 @@ func (s *Service) removeSession(id channel.ID, closed *session) {
 // yieldChannel ends a session that has a successor. One whose publisher has ended it cleanly is saved whole.
 func (s *session) yieldChannel() {
 	deadline := time.Now().Add(replacementTimeout)
-	readDuration := replacementDelay
-	if !s.isSilent.Load() {
-		readDuration += time.Duration(s.latency.Load())
-	}
-	for readTime := time.Duration(0); readTime < readDuration && time.Now().Before(deadline) && monotonic.Sleep(s.saveContext, timing.Tick); {
+	for readTime := time.Duration(0); readTime < replacementDelay && time.Now().Before(deadline) && monotonic.Sleep(s.saveContext, timing.Tick); {
 		if !s.isBlocked.Load() || s.isPaced.Load() {
 			readTime += timing.Tick
 		}
@@ -86,13 +82,13 @@ func (s *session) yieldChannel() {
 	}
 	s.isReplaced.Store(true)
 	s.stopReading(errReplaced)
-	monotonic.Sleep(s.saveContext, replacementTimeout)
+	monotonic.Sleep(s.saveContext, time.Duration(s.latency.Load())+replacementTimeout)
 	if !s.hasCleanEnd.Load() {
 		s.abort(errReplaced)
 	}
 }
 
-// watchRemoteSuccessors ends a silent session once a later stream has connected to another server. That
+// watchRemoteSuccessors ends a silent session once a later stream sends frames to another server. That
 // stream's first segment closes this broadcast, long before the idle timeout would save its last frames.
 func (s *session) watchRemoteSuccessors() {
 	for monotonic.Sleep(s.readContext, playlist.AnnouncementInterval) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -96,6 +98,26 @@ func TestReplacedSRTStreamKeepsTheFramesWithinItsLatency(t *testing.T) {
 	first := dialSRT(t, server)
 	first.send(newStream(t, 2, 10))
 	server.waitForState(t, "a segment is saved", func(state backendState) bool { return len(state.saved) > 0 })
+	first.send(mpegtstest.NewSegment(t, 2, 10))
+	successor := dialRTMP(t, server)
+	successor.send(newStream(t, 1, 10))
+	successor.end()
+	state := server.waitForState(t, "both streams end", func(state backendState) bool { return len(state.disconnects) == 2 })
+	require.Len(t, state.saved, 4)
+}
+
+// The stall reaches the session one latency later, when the frames that follow it have been received.
+func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Latency = streamKey, 2*time.Second
+	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	require.NoError(t, err)
+	first := newSRTClient(t, server, conn)
+	first.send(newStream(t, 2, 10))
+	server.waitForState(t, "a segment is saved", func(state backendState) bool { return len(state.saved) > 0 })
+	time.Sleep(1600 * time.Millisecond)
 	first.send(mpegtstest.NewSegment(t, 2, 10))
 	successor := dialRTMP(t, server)
 	successor.send(newStream(t, 1, 10))

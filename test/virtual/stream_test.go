@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
@@ -135,4 +136,21 @@ func TestConnectedPublisherExtendsTheReconnectWindow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestServerThatReachesOnlyANonMemberDisconnectsItsStreams(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{ServerCount: 5}, func(t *testing.T, c *Cluster) {
+		separated := c.Servers[0]
+		upload := startStream(c, separated, "news", createChannel(c, "news"), 20)
+		other := startStream(c, c.Servers[4], "sports", createChannel(c, "sports"), 20)
+		time.Sleep(9 * time.Second)
+		for _, s := range c.Servers[1:4] {
+			defer c.Network.AddRules(nettest.Rule{From: separated.Host, To: s.Host, LossShare: 1}, nettest.Rule{From: s.Host, To: separated.Host, LossShare: 1})()
+		}
+		time.Sleep(9 * time.Second)
+		require.Len(t, upload.answer, 1, "the separated server keeps its stream")
+		require.Regexp(t, "^503 .*cut off", <-upload.answer)
+		require.Empty(t, other.answer)
+	})
 }

@@ -210,3 +210,47 @@ func TestTimestampsContinueInATakeoverFromAnotherServer(t *testing.T) {
 		require.Len(t, startTicks, 4)
 	})
 }
+
+func TestSilentStreamYieldsOnlyToASuccessorThatSendsFrames(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		segmentCount int64
+		isReset      bool
+	}{"connected without a frame": {0, false}, "reset without a frame": {0, true}, "reset after frames": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := createChannel(c, "news")
+				live := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+				time.Sleep(4 * time.Second)
+				_, err := live.writer.Write(mpegtstest.NewSegment(t, 2, 10))
+				require.NoError(t, err)
+				time.Sleep(600 * time.Millisecond)
+				other := sendBurst(c, c.Servers[1], "news", streamKey, test.segmentCount)
+				time.Sleep(200 * time.Millisecond)
+				if test.isReset {
+					other.writer.CloseWithError(io.ErrClosedPipe)
+				}
+				time.Sleep(5 * time.Second)
+				live.writer.Close()
+				require.Regexp(t, "^200 ", <-live.answer)
+			})
+		})
+	}
+}
+
+// The lead of 5 minutes is 75 segments, and the queue holds 8, so the end is still in the socket.
+func TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "answer to the paced stream: 410", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			streamKey := createChannel(c, "news")
+			paced := sendBurst(c, c.Servers[0], "news", streamKey, 88)
+			paced.writer.Close()
+			time.Sleep(3 * time.Second)
+			sendBurst(c, c.Servers[0], "news", streamKey, 1).writer.Close()
+			answer := <-paced.answer
+			require.Regexp(t, "^200 ", answer, "answer to the paced stream: %s", answer)
+		})
+	})
+}

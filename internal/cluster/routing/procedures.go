@@ -23,6 +23,7 @@ type endRequest struct {
 type announcement struct {
 	Channel         channel.ID
 	ArrivalRevision int64
+	IsSending       bool
 }
 
 func getJobChannel(id job.ID) channel.ID { return id.Channel }
@@ -46,7 +47,7 @@ var (
 		"announce-publisher", failoverTimeout,
 		func(request announcement) channel.ID { return request.Channel },
 		func(_ context.Context, m *shard.Manager, request announcement) (empty, error) {
-			return empty{}, m.AnnouncePublisher(request.Channel, request.ArrivalRevision)
+			return empty{}, m.AnnouncePublisher(request.Channel, request.ArrivalRevision, request.IsSending)
 		},
 	}
 	endBroadcast = procedure[endRequest, empty]{
@@ -114,9 +115,9 @@ func (r *Router) AdmitBroadcast(ctx context.Context, request admission.Request) 
 }
 
 // AnnouncePublisher postpones the timeout of a channel's live broadcast. Owners of a format version below 3 lack the procedure.
-func (r *Router) AnnouncePublisher(ctx context.Context, id channel.ID, arrivalRevision int64) (err error) {
+func (r *Router) AnnouncePublisher(ctx context.Context, id channel.ID, arrivalRevision int64, isSending bool) (err error) {
 	if r.manager.GetFormatVersion() >= 3 {
-		_, err = announcePublisher.call(ctx, r, announcement{id, arrivalRevision})
+		_, err = announcePublisher.call(ctx, r, announcement{id, arrivalRevision, isSending})
 	}
 	return err
 }

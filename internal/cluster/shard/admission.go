@@ -22,14 +22,14 @@ func (m *Manager) AdmitBroadcast(request admission.Request) error {
 }
 
 // AnnouncePublisher notes that a publisher is connected and has no segment yet.
-func (m *Manager) AnnouncePublisher(id channel.ID, arrivalRevision int64) error {
+func (m *Manager) AnnouncePublisher(id channel.ID, arrivalRevision int64, isSending bool) error {
 	s, err := m.lockShard(id)
 	if err != nil {
 		return err
 	}
 	defer s.mutex.Unlock()
 	if state := s.channels[id]; state != nil {
-		state.log.AwaitPublisher(arrivalRevision, m.options.Now())
+		state.log.AwaitPublisher(arrivalRevision, isSending, m.options.Now())
 	}
 	return nil
 }

@@ -160,12 +160,17 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 
 // AwaitPublisher extends the reconnect window for a publisher that is connected and has no segment yet.
 // It must be repeated every AnnouncementInterval, which also informs a new owner.
-func (c *Channel) AwaitPublisher(arrivalRevision int64, now time.Duration) {
-	c.awaitedRevision = max(c.GetAwaitedRevision(now), arrivalRevision)
+// isSending is false before the publisher's first frame, and after its connection has failed.
+func (c *Channel) AwaitPublisher(arrivalRevision int64, isSending bool, now time.Duration) {
+	if c.awaitedRevision = c.GetAwaitedRevision(now); isSending {
+		c.awaitedRevision = max(c.awaitedRevision, arrivalRevision)
+	} else if c.awaitedRevision == arrivalRevision {
+		c.awaitedRevision = 0
+	}
 	c.awaitedUntil = now + AnnouncementInterval + timing.Failover
 }
 
-// GetAwaitedRevision returns the arrival revision of the latest publisher that is awaited, or 0.
+// GetAwaitedRevision returns the arrival revision of the latest awaited publisher that sends frames, or 0.
 func (c *Channel) GetAwaitedRevision(now time.Duration) int64 {
 	if now >= c.awaitedUntil {
 		return 0

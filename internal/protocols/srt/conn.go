@@ -127,13 +127,13 @@ func (c *Conn) checkHeldPackets() error {
 	return fmt.Errorf("SRT latency of %v holds the limit of %d packets; lower the latency or the bitrate, and send in real time", c.GetLatency(), maxHeldPackets)
 }
 
-// waitUntilDrained returns once receivePackets has taken every packet that arrived, or has ended.
+// WaitUntilDrained returns once Close would discard no packet that arrived before the call, or ctx has ended.
 // The timeout is for packets that gosrt counts and then discards.
-func (c *Conn) waitUntilDrained() {
+func (c *Conn) WaitUntilDrained(ctx context.Context) {
 	const pollInterval, timeout = 20 * time.Millisecond, 4500 * time.Millisecond
-	ctx, cancel := context.WithTimeout(c.receiveContext, c.GetLatency()+timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.GetLatency()+timeout)
 	defer cancel()
-	for arrivedCount := c.getStatistics().Accumulated.PktRecvUnique; c.packetCount.Load() < arrivedCount && ctx.Err() == nil; {
+	for arrivedCount := c.getStatistics().Accumulated.PktRecvUnique; c.packetCount.Load() < arrivedCount && cmp.Or(ctx.Err(), c.receiveContext.Err()) == nil; {
 		time.Sleep(pollInterval)
 	}
 }
@@ -175,7 +175,7 @@ func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() stri
 			if conn.onCleanEnd != nil && !conn.hasTimedOut.Load() {
 				conn.onCleanEnd()
 			}
-			conn.waitUntilDrained()
+			conn.WaitUntilDrained(context.Background())
 		}
 	}
 }
