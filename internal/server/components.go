@@ -99,7 +99,8 @@ func (s *server) buildStorage() (err error) {
 	s.replica, err = replica.Open(replica.Options{
 		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
-		Membership: s.membership, Health: s.health, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
+		CanRollBack: func() bool { return s.format.GetVersion() < 3 },
+		Membership:  s.membership, Health: s.health, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
 		Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

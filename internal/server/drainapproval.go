@@ -39,8 +39,7 @@ var getDrainReport = peer.Method[struct{}, drainReport]("/peer/v1/server/drain-r
 func (s *server) buildDrainReport(context.Context, struct{}) (drainReport, error) {
 	report := drainReport{IsDraining: s.drain.isActive(), IsApproving: s.drain.isApproving.Load()}
 	if !s.config.MetadataOnly && s.isStarted.Load() {
-		storage := s.replica.GetStatus()
-		report.IsDiskUnwritable = storage.Failing || storage.Full
+		report.IsDiskUnwritable = s.replica.GetStatus().Unwritable
 	}
 	return report, nil
 }

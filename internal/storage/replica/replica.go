@@ -49,6 +49,7 @@ type Options struct {
 	Client *http.Client
 	// GetRevision returns the newest known metadata revision.
 	GetRevision func() int64
+	CanRollBack func() bool           // Optional; see store.Options.
 	Logger      *slog.Logger          // Optional.
 	Registerer  prometheus.Registerer // Optional.
 }
@@ -130,7 +131,7 @@ func Open(options Options) (*Replica, error) {
 	}
 	local, err := store.Open(store.Options{
 		Directory: options.Disk, Pool: pool, MaxDiskBytes: options.MaxDiskBytes,
-		MaxQueuedBytes: options.MaxMemoryBytes / 2, Logger: options.Logger,
+		MaxQueuedBytes: options.MaxMemoryBytes / 2, CanRollBack: options.CanRollBack, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open object store %q: %w", options.Directory, err)

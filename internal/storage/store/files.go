@@ -56,6 +56,9 @@ func (s *Store) acquireFile(id fileID, size int64) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.filesystemBytes.Load() == 0 { // Freed bytes would only refill the metadata's reserve.
+		size = max(size, file.size)
+	}
 	for err == nil && file.size+available < size {
 		spare := s.takeNewestSpare()
 		if spare == nil { // runExpiry is removing it.

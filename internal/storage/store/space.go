@@ -91,7 +91,11 @@ func (s *Store) selectFileSize(request *putRequest) (int64, error) {
 	if freeBytes < minSize {
 		return 0, fmt.Errorf("%w: the put needs %d bytes, and can use %d of the store's %d", ErrFull, minSize, freeBytes, capacity)
 	}
-	return max(minSize, min(cmp.Or(int64(s.options.FileSize), computeFileSize(capacity)), freeBytes&^(pageSize-1))), nil
+	size := cmp.Or(int64(s.options.FileSize), computeFileSize(capacity))
+	if s.options.CanRollBack != nil && s.options.CanRollBack() {
+		size = DefaultFileSize
+	}
+	return max(minSize, min(size, freeBytes&^(pageSize-1))), nil
 }
 
 // resizeFile requires that no other goroutine writes to file.

@@ -3,6 +3,8 @@ package store
 import (
 	"math/rand/v2"
 	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -110,4 +112,57 @@ func TestDeletedDirectoryConfirmsNoCopy(t *testing.T) {
 	require.ErrorContains(t, <-startPut(t, s, newRef(2, 1, 100)), "was deleted")
 	_, err = s.VerifyExtent(s.ListExtents()[0])
 	require.ErrorIs(t, err, ErrUnreadable)
+}
+
+// reservedDirectory has only the metadata's reserve left once isInReserve is set.
+type reservedDirectory struct {
+	vfs.Directory
+	isInReserve atomic.Bool
+}
+
+func (d *reservedDirectory) GetSpace() (available, total int64, err error) {
+	if d.isInReserve.Load() {
+		return 1 << 20, 1 << 40, nil
+	}
+	return d.Directory.GetSpace()
+}
+
+func TestStoreKeepsItsSpaceWhileTheReserveIsInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const objectSize, liveCount = 1 << 20, 8
+		directory := &reservedDirectory{Directory: vfstest.NewDisk(0).Mount()}
+		s := openStoreWithFileSize(t, directory, 8*objectSize*minFileCount, 0)
+		for revision := range int64(100) {
+			if revision >= 4*liveCount {
+				directory.isInReserve.Store(true)
+				s.SetFloors([]int64{revision - liveCount})
+				synctest.Wait()
+			}
+			require.NoError(t, <-startPut(t, s, newRef(uint64(revision), revision, objectSize)), "revision %d", revision)
+		}
+	})
+}
+
+func TestFilesAreLargeWhileARollbackIsPossible(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStoreWithFileSize(t, vfstest.NewDisk(0).Mount(), 8*DefaultFileSize, 0)
+		s.options.CanRollBack = func() bool { return true }
+		require.NoError(t, <-startPut(t, s, newRef(1, 1, 100)))
+		require.EqualValues(t, DefaultFileSize, s.GetStatus().DiskBytes)
+	})
+}
+
+func TestFailedWritesMakeADiskUnwritableOnlyWhileTheyAreRecent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfstest.NewDisk(0)
+		s := openStore(t, disk.Mount(), 0)
+		disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
+		for index := range uint64(4) {
+			require.Error(t, <-startPut(t, s, newRef(index, 1, 100)))
+			time.Sleep(time.Second)
+		}
+		require.True(t, s.GetStatus().Unwritable)
+		time.Sleep(time.Minute)
+		require.False(t, s.GetStatus().Unwritable)
+	})
 }

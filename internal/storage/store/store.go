@@ -13,6 +13,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -44,7 +45,9 @@ type Options struct {
 	MaxDiskBytes int64
 	// MaxQueuedBytes bounds the buffer memory that waits for the disk. Half of it is reserved for the highest level.
 	MaxQueuedBytes int64
-	Logger         *slog.Logger
+	// CanRollBack, if set, reports whether a release that counts each file as DefaultFileSize may open the directory next.
+	CanRollBack func() bool
+	Logger      *slog.Logger
 }
 
 // Status is a snapshot of a store's counters.
@@ -61,6 +64,8 @@ type Status struct {
 	Failing bool
 	// Full is set while there is no space for another file, or for the new object that was last refused.
 	Full bool
+	// Unwritable is Full or Failing, but ignores old failures, because an idle disk gets no write that would end them.
+	Unwritable bool
 }
 
 // logFile's mutable fields are guarded by Store.mutex.
@@ -110,6 +115,7 @@ type Store struct {
 	// refusedFileSize is what the latest write needed if it failed for lack of space, at refusedAt, or 0.
 	refusedFileSize int64
 	refusedAt       time.Time
+	failedAt        time.Time // Of the latest write, while status.Failing is set.
 	closed          bool
 	status          Status
 }
@@ -187,6 +193,7 @@ func (s *Store) GetStatus() Status {
 	defer s.mutex.Unlock()
 	status := s.status
 	status.Objects, status.Failing, status.Full = len(s.index), s.isFailing(), s.isFull()
+	status.Unwritable = status.Full || s.stalls.isStalled() || status.Failing && time.Since(s.failedAt) < timing.Session
 	return status
 }
 

@@ -216,6 +216,7 @@ func (w *writer) recordOutcome(firstRequest *putRequest, err error) {
 		s.refusedFileSize, s.refusedAt = computeMinFileSize(firstRequest.ref.Size), w.failedAt
 	}
 	s.status.Failing = err != nil && !isFull && time.Since(w.firstFailedAt) > failingThreshold
+	s.failedAt = w.failedAt
 }
 
 // hasRoom reports whether the first of requests fits into the file of tail.
