@@ -178,3 +178,11 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | --- | --- |
 | The watch page's `pause` case pauses for 125 s instead of 120 s. | It expects "2:00" to "2:09 behind live", and 120 s is the edge of that range. The change followed a failure. |
 | `TestRollingRestartAndReplacement` has 34 channels and 102 workers instead of 16 and 48. | It expects an added server to get workers, and a pool below 80 now may stay on its delegate. The assertions are the same. The change followed a failure. |
+
+## Release 0.3.1
+
+| Test | Why it failed | Change |
+| --- | --- | --- |
+| The players' `shed` cases | They wait for shedding beside two workers, which have 8 s for 7.5 s of work. Release 0.3.0 shed there, after missed deadlines. This one published all renditions in three of five runs, with 0, 2 and 8 missed deadlines. | Their jobs take 2.9 s, so that the shortfall is real. |
+| The audit's `TestVideo` | An interrupted `push` now saves what it has read, which can end between a picture and its B-frames. | The encoder ends the stream. An integration test sends the signal. |
+| The dashboard's `shards.test.js` | A second voter's drain is now refused. | A member with `metadata_only` keeps the quorum. |

@@ -6,7 +6,7 @@ import test from 'node:test';
 import {Audience} from './harness/audience.js';
 import {Cluster} from './harness/cluster.js';
 import {startEdge} from './harness/edge.js';
-import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
+import {fastWorker, ladder, ladderArguments, slowerWorker, slowWorker, source} from './harness/ladder.js';
 import {isRunning, killProcess, sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
 import {createCaseDirectory, isSourceTone, prepareSource} from './harness/source.js';
 
@@ -226,9 +226,10 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol =
 }
 
 const slowWorkers = Array(5).fill(slowWorker);
+const slowerWorkers = Array(5).fill(slowerWorker);
 const fastWorkers = Array(3).fill(fastWorker);
 const matrix = [
-  ['shed', 60, slowWorkers], ['shed', 250, slowWorkers],
+  ['shed', 60, slowerWorkers], ['shed', 250, slowerWorkers],
   ['missed-deadlines', 60, slowWorkers], ['missed-deadlines', 250, slowWorkers],
   ['owner-killed', 60, fastWorkers, {usesEdge: true}], ['rtmp-server-killed', 60, fastWorkers, {usesEdge: true}],
   ['reconnect', 60, fastWorkers], ['reconnect', 60, fastWorkers, {protocol: 'push', suffix: '-push'}],
