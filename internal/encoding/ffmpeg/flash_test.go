@@ -16,7 +16,7 @@ func TestFlashesJustAboveTheQuantizerLimitAreShown(t *testing.T) {
 		request := buildRequest(t, [][]byte{stream}, 0, media.Output{Width: 480, Height: 270, FrameDivisor: 1, Bitrate: 134_000})
 		source, err := openSource(request.Describe(0), nil, request.Source)
 		require.NoError(t, err)
-		differences, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source)
+		differences, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source, 0, nil)
 		require.NoError(t, err)
 		require.Less(t, findLargestDifference(differences), 3.0*maxDifference, "a frame of the flashes is lost")
 	})

@@ -74,7 +74,7 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 
 	reference := *e
 	reference.isReference = true
-	ownDifferences, err := reference.measureOwnResult(ctx, sample.Description, source)
+	ownDifferences, err := reference.measureOwnResult(ctx, sample.Description, source, window.Start-frames.Start, expected)
 	if err != nil {
 		return fmt.Errorf("own result: %w", err)
 	}
@@ -96,7 +96,9 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 
 // measureOwnResult encodes a slice as its worker did, and returns the difference of each frame from the source.
 // A shorter encode would not do: its rate control has a full buffer where the worker's had none left.
-func (e *Encoder) measureOwnResult(ctx context.Context, description encoder.Description, source *track) ([]float64, error) {
+// The frames from windowOffset on are compared with windowThumbnails, like the worker's: after lost frames, a
+// decoder's pictures depend on the range of its input.
+func (e *Encoder) measureOwnResult(ctx context.Context, description encoder.Description, source *track, windowOffset int, windowThumbnails []byte) ([]float64, error) {
 	frames := findResultFrames(description)
 	videos, err := e.encodeVideos(ctx, encoder.NewRequest(description), source, description.Info.FindFrames(description.Slice))
 	if err != nil {
@@ -106,6 +108,7 @@ func (e *Encoder) measureOwnResult(ctx context.Context, description encoder.Desc
 	if err != nil {
 		return nil, err
 	}
+	copy(expected[windowOffset*thumbnailSize:], windowThumbnails)
 	result := mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: videos[0]})
 	return e.compareResult(ctx, result, frames.Count(), media.FrameRange{End: frames.Count()}, expected)
 }

@@ -125,7 +125,7 @@ func TestRenditionsOfALowBitrateSourceShowIt(t *testing.T) {
 		request.Outputs = []media.Output{output.LimitBitrate(request.Info.Format, 8*request.Info.VideoSize/4)} // As with a keyframe every 4 s.
 		source, err := openSource(request.Describe(0), nil, request.Source)
 		require.NoError(t, err)
-		differences, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source)
+		differences, err := newEncoder(t).measureOwnResult(t.Context(), request.Describe(0), source, 0, nil)
 		require.NoError(t, err)
 		require.Less(t, findLargestDifference(differences), 3.0*maxDifference, pattern)
 	}
@@ -208,5 +208,16 @@ func TestVerifyJudgesResultsOfSourcesWithRecoveryPoints(t *testing.T) {
 				assert.ErrorIs(t, newEncoder(t).Verify(t.Context(), buildSample(t, &wrong, request)), encoder.ErrWrongPictures, "segment %d", index)
 			}
 		})
+	}
+}
+
+// After lost frames, a decoder's pictures depend on where its input ends, and it logs no error.
+func TestVerifyAccusesNoWorkerAfterDroppedFramesInOpenGOPs(t *testing.T) {
+	t.Parallel()
+	segments := cutStream(t, runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=288x162:r=30,scroll=h=0.01 -t 10 -c:v libx264 -threads 1 -preset superfast -sc_threshold 0 -g 60 "+
+		`-x264-params open-gop=1:ref=3 -bsf:v noise=amount=0:drop=gt(mod(n\,60)\,40)*not(key) -f mpegts -`), 41)
+	sample := buildSample(t, newEncoder(t), buildRequest(t, segments, 2, media.Output{Width: 160, Height: 90, FrameDivisor: 1, Bitrate: 400_000}))
+	for _, sample.Seed = range []uint64{2, 20, 40} {
+		assert.NotErrorIs(t, newEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures, "seed %d", sample.Seed)
 	}
 }
