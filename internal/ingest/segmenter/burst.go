@@ -8,8 +8,8 @@ const maxPacketTicks = 4 * second / 10
 type burstState struct {
 	// burstTicksLeft is how much more audio without a step may follow before the latest overlap counts as no burst.
 	burstTicksLeft int64
-	// burstShift is added to input timestamps until forward steps cancel it. It remains after a burst that
-	// ends inside a PES packet, because the next packet is already dated too early.
+	// burstShift is added to input timestamps until forward steps cancel it or the bursts end. It remains after a
+	// burst that ends inside a PES packet, because the next packet is already dated too early.
 	burstShift int64
 }
 
@@ -20,12 +20,19 @@ func (b *burstState) spreadBurst(frames []queuedFrame, frameTicks int64) {
 	if last.step <= frameTicks/2 {
 		if b.burstTicksLeft -= frameTicks; last.overlapsPrevious() {
 			b.burstTicksLeft = maxPacketTicks
+		} else if b.burstTicksLeft < -maxPacketTicks { // No further burst has followed, so the input timestamps are correct.
+			decrease := min(b.burstShift, frameTicks/4) // A step back by all of burstShift would drop frames.
+			last.PTS, last.step, b.burstShift = last.PTS-decrease, last.step-decrease, b.burstShift-decrease
 		}
 		return
 	}
 	tolerance := min(maxJitter, last.step/2)
 	if b.burstTicksLeft > 0 { // The bound of last.step keeps jitter from adding a fast clock's drift to burstShift.
-		tolerance = max(tolerance, min(maxPacketTicks-b.burstTicksLeft, last.step))
+		var maxOverlap int64 // What a burst leaves is the overlap of one packet, and packets vary in size.
+		for _, frame := range frames {
+			maxOverlap = max(maxOverlap, -frame.step)
+		}
+		tolerance = max(tolerance, min(maxPacketTicks-b.burstTicksLeft, last.step, 2*maxOverlap))
 	}
 	start := len(frames) - 1
 	for index, sum := start-1, last.step-b.burstShift; index >= 0 && sum >= -tolerance && sum < maxAudioSkew; index-- {

@@ -47,3 +47,28 @@ func TestJitterOfAFastAudioClockIsNoBurst(t *testing.T) {
 		assert.InDelta(t, -(modelTicks-5*second)/100, measureSyncError(t, frames), second/15, "seed %d", seed)
 	}
 }
+
+// Each burst is dated at its end, so the second one's forward step follows the first one's overlaps.
+func TestTwoAudioBurstsShiftNoLaterAudio(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 27))
+		packetTicks, frames := []int64{1, 1, 2, 4, 8}[random.IntN(5)]*mpegtstest.AudioFrameTicks, newStalledModel(30, 0, false, false)
+		start := int64(faultTicks)
+		for range 2 {
+			end := start + second/5 + random.Int64N(second/2)
+			for index := range frames {
+				frame := &frames[index]
+				if packetTime := frame.captureTime / packetTicks * packetTicks; frame.isAudio && packetTime >= start && packetTime < end {
+					frame.step, frame.sendTime = end+(packetTime-start)/100-packetTime, end
+				}
+			}
+			start = end + second/10 + random.Int64N(4*second/10)
+		}
+		assert.Zero(t, measureSyncError(t, frames), "seed %d", seed)
+		if packetTicks == mpegtstest.AudioFrameTicks {
+			audio, _ := publishModel(t, frames)
+			assert.EqualValues(t, 1+(audio[len(audio)-1].captureTime-audio[0].captureTime)/packetTicks, len(audio), "audio frame count, seed %d", seed)
+		}
+	}
+}
