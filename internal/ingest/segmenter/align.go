@@ -25,6 +25,8 @@ type alignment struct {
 	openSteps
 	// videoStepStart is the PTS on the timeline from which the video's open steps affect the audio.
 	videoStepStart int64
+	// followsKeyframe is set if the latest video frame is a random access point.
+	followsKeyframe bool
 
 	meter skewMeter
 	peak  skewPeak // Of the latest window, if no step has followed it.
@@ -43,6 +45,8 @@ type openSteps struct {
 	mayRaiseSkew, mayLowerSkew bool
 	// hasStillPeriod is set by consecutive gaps in the video, which blur those times.
 	hasStillPeriod bool
+	// hasOtherStep is set by any step but the gaps before and after an isolated keyframe.
+	hasOtherStep bool
 	// isInvalid is set if a step goes back, or exceeds the time that it took by more than maxAudioWait.
 	isInvalid bool
 }
@@ -66,7 +70,9 @@ func (a *alignment) restartWindow(now int64) {
 }
 
 // observeVideo is called after each video frame has advanced clock.
-func (a *audioTrack) observeVideo(clock *videoClock, step videoStep) {
+func (a *audioTrack) observeVideo(clock *videoClock, step videoStep, isKeyframe bool) {
+	adjoinsKeyframe := isKeyframe && !step.followsGap || a.followsKeyframe && step.followsGap
+	a.followsKeyframe = isKeyframe
 	if a.laterFrameCount < 2 {
 		a.latestArrivalTime, a.laterFrameCount = clock.getTime(), a.laterFrameCount+1
 	}
@@ -83,6 +89,7 @@ func (a *audioTrack) observeVideo(clock *videoClock, step videoStep) {
 		isEarly, isLate := a.classifyStep(step.excess, arrivedTicks, clock)
 		a.mayLowerSkew, a.mayRaiseSkew = a.mayLowerSkew || isEarly, a.mayRaiseSkew || isLate
 		a.netStep, a.hasStillPeriod = a.netStep-step.excess, a.hasStillPeriod || step.followsGap
+		a.hasOtherStep = a.hasOtherStep || !adjoinsKeyframe || step.isJump
 	} else if peak := a.meter.addVideoFrame(clock.getTime(), a.inputEnd); peak.exists && clock.getTime()-a.arrivalTime < skewWindow/2 { // Audio may stop inside a group.
 		a.peak = peak
 		if a.isMapped && len(a.alternatives) == 0 && !slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep) {
@@ -126,7 +133,7 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 	if frame.hasStep() {
 		a.insertAlternatives(0, a.offset-clock.offset-frame.step, a.correction-frame.step)
 		isEarly, _ := a.classifyStep(frame.step, frame.arrivalStep, clock)
-		a.netStep, a.mayRaiseSkew = a.netStep+frame.step, a.mayRaiseSkew || isEarly
+		a.netStep, a.mayRaiseSkew, a.hasOtherStep = a.netStep+frame.step, a.mayRaiseSkew || isEarly, true
 	}
 	if isMeasured {
 		a.confirmCorrection(clock)
@@ -201,7 +208,9 @@ func (a *alignment) isLatencyChange(low, high int64) bool {
 		return false
 	}
 	mayBeJump := getDistance(a.netStep, 0) > 3*maxJitter/2 && (a.mayRaiseSkew && low > a.usual.high || a.mayLowerSkew && high < a.usual.low)
-	return a.usual.isChanging || !mayBeJump && !a.hasStillPeriod
+	// A congested sender delays its video, and drops all frames between keyframes.
+	isCongested := a.hasStillPeriod && !a.hasOtherStep && low > a.usual.high
+	return a.usual.isChanging || isCongested || !mayBeJump && !a.hasStillPeriod
 }
 
 // getRun returns the unmapped frames up to the next step.

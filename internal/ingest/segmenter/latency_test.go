@@ -68,6 +68,20 @@ func TestLossDuringALatencyChangeMovesNoAudio(t *testing.T) {
 	}
 }
 
+// A congested sender keeps its keyframes, each of which is then between two gaps.
+func TestDelayedVideoWithOnlyKeyframesMovesNoAudio(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 29))
+		change := latencyChange{random.Int64N(second), 3*second + random.Int64N(3*second), 2*second + random.Int64N(8*second)}
+		lossStart, lossTicks := faultTicks-random.Int64N(2*second), 2*second+random.Int64N(4*second)
+		frames := slices.DeleteFunc(change.applyTo(newModel(random, false), videoTrack, videoTrack, 0, 0), func(f modelFrame) bool {
+			return !f.isAudio && !f.isKeyframe && f.captureTime > lossStart && f.captureTime < lossStart+lossTicks
+		})
+		assert.Zero(t, countMovedFrames(t, frames), "seed %d, %+v, loss of %d ticks at %d", seed, change, lossTicks, lossStart)
+	}
+}
+
 // If one track is held back just while the other loses frames, the order of arrival is that of a jump.
 func TestLossAtASuddenLatencyChangeMovesNoAudio(t *testing.T) {
 	t.Parallel()

@@ -162,7 +162,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 		addedTicks := max(0, pauseTicks-s.clock.frameTicks)
 		s.keyframeTime, s.gopPauseTicks = s.keyframeTime+addedTicks, s.gopPauseTicks+addedTicks
 	}
-	s.audio.observeVideo(&s.clock, step)
+	s.audio.observeVideo(&s.clock, step, picture.IsRandomAccess())
 	if err := s.checkKeyframeInterval(picture); err != nil {
 		return err
 	}
