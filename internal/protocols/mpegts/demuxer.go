@@ -87,7 +87,7 @@ func (d *Demuxer) flush(isCleanEnd bool) error {
 	switch d.pending = nil; {
 	case err != nil:
 		return err
-	case len(rest) > 0:
+	case len(rest) > 0 && isCleanEnd:
 		return fmt.Errorf("%w: the last packet has %d of %d bytes", ErrTruncated, len(rest), PacketSize)
 	case d.layout.Video.Number == 0 && d.junkSize > 0:
 		return d.newSyncError()
