@@ -6,3 +6,5 @@
 - **Fix.** An announcement says whether its stream is sending: from the first frame until the connection fails. Only such a stream makes a silent one yield. The same run now keeps all frames on 6 of 6 channels.
 - **Cost.** One more call at a stream's first frame, and one if it fails before its first segment. If its server crashes, the announcement lasts until it expires.
 - **Test.** `TestSilentStreamYieldsOnlyToASuccessorThatSendsFrames`.
+
+**The first fix was incomplete.** Another independent test, by a model, sent one frame without a keyframe and ended cleanly. Every stream that ends without a segment now withdraws its announcement (`TestSilentStreamOutlastsASuccessorThatEndsWithoutASegment`).

@@ -139,6 +139,7 @@ func (s *session) finishStream(err error, group *sync.WaitGroup, logger *slog.Lo
 	s.stopReading(err)
 	close(s.queue)
 	group.Wait()
+	s.withdrawAnnouncement()
 
 	switch cause := context.Cause(s.saveContext); {
 	case cause != nil && errors.Is(err, errIsolated):
@@ -253,15 +254,18 @@ func (s *session) releasePublisher() {
 // From its first frame on, and unless it fails, it also makes a silent predecessor yield.
 func (s *session) announceFirstSegment() {
 	announce := s.service.options.AnnouncePublisher
-	isSending := false
 	for announce != nil && s.savedCount.Load() == 0 && s.readContext.Err() == nil {
-		isSending = s.hasFrame.Load()
+		isSending := s.hasFrame.Load()
 		_ = announce(s.readContext, s.channel.ID, s.arrivalRevision, isSending) // The next call replaces a failed one.
 		for dueAt := time.Now().Add(playlist.AnnouncementInterval); time.Now().Before(dueAt) && s.hasFrame.Load() == isSending && s.readContext.Err() == nil; {
 			monotonic.Sleep(s.readContext, timing.Tick)
 		}
 	}
-	if isSending && s.savedCount.Load() == 0 && !s.hasCleanEnd.Load() {
+}
+
+// withdrawAnnouncement lets a silent predecessor continue, if this stream has ended without a segment.
+func (s *session) withdrawAnnouncement() {
+	if announce := s.service.options.AnnouncePublisher; announce != nil && s.hasFrame.Load() && s.savedCount.Load() == 0 {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.readContext), checkInterval)
 		defer cancel()
 		_ = announce(ctx, s.channel.ID, s.arrivalRevision, false) // If it fails, the announcement expires.

@@ -254,3 +254,27 @@ func TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor(t *testing.T) {
 		})
 	})
 }
+
+func TestSilentStreamOutlastsASuccessorThatEndsWithoutASegment(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		live := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+		time.Sleep(4 * time.Second)
+		_, err := live.writer.Write(mpegtstest.NewSegment(t, 2, 10))
+		require.NoError(t, err)
+		time.Sleep(600 * time.Millisecond)
+		other := startStream(c, c.Servers[1], "news", streamKey, 0)
+		var frames []mpegts.Frame
+		for index := range int64(5) {
+			frames = append(frames, mpegtstest.NewVideoFrame(index*3000, index*3000, false, 2000))
+		}
+		_, err = other.writer.Write(mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: frames}))
+		require.NoError(t, err)
+		time.Sleep(200 * time.Millisecond)
+		other.writer.Close()
+		time.Sleep(5 * time.Second)
+		live.writer.Close()
+		require.Regexp(t, "^200 ", <-live.answer)
+	})
+}

@@ -56,7 +56,7 @@ func (s *Store) acquireFile(id fileID, size int64) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.filesystemBytes.Load() == 0 { // Freed bytes would only refill the metadata's reserve.
+	if s.isInReserve() {
 		size = max(size, file.size)
 	}
 	for err == nil && file.size+available < size {

@@ -27,6 +27,9 @@ func (s *Store) measureFilesystem() {
 	}
 }
 
+// isInReserve reports whether freed bytes would only refill the metadata's reserve.
+func (s *Store) isInReserve() bool { return s.filesystemBytes.Load() == 0 }
+
 // MeasureAvailableBytes returns how much the log files can grow before writes fail with ErrFull. It
 // uses a recent measurement of the filesystem, so that a hung disk blocks no caller.
 func (s *Store) MeasureAvailableBytes() (int64, error) {
@@ -123,6 +126,9 @@ func (s *Store) recordFileSize(file *logFile, size int64) {
 // of the file, because overwriting a recycled file is cheaper than allocating blocks.
 func (s *Store) truncateSealedFile(file *logFile, usedSize int) {
 	if file.size-int64(usedSize) <= file.size/8 {
+		return
+	}
+	if s.measureFilesystem(); s.isInReserve() {
 		return
 	}
 	if err := s.resizeFile(file, int64(usedSize)); err != nil {

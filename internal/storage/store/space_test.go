@@ -166,3 +166,15 @@ func TestFailedWritesMakeADiskUnwritableOnlyWhileTheyAreRecent(t *testing.T) {
 		require.False(t, s.GetStatus().Unwritable)
 	})
 }
+
+func TestSealedFileKeepsItsSpaceWhileTheReserveIsInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := &reservedDirectory{Directory: vfstest.NewDisk(0).Mount()}
+		s := openStoreWithFileSize(t, directory, minFileCount<<20, 0)
+		require.NoError(t, <-startPut(t, s, newRef(1, 1, 600<<10)))
+		directory.isInReserve.Store(true)
+		require.ErrorIs(t, <-startPut(t, s, newRef(2, 1, 600<<10)), ErrFull)
+		synctest.Wait()
+		require.EqualValues(t, 1<<20, s.GetStatus().DiskBytes)
+	})
+}
