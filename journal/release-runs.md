@@ -150,3 +150,34 @@ The refusals follow the steal, but 0.2.3 also had some without it, so **a regres
 Neither was investigated.
 
 Not repeated: everything on separate machines, the other five shedding scenarios on real servers, `churn.yaml`, the cost of stream ingest, most component benchmarks, and the whole of `make test-players`.
+
+## Release 0.3.1
+
+All on one 32 vCPU VM, each on its own cores beside other work. The scenarios had timers as encoders, and `--payload-scale 0.01` unless noted.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `make test-upgrade` | 36c41b6 | Passed, with the expected failure for 0.2.3 |
+| `make test-faults`; `make test-virtual SEEDS=1000` | 6dcbe2e | Passed |
+| `make test-overload` | 5a9045b | [**Failed**](bug-overload-tests-fail.md) in four tests |
+| | 7e04ec6 | Passed, with one expected failure |
+| `make audit` | 6dcbe2e | **Failed** in `TestVideo`, which was [changed](test-changes.md#release-031) |
+| | 5ba1c0a | Passed |
+| `make test-players`, 8 cores | 7e04ec6 | Stopped after both `shed` cases had **failed**; they were [changed](test-changes.md#release-031) |
+| The same with three cases at once on 10 cores, where the default is one on 12 | 5ba1c0a | Four cases **failed**: Shaka ended below its quality, and Shaka, video.js and Chromium stalled for 0.5 to 2 s |
+| Those four, one at a time | 5ba1c0a | Passed. Contention is the likely cause, but was not shown. |
+| `go test ./test/virtual`, 20 times in a row | 5ba1c0a | Passed |
+| `steady`, `preempt-800`, `noisy-capacity` at full counts | 5ba1c0a | No violation or stall |
+| `server-faults` at full counts | 0b70bf3; 5ba1c0a | No violation or stall. Slowest source 3.0 s; 2.4 s. 30; 5 gaps in 160p30, all at an owner's failure. |
+| `zombies --scale 1.8 --payload-scale 0.001` | 5ba1c0a | No violation or stall, at 13,542 writes/s |
+| Independent histories, by a model | 5ba1c0a | Numbered segments: no violation. Streams: **eight**, from the [replaced window](bug-new-broadcast-removes-ended-window.md) and a [lost end](bug-next-stream-discards-clean-end.md). |
+
+### Untraced in 0.3.1
+
+- When another file takes part of the metadata's reserve on 2 GiB disks, the stores no longer shrink, but uploads still get 503, unlike in 0.3.0. The manual calls such a disk full. Smaller files probably leave less unused space.
+- Of 80 seeded media inputs with losses and delays, 17 came out better than in 0.3.0, and seven worse. Six of those were not traced.
+- Audio in bursts can [lose a frame](bug-two-audio-bursts.md). With intra refresh, a second pause right after a first loses its sound.
+- Over SRT with heavy packet loss, a few audio frames were up to 256 ms out of sync.
+- One `master.m3u8` omitted the source while its server's link was limited. One history of mixed versions had ten ends without a webhook.
+- Two workers at 94% load missed eight deadlines in 29 segments without shedding.
+- In virtual time, syncs of 400 ms on every etcd member and one paused server left the store unavailable for minutes.
