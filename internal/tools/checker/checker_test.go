@@ -203,7 +203,14 @@ func TestHistories(t *testing.T) {
 		{name: "shed with a job", expectedKinds: "gap_reason", editModel: func(s []*modelSegment) { s[5].setGaps("shed", 3) }, editEvents: insertResult(25*second, 7, 410)},
 		{name: "valid source called input error", expectedKinds: "gap_reason", editModel: func(s []*modelSegment) { s[5].setGaps("input", 3) }},
 		{name: "result accepted after 8.1 s", expectedKinds: "result_late", editModel: missHigh, editEvents: insertResult(30200*millisecond, 7, 201)},
-		{name: "other bytes confirmed", expectedKinds: "object_wrong", editEvents: insertResult(31*second, 7, 200)},
+		{name: "other bytes confirmed", expectedKinds: "object_wrong", editEvents: insertResult(27*second, 7, 200)},
+		{name: "other bytes confirmed late", expectedKinds: "result_late", editEvents: insertResult(31*second, 7, 200)},
+		{name: "late first upload confirmed", expectedKinds: "result_late", editEvents: editResult(func(r *history.ResultUpload) {
+			r.Start, r.End, r.Status = 31*second, 31*second, 200
+		})},
+		{name: "late repetition confirmed", editEvents: combineEdits(
+			editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 7, 0 }),
+			editFetch("high-5.ts", func(f *history.ObjectFetch) { f.Hash = 7 }), insertResult(31*second, 7, 200))},
 		{name: "zombie accepted", expectedKinds: "result_late", editEvents: insertResult(88*second, 7, 201)},
 		{name: "accepted result dropped", expectedKinds: "result_lost", editModel: missHigh, editEvents: insertResult(25*second, 7, 201)},
 		{name: "accepted result delayed", expectedKinds: "result_delayed", editModel: delayHigh},

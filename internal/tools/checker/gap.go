@@ -24,7 +24,7 @@ func (ch *channel) checkRenditionEntries(s *segment) {
 			ch.reportViolation(gapReason, index, s.sequence, e.listedAt,
 				"the entry is %v, and the lowest %d renditions apply to the source", e.state, s.countApplicable())
 		}
-		ch.checkJob(ch.buildJobEntry(s, index), e.workerEvents)
+		ch.checkJob(ch.buildJobEntry(s, index))
 	}
 }
 

@@ -35,6 +35,15 @@ type jobEntry struct {
 	isRead   bool
 	isSalted bool
 	hash     uint64
+	events   []workerEvent // Nil once the segment is forgotten.
+}
+
+// isConfirmation reports whether status 200 may answer the repetition of an upload that was in time.
+func (job jobEntry) isConfirmation(event workerEvent) bool {
+	isOriginal := func(e workerEvent) bool {
+		return e.isResult && e.hash == event.hash && e.start <= job.savedBy+promiseLimit
+	}
+	return event.status == 200 && (job.events == nil || slices.ContainsFunc(job.events, isOriginal))
 }
 
 func (c *Checker) addWorkerEvent(key jobKey, event workerEvent) {
@@ -54,6 +63,8 @@ func (c *Checker) addWorkerEvent(key jobKey, event workerEvent) {
 // checkLateWorkerEvent tests an event for a segment that is already settled.
 func (ch *channel) checkLateWorkerEvent(key jobKey, event workerEvent) {
 	if s := ch.segments[key.sequence]; s != nil && s.upload != nil {
+		e := &s.entries[key.playlistIndex]
+		e.workerEvents = append(e.workerEvents, event)
 		ch.checkWorkerEvent(ch.buildJobEntry(s, key.playlistIndex), event)
 	} else if later := ch.previous; later != nil && later.sequence >= key.sequence {
 		ch.checkWorkerEvent(jobEntry{jobKey: key, savedBy: later.getSavedBy()}, event)
@@ -62,7 +73,7 @@ func (ch *channel) checkLateWorkerEvent(key jobKey, event workerEvent) {
 
 func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
 	e := &s.entries[index]
-	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy(), dueBy: s.getDueBy()}
+	job := jobEntry{jobKey: jobKey{ch.name, s.sequence, index}, listing: e.listing, savedBy: s.getSavedBy(), dueBy: s.getDueBy(), events: e.workerEvents}
 	if o := ch.objects[e.pathHash]; o != nil && e.state == history.Published {
 		job.isRead, job.isSalted, job.hash = o.isRead, o.isSalted, o.hash
 	}
@@ -70,8 +81,8 @@ func (ch *channel) buildJobEntry(s *segment, index int) jobEntry {
 }
 
 // checkJob compares what workers saw of a job with what viewers saw.
-func (ch *channel) checkJob(job jobEntry, events []workerEvent) {
-	startCount := 0
+func (ch *channel) checkJob(job jobEntry) {
+	events, startCount := job.events, 0
 	for _, event := range events {
 		ch.checkWorkerEvent(job, event)
 		if !event.isResult {
@@ -98,7 +109,7 @@ func (ch *channel) checkWorkerEvent(job jobEntry, event workerEvent) {
 	case job.state == history.Shed:
 		ch.reportViolation(gapReason, job.playlistIndex, job.sequence, event.start, "the entry is shed, but a worker had its job at %v", event.start)
 	case !event.isAccepted():
-	case event.start > job.savedBy+promiseLimit && event.status != 200: // That status confirms an earlier upload.
+	case event.start > job.savedBy+promiseLimit && !job.isConfirmation(event):
 		ch.reportViolation(resultLate, job.playlistIndex, job.sequence, event.end, "a result sent at %v was accepted; the source was saved by %v", event.start, job.savedBy)
 	case job.state == history.Missed || job.state == history.Input:
 		ch.reportViolation(resultLost, job.playlistIndex, job.sequence, job.listedAt, "a result was accepted by %v, but the entry is a gap (%v)", event.end, job.state)
