@@ -522,6 +522,7 @@ paths:
       operationId: restoreBackup
       tags: [cluster]
       summary: Add the content of a backup
+      description: Creates the missing channels also in a cluster that is in use, as `sparecast restore --revive` does.
       parameters:
         - name: on_conflict
           in: query
