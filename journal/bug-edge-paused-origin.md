@@ -6,7 +6,10 @@
 
 **Cause.** A blocking reload is a wait and an update, and may queue behind a plain update. Each of the three can go to the paused origin, for 2 s.
 
-**Considered, not built.** Marking an origin down after a timeout: healthy origins time out during every start of a broadcast, so a busy edge would mark them all. Sending the update to the origin that ended the wait: stock nginx then has no keep-alive and no failover.
+**Tried.** A second list of the origins for updates, in shared memory. Of the test's 200 reloads, 26 or 27 wait twice as shipped, 1 with `least_conn`, and 1 or 2 with `max_fails=1` (three runs each).
+Both learn only from other requests, so they do nothing for a quiet edge, and the worst case stays. Healthy origins also time out during every start of a broadcast, so `max_fails` would mark them all. Neither was kept, since operators would have to list every origin twice.
+
+**Considered, not built.** Sending the update to the origin that ended the wait: stock nginx then has no keep-alive and no failover.
 An edge whose only origin is HAProxy's viewer port avoids paused servers by its health checks; that is untested.
 
 **Test.** `TestPausedOriginCostsABlockingReloadOneTimeout`, expected to fail.
