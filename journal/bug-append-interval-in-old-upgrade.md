@@ -1,13 +1,14 @@
-# An upgrade from 0.2.3 delays one append by up to 1.7 s (open)
+# An upgrade from 0.2.3 delayed one append by up to 1.7 s
 
 **Found by** the checker's rule `append_late`, on its first run of `make test-upgrade`.
 
-**Symptom.** While servers of 0.2.3 and of this release run together, a rendition playlist stands still for up to 7.7 s instead of the promised 6 s.
-A viewer with three segments of buffer does not stall. The upgrade from 0.3.0 is not affected: its longest interval was 4.3 s.
+**Symptom.** Each rendition playlist stood still once for up to 7.7 s instead of the promised 6 s. The upgrade from 0.3.0 was not affected.
 
-**Cause.** Release 0.2.3 lists a result at once, and promised only 8 s between appends. Later releases list it 3.7 s after the source's save.
-When a shard moves to a new server, its next append is therefore up to 4 s + 3.7 s after the previous one.
+**Cause.** In format version 1, servers of every release list a result at once. After the last server's upgrade the version rises, and the next result was listed 3.7 s after its source's save.
+An earlier guess blamed the move of a shard between the releases.
 
-**Not fixed.** No fix was tried. The new owner would have to raise the offset over several segments, and that would still leave the intervals of the old servers.
+**Fix.** The first segment after one of version 1 has half of the offset, and the second no extension. The half is stored as a negative extension, so a successor keeps it. The longest interval in the test is now 5.9 s.
 
-**Test.** With release 0.2.3, `TestRollingUpgrade` is expected to fail for this reason alone. It requires every other promise, and less than 8 s between appends.
+**What remains of the old release.** Until the version rises, the cluster has the timing of 0.2.3, in which a late result or a gap can follow a quick result by over 6 s. Version 1 cannot store a listing time.
+
+**Tests.** `TestRollingUpgrade` with release 0.2.3, and `TestUpgradeToVersion2ChangesOnlyLaterSegments`, which had required the whole offset at once.

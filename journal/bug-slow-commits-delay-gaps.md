@@ -11,8 +11,10 @@ etcd shares the disk, so each took 0.2 to 0.5 s instead of 2 ms. The rule is rig
 
 **Cost.** While commits take 100 ms, higher renditions have 0.2 s less time, and at 400 ms 1.1 s less.
 
-**Open.** The lowest rendition keeps its deadline, so its own gap can be listed late, and with it the higher ones. Closing it early too passes the test below.
-But by the traces of eleven runs that would have turned 4 of 15,000 results into gaps, and after a failure its results need all of their time.
-Commits that become slow only in an entry's last second cannot be allowed for.
+**The lowest rendition** at first kept its deadline, so its own gap was still listed late, and with it the higher ones. By the traces of eleven runs, the same rule would have turned 4 of 15,000 of its results into gaps.
+It now closes by when the previous entry was really listed: two commits before the interval would end. A result after that would be listed late as well.
+Lasting slowness has delayed the previous listing too, so this takes little from the deadline, except at the onset. It does not apply once three commits in a row were fast, or to an entry whose predecessor another owner listed, because after a failure the results need all of their time.
 
-**Tests.** `TestSlowCommitsDoNotDelayAGap` and `TestOnlyLastingSlownessShortensDeadlines`. `TestSlowCommitsDoNotDelayAGapOfTheLowestRendition` is expected to fail.
+**Limit.** Commits that become slow only in an entry's last second cannot be allowed for: no entry is listed without one.
+
+**Tests.** `TestSlowCommitsDoNotDelayAGap`, `TestSlowCommitsDoNotDelayAGapOfTheLowestRendition`, `TestOnlyLastingSlownessShortensDeadlines`, `TestFastCommitsRestoreTheLowestRenditionsDeadline` and `TestLowestRenditionClosesEarlyOnlyIfItsResultWouldBeLate`.

@@ -14,8 +14,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
-	"github.com/pocket-arena/sparecast/internal/tools/history"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/test/loadrun"
@@ -30,7 +28,6 @@ var (
 type release struct {
 	formatVersion int
 	viewerStart   time.Duration
-	listsAtOnce   bool // It has no listing offset.
 	// Its log messages if it is started in an upgraded cluster, alone or together with all other servers.
 	startError, clusterStartError string
 }
@@ -39,7 +36,7 @@ type release struct {
 var releases = map[string]release{
 	// On this release, viewers who join before a playlist has three segments stall even without an upgrade.
 	"90693ca": {
-		formatVersion: 1, viewerStart: 14 * time.Second, listsAtOnce: true,
+		formatVersion: 1, viewerStart: 14 * time.Second,
 		startError: "but the cluster was created with", clusterStartError: "no member has a readable log",
 	},
 	"abf0b7b": {formatVersion: 2, startError: "run a newer release", clusterStartError: "run a newer release"},
@@ -108,22 +105,7 @@ func (r *upgradeRun) waitForLatestFormat() {
 
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	if !releases[filepath.Base(*releaseBinary)].listsAtOnce {
-		r := runRollingUpgrade(t)
-		requireTranscodingAtEnd(t, r.requirePromises())
-		return
-	}
-	// Only the last assertion may fail. That release promised 8 s between appends.
-	const failure = "the change to the listing offset delayed an append"
-	knownbug.ExpectFailure(t, failure, func(t *testing.T) {
-		r := runRollingUpgrade(t)
-		result := r.finish()
-		result.Violations = slices.DeleteFunc(result.Violations, func(v history.Violation) bool { return v.Kind == "append_late" })
-		r.requireCleanResult(result)
-		requireTranscodingAtEnd(t, result)
-		require.Less(t, result.AppendIntervalMsMax, int64(8000))
-		require.Zero(t, result.ViolationCounts["append_late"], failure)
-	})
+	requireTranscodingAtEnd(t, runRollingUpgrade(t).requirePromises())
 }
 
 // runRollingUpgrade takes the steps of "Upgrade" in docs/operations.md, with a rollback of the first server.

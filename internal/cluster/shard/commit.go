@@ -20,11 +20,12 @@ const (
 
 func (m *Manager) runCommits(ctx context.Context) {
 	var slow slowCommits
+	var recent recentCommits
 	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
 		sentAt := m.options.Now()
 		if leadTime := slow.computeLeadTime(sentAt); leadTime > 0 {
 			for _, s := range m.listShards() {
-				s.closeEntriesEarly(sentAt, leadTime)
+				s.closeEntriesEarly(sentAt, leadTime, recent.computeAppendLeadTime(leadTime))
 			}
 		}
 		var proposals []*proposal
@@ -37,6 +38,7 @@ func (m *Manager) runCommits(ctx context.Context) {
 		if len(proposals) > 0 {
 			m.commit(ctx, proposals, sentAt)
 			slow.addCommit(sentAt, m.options.Now())
+			recent.addCommit(m.options.Now() - sentAt)
 		}
 		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
 		view, _ := m.options.Membership.GetView()

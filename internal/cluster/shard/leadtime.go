@@ -37,10 +37,24 @@ func (c *slowCommits) computeLeadTime(now time.Duration) time.Duration {
 	return commitsPerGap * ((*c)[commitsPerGap-1].duration - fastCommitTime)
 }
 
-func (s *shard) closeEntriesEarly(now, leadTime time.Duration) {
+// recentCommits holds the durations of the latest commits, newest last.
+type recentCommits [commitsPerGap]time.Duration
+
+func (c *recentCommits) addCommit(duration time.Duration) {
+	copy(c[:], c[1:])
+	c[len(c)-1] = duration
+}
+
+// computeAppendLeadTime returns the part of leadTime that follows the source's commit. It can cost a result
+// of the lowest rendition, so it ends as soon as the commits are fast again.
+func (c *recentCommits) computeAppendLeadTime(leadTime time.Duration) time.Duration {
+	return (commitsPerGap - 1) * max(0, min(leadTime/commitsPerGap, slices.Max(c[:])-fastCommitTime))
+}
+
+func (s *shard) closeEntriesEarly(now, deadlineLeadTime, appendLeadTime time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, state := range s.channels {
-		state.log.CloseEntriesEarly(now, leadTime)
+		state.log.CloseEntriesEarly(now, deadlineLeadTime, appendLeadTime)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // checkAppendsWithSlowCommits publishes two segments on time. Commits take 400 ms from the first one's
@@ -55,7 +54,17 @@ func checkAppendsWithSlowCommits(t *testing.T, resultCount int) {
 func TestSlowCommitsDoNotDelayAGap(t *testing.T) { checkAppendsWithSlowCommits(t, 1) }
 
 func TestSlowCommitsDoNotDelayAGapOfTheLowestRendition(t *testing.T) {
-	knownbug.ExpectFailure(t, "appends are too far apart", func(t *testing.T) { checkAppendsWithSlowCommits(t, 0) })
+	checkAppendsWithSlowCommits(t, 0)
+}
+
+func TestFastCommitsRestoreTheLowestRenditionsDeadline(t *testing.T) {
+	var recent recentCommits
+	recent.addCommit(time.Second)
+	for range commitsPerGap {
+		require.Equal(t, 200*time.Millisecond, recent.computeAppendLeadTime(300*time.Millisecond))
+		recent.addCommit(time.Millisecond)
+	}
+	require.Zero(t, recent.computeAppendLeadTime(300*time.Millisecond))
 }
 
 func TestOnlyLastingSlownessShortensDeadlines(t *testing.T) {

@@ -64,6 +64,8 @@ const (
 type entry struct {
 	decision
 	state entryState
+	// listedAt is when this owner committed the entry, or its segment's KindDue if that was later. It is not stored.
+	listedAt time.Duration
 }
 
 func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }

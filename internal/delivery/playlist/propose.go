@@ -63,16 +63,19 @@ func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
 	}
 }
 
-// CloseEntriesEarly precedes Propose while commits are slow. It closes the open entries whose deadline is
-// within leadTime, so that their gaps are still listed in time. No entry closes before it is due, and the
-// lowest rendition keeps its deadline.
-func (c *Channel) CloseEntriesEarly(now, leadTime time.Duration) {
+// CloseEntriesEarly precedes Propose while commits are slow, so that gaps are still listed in time. It closes
+// the higher renditions' open entries whose deadline is within deadlineLeadTime. The lowest one closes only
+// within appendLeadTime of the longest append interval, when its result would be listed too late as well.
+// No entry closes before it is due.
+func (c *Channel) CloseEntriesEarly(now, deadlineLeadTime, appendLeadTime time.Duration) {
 	for _, s := range c.segments[c.countCompleteSegments():] {
-		if now < max(c.getDueTime(s), c.getDeadline(s)-leadTime) {
+		if now < c.getDueTime(s) {
 			continue
 		}
-		for rendition := 1; rendition < s.selectedCount; rendition++ {
-			if e := &s.entries[rendition]; e.state == open {
+		closesAll := appendLeadTime > 0 && c.exceedsAppendInterval(s, now+appendLeadTime)
+		closesHigher := now >= c.getDeadline(s)-deadlineLeadTime
+		for rendition := range s.selectedCount {
+			if e := &s.entries[rendition]; e.state == open && (closesAll || closesHigher && rendition > 0) {
 				e.gap, e.state, c.wakeAt = GapDeadline, decided, 0
 			}
 		}

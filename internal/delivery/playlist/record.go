@@ -48,7 +48,8 @@ type sourceRecord struct {
 	// resultTimeout is the time from the save to the deadline. It is 0 in version 1, which has neither
 	// KindDue nor KindRelease: such a segment's entries are listed at once.
 	resultTimeout time.Duration
-	// extension is job.Selection.Extension, by which the segment is listed later.
+	// extension is job.Selection.Extension, by which the segment is listed later. It is negative in the first
+	// segment after one of version 1.
 	extension time.Duration
 	date      int64 // Of the segment's start, in Unix nanoseconds, or 0.
 }
@@ -134,7 +135,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 			return fmt.Errorf("entry %s is not the next one of its playlist", record.GetJobID())
 		}
 		s := c.findSegment(record.Sequence)
-		s.entries[record.Rendition] = entry{decision: *record.decision, state: committed}
+		s.entries[record.Rendition] = entry{decision: *record.decision, state: committed, listedAt: commit.ConfirmedAt}
 		if record.decision.gap == NoGap {
 			c.recordBitrate(record.Rendition, s)
 		}
@@ -153,7 +154,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		if record.Sequence < c.nextDueSequence || record.Sequence > c.GetNextSequence() {
 			return fmt.Errorf("channel %s: due sequence is %d, expected %d to %d", c.id, record.Sequence, c.nextDueSequence, c.GetNextSequence())
 		}
-		c.nextDueSequence = record.Sequence
+		c.applyDue(record.Sequence, commit)
 	case KindRelease:
 		c.isHeld = false
 	case KindAnnounce:
@@ -167,6 +168,16 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 	}
 	c.rendered, c.wakeAt = nil, 0
 	return nil
+}
+
+func (c *Channel) applyDue(nextSequence int64, commit Commit) {
+	for sequence := max(c.nextDueSequence, c.firstSequence); sequence < nextSequence; sequence++ {
+		entries := c.findSegment(sequence).entries
+		for rendition := range entries {
+			entries[rendition].listedAt = commit.ConfirmedAt
+		}
+	}
+	c.nextDueSequence = nextSequence
 }
 
 func (c *Channel) applySource(source *sourceRecord, commit Commit) {

@@ -53,7 +53,14 @@ func (c *Channel) computeResultTimeout(source *Source, now time.Duration) time.D
 func (c *Channel) extendTiming(record *sourceRecord, extension time.Duration) {
 	record.extension = min(extension, MaxResultTimeout-c.getTiming().ResultTimeout)
 	if previous := c.findSegment(c.GetNextSequence() - 1); previous != nil && !c.hasEndTag() {
-		extension = min(extension, previous.extension)
+		extension = max(0, min(extension, previous.extension))
+		switch { // Format version 1 lists at once, so after it the offset rises in two steps.
+		case previous.resultTimeout == 0:
+			record.extension = -c.getTiming().ListingOffset / 2
+			return
+		case previous.extension < 0:
+			record.extension = 0
+		}
 	}
 	record.resultTimeout = max(record.resultTimeout+min(extension, record.extension), c.getTiming().ListingOffset+record.extension)
 }
@@ -64,6 +71,23 @@ func (c *Channel) getDeadline(s *segment) time.Duration {
 
 func (c *Channel) getDueTime(s *segment) time.Duration {
 	return s.savedAt + c.getTiming().ListingOffset + s.extension
+}
+
+// exceedsAppendInterval reports whether an entry of s that is listed at instant would follow its
+// predecessor by more than the Timing allows. A predecessor that another owner listed does not count.
+func (c *Channel) exceedsAppendInterval(s *segment, instant time.Duration) bool {
+	timing, previous := c.getTiming(), c.findSegment(s.sequence-1)
+	if previous == nil || s.Index == 0 {
+		return false
+	}
+	maxInterval := media.TargetDuration + timing.ResultTimeout - timing.ListingOffset
+	for rendition := range s.entries {
+		before := &previous.entries[rendition]
+		if s.entries[rendition].state != committed && before.state == committed && before.listedAt != 0 && instant-before.listedAt > maxInterval {
+			return true
+		}
+	}
+	return false
 }
 
 // hasReached reports whether instant has come, and otherwise has Propose run then.

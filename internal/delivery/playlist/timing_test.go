@@ -108,7 +108,12 @@ func TestUpgradeToVersion2ChangesOnlyLaterSegments(t *testing.T) {
 	o.onRecord = nil
 	o.save(o.newSource("a", 1), 1)
 	require.NoError(t, o.deliver(1, 0))
-	require.Equal(t, testTiming.ListingOffset, o.measureWait(0, 1))
+	require.Equal(t, testTiming.ListingOffset/2, o.measureWait(0, 1), "the whole offset would put two appends over 6 s apart")
+	o.advance(media.TargetDuration - testTiming.ListingOffset/2)
+	o.save(o.newSource("a", 2), 1)
+	require.Equal(t, o.now+testTiming.ResultTimeout, o.GetJobs(2)[0].Deadline)
+	require.NoError(t, o.deliver(2, 0))
+	require.Equal(t, testTiming.ListingOffset, o.measureWait(0, 2))
 	require.NotContains(t, string(o.RenderMedia(0, ViewGaps)), "DATE", "a first date in mid-window would move Media3's timeline")
 }
 
@@ -124,5 +129,19 @@ func TestExtensionMovesTheListingFirstAndThenTheDeadline(t *testing.T) {
 		require.Equal(t, savedAt+testTiming.ResultTimeout+step.expectedDeadlineShift, o.follower.GetJobs(sequence)[0].Deadline)
 		require.Equal(t, savedAt+testTiming.ListingOffset+step.extension, o.follower.getDueTime(o.follower.findSegment(sequence)))
 		o.advance(media.TargetDuration)
+	}
+}
+
+func TestLowestRenditionClosesEarlyOnlyIfItsResultWouldBeLate(t *testing.T) {
+	for previousResultTime, expected := range map[time.Duration]error{time.Second: job.ErrClosed, media.TargetDuration: nil} {
+		o := newOwner(t)
+		o.save(o.newSource("a", 0), 1)
+		o.advance(previousResultTime)
+		require.NoError(t, o.deliver(0, 0))
+		o.advance(media.TargetDuration - previousResultTime)
+		o.save(o.newSource("a", 1), 1)
+		o.advance(testTiming.ResultTimeout - commitInterval)
+		o.CloseEntriesEarly(o.now, 600*time.Millisecond, 400*time.Millisecond)
+		require.ErrorIs(t, o.deliver(1, 0), expected)
 	}
 }
