@@ -174,7 +174,7 @@ paths:
       description: A new broadcast replaces the channel's previous one, after a discontinuity.
       security: [{streamKey: []}]
       parameters:
-        - {name: Sparecast-Hedge, in: header, description: "Another attempt of this upload is in progress. A congested server answers 503 without reading the body.", schema: {type: boolean}}
+        - {name: Sparecast-Hedge, in: header, description: "Another attempt of this upload is in progress. A congested server answers 503 without reading the body, unless that attempt is on a failed or slow server.", schema: {type: boolean}}
         - {name: discontinuity, in: query, description: The timestamps or the format change here., schema: {type: boolean}}
         - {name: exact_duration, in: query, description: "For MPEG-TS: seconds until the next segment's first frame.", schema: {type: number}}
         - {name: keyframe_interval, in: query, description: "The source's keyframe interval in seconds.", schema: {type: number}}

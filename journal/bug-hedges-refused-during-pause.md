@@ -1,12 +1,22 @@
-# Congested servers refuse the hedges of a paused one (open)
+# Congested servers refused the hedges of a paused one
 
 **Found by** the review in [overload](overload.md), from the code.
 
-**How it shows.** While writes take over 250 ms, hedges get 503, so a segment whose server pauses waits up to 6 s, and can miss its 8 s.
+**How it showed.** While writes took over 250 ms, hedges got 503, so a segment whose server paused waited up to 6 s, and could miss its 8 s.
+In virtual time, with syncs of 300 ms in every object store, it took 6.7 s.
 
-**Attempt.** In virtual time, with 72 channels and syncs of 400 ms in every object store, a pause gave slowest sources of 3.1, 4.2 and 5.7 s, and no violation. Without any refusal it was 2.7 s (one run).
-With syncs of 700 ms and a publisher whose upload takes 4 s, the source took 8.5 to 15.5 s in five of six runs. The refusal lapses whenever one sample is below the threshold, so that run is not deterministic.
+**Cause.** The refusal assumed that the first attempt was in a queue as long as the server's own. A hedge does not say where that attempt is.
 
-**Not changed.** Accepting hedges after a failure would also accept those of the congested servers' own publishers, which collapsed the saturated runs in [overload](overload.md). A hedge does not name the server of its first attempt.
+**Fix.** While a server is failed or slow, a congested one asks all others whether they have a request for the segment in progress, and accepts the hedge if none has. It then adds no load.
+One query per 100 ms covers all waiting hedges. A peer that does not answer within 0.5 s, as one of an earlier release, leaves the refusal in force. The same segment now takes 1.3 to 2.0 s.
 
-**Test.** `TestPauseBesideACongestedServerMakesNoSourceLate` is expected to fail. It has the real publisher, and a model of the congested server.
+**Rejected.**
+
+- Accepting all hedges after a failure. Those of the congested servers' own publishers collapsed the saturated runs in [overload](overload.md).
+- A publisher that names or probes the server of its first attempt. Behind a load balancer it can do neither.
+
+**Cost.** Up to ten small calls per second between each pair of servers, only while one is failed and hedges are refused. No format changes.
+
+**Not changed.** The refusal lapses for 0.75 s whenever one sample is below the threshold, which the end of a long batch can cause although every write was slow.
+
+**Test.** `TestPauseBesideACongestedServerMakesNoSourceLate` in `test/virtual`. It replaces the test of that name whose congested server was a model, and allows 3 s instead of 8 s.

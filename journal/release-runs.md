@@ -180,4 +180,3 @@ All on one 32 vCPU VM, each on its own cores beside other work. The scenarios ha
 - Over SRT with heavy packet loss, a few audio frames were up to 256 ms out of sync.
 - One `master.m3u8` omitted the source while its server's link was limited. One history of mixed versions had ten ends without a webhook.
 - Two workers at 94% load missed eight deadlines in 29 segments without shedding.
-- In virtual time, syncs of 400 ms on every etcd member and one paused server left the store unavailable for minutes.

@@ -80,8 +80,8 @@ type Options struct {
 	IsIsolated func() bool
 	// AnnouncePublisher, if set, tells the channel's owner that a stream's first segment is to come.
 	AnnouncePublisher func(ctx context.Context, id channel.ID, arrivalRevision int64, isSending bool) error
-	// RefusesHedges, if set, reports whether this server's writes are too slow to accept a hedged upload.
-	RefusesHedges func() bool
+	// RefusesHedges, if set, reports whether a hedged upload of the segment would only add to a congestion.
+	RefusesHedges func(context.Context, SegmentID) bool
 	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.
 	WaitForCore func(isStart bool)
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
@@ -105,6 +105,7 @@ type Service struct {
 	// handshakeSlots has one element for each RTMP or SRT connection that is not a session yet.
 	handshakeSlots chan struct{}
 	quotas         uploadQuotas
+	pending        pendingSegments
 	failures       failedAttempts
 	receiver       spool.Receiver
 

@@ -49,9 +49,12 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if err != nil {
 		return newInputError(err)
 	}
-	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges() {
+	id := SegmentID{p.channel.ID, u.source.Index}
+	if r.Header.Get(httpapi.HedgeHeader) == "true" && s.options.RefusesHedges != nil && s.options.RefusesHedges(r.Context(), id) {
 		return errCongested
 	}
+	s.pending.addRequests(id, 1)
+	defer s.pending.addRequests(id, -1)
 	request := replica.WriteRequest{Channel: p.channel.ID, Preferred: s.options.Router.GetOwner(p.channel.ID)}
 	if u.source.Index == 0 {
 		request.Revision = p.arrivalRevision

@@ -154,7 +154,9 @@ func TestAbandonedUploadIsNotBlamedOnThePublisher(t *testing.T) {
 
 func TestCongestedServerRefusesOnlyHedges(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, func(options *ingest.Options) { options.RefusesHedges = func() bool { return true } })
+	server := startServer(t, func(options *ingest.Options) {
+		options.RefusesHedges = func(context.Context, ingest.SegmentID) bool { return true }
+	})
 	segment := mpegtstest.NewSegment(t, 0, 100)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.httpURL+"/v1/ingest/arena/a/0", bytes.NewReader(segment))
 	require.NoError(t, err)

@@ -27,16 +27,11 @@ func (s *server) buildIngest() (err error) {
 		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
-		GetArrivalRevision: s.getArrivalRevision, IsInterruptedSince: s.registry.IsInterruptedSince, RefusesHedges: s.refusesHedges,
+		GetArrivalRevision: s.getArrivalRevision, IsInterruptedSince: s.registry.IsInterruptedSince, RefusesHedges: s.newHedgeFilter(),
 		WaitForCore: s.waitForCore,
 		IsIsolated:  s.membership.IsIsolated, AnnouncePublisher: s.router.AnnouncePublisher, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
-}
-
-func (s *server) refusesHedges() bool {
-	view, _ := s.membership.GetView()
-	return s.admission.RefusesHedges(len(view.ListEligible(0)) == len(view.Servers))
 }
 
 func (s *server) waitForCore(isStart bool) {

@@ -37,6 +37,7 @@ func (s *server) newPeerHandler() http.Handler {
 	s.dispatcher.RegisterPeerRoutes(mux)
 	getServerReport.Handle(mux, s.buildReport)
 	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
+	filterPendingSegments.Handle(mux, s.filterPendingSegments)
 	listClockSamples.Handle(mux, s.listClockSamples)
 	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
 	getDrainReport.Handle(mux, s.buildDrainReport)

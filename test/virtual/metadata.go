@@ -25,7 +25,7 @@ const (
 	electionTimeout = 500 * time.Millisecond // Each election draws one to two times this.
 	// rejoinDuration is how long a restarted member takes to catch up and vote.
 	rejoinDuration = time.Second
-	// A leader whose disk takes slowSyncLatency for electionTimeout hands over its role.
+	// A leader whose disk takes slowSyncLatency for electionTimeout hands over its role, if another is four times as fast.
 	slowSyncLatency = 100 * time.Millisecond
 	messageSize     = 512
 )
@@ -94,11 +94,19 @@ func (g *group) sampleQuorumDelay(member *metadataClient, size int, isWrite bool
 	return 0, false
 }
 
-func (g *group) canLead(member *metadataClient) bool {
+func (g *group) reachesMajority(member *metadataClient) bool {
 	connected := slices.DeleteFunc(g.listVoters(), func(voter *metadataClient) bool {
 		return !member.process.CanReach(voter.process) || !voter.process.CanReach(member.process)
 	})
-	return len(connected) > len(g.memberNames)/2 && member.getSyncLatency() < slowSyncLatency
+	return len(connected) > len(g.memberNames)/2
+}
+
+func (g *group) canLead(member *metadataClient) bool {
+	latency := member.getSyncLatency()
+	hasSuccessor := latency > slowSyncLatency && slices.ContainsFunc(g.listVoters(), func(voter *metadataClient) bool {
+		return voter.getSyncLatency() < latency/4 && g.reachesMajority(voter)
+	})
+	return g.reachesMajority(member) && !hasSuccessor
 }
 
 // isDeposed reports whether a follower would campaign against leader.

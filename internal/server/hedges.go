@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/platform/batch"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+// pendingQueryTimeout ends before a publisher that waits for 100 Continue sends its body, or another hedge.
+const pendingQueryTimeout = timing.Failure / 2
+
+var filterPendingSegments = peer.Method[[]ingest.SegmentID, []ingest.SegmentID]("/peer/v1/server/pending-segments")
+
+func (s *server) filterPendingSegments(_ context.Context, ids []ingest.SegmentID) ([]ingest.SegmentID, error) {
+	return s.ingest.FilterPending(ids), nil
+}
+
+// newHedgeFilter returns ingest.Options.RefusesHedges. A congested server still accepts a hedge whose first
+// attempt is on a failed or slow server, because that adds no load. A publisher behind a load balancer
+// cannot name that server, so all the others must confirm that they do not have the segment.
+func (s *server) newHedgeFilter() func(context.Context, ingest.SegmentID) bool {
+	queries := batch.NewGroup(timing.Poll, timing.Poll, s.queryPendingSegments)
+	return func(ctx context.Context, id ingest.SegmentID) bool {
+		view, _ := s.membership.GetView()
+		if !s.admission.RefusesHedges(len(view.ListEligible(0)) == len(view.Servers)) {
+			return false
+		}
+		hasFailedPeer := slices.ContainsFunc(view.Servers, func(server cluster.Server) bool { return !server.IsResponsive() })
+		if !hasFailedPeer || !view.GetSelf().IsResponsive() {
+			return true
+		}
+		isPending, err := queries.Do(ctx, id)
+		return isPending || err != nil
+	}
+}
+
+// queryPendingSegments reports for each segment whether a responsive server has a request for it in progress.
+func (s *server) queryPendingSegments(ids []ingest.SegmentID) ([]bool, error) {
+	ctx, cancel := context.WithTimeout(s.lifetime, pendingQueryTimeout)
+	defer cancel()
+	view, _ := s.membership.GetView()
+	responses, errs := make([][]ingest.SegmentID, len(view.Servers)), make([]error, len(view.Servers))
+	var calls sync.WaitGroup
+	for index, server := range view.Servers {
+		if server.ID == view.Self {
+			responses[index] = s.ingest.FilterPending(ids)
+		} else if server.IsResponsive() {
+			calls.Go(func() {
+				responses[index], errs[index] = filterPendingSegments.Call(ctx, s.peerClient, server.PeerURL, ids)
+			})
+		}
+	}
+	calls.Wait()
+	isPending := map[ingest.SegmentID]bool{}
+	for _, id := range slices.Concat(responses...) {
+		isPending[id] = true
+	}
+	results := make([]bool, len(ids))
+	for index, id := range ids {
+		results[index] = isPending[id]
+	}
+	return results, errors.Join(errs...)
+}
