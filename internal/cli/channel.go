@@ -113,10 +113,17 @@ func newChannelListCommand() *cobra.Command {
 	}, printChannelList)
 }
 
+// compatiblePageSize is the largest page that servers of release 0.2 accept.
+const compatiblePageSize = 1000
+
 func listAllChannels(ctx context.Context, client *admin.Client, query admin.ChannelQuery) ([]admin.Channel, error) {
 	query.Limit = admin.MaxPageSize
 	for channels := []admin.Channel{}; ; {
 		page, err := client.ListChannels(ctx, query)
+		if httpapi.GetErrorStatus(err) == http.StatusBadRequest && query.Limit > compatiblePageSize {
+			query.Limit = compatiblePageSize
+			continue
+		}
 		if channels = append(channels, page.Channels...); err != nil || page.Next == "" {
 			return channels, err
 		}
