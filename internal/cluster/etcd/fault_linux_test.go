@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -60,38 +59,42 @@ func TestFailedInstanceReleasesItsDatabase(t *testing.T) {
 	})
 }
 
-// See journal/bug-database-leak.md.
 func TestFailedJoinReleasesItsDatabase(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "expected that only the running instances have a database", func(t *testing.T) {
-		specs := createSpecs(t, 3)
-		var raftTraffic gate
-		raftTraffic.insertProxy(t, &specs[2].EtcdPeerListenAddress)
-		servers := startServers(t, specs)
-		waitUntilHealthy(t, servers[0].Store)
-		servers[2].stop()
-		testenv.WaitUntil(t, testTimeout, "the member has no vote", func() bool { return servers[0].GetStatus().Members[2].IsLearner })
+	if os.Getenv("TEST_HAS_OWN_PROCESS") == "" { // Other tests' databases must not be counted.
+		command := testenv.NewTestCommand(t)
+		command.Env = append(command.Env, "TEST_HAS_OWN_PROCESS=1")
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
+	specs := createSpecs(t, 3)
+	var raftTraffic gate
+	raftTraffic.insertProxy(t, &specs[2].EtcdPeerListenAddress)
+	servers := startServers(t, specs)
+	waitUntilHealthy(t, servers[0].Store)
+	servers[2].stop()
+	testenv.WaitUntil(t, testTimeout, "the member has no vote", func() bool { return servers[0].GetStatus().Members[2].IsLearner })
 
-		// The first write of the joining member's log fails.
-		raftTraffic.Lock()
-		joining := startServer(t, specs[2]).supervisor
-		var failing *instance
-		testenv.WaitUntil(t, testTimeout, "the member runs", func() bool { failing = joining.instance.Load(); return failing != nil })
-		fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
-		require.NoError(t, err)
-		defer fullDevice.Close()
-		paths, err := listLogFiles(failing.directory)
-		require.NoError(t, err)
-		for _, descriptor := range listDescriptors(t, os.Getpid(), paths[0]) {
-			require.NoError(t, unix.Dup3(int(fullDevice.Fd()), descriptor, unix.O_CLOEXEC))
-		}
-		raftTraffic.Unlock()
-		waitUntilHealthy(t, servers[0].Store)
-		require.ErrorContains(t, context.Cause(failing.ctx), saveFailureMessage)
+	// The first write of the joining member's log fails.
+	raftTraffic.Lock()
+	joining := startServer(t, specs[2]).supervisor
+	var failing *instance
+	testenv.WaitUntil(t, testTimeout, "the member runs", func() bool { failing = joining.instance.Load(); return failing != nil })
+	fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer fullDevice.Close()
+	paths, err := listLogFiles(failing.directory)
+	require.NoError(t, err)
+	for _, descriptor := range listDescriptors(t, os.Getpid(), paths[0]) {
+		require.NoError(t, unix.Dup3(int(fullDevice.Fd()), descriptor, unix.O_CLOEXEC))
+	}
+	raftTraffic.Unlock()
+	waitUntilHealthy(t, servers[0].Store)
+	require.ErrorContains(t, context.Cause(failing.ctx), saveFailureMessage)
 
-		testenv.WaitUntil(t, closeTimeout, "only the running instances have a database", func() bool {
-			return len(listDescriptors(t, os.Getpid(), "memfd:sparecast-metadata")) == len(specs)
-		})
+	testenv.WaitUntil(t, closeTimeout, "only the running instances have a database", func() bool {
+		return len(listDescriptors(t, os.Getpid(), "memfd:sparecast-metadata")) == len(specs)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 )
@@ -19,8 +20,8 @@ type guard struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	logger *zap.Logger
-	// isolated receives one value: whether the stopping member can no longer apply an entry or send a message.
-	isolated chan bool
+	// idleTransport receives the stopping member's transport once it can apply no further entry. Otherwise it is closed.
+	idleTransport chan rafthttp.Transporter
 	// stopMainLoop returns once etcd schedules no further entries. It is nil until startServer.
 	stopMainLoop atomic.Pointer[func()]
 }
@@ -32,7 +33,7 @@ const (
 )
 
 func newGuard(logger *slog.Logger) *guard {
-	g := &guard{isolated: make(chan bool, 1)}
+	g := &guard{idleTransport: make(chan rafthttp.Transporter, 1)}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.logger = zap.New(slogCore{LevelEnabler: zap.ErrorLevel, logger: logger}, zap.WithFatalHook(g), zap.WithPanicHook(g))
 	return g
@@ -42,8 +43,14 @@ func newGuard(logger *slog.Logger) *guard {
 // the log runs to its end, so that one continues once it can do no harm.
 func (g *guard) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	g.cancel(fmt.Errorf("etcd: %s: %v", entry.Message, encodeFields(fields)))
-	if entry.Message == closeFailureMessage || (entry.Message == saveFailureMessage && <-g.isolated) {
+	switch entry.Message {
+	case closeFailureMessage:
 		return
+	case saveFailureMessage:
+		if transport := <-g.idleTransport; transport != nil {
+			transport.Stop() // etcd's own call then finds nothing left to stop.
+			return
+		}
 	}
 	// If this is the goroutine that applies entries, the main loop would panic on scheduling one after its end.
 	if stop := g.stopMainLoop.Load(); stop != nil {

@@ -64,8 +64,8 @@ type instance struct {
 	observation  atomic.Pointer[observation]
 	// The result of the last scrub. Both are false before the first.
 	isVerified, isDamaged atomic.Bool
+	isLogDeleted          atomic.Bool
 
-	senders       sync.Map   // Has the types.ID of each member that has sent a request.
 	joinedServers sync.Map   // Has the cluster.ServerID of each member that has been in an observation.
 	admission     sync.Mutex // Serializes the changes of configuration that this member makes as the leader.
 
@@ -146,7 +146,6 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 	peerHandler := peerSockets.monitorStreams(g.ctx, options, polls, probes, routes)
 	i.peers = &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			i.recordSender(r)
 			peerHandler.ServeHTTP(raftResponseWriter{w}, r)
 		}),
 		ReadHeaderTimeout: rafthttp.ConnReadTimeout,

@@ -2,23 +2,25 @@ package etcd
 
 import (
 	"context"
-	"net/http"
+	"reflect"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
-func (i *instance) recordSender(r *http.Request) {
-	if id, err := types.IDFromString(r.Header.Get("X-Server-From")); err == nil {
-		i.senders.Store(id, struct{}{})
-	}
+// getTransport reads an unexported field, because no method of server silences it. PauseSending omits the
+// senders that are not in its configuration yet, and CutPeer makes its shutdown panic.
+func getTransport(server *etcdserver.EtcdServer) rafthttp.Transporter {
+	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("transport")
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(rafthttp.Transporter)
 }
 
-// isolate tells the guard when the member has fallen silent for good. A stopping etcd takes no further
-// entries, but those that it has taken may add a peer, which PauseSending must cover.
+// isolate lets the guard silence the member for good. A stopping etcd takes no further entries, but those
+// that it has taken may add a peer, which panics once the transport has stopped.
 func (i *instance) isolate() {
-	defer close(i.isolated)
+	defer close(i.idleTransport)
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	for isStopping := false; !isStopping || i.server.AppliedIndex() < i.server.CommittedIndex(); {
@@ -33,12 +35,5 @@ func (i *instance) isolate() {
 			return
 		}
 	}
-	i.server.PauseSending()
-	// PauseSending does not cover the answers to a sender that this member has not learned of yet.
-	isIsolated, members := true, i.server.Cluster()
-	for sender := range i.senders.Range {
-		id := sender.(types.ID)
-		isIsolated = isIsolated && (members.Member(id) != nil || i.server.IsIDRemoved(uint64(id)))
-	}
-	i.isolated <- isIsolated
+	i.idleTransport <- getTransport(i.server)
 }

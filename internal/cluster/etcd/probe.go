@@ -36,6 +36,7 @@ func (s *supervisor) probeDisk(ctx context.Context) {
 		if err == nil {
 			_, err = file.WriteAt([]byte{0}, 0)
 		}
+		s.detectDeletedLog()
 		s.probeStart.Store(nil)
 		latency := time.Since(start)
 		if s.options.extraSyncLatency != nil {

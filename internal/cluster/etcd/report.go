@@ -68,7 +68,7 @@ type report struct {
 	Configuration configuration         `json:"configuration,omitempty"`
 	IsCaughtUp    bool                  `json:"is_caught_up,omitempty"` // It has held every commit at some time, and votes.
 	IsLagging     bool                  `json:"is_lagging,omitempty"`   // It has caught up, but not confirmed that within maxConfirmationAge.
-	IsDamaged     bool                  `json:"is_damaged,omitempty"`   // Its log is corrupt, and it cannot be spared for a rejoin.
+	IsDamaged     bool                  `json:"is_damaged,omitempty"`   // Its log is corrupt or deleted. It rejoins once it can be spared.
 	Hash          mvcc.KeyValueHash     `json:"hash,omitzero"`          // Of the database at its last compaction.
 	UsedSize      int64                 `json:"used_size,omitempty"`
 	AppliedIndex  uint64                `json:"applied_index,omitempty"`
@@ -117,6 +117,20 @@ func (rs reports) countIntact() (count int) {
 		}
 	}
 	return count
+}
+
+// canSpareDamaged reports whether the named member may discard its memory and rejoin. Without an intact
+// majority, the damaged members do so one at a time, while all others run.
+func (rs reports) canSpareDamaged(name string, memberCount int) bool {
+	if rs.countIntact() > memberCount/2 {
+		return true
+	}
+	for _, r := range rs {
+		if !r.isReplicating() || (r.IsDamaged && r.Name < name) {
+			return false
+		}
+	}
+	return len(rs) == memberCount && memberCount >= 3
 }
 
 // findConfiguration returns the leader's configuration, or else the newest that any member knows.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,7 +45,7 @@ func (s *supervisor) scrubDisk(i *instance) {
 func (s *supervisor) scrubOnce(i *instance, expectedIndex uint64) error {
 	i.checkpointMutex.Lock()
 	defer i.checkpointMutex.Unlock()
-	if i.ctx.Err() != nil {
+	if s.detectDeletedLog(); i.ctx.Err() != nil || i.isLogDeleted.Load() {
 		return nil
 	}
 	damage := i.verifyFiles(expectedIndex)
@@ -66,11 +67,19 @@ func (s *supervisor) scrubOnce(i *instance, expectedIndex uint64) error {
 	}
 	i.isDamaged.Store(damage != nil)
 	i.isVerified.Store(damage == nil)
-	// Unless a majority is intact without it, this member's memory is needed as a copy.
-	if damage != nil && s.poller.getReports().countIntact() > len(s.options.Members)/2 {
-		return fmt.Errorf("%w to replace its damaged log", errMustRestart)
-	}
 	return nil
+}
+
+// detectDeletedLog is cheap enough to run often. etcd notices no deletion, because writes to an unlinked file succeed.
+func (s *supervisor) detectDeletedLog() {
+	i := s.instance.Load()
+	if i == nil {
+		return
+	}
+	paths, err := listLogFiles(i.directory)
+	if len(paths) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) && i.ctx.Err() == nil && !i.isLogDeleted.Swap(true) {
+		s.reportDamage(fmt.Errorf("the log in %s was deleted", i.directory))
+	}
 }
 
 func (i *instance) verifyFiles(expectedIndex uint64) error {

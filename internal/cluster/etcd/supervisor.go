@@ -22,6 +22,7 @@ const (
 	// A running member stops once a condition has held for this long, which exceeds the age of a report.
 	noQuorumTimeout   = 3 * fastPollInterval
 	excludedTimeout   = 2 * reportTimeout
+	damagedTimeout    = reportTimeout + syncProbeInterval
 	stuckTimeout      = timing.Failover
 	leaderlessTimeout = timing.Session
 	// The delay before a restart doubles with every consecutive local failure.
@@ -69,7 +70,7 @@ func (s *supervisor) getReport() *report {
 		r.ID, r.LeaderID, r.IsCaughtUp = i.id, memberID(i.server.Lead()), i.isCaughtUp()
 		r.IsLagging = r.IsCaughtUp && !i.isReplicating()
 		r.Configuration, r.DatabaseSize, r.UsedSize = observed.configuration, observed.databaseSize, observed.usedSize
-		r.Hash, r.IsDamaged = observed.hash, i.isDamaged.Load()
+		r.Hash, r.IsDamaged = observed.hash, i.isDamaged.Load() || i.isLogDeleted.Load()
 		r.AppliedIndex = i.server.AppliedIndex()
 		r.CommitLatency = time.Duration(s.syncLatency.Load())
 	}
@@ -236,7 +237,7 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 		}
 	}()
 	names := s.options.listMemberNames()
-	var noQuorum, leaderless, excluded, stuck conditionTimer
+	var noQuorum, leaderless, excluded, stuck, damaged, deleted conditionTimer
 	var previousIndex, previousSum uint64
 	removeOldDirectories := sync.OnceFunc(func() { s.disk.removeOthers(i.directory) })
 	for {
@@ -278,6 +279,10 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 			err := fmt.Errorf("the database differs from the majority's at revision %d", self.Hash.Revision)
 			s.reportDamage(err)
 			return err
+		case damaged.measure(self.IsDamaged && latest.canSpareDamaged(self.Name, len(names))) > damagedTimeout:
+			return fmt.Errorf("%w to replace its damaged log", errMustRestart)
+		case deleted.measure(i.isLogDeleted.Load() && latest.countIntact() > 0) > leaderlessTimeout:
+			return fmt.Errorf("%w: its log was deleted", errMustRestart) // A recovery copies the intact one.
 		case stuck.measure(isStuck) > stuckTimeout:
 			return fmt.Errorf("%w: it has stayed at index %d for %v, behind a majority", errMustRestart, self.AppliedIndex, stuckTimeout)
 		case noQuorum.measure(isLeaderless && !latest.canElectLeader()) > noQuorumTimeout:
