@@ -148,6 +148,9 @@ func (s *server) measureLoad(ctx context.Context) {
 		// Repair is no rate that lasts for a retention.
 		repairRate := float64(storage.RepairedBytes-previous.RepairedBytes) / elapsed.Seconds()
 		usage[admission.DiskSpace] = s.computeUsage(0, 0, writeRate-repairRate)[admission.DiskSpace]
+		if storage.LacksSpace { // Refused writes have no rate.
+			usage[admission.DiskSpace] = max(1, usage[admission.DiskSpace])
+		}
 		usage[admission.BufferMemory] = float64(storage.MemoryBytes) / float64(s.capacity.bufferBytes)
 		usage[admission.WriteLatency] = admission.ComputeLatencyShare(computeWriteLatency(previous, storage))
 		usage[admission.CPUQueue] = admission.ComputeLatencyShare(s.pacer.TakeCoreWait())

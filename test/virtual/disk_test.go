@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -28,4 +30,22 @@ func TestUnwritableDiskIsReportedAndPreventsAnotherDrain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDisksThatRefuseSegmentsCountAsUsed(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.StartLoad(Load{Duration: 35 * time.Second})
+		FullDisk.Inject(c, c.Servers[1])
+		FullDisk.Inject(c, c.Servers[2])
+		time.Sleep(18 * time.Second)
+		for _, s := range c.Servers {
+			_, metrics := c.FetchURL(s.URL+"/metrics", time.Second)
+			match := regexp.MustCompile(`sparecast_resource_usage\{resource="disk_space"\} (\S+)`).FindStringSubmatch(metrics)
+			require.NotNil(t, match)
+			usage, err := strconv.ParseFloat(match[1], 64)
+			require.NoError(t, err)
+			require.Greater(t, usage, s.Config.Limits.Utilization)
+		}
+	})
 }

@@ -60,6 +60,8 @@ type Status struct {
 	// UnderReplicated counts the local objects that are not confirmed to have two copies on eligible
 	// servers, or whose local copy waits for its verification.
 	UnderReplicated int
+	// LacksSpace is set while this server's writes fail because too many of the cluster's disks are full.
+	LacksSpace bool
 	// MemoryBytes is the buffer memory in use, without objects that are only cached.
 	MemoryBytes int64
 	Hedges      int64 // Additional requests sent because of a slow server.
@@ -93,6 +95,8 @@ type Replica struct {
 	readHedging   [streamClassCount]hedgeTimer
 	hedgeCount    atomic.Int64
 	replications  latencyMeter
+	// lacksSpaceUntil is a value of monotonic.Now, or 0.
+	lacksSpaceUntil atomic.Int64
 }
 
 func (o *Options) validate() error {
@@ -130,7 +134,7 @@ func Open(options Options) (*Replica, error) {
 		return nil, err
 	}
 	local, err := store.Open(store.Options{
-		Directory: options.Disk, Pool: pool, MaxDiskBytes: options.MaxDiskBytes,
+		Directory: options.Disk, Pool: pool, MaxDiskBytes: options.MaxDiskBytes, MaxHeadroomBytes: store.DefaultFileSize,
 		MaxQueuedBytes: options.MaxMemoryBytes / 2, CanRollBack: options.CanRollBack, Logger: options.Logger,
 	})
 	if err != nil {
@@ -173,7 +177,7 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Status: local, UnderReplicated: max(unverifiedCount, r.repair.countDeficits(local)),
 		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
-		Replications: replicationCount, ReplicationTime: replicationTime,
+		Replications: replicationCount, ReplicationTime: replicationTime, LacksSpace: r.lacksSpace(),
 	}
 }
 

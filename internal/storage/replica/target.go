@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -17,7 +18,8 @@ import (
 type target struct {
 	cluster.Server
 	replica *Replica
-	client  *peerClient // nil for this server.
+	client  *peerClient  // nil for this server.
+	isFull  *atomic.Bool // By the outcome of the latest write to it.
 }
 
 func (t *target) isSuspect() bool { return t.replica.options.Health.IsSuspect(t.ID) }
@@ -82,9 +84,9 @@ func (r *Replica) getTargets() *targetSet {
 	previous, current := r.targets.Load(), &targetSet{targets: map[cluster.ServerID]*target{}}
 	current.view, current.changed = r.options.Membership.GetView()
 	for _, server := range current.view.Servers {
-		t := &target{Server: server, replica: r}
+		t := &target{Server: server, replica: r, isFull: new(atomic.Bool)}
 		if old := previous.targets[server.ID]; old != nil && old.StartRevision == server.StartRevision && old.PeerURL == server.PeerURL {
-			t.client = old.client
+			t.client, t.isFull = old.client, old.isFull
 		} else if server.ID != current.view.Self {
 			t.client = newPeerClient(r, server)
 		}

@@ -115,6 +115,8 @@ type replication struct {
 	class     streamClass
 	outcomes  chan putOutcome // Has room for every put, so a late outcome never blocks.
 	cancels   []func()
+	// onlyWritable, if not nil, gets its put after the first durable copy.
+	onlyWritable *target
 
 	tried    []*target
 	expected []*target // Durable, or pending and not late.
@@ -141,12 +143,14 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 		}
 	}()
 	w.set, w.outcomes = r.getTargets(), make(chan putOutcome, maxPutsPerWrite)
+	w.onlyWritable = w.set.findOnlyWritable()
 	w.startPuts()
 	hedgeDelay := hedging.getDelay(w.ref.Size)
 	timer := time.NewTimer(min(hedgeDelay, writeTimeout))
 	defer timer.Stop()
 	for len(w.durable) < copyCount {
 		if len(w.tried)-len(w.failures) < copyCount {
+			r.recordRefusal(w.failures)
 			return errors.Join(append(w.failures, errors.New("no other server is live"))...)
 		}
 		select {
@@ -165,7 +169,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 				return errors.Join(append(w.failures, fmt.Errorf("timeout after %v", writeTimeout))...)
 			}
 			if len(w.outcomes) == 0 { // Otherwise it is this goroutine that was slow.
-				w.stopExpecting(w.reportLate)
+				w.stopExpecting(func(t *target) bool { return !w.isPostponed(t) && w.reportLate(t) })
 				r.hedgeCount.Add(w.startPuts())
 				hedgeDelay *= 2
 			}
@@ -195,16 +199,30 @@ func (w *replication) startPuts() int64 {
 	for index, t := range w.expected[:min(copyCount, len(w.expected))] {
 		w.ref.Holders[index] = t.ID
 	}
-	outcomes := w.outcomes
 	for _, t := range w.tried[firstIndex:] {
-		w.cancels = append(w.cancels, t.startPut(w.ref, w.content, w.level, w.class, func(err error) { outcomes <- putOutcome{t, err} }))
+		if !w.isPostponed(t) {
+			w.startPut(t)
+		}
 	}
 	return int64(len(w.tried) - firstIndex)
+}
+
+func (w *replication) startPut(t *target) {
+	outcomes := w.outcomes
+	w.cancels = append(w.cancels, t.startPut(w.ref, w.content, w.level, w.class, func(err error) {
+		if err == nil || isFullError(err) {
+			t.isFull.Store(err != nil)
+		}
+		outcomes <- putOutcome{t, err}
+	}))
 }
 
 func (w *replication) recordOutcome(outcome putOutcome) {
 	w.expected = slices.DeleteFunc(w.expected, func(t *target) bool { return t == outcome.target })
 	if outcome.err == nil {
+		if index := slices.IndexFunc(w.tried, w.isPostponed); index >= 0 {
+			w.startPut(w.tried[index])
+		}
 		w.expected, w.durable = append(w.expected, outcome.target), append(w.durable, outcome.target)
 		return
 	}

@@ -82,10 +82,11 @@ func (s *Store) expireEntries(file *logFile) {
 func (s *Store) takeSurplusSpare() *logFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.spares) == 0 || time.Since(s.spares[0].spareSince) < spareLifetime {
+	index := s.countHeadroomSpares()
+	if index == len(s.spares) || time.Since(s.spares[index].spareSince) < spareLifetime {
 		return nil
 	}
-	spare := s.spares[0]
-	s.spares = s.spares[1:]
+	spare := s.spares[index]
+	s.spares = slices.Delete(s.spares, index, index+1)
 	return spare
 }

@@ -42,7 +42,7 @@ func (w *writer) startFile(tail *logTail, firstRequest *putRequest) error {
 	file.userCount = 1
 	s.files[file.id.sequence] = file
 	s.mutex.Unlock()
-	*tail = logTail{file, pageSize}
+	*tail, w.needsHeadroom = logTail{file, pageSize}, true
 	return s.options.Directory.Sync()
 }
 

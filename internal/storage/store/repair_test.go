@@ -1,6 +1,7 @@
 package store
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,5 +95,27 @@ func TestRepairLeavesATenthOfASmallDisk(t *testing.T) {
 		}
 		require.ErrorIs(t, putRepair(t, s, newRef(100, 1, quarterFileSize)), ErrFull)
 		require.NoError(t, <-startPut(t, s, newRef(200, 2, quarterFileSize)))
+	})
+}
+
+func TestSimultaneousRepairsOfAnObjectWriteOneCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfstest.NewDisk(0)
+		s, outcomes := openStore(t, disk.Mount(), 0), make(chan error)
+		for _, diskError := range []error{syscall.EIO, nil} {
+			disk.SetHook(func(vfstest.Operation) error { time.Sleep(10 * time.Millisecond); return diskError })
+			// Object 1 is repeated during its batch, and object 2 within one.
+			nonces := []uint64{1, 1, 2, 2}
+			for _, nonce := range nonces {
+				go func() { outcomes <- putRepair(t, s, newRef(nonce, 1, 100)) }()
+				time.Sleep(time.Millisecond)
+			}
+			for range nonces {
+				require.ErrorIs(t, <-outcomes, diskError)
+			}
+			time.Sleep(time.Second)
+		}
+		requireStored(t, s, newRef(1, 1, 100), newRef(2, 1, 100))
+		require.EqualValues(t, 2, s.GetStatus().Writes)
 	})
 }

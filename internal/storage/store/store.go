@@ -43,6 +43,8 @@ type Options struct {
 	FileSize int
 	// MaxDiskBytes is at least 2*FileSize, or 0 for the filesystem's capacity.
 	MaxDiskBytes int64
+	// MaxHeadroomBytes bounds the spare files that are allocated before they are needed.
+	MaxHeadroomBytes int64
 	// MaxQueuedBytes bounds the buffer memory that waits for the disk. Half of it is reserved for the highest level.
 	MaxQueuedBytes int64
 	// CanRollBack, if set, reports whether a release that counts each file as DefaultFileSize may open the directory next.

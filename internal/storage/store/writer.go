@@ -104,6 +104,7 @@ type writer struct {
 	sequence                uint64 // The highest in use.
 	newTail, repairTail     logTail
 	sizer                   batchSizer
+	needsHeadroom           bool // A file has been started since allocateHeadroom.
 	failure                 error
 	firstFailedAt, failedAt time.Time // Of the current series of failures.
 
@@ -136,10 +137,9 @@ func (w *writer) run() {
 		if s.isUnfitForRepairs(w.repairTail.file) {
 			s.sealFile(&w.repairTail)
 		}
-		for remaining := requests; len(remaining) > 0; {
-			count, err := w.commitBatch(remaining)
-			s.completeRequests(remaining[:count], err)
-			remaining = remaining[count:]
+		w.commitRequests(requests)
+		if w.needsHeadroom && w.failure == nil {
+			w.allocateHeadroom()
 		}
 		clear(requests)
 		if len(requests) > 0 && !isBacklogged {
@@ -165,6 +165,41 @@ func (s *Store) takeRequests(requests []*putRequest, maxSize int) (_ []*putReque
 		s.completeRequests(overdue, fmt.Errorf("%w: the put has waited for %v", ErrBusy, QueueTimeout))
 	}
 	return requests, item != nil, closed
+}
+
+// commitRequests completes requests. It writes a repaired object once, although all its holders send it at the same time.
+func (w *writer) commitRequests(requests []*putRequest) {
+	s, isRepaired := w.store, map[object.Key]bool{}
+	var duplicates []*putRequest
+	requests = slices.DeleteFunc(requests, func(r *putRequest) bool {
+		isDuplicate := r.isRepair && (isRepaired[r.ref.Key] || s.hasSafeCopy(r.ref))
+		if isDuplicate {
+			duplicates = append(duplicates, r)
+		} else if r.isRepair {
+			isRepaired[r.ref.Key] = true
+		}
+		return isDuplicate
+	})
+	for len(requests) > 0 {
+		count, err := w.commitBatch(requests)
+		s.completeRequests(requests[:count], err)
+		requests = requests[count:]
+	}
+	for duplicate := range slices.Chunk(duplicates, 1) {
+		var err error
+		if !s.hasSafeCopy(duplicate[0].ref) {
+			_, err = w.commitBatch(duplicate)
+		}
+		s.completeRequests(duplicate, err)
+	}
+}
+
+// hasSafeCopy reports whether ref is durable on a disk that is not failing.
+func (s *Store) hasSafeCopy(ref object.Ref) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file, _ := s.findEntry(ref)
+	return file != nil && !s.isFailing()
 }
 
 // commitBatch writes the first count requests, or fails them.
