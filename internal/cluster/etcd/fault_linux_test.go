@@ -10,8 +10,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sys/unix"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -61,6 +63,28 @@ func TestFailedInstanceReleasesItsDatabase(t *testing.T) {
 
 func TestFailedJoinReleasesItsDatabase(t *testing.T) {
 	t.Parallel()
+	runFailedJoin(t, saveFailureMessage, func(failing *instance, _ []*testServer) { failLogWrites(t, failing) })
+}
+
+func TestFailedSnapshotReleasesItsDatabase(t *testing.T) {
+	t.Parallel()
+	runFailedJoin(t, snapshotFailureMessage, func(failing *instance, others []*testServer) {
+		for index := range 250 { // etcd shortens its log in memory every 100 entries.
+			commitUntilApplied(t, others[0], kvtest.NewPut(fmt.Sprint("key/", index), 0, "value"))
+		}
+		// Directories take the names that the snapshot's file can have.
+		source := others[0].supervisor.instance.Load().server
+		for term := range source.Term() + 4 {
+			for index := range source.AppliedIndex() + 200 {
+				name := fmt.Sprintf("%016x-%016x.snap", term, index)
+				require.NoError(t, os.Mkdir(filepath.Join(datadir.ToSnapDir(getRuntimeDirectory(failing.directory)), name), 0o700))
+			}
+		}
+	}, func(o *Options) { o.retainedEntryCount = 1 })
+}
+
+// runFailedJoin calls injectFailure before a joining member has received a message.
+func runFailedJoin(t *testing.T, expectedCause string, injectFailure func(failing *instance, others []*testServer), modifiers ...func(*Options)) {
 	if os.Getenv("TEST_HAS_OWN_PROCESS") == "" { // Other tests' databases must not be counted.
 		command := testenv.NewTestCommand(t)
 		command.Env = append(command.Env, "TEST_HAS_OWN_PROCESS=1")
@@ -71,31 +95,35 @@ func TestFailedJoinReleasesItsDatabase(t *testing.T) {
 	specs := createSpecs(t, 3)
 	var raftTraffic gate
 	raftTraffic.insertProxy(t, &specs[2].EtcdPeerListenAddress)
-	servers := startServers(t, specs)
+	servers := startServers(t, specs, modifiers...)
 	waitUntilHealthy(t, servers[0].Store)
 	servers[2].stop()
 	testenv.WaitUntil(t, testTimeout, "the member has no vote", func() bool { return servers[0].GetStatus().Members[2].IsLearner })
 
-	// The first write of the joining member's log fails.
 	raftTraffic.Lock()
 	joining := startServer(t, specs[2]).supervisor
 	var failing *instance
 	testenv.WaitUntil(t, testTimeout, "the member runs", func() bool { failing = joining.instance.Load(); return failing != nil })
-	fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
-	require.NoError(t, err)
-	defer fullDevice.Close()
-	paths, err := listLogFiles(failing.directory)
-	require.NoError(t, err)
-	for _, descriptor := range listDescriptors(t, os.Getpid(), paths[0]) {
-		require.NoError(t, unix.Dup3(int(fullDevice.Fd()), descriptor, unix.O_CLOEXEC))
-	}
+	injectFailure(failing, servers[:2])
 	raftTraffic.Unlock()
 	waitUntilHealthy(t, servers[0].Store)
-	require.ErrorContains(t, context.Cause(failing.ctx), saveFailureMessage)
+	require.ErrorContains(t, context.Cause(failing.ctx), expectedCause)
 
 	testenv.WaitUntil(t, closeTimeout, "only the running instances have a database", func() bool {
 		return len(listDescriptors(t, os.Getpid(), "memfd:sparecast-metadata")) == len(specs)
 	})
+}
+
+// failLogWrites makes the next write of i's log fail.
+func failLogWrites(t *testing.T, i *instance) {
+	fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer fullDevice.Close()
+	paths, err := listLogFiles(i.directory)
+	require.NoError(t, err)
+	for _, descriptor := range listDescriptors(t, os.Getpid(), paths[0]) {
+		require.NoError(t, unix.Dup3(int(fullDevice.Fd()), descriptor, unix.O_CLOEXEC))
+	}
 }
 
 // listDescriptors returns the file descriptors of a process whose path contains substring.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 )
@@ -20,20 +20,21 @@ type guard struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	logger *zap.Logger
-	// idleTransport receives the stopping member's transport once it can apply no further entry. Otherwise it is closed.
-	idleTransport chan rafthttp.Transporter
+	// isolate returns once the member can no longer take an entry or a snapshot, or send a message. startServer sets it.
+	isolate func()
 	// stopMainLoop returns once etcd schedules no further entries. It is nil until startServer.
 	stopMainLoop atomic.Pointer[func()]
 }
 
 // etcd's messages for the failures of its log.
 const (
-	saveFailureMessage  = "failed to save Raft hard state and entries"
-	closeFailureMessage = "failed to close Raft storage"
+	saveFailureMessage     = "failed to save Raft hard state and entries"
+	snapshotFailureMessage = "failed to save Raft snapshot"
+	closeFailureMessage    = "failed to close Raft storage"
 )
 
 func newGuard(logger *slog.Logger) *guard {
-	g := &guard{idleTransport: make(chan rafthttp.Transporter, 1)}
+	g := &guard{}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.logger = zap.New(slogCore{LevelEnabler: zap.ErrorLevel, logger: logger}, zap.WithFatalHook(g), zap.WithPanicHook(g))
 	return g
@@ -46,11 +47,9 @@ func (g *guard) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	switch entry.Message {
 	case closeFailureMessage:
 		return
-	case saveFailureMessage:
-		if transport := <-g.idleTransport; transport != nil {
-			transport.Stop() // etcd's own call then finds nothing left to stop.
-			return
-		}
+	case saveFailureMessage, snapshotFailureMessage, "failed to sync Raft snapshot", "failed to release Raft wal":
+		g.isolate()
+		return
 	}
 	// If this is the goroutine that applies entries, the main loop would panic on scheduling one after its end.
 	if stop := g.stopMainLoop.Load(); stop != nil {
@@ -59,7 +58,8 @@ func (g *guard) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	runtime.Goexit()
 }
 
-func (g *guard) startServer(server *etcdserver.EtcdServer) {
+// startServer takes the mutex that is held while a received snapshot is linked.
+func (g *guard) startServer(server *etcdserver.EtcdServer, snapshotMutex *sync.Mutex) {
 	started := make(chan struct{})
 	defer close(started)
 	g.stopMainLoop.Store(new(func() {
@@ -67,6 +67,13 @@ func (g *guard) startServer(server *etcdserver.EtcdServer) {
 		go server.HardStop()
 		<-server.StoppingNotify()
 	}))
+	transport := wrapTransport(server)
+	g.isolate = func() {
+		transport.isIsolated.Store(true)
+		snapshotMutex.Lock()
+		defer snapshotMutex.Unlock()
+		(*g.stopMainLoop.Load())()
+	}
 	server.Start()
 }
 

@@ -135,7 +135,7 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), peerSockets.Close(), clientListener.Close())
 	}
 	i.updateObservation()
-	g.startServer(i.server)
+	g.startServer(i.server, &i.checkpointMutex)
 	i.kv = v3rpc.NewKVServer(i.server)
 	i.clients = v3rpc.Server(i.server, serverTLS, interceptPanics, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
@@ -189,7 +189,6 @@ func (i *instance) close() {
 	_ = i.peers.Close()
 	_, _ = i.peerSockets.Close(), i.clientSockets.Close() // The servers close them only once they serve.
 	go i.clients.Stop()
-	go i.isolate()
 	// Even if HardStop blocks, it ends the loop that consumes Raft's output, so the member falls silent.
 	stopped := make(chan struct{})
 	go func() {
