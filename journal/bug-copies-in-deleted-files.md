@@ -8,6 +8,6 @@
 
 **Fix.** Each sync and read checks the link count afterwards. The disk then counts as failing, and repair replaces its copies. A filesystem that reports no link counts is exempt.
 
-**Cost.** One `fstat` per sync and read. The files of the server's etcd member are not checked.
+**Cost.** One `fstat` per sync and read. The server's etcd member has [its own check](bug-deleted-etcd-log.md).
 
 **Test.** `TestDeletedDirectoryConfirmsNoCopy`.

@@ -1,17 +1,18 @@
-# A fast rolling restart fills small disks (a limit)
+# A rolling restart filled the disks
 
-**Found by** an independent test of storage, by a model. It remains from [the missing expiry](bug-no-expiry-after-restart.md).
+**Found by** an independent test of storage, by a model. 0.3.0 has it too.
 
-**How it shows.** Five disks of 640 MiB are 60 to 70% full, and each server is drained and restarted as soon as the previous one is ready. In a repeat, every server logged a full disk,
-and the fourth drain took 109 s instead of 4. No upload failed, and the slowest took 1.2 s.
+**How it showed.** Three disks of 256 MiB carried the load that admission allows, 55%. Draining and restarting each server took them to 100%.
+Drains took up to 98 s, and three or four uploads got 503 "disk is full", in both runs. Five servers reached 90% and refused nothing.
 
-**Cause**, from the code. Each drain gives the server's objects a third copy, and nothing removes it when the server returns. Repair stops at nine of ten files, and the drain then waits for objects to expire.
+**Cause.** Both holders of an object repair it, in the same order and to the same server. The store ignored a put only if the object was already durable, so it wrote most of them twice.
+The first guess blamed the third copies, and called this a limit. Those explain only 1.5 times 55%.
 
-**Options**, neither built.
+**Fix.** The writer leaves out a repair whose object is durable or in the same batch, and confirms it with that copy. If that write has failed, it tries its own.
 
-- A larger reserve for new objects. After a real failure of one of three servers, repair needs 80% of the other disks, so it would leave objects with one copy.
-- Deleting surplus copies. Only expiry deletes today, and a file is freed only with its last object. Holders would have to agree on which copy goes.
+**Result.** In a run with stops of 30 s, no upload was refused, and every drain took under 2 s. The fullest disk reached 91%, which includes [spare files](bug-no-headroom-beside-reserve.md).
+Third copies still stay until they expire.
 
-**Workaround.** Wait for `retention` between servers.
+**Cost.** One more lookup per repaired object.
 
-**Test.** None, because no promise was seen to break. In virtual time, where a run takes a minute, the fifth drain took 78 s, the slowest source 2.3 s, and no job missed its deadline.
+**Test.** `TestSimultaneousRepairsOfAnObjectWriteOneCopy`.

@@ -33,10 +33,11 @@ func TestDeletedLogsOfRunningMembersAreReplacedWithoutAScrub(t *testing.T) {
 				instances = append(instances, waitForVerifiedInstance(t, server, nil))
 			}
 			for _, i := range instances[:deletedCount] {
-				require.NoError(t, os.RemoveAll(i.directory))
+				require.NoError(t, os.Rename(i.directory, t.TempDir()+"/deleted")) // Unlike a removal, it cannot race with the member.
 			}
 			for index, i := range instances[:deletedCount] {
 				waitForVerifiedInstance(t, servers[index], i)
+				require.Positive(t, servers[index].supervisor.damageCount.Load())
 			}
 			for _, server := range servers {
 				server.stop()

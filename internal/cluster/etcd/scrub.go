@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -77,8 +79,12 @@ func (s *supervisor) detectDeletedLog() {
 		return
 	}
 	paths, err := listLogFiles(i.directory)
-	if len(paths) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) && i.ctx.Err() == nil && !i.isLogDeleted.Swap(true) {
-		s.reportDamage(fmt.Errorf("the log in %s was deleted", i.directory))
+	if len(paths) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) && i.ctx.Err() == nil {
+		// etcd lists this directory every 30 s, and fails without it, which would discard the member's memory.
+		_ = os.MkdirAll(datadir.ToSnapDir(getRuntimeDirectory(i.directory)), 0o700)
+		if !i.isLogDeleted.Swap(true) {
+			s.reportDamage(fmt.Errorf("the log in %s was deleted", i.directory))
+		}
 	}
 }
 
