@@ -41,6 +41,9 @@ In every run with late sources the load tool's timers were 1 to 4 s late too. Th
 **Cost.** Shedding starts sooner and lasts for up to 40 s; see `capacity_share`. A request on a busy machine yields once more; that was not measured.
 
 **Open.** Starvation during a flood still made sources late in three of five runs with the takeover's fix or on all cores. I infer that on servers of one core the refused publishers and their viewers use the room for a failure.
+One cause has since been fixed: [the flood was admitted after the starvation](bug-outage-admits-flood.md). With that, and the load tool on its own cores, a run at half scale no longer collapsed, but sources saved up to 12 s after the loops were still seen late.
+In that time thousands of playlist requests per second got no response; I infer that their new connections waited for the limit on handshakes.
+The test itself still collapses on four cores. There the load tool takes 1.8 cores, partly from the servers, and a third of that is TLS handshakes. About every upload had a canceled attempt, which closes its connection.
 The other cases still have late appends. RTMP and SRT streams do not pass the queues, and shards are still placed by count.
 
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.

@@ -59,6 +59,8 @@ type Sample struct {
 	ServerCount int // Registered servers.
 	// IsDegraded is set while any of them has failed or drains, once the others have taken over its channels.
 	IsDegraded bool
+	// IsOutOfService is set while this server has no quorum or is slow, and so does not do its channels' work.
+	IsOutOfService bool
 }
 
 // Controller admits the channels of the shards that this server owns. A channel counts from its
@@ -104,7 +106,7 @@ func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	for _, r := range c.reservations {
 		c.totalEstimate.add(r.estimate, 1)
 	}
-	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU, sample.ForeignCPU})
+	c.model.addMeasurement(measurement{sample.Usage, c.liveEstimate, sample.ViewerCPU, sample.ForeignCPU, sample.IsOutOfService})
 }
 
 // Admit reserves room for a channel, or returns an error that wraps channel.ErrOverloaded.

@@ -28,12 +28,21 @@ const (
 type usageModel struct {
 	window  [windowLength]measurement // Newest last.
 	history [historyLength]windowMean
+	// lastRepresentative is the latest mean without a measurement that understates the demand.
+	lastRepresentative windowMean
 }
 
 type measurement struct {
 	usage                 Usage
 	estimate              Usage // Sum over the live channels.
 	viewerCPU, foreignCPU float64
+	isOutOfService        bool
+}
+
+// understatesDemand reports whether the server could not use what its channels need.
+func (m *measurement) understatesDemand() bool {
+	hasQueue := m.usage[WriteLatency]+m.usage[CPUQueue] > ComputeLatencyShare(writelatency.Queued)
+	return m.isOutOfService || hasQueue && m.foreignCPU >= minStarvedShare
 }
 
 type windowMean struct {
@@ -48,7 +57,9 @@ func (m *usageModel) addMeasurement(newest measurement) {
 	m.window[windowLength-1] = newest
 	var mean windowMean
 	var viewerCPU float64
+	isRepresentative := true
 	for _, sample := range m.window {
+		isRepresentative = isRepresentative && !sample.understatesDemand()
 		mean.estimate.add(sample.estimate, weight)
 		mean.excess.add(sample.usage, weight)
 		viewerCPU += weight * sample.viewerCPU
@@ -57,6 +68,15 @@ func (m *usageModel) addMeasurement(newest measurement) {
 	mean.excess.add(mean.estimate, -1)
 	// viewerCPU is an upper bound, so it must not hide the excess that channels usually have.
 	mean.excess[CPU] = max(mean.excess[CPU]-viewerCPU, min(mean.excess[CPU], usualExcess*mean.estimate[CPU]))
+	if isRepresentative {
+		m.lastRepresentative = mean
+	}
+	// An outage must not make the channels look cheap, or the starts that have waited for its end would all be admitted.
+	for resource := range firstQueueResource {
+		if known := &m.lastRepresentative; mean.excess[resource] < known.excess[resource] {
+			mean.estimate[resource], mean.excess[resource] = known.estimate[resource], known.excess[resource]
+		}
+	}
 	copy(m.history[:], m.history[1:])
 	m.history[historyLength-1] = mean
 }

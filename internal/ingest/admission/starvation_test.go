@@ -33,6 +33,27 @@ func TestFloodIsBoundedByTheCoresThatOthersLeave(t *testing.T) {
 	}
 }
 
+func TestOutageMakesNoRoomForAFlood(t *testing.T) {
+	for name, outage := range map[string]Sample{
+		"no quorum":  {IsOutOfService: true},
+		"starvation": {Usage: Usage{CPU: 0.1, CPUQueue: 0.2}, ForeignCPU: 0.9},
+	} {
+		m := newModel(t, 10_000, 0.8)
+		m.live = make([]LiveChannel, 300)
+		m.advance(time.Minute, Usage{CPU: 0.6})
+		outage.Channels = m.live
+		m.addSamples(8*time.Second, outage)
+		for range windowLength + historyLength {
+			m.advance(SampleInterval, Usage{CPU: 0.6})
+			count, _ := m.admitUntilRefused(Request{}, true)
+			require.Zero(t, count, name)
+		}
+		m.advance(4*time.Second, Usage{CPU: 0.3})
+		count, _ := m.admitUntilRefused(Request{}, true)
+		require.InDelta(t, 300, count, 1, "a server in service must still learn that its channels are cheaper")
+	}
+}
+
 func TestStandingCPUQueueRefusesAndSheds(t *testing.T) {
 	m := newModel(t, 10_000, 0.8)
 	queued := Sample{Usage: Usage{CPUQueue: ComputeLatencyShare(time.Second)}}
