@@ -6,4 +6,5 @@
 - **Fix.** Audio that agrees with the video is mapped before the decision, and the lowest lead so far is subtracted.
 - **Cost.** After a backlog, a jump of the video alone that is no longer than that backlog counts as dropped frames.
 - **Test.** `TestVideoLossAfterAStallKeepsItsAudio`, `TestDroppedVideoBacklogKeepsItsAudio`.
-- **Still open.** Seeds 1018 and 1131 of the second test, 2 of 1,200, lose up to 0.75 s of sound. Their audio is sent in groups and about 1 s late; the cause is not traced (`TestDroppedVideoBacklogKeepsLateAudio`).
+- **Second fix.** Audio that was 1 s late and sent in groups still lost up to 0.75 s. The wait for audio is measured in the video's time, so a dropped backlog ended it at once.
+  Such a gap no longer counts. If the audio has really stopped, that segment waits longer by the gap (`TestDroppedVideoBacklogKeepsLateAudio`; the second test passes 3,000 seeds).

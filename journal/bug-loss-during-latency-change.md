@@ -7,7 +7,28 @@
 - **Cost.** A jump of up to 1 s is missed if it coincides with a loss or a changing latency. Of 900 small video jumps in streams with still periods, 19 are missed instead of 13.
 - **Test.** `TestLossDuringALatencyChangeMovesNoAudio`, `TestFalseCorrectionEndsWithTheLatency` (all pass with `-seeds 500`).
 
+## Long losses
+
+- **Found by** an independent comparison of releases, by a model: 7 of 80 seeded RTMP streams with delays and losses came out worse than in 0.3.0, with the sound up to 0.6 s off for 20 s.
+- **Cause.** The latency rose while seconds of frames were missing. A loss in both tracks counted as invalid timestamps, and a keyframe inside a loss as a still period. Either allowed any correction.
+- **Fix.** Both exemptions are gone. Forward steps justify a correction only if the sum of the early ones can explain the size of the change.
+- **Cost.** A jump under about 1.5 s is missed if it falls into a loss or a still period in which only keyframes arrive: 7 of 150 small video jumps with still periods, instead of 5.
+- **Test.** `TestLongLossDuringALatencyChangeKeepsTheSync`, `TestTwoCloseJumpsOfTheVideoAreRealigned`.
+
+The segmenters of four commits got the same simulated streams, 400 of each kind, with up to four faults each. These have more than 0.15 s of sound lost or out of sync:
+
+| Kind | 90693ca | 0.3.0 | f40ed0a | Fixed | Of those, worse than 0.3.0 |
+| --- | --- | --- | --- | --- | --- |
+| Gradual delay; the sender drops frames but no keyframe | 112 | 10 | 43 | 0 | 0 |
+| The same with overlapping losses of either track, 10 to 60 fps, MPEG-TS | 109 | 28 | 38 | 9 | 4 |
+| The same with a sudden delay | 108 | 39 | 124 | 25 | 15 |
+| Jumps of the video | 400 | 81 | 28 | 28 | 9 |
+| A jump inside a loss | 400 | 331 | 172 | 172 | 3 |
+| A jump while a track is delayed | 400 | 69 | 155 | 157 | 118 |
+
+The last row is [open](bug-one-track-jump.md#still-open).
+
 ## Still open
 
-If the latency changes suddenly during the loss or during a still period, or if a group of audio hides the loss, the frames arrive in the order of a jump.
+If the latency changes suddenly during the loss or during a still period, if losses of both tracks overlap in part, or if a group of audio hides the loss, the frames can arrive in the order of a jump.
 The sound is then moved until the latency ends (`TestLossAtASuddenLatencyChangeMovesNoAudio`). Only the time of arrival could tell the two apart, and the segmenter has no clock.

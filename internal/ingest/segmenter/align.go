@@ -41,14 +41,14 @@ type openSteps struct {
 	alternatives []int64
 	// netStep is the sum of the audio's steps minus that of the video's.
 	netStep int64
-	// mayRaiseSkew and mayLowerSkew are set by a step that took another time to arrive than lost frames do.
-	mayRaiseSkew, mayLowerSkew bool
-	// hasStillPeriod is set by consecutive gaps in the video, which blur those times.
-	hasStillPeriod bool
-	// hasOtherStep is set by any step but the gaps before and after an isolated keyframe.
-	hasOtherStep bool
-	// isInvalid is set if a step goes back, or exceeds the time that it took by more than maxAudioWait.
-	isInvalid bool
+	// netEarlyStep is that sum over the steps that may have arrived sooner than after lost frames.
+	netEarlyStep int64
+	// hasEarlyStep is set if one has arrived so much sooner that no group of audio frames explains it.
+	hasEarlyStep bool
+	// hasStillPeriod is set by consecutive gaps in the video, which blur the times of arrival. Those around
+	// a keyframe do not count, because a congested sender drops all other frames.
+	hasStillPeriod  bool
+	hasBackwardStep bool
 }
 
 func (a *alignment) insertAlternatives(index int, corrections ...int64) {
@@ -56,12 +56,15 @@ func (a *alignment) insertAlternatives(index int, corrections ...int64) {
 	a.alternatives = a.alternatives[:min(len(a.alternatives), maxAlternativeCount)]
 }
 
-// classifyStep takes a step of one track during which the other advanced by elapsedTicks, and updates isInvalid.
-// It reports whether the frame after the step may have arrived earlier or later than it would after a loss.
-func (a *alignment) classifyStep(step, elapsedTicks int64, clock *videoClock) (isEarly, isLate bool) {
-	a.isInvalid = a.isInvalid || step < 0 || step-elapsedTicks > maxAudioWait
+// recordStep takes a step of one track during which the other advanced by elapsedTicks. sign is 1 for the audio,
+// whose jump raises the skew, and -1 for the video.
+func (a *alignment) recordStep(sign, step, elapsedTicks int64, clock *videoClock) {
+	a.netStep, a.hasBackwardStep = a.netStep+sign*step, a.hasBackwardStep || step < 0
 	usualTicks := a.usual.groupTicks + 2*clock.frameTicks + maxJitter/2
-	return step >= minJumpTicks && elapsedTicks <= max(usualTicks, step*2/3-usualTicks), elapsedTicks > step*4/3+usualTicks
+	isEarly := elapsedTicks <= max(step*2/3-usualTicks, step-maxAudioWait)
+	if step >= minJumpTicks && (isEarly || elapsedTicks <= usualTicks) {
+		a.netEarlyStep, a.hasEarlyStep = a.netEarlyStep+sign*step, a.hasEarlyStep || isEarly
+	}
 }
 
 func (a *alignment) restartWindow(now int64) {
@@ -71,25 +74,26 @@ func (a *alignment) restartWindow(now int64) {
 
 // observeVideo is called after each video frame has advanced clock.
 func (a *audioTrack) observeVideo(clock *videoClock, step videoStep, isKeyframe bool) {
-	adjoinsKeyframe := isKeyframe && !step.followsGap || a.followsKeyframe && step.followsGap
+	isStill := step.followsGap && !a.followsKeyframe
+	continuesLoss := step.followsGap && a.followsKeyframe && step.excess > maxJitter
 	a.followsKeyframe = isKeyframe
 	if a.laterFrameCount < 2 {
 		a.latestArrivalTime, a.laterFrameCount = clock.getTime(), a.laterFrameCount+1
+	} else if step.isIrregular && !step.isJump && !step.followsGap { // A dropped backlog takes no time.
+		a.latestArrivalTime += max(0, step.excess)
 	}
 	arrivedTicks := a.ticksSinceVideo + a.ticksBeforeVideo // MPEG-TS reveals the frame before a gap only after the gap's audio.
 	a.ticksBeforeVideo, a.ticksSinceVideo = a.ticksSinceVideo, 0
 	if step.isPause {
 		a.restartWindow(clock.getTime())
-	} else if step.isIrregular {
+	} else if step.isIrregular || continuesLoss {
 		a.restartWindow(clock.getTime())
 		if len(a.alternatives) == 0 {
 			a.videoStepStart = step.startPTS
 		}
 		a.insertAlternatives(len(a.alternatives), a.correction+step.excess)
-		isEarly, isLate := a.classifyStep(step.excess, arrivedTicks, clock)
-		a.mayLowerSkew, a.mayRaiseSkew = a.mayLowerSkew || isEarly, a.mayRaiseSkew || isLate
-		a.netStep, a.hasStillPeriod = a.netStep-step.excess, a.hasStillPeriod || step.followsGap
-		a.hasOtherStep = a.hasOtherStep || !adjoinsKeyframe || step.isJump
+		a.recordStep(-1, step.excess, arrivedTicks, clock)
+		a.hasStillPeriod = a.hasStillPeriod || isStill
 	} else if peak := a.meter.addVideoFrame(clock.getTime(), a.inputEnd); peak.exists && clock.getTime()-a.arrivalTime < skewWindow/2 { // Audio may stop inside a group.
 		a.peak = peak
 		if a.isMapped && len(a.alternatives) == 0 && !slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep) {
@@ -132,8 +136,7 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 	}
 	if frame.hasStep() {
 		a.insertAlternatives(0, a.offset-clock.offset-frame.step, a.correction-frame.step)
-		isEarly, _ := a.classifyStep(frame.step, frame.arrivalStep, clock)
-		a.netStep, a.mayRaiseSkew, a.hasOtherStep = a.netStep+frame.step, a.mayRaiseSkew || isEarly, true
+		a.recordStep(1, frame.step, frame.arrivalStep, clock)
 	}
 	if isMeasured {
 		a.confirmCorrection(clock)
@@ -187,12 +190,15 @@ func (a *audioTrack) confirmCorrection(clock *videoClock) {
 func (a *alignment) chooseCorrection(peak, low, high, maxError int64) int64 {
 	candidates, isLatency := []int64{a.confirmed, 0}, a.isLatencyChange(low+a.confirmed, high+a.confirmed)
 	if !isLatency {
-		candidates = append(append(candidates, a.correction), a.alternatives...)
+		candidates = append(append(append(candidates, a.correction), a.alternatives...), a.confirmed-a.netStep)
 	}
 	for _, correction := range candidates {
 		if a.usual.getError(low+correction, high+correction) == 0 {
 			return correction
 		}
+	}
+	if !a.hasEarlyStep && a.hasOnlyEvenGaps() { // No jump can have coincided with lost frames.
+		maxError = max(maxError, maxAudioWait)
 	}
 	// Without a step, audio that leads further only shows a longer delay of the video.
 	if isLatency || a.usual.getError(low+a.confirmed, high+a.confirmed) <= maxError || len(a.alternatives) == 0 && high+a.confirmed > a.usual.high {
@@ -201,16 +207,27 @@ func (a *alignment) chooseCorrection(peak, low, high, maxError int64) int64 {
 	return a.usual.latest - peak
 }
 
+// hasOnlyEvenGaps reports whether steps are open, and all go forward between evenly spaced frames.
+func (a *alignment) hasOnlyEvenGaps() bool {
+	return len(a.alternatives) > 0 && !a.hasBackwardStep && !a.hasStillPeriod
+}
+
 // isLatencyChange reports whether the open steps count as lost frames, even if the skew, which is between low and high,
 // is unusual. Where both a jump and a change of the latency explain that, the timestamps count.
 func (a *alignment) isLatencyChange(low, high int64) bool {
-	if len(a.alternatives) == 0 || !a.usual.isMeasured || a.isInvalid || a.usual.low-high > maxAudioSkew/2 {
+	if len(a.alternatives) == 0 || !a.usual.isMeasured || a.hasBackwardStep || a.usual.low-high > maxAudioSkew/2 {
 		return false
 	}
-	mayBeJump := getDistance(a.netStep, 0) > 3*maxJitter/2 && (a.mayRaiseSkew && low > a.usual.high || a.mayLowerSkew && high < a.usual.low)
-	// A congested sender delays its video, and drops all frames between keyframes.
-	isCongested := a.hasStillPeriod && !a.hasOtherStep && low > a.usual.high
-	return a.usual.isChanging || isCongested || !mayBeJump && !a.hasStillPeriod
+	// A jump changes the skew by its step, or by the part of it that took no time.
+	low, high = low-a.usual.high, high-a.usual.low
+	explainsChange := func(least, most int64) bool {
+		return getDistance(most, 0) >= minJumpTicks && low <= max(least, most) && high >= min(least, most)
+	}
+	mayBeJump := getDistance(a.netStep, 0) > 3*maxJitter/2 && (explainsChange(a.netEarlyStep/3, a.netEarlyStep) || a.hasEarlyStep && explainsChange(a.netStep, a.netStep))
+	if mayBeJump && max(low, -high) > maxAudioWait { // No latency changes so fast.
+		return false
+	}
+	return a.usual.isChanging || !mayBeJump && !a.hasStillPeriod
 }
 
 // getRun returns the unmapped frames up to the next step.

@@ -82,6 +82,49 @@ func TestDelayedVideoWithOnlyKeyframesMovesNoAudio(t *testing.T) {
 	}
 }
 
+// The latency rises while frames are missing, so the first window after the loss has an unusual skew.
+func TestLongLossDuringALatencyChangeKeepsTheSync(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+4**seedCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 31))
+		change, delayedTrack := latencyChange{random.Int64N(9 * second / 10), 3 * second, 10 * second}, audioTrack+random.IntN(2)
+		lossStart, lossTicks := faultTicks-2*second+random.Int64N(5*second), second/2+random.Int64N(3*second)
+		lostTracks := videoTrack + random.IntN(2)
+		frames := slices.DeleteFunc(change.applyTo(newStalledModel(30, 0, false, false), delayedTrack, videoTrack, 0, 0), func(f modelFrame) bool {
+			return f.isIn(lostTracks) && !f.isKeyframe && f.captureTime > lossStart && f.captureTime < lossStart+lossTicks
+		})
+		checkStalledStream(t, frames, second/10, fmt.Sprintf("seed %d, %+v of track %d, tracks %d lose %d ticks at %d", seed, change, delayedTrack, lostTracks, lossTicks, lossStart))
+	}
+}
+
+// No window lies between the jumps, so only the sum of their steps restores the skew.
+func TestTwoCloseJumpsOfTheVideoAreRealigned(t *testing.T) {
+	t.Parallel()
+	frames := newStalledModel(30, 0, false, false)
+	for index, frame := range frames {
+		if !frame.isAudio && frame.captureTime >= faultTicks+9*second/10 {
+			frames[index].step = -second / 6
+		} else if !frame.isAudio && frame.captureTime >= faultTicks {
+			frames[index].step = -2 * second / 3
+		}
+	}
+	assert.Zero(t, measureSyncError(t, frames))
+}
+
+// A sender that drops a part of its backlog sends the same timestamps in the same order.
+func TestJumpOfADelayedTrackIsRealigned(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the sound has moved", func(t *testing.T) {
+		frames := latencyChange{second, 3 * second, 10 * second}.applyTo(newStalledModel(30, 0, false, false), videoTrack, videoTrack, 0, 0)
+		for index, frame := range frames {
+			if !frame.isAudio && frame.captureTime >= faultTicks+5*second {
+				frames[index].step = second / 2
+			}
+		}
+		assert.Zero(t, measureSyncError(t, frames), "the sound has moved")
+	})
+}
+
 // If one track is held back just while the other loses frames, the order of arrival is that of a jump.
 func TestLossAtASuddenLatencyChangeMovesNoAudio(t *testing.T) {
 	t.Parallel()
@@ -124,8 +167,10 @@ func TestDroppedVideoBacklogKeepsItsAudio(t *testing.T) {
 	}
 }
 
-// This seed sends its audio in groups of 0.3 s, and about 1 s late.
+// These seeds send their audio in groups, and about 1 s late.
 func TestDroppedVideoBacklogKeepsLateAudio(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, " 0 audio frames are out of sync, and [1-9]", func(t *testing.T) { checkDroppedBacklog(t, 1131) })
+	for _, seed := range []uint64{453, 707, 863, 1018, 1131} {
+		checkDroppedBacklog(t, seed)
+	}
 }

@@ -96,7 +96,8 @@ func (s *Segmenter) prepareOldestCut(isFinal bool) bool {
 	if isDue || c.endPTS <= s.clock.getTime()+s.clock.keyframeDelay { // Later audio may follow a jump.
 		s.audio.mapFrames(&s.clock, c.endPTS, isDue)
 	}
-	return isDue || s.audio.isComplete(*c, s.clock.getTime())
+	// A gap in the video may be a dropped backlog, which has given late audio no time to arrive.
+	return isFinal || s.clock.getTime()-c.endDTS >= maxAudioSkew+s.clock.gapTicks || s.audio.isComplete(*c, s.clock.getTime())
 }
 
 // buildSegment muxes the oldest cut segment and removes its frames from the queues.
