@@ -1,7 +1,8 @@
-# A wild PTS in a stream's last frames gets its segment refused (open)
+# A wild PTS in a stream's last frames got its segment refused
 
 - **Found by** `FuzzTimestamps`, run by a model. No real encoder has shown it.
-- **Symptom.** One of the last frames has a PTS about 8 s after its DTS. The segment's silence then runs up to that PTS, and a server refuses the segment from `push` with 400.
-- **Cause**, inferred from the timestamps. The segmenter keeps that PTS, which a pause could explain. The server's repair takes it back, and then finds audio over 2 s after the video.
-- **Not fixed.** No fix was tried. Both would have to share one rule for a wild PTS.
-- **Test.** `TestWildPTSAtTheEndLeavesAValidSegment`, an expected failure.
+- **Symptom.** One of the last frames had a PTS about 8 s after its DTS, and another one far before its DTS. A server refused the segment from `push` with 400.
+- **Cause.** The segmenter raised the early PTS to its DTS only after it had checked the order, which left two frames with the same PTS. The server then derived all PTS anew, and found the silence over 2 s after the video.
+- **Fix.** The segmenter raises such a PTS before it checks the order, so both see the same timestamps.
+- **Cost.** None.
+- **Test.** `TestWildPTSAtTheEndLeavesAValidSegment`.

@@ -45,12 +45,15 @@ func (s *Segmenter) mayPrecedeJump() bool {
 	return len(frames)-count <= 2*mpegts.UsualReorderDepth && findHighestPTS(frames[:count+1])-s.clock.getTime() > maxSilentGap
 }
 
-// clearWildPTS replaces each PTS that the DTS have not approached. The order of presentation is restored later.
+// clearWildPTS replaces each PTS that the DTS have not approached, and raises each that would precede its DTS in
+// the output. The order of presentation is restored later.
 func (s *Segmenter) clearWildPTS(frames []queuedFrame) {
 	for index := range frames {
-		if frame := &frames[index]; frame.PTS-s.clock.getTime() > maxFinalDelay {
+		frame := &frames[index]
+		if frame.PTS-s.clock.getTime() > maxFinalDelay {
 			frame.PTS = frame.DTS + s.clock.keyframeDelay
 		}
+		frame.PTS = max(frame.PTS, frame.DTS-maxDTSExcess-minDTSLead)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const (
@@ -232,9 +231,7 @@ func FuzzTimestamps(f *testing.F) {
 }
 
 func TestWildPTSAtTheEndLeavesAValidSegment(t *testing.T) {
-	knownbug.ExpectFailure(t, "is outside the segment's video", func(t *testing.T) {
-		runTimestampScript(t, []byte("\xd1md\x00$\x02\xff\xd6\x16\x16\xd6\xc2\xd69\x02\x16ja\x16\x16a\x12\xde\x80~\x00\xd4\xff\xff\x00m bb\x80\xff\xff\xff\x00"))
-	})
+	runTimestampScript(t, []byte("\xd1md\x00$\x02\xff\xd6\x16\x16\xd6\xc2\xd69\x02\x16ja\x16\x16a\x12\xde\x80~\x00\xd4\xff\xff\x00m bb\x80\xff\xff\xff\x00"))
 }
 
 func runTimestampScript(t *testing.T, script []byte) {
