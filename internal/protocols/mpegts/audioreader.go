@@ -12,9 +12,14 @@ type audioReader struct {
 	tail       Frame     // A frame that continues in the next PES packet.
 	nextPTS    int64     // The end of the latest frame.
 	hasStarted bool      // nextPTS is known.
+
+	// contiguousSize is how much of data precedes the first gap in the continuity counter. Some muxers
+	// count wrongly, so hasLoss is set only if the PES packet also differs from its declared length.
+	contiguousSize int
+	hasLoss        bool
 }
 
-func (r *audioReader) readPayload(payload []byte, isStart bool) error {
+func (r *audioReader) readPayload(payload []byte, isStart, skipsCounter bool) error {
 	data, followsHeader, err := r.pes.readPayload(payload, isStart)
 	if err == nil && followsHeader {
 		err = r.splitPacket()
@@ -23,9 +28,13 @@ func (r *audioReader) readPayload(payload []byte, isStart bool) error {
 	if err != nil {
 		return err
 	}
+	if r.contiguousSize == len(r.data) && (isStart || !skipsCounter) {
+		r.contiguousSize += len(data)
+	}
 	if r.data = append(r.data, data...); len(r.data) > MaxFrameSize {
 		return fmt.Errorf("audio PES packet has more than %d bytes", MaxFrameSize)
 	}
+	r.hasLoss = r.contiguousSize < len(r.data) && r.pes.hasLength && r.pes.missingSize != 0
 	if !r.pes.isComplete() {
 		return nil
 	}
@@ -42,8 +51,11 @@ func (r *audioReader) flush() error {
 
 // splitPacket emits the frames that end in the current PES packet.
 func (r *audioReader) splitPacket() error {
-	data := r.data
-	if r.data = r.data[:0]; len(data) == 0 || !r.header.hasTimestamps && !r.hasStarted {
+	data, hasLoss := r.data, r.hasLoss
+	if hasLoss { // The time of the frames after the loss is unknown.
+		data = data[:r.contiguousSize]
+	}
+	if r.data, r.contiguousSize, r.hasLoss = r.data[:0], 0, false; len(data) == 0 || !r.header.hasTimestamps && !r.hasStarted {
 		return nil
 	}
 	if tail := &r.tail; len(tail.Data) > 0 {
@@ -69,7 +81,9 @@ func (r *audioReader) splitPacket() error {
 	for firstPTS, sampleCount := r.nextPTS, 0; len(data) > 0; {
 		header, isValid := parseADTSHeader(data)
 		if len(data) < max(ADTSHeaderSize, header.frameSize) {
-			r.tail = Frame{PTS: r.nextPTS, DTS: r.nextPTS, Data: append(r.tail.Data, data...)}
+			if !hasLoss {
+				r.tail = Frame{PTS: r.nextPTS, DTS: r.nextPTS, Data: append(r.tail.Data, data...)}
+			}
 			return nil
 		}
 		if !isValid {

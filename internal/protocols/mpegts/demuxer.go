@@ -135,8 +135,8 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 			return err
 		}
 	case d.layout.Audio.Number:
-		if d.counters.audio.acceptPacket(&d.layout.Audio, counter, payload) {
-			return d.audio.readPayload(payload, isStart)
+		if skipsCounter := counter != d.layout.Audio.NextCounter; d.counters.audio.acceptPacket(&d.layout.Audio, counter, payload) {
+			return d.audio.readPayload(payload, isStart, skipsCounter)
 		}
 	case d.layout.PMT.Number:
 		if d.counters.pmt.acceptPacket(&d.layout.PMT, counter, payload) {
