@@ -1,11 +1,14 @@
 package ingest_test
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
@@ -31,4 +34,60 @@ func TestFramesDroppedInsideASegmentLeaveNoLongDTSStep(t *testing.T) {
 func TestFramesDroppedAtASegmentsEndLeaveNoLongDTSStep(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "DTS step after frame 11[56]", func(t *testing.T) { requireShortDTSSteps(t, 3.75) })
+}
+
+// dropEncodedFrames drops the frames from start to end, in decode order, as a congested sender does. It stops at a
+// keyframe or recovery point if stopsAtKeyframe is set, and otherwise only keeps those.
+func dropEncodedFrames(t *testing.T, input []byte, start, end float64, stopsAtKeyframe bool) []byte {
+	hasStopped := false
+	return muxSentFrames(changeFrames("video", start, end, func(frame *sentFrame) {
+		if new(mpegts.PictureParser).Parse(frame.Data).IsRandomAccess() {
+			hasStopped = stopsAtKeyframe
+		} else if !hasStopped {
+			frame.Data = nil
+		}
+	})(listSentFrames(t, input)))
+}
+
+// The picture order count wraps during some of these losses, and then appears to contradict the PTS.
+func TestDroppedEncodedFramesMoveNoOtherFrame(t *testing.T) {
+	t.Parallel()
+	listPTS := func(data []byte) (timestamps []int64) {
+		video := mpegtstest.ReadFrames(t, data).Video
+		for _, frame := range video {
+			timestamps = append(timestamps, frame.PTS-video[0].PTS)
+		}
+		return timestamps
+	}
+	for _, options := range []string{"-bf 2", "-bf 3", "-bf 3 -x264-params open-gop=1:repeat-headers=1"} {
+		input, random := encodeNoise(t, 30, 10, "-g 60 "+options), rand.New(rand.NewPCG(1, 2))
+		for range 60 {
+			start := 2 + 4*random.Float64()
+			end := start + 3.5*random.Float64()
+			var output []byte
+			cutter, err := segmenter.New(segmenter.Options{OnSegment: func(segment segmenter.Segment) error {
+				output = append(output, segment.Data...)
+				_, err := mpegts.InspectUpload(segment.Data, segment.Info.Duration)
+				return err
+			}})
+			require.NoError(t, err)
+			sent, demuxer := dropEncodedFrames(t, input, start, end, false), mpegts.NewDemuxer(cutter)
+			_, err = demuxer.Write(sent)
+			require.NoError(t, errors.Join(err, demuxer.Flush(), cutter.Flush()), "%s, loss from %v to %v s", options, start, end)
+			require.Equal(t, listPTS(sent), listPTS(output), "%s, loss from %v to %v s", options, start, end)
+		}
+	}
+}
+
+// The decoder returns the last picture before the loss after some that follow it.
+func TestRenditionsOfAnOpenGOPRecoverFromDroppedFrames(t *testing.T) {
+	t.Parallel()
+	input := encodeNoise(t, 30, 8, "-g 60 -bf 3 -crf 15 -x264-params open-gop=1:repeat-headers=1 -vf geq=lum=16+mod(N*3\\,210):cb=128:cr=128")
+	server := publishOver(t, "mpegts", dropEncodedFrames(t, input, 5, 7, true))["mpegts"]
+	_, renditions := transcodeSegments(t, server)
+	listLastLumas := func(data []byte) []byte {
+		lumas := mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -f rawvideo -")
+		return lumas[len(lumas)-58:] // From the second frame after the recovery point at 6 s.
+	}
+	require.InDeltaSlice(t, listLastLumas(input), listLastLumas(slices.Concat(renditions[0]...)), 2)
 }

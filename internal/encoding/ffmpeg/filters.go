@@ -21,9 +21,10 @@ const (
 
 // buildSelectionFilters returns the filters that yield exactly the timeline's frames. Where the
 // decoder gave up on a damaged frame, or got none, they repeat the previous picture, as a player would.
+// They drop a picture that the decoder returns too late.
 // The added tick keeps the last frame even if the stream declares no frame duration.
 func (t *timeline) buildSelectionFilters() string {
-	return fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d))',setpts=PTS-%[1]d+1,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass,tpad=stop=%[4]d:stop_mode=clone,trim=end_frame=%[4]d",
+	return fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d)+lt(pts,prev_selected_pts))',setpts=PTS-%[1]d+1,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass,tpad=stop=%[4]d:stop_mode=clone,trim=end_frame=%[4]d",
 		t.startTicks, mpegts.TicksPerSecond, t.stepTicks, t.frames.Count())
 }
 

@@ -109,7 +109,8 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 			frame.Data = insertUnits(frame.Data, collectParameterSets(t.frames[:start]))
 		}
 		frame.Data = removeOrientation(frame)
-		frame.DTS, frame.PTS = int64(index)*line.stepTicks, int64(rankOffset+rank)*line.stepTicks
+		// After a loss, the decoder can return a picture out of order. If the DTS increased, FFmpeg would then use them instead of the PTS.
+		frame.DTS, frame.PTS = 0, int64(rankOffset+rank)*line.stepTicks
 		if rank < 0 {
 			// A cut inside a run of B-frames leaves frames in the preroll that are presented between the segment's.
 			pts := mpegts.UnwrapTimestamp(t.frames[start+index].PTS, t.presented[0].PTS)

@@ -34,7 +34,7 @@ func rankIndexes(count int, getKey func(index int) int64) []int {
 
 // RankFrames returns each frame's index in presentation order, and the most positions by which a
 // frame is decoded after that index. The order is that of the slice headers, which decoders follow.
-// Where they are unreadable or exceed the stream's reorder depth, as after a loss, it is that of the PTS.
+// Where they are unreadable, exceed the stream's reorder depth or have wrapped during a loss, it is that of the PTS.
 func RankFrames(frames []Frame, pictures []Picture) (ranks []int, depth int) {
 	measureDepth := func() {
 		depth = 0
@@ -44,13 +44,44 @@ func RankFrames(frames []Frame, pictures []Picture) (ranks []int, depth int) {
 	}
 	if !slices.ContainsFunc(pictures, func(picture Picture) bool { return !picture.hasOrder }) {
 		ranks = rankIndexes(len(pictures), func(index int) int64 { return pictures[index].order })
-		if measureDepth(); depth <= max(pictures[0].reorderDepth, UsualReorderDepth) {
+		if measureDepth(); depth <= max(pictures[0].reorderDepth, UsualReorderDepth) && !hasWrappedOrder(frames, pictures) {
 			return ranks, depth
 		}
 	}
 	ranks = RankByPTS(frames)
 	measureDepth()
 	return ranks, depth
+}
+
+// hasWrappedOrder reports whether the slice headers contradict the PTS, but only across lost frames. A header
+// holds only the low bits of its order, so the loss of a few frames can make that appear to go back.
+func hasWrappedOrder(frames []Frame, pictures []Picture) (hasWrapped bool) {
+	indexes, presented := make([]int, len(frames)), make([]Frame, len(frames))
+	for index, rank := range RankByPTS(frames) {
+		indexes[rank], presented[rank].DTS = index, frames[index].PTS
+	}
+	frameTicks := estimateFrameTicks(presented)                      // LimitDTSSteps may have spread the gap over most DTS.
+	followsLoss := indexes[0] == 0 && frames[0].PTS != frames[0].DTS // A loss may precede frames.
+	for rank := 1; rank < len(frames); rank++ {
+		earlier, later := indexes[rank-1], indexes[rank]
+		followsLoss = followsLoss && !pictures[earlier].isReference // An order is relative to the previous reference picture.
+		// A stream that reorders frames delays the last one before a gap, unless it omits its composition times.
+		if frames[later].PTS-frames[earlier].PTS >= 5*frameTicks/2 && frames[earlier].PTS != frames[earlier].DTS {
+			for index := earlier; index < later; index++ {
+				followsLoss = followsLoss || frames[index+1].DTS-frames[index].DTS > 3*frameTicks/2
+			}
+		}
+		if decrease := pictures[earlier].order - pictures[later].order; decrease >= 0 {
+			// A short timestamp jump inside a run of B-frames gives a small decrease too, but not the one that the PTS predict.
+			gapTicks := frames[later].PTS - frames[earlier].PTS
+			isPredicted := (2*((gapTicks+frameTicks/2)/frameTicks)+decrease)&pictures[later].orderMask == 0
+			if !followsLoss || decrease <= 2*UsualReorderDepth && gapTicks <= TicksPerSecond && !isPredicted {
+				return false
+			}
+			hasWrapped = true
+		}
+	}
+	return hasWrapped
 }
 
 // SortLastDTS restores a strictly increasing DTS after a frame was appended. Only the timestamps move,

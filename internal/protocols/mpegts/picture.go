@@ -25,6 +25,8 @@ type Picture struct {
 	// order increases in presentation order. It is valid if hasOrder is set.
 	order    int64
 	hasOrder bool
+	// orderMask selects the bits of order that the slice header holds.
+	orderMask int64
 	// reorderDepth is the SPS's max_num_reorder_frames, or -1.
 	reorderDepth int
 }
@@ -170,6 +172,7 @@ func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
 			p.referenceOrder += idrOrderStep
 		}
 		lsb, shift := int64(id.lsb), 64-lsbLength
+		picture.orderMask = 1<<lsbLength - 1
 		// A difference of half of the range counts as forward. Before the first reference picture, its base is unknown.
 		p.hasReference = p.hasReference || picture.isReference
 		picture.order, picture.hasOrder = p.referenceOrder-(p.referenceLSB-lsb)<<shift>>shift, p.hasReference && !reader.hasOverrun
