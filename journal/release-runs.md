@@ -177,7 +177,4 @@ That is [the documented behavior](../docs/players.md#long-keyframe-intervals). T
 
 ### Untraced in 0.3.1
 
-- Of 80 seeded media inputs with losses and delays, 17 came out better than in 0.3.0, and seven worse. Six of those were not traced.
-- Audio in bursts can [lose a frame](bug-two-audio-bursts.md). With intra refresh, a second pause right after a first loses its sound.
-- Over SRT with heavy packet loss, a few audio frames were up to 256 ms out of sync.
 - Two workers at 94% load missed eight deadlines in 29 segments without shedding.

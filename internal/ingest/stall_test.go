@@ -29,17 +29,33 @@ func TestLostFramesDoNotRefuseANumberedSegment(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			input, directory := encodeNoise(t, 30, 8, "-bf 0 -g 999 -force_key_frames expr:gte(t,n_forced*4)"+options), t.TempDir()
-			mpegtstest.RunFFmpeg(t, input, "-i - -c copy -f hls -hls_time 2 -hls_segment_filename "+directory+"/%d.ts "+directory+"/index.m3u8")
-			server, segments := startServer(t), make([][]byte, 2)
-			for index := range segments {
-				var err error
-				segments[index], err = os.ReadFile(filepath.Join(directory, fmt.Sprint(index, ".ts")))
-				require.NoError(t, err)
-			}
-			uploadSegments(t, server, segments...)
-			require.Equal(t, hashPictures(t, input), hashPictures(t, slices.Concat(server.getSegments()...)))
+			uploadHLSSegments(t, encodeNoise(t, 30, 8, "-bf 0 -g 999 -force_key_frames expr:gte(t,n_forced*4)"+options))
 		})
+	}
+}
+
+// uploadHLSSegments uploads the two segments that FFmpeg cuts from input, and requires every picture to be saved.
+func uploadHLSSegments(t *testing.T, input []byte) *testServer {
+	server, directory, segments := startServer(t), t.TempDir(), make([][]byte, 2)
+	mpegtstest.RunFFmpeg(t, input, "-i - -c copy -f hls -hls_time 2 -hls_segment_filename "+directory+"/%d.ts "+directory+"/index.m3u8")
+	for index := range segments {
+		var err error
+		segments[index], err = os.ReadFile(filepath.Join(directory, fmt.Sprint(index, ".ts")))
+		require.NoError(t, err)
+	}
+	uploadSegments(t, server, segments...)
+	require.Equal(t, hashPictures(t, input), hashPictures(t, slices.Concat(server.getSegments()...)))
+	return server
+}
+
+func TestNumberedSegmentThatEndsInAVideoGapLastsAsLongAsItsAudio(t *testing.T) {
+	t.Parallel()
+	for _, gapStart := range []float64{0.01, 1.5, 2.5} {
+		input := encodeNoise(t, 30, 8, "-bf 0 -g 999 -force_key_frames 4"+omitVideo(gapStart, 3.99))
+		server := uploadHLSSegments(t, input)
+		require.Zero(t, requireSameMedia(t, input, server))
+		require.InDelta(t, 4, server.getState().saved[0].Info.Duration.Seconds(), 0.1, "gap from %v s", gapStart)
+		requireOrderedRenditions(t, server)
 	}
 }
 
@@ -107,6 +123,15 @@ func TestSoundOfALongPauseIsKept(t *testing.T) {
 	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
 		input := encodeNoise(t, 10, 10, "-g 20 -bf 0"+omitVideo(2.5, 8.5))
 		require.Zero(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), "seconds of sound are missing")
+	})
+}
+
+// One preroll may span both pauses, and its duration is limited.
+func TestSoundOfASecondPauseWithIntraRefreshIsKept(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
+		input := encodeNoise(t, 10, 20, "-g 20 -tune zerolatency -intra-refresh 1 -vf select=not(between(t\\,3\\,8)+between(t\\,10.5\\,15.5))")
+		require.Less(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), 2.5, "seconds of sound are missing")
 	})
 }
 

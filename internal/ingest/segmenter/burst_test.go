@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // Only the first frame of a packet has a timestamp. An RTMP message holds one frame, and a PES packet several.
@@ -71,4 +72,20 @@ func TestTwoAudioBurstsShiftNoLaterAudio(t *testing.T) {
 			assert.EqualValues(t, 1+(audio[len(audio)-1].captureTime-audio[0].captureTime)/packetTicks, len(audio), "audio frame count, seed %d", seed)
 		}
 	}
+}
+
+// The packets that were captured during a stall are all dated at its end, so they overlap after the forward step.
+func TestAudioBurstAfterACaptureStallIsKept(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "and [1-9][0-9]* are lost", func(t *testing.T) {
+		const packetTicks, end = 4 * mpegtstest.AudioFrameTicks, faultTicks + second/2
+		frames := newStalledModel(30, 0, false, false)
+		for index := range frames {
+			frame := &frames[index]
+			if packetTime := frame.captureTime / packetTicks * packetTicks; frame.isAudio && packetTime >= faultTicks && packetTime < end {
+				frame.step, frame.sendTime = end+(packetTime-faultTicks)/100-packetTime, end
+			}
+		}
+		checkStalledStream(t, frames, 0, "stall of 0.5 s")
+	})
 }

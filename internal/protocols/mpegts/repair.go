@@ -92,7 +92,7 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 	startDTS, lastDTS := video[0].DTS, video[len(video)-1].DTS
 	endDTS := startDTS + ConvertToTicks(exactDuration)
 	if endDTS <= lastDTS { // exactDuration is absent, or inspect will refuse it.
-		endDTS = lastDTS + estimateFrameTicks(video)
+		endDTS = startDTS + c.estimateDuration(estimateFrameTicks(video))
 	}
 	startPTS := slices.MinFunc(video, comparePTS).PTS
 	endPTS := startPTS + endDTS - startDTS

@@ -49,7 +49,7 @@ type Inspection struct {
 }
 
 // Inspect is Probe with more detail. A segment does not say how long its last frame lasts; that is
-// estimated from the frame rate unless exactDuration, the duration of the whole segment, is positive.
+// estimated from the frame rate and the audio unless exactDuration, the duration of the whole segment, is positive.
 func Inspect(data []byte, exactDuration time.Duration) (Inspection, error) {
 	collector := frameCollector{keepsOnlyHeaders: true}
 	if err := collector.collect(data); err != nil {
@@ -82,7 +82,7 @@ func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error
 		}
 	}
 	span := ConvertToDuration(last.DTS - first.DTS)
-	duration := cmp.Or(exactDuration, ConvertToDuration(last.DTS-first.DTS+int64(math.Round(TicksPerSecond/format.FrameRate))))
+	duration := cmp.Or(exactDuration, ConvertToDuration(c.estimateDuration(int64(math.Round(TicksPerSecond/format.FrameRate)))))
 	if duration <= span {
 		return Inspection{}, fmt.Errorf("duration %v is not above the %v between the first and last frame", duration, span)
 	}
@@ -96,6 +96,21 @@ func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error
 		Info: info, AudioTrackCount: c.demuxer.audioTrackCount,
 		KeyframeInterval: max(ConvertToDuration(longestInterval), duration-ConvertToDuration(keyframeDTS-first.DTS)),
 	}, nil
+}
+
+// estimateDuration returns the ticks of a segment whose last frame lasts frameTicks. If the audio has far
+// more samples than that, the video ends in a gap, and the segment lasts as long as they do.
+func (c *frameCollector) estimateDuration(frameTicks int64) int64 {
+	const maxAudioExcess = TicksPerSecond // Muxers group and delay audio.
+	video := c.stream.Video
+	videoTicks, sampleTicks := video[len(video)-1].DTS-video[0].DTS+frameTicks, int64(0)
+	for _, frame := range c.stream.Audio {
+		sampleTicks += GetAudioTicks(frame.Data)
+	}
+	if sampleTicks <= videoTicks+maxAudioExcess || c.stream.Audio[len(c.stream.Audio)-1].PTS <= slices.MaxFunc(video, comparePTS).PTS+frameTicks+maxAudioExcess {
+		return videoTicks
+	}
+	return max(videoTicks, min(sampleTicks, ConvertToTicks(media.MaxSegmentDuration)))
 }
 
 // DescribePictures returns the fields of a segment's description that its pictures determine, given
