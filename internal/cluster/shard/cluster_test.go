@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,12 +43,15 @@ type testServer struct {
 	*Manager
 	*membership.Tracker
 	origin    time.Duration // Each server has its own monotonic clock.
+	skipped   atomic.Int64  // Time that has passed without a step of the manager, as in a pause.
 	client    *kvtest.Client
 	admission *admission.Controller // Gets no samples unless a test adds them.
 	stop      func()
 }
 
-func (s *testServer) getNow() time.Duration { return monotonic.Now() - s.origin }
+func (s *testServer) getNow() time.Duration {
+	return monotonic.Now() - s.origin + time.Duration(s.skipped.Load())
+}
 
 func (s *testServer) GetInstantBefore(revision int64) (time.Duration, bool) {
 	instant, isKnown := s.Tracker.GetInstantBefore(revision)

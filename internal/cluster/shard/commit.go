@@ -14,15 +14,23 @@ import (
 
 const (
 	commitRetryDelay = timing.Tick / 2
-	// outageDuration is the commit time above which publishers cannot be blamed for their silence.
+	// outageDuration is the length of a commit or a pause above which publishers cannot be blamed for their silence.
 	outageDuration = 2 * timing.Failure
 )
 
 func (m *Manager) runCommits(ctx context.Context) {
 	var slow slowCommits
 	var recent recentCommits
+	previousSentAt := m.options.Now()
 	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
 		sentAt := m.options.Now()
+		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
+		if view, _ := m.options.Membership.GetView(); sentAt-previousSentAt > outageDuration || !view.HasQuorum {
+			for _, s := range m.listShards() {
+				s.endOutage(sentAt)
+			}
+		}
+		previousSentAt = sentAt
 		if leadTime := slow.computeLeadTime(sentAt); leadTime > 0 {
 			for _, s := range m.listShards() {
 				s.closeEntriesEarly(sentAt, leadTime, recent.computeAppendLeadTime(leadTime))
@@ -39,13 +47,6 @@ func (m *Manager) runCommits(ctx context.Context) {
 			m.commit(ctx, proposals, sentAt)
 			slow.addCommit(sentAt, m.options.Now())
 			recent.addCommit(m.options.Now() - sentAt)
-		}
-		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
-		view, _ := m.options.Membership.GetView()
-		if now := m.options.Now(); now-sentAt > outageDuration || !view.HasQuorum {
-			for _, s := range m.listShards() {
-				s.endOutage(now)
-			}
 		}
 	})
 }

@@ -75,3 +75,17 @@ func TestOutageOfTheClusterRestartsTheReconnectWindow(t *testing.T) {
 		require.False(t, c.describeFirstChannel().Live)
 	})
 }
+
+// While most members are paused, no server can depose the owner.
+func TestPauseOfAnOwnerThatKeepsItsShardRestartsTheReconnectWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		c.save(c.newSource(1, 0))
+		time.Sleep(time.Second + 25*time.Millisecond) // Between two commits.
+		c.getServer(c.findOwner()).skipped.Add(int64(35 * time.Second))
+		time.Sleep(29 * time.Second)
+		require.True(t, c.describeFirstChannel().Live)
+		time.Sleep(2 * time.Second)
+		require.False(t, c.describeFirstChannel().Live)
+	})
+}
