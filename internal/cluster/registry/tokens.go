@@ -107,10 +107,10 @@ func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 		var target *token
 		hasOtherAdmin := false
 		for mirrored := range d.tokens.iterate() {
-			if record := d.tokens.getDrafted(d, mirrored.Hash); record.ID == id {
-				target = record
-			} else if record.isPermanentAdmin() {
-				hasOtherAdmin = true
+			if mirrored.ID == id {
+				target = d.tokens.getDrafted(d, mirrored.Hash)
+			} else if !hasOtherAdmin && mirrored.isPermanentAdmin() { // Each read adds a condition, so one such token suffices.
+				hasOtherAdmin = d.tokens.getDrafted(d, mirrored.Hash).isPermanentAdmin()
 			}
 		}
 		switch {

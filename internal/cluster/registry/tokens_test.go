@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,5 +55,27 @@ func TestJoinTokenFollowsItsPoolAndExpires(t *testing.T) {
 		require.Equal(t, "ci", pool)
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, getError(b.AuthenticateWorker(ctx, secret)), ErrInvalidToken)
+	})
+}
+
+// Tokens are never deleted, and a commit's size is limited.
+func TestRevocationHasNoConditionForEveryToken(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		for range 50 {
+			for _, properties := range []Token{{Role: RoleAdmin}, {Role: RoleJoin, Pool: DefaultPool}} {
+				_, _, err := a.CreateToken(t.Context(), properties)
+				require.NoError(t, err)
+			}
+		}
+		var conditionCount atomic.Int64
+		a.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
+			for _, transaction := range call.Transactions {
+				conditionCount.Add(int64(len(transaction.Conditions)))
+			}
+			return kvtest.Fault{}
+		})
+		require.NoError(t, a.RevokeToken(t.Context(), ComputeTokenID(testAdminToken)))
+		require.ErrorIs(t, a.AuthenticateAdmin(t.Context(), testAdminToken), ErrInvalidToken)
+		require.Less(t, conditionCount.Load(), int64(10))
 	})
 }
