@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/replica/replicatest"
@@ -47,4 +49,30 @@ func TestHungReadsLeaveMemoryForReadsFromPeers(t *testing.T) {
 			requireContent(t, hung, ref, data)
 		}
 	})
+}
+
+// Every write needs a hedge here, because the draining server is only the last resort.
+func TestHungDiskBesideADrainDelaysWritesByOneHedge(t *testing.T) {
+	for name, timeoutCount := range map[string]int{"from the start": 0, "after timeouts": 10} {
+		t.Run(name, func(t *testing.T) {
+			replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+				writer, hung, draining := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+				draining.UpdateServer(func(s *cluster.Server) { s.Draining = true })
+				stallDisk(t, hung, vfstest.Sync)
+				resume := stallDisk(t, draining, vfstest.Sync)
+				for range timeoutCount {
+					_, err := writer.Write(t.Context(), replica.WriteRequest{Channel: 1, Body: strings.NewReader("a"), Size: 1})
+					require.ErrorIs(t, err, replica.ErrUnavailable)
+				}
+				resume()
+				var latency time.Duration
+				for range 60 {
+					start := time.Now()
+					writeObject(t, writer, []byte("source"), 0)
+					latency = time.Since(start)
+				}
+				require.Less(t, latency, 200*time.Millisecond)
+			})
+		})
+	}
 }

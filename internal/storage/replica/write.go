@@ -100,8 +100,9 @@ func (r *Replica) Allocate(size int) (*buffer.Buffer, error) {
 }
 
 type putOutcome struct {
-	target *target
-	err    error
+	target  *target
+	err     error
+	latency time.Duration
 }
 
 // replication is the state of one write. Each server is tried at most once, so the elements of
@@ -122,6 +123,8 @@ type replication struct {
 	expected []*target // Durable, or pending and not late.
 	durable  []*target
 	failures []error
+	// putLatency is that of the slowest durable put, from its own start.
+	putLatency time.Duration
 }
 
 // replicate replaces a server that fails, is late or stops being eligible, until two have the copy.
@@ -129,14 +132,15 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	hedging, start := &r.writeHedging[w.class][w.level], monotonic.Now()
 	r.replications.beginOperation()
 	defer func() {
-		latency := monotonic.Now() - start
 		if len(w.durable) == copyCount {
 			r.replications.endOperation()
+			// The write's own latency includes the hedge delay, which would then grow with every hedge.
+			hedging.addLatency(w.ref.Size, w.putLatency)
 		} else {
 			r.replications.failOperation()
-		}
-		if len(w.durable) == copyCount || latency > minHedgeDelay {
-			hedging.addLatency(w.ref.Size, latency)
+			if latency := monotonic.Now() - start; latency > minHedgeDelay {
+				hedging.addLatency(w.ref.Size, latency)
+			}
 		}
 		for _, cancel := range w.cancels {
 			cancel()
@@ -145,8 +149,8 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	w.set, w.outcomes = r.getTargets(), make(chan putOutcome, maxPutsPerWrite)
 	w.onlyWritable = w.set.findOnlyWritable()
 	w.startPuts()
-	hedgeDelay := hedging.getDelay(w.ref.Size)
-	timer := time.NewTimer(min(hedgeDelay, writeTimeout))
+	hedgeDelay := min(hedging.getDelay(w.ref.Size), writeTimeout/2)
+	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for len(w.durable) < copyCount {
 		if len(w.tried)-len(w.failures) < copyCount {
@@ -208,12 +212,12 @@ func (w *replication) startPuts() int64 {
 }
 
 func (w *replication) startPut(t *target) {
-	outcomes := w.outcomes
+	outcomes, start := w.outcomes, monotonic.Now()
 	w.cancels = append(w.cancels, t.startPut(w.ref, w.content, w.level, w.class, func(err error) {
 		if err == nil || isFullError(err) {
 			t.isFull.Store(err != nil)
 		}
-		outcomes <- putOutcome{t, err}
+		outcomes <- putOutcome{t, err, monotonic.Now() - start}
 	}))
 }
 
@@ -224,6 +228,7 @@ func (w *replication) recordOutcome(outcome putOutcome) {
 			w.startPut(w.tried[index])
 		}
 		w.expected, w.durable = append(w.expected, outcome.target), append(w.durable, outcome.target)
+		w.putLatency = max(w.putLatency, outcome.latency)
 		return
 	}
 	w.failures = append(w.failures, outcome.target.describeError(outcome.err))
