@@ -14,8 +14,12 @@ A successor's arrival revision is no lower than its predecessor's, so the owner 
 **Cost.** A takeover disconnects the old publisher 0.5 s later. A channel has at most four streams on a server,
 which bounds their memory; a fifth waits up to 10 s and then gets 503.
 
-**Open.** Streams on different servers are not ordered: there the successor's first segment, about 4 s after its start, closes the previous broadcast.
+**SRT on different servers.** A clean end [no longer waits for the latency](bug-replaced-srt-caller-stays-connected.md). With latencies of 6 to 20 s and the next stream on another server,
+five clips had lost 1 to 14 s; now none loses a frame (`TestCleanEndDoesNotWaitForTheLatency`).
+
+**Open** for an end that a partition or [pacing](bug-paced-clean-end-is-discarded.md) delays. Streams on different servers are not ordered: there the successor's first segment, about 4 s after its start, closes the previous broadcast.
 The owner cannot tell a delayed tail from one that was lost with its server, and a wait for it would prolong the stall of every reconnect.
+A partitioned server cannot announce its tail either, and a successor that waits [is overtaken by the next one](bug-held-first-segment.md).
 `TestCleanlyEndedStreamIsSavedBeforeItsSuccessorOnAnotherServer` is expected to fail.
 
 **Tests.** `TestCleanlyEndedStreamIsSavedBeforeItsSuccessor`, `TestMoreStreamsThanAChannelMayHaveAreSavedInOrder`.

@@ -14,7 +14,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -62,20 +61,18 @@ func TestPanicEndsOnlyItsPublisher(t *testing.T) {
 // Until then, the caller sends frames that are not saved, and gets no error.
 func TestReplacedSRTCallerIsDisconnectedBeforeItsLatencyEnds(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the replaced caller is disconnected", func(t *testing.T) {
-		server := startServer(t)
-		config := gosrt.DefaultConfig()
-		config.StreamId, config.Latency = streamKey, 8*time.Second
-		conn, err := gosrt.Dial("srt", server.srtAddress, config)
-		require.NoError(t, err)
-		defer conn.Close()
-		payload := newStream(t, 1, 10)[:mpegts.PacketSize]
-		hasWriteFailed := func() bool {
-			_, err := conn.Write(payload)
-			return err != nil
-		}
-		require.False(t, hasWriteFailed())
-		dialRTMP(t, server)
-		testenv.WaitUntil(t, 2*time.Second, "the replaced caller is disconnected", hasWriteFailed)
-	})
+	server := startServer(t)
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Latency = streamKey, 8*time.Second
+	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	require.NoError(t, err)
+	defer conn.Close()
+	payload := newStream(t, 1, 10)[:mpegts.PacketSize]
+	hasWriteFailed := func() bool {
+		_, err := conn.Write(payload)
+		return err != nil
+	}
+	require.False(t, hasWriteFailed())
+	dialRTMP(t, server)
+	testenv.WaitUntil(t, 2*time.Second, "the replaced caller is disconnected", hasWriteFailed)
 }

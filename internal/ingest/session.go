@@ -49,6 +49,8 @@ type session struct {
 	protocol  string
 	broadcast string
 	latency   atomic.Int64 // The time.Duration for which the protocol holds the stream back. It is not idle time.
+	// countArrivedPackets is set for a protocol with a latency. It shows now what the frames will show after that.
+	countArrivedPackets func() uint64
 
 	// stopReading disconnects the publisher; what it sent is still saved. abort also stops that.
 	readContext, saveContext context.Context
@@ -255,17 +257,22 @@ func (s *session) releasePublisher() {
 func (s *session) announceFirstSegment() {
 	announce := s.service.options.AnnouncePublisher
 	for announce != nil && s.savedCount.Load() == 0 && s.readContext.Err() == nil {
-		isSending := s.hasFrame.Load()
+		isSending := s.hasInput()
 		_ = announce(s.readContext, s.channel.ID, s.arrivalRevision, isSending) // The next call replaces a failed one.
-		for dueAt := time.Now().Add(playlist.AnnouncementInterval); time.Now().Before(dueAt) && s.hasFrame.Load() == isSending && s.readContext.Err() == nil; {
+		for dueAt := time.Now().Add(playlist.AnnouncementInterval); time.Now().Before(dueAt) && s.hasInput() == isSending && s.readContext.Err() == nil; {
 			monotonic.Sleep(s.readContext, timing.Tick)
 		}
 	}
 }
 
+// hasInput reports whether a frame has arrived, or a packet that cannot be read yet.
+func (s *session) hasInput() bool {
+	return s.hasFrame.Load() || s.countArrivedPackets != nil && s.countArrivedPackets() > 0
+}
+
 // withdrawAnnouncement lets a silent predecessor continue, if this stream has ended without a segment.
 func (s *session) withdrawAnnouncement() {
-	if announce := s.service.options.AnnouncePublisher; announce != nil && s.hasFrame.Load() && s.savedCount.Load() == 0 {
+	if announce := s.service.options.AnnouncePublisher; announce != nil && s.hasInput() && s.savedCount.Load() == 0 {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.readContext), checkInterval)
 		defer cancel()
 		_ = announce(ctx, s.channel.ID, s.arrivalRevision, false) // If it fails, the announcement expires.

@@ -29,11 +29,12 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 		return
 	}
 	session.latency.Store(int64(conn.GetLatency()))
+	session.countArrivedPackets = conn.CountArrivedPackets
 	// SRT cannot carry a reason after the handshake; the session has recorded it.
 	_ = session.run(func(writer mpegts.FrameWriter) error { return readTransportStream(conn, writer) }, func() {
-		// The other causes must disconnect a live caller at once, so that it reconnects or stops.
+		// The other causes must disconnect the caller even if the reader is blocked, so that it reconnects or stops.
 		if errors.Is(context.Cause(session.readContext), errReplaced) {
-			conn.WaitUntilDrained(session.saveContext)
+			conn.ReleasePackets(session.saveContext)
 		}
 		conn.Close()
 	})

@@ -82,7 +82,7 @@ func (s *session) yieldChannel() {
 	}
 	s.isReplaced.Store(true)
 	s.stopReading(errReplaced)
-	monotonic.Sleep(s.saveContext, time.Duration(s.latency.Load())+replacementTimeout)
+	monotonic.Sleep(s.saveContext, replacementTimeout)
 	if !s.hasCleanEnd.Load() {
 		s.abort(errReplaced)
 	}
@@ -91,8 +91,14 @@ func (s *session) yieldChannel() {
 // watchRemoteSuccessors ends a silent session once a later stream sends frames to another server. That
 // stream's first segment closes this broadcast, long before the idle timeout would save its last frames.
 func (s *session) watchRemoteSuccessors() {
+	var packetCount uint64
 	for monotonic.Sleep(s.readContext, playlist.AnnouncementInterval) {
-		if !s.isSilent.Load() {
+		isSilent := s.isSilent.Load()
+		if previousCount := packetCount; s.countArrivedPackets != nil {
+			packetCount = s.countArrivedPackets()
+			isSilent = isSilent || packetCount == previousCount
+		}
+		if !isSilent {
 			continue
 		}
 		if description, err := s.service.describeChannel(s.readContext, s.channel.ID); err == nil && description.AwaitedRevision > s.arrivalRevision {

@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // failingRouter has no quorum for the next failureCount calls of DescribeChannel.
@@ -124,4 +126,43 @@ func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
 	successor.end()
 	state := server.waitForState(t, "both streams end", func(state backendState) bool { return len(state.disconnects) == 2 })
 	require.Len(t, state.saved, 4)
+}
+
+// awaitingRouter reports a later stream that sends to another server.
+type awaitingRouter struct{ ingest.Router }
+
+func (r awaitingRouter) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+	description, err := r.Router.DescribeChannel(ctx, id)
+	description.AwaitedRevision = 1
+	return description, err
+}
+
+// A successor's clean end can close the broadcast before the latency of either stream has passed.
+func TestSRTStreamSendsAndIsSilentRegardlessOfItsLatency(t *testing.T) {
+	t.Parallel()
+	const latency = 8 * time.Second
+	var isAnnounced atomic.Bool
+	server := startServer(t, func(options *ingest.Options) {
+		options.Router = awaitingRouter{options.Router}
+		options.AnnouncePublisher = func(_ context.Context, _ channel.ID, _ int64, isSending bool) error {
+			isAnnounced.Store(isSending)
+			return nil
+		}
+	})
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Latency = streamKey, latency
+	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	require.NoError(t, err)
+	defer conn.Close()
+	startTime := time.Now()
+	for part := range slices.Chunk(newStream(t, 10, 10), mpegts.PacketSize) {
+		if len(server.getState().saved) > 0 {
+			break
+		}
+		_, err := conn.Write(part)
+		require.NoError(t, err)
+		require.True(t, isAnnounced.Load() || time.Since(startTime) < latency-time.Second, "the stream is announced as sending")
+		time.Sleep(10 * time.Millisecond)
+	}
+	testenv.WaitUntil(t, latency-time.Second, "the silent stream yields", func() bool { return server.service.CountPublishers() == 0 })
 }

@@ -114,6 +114,9 @@ func (c *Conn) GetLatency() time.Duration {
 	return time.Duration(c.getStatistics().Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
 }
 
+// CountArrivedPackets includes the data packets that wait for their latency.
+func (c *Conn) CountArrivedPackets() uint64 { return c.getStatistics().Accumulated.PktRecvUnique }
+
 func (c *Conn) getStatistics() (statistics gosrt.Statistics) {
 	c.conn.Stats(&statistics)
 	return statistics
@@ -125,17 +128,6 @@ func (c *Conn) checkHeldPackets() error {
 		return nil
 	}
 	return fmt.Errorf("SRT latency of %v holds the limit of %d packets; lower the latency or the bitrate, and send in real time", c.GetLatency(), maxHeldPackets)
-}
-
-// WaitUntilDrained returns once Close would discard no packet that arrived before the call, or ctx has ended.
-// The timeout is for packets that gosrt counts and then discards.
-func (c *Conn) WaitUntilDrained(ctx context.Context) {
-	const pollInterval, timeout = 20 * time.Millisecond, 4500 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, c.GetLatency()+timeout)
-	defer cancel()
-	for arrivedCount := c.getStatistics().Accumulated.PktRecvUnique; c.packetCount.Load() < arrivedCount && cmp.Or(ctx.Err(), c.receiveContext.Err()) == nil; {
-		time.Sleep(pollInterval)
-	}
 }
 
 // Close tells the caller to stop and unblocks Read. It may be called more than once.
@@ -175,7 +167,7 @@ func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() stri
 			if conn.onCleanEnd != nil && !conn.hasTimedOut.Load() {
 				conn.onCleanEnd()
 			}
-			conn.WaitUntilDrained(context.Background())
+			conn.ReleasePackets(context.Background())
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 const (
 	handshakeInduction, handshakeConclusion = 1, 0xFFFFFFFF
 	controlShutdown, controlUser            = 0x8005_0000, 0xFFFF_0000
+	controlAnswer                           = 0x8006_0000
 	firstSequence                           = 1000
 )
 
@@ -73,9 +74,15 @@ func (c *rawCaller) conclude(latency time.Duration) {
 func (c *rawCaller) sendPackets(conn *Conn, count uint32) {
 	for index := range count {
 		c.send(firstSequence+index, 0xC000_0001, 0, c.peerSocketID, index)
-		for start := time.Now(); index%100 == 99 && conn.getStatistics().Accumulated.PktRecv <= uint64(index); time.Sleep(time.Millisecond) {
-			require.Less(c.t, time.Since(start), 10*time.Second, "packet %d did not arrive", index)
+		if index%100 == 99 {
+			c.waitForPacket(conn, index)
 		}
+	}
+}
+
+func (c *rawCaller) waitForPacket(conn *Conn, index uint32) {
+	for start := time.Now(); conn.getStatistics().Accumulated.PktRecv <= uint64(index); time.Sleep(time.Millisecond) {
+		require.Less(c.t, time.Since(start), 10*time.Second, "packet %d did not arrive", index)
 	}
 }
 
@@ -164,4 +171,28 @@ func TestUnspecifiedAddressListensLikeAnEmptyHost(t *testing.T) {
 		return listener.Addr().(*net.UDPAddr).IP.String()
 	}
 	require.Equal(t, getHost(":0"), getHost("0.0.0.0:0"))
+}
+
+// Meanwhile, the next stream could close the broadcast from another server.
+func TestCleanEndDoesNotWaitForTheLatency(t *testing.T) {
+	t.Parallel()
+	caller := newRawCaller(t)
+	caller.conclude(time.Minute)
+	conn := <-caller.accepted
+	defer conn.Close()
+	const packetCount, batchLength = 3000, 50 // More than gosrt's read queue holds.
+	var expected []byte
+	for index := range uint32(packetCount) {
+		caller.send(firstSequence+index, 0xC000_0001, index*1000, caller.peerSocketID, index)
+		expected = binary.BigEndian.AppendUint32(expected, index)
+		if index%batchLength == batchLength-1 {
+			caller.send(controlAnswer, 0, 0, caller.peerSocketID, 0)
+			caller.waitForPacket(conn, index)
+		}
+	}
+	caller.send(controlShutdown, 0, 0, caller.peerSocketID, 0)
+	defer time.AfterFunc(20*time.Second, func() { conn.Close() }).Stop()
+	received, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Equal(t, expected, received)
 }

@@ -103,7 +103,7 @@ func parseStreamID(streamID string) (streamKey string, isPublisher bool) {
 // Request is a caller that waits for Accept or Reject.
 type Request struct {
 	StreamKey string
-	// OnCleanEnd, if set before Accept, is called when the caller ends its stream, one latency before Read reaches that end.
+	// OnCleanEnd, if set before Accept, is called when the caller ends its stream, before Read reaches that end.
 	OnCleanEnd func()
 
 	request gosrt.ConnRequest

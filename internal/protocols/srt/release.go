@@ -1,0 +1,43 @@
+package srt
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"time"
+
+	"github.com/datarhei/gosrt/congestion"
+)
+
+// ReleasePackets passes the packets that have arrived to Read, without waiting for their latency or for
+// retransmissions. It is for a connection that is about to close, at which gosrt discards what it holds.
+//
+// gosrt has no such operation and does not export its receiver, so this advances the receiver's clock
+// through reflection. TestCleanEndDoesNotWaitForTheLatency fails if a new version lacks the fields.
+func (c *Conn) ReleasePackets(ctx context.Context) {
+	const (
+		clockStep = 10 * time.Millisecond // That of gosrt.
+		// margin is for timestamps that are ahead of their arrival.
+		margin = 4500 * time.Millisecond
+		// maxUnreadCount leaves room for one step in gosrt's read queue, which discards packets when it is full.
+		maxUnreadCount = 64
+	)
+	fields := reflect.ValueOf(c.conn).Elem()
+	receiver := fields.FieldByName("recv")
+	advanceClock := reflect.NewAt(receiver.Type(), receiver.Addr().UnsafePointer()).Elem().Interface().(congestion.Receiver).Tick
+	readQueue := fields.FieldByName("readQueue")
+	statistics, maxLead := c.getStatistics(), c.GetLatency()+margin
+	nowMicroseconds := fields.FieldByName("tsbpdTimeBase").Uint() + statistics.MsTimeStamp*1000
+
+	// The timeout is for a blocked reader, and for packets that gosrt counts and then discards.
+	ctx, cancel := context.WithTimeout(ctx, maxLead)
+	defer cancel()
+	for lead := time.Duration(0); c.packetCount.Load() < statistics.Accumulated.PktRecvUnique && cmp.Or(ctx.Err(), c.receiveContext.Err()) == nil; {
+		if lead < maxLead && readQueue.Len() <= maxUnreadCount {
+			lead += clockStep
+			advanceClock(nowMicroseconds + uint64(lead.Microseconds()))
+		} else {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
