@@ -11,6 +11,6 @@ With real processes, FFmpeg was disconnected after 6.6 to 7.0 s. A block of 4 s 
 
 **Rejected.** Disconnecting from every slow server: behind 700 ms of delay it still saves every segment, and FFmpeg does not reconnect.
 
-**Cost.** A block of 7 to 20 s now ends the connection. A server that cannot reach etcd, but reaches its peers, keeps the limit of 20 s.
+**Cost.** A block of 7 to 20 s now ends the connection.
 
 **Test.** `TestOnlyAServerWithBlockedEgressDisconnectsItsStreams`.

@@ -154,3 +154,27 @@ func TestServerThatReachesOnlyANonMemberDisconnectsItsStreams(t *testing.T) {
 		require.Empty(t, other.answer)
 	})
 }
+
+func TestServerWithoutEtcdDisconnectsItsStreamsOnlyIfOthersHaveIt(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		var streams []stream
+		for _, s := range c.Servers {
+			streams = append(streams, startStream(c, s, s.Name, createChannel(c, s.Name), 20))
+		}
+		time.Sleep(9 * time.Second)
+		for _, isPartitioned := range []bool{true, false} {
+			for _, s := range c.Servers {
+				s.Metadata.SetPartitioned(isPartitioned)
+			}
+			time.Sleep(12 * time.Second)
+		}
+		require.Empty(t, streams[0].answer, "an outage of etcd disconnects nobody")
+		defer MetadataPartition.Inject(c, c.Servers[0])()
+		time.Sleep(9 * time.Second)
+		require.Len(t, streams[0].answer, 1, "the server without etcd keeps its stream")
+		require.Regexp(t, "^503 .*cut off", <-streams[0].answer)
+		require.Empty(t, streams[1].answer)
+		require.Empty(t, streams[2].answer)
+	})
+}

@@ -56,6 +56,8 @@ type Report struct {
 	IsEgressBlocked bool
 	// IsAccusationConfirmed is set while most links of this server are bad, and one peer accuses it.
 	IsAccusationConfirmed bool
+	// IsAccused is set while MinAccuserCount peers accuse this server although most of its links are clean.
+	IsAccused bool
 }
 
 // Monitor probes this server's peers and answers their probes. It implements cluster.Health.
@@ -186,6 +188,7 @@ func (m *Monitor) updateReport() {
 		}
 	}
 	slices.Sort(report.Accusations[m.options.Self])
+	report.IsAccused = report.countAccusers(m.options.Self) >= MinAccuserCount && !m.hasLateLinks
 	m.report = report
 }
 

@@ -31,12 +31,13 @@ func (t *Tracker) SetHealth(report health.Report) {
 	})
 }
 
-// IsIsolated reports whether this server lacks a quorum because of its own links (it hears no other server, or most
-// links are bad and a peer accuses it), or cannot connect to any server while they are healthy. An election is neither.
+// IsIsolated reports whether this server lacks a quorum because of its own links (it hears no other server, most
+// links are bad and a peer accuses it, or peers accuse it of missing heartbeats), or cannot connect to any server
+// while they are healthy. An election is neither.
 func (t *Tracker) IsIsolated() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return (t.health.IsIsolated || t.health.IsAccusationConfirmed) && !t.hasQuorum || t.health.IsEgressBlocked
+	return (t.health.IsIsolated || t.health.IsAccusationConfirmed || t.health.IsAccused) && !t.hasQuorum || t.health.IsEgressBlocked
 }
 
 func (t *Tracker) isSelfAtFaultLocked() bool {
