@@ -18,6 +18,11 @@ No rule in the server can tell the two apart. These designs for the rest were co
 | Refuse index 0 if its client has closed the connection | FFmpeg's muxers close after every upload, so a restarted FFmpeg could not take over. |
 | Date every request by its connection's previous activity | It misses a proxy that connects late, and refuses real takeovers on idle connections. |
 | Let B resume unless A sends a second segment | A's segment is listed anyway, and every replaced publisher would get 503 for a segment's duration instead of 410. |
-| Let index 0 name the broadcast that it expects to replace | This is exact, but a new part of the protocol, which no existing publisher sends. It is the fix to build. |
+| Let index 0 name the broadcast that it expects to replace | A later stream that has no segment yet would still be disconnected. |
+| `Expect: 100-continue`, as for [admin writes](bug-write-delayed-by-proxy.md) | nginx answers it itself, and behind a proxy that drops it no broadcast would start. |
 
-**Test.** `TestDelayedFirstSegmentReplacesNoLaterBroadcast`, an expected failure.
+**Fixed for `push`**, and for any publisher that does as it does. The timeline's answer has the store's revision in `Sparecast-Start-Revision`, and index 0 returns it. The owner orders the broadcast by that revision, as it does a stream by its connection.
+Behind a buffering proxy, a killed `push` ended its successor in 0 of 6 trials instead of 6. Earlier releases ignore the header.
+A `push` that is still retrying index 0 when a later broadcast is saved now gets 410 instead of taking over. The load tool does not send the header, because another request would change its workload.
+
+**Tests.** `TestDelayedFirstSegmentOfPushReplacesNoLaterBroadcast`, `TestFutureStartRevisionExcludesNoSuccessor`, and for other publishers `TestDelayedFirstSegmentReplacesNoLaterBroadcast`, an expected failure.

@@ -13,8 +13,8 @@ Nothing is stored: the repetition informs a new owner. The call is made from clu
 
 **Cost.** About five calls per connection. A publisher of numbered segments has no connection; its next segment must arrive within the window.
 
-**Open.** The window starts at the last saved segment, so after its server's crash a publisher has up to 4 s less, counted from the disconnect.
-Two promises conflict there: the broadcast ends 30 s after its last segment, and a reconnect within 30 s causes no event. The first is kept,
-because the owner does not know when the crash happened. `TestReconnectWindowCountsFromTheCrashOfTheServer` is expected to fail.
+**After a crash.** The window started at the last saved segment, so a publisher whose server crashed had up to 4 s less. FFmpeg that reconnected after 29 s found 12 of 12 broadcasts ended; now none.
+The owner dates a server's failure by its last heartbeat. If one failed before the channel's next segment was due, plus 1 s, the window starts there. Every server sees the heartbeats, so nothing is stored.
+The owner does not know which server had the publisher, so any broadcast that is abandoned in those 5.5 s ends that much later. A server that starts after the failed one has returned does not know of the failure.
 
-**Test.** `TestConnectedPublisherExtendsTheReconnectWindow`.
+**Tests.** `TestConnectedPublisherExtendsTheReconnectWindow`, `TestReconnectWindowCountsFromTheCrashOfTheServer`, `TestOnlyAFailureBeforeTheNextSegmentMovesTheReconnectWindow`.

@@ -3,7 +3,9 @@
 - **Found by** an independent test of the clients, by a model.
 - **Symptom.** `push` with a 12 s keyframe interval was paused for 35 s. The one or two entries before its next keyframe were `input` gaps, and their source could not be decoded.
 - **Cause.** A new window drops the ended one, which holds the keyframe, and accepts a dependent segment.
-- **Fix.** None yet.
-- **Cost.** None.
-- **Tried or rejected.** Nothing was built. Keeping the old GOP helps only until the ended window expires. A refusal would end the broadcasts of today's publishers, so it needs a new answer on which they skip to the next keyframe.
-- **Test.** `TestBroadcastThatResumesInsideAGOPKeepsItsPreroll`, which is expected to fail.
+- **Fixed for `push`**, and for any publisher that does as it does. It marks such a segment with `needs_preroll`, and the owner answers 412 if it would start a window. `push` then sends the GOP again, under new indexes.
+  After a pause of 36 s, FFmpeg decoded every listed frame in 4 of 4 trials; before, 120 or 240 were undecodable in each.
+- **Cost.** The new playlists repeat up to 19 s of the ended ones, with their timestamps, and `push` keeps one GOP in memory.
+- **Rejected.** Keeping the old GOP helps only until the ended window expires. Skipping to the next keyframe loses frames.
+- **Open** for publishers that do not send the parameter. A refusal would end their broadcasts.
+- **Tests.** `TestPushThatResumesInsideAGOPRepeatsItsPreroll`, and `TestBroadcastThatResumesInsideAGOPKeepsItsPreroll`, which is expected to fail.

@@ -103,6 +103,7 @@ func (f *pushFlags) publishInput(ctx context.Context, broadcast *publisher.Publi
 		if isInRange := size >= 1 && size <= media.MaxSegmentSize; !isInRange {
 			return fmt.Errorf("--bitrate-mbps %v gives segments of %.0f bytes, expected 1 to %d", f.bitrateMbps, size, media.MaxSegmentSize)
 		}
+		broadcast.FetchTimeline(ctx)
 		return broadcast.Run(ctx, &publisher.SyntheticSource{Source: f.source, SegmentSize: int(size), Seed: rand.Uint64()})
 	case path == "-" && f.loop:
 		return errors.New("--loop cannot repeat standard input")

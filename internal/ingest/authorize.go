@@ -27,5 +27,6 @@ func (s *Service) appendSource(ctx context.Context, p publisher, source playlist
 	if err := s.reauthenticate(ctx, p); err != nil {
 		return playlist.Receipt{}, err
 	}
+	source.ArrivalRevision = min(source.ArrivalRevision, source.Object.Revision) // A future one would exclude every successor.
 	return s.options.Router.AppendSource(ctx, source)
 }

@@ -80,6 +80,8 @@ func getHTTPStatus(err error) int {
 		return http.StatusGone
 	case hasType[*playlist.IndexConflictError](err):
 		return http.StatusConflict
+	case errors.Is(err, playlist.ErrPrerollExpired):
+		return http.StatusPreconditionFailed
 	case errors.Is(err, playlist.ErrRateExceeded):
 		return http.StatusTooManyRequests
 	case errors.Is(err, replica.ErrTooLarge):

@@ -124,12 +124,20 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 		return upload{}, fmt.Errorf("index %.40q is not a non-negative integer", r.PathValue("index"))
 	}
 	u.source.Index = int64(index)
+	if text := r.Header.Get(httpapi.StartRevisionHeader); text != "" && index == 0 {
+		revision, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return upload{}, fmt.Errorf("header %s %.40q is not a non-negative integer", httpapi.StartRevisionHeader, text)
+		}
+		u.source.ArrivalRevision = int64(revision)
+	}
 	if r.ContentLength > media.MaxSegmentSize {
 		return upload{}, newStatusError(http.StatusRequestEntityTooLarge, "body is too large: %d bytes; the limit is %d", r.ContentLength, media.MaxSegmentSize)
 	}
 	query := r.URL.Query()
 	for name, flag := range map[string]*bool{
 		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio, "shortened_pause": &u.hasShortenedPause,
+		"needs_preroll": &u.source.NeedsPreroll,
 	} {
 		if !query.Has(name) {
 			continue

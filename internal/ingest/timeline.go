@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"net/http"
+	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
@@ -18,12 +19,20 @@ import (
 // as long as timestamps have gone back.
 func (s *Service) findPrevious(ctx context.Context, id channel.ID) (previous segmenter.Previous, exists bool, err error) {
 	description, err := s.describeChannel(ctx, id)
-	if err != nil || len(description.Segments) == 0 {
+	if err != nil {
 		return previous, false, err
+	}
+	previous, exists = getPrevious(description)
+	return previous, exists, nil
+}
+
+func getPrevious(description playlist.Description) (previous segmenter.Previous, exists bool) {
+	if len(description.Segments) == 0 {
+		return previous, false
 	}
 	return segmenter.Previous{
 		EndTicks: description.EndTicks, Audio: mpegts.FindAudioConfig(description.Format), IsVideoOnly: description.Live && description.Format.AudioCodec == "",
-	}, true, nil
+	}, true
 }
 
 func (s *Service) describeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
@@ -84,17 +93,23 @@ func shiftSource(source *playlist.Source, data []byte, ticks int64) {
 
 // getTimeline serves publishers of numbered segments, whose timestamps are stored unchanged.
 func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publisher) error {
-	previous, exists, err := s.findPrevious(r.Context(), p.channel.ID)
+	description, err := s.describeChannel(r.Context(), p.channel.ID)
 	if err != nil {
 		return err
 	}
+	revision := s.options.GetArrivalRevision()
+	if revision == UnknownRevision {
+		return errArrivalUnknown
+	}
+	// This server's revision may lag behind the start of the broadcast that the publisher will replace.
+	w.Header().Set(httpapi.StartRevisionHeader, strconv.FormatInt(max(revision, description.FirstRevision), 10))
 	var timeline struct {
 		EndTicks     *int64 `json:"end_ticks,omitempty"`
 		IsVideoOnly  bool   `json:"video_only,omitempty"`
 		SampleRate   int    `json:"sample_rate,omitempty"`
 		ChannelCount int    `json:"channel_count,omitempty"`
 	}
-	if exists {
+	if previous, exists := getPrevious(description); exists {
 		timeline.EndTicks, timeline.IsVideoOnly = &previous.EndTicks, previous.IsVideoOnly
 		var format media.Format
 		previous.Audio.Describe(&format)

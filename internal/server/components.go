@@ -136,8 +136,10 @@ func (s *server) buildScheduling() (err error) {
 func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{
 		ShardCount: s.config.ShardCount, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
-		Settings: playlist.Settings{Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow, Format: &s.format},
-		Store:    s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,
+		Settings: playlist.Settings{
+			Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow, ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
+		},
+		Store: s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,
 		OnRecord: s.outcomes.AddRecord, Now: monotonic.Now, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {

@@ -115,17 +115,58 @@ func TestCleanlyEndedStreamIsSavedBeforeItsSuccessorOnAnotherServer(t *testing.T
 
 func TestReconnectWindowCountsFromTheCrashOfTheServer(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the broadcast has ended 29 s after the crash", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			sendBurst(c, c.Servers[0], "news", createChannel(c, "news"), 2)
-			time.Sleep(3900 * time.Millisecond)
-			defer Crash.Inject(c, c.Servers[0])()
-			time.Sleep(29 * time.Second)
-			text := fetchSourcePlaylist(c, "news")
-			require.Contains(t, text, "#EXTINF")
-			require.NotContains(t, text, "#EXT-X-ENDLIST", "the broadcast has ended 29 s after the crash")
-		})
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		sendBurst(c, c.Servers[0], "news", createChannel(c, "news"), 2)
+		time.Sleep(3900 * time.Millisecond)
+		defer Crash.Inject(c, c.Servers[0])()
+		time.Sleep(29 * time.Second)
+		text := fetchSourcePlaylist(c, "news")
+		require.Contains(t, text, "#EXTINF")
+		require.NotContains(t, text, "#EXT-X-ENDLIST", "the broadcast has ended 29 s after the crash")
 	})
+}
+
+// The channels have different owners, and some return to the restarted server. That is over
+// before the window's last 3 s, in which a handover would extend it.
+func TestOnlyAFailureBeforeTheNextSegmentMovesTheReconnectWindow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		fault                            Fault
+		delay, duration, expectedEndTime time.Duration
+	}{
+		"immediate restart": {Crash, 3900 * time.Millisecond, 0, 33900 * time.Millisecond},
+		"later restart":     {Crash, 3900 * time.Millisecond, 10 * time.Second, 33900 * time.Millisecond},
+		"unrelated crash":   {Crash, 7 * time.Second, 0, 30 * time.Second},
+		"graceful restart":  {Restart, 3 * time.Second, 0, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKeys := map[string]string{}
+				for _, name := range strings.Fields("a b c d e f g h") {
+					streamKeys[name] = createChannel(c, name)
+				}
+				savedAt := time.Now()
+				for name, streamKey := range streamKeys {
+					if upload := sendBurst(c, c.Servers[0], name, streamKey, 2); test.expectedEndTime == 30*time.Second {
+						time.AfterFunc(200*time.Millisecond, func() { upload.writer.CloseWithError(io.ErrClosedPipe) })
+					}
+				}
+				time.Sleep(test.delay)
+				endFault := test.fault.Inject(c, c.Servers[0])
+				time.Sleep(test.duration)
+				endFault()
+				for _, offset := range []time.Duration{-200 * time.Millisecond, 1500 * time.Millisecond} {
+					time.Sleep(time.Until(savedAt.Add(test.expectedEndTime + offset)))
+					for name := range streamKeys {
+						text := fetchSourcePlaylist(c, name)
+						require.Contains(t, text, "#EXTINF")
+						require.Equal(t, offset > 0, strings.Contains(text, "#EXT-X-ENDLIST"), "end tag of channel %s at offset %v", name, offset)
+					}
+				}
+			})
+		})
+	}
 }
 
 // The first stream has its first segment only after later streams have connected.

@@ -121,6 +121,8 @@ func (t *Tracker) writeRecord(ctx context.Context, stored *record) error {
 			return fmt.Errorf("%w: names %q and %q have the same ID; rename this server", ErrConflict, self.server.Name, stored.server.Name)
 		case isRegistered && stored.processID != self.processID:
 			return fmt.Errorf("%w: a newer process registered with name %q", ErrConflict, self.server.Name)
+		case stored.processID != self.processID: // The watch may start too late to see the earlier process.
+			t.update(func() { t.recordFailureLocked(*stored) })
 		}
 	}
 }

@@ -61,6 +61,9 @@ type Tracker struct {
 	view      *cluster.View
 	replaced  chan struct{}
 
+	// failureRevisions holds the last heartbeat before each server's latest silence or crash from which it has returned.
+	failureRevisions map[cluster.ServerID]int64
+
 	confirmedAt time.Time // No later than the last heartbeat's commit.
 	recoveredAt time.Time // The end of the last outage.
 }
@@ -85,6 +88,8 @@ func New(options Options) (*Tracker, error) {
 		accusedAt: map[cluster.ServerID]time.Time{},
 		view:      &cluster.View{Self: cluster.ComputeServerID(options.Name)},
 		replaced:  make(chan struct{}),
+
+		failureRevisions: map[cluster.ServerID]int64{},
 	}, nil
 }
 
@@ -187,6 +192,9 @@ func (t *Tracker) applyChange(change kv.Change) {
 			default:
 				previous := t.records[entry.Key]
 				stored.endsSilence = previous.processID == stored.processID && previous.revision < t.horizon
+				if stored.endsSilence || previous.processID != stored.processID {
+					t.recordFailureLocked(previous)
+				}
 				t.records[entry.Key] = stored
 				t.horizon = max(t.horizon, stored.horizon)
 			}

@@ -18,6 +18,7 @@ var sentinels = []error{
 	playlist.ErrKeyframeOverdue,
 	channel.ErrOverloaded,
 	playlist.ErrTimelineAdvanced,
+	playlist.ErrPrerollExpired,
 }
 
 // failure is an error on the wire.

@@ -53,6 +53,8 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		return Receipt{}, nil, fmt.Errorf("broadcast %q arrived later: %w", c.broadcast.name, ErrBroadcastClosed)
 	case source.MustContinue && !c.IsOffline() && hasTimestampJump(&c.broadcast.lastInfo, &source.Info):
 		return Receipt{}, nil, ErrTimelineAdvanced
+	case source.NeedsPreroll && c.hasEndTag():
+		return Receipt{}, nil, ErrPrerollExpired
 	}
 	isAhead, err := c.checkRate(&source, now)
 	if err != nil {
@@ -63,7 +65,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
 	record := &sourceRecord{Source: source}
-	record.MustContinue = false
+	record.MustContinue, record.NeedsPreroll = false, false
 	if c.settings.Format.GetVersion() < 3 {
 		record.ArrivalRevision = 0
 	}
@@ -149,6 +151,9 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 		return records
 	}
 	windowEnd := c.activeAt + c.settings.ReconnectWindow
+	if now >= windowEnd {
+		windowEnd = c.findDisconnectInstant() + c.settings.ReconnectWindow
+	}
 	if c.hasReached(max(windowEnd, min(c.awaitedUntil, windowEnd+maxFirstSegmentDelay)), now) {
 		return append(records, Record{Kind: KindTimeout, Channel: c.id})
 	}
@@ -156,6 +161,20 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 		return append(records, Record{Kind: KindAnnounce, Channel: c.id})
 	}
 	return records
+}
+
+// findDisconnectInstant returns the start of the reconnect window. A server saves a stream's last frames at its
+// disconnect, unless it fails itself: the publisher may then have been connected until the next segment was due.
+func (c *Channel) findDisconnectInstant() time.Duration {
+	instant := c.activeAt
+	if c.settings.ListFailureInstants != nil {
+		for _, failedAt := range c.settings.ListFailureInstants() {
+			if failedAt <= c.activeAt+media.MaxSegmentDuration+timing.Failure {
+				instant = max(instant, failedAt)
+			}
+		}
+	}
+	return instant
 }
 
 // AwaitPublisher extends the reconnect window for a publisher that is connected and has no segment yet.

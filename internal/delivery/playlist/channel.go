@@ -33,6 +33,8 @@ type Settings struct {
 	Ladder media.Ladder
 	// ReconnectWindow is how long a silent broadcast stays live.
 	ReconnectWindow time.Duration
+	// ListFailureInstants, if set, returns when servers have failed.
+	ListFailureInstants func() []time.Duration
 	// Timing is NewDefaultTiming if it is zero.
 	Timing Timing
 	// GetDate reads the wall clock for EXT-X-PROGRAM-DATE-TIME, and for nothing else. If it is nil, segments have no date.

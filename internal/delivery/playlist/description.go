@@ -17,6 +17,8 @@ type Description struct {
 	Format media.Format `json:"format"`
 	// EarlierFormats holds, by index, the formats of the segments of Broadcast that differ from Format.
 	EarlierFormats map[int64]media.Format `json:"earlier_formats,omitempty"`
+	// FirstRevision is the arrival revision of Broadcast.
+	FirstRevision int64 `json:"first_revision,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
 	// AwaitedRevision is the result of GetAwaitedRevision, which the owner adds.
@@ -49,7 +51,7 @@ func (c *Channel) GetSilence(now time.Duration) time.Duration { return now - c.a
 func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
-	description.EarlierFormats = map[int64]media.Format{}
+	description.EarlierFormats, description.FirstRevision = map[int64]media.Format{}, c.broadcast.firstRevision
 	for index, s := range c.segments {
 		if s.Broadcast == description.Broadcast && s.Info.Format != description.Format {
 			description.EarlierFormats[s.Index] = s.Info.Format

@@ -19,6 +19,8 @@ var (
 	ErrStaleObject = errors.New("upload is too old to be committed")
 	// ErrTimelineAdvanced refuses a source with MustContinue.
 	ErrTimelineAdvanced = errors.New("first segment does not continue the channel's timestamps")
+	// ErrPrerollExpired refuses a source with NeedsPreroll.
+	ErrPrerollExpired = errors.New("playlists have ended since the segment's keyframe; continue with a segment that starts with a keyframe")
 )
 
 // IndexConflictError refuses a skipped index, or different bytes for a saved index.
@@ -48,6 +50,8 @@ type Source struct {
 	ArrivalRevision int64 `json:",omitempty"`
 	// MustContinue is set for index 0 if its sender can shift timestamps that do not continue the playlists. It is not stored.
 	MustContinue bool `json:",omitempty"`
+	// NeedsPreroll is set if the segment cannot be decoded without earlier ones, which its sender can repeat. It is not stored.
+	NeedsPreroll bool `json:",omitempty"`
 }
 
 // getArrivalRevision orders the broadcast that the source starts.

@@ -2,3 +2,6 @@ package httpapi
 
 // HedgeHeader is "true" in an upload that the publisher sends while another attempt is in progress.
 const HedgeHeader = "Sparecast-Hedge"
+
+// StartRevisionHeader dates a broadcast. A publisher copies it from the channel's timeline to the upload of index 0.
+const StartRevisionHeader = "Sparecast-Start-Revision"

@@ -59,6 +59,7 @@ func (e *RefusedError) Error() string {
 type request struct {
 	method, path, contentType string
 	body                      []byte
+	startRevision             string
 }
 
 // timelineFields is the answer to a GET.
@@ -67,6 +68,8 @@ type timelineFields struct {
 	IsVideoOnly  bool   `json:"video_only"`
 	SampleRate   int    `json:"sample_rate"`
 	ChannelCount int    `json:"channel_count"`
+
+	startRevision string // From the response's header.
 }
 
 type responseFields struct {
@@ -104,6 +107,9 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 	if r.contentType != "" {
 		httpRequest.Header.Set("Content-Type", r.contentType)
 	}
+	if r.startRevision != "" {
+		httpRequest.Header.Set(httpapi.StartRevisionHeader, r.startRevision)
+	}
 	if attempt.isHedge {
 		httpRequest.Header.Set(httpapi.HedgeHeader, "true")
 		httpRequest.Header.Set("Expect", "100-continue")
@@ -116,7 +122,7 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 		return 0, err
 	}
 	defer response.Body.Close()
-	status = response.StatusCode
+	status, fields.startRevision = response.StatusCode, response.Header.Get(httpapi.StartRevisionHeader)
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	if err != nil {
 		return status, fmt.Errorf("read response of %s: %w", server, err)

@@ -65,6 +65,8 @@ type Segment struct {
 	KeyframeInterval time.Duration
 	// EndsInGOP announces that the next segment does not start with an IDR picture.
 	EndsInGOP bool
+	// NeedsPreroll is set if Data cannot be decoded without the previous segment.
+	NeedsPreroll bool
 	// AudioTrackCount is the number of audio tracks in the input from which Data was cut.
 	AudioTrackCount int
 	// FollowsShortenedPause is set once the audio during a long pause of the input's video has been cut.
@@ -92,6 +94,9 @@ func (s Segment) encodeQuery() string {
 	if s.EndsInGOP {
 		query.Set("ends_in_gop", "true")
 	}
+	if s.NeedsPreroll {
+		query.Set("needs_preroll", "true")
+	}
 	if s.FollowsShortenedPause {
 		query.Set("shortened_pause", "true")
 	}
@@ -107,6 +112,8 @@ type Publisher struct {
 	nextIndex   int64
 	serverIndex int
 	latency     time.Duration // Of the attempt that was last answered.
+	// startRevision is the value of httpapi.StartRevisionHeader, or empty.
+	startRevision string
 }
 
 // New returns a Publisher whose first segment has index 0. It sends nothing.
@@ -155,6 +162,9 @@ func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int6
 	}
 	if segment.OpaqueSource != "" {
 		upload.contentType = "application/octet-stream"
+	}
+	if p.nextIndex == 0 {
+		upload.startRevision = p.startRevision
 	}
 	attempt, err := p.sendUntilAnswered(ctx, upload)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/bits"
+	"net/http"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ func (p *Publisher) endAfter(ctx context.Context, err error) error {
 // publishPaced uploads without pacing once pacingContext has ended.
 func (p *Publisher) publishPaced(pacingContext, ctx context.Context, source Source) error {
 	dueTime := time.Now()
+	var gop []Segment
 	for isFirst := true; ; isFirst = false {
 		segment, err := source.ReadSegment()
 		if errors.Is(err, io.EOF) {
@@ -61,10 +63,32 @@ func (p *Publisher) publishPaced(pacingContext, ctx context.Context, source Sour
 		if monotonic.Sleep(pacingContext, time.Until(dueTime)); ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if _, err := p.Publish(ctx, segment); err != nil {
+		if !segment.NeedsPreroll {
+			gop = nil
+		}
+		segment.Data = slices.Clone(segment.Data)
+		gop = append(gop, segment)
+		if err := p.publishLast(ctx, gop); err != nil {
 			return err
 		}
 	}
+}
+
+// publishLast uploads the last segment of gop. If the playlists have ended since the others were saved, it
+// repeats them first, under new indexes, so that the new playlists can be decoded.
+func (p *Publisher) publishLast(ctx context.Context, gop []Segment) error {
+	for remaining := gop[len(gop)-1:]; len(remaining) > 0; {
+		_, err := p.Publish(ctx, remaining[0])
+		switch refusal, isRefused := errors.AsType[*RefusedError](err); {
+		case isRefused && refusal.Status == http.StatusPreconditionFailed && len(remaining) < len(gop):
+			remaining = gop
+		case err != nil:
+			return err
+		default:
+			remaining = remaining[1:]
+		}
+	}
+	return nil
 }
 
 // SyntheticSource is an endless Source of opaque 4-second segments. Their bytes are a function of

@@ -30,7 +30,7 @@ type StreamSource struct {
 // there and reading starts again, after a discontinuity. The timestamps continue those in the
 // channel's playlists, which the source asks for with ctx before its first segment.
 func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewind func() error) (*StreamSource, error) {
-	return NewStreamSource(reader, rewind, func() (segmenter.Previous, bool) { return p.findPrevious(ctx) })
+	return NewStreamSource(reader, rewind, func() (segmenter.Previous, bool) { return p.FetchTimeline(ctx) })
 }
 
 // NewStreamSource is Publisher.NewStreamSource without a channel. findPrevious may be nil.
@@ -44,6 +44,7 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
 				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, FollowsShortenedPause: segment.FollowsShortenedPause,
+				NeedsPreroll: !segment.Info.IsDecodingStart(),
 			})
 			return nil
 		},
@@ -52,10 +53,14 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 	return source, err
 }
 
-// findPrevious ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
-func (p *Publisher) findPrevious(ctx context.Context) (previous segmenter.Previous, exists bool) {
+// FetchTimeline returns how the channel's playlists end. The broadcast counts as started from this call, so
+// that its first segment cannot replace a later broadcast, however long a proxy delays it.
+//
+// It ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
+func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previous, exists bool) {
 	attempt, err := p.sendUntilAnswered(ctx, request{method: http.MethodGet, path: "/v1/ingest/" + p.options.Channel})
 	timeline := attempt.timeline
+	p.startRevision = timeline.startRevision
 	if err != nil || timeline.EndTicks == nil {
 		return previous, false
 	}

@@ -1,0 +1,110 @@
+package virtual
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/publisher"
+)
+
+// runPush publishes a single GOP of 30 frames per second to the channel news, as `sparecast push` does.
+func runPush(ctx context.Context, c *Cluster, client *http.Client, streamKey string, frameCount int64) error {
+	input := mpegts.Stream{Layout: mpegts.NewLayout(0, false)}
+	for index := range frameCount {
+		input.Video = append(input.Video, mpegtstest.NewVideoFrame(index*3000, index*3000, index == 0, 100))
+	}
+	broadcast, err := publisher.New(publisher.Options{Servers: []string{c.Servers[0].URL}, Channel: "news", StreamKey: streamKey, HTTPClient: client})
+	if err != nil {
+		return err
+	}
+	source, err := broadcast.NewStreamSource(ctx, bytes.NewReader(mpegts.Mux(nil, input)), nil)
+	if err != nil {
+		return err
+	}
+	return broadcast.Run(ctx, source)
+}
+
+// uploadProxy passes each upload to onUpload before it forwards it.
+type uploadProxy struct {
+	http.RoundTripper
+	onUpload func(*http.Request)
+}
+
+func (p uploadProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPut {
+		p.onUpload(request)
+	}
+	return p.RoundTripper.RoundTrip(request)
+}
+
+func newProxyClient(c *Cluster, onUpload func(*http.Request)) *http.Client {
+	return &http.Client{Transport: uploadProxy{c.HTTPClient.Transport, onUpload}}
+}
+
+func TestDelayedFirstSegmentOfPushReplacesNoLaterBroadcast(t *testing.T) {
+	t.Parallel()
+	for name, segmentCount := range map[string]int64{"with a saved segment": 2, "without one": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := createChannel(c, "news")
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				var delayed *http.Request
+				require.ErrorIs(t, runPush(ctx, c, newProxyClient(c, func(request *http.Request) {
+					body, _ := io.ReadAll(request.Body)
+					delayed = request.Clone(t.Context())
+					delayed.Body = io.NopCloser(bytes.NewReader(body))
+					cancel()
+				}), streamKey, 90), context.Canceled)
+				time.Sleep(time.Second)
+				later := sendBurst(c, c.Servers[1], "news", streamKey, segmentCount)
+				time.Sleep(2 * time.Second)
+				response, err := c.HTTPClient.Do(delayed)
+				require.NoError(t, err)
+				response.Body.Close()
+				require.Contains(t, []int{http.StatusCreated, http.StatusGone}, response.StatusCode)
+				later.writer.Close()
+				require.Regexp(t, "^200 ", <-later.answer)
+			})
+		})
+	}
+}
+
+func TestFutureStartRevisionExcludesNoSuccessor(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		client := newProxyClient(c, func(request *http.Request) { request.Header.Set(httpapi.StartRevisionHeader, "1000000000") })
+		require.NoError(t, runPush(t.Context(), c, client, streamKey, 90))
+		later := sendBurst(c, c.Servers[1], "news", streamKey, 1)
+		later.writer.Close()
+		require.Regexp(t, "^200 ", <-later.answer)
+	})
+}
+
+func TestPushThatResumesInsideAGOPRepeatsItsPreroll(t *testing.T) {
+	t.Parallel()
+	// The playlists are live, have ended, and have been removed.
+	for _, pause := range []time.Duration{10 * time.Second, 35 * time.Second, time.Minute} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := createChannel(c, "news")
+				time.AfterFunc(6*time.Second, func() { time.AfterFunc(pause, ClientPartition.Inject(c, c.Servers[0])) })
+				require.NoError(t, runPush(t.Context(), c, c.HTTPClient, streamKey, 360))
+				require.Equal(t, 3, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"), "listed segments of the GOP")
+			})
+		})
+	}
+}
