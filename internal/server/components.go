@@ -176,7 +176,7 @@ func (s *server) buildWebhooks() (err error) {
 	if s.config.Webhook.URL != "" {
 		s.webhooks, err = webhook.New(webhook.Options{
 			URL: s.config.Webhook.URL, Secret: s.secrets.WebhookSecret, MaxAge: s.config.Webhook.MaxAge,
-			Store: s.metadata, Membership: s.membership, Logger: s.logger, Registerer: s.metrics,
+			Store: s.metadata, Membership: s.membership, PeerClient: s.peerClient, Logger: s.logger, Registerer: s.metrics,
 		})
 	}
 	return err

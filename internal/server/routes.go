@@ -35,6 +35,9 @@ func (s *server) newPeerHandler() http.Handler {
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
 	s.dispatcher.RegisterPeerRoutes(mux)
+	if s.webhooks != nil {
+		s.webhooks.RegisterPeerRoutes(mux)
+	}
 	getServerReport.Handle(mux, s.buildReport)
 	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
 	filterPendingSegments.Handle(mux, s.filterPendingSegments)

@@ -160,7 +160,7 @@ func (o *outbox) attemptDelivery(ctx context.Context, event pendingEvent) (isFin
 		o.options.Logger.Error("webhook event discarded", "id", event.ID, "type", event.Type, "channel", event.Channel, "max_age", o.options.MaxAge)
 		return true
 	}
-	err := o.postEvent(ctx, event.ID, event.entry.Value)
+	err := o.sendEvent(ctx, event.ID, event.entry.Value)
 	if err == nil {
 		o.attempts.WithLabelValues("delivered").Inc()
 	} else if ctx.Err() == nil {

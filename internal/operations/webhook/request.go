@@ -35,10 +35,10 @@ func ComputeSignature(secret, id, timestamp string, body []byte) string {
 	return fmt.Sprintf("v1=%x", mac.Sum(nil))
 }
 
-func (s *Sender) postEvent(ctx context.Context, id string, body []byte) error {
+func (s *Sender) postEvent(ctx context.Context, id string, body []byte) (status int, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.options.URL, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
 	request.Header.Set("Content-Type", "application/json")
@@ -47,12 +47,9 @@ func (s *Sender) postEvent(ctx context.Context, id string, body []byte) error {
 	request.Header.Set(SignatureHeader, ComputeSignature(s.options.Secret, id, timestamp, body))
 	response, err := s.client.Do(request)
 	if err != nil {
-		return errors.Unwrap(err) // The *url.Error would log the URL.
+		return 0, errors.Unwrap(err) // The *url.Error would log the URL.
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseSize) // Only lets the connection be reused.
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("status is %d, expected 2xx", response.StatusCode)
-	}
-	return nil
+	return response.StatusCode, nil
 }

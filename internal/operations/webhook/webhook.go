@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +32,7 @@ type Options struct {
 	MaxAge     time.Duration
 	Store      kv.Store
 	Membership cluster.Membership
+	PeerClient *http.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Transport  http.RoundTripper // Optional.
@@ -43,6 +45,8 @@ type Sender struct {
 	attempts *prometheus.CounterVec
 	expired  prometheus.Counter
 	backlog  prometheus.Gauge
+
+	routeNumber atomic.Uint64 // See sendEvent.
 }
 
 // New returns a sender. Call Run to start it.
