@@ -13,7 +13,7 @@
 - **Cause.** The latency rose while seconds of frames were missing. A loss in both tracks counted as invalid timestamps, and a keyframe inside a loss as a still period. Either allowed any correction.
 - **Fix.** Both exemptions are gone. Forward steps justify a correction only if the sum of the early ones can explain the size of the change.
 - **Cost.** A jump under about 1.5 s is missed if it falls into a loss or a still period in which only keyframes arrive: 7 of 150 small video jumps with still periods, instead of 5.
-- **Test.** `TestLongLossDuringALatencyChangeKeepsTheSync`, `TestTwoCloseJumpsOfTheVideoAreRealigned`.
+- **Test.** `TestLongLossDuringALatencyChangeKeepsTheSync` (2 of 800 seeds still fail, none of the default 80), `TestTwoCloseJumpsOfTheVideoAreRealigned`.
 
 The segmenters of four commits got the same simulated streams, 400 of each kind, with up to four faults each. These have more than 0.15 s of sound lost or out of sync:
 

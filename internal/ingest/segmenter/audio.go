@@ -98,11 +98,17 @@ func (a *audioTrack) mapFrame(previousOffset int64) {
 // isMissingAt reports whether audio was arriving at now, but has not played up to time.
 // It assumes the lowest lead so far, to which a sender returns when it drops its backlog of video.
 func (a *audioTrack) isMissingAt(now, time int64) bool {
+	if a.ticksSinceVideo+a.ticksBeforeVideo > max(a.getUsualDelay(), a.usual.groupTicks)+2*maxEvenStep { // It has played during a part of the gap.
+		return false
+	}
 	return a.usual.isMeasured && now-a.arrivalTime < maxAudioWait && (a.inputPTS+a.offset-min(a.usual.low, maxAudioWait) < time || a.hasPendingJump())
 }
 
 // getUsualLead omits a lead that comes from the video encoder's delay, which varies with the frame rate.
 func (a *audioTrack) getUsualLead() int64 { return min(a.usual.latest, maxAudioWait) }
+
+// getUsualDelay returns how long after its video the first frame of a group arrives.
+func (a *audioTrack) getUsualDelay() int64 { return max(0, a.usual.groupTicks-a.usual.latest) }
 
 func (a *audioTrack) hasPendingJump() bool {
 	return slices.ContainsFunc(a.frames[a.mappedCount:], func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxSilentGap })
@@ -143,7 +149,8 @@ func (a *audioTrack) settleFrames(clock *videoClock) {
 // isComplete reports whether a cut segment need not wait for more audio.
 func (a *audioTrack) isComplete(c cut, now int64) bool {
 	hasStopped := a.mappedCount == len(a.frames) && now-a.latestArrivalTime >= maxAudioWait
-	return !a.hasFrames || (a.isMapped && a.mappedPTS >= c.endPTS) || (hasStopped && now-c.endDTS >= maxJitter)
+	// Audio that resumes inside the segment arrives as late as it did before.
+	return !a.hasFrames || (a.isMapped && a.mappedPTS >= c.endPTS) || (hasStopped && now-c.endDTS >= maxJitter+a.getUsualDelay())
 }
 
 // findConfig returns the configuration for a segment that starts at pts: the one in use just after

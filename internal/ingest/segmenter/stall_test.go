@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // checkStalledStream requires the audio of a valid stream to be kept, and each frame of it to play with its picture.
@@ -90,4 +91,36 @@ func TestVideoLossAfterAStallKeepsItsAudio(t *testing.T) {
 		audio := slices.DeleteFunc(newStalledModel(frameRate, audioDelay, delaysVideo, true, stall), func(f modelFrame) bool { return !f.isAudio })
 		checkStalledStream(t, append(video, audio...), 2*second/frameRate, fmt.Sprintf("seed %d, %d fps, delay %d %v, stall %v, loss %v", seed, frameRate, audioDelay, delaysVideo, stall, loss))
 	}
+}
+
+func dropAudio(frames []modelFrame, start, end int64) []modelFrame {
+	return slices.DeleteFunc(frames, func(f modelFrame) bool { return f.isAudio && f.captureTime > start && f.captureTime < end })
+}
+
+// The audio resumes in the segment that ends at 16 s, but arrives after the video of that time.
+func TestLateAudioAfterADropoutIsKept(t *testing.T) {
+	t.Parallel()
+	for _, audioDelay := range []int64{second / 2, 9 * second / 10} {
+		frames := dropAudio(newStalledModel(30, audioDelay, false, false), 13*second, 158*second/10)
+		checkStalledStream(t, frames, 0, fmt.Sprint("audio delay ", audioDelay))
+	}
+}
+
+// Both tracks stall for 1.5 s, and the video then waits for its next keyframe.
+func checkEarlierReturnOfAudio(t *testing.T, gapTicks int64, delaysVideo bool) {
+	frames := dropAudio(newStalledModel(30, 0, delaysVideo, false, [2]int64{faultTicks, faultTicks + gapTicks}), faultTicks, faultTicks+3*second/2)
+	checkStalledStream(t, frames, max(0, gapTicks-39*second/10), fmt.Sprintf("gap of %d ticks, delaysVideo %v", gapTicks, delaysVideo))
+}
+
+func TestAudioThatReturnsBeforeTheVideoIsKept(t *testing.T) {
+	t.Parallel()
+	for _, gapTicks := range []int64{22 * second / 10, 38 * second / 10} {
+		checkEarlierReturnOfAudio(t, gapTicks, false)
+		checkEarlierReturnOfAudio(t, gapTicks, true)
+	}
+}
+
+func TestAudioThatReturnsDuringALongPauseIsKept(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "and [1-9][0-9]* are lost", func(t *testing.T) { checkEarlierReturnOfAudio(t, 5*second, false) })
 }
