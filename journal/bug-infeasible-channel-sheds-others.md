@@ -1,26 +1,34 @@
-# A channel that is too heavy to encode takes the other channels' renditions (open)
+# A channel that was too heavy to encode took the other channels' renditions
 
 - **Found by** an independent test of workers, by a model. Release 0.3.0 has it too.
 - **Symptom.** Two synthetic workers (`decode_cost` 1.5) carried two channels. A 2160p240 channel of lower priority reduced both to 160p30, and published no rendition itself.
-- **Cause.** The lowest rendition always gets a job, which precedes all higher ones, whether or not it can finish. Its attempts occupy the slots and deliver nothing, which also lowers the workers' measured capacity.
-- **Test.** `TestInfeasibleChannelLeavesOthersTheirRenditions`, expected to fail. The other channels lose 14 to 16 entries of 360p30.
+- **Cause.** The lowest rendition always got attempts, which precede all higher ones, whether or not it could finish. They delivered nothing, which also lowered the workers' measured capacity.
+- **Fix.** `scheduler/suspension.go`. A source is *oversized* if its pixel rate is over 1.25 times that of every source whose lowest rendition was completed in the last 12 s. Its unfinished attempts are not charged to their workers.
+  If it misses its lowest rendition while others get theirs, its channel is suspended: no attempts, backlog or demand. At once, then every 12 s and whenever the pool grows, one worker encodes its first eighth as a probe.
+  A probe that is fast enough for some slicing to fit into the whole pool resumes the channel. If it then completes nothing for 24 s, the next probe waits 2 minutes.
+  A slow or lying worker thus costs a light channel one probe, and channels of equal formats are never suspended. On real processes the other channels now kept all renditions.
+- **Cost.** A source near the pool's limit is learned later, and lost up to ten more of 50 segments below. One beyond the limit no longer gets the occasional segment. Reports between servers have a new optional field.
+- **Test.** `TestInfeasibleChannelLeavesOthersTheirRenditions`, `TestProbeResumesAChannelThatMissedByAccident`, `TestFailedProbeIsRepeatedLaterOrWhenThePoolGrows`, `TestChannelThatTheDelegateHasSuspendedIsNoDemand`.
 
-## What was tried
+Simulated with one heavy channel beside 1080p60 channels that need 40% of the pool. Cells are means of 20 seeds, with 50 segments per channel, before and after.
 
-A segment counted as infeasible if the cost model predicted that its lowest rendition exceeded the pool, or that one part exceeded the fastest worker.
-It was then excluded from matching, planning, preemption, backlog and demand. The table counts the other channels' gaps among 18 entries of 360p30, in one run each in virtual time.
+| Workers × slots, other channels | `decode_cost` | Heavy source | Gaps in 160p30 | Published 360p30 |
+| --- | --- | --- | --- | --- |
+| 2 × 1, 2 | 0.17 | 2160p240 | 5.9, 9.7 | 81, 77 |
+| 2 × 1, 2 | 1.5 | 2160p60 | 1.5, 1.8 | 20, 23 |
+| 2 × 1, 2 | 1.5 | 2160p90 | 38, 41 | 0, 23 |
+| 2 × 1, 2 | 1.5 | 2160p120 | 35, 50 | 0, 97 |
+| 2 × 4, 4 | 1.5 | 2160p90 | 28, 38 | 27, 109 |
+| 2 × 4, 4 | 1.5 | 2160p120 | 45, 46 | 1, 73 |
+| 2 × 4, 4 | 1.5 | 2160p180 | 49, 50 | 0, 200 |
+| 8 × 1, 6 | 1.5 | 2160p90 | 11, 16 | 324, 326 |
+| 8 × 1, 6 | 1.5 | 2160p180 | 50, 50 | 12, 300 |
 
-| Variant | 2160p60 | 2160p120 | 2160p240 |
-| --- | --- | --- | --- |
-| Unchanged | 8 | 12 | 16 |
-| Exclude infeasible segments | 10 | 10 | 12 |
-| Exclude them from exploration too | 12 | 15 | 10 |
+A source that passes its probe and completes some segments keeps its precedence, as the shed order demands, so the others are still shed for it.
 
-The prediction is wrong where it matters. Costs are learned from finished encodes, and sources of one format hardly reveal the cost of decoding. The model put the 2160p240 channel at 1.4 times
-the work of a 1080p60 one, instead of 11 times, and the measured capacity still fell to an eighth. With `decode_cost` 0.17, near the model's initial value, both variants had 14 gaps.
-The second also fails `TestIdleWorkerCorrectsAPessimisticEstimate`: a channel whose cost is overestimated would never get a rendition.
+## What else was tried
 
-## Not tried
-
-A fix probably has to learn a channel's cost from aborted attempts, charge those to the channel instead of the worker, and suspend the channel's jobs with a backoff.
-It must distinguish a heavy channel from a slow or lying worker, and it needs an exception to the promise that the lowest rendition is never shed.
+- **Predict infeasibility from the cost model.** It put the 2160p240 channel at 1.4 times the work of a 1080p60 one, instead of 11 times: sources of one format hardly reveal the cost of decoding. The others still had 10 to 15 gaps in 18 entries.
+- **Learn a decoding cost per channel.** It saved up to three gaps for sources that fit, but added up to eleven near the limit.
+- **Attempt only the lowest rendition after a probe.** No gain.
+- **No backoff after a passed probe.** In the sixth row, 23 segments of 360p30 were published.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestLineIsHeldWhileWorkersLeaveAnUnreachableDelegate(t *testing.T) {
@@ -58,20 +57,18 @@ func publishHeavyChannel(t *testing.T, c *Cluster, source string, segmentCount i
 // Decoding the heavy channel needs more than twice the capacity of the pool.
 func TestInfeasibleChannelLeavesOthersTheirRenditions(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "gaps in 360p30 of the other channels", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			run := c.StartLoad(Load{Scenario: `
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		run := c.StartLoad(Load{Scenario: `
 duration: 60s
 load: 0.4
 decode_cost: 1.5
 channels: [{name: streams, count: 2}]
 workers: [{name: runners, count: 2}]
 `})
-			playlist := publishHeavyChannel(t, c, "2160p240", 10)
-			require.Equal(t, strings.Count(playlist, "#EXTINF"), strings.Count(playlist, "#EXT-X-GAP"), "gaps in 160p30 of the heavy channel")
-			counts := run.WaitForResult().Renditions["360p30"]
-			// Each channel may lose two segments while the scheduler measures the heavy one.
-			require.LessOrEqual(t, counts.Shed+counts.Missed, int64(4), "gaps in 360p30 of the other channels")
-		})
+		playlist := publishHeavyChannel(t, c, "2160p240", 10)
+		require.Equal(t, strings.Count(playlist, "#EXTINF"), strings.Count(playlist, "#EXT-X-GAP"), "gaps in 160p30 of the heavy channel")
+		counts := run.WaitForResult().Renditions["360p30"]
+		// Each channel may lose two segments while the scheduler measures the heavy one.
+		require.LessOrEqual(t, counts.Shed+counts.Missed, int64(4), "gaps in 360p30 of the other channels")
 	})
 }

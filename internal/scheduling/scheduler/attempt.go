@@ -33,6 +33,8 @@ type attempt struct {
 	isInherited bool
 	// isExploration is set if the bundle was assigned although it looked infeasible.
 	isExploration bool
+	// probeTimeout is the encode time within which the attempt resumes its suspended channel, or 0. It is cancelled at probeEndsAt.
+	probeTimeout, probeEndsAt time.Duration
 	// isCheck is set if the worker verifies a result. Such an attempt has no segment.
 	isCheck bool
 	// isFirstTry is set if no loss or long wait had shortened the time for the attempt.
@@ -198,6 +200,9 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 	g := s.segments[bundle.SegmentID]
 	if g != nil {
 		completed, g.content.latestWorker = g.addSlice(bundle), workerID
+		if len(completed) > 0 && completed[0].Rendition == 0 {
+			s.recordLowestCompletion(g)
+		}
 	}
 	if w := s.workersByID[workerID]; w != nil {
 		if a := w.findAttempt(bundle); a != nil {
@@ -206,6 +211,9 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 			}
 			s.endAttempt(a)
 			s.updateWorker(w)
+			if a.encodeTime <= a.probeTimeout {
+				s.resumeChannel(a.segment.content)
+			}
 		}
 	}
 	if g != nil {

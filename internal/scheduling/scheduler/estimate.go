@@ -71,7 +71,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 // multiply, until even the lowest rendition looked infeasible.
 func (s *Scheduler) recordLateAttempt(a *attempt) {
 	w := a.worker
-	if a.isInherited || w.liveness != responsive {
+	if a.isInherited || a.hasOversizedSource() || w.liveness != responsive {
 		return
 	}
 	if s.recordFailure(a) {
@@ -85,5 +85,7 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 }
 
 func (s *Scheduler) recordUnproductiveTime(a *attempt) {
-	a.worker.meterAttempt(s.now, a, 0)
+	if !a.hasOversizedSource() {
+		a.worker.meterAttempt(s.now, a, 0)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 )
 
@@ -25,6 +26,8 @@ type Load struct {
 	// MissedWork is the total work of the jobs that reached their deadline.
 	MissedWork float64 `json:"missed_work"`
 	Costs      Costs   `json:"cost_model"`
+	// SuspendedChannels are too heavy for the pool. They get no attempts, so they are no demand.
+	SuspendedChannels []channel.ID `json:"suspended_channels,omitempty"`
 	// SlotSpeed is the work per second of a typical slot.
 	SlotSpeed float64 `json:"slot_speed"`
 
@@ -102,6 +105,9 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 	s.transfers = slices.DeleteFunc(s.transfers, func(t transfer) bool { return t.endsAt <= s.now })
 	for _, t := range s.transfers {
 		load.Outgoing[t.destination] += t.capacity
+	}
+	for _, c := range s.suspendedChannels {
+		load.SuspendedChannels = append(load.SuspendedChannels, c.latestSegment.Channel)
 	}
 	for _, g := range s.queue {
 		load.QueuedJobCount += g.pending.Count()

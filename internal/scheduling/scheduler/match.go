@@ -25,6 +25,7 @@ func (s *Scheduler) matchJobs() {
 	if s.available.workerCount == 0 {
 		return
 	}
+	s.startProbes()
 	s.matchSegments(s.queue, s.selectUrgentJobs)
 	s.matchSegments(s.queue, func(g *segment) job.RenditionSet { return ^g.deferred })
 	if s.available.workerCount > 0 {

@@ -57,6 +57,7 @@ type contentCost struct {
 	usedAt time.Duration
 	// latestWorker has delivered the channel's latest result.
 	latestWorker WorkerID
+	suspension
 }
 
 // encodeSample is one encode as its worker reported it.

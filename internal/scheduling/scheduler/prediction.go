@@ -131,7 +131,7 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 			isLate = s.now-a.endsAt > max(s.leaseDuration, 3*w.estimateUpload())
 		}
 		switch {
-		case a.phase == waiting && isLate:
+		case a.phase == waiting && isLate, a.phase != uploading && a.probeTimeout > 0 && s.now > a.probeEndsAt:
 			s.cancelAttempt(a)
 		case a.phase == encoding && s.shouldAbort(a, lateness):
 			s.counters.AbortedAttempts++

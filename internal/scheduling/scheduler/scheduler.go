@@ -93,6 +93,11 @@ type Scheduler struct {
 	isLowestOverloaded bool
 	// hasIdleSlots is set if more than a quarter of the slots were free at the last sweep.
 	hasIdleSlots bool
+	slotCount    int // At the last sweep.
+
+	completions       completionHistory
+	oversizedSegments []*segment // Whose lowest rendition is undecided.
+	suspendedChannels []*contentCost
 
 	abandonedWork float64
 	missedWork    float64
@@ -135,6 +140,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	if s.now >= s.nextDecayAt {
 		s.nextDecayAt = s.now + media.TargetDuration
 		s.model.forgetPast(s.now)
+		s.completions.startPeriod()
 	}
 	var freeSlotCount, slotCount int
 	// A review may remove the worker, which moves the last one to its index.
@@ -145,7 +151,8 @@ func (s *Scheduler) Tick(now time.Duration) {
 		}
 		s.reviewWorker(w)
 	}
-	s.hasIdleSlots = 4*freeSlotCount > slotCount
+	s.hasIdleSlots, s.slotCount = 4*freeSlotCount > slotCount, slotCount
+	s.reviewSuspensions()
 	s.planQueue()
 	s.matchJobs()
 	s.preemptForLowestRendition()

@@ -49,6 +49,8 @@ type segment struct {
 	inputFailures     []*attempt // Ended with an input error that is not refuted.
 	hasLostPart       bool
 	isDelegated       bool
+	// suspension.go describes these.
+	isOversized, hasProbe bool
 }
 
 // AddJob opens a job, unless it is past its deadline. If it is open already, it gets the new deadline,
@@ -63,6 +65,7 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	if g == nil {
 		g = &segment{SegmentID: j.ID.GetSegment(), content: s.model.useContent(s.now, j.ID.Channel), isProtected: j.IsProtected, addedAt: s.now}
 		s.segments[g.SegmentID] = g
+		s.classifySource(g, &j.Info)
 	}
 	if g.tasks[rendition] == nil {
 		g.tasks[rendition] = &task{Job: j}
@@ -107,7 +110,7 @@ func (s *Scheduler) findTask(id job.ID) (*segment, *task) {
 
 func (s *Scheduler) closeTask(g *segment, t *task) {
 	closed := job.NewRenditionSet(t.ID.Rendition)
-	if !t.isComplete && s.now >= g.deadline && !g.isDelegated {
+	if !t.isComplete && s.now >= g.deadline && !g.isDelegated && !g.content.isSuspended {
 		s.missedWork += s.model.estimateUsefulWork(g, closed, wholeSegment)
 	}
 	g.tasks[t.ID.Rendition], g.open = nil, g.open&^closed
@@ -163,7 +166,7 @@ func (s *Scheduler) updateSegment(g *segment) {
 			}
 		}
 		t.missing = findTiling(wholeSegment, s.sliceBuffer).missing
-		if t.missing != 0 && !g.isDelegated && !t.isAbandoned && t.lostAttemptCount < maxLostAttemptCount {
+		if t.missing != 0 && !g.isDelegated && !g.content.isSuspended && !t.isAbandoned && t.lostAttemptCount < maxLostAttemptCount {
 			pending |= job.NewRenditionSet(rendition)
 		}
 	}

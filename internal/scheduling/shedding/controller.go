@@ -150,6 +150,9 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if server.moves = nil; c.delegate.Server != 0 {
 		directive.Moves = c.planDelegateMoves(server)
 	}
+	if index, found := c.findServer(c.delegate.Server); found {
+		directive.SuspendedChannels = c.servers[index].Load.SuspendedChannels
+	}
 	return directive
 }
 

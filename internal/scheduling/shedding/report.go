@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
@@ -36,6 +37,8 @@ type Directive struct {
 	Line     Line     `json:"line"`
 	Moves    []Move   `json:"moves,omitempty"`
 	Delegate Delegate `json:"delegate,omitzero"`
+	// SuspendedChannels are the delegate's Load.SuspendedChannels.
+	SuspendedChannels []channel.ID `json:"suspended_channels,omitempty"`
 	// IsSaturated is set while the servers, rather than the workers, limit the admitted work.
 	IsSaturated bool `json:"saturated,omitempty"`
 }

@@ -47,6 +47,8 @@ type Tracker struct {
 	delegate     Delegate
 	hasEconomy   bool
 	load         scheduler.Load // Of the latest report.
+	// suspendedByDelegate is Directive.SuspendedChannels.
+	suspendedByDelegate []channel.ID
 	// unansweredCount is the number of reports since the last directive.
 	unansweredCount int
 }
@@ -120,6 +122,7 @@ func (t *Tracker) ReleaseChannel(id channel.ID) {
 // ApplyDirective adopts the controller's line and delegate. The caller passes the moves to the scheduler.
 func (t *Tracker) ApplyDirective(directive Directive) {
 	t.line, t.delegate, t.unansweredCount = directive.Line, directive.Delegate, 0
+	t.suspendedByDelegate = directive.SuspendedChannels
 }
 
 // BuildReport summarizes the server's state. The caller calls it every ReportInterval, also while
@@ -157,6 +160,9 @@ func (t *Tracker) addGroup(report *Report, members []*channelDemand) {
 	group := DemandGroup{Rank: members[len(members)/2].rank}
 	var buffer [media.MaxRenditionCount]float64
 	for _, c := range members {
+		if slices.Contains(report.Load.SuspendedChannels, c.id) || slices.Contains(t.suspendedByDelegate, c.id) {
+			continue
+		}
 		selection := t.applyLine(c)
 		addWork := func(sums []float32, isEconomy bool) []float32 {
 			work := c.estimateWork(buffer[:0], &report.Load, isEconomy)

@@ -53,6 +53,21 @@ func TestViewerChangesDoNotFlapAChannel(t *testing.T) {
 	require.Equal(t, 3, countSelectedJobs(tracker, 80*time.Second+rankHold, 1, 5))
 }
 
+func TestChannelThatTheDelegateHasSuspendedIsNoDemand(t *testing.T) {
+	controller, err := NewController(Options{})
+	require.NoError(t, err)
+	tracker, delegateLoad := NewTracker(), scheduler.Load{WorkerCount: 1, SuspendedChannels: []channel.ID{2 << 32}}
+	countSelectedJobs(tracker, 0, 1, 0)
+	countSelectedJobs(tracker, 0, 2, 0)
+	var report Report
+	for now := time.Duration(0); now < 2*time.Second; now += ReportInterval {
+		controller.HandleReport(now, Report{Server: 2, Load: delegateLoad})
+		report = tracker.BuildReport(now, 1, scheduler.Load{Costs: scheduler.NewPixelCosts()})
+		tracker.ApplyDirective(controller.HandleReport(now, report))
+	}
+	require.InDelta(t, channelWork, report.Demand, 0.01)
+}
+
 func TestDemandIgnoresBurstsAndEndsWithTheChannel(t *testing.T) {
 	tracker := NewTracker()
 	for range 50 {
