@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -37,6 +38,8 @@ type Dispatcher struct {
 	owner    JobOwner
 	poller   *socket.Poller // Has the control streams.
 	receiver spool.Receiver // Has the incomplete uploads.
+	// firstResultBytes sums the sizes of the first results of the uploads in progress.
+	firstResultBytes atomic.Int64
 
 	trackerMutex sync.Mutex
 	tracker      *shedding.Tracker

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"testing"
@@ -11,29 +12,50 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // On a link that has just become full, the rest of a bundle's upload takes seconds.
 func TestLowestRenditionDoesNotWaitForTheRestOfItsBundle(t *testing.T) {
-	knownbug.ExpectFailure(t, "the lowest rendition is stored", func(t *testing.T) {
-		c := startCluster(t)
-		server := c.servers[0]
-		grant := buildGrant("one", media.Slice{End: media.PartCount}, c.addJobs(server, 2)...)
-		results := synthetic.GenerateAll(grant.BuildRequest(), 0)
-		body, bodyWriter := io.Pipe()
-		defer bodyWriter.Close()
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.identity.PublicURL+workerproto.ResultPath, body)
-		require.NoError(t, err)
-		request.Header = buildTransferHeader(signGrant(t, clusterSecret, grant), results...)
-		go func() {
-			if response, err := http.DefaultClient.Do(request); err == nil {
-				response.Body.Close()
+	for name, start := range map[string]int{"whole segment": 0, "last slice": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			server := c.servers[0]
+			jobs := c.addJobs(server, 2)
+			if start > 0 {
+				status, text := server.uploadSlice(t, jobs, media.Slice{End: start}, 0)
+				require.Equal(t, http.StatusOK, status, text)
 			}
-		}()
-		_, err = bodyWriter.Write(append(results[0], results[1][:len(results[1])/2]...))
-		require.NoError(t, err)
-		testenv.WaitUntil(t, 2*time.Second, "the lowest rendition is stored", func() bool { return server.writeCount.Load() > 0 })
-	})
+			grant := buildGrant("one", media.Slice{Start: start, End: media.PartCount}, jobs...)
+			results := synthetic.GenerateAll(grant.BuildRequest(), 0)
+			body, bodyWriter := io.Pipe()
+			defer bodyWriter.Close()
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.identity.PublicURL+workerproto.ResultPath, body)
+			require.NoError(t, err)
+			request.Header = buildTransferHeader(signGrant(t, clusterSecret, grant), results...)
+			receipts := make(chan workerproto.Receipt, 1)
+			go func() {
+				var receipt workerproto.Receipt
+				if response, err := http.DefaultClient.Do(request); err == nil {
+					_ = json.NewDecoder(response.Body).Decode(&receipt) // A failure leaves it without outcomes.
+					response.Body.Close()
+				}
+				receipts <- receipt
+			}()
+			sentSize := len(results[1]) / 2
+			_, err = bodyWriter.Write(append(results[0], results[1][:sentSize]...))
+			require.NoError(t, err)
+			testenv.WaitUntil(t, 2*time.Second, "the lowest rendition is stored", func() bool { return server.writeCount.Load() > 0 })
+
+			_, err = bodyWriter.Write(results[1][sentSize:])
+			require.NoError(t, err)
+			require.NoError(t, bodyWriter.Close())
+			outcomes := (<-receipts).Outcomes
+			require.Len(t, outcomes, 2)
+			for _, outcome := range outcomes {
+				require.Equal(t, http.StatusCreated, outcome.Status)
+			}
+			require.EqualValues(t, 2, server.writeCount.Load())
+		})
+	}
 }

@@ -18,9 +18,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
+
+// maxLowestRenditionDelay is how long the lowest rendition waits for the rest of its bundle, with which it shares a commit.
+const maxLowestRenditionDelay = 100 * time.Millisecond
 
 // result is one job's part of an upload.
 type result struct {
@@ -76,29 +80,66 @@ func (d *Dispatcher) receiveResults(ctx context.Context, u *upload) (receipt wor
 	if receipt, err = d.answerRefusals(ctx, u, refusals, err); err != nil || open == 0 {
 		return receipt, err
 	}
-	contents, err := d.readResults(u)
-	defer releaseAll(contents)
+	// One result of a bundle may be checked. The first to be published would always be the smallest.
+	u.checkedIndex = rand.N(len(grant.Outputs))
+	var contents []*buffer.Buffer
+	defer func() { releaseAll(contents) }()
+	// The spool cannot evict a lowest rendition that waits in the store's buffers, so those have their own limit.
+	firstSize := int64(u.manifest.Results[0].Size)
+	defer d.firstResultBytes.Add(-firstSize)
+	if d.firstResultBytes.Add(firstSize) <= int64(d.options.BufferBytes/8) && open.Contains(0) && len(grant.Outputs) > 1 {
+		var delivered job.RenditionSet
+		contents, delivered, err = d.readLowestFirst(ctx, u, receipt.Outcomes)
+		open &^= delivered
+	} else {
+		contents, err = d.readResults(u, nil, len(grant.Outputs))
+	}
 	if err != nil {
 		return receipt, err
 	}
+	return receipt, d.deliverResults(ctx, u, open, contents, receipt.Outcomes)
+}
+
+// readLowestFirst reads all results, and delivers the lowest rendition meanwhile if the others are slow, as on a full link.
+func (d *Dispatcher) readLowestFirst(ctx context.Context, u *upload, outcomes []workerproto.Outcome) (contents []*buffer.Buffer, delivered job.RenditionSet, err error) {
+	lowest, err := d.readResults(u, nil, 1)
+	if err != nil {
+		return lowest, 0, err
+	}
+	deliveryErr := make(chan error, 1)
+	timer := time.AfterFunc(maxLowestRenditionDelay, func() { deliveryErr <- d.deliverResults(ctx, u, job.LowestRendition, lowest, outcomes) })
+	contents, err = d.readResults(u, lowest, len(u.grant.Outputs))
+	if timer.Stop() {
+		return contents, 0, err
+	}
+	if <-deliveryErr == nil { // Otherwise it is delivered again with the others.
+		delivered = job.LowestRendition
+	}
+	if errors.Is(err, replica.ErrTruncated) {
+		err = errors.New(err.Error()) // The lowest rendition may be committed, so the response must not be a refusal.
+	}
+	return contents, delivered, err
+}
+
+// deliverResults commits those of the open jobs that contents complete, and sets the outcomes of all open jobs.
+func (d *Dispatcher) deliverResults(ctx context.Context, u *upload, open job.RenditionSet, contents []*buffer.Buffer, outcomes []workerproto.Outcome) error {
 	results, err := d.recordDelivery(u, open, contents)
 	if err != nil {
-		return receipt, err
+		return err
 	}
-
 	failures := make([]error, len(contents))
 	var commits sync.WaitGroup
 	for _, delivered := range results {
 		if delivered.slices == nil {
-			receipt.Outcomes[delivered.index].Status = http.StatusAccepted
+			outcomes[delivered.index].Status = http.StatusAccepted
 			continue
 		}
 		commits.Go(func() {
-			receipt.Outcomes[delivered.index], failures[delivered.index] = d.commitResult(ctx, u, delivered)
+			outcomes[delivered.index], failures[delivered.index] = d.commitResult(ctx, u, delivered)
 		})
 	}
 	commits.Wait()
-	return receipt, errors.Join(failures...)
+	return errors.Join(failures...)
 }
 
 // recordDelivery tells the scheduler, holds the slices of jobs that are incomplete, and returns the results of the open jobs.
@@ -109,16 +150,20 @@ func (d *Dispatcher) recordDelivery(u *upload, open job.RenditionSet, contents [
 	if limit := d.options.BufferBytes / 2; !grant.Bundle.Slice.IsWhole() && d.held.byteCount+u.size > limit {
 		return nil, fmt.Errorf("slices of incomplete jobs hold %d of at most %d bytes", d.held.byteCount, limit)
 	}
-	// One result of a bundle may be checked. The first to be published would always be the smallest.
-	workerID, checkedIndex := d.findWorker(grant.Holder), rand.N(len(contents))
-	completed := d.scheduler.RecordDelivery(monotonic.Now(), workerID, grant.Bundle, u.manifest.EncodeTime)
+	workerID := d.findWorker(grant.Holder)
+	var completed []scheduler.Completion
+	if len(contents) < len(grant.Outputs) {
+		completed = d.scheduler.RecordLowestDelivery(monotonic.Now(), grant.Bundle)
+	} else {
+		completed = d.scheduler.RecordDelivery(monotonic.Now(), workerID, grant.Bundle, u.manifest.EncodeTime)
+	}
 	for index, rendition := range slices.Collect(grant.Bundle.Renditions.All()) {
 		if !open.Contains(rendition) {
 			continue
 		}
 		delivered := result{id: grant.Bundle.GetJob(rendition), index: index}
 		own := contribution{slice: grant.Bundle.Slice}
-		if index == checkedIndex {
+		if index == u.checkedIndex {
 			own.author = workerID
 		}
 		if grant.Bundle.Slice.IsWhole() { // Any server can store it, without the job's other attempts.

@@ -86,7 +86,7 @@ func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt worke
 	if target.ID == 0 || target.ID == view.Self {
 		return d.receiveResults(ctx, u)
 	}
-	received, err := d.receiveBody(u)
+	received, err := d.receiveBody(u, u.size)
 	if err != nil {
 		return receipt, err
 	}

@@ -17,12 +17,13 @@ import (
 
 // upload is an authorized request with the results of one bundle.
 type upload struct {
-	request    *http.Request
-	controller *http.ResponseController
-	body       *socket.BulkReader
-	grant      *workerproto.Grant
-	manifest   workerproto.Manifest
-	size       int // The sum of the manifest's sizes.
+	request      *http.Request
+	controller   *http.ResponseController
+	body         *socket.BulkReader
+	grant        *workerproto.Grant
+	manifest     workerproto.Manifest
+	size         int // The sum of the manifest's sizes.
+	checkedIndex int // Of the result that may be checked.
 }
 
 // parseUpload reads only the headers. The caller closes the upload's body.
@@ -44,21 +45,26 @@ func parseUpload(w http.ResponseWriter, r *http.Request, grant *workerproto.Gran
 	return u, nil
 }
 
-// receiveBody charges an upload to the memory of all incomplete ones. A worker can declare any size and send nothing.
-func (d *Dispatcher) receiveBody(u *upload) (spool.Body, error) {
-	return d.receiver.ReceiveBody(io.LimitReader(u.body, int64(u.size)), u.size, func() {
+// receiveBody charges the next size bytes of an upload to the memory of all incomplete ones. A worker can declare any size and send nothing.
+func (d *Dispatcher) receiveBody(u *upload, size int) (spool.Body, error) {
+	return d.receiver.ReceiveBody(io.LimitReader(u.body, int64(size)), size, func() {
 		_ = u.controller.SetReadDeadline(time.Now()) // Fails only if the connection is broken.
 	})
 }
 
-// readResults returns the validated results. The caller releases them, also after an error.
-func (d *Dispatcher) readResults(u *upload) (contents []*buffer.Buffer, err error) {
-	body, err := d.receiveBody(u)
+// readResults appends validated results to contents until it has resultCount. The caller releases them, also after an error.
+func (d *Dispatcher) readResults(u *upload, contents []*buffer.Buffer, resultCount int) ([]*buffer.Buffer, error) {
+	digests, size := u.manifest.Results[len(contents):resultCount], 0
+	for _, digest := range digests {
+		size += digest.Size
+	}
+	body, err := d.receiveBody(u, size)
 	if err != nil {
-		return nil, err
+		return contents, err
 	}
 	defer body.Release()
-	for index, digest := range u.manifest.Results {
+	for _, digest := range digests {
+		index := len(contents)
 		content, err := d.options.Objects.Receive(io.LimitReader(body.Reader, int64(digest.Size)), digest.Size)
 		if err != nil {
 			return contents, err

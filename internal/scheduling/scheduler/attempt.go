@@ -199,10 +199,7 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 	s.advanceClock(now)
 	g := s.segments[bundle.SegmentID]
 	if g != nil {
-		completed, g.content.latestWorker = g.addSlice(bundle), workerID
-		if len(completed) > 0 && completed[0].Rendition == 0 {
-			s.recordLowestCompletion(g)
-		}
+		completed, g.content.latestWorker = s.addSlice(g, bundle), workerID
 	}
 	if w := s.workersByID[workerID]; w != nil {
 		if a := w.findAttempt(bundle); a != nil {
@@ -224,14 +221,28 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 	return completed
 }
 
-func (g *segment) addSlice(bundle job.Bundle) (completed []Completion) {
+// RecordLowestDelivery is RecordDelivery for only the lowest rendition of a bundle whose upload continues.
+func (s *Scheduler) RecordLowestDelivery(now time.Duration, bundle job.Bundle) (completed []Completion) {
+	s.advanceClock(now)
+	if g := s.segments[bundle.SegmentID]; g != nil {
+		bundle.Renditions &= job.LowestRendition
+		completed = s.addSlice(g, bundle)
+		s.cancelRedundantAttempts(g)
+		s.updateSegment(g)
+	}
+	return completed
+}
+
+func (s *Scheduler) addSlice(g *segment, bundle job.Bundle) (completed []Completion) {
 	for rendition := range (bundle.Renditions & g.open).All() {
 		t := g.tasks[rendition]
 		if !slices.Contains(t.delivered, bundle.Slice) {
 			t.delivered = append(t.delivered, bundle.Slice)
 		}
 		if covered := findTiling(wholeSegment, t.delivered); covered.missing == 0 {
-			t.isComplete = true
+			if t.isComplete = true; rendition == 0 {
+				s.recordLowestCompletion(g)
+			}
 			completed = append(completed, Completion{Rendition: rendition, Slices: covered.listSlices()})
 		}
 	}
