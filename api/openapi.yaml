@@ -565,6 +565,7 @@ paths:
         - {name: Sparecast-Protocol, in: header, required: true, description: The supported versions., schema: {type: string, examples: [1-1]}}
         - {name: Sparecast-Worker, in: header, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: Sparecast-Instance, in: header, required: true, description: A random hexadecimal number for each process., schema: {type: string}}
+        - {name: Sparecast-New-Worker, in: header, description: Set by a process that has never been assigned a job., schema: {type: string}}
         - {name: Sparecast-Unreachable, in: header, description: A server to which the worker has repeatedly failed to move., schema: {type: string}}
       responses:
         "101": {description: The connection is a WebSocket.}

@@ -39,7 +39,9 @@ func (w *Worker) startAttempt(ctx context.Context, capability, server string) er
 	if err != nil {
 		return err
 	}
-	if w.options.OnAssignment != nil && !grant.IsCheck() {
+	isJob := !grant.IsCheck() && !grant.IsTrial()
+	w.hasReceivedJob = w.hasReceivedJob || isJob
+	if w.options.OnAssignment != nil && isJob {
 		w.options.OnAssignment(Assignment{Bundle: grant.Bundle, Server: server, Time: time.Now()})
 	}
 

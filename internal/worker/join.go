@@ -101,6 +101,9 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 	if name := w.directory.getUnreachableTarget(); name != "" {
 		header.Set(workerproto.UnreachableHeader, name)
 	}
+	if !w.hasReceivedJob {
+		header.Set(workerproto.NewWorkerHeader, "true")
+	}
 	//nolint:bodyclose // Dial closes the body.
 	connection, response, err := websocket.Dial(ctx, target.url+workerproto.SessionPath,
 		&websocket.DialOptions{HTTPClient: w.controlClient, HTTPHeader: header})

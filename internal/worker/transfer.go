@@ -133,7 +133,9 @@ func (w *Worker) uploadResults(ctx context.Context, a *attempt, results [][]byte
 		var receipt workerproto.Receipt
 		err = w.doRequest(request, func(response *http.Response) error { return json.NewDecoder(response.Body).Decode(&receipt) })
 		upload.End, upload.Status = time.Now(), httpapi.GetErrorStatus(err)
-		w.observeUpload(upload, a.grant.Bundle, manifest.Results, receipt.Outcomes)
+		if !a.grant.IsTrial() {
+			w.observeUpload(upload, a.grant.Bundle, manifest.Results, receipt.Outcomes)
+		}
 		if slices.ContainsFunc(receipt.Outcomes, func(o workerproto.Outcome) bool { return o.Status == http.StatusAccepted }) {
 			holder = server
 		}

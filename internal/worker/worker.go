@@ -34,6 +34,7 @@ type Worker struct {
 	// Only the goroutine that runs the sessions uses these fields.
 	directory       directory
 	hasJoined       bool
+	hasReceivedJob  bool
 	encoder         encoder.Encoder
 	encoderSettings encoder.Settings
 

@@ -51,6 +51,12 @@ type Grant struct {
 // IsCheck reports whether the grant asks for a verdict instead of results.
 func (g *Grant) IsCheck() bool { return g.Bundle.Channel == 0 }
 
+// MinTrialSequence is above the sequence number of every segment.
+const MinTrialSequence = 1 << 62
+
+// IsTrial reports whether the grant's result is only checked, and never published.
+func (g *Grant) IsTrial() bool { return !g.IsCheck() && g.Bundle.Sequence >= MinTrialSequence }
+
 // CodeFields implements wire.Message.
 func (g *Grant) CodeFields(c *wire.Codec) {
 	g.Bundle.CodeFields(c)

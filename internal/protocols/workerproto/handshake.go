@@ -31,6 +31,8 @@ const (
 	ServerHeader = "Sparecast-Server"
 	// UnreachableHeader names the server to which the worker was last moved, if it has repeatedly failed to join that.
 	UnreachableHeader = "Sparecast-Unreachable"
+	// NewWorkerHeader is sent by a process that has never been assigned a job. It may be given a trial first.
+	NewWorkerHeader = "Sparecast-New-Worker"
 	// InstanceHeader holds a random hexadecimal number that distinguishes processes of the same name.
 	InstanceHeader = "Sparecast-Instance"
 	// ChecksumHeader holds the XXH3-64 of an input in hexadecimal.

@@ -42,6 +42,7 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 	for _, delegated := range request.Jobs {
 		delegated.Deadline += now - request.SentAt
 		d.scheduler.AddDelegatedJob(now, delegated)
+		d.recordLatestJob(delegated)
 	}
 	return struct{}{}, nil
 }

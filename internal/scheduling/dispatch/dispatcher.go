@@ -49,6 +49,8 @@ type Dispatcher struct {
 	held               heldSlices
 	verification       *verification.Policy
 	dueChecks          []dueCheck
+	dueTrials          []*session
+	latestJob          job.Job // Of the lowest rendition; trials copy it.
 	sessions           map[scheduler.WorkerID]*session
 	sessionsByIdentity map[workerproto.Identity]*session
 	lastWorkerID       scheduler.WorkerID
@@ -126,7 +128,11 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			for _, id := range d.runScheduler() {
 				routines.Go(func() { d.rejectInput(ctx, id) })
 			}
-			for _, check := range d.takeDueChecks() {
+			checks, trials := d.takeDueChecks()
+			for _, s := range trials {
+				routines.Go(func() { d.runTrials(ctx, s) })
+			}
+			for _, check := range checks {
 				routines.Go(func() { d.runCheck(ctx, check) })
 			}
 			if target, request := d.takeDelegation(); request != nil {
@@ -166,7 +172,10 @@ func (d *Dispatcher) ReleaseChannel(id channel.ID) {
 
 // AddJob queues a job. If it is open already, only its deadline changes.
 func (d *Dispatcher) AddJob(newJob job.Job) {
-	d.mutex.post(func() { d.scheduler.AddJob(monotonic.Now(), newJob) })
+	d.mutex.post(func() {
+		d.scheduler.AddJob(monotonic.Now(), newJob)
+		d.recordLatestJob(newJob)
+	})
 }
 
 // CloseJob drops a job that is decided or past its deadline, and cancels its attempts.

@@ -13,6 +13,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // heartbeatBurst lets the heartbeats that queued during a stall of the server pass at once.
@@ -70,6 +71,9 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	for _, attempt := range heartbeat.Attempts {
 		hello.Held = append(hello.Held, attempt.Bundle)
 	}
+	if s.isNew && d.quarantine.hasPool(s.identity.Pool) {
+		s.isOnTrial, hello.IsOnTrial, d.dueTrials = true, true, append(d.dueTrials, s)
+	}
 	d.scheduler.AddWorker(s.lastHeard, hello)
 	s.encodedBundles, s.previousBundles = make(map[job.Bundle]bool), make(map[job.Bundle]bool)
 	s.checks = make(map[job.Bundle]chan workerproto.State)
@@ -101,6 +105,7 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 		}
 		if attempt.State.IsFinal() {
 			s.endCheck(attempt.Bundle, attempt.State)
+			s.endTrialAttempt(attempt.Bundle, object.Ref{})
 		}
 		switch attempt.State {
 		case workerproto.StateFailed:

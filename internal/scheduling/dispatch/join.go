@@ -58,6 +58,7 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 		joinToken: httpapi.GetBearerToken(r),
 		stream:    workerproto.NewStream(connection, version, workerproto.MaxHeartbeatSize),
 		signer:    d.signer,
+		isNew:     r.Header.Get(workerproto.NewWorkerHeader) != "",
 	}
 	for _, server := range view.Servers {
 		if server.Name == r.Header.Get(workerproto.UnreachableHeader) && server.ID != view.Self {

@@ -45,6 +45,15 @@ func (q *quarantine) checkWorker(identity workerproto.Identity) error {
 	return nil
 }
 
+func (q *quarantine) hasPool(pool string) bool {
+	for name := range q.endTimes {
+		if name.Pool == pool {
+			return true
+		}
+	}
+	return false
+}
+
 func (q *quarantine) setEndTime(name WorkerName, endTime time.Duration) {
 	if _, isKnown := q.endTimes[name]; isKnown || len(q.endTimes) < maxQuarantinedWorkers {
 		q.endTimes[name] = endTime

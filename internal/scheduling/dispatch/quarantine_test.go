@@ -11,7 +11,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
 
@@ -40,21 +42,60 @@ func TestServerAdmitsNoWorkerBeforeItKnowsTheQuarantines(t *testing.T) {
 	c.startWorker("one", &testWorker{})
 }
 
-// Only a worker's pool is authenticated, and a result is checked after it is published.
-func TestQuarantinedWorkerPublishesNothingUnderANewName(t *testing.T) {
-	knownbug.ExpectFailure(t, "published by renamed", func(t *testing.T) {
-		c := startCluster(t)
-		wrong := &pictureEncoder{hasWrongPictures: true}
-		c.startPool(wrong, &pictureEncoder{}, &pictureEncoder{})
-		require.Len(t, c.servers[0].GetStatus().Quarantined, 1)
-		c.startWorker("renamed", &testWorker{}, func(o *worker.Options) {
-			o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return wrong, nil }
-		})
-		added := c.addJob(c.servers[0])
-		c.waitUntil("the new name is quarantined", func() bool { return len(c.servers[0].GetStatus().Quarantined) == 2 })
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		author := c.results[added.ID].Worker
-		require.NotEqual(t, "renamed", author, "published by %s", author)
+func (c *testCluster) startPictureWorker(name string, e *pictureEncoder) {
+	c.startWorker(name, &testWorker{}, func(o *worker.Options) {
+		o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return e, nil }
 	})
+}
+
+func (s *testServer) quarantineAbsentWorker() {
+	s.AdoptQuarantines([]dispatch.Quarantine{{WorkerName: dispatch.WorkerName{Pool: poolName, Name: "absent"}, Remaining: time.Hour}})
+}
+
+func (c *testCluster) getAuthor(id job.ID) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.results[id].Worker
+}
+
+func TestQuarantinedWorkerPublishesNothingUnderANewName(t *testing.T) {
+	c := startCluster(t)
+	wrong := &pictureEncoder{hasWrongPictures: true}
+	c.startPool(wrong, &pictureEncoder{}, &pictureEncoder{})
+	require.Len(t, c.servers[0].GetStatus().Quarantined, 1)
+	c.startPictureWorker("renamed", wrong)
+	added := c.addJob(c.servers[0])
+	c.waitUntil("the new name is quarantined", func() bool { return len(c.servers[0].GetStatus().Quarantined) == 2 })
+	require.NotEqual(t, "renamed", c.getAuthor(added.ID))
+}
+
+func TestWorkersOnTrialVerifyEachOther(t *testing.T) {
+	c := startCluster(t)
+	server := c.servers[0]
+	server.quarantineAbsentWorker()
+	c.startPictureWorker("wrong", &pictureEncoder{hasWrongPictures: true})
+	c.startPictureWorker("healthy", &pictureEncoder{})
+	c.waitUntil("both workers have joined", func() bool { return server.countWorkers() == 2 })
+	c.requireResult(c.addJob(server), "healthy")
+	c.waitUntil("both trials have verdicts", func() bool { return server.sumCounter(t, "sparecast_picture_checks_total") >= 4 })
+	c.requireResult(c.addJob(server), "healthy")
+}
+
+func TestWorkerOnTrialIsAdmittedIfNoOtherCanVerifyIt(t *testing.T) {
+	c := startCluster(t)
+	c.servers[0].quarantineAbsentWorker()
+	c.startPictureWorker("alone", &pictureEncoder{})
+	c.requireResult(c.addJob(c.servers[0]), "alone")
+}
+
+func TestWorkerThatChangesServersGetsNoTrial(t *testing.T) {
+	c := startCluster(t)
+	c.startPictureWorker("moved", &pictureEncoder{})
+	c.requireResult(c.addJob(c.servers[0]), "moved")
+	target := c.servers[1]
+	target.quarantineAbsentWorker()
+	c.servers[0].ApplyDirective(shedding.Directive{Moves: []shedding.Move{{To: target.identity.ID, Capacity: scheduler.AllCapacity}}})
+	c.waitUntil("the worker has moved", func() bool { return target.countWorkers() == 1 })
+	c.requireResult(c.addJob(target), "moved")
+	require.EqualValues(t, 1, target.writeCount.Load())
 }

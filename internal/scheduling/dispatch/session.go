@@ -17,6 +17,7 @@ type session struct {
 	identity    workerproto.Identity
 	joinToken   string
 	unreachable cluster.ServerID // As in scheduler.Worker.
+	isNew       bool             // The worker has sent workerproto.NewWorkerHeader.
 	stream      *workerproto.Stream
 	signer      *workerproto.Signer
 
@@ -29,7 +30,9 @@ type session struct {
 	encodedBundles, previousBundles map[job.Bundle]bool
 	progress                        []scheduler.Progress // Reused for each heartbeat.
 	// checks receive the final states of the checks that the worker has been sent.
-	checks map[job.Bundle]chan workerproto.State
+	checks    map[job.Bundle]chan workerproto.State
+	isOnTrial bool
+	trial     trial
 
 	mutex      sync.Mutex // Guards the fields below.
 	outbox     outbox

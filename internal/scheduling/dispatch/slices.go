@@ -74,6 +74,9 @@ func (h *heldSlices) removeJob(id job.ID) {
 // That is so after a failover or a move, when the worker has outlived the session of its lease.
 func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt workerproto.Receipt, err error) {
 	grant := u.grant
+	if grant.IsTrial() {
+		return d.receiveTrialResult(ctx, u)
+	}
 	if grant.Bundle.Slice.IsWhole() || d.hasSegment(grant.Bundle.SegmentID) {
 		return d.receiveResults(ctx, u)
 	}

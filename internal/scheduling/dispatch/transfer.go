@@ -121,7 +121,7 @@ func (d *Dispatcher) endTransfer(key transferKey) {
 	}
 }
 
-// serveInput sends one input of a check, or of a bundle that is still open. Of the source, it sends what the slice needs.
+// serveInput sends one input of a check, of a trial, or of a bundle that is still open. Of the source, it sends what the slice needs.
 func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
 	err := d.runTransfer(r.Context(), httpapi.GetBearerToken(r), func(ctx context.Context, grant *workerproto.Grant) error {
 		inputs := grant.ListInputs()
@@ -129,7 +129,7 @@ func (d *Dispatcher) serveInput(w http.ResponseWriter, r *http.Request) {
 		if err != nil || index < 0 || index >= len(inputs) {
 			return fmt.Errorf("%w: input index is %.20q, expected 0 to %d", errBadRequest, r.PathValue("index"), len(inputs)-1)
 		}
-		if !grant.IsCheck() && (!d.hasSegment(grant.Bundle.SegmentID) || d.options.IsOverloaded != nil && d.options.IsOverloaded()) {
+		if !grant.IsCheck() && !grant.IsTrial() && (!d.hasSegment(grant.Bundle.SegmentID) || d.options.IsOverloaded != nil && d.options.IsOverloaded()) {
 			if _, _, err := d.findOpenJobs(ctx, grant); err != nil {
 				return err
 			}

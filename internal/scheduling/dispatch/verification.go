@@ -24,6 +24,8 @@ type verifyRequest struct {
 	Grant    workerproto.Grant `json:"grant"`
 	Count    int               `json:"count"`
 	Excluded []string          `json:"excluded"`
+	// AllowsVerifiersOnTrial is set for a trial that the other workers have left undecided.
+	AllowsVerifiersOnTrial bool `json:"allows_verifiers_on_trial,omitempty"`
 }
 
 // contribution is the slice of a result that one worker encoded.
@@ -35,8 +37,9 @@ type contribution struct {
 // dueCheck is a check that Run has yet to start.
 type dueCheck struct {
 	*verification.Check
-	suspect workerproto.Identity
-	grant   workerproto.Grant
+	suspect                workerproto.Identity
+	grant                  workerproto.Grant
+	allowsVerifiersOnTrial bool // As in verifyRequest.
 }
 
 // queueChecks offers each contribution to a published result to the policy.
@@ -53,16 +56,18 @@ func (d *Dispatcher) queueChecks(grant *workerproto.Grant, complete result, publ
 	}
 }
 
-func (d *Dispatcher) takeDueChecks() (checks []dueCheck) {
+func (d *Dispatcher) takeDueChecks() (checks []dueCheck, trials []*session) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	checks, d.dueChecks = d.dueChecks, nil
-	return checks
+	trials, d.dueTrials = d.dueTrials, nil
+	return checks, trials
 }
 
-func (d *Dispatcher) runCheck(ctx context.Context, check dueCheck) {
+func (d *Dispatcher) runCheck(ctx context.Context, check dueCheck) verification.Outcome {
 	for count, excluded := check.StartRound(); count > 0; count, excluded = check.StartRound() {
-		for _, verdict := range d.collectVerdicts(ctx, verifyRequest{Grant: check.grant, Count: count, Excluded: excluded}) {
+		request := verifyRequest{Grant: check.grant, Count: count, Excluded: excluded, AllowsVerifiersOnTrial: check.allowsVerifiersOnTrial}
+		for _, verdict := range d.collectVerdicts(ctx, request) {
 			check.RecordVerdict(verdict)
 		}
 	}
@@ -76,6 +81,7 @@ func (d *Dispatcher) runCheck(ctx context.Context, check dueCheck) {
 	case verification.OutcomeDisputed:
 		d.logger.Warn("worker's pictures were called wrong, but by too few verifiers to remove it", "pool", check.suspect.Pool, "worker", check.suspect.Name)
 	}
+	return outcome
 }
 
 // collectVerdicts asks this server's workers, and for the remainder those of other servers: one
@@ -124,7 +130,9 @@ func (d *Dispatcher) assignCheck(request verifyRequest) (verifiers []verifier) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now, grant := monotonic.Now(), request.Grant
-	isUsable := func(id verification.WorkerID) bool { return d.scheduler.CanAssignCheck(now, scheduler.WorkerID(id)) }
+	isUsable := func(id verification.WorkerID) bool {
+		return d.scheduler.CanAssignCheck(now, scheduler.WorkerID(id)) && (request.AllowsVerifiersOnTrial || !d.sessions[scheduler.WorkerID(id)].isOnTrial)
+	}
 	for _, id := range d.verification.SelectVerifiers(request.Count, request.Excluded, isUsable) {
 		v := verifier{session: d.sessions[scheduler.WorkerID(id)], finalState: make(chan workerproto.State, 1)}
 		verifiers, v.session.checks[grant.Bundle], grant.Holder = append(verifiers, v), v.finalState, v.session.identity

@@ -23,3 +23,12 @@ func (s *Scheduler) AddCheck(now time.Duration, id WorkerID, bundle job.Bundle, 
 	a.isCheck, a.work = true, s.model.costs[decodeIndex]*pixelCount
 	s.updateWorker(w)
 }
+
+// EndTrial lets a worker that joined with Worker.IsOnTrial take jobs.
+func (s *Scheduler) EndTrial(now time.Duration, id WorkerID) {
+	s.advanceClock(now)
+	if w := s.workersByID[id]; w != nil {
+		w.isOnTrial = false
+		s.updateWorker(w)
+	}
+}

@@ -46,7 +46,7 @@ func (s *Scheduler) reviewInputErrors(g *segment, t *task) {
 	canRefute := func(w *worker) bool {
 		isEncoding := slices.ContainsFunc(w.attempts, func(a *attempt) bool { return a.segment == g })
 		// A credible worker without slots still outweighs reporters that are not credible.
-		return !slices.Contains(t.reporters, w.id) && (w.slots > 0 || isEncoding || t.credibleCount == 0 && s.isCredible(w))
+		return !slices.Contains(t.reporters, w.id) && (w.slots > 0 && !w.isOnTrial || isEncoding || t.credibleCount == 0 && s.isCredible(w))
 	}
 	if !slices.ContainsFunc(s.workers, canRefute) || t.credibleCount >= maxInputFailureCount && s.findWitness(g, t) == nil {
 		s.counters.RejectedInputs++

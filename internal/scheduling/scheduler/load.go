@@ -95,7 +95,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			}
 			load.UsableSlotCount += w.getUsableSlots()
 			load.BusyWorkerCount += min(len(w.attempts), 1)
-			if w.meter.slotSeconds == 0 {
+			if w.meter.slotSeconds == 0 && !w.isOnTrial {
 				load.UnprovenCapacity += s.model.typicalSpeed * efficiency * float64(w.getUsableSlots())
 			}
 		}

@@ -100,7 +100,7 @@ func (s *Scheduler) measureSupply() (cumulative supply) {
 		rateChanges[int(step)+1] += rate * fraction
 	}
 	for _, w := range s.workers {
-		if !w.isUsable(s.now) || w.liveness != responsive {
+		if !w.isUsable(s.now) || w.isOnTrial || w.liveness != responsive {
 			continue
 		}
 		speed := s.getSpeed(w)

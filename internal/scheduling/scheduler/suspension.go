@@ -70,6 +70,12 @@ func (s *Scheduler) classifySource(g *segment, info *media.SegmentInfo) {
 	}
 }
 
+// IsTypicalSource reports whether a segment is known here and not oversized.
+func (s *Scheduler) IsTypicalSource(id job.SegmentID) bool {
+	g := s.segments[id]
+	return g != nil && !g.isOversized
+}
+
 // hasOversizedSource is false for a resumed channel, whose late attempts have to make the cluster shed.
 func (a *attempt) hasOversizedSource() bool {
 	g := a.segment

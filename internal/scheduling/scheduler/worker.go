@@ -24,6 +24,8 @@ type Worker struct {
 	Held []job.Bundle
 	// Unreachable is a server to which the worker has failed to move, or 0.
 	Unreachable cluster.ServerID
+	// IsOnTrial withholds jobs until EndTrial. The worker can still be moved, and take checks.
+	IsOnTrial bool
 }
 
 // Progress says how far one encode is.
@@ -70,6 +72,7 @@ type worker struct {
 	isLeaving      bool
 	stopAt         time.Duration // Of a worker that is leaving.
 	isRemoved      bool
+	isOnTrial      bool
 	destination    cluster.ServerID // Set while the worker drains in order to move.
 	unreachable    cluster.ServerID // As in Worker.
 	addedAt        time.Duration
@@ -107,10 +110,12 @@ func (w *worker) isSpeedStale(now time.Duration) bool {
 
 // isUsable reports whether the worker counts as capacity of this server.
 func (w *worker) isUsable(now time.Duration) bool {
-	return w.isActive(now) && !w.isLeaving
+	return w.isReady(now) && !w.isLeaving
 }
 
-func (w *worker) isActive(now time.Duration) bool {
+func (w *worker) isActive(now time.Duration) bool { return w.isReady(now) && !w.isOnTrial }
+
+func (w *worker) isReady(now time.Duration) bool {
 	return w.liveness != expired && !w.isRemoved && w.destination == 0 && now >= w.suspendedUntil && w.slots > 0
 }
 
@@ -130,7 +135,7 @@ func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	w := &worker{
 		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
 		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), unreachable: hello.Unreachable, addedAt: s.now,
-		heldBundles: hello.Held,
+		heldBundles: hello.Held, isOnTrial: hello.IsOnTrial,
 	}
 	w.attempts = w.attemptStorage[:0]
 	s.workersByID[w.id] = w

@@ -1,7 +1,7 @@
 // Package verification decides which results other workers compare with their sources, who does
 // that, and when their verdicts remove a worker. It is a state machine without network or clock.
 //
-// Only published results are checked, so a check delays no job. A check starts with one verifier. If
+// Results are checked once published, so a check delays no job. A check starts with one verifier. If
 // that one finds wrong pictures, a panel of others compares the same frames.
 package verification
 
@@ -123,6 +123,12 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 		}
 	}
 	return check
+}
+
+// StartTrialCheck is StartCheck for the unpublished result of a worker on trial. It has no rate limit,
+// and leaves the worker's first published result due for a check.
+func (p *Policy) StartTrialCheck(name string) *Check {
+	return &Check{Seed: p.random.Int64(), participants: []string{name}}
 }
 
 // SelectVerifiers returns up to count workers, with distinct names that are not excluded, for which
