@@ -1,10 +1,17 @@
 package virtual
 
 import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 func quarantineOneWorker(t *testing.T, c *Cluster) []string {
@@ -30,6 +37,44 @@ func TestQuarantineOutlastsTheRestartOfEachServer(t *testing.T) {
 			require.Equal(t, quarantined, c.GetStatus().Verification.Quarantined)
 		}
 	})
+}
+
+// A new controller's first status may hold only the restarted server's own report.
+func TestRestartedControllerAdmitsNoQuarantinedWorker(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		_, workerName, _ := strings.Cut(quarantineOneWorker(t, c)[0], "/")
+		for range 6 {
+			controllerName := c.GetStatus().Controller
+			s := c.Servers[slices.IndexFunc(c.Servers, func(s *Server) bool { return s.Name == controllerName })]
+			Crash.Inject(c, s)()
+			status := 0
+			for end := time.Now().Add(12 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				status = requestSession(t, c, s, workerName)
+				require.Contains(t, []int{0, http.StatusServiceUnavailable, http.StatusForbidden}, status)
+			}
+			require.Equal(t, http.StatusForbidden, status)
+			c.WaitUntilRepaired()
+		}
+	})
+}
+
+// requestSession returns the status of a worker's handshake, or 0 after a network error.
+func requestSession(t *testing.T, c *Cluster, s *Server, workerName string) int {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	//nolint:bodyclose // Dial closes the body.
+	connection, response, err := websocket.Dial(ctx, s.URL+workerproto.SessionPath, &websocket.DialOptions{HTTPClient: c.HTTPClient, HTTPHeader: http.Header{
+		"Authorization": {"Bearer " + joinToken}, workerproto.ProtocolHeader: {workerproto.SupportedVersions.String()},
+		workerproto.WorkerHeader: {workerName}, workerproto.InstanceHeader: {"1"},
+	}})
+	if err == nil {
+		_ = connection.CloseNow()
+	}
+	if response == nil {
+		return 0
+	}
+	return response.StatusCode
 }
 
 func TestQuarantineOutlastsAPowerLossOfAllServers(t *testing.T) {
