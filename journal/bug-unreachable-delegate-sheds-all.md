@@ -7,5 +7,5 @@
 - **Fix.** The hold starts when the delegate reports attached workers and no capacity. It also undoes what was shed while that capacity fell. It starts at most once in 10 s, so irregular heartbeats cannot prevent shedding.
   Nothing was shed in 2 of 2 runs on real processes, and 11 simulator scenarios have identical reports.
 - **Cost.** If all workers of a small pool are silent together and only some return, shedding starts up to 4 s later. Restoring waits as long.
-- **Not covered.** A large pool has no delegate, so the line is not held if one server's workers cannot reach it.
+- **Later.** A large pool has no delegate, and needed [its own fix](bug-large-pool-cannot-reach-server.md).
 - **Test.** `TestLineIsHeldWhileWorkersLeaveAnUnreachableDelegate`, `TestLineIsHeldOnceWhenAllWorkersOfTheDelegateMissAHeartbeat`.

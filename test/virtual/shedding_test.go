@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,30 @@ func TestLineIsHeldWhileWorkersLeaveAnUnreachableDelegate(t *testing.T) {
 			require.Empty(t, status.CutLine.Rendition, "shed rendition %v after the partition", elapsed)
 		}
 	})
+}
+
+func TestServerThatALargePoolCannotReachKeepsItsLowestRenditions(t *testing.T) {
+	t.Parallel()
+	for name, isController := range map[string]bool{"controller": true, "other server": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				run := c.StartLoad(Load{Scenario: `
+duration: 52s
+load: 0.6
+channels: [{name: streams, count: 30}]
+workers: [{name: runners, count: 90}]
+`})
+				time.Sleep(10 * time.Second)
+				controllerName := c.GetStatus().Controller
+				index := slices.IndexFunc(c.Servers, func(s *Server) bool { return (s.Name == controllerName) == isController })
+				revert := ClientPartition.Inject(c, c.Servers[index])
+				time.Sleep(14 * time.Second)
+				revert()
+				require.Zero(t, run.WaitForResult().Renditions["160p30"].Missed, "gaps in 160p30")
+			})
+		})
+	}
 }
 
 // publishHeavyChannel uploads segmentCount segments in real time, and returns the playlist of the lowest rendition.

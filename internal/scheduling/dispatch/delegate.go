@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -48,11 +49,11 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 }
 
 // findDelegate returns the other server that schedules this one's jobs, or the zero Server. That is a small
-// pool's delegate. If it has failed, or if this server has no worker, it is the controller's server: all
+// pool's delegate, or this server's substitute. If it has failed, or if this server has no worker, it is the controller's server: all
 // servers know that one from their view, without waiting for a message. The caller holds the mutex.
 func (d *Dispatcher) findDelegate(view *cluster.View) cluster.Server {
 	named := d.getNamedDelegate()
-	delegate, _ := view.FindServer(named)
+	delegate, _ := view.FindServer(cmp.Or(named, d.getSubstitute()))
 	if !delegate.IsEligible() {
 		if delegate = (cluster.Server{}); named != 0 || len(d.sessions) == 0 {
 			delegate, _ = view.FindController()
@@ -68,6 +69,12 @@ func (d *Dispatcher) getNamedDelegate() cluster.ServerID {
 	d.trackerMutex.Lock()
 	defer d.trackerMutex.Unlock()
 	return d.tracker.GetDelegate()
+}
+
+func (d *Dispatcher) getSubstitute() cluster.ServerID {
+	d.trackerMutex.Lock()
+	defer d.trackerMutex.Unlock()
+	return d.tracker.GetSubstitute()
 }
 
 // takeDelegation returns the request that is due for the delegate, or nil.

@@ -19,6 +19,8 @@ const (
 	startupHold = 2 * ReportInterval
 	// failoverHold is how long the line stays while a failed or draining server's workers and shards move.
 	failoverHold = timing.Failover + serverTimeout
+	// minHeldCapacityShare is the part of their capacity that the other servers keep unless workers are really lost.
+	minHeldCapacityShare = 0.8
 	// A shed that removes much work within reversalWindow of a restore postpones the next restore by reversalHold.
 	// Whatever makes the measurements noisy, a channel then keeps its renditions for several segments.
 	reversalWindow = media.TargetDuration / 2
@@ -86,7 +88,11 @@ type serverState struct {
 	excludedSlotCount int
 	excludedAt        time.Duration
 	// lineBeforeLoss is the line of the latest report in which the server's capacity did not fall.
-	lineBeforeLoss Line
+	lineBeforeLoss     Line
+	capacityBeforeLoss float64 // Of the same report.
+	// isUnreachable is set while workers cannot reach the server, and substitute then schedules its jobs.
+	isUnreachable bool
+	substitute    *serverState
 }
 
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
@@ -103,6 +109,8 @@ type Controller struct {
 	startupEndsAt                     time.Duration
 	delegateHoldUntil, nextHandoverAt time.Duration
 	holdUntil, nextSilenceHoldAt      time.Duration
+	silenceHoldUntil                  time.Duration // Applies while the capacity is at least minHeldCapacity.
+	minHeldCapacity                   float64
 	decidedAt                         time.Duration
 	nextRebalanceAt                   time.Duration
 	shedAt, restoredAt, nextRestoreAt time.Duration
@@ -153,6 +161,9 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	if index, found := c.findServer(c.delegate.Server); found {
 		directive.SuspendedChannels = c.servers[index].Load.SuspendedChannels
 	}
+	if server.substitute != nil {
+		directive.Substitute, directive.SuspendedChannels = server.substitute.Server, server.substitute.Load.SuspendedChannels
+	}
 	return directive
 }
 
@@ -167,9 +178,10 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 		c.holdUntil = now + failoverHold
 	}
 	if report.Load.Capacity >= server.Load.Capacity {
-		server.lineBeforeLoss = report.Line
-	} else if report.Server == c.delegate.Server && report.Load.Capacity == 0 && report.Load.WorkerCount > 0 {
-		c.holdLineForSilentPool(now, server.lineBeforeLoss)
+		server.lineBeforeLoss, server.capacityBeforeLoss = report.Line, report.Load.Capacity
+	} else if report.Load.Capacity == 0 && report.Load.WorkerCount > 0 {
+		server.isUnreachable = true
+		c.holdLineForSilentWorkers(now, server)
 	}
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
 	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)
@@ -177,16 +189,23 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	return server
 }
 
-// holdLineForSilentPool treats a delegate whose workers have all missed a heartbeat as failed, because they reconnect
+// holdLineForSilentWorkers treats a server whose workers have all missed a heartbeat as failed, because they reconnect
 // to other servers. Their heartbeats have different phases, so it undoes what was shed for the first of them.
 // It acts once per timing.Session, so that a single worker with irregular heartbeats cannot prevent shedding.
-func (c *Controller) holdLineForSilentPool(now time.Duration, lineBeforeLoss Line) {
-	if now < c.nextSilenceHoldAt {
+// In a divided pool the hold lasts only while the other servers keep their capacity, unlike in a mass loss.
+func (c *Controller) holdLineForSilentWorkers(now time.Duration, silent *serverState) {
+	var otherCapacity, minCapacity float64
+	for _, other := range c.servers {
+		if other != silent && c.delegate.Server == 0 {
+			otherCapacity, minCapacity = otherCapacity+other.Load.Capacity, minCapacity+minHeldCapacityShare*other.capacityBeforeLoss
+		}
+	}
+	if now < c.nextSilenceHoldAt || silent.Server != c.delegate.Server && otherCapacity <= minCapacity {
 		return
 	}
-	c.holdUntil, c.nextSilenceHoldAt = now+failoverHold, now+timing.Session
-	if c.line.isBeyond(lineBeforeLoss) && !c.saturation.isActive {
-		c.line = lineBeforeLoss
+	c.silenceHoldUntil, c.minHeldCapacity, c.nextSilenceHoldAt = now+failoverHold, minCapacity, now+timing.Session
+	if c.line.isBeyond(silent.lineBeforeLoss) && !c.saturation.isActive {
+		c.line = silent.lineBeforeLoss
 	}
 }
 
@@ -215,11 +234,12 @@ func (c *Controller) decide(now time.Duration) {
 	if hasAllReports && !c.hasDecided && c.delegate.Server != 0 && total.workerCount == 0 { // The delegate has failed together with the predecessor.
 		c.holdUntil = max(c.holdUntil, c.startupEndsAt-startupHold+failoverHold)
 	}
+	c.selectSubstitutes(total)
 	if c.saturation.isInherited && hasAllReports {
 		c.saturation.inheritLimit(now, total)
 	}
 	c.saturation.update(now, elapsed, c.servers, total)
-	if now >= c.holdUntil {
+	if now >= c.holdUntil && (now >= c.silenceHoldUntil || total.capacity < c.minHeldCapacity) {
 		if !c.hasDecided && c.line.IsActive() {
 			c.budget.stability.inheritLimit(now, total.admitted)
 		}

@@ -51,10 +51,10 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		minNeed = 0
 	}
 	getNeed := func(server *serverState) float64 {
-		if server.Draining {
+		if server.Draining || server.isFullySubstituted() {
 			return 0
 		}
-		return max(minNeed, server.Admitted*(1+server.demandWeight)+server.Load.Backlog/backlogHorizon.Seconds())
+		return max(minNeed, c.sumScheduledWork(server)*(1+server.demandWeight)+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	// An overloaded server measures little capacity in its workers, and misses deadlines. More workers would
 	// overload it further, and be lost to the other servers (journal/scaling.md). So its slots count anyway.
@@ -142,6 +142,9 @@ func (c *Controller) planStarvationMoves(now time.Duration, total totals) {
 			continue
 		}
 		share := max(1/float64(donor.Load.WorkerCount), min(starved.Admitted/max(total.admitted, 1), maxStarvationShare))
+		if starved.isFullySubstituted() { // One worker suffices to notice that the server is reachable again.
+			share = 1 / float64(donor.Load.WorkerCount)
+		}
 		donor.moves = append(donor.moves, Move{To: starved.Server, Capacity: share * (donor.Load.Capacity + donor.Load.UnprovenCapacity)})
 		starved.nextStarvationMoveAt, c.nextRebalanceAt = now+rebalanceInterval, now+rebalanceInterval
 	}

@@ -37,7 +37,9 @@ type Directive struct {
 	Line     Line     `json:"line"`
 	Moves    []Move   `json:"moves,omitempty"`
 	Delegate Delegate `json:"delegate,omitzero"`
-	// SuspendedChannels are the delegate's Load.SuspendedChannels.
+	// Substitute schedules the jobs of this server while the workers of a divided pool cannot reach it; otherwise it is 0.
+	Substitute cluster.ServerID `json:"substitute,omitempty"`
+	// SuspendedChannels are the delegate's or the substitute's Load.SuspendedChannels.
 	SuspendedChannels []channel.ID `json:"suspended_channels,omitempty"`
 	// IsSaturated is set while the servers, rather than the workers, limit the admitted work.
 	IsSaturated bool `json:"saturated,omitempty"`

@@ -45,6 +45,7 @@ type Tracker struct {
 	channels     []*channelDemand // Sorted by rank in BuildReport.
 	line         Line
 	delegate     Delegate
+	substitute   cluster.ServerID
 	hasEconomy   bool
 	load         scheduler.Load // Of the latest report.
 	// suspendedByDelegate is Directive.SuspendedChannels.
@@ -64,6 +65,9 @@ func (t *Tracker) GetLine() Line { return t.line }
 
 // GetDelegate returns the server that schedules all jobs, or 0 if each server schedules its own.
 func (t *Tracker) GetDelegate() cluster.ServerID { return t.delegate.Server }
+
+// GetSubstitute returns the latest Directive.Substitute.
+func (t *Tracker) GetSubstitute() cluster.ServerID { return t.substitute }
 
 // SelectJobs records a new source segment, and decides on its jobs. It selects at least one, unless there are no outputs.
 func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
@@ -122,7 +126,7 @@ func (t *Tracker) ReleaseChannel(id channel.ID) {
 // ApplyDirective adopts the controller's line and delegate. The caller passes the moves to the scheduler.
 func (t *Tracker) ApplyDirective(directive Directive) {
 	t.line, t.delegate, t.unansweredCount = directive.Line, directive.Delegate, 0
-	t.suspendedByDelegate = directive.SuspendedChannels
+	t.substitute, t.suspendedByDelegate = directive.Substitute, directive.SuspendedChannels
 }
 
 // BuildReport summarizes the server's state. The caller calls it every ReportInterval, also while
