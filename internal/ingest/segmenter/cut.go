@@ -51,7 +51,9 @@ func (s *Segmenter) planCuts() {
 	first, isLong := open[0], newest.DTS-open[0].DTS >= minKeyframeCutTicks
 	// Players can switch only at an IDR picture, so a stream that has them is not cut at recovery points.
 	isDue := newest.IsKeyframe && (isLong || !first.IsKeyframe) || !first.picture.IsRandomAccess() || isLong && !first.IsKeyframe
-	if isDue || newest.followsJump || !isSameFormat(first.parameters.format, newest.parameters.format) {
+	// Jumps in quick succession share a discontinuity, because a segment holds at least one whole audio frame.
+	isNewJump := newest.followsJump && (!first.followsJump || newest.DTS-first.DTS >= maxEvenStep)
+	if isDue || isNewJump || !isSameFormat(first.parameters.format, newest.parameters.format) {
 		s.cutBefore(len(open) - 1)
 	}
 }

@@ -149,6 +149,16 @@ func TestJumpInsideAGOPIsMarkedAtTheNextKeyframe(t *testing.T) {
 	require.True(t, checked.segments[1].Discontinuity)
 }
 
+// Each segment has an audio frame, so many that are shorter than one would put the audio seconds ahead.
+func TestJumpsInQuickSuccessionLeaveValidSegments(t *testing.T) {
+	checked := newCheckedSegmenter(t)
+	for index := range int64(600) {
+		dts := index*second/200 - max(0, index-10)*second
+		require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(dts, dts, true, 20)))
+	}
+	require.NoError(t, checked.Flush())
+}
+
 func TestWritingAfterFlushStartsADiscontinuity(t *testing.T) {
 	checked := newCheckedSegmenter(t)
 	for range 2 {
