@@ -42,8 +42,9 @@ func TestServerAdmitsNoWorkerBeforeItKnowsTheQuarantines(t *testing.T) {
 	c.startWorker("one", &testWorker{})
 }
 
-func (c *testCluster) startPictureWorker(name string, e *pictureEncoder) {
-	c.startWorker(name, &testWorker{}, func(o *worker.Options) {
+// launchPictureWorker does not wait for the session, which a failed trial can end at once.
+func (c *testCluster) launchPictureWorker(name string, e *pictureEncoder) {
+	c.launchWorker(name, &testWorker{}, func(o *worker.Options) {
 		o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return e, nil }
 	})
 }
@@ -63,7 +64,7 @@ func TestQuarantinedWorkerPublishesNothingUnderANewName(t *testing.T) {
 	wrong := &pictureEncoder{hasWrongPictures: true}
 	c.startPool(wrong, &pictureEncoder{}, &pictureEncoder{})
 	require.Len(t, c.servers[0].GetStatus().Quarantined, 1)
-	c.startPictureWorker("renamed", wrong)
+	c.launchPictureWorker("renamed", wrong)
 	added := c.addJob(c.servers[0])
 	c.waitUntil("the new name is quarantined", func() bool { return len(c.servers[0].GetStatus().Quarantined) == 2 })
 	require.NotEqual(t, "renamed", c.getAuthor(added.ID))
@@ -73,8 +74,8 @@ func TestWorkersOnTrialVerifyEachOther(t *testing.T) {
 	c := startCluster(t)
 	server := c.servers[0]
 	server.quarantineAbsentWorker()
-	c.startPictureWorker("wrong", &pictureEncoder{hasWrongPictures: true})
-	c.startPictureWorker("healthy", &pictureEncoder{})
+	c.launchPictureWorker("wrong", &pictureEncoder{hasWrongPictures: true})
+	c.launchPictureWorker("healthy", &pictureEncoder{})
 	c.waitUntil("both workers have joined", func() bool { return server.countWorkers() == 2 })
 	c.requireResult(c.addJob(server), "healthy")
 	c.waitUntil("both trials have verdicts", func() bool { return server.sumCounter(t, "sparecast_picture_checks_total") >= 4 })
@@ -84,13 +85,13 @@ func TestWorkersOnTrialVerifyEachOther(t *testing.T) {
 func TestWorkerOnTrialIsAdmittedIfNoOtherCanVerifyIt(t *testing.T) {
 	c := startCluster(t)
 	c.servers[0].quarantineAbsentWorker()
-	c.startPictureWorker("alone", &pictureEncoder{})
+	c.launchPictureWorker("alone", &pictureEncoder{})
 	c.requireResult(c.addJob(c.servers[0]), "alone")
 }
 
 func TestWorkerThatChangesServersGetsNoTrial(t *testing.T) {
 	c := startCluster(t)
-	c.startPictureWorker("moved", &pictureEncoder{})
+	c.launchPictureWorker("moved", &pictureEncoder{})
 	c.requireResult(c.addJob(c.servers[0]), "moved")
 	target := c.servers[1]
 	target.quarantineAbsentWorker()
