@@ -1,8 +1,21 @@
-# Worker loss left gaps in the lowest rendition
+# Worker loss left gaps in the lowest rendition (partly open)
 
 - **Found by** the benchmark of borrowed cores with FFmpeg, by a model.
 - **Symptom.** 96 cores that lost 16% and then 50% of their hosts missed 26 of 960 segments of 160p30.
 - **Cause.** A host that became busy, and reported its slow progress, lost half of its slots as if it had lied. And the plan filled the slots with higher renditions, with no room for the lowest rendition of the segments yet to come.
-- **Fix.** An aborted encode that is more than a quarter done is no contradiction. The plan counts the lowest rendition's work 1.5 times. Simulated on 96 cores that lose two thirds and then slow down, four variants with 40 seeds each had 296 gaps before, 234 with the first change and 165 with both. It was not measured with FFmpeg. **Gaps remain** where little more than the lowest rendition's need survives.
-- **Cost.** The second change adds about 0.3 points of misses above the lowest rendition in those runs. With 10% of lying workers, 1 of 40 seeds had one gap in 160p30, against none before this group of changes.
-- **Test.** `TestAbortedEncodeThatReportedItsProgressKeepsTrust`, `TestPlanLeavesRoomForTheLowestRenditionOfLaterSegments`. `TestLowestRenditionSurvivesTheLossOfMostCodecCapacity` shows the rest, and is expected to fail.
+- **Fix.** An aborted encode that is more than a quarter done is no contradiction. The plan counts the lowest rendition's waiting work 1.5 times. Once that rendition needs a quarter of the supply, the plan also reserves its arrival rate.
+  It was not measured with FFmpeg.
+- **Cost.** The factor adds about 0.3 points of misses above the lowest rendition after such a loss. The reserve changes the reports of 3 of 40 simulator scenarios; in `real-ladder`, `missed_share` rises from 1.2% to 2.6%, and `capacity_share` falls by 0.4 points.
+- **Open.** About one simulated run in eight still has one gap. Mostly a bundle was to end within about a second of its deadline, so no retry fits after its worker's loss.
+- **Test.** `TestAbortedEncodeThatReportedItsProgressKeepsTrust`, `TestPlanLeavesRoomForTheLowestRenditionOfLaterSegments`, `TestLowestRenditionSurvivesTheLossOfMostCodecCapacity`.
+  `TestLowestRenditionSurvivesALossJustBeforeItsDeadline` runs more seeds, and is expected to fail.
+
+| Variant, in that test's scenario | Gaps in 30 seeds |
+| --- | --- |
+| Without the reserve | 55 |
+| No higher rendition while the lowest is overloaded | 49 |
+| Earlier preemption | 60 to 83 |
+| Bundles end 1 s before the deadline, also in a backlog | 43 |
+| A factor of 2.5, or 4.5, instead of 1.5 | 23, or 4 |
+| The reserve at any load, which changes 16 scenarios | 3 |
+| The reserve from a quarter of the supply (chosen) | 4 |

@@ -13,8 +13,10 @@ import (
 const (
 	// lateDecodeCount is how often slices of one part decode each frame, with two keyframes per segment.
 	lateDecodeCount = 2.5
-	// lowestWorkFactor leaves room for the lowest rendition of the segments that have yet to arrive.
+	// lowestWorkFactor leaves room for the slices and retries of the lowest rendition.
 	lowestWorkFactor = 1.5
+	// While the lowest rendition needs less than minReservedShare of the supply, its backlog drains in time without a reserve.
+	minReservedShare = 0.25
 	supplyStep       = timing.Report
 	supplyStepCount  = int(maxJobLifetime / supplyStep)
 )
@@ -45,6 +47,7 @@ func (s *Scheduler) planQueue() {
 	if totalSupply == 0 {
 		return // All other jobs would be deferred, and a slot that appears before the next plan would decode twice.
 	}
+	s.reserveLowestDemand(totalSupply)
 	for _, isProtected := range []bool{true, false} {
 		for rendition := range (renditions &^ job.LowestRendition).All() {
 			for _, isLate := range []bool{false, true} {
@@ -52,6 +55,28 @@ func (s *Scheduler) planQueue() {
 			}
 		}
 	}
+}
+
+// reserveLowestDemand takes the lowest rendition of the segments that have yet to arrive from the slacks.
+func (s *Scheduler) reserveLowestDemand(totalSupply float64) {
+	demand := s.estimateLowestDemand()
+	computeReserve := func(g *segment) float64 { return demand * s.tuning.PlanShare * (g.deadline - s.now).Seconds() }
+	if computeReserve(s.queue[len(s.queue)-1]) < minReservedShare*totalSupply {
+		return
+	}
+	for index, g := range s.queue {
+		s.slacks[index] -= computeReserve(g)
+	}
+}
+
+// estimateLowestDemand returns the work per second of the lowest rendition, from the last media.TargetDuration.
+func (s *Scheduler) estimateLowestDemand() (demand float64) {
+	for _, g := range s.expiries {
+		if s.now-g.addedAt < media.TargetDuration && g.lowestOutput.Width > 0 && !g.isDelegated && !g.content.isSuspended {
+			demand += s.model.costs.estimateJobWork(g.info, 0, g.lowestOutput) / media.TargetDuration.Seconds()
+		}
+	}
+	return demand
 }
 
 // isLateStart reports whether a segment needs short slices, which decode much twice. Such segments get

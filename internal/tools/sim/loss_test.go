@@ -22,17 +22,23 @@ events:
   - {at: 52s, action: slow, target: hosts, fraction: 0.17, factor: 0.4}
 `
 
+func requireNoGapsAfterLoss(t *testing.T, seedCount int64) {
+	parsed, err := scenario.Parse([]byte(lossScenario))
+	require.NoError(t, err)
+	for seed := range seedCount {
+		plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Seed: new(seed + 1)})
+		require.NoError(t, err)
+		require.Zero(t, runPlan(t, plan, Options{}).Renditions["160p30"].Missed, "gaps in 160p30 with seed %d", seed+1)
+	}
+}
+
 func TestLowestRenditionSurvivesTheLossOfMostCodecCapacity(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "gaps in 160p30", func(t *testing.T) {
-		parsed, err := scenario.Parse([]byte(lossScenario))
-		require.NoError(t, err)
-		var gapCount int64
-		for seed := range int64(5) {
-			plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1, Seed: new(seed + 1)})
-			require.NoError(t, err)
-			gapCount += runPlan(t, plan, Options{}).Renditions["160p30"].Missed
-		}
-		require.Zero(t, gapCount, "gaps in 160p30")
-	})
+	requireNoGapsAfterLoss(t, 5)
+}
+
+// With about one seed in ten, a bundle is lost too shortly before its deadline for a retry.
+func TestLowestRenditionSurvivesALossJustBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "gaps in 160p30", func(t *testing.T) { requireNoGapsAfterLoss(t, 100) })
 }
