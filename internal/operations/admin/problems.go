@@ -84,6 +84,8 @@ func (d *diagnosis) checkMetadata() {
 		}
 		if member.State != "running" && !isServerDown {
 			d.addProblem(SeverityWarning, "Member "+member.State, "The etcd member on %s is %s.", member.Name, strings.TrimSuffix(member.State+": "+member.Error, ": "))
+		} else if member.State == "running" && member.Error != "" {
+			d.addProblem(SeverityWarning, "Member damaged", "The etcd member on %s runs from memory: its %s.", member.Name, member.Error)
 		}
 	}
 }
