@@ -10,6 +10,6 @@ Spares that were unused for 20 s were also removed, and never regained. In 0.3.0
 **Fix.** A store that has objects keeps spare files of 64 MiB, or at most a sixteenth of its capacity, and allocates them in advance. Letting it grow into the reserve was rejected: that would stop etcd instead.
 The same run then saved 423 sources without a delay.
 
-**Cost.** Up to 64 MiB per server. A load that grows by more is still refused, as on any full disk.
+**Cost.** Up to 64 MiB per server, which the disk metrics count as used. A load that grows by more is still refused, as on any full disk.
 
 **Test.** `TestVaryingLoadContinuesWhileTheReserveIsInUse`.

@@ -10,7 +10,7 @@ The first guess blamed the third copies, and called this a limit. Those explain 
 
 **Fix.** The writer leaves out a repair whose object is durable or in the same batch, and confirms it with that copy. If that write has failed, it tries its own.
 
-**Result.** In a run with stops of 30 s, no upload was refused, and every drain took under 2 s. The fullest disk reached 91%, which includes [spare files](bug-no-headroom-beside-reserve.md).
+**Result.** In three runs, one with stops of 30 s, no upload was refused, and every drain took under 2 s. The fullest disk reached 93% with three servers and 99% with five, which includes up to 6% of [spare files](bug-no-headroom-beside-reserve.md).
 Third copies still stay until they expire.
 
 **Cost.** One more lookup per repaired object.

@@ -155,6 +155,9 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 		windowEnd = c.findDisconnectInstant() + c.settings.ReconnectWindow
 	}
 	if c.hasReached(max(windowEnd, min(c.awaitedUntil, windowEnd+maxFirstSegmentDelay)), now) {
+		if !c.isAnnounced { // It would end without events although its playlists are served.
+			return append(records, Record{Kind: KindAnnounce, Channel: c.id})
+		}
 		return append(records, Record{Kind: KindTimeout, Channel: c.id})
 	}
 	if count := c.countCompleteSegments(); !c.isAnnounced && (c.isClosing || count > 0 && c.segments[count-1].Broadcast == c.broadcast.name) {
