@@ -1,6 +1,6 @@
 # Sound that is dated at the end of a capture stall is lost (open)
 
-- **Found by** an independent test of [two bursts](bug-two-audio-bursts.md), and a comparison of releases, both by a model. Version 0.3.0 loses as much.
+- **Found by** an independent test of [two bursts](bug-two-audio-bursts.md), and a comparison of releases, both by a model. Version 0.3.0 loses as much in total, but does better in 11 of 200 streams; the traced ones had two stalls in quick succession.
 - **Symptom.** A publisher dates audio by the wall clock, and reads a stall's audio at once. In MPEG-TS most of that audio is lost. Over RTMP it is late, and a frame can be lost.
 - **Cause.** The forward step comes first, and the overlaps follow. The repair of bursts pairs overlaps only with a later step.
 - **Tried.** Moving overlapping frames back into the gap before them, in 250 simulated streams with stalls, and 250 with bursts and real losses:
