@@ -27,7 +27,7 @@ const (
 	ProtocolHeader = "Sparecast-Protocol"
 	// WorkerHeader holds the worker's name.
 	WorkerHeader = "Sparecast-Worker"
-	// ServerHeader names the server that a load balancer should select. Servers ignore it.
+	// ServerHeader names the server that a load balancer should select. Any other server forwards results to it.
 	ServerHeader = "Sparecast-Server"
 	// UnreachableHeader names the server to which the worker was last moved, if it has repeatedly failed to join that.
 	UnreachableHeader = "Sparecast-Unreachable"

@@ -29,7 +29,7 @@ type delegation struct {
 	retryAt time.Duration
 }
 
-// RegisterPeerRoutes registers the routes to which other servers delegate jobs and checks, and forward slices.
+// RegisterPeerRoutes registers the routes to which other servers delegate jobs and checks, and forward results.
 func (d *Dispatcher) RegisterPeerRoutes(router httpapi.Router) {
 	delegateMethod.Handle(router, d.addDelegatedJobs)
 	verifyMethod.Handle(router, d.serveVerifyRequest)

@@ -76,6 +76,9 @@ func (d *Dispatcher) answerResults(w http.ResponseWriter, r *http.Request, capab
 // open, the bytes are validated and stored under a new key, and only the owner's commit lists them.
 func (d *Dispatcher) receiveResults(ctx context.Context, u *upload) (receipt workerproto.Receipt, err error) {
 	grant := u.grant
+	if grant.IsTrial() {
+		return d.receiveTrialResult(ctx, u)
+	}
 	open, refusals, err := d.findOpenJobs(ctx, grant)
 	if receipt, err = d.answerRefusals(ctx, u, refusals, err); err != nil || open == 0 {
 		return receipt, err

@@ -1,0 +1,99 @@
+package dispatch_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/worker"
+)
+
+// misrouteTransfers connects a worker to a load balancer that sends its session to the first server, and its transfers to the second.
+func (c *testCluster) misrouteTransfers(options *worker.Options) {
+	balancer := httptest.NewServer(&httputil.ReverseProxy{
+		Transport: &http.Transport{DisableKeepAlives: true},
+		Rewrite: func(r *httputil.ProxyRequest) {
+			server := c.servers[1]
+			if r.In.URL.Path == workerproto.SessionPath {
+				server = c.servers[0]
+			}
+			backend, _ := url.Parse(server.identity.PublicURL)
+			r.SetURL(backend)
+		},
+	})
+	c.t.Cleanup(balancer.Close)
+	options.Servers = []string{balancer.URL}
+}
+
+func TestWrongWorkerWithMisroutedUploadsIsRemoved(t *testing.T) {
+	c := startCluster(t)
+	for _, server := range c.servers[1:] {
+		c.launchWorker(server.identity.Name, &testWorker{}, func(o *worker.Options) {
+			o.Servers = []string{server.identity.PublicURL}
+			o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return &pictureEncoder{}, nil }
+		})
+		c.waitUntil("the verifier has joined", func() bool { return server.countWorkers() == 1 })
+	}
+	c.startWorker("wrong", &testWorker{}, c.misrouteTransfers, func(o *worker.Options) {
+		o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return &pictureEncoder{hasWrongPictures: true}, nil }
+	})
+	c.addJob(c.servers[0])
+	c.waitUntil("a worker is quarantined", func() bool { return len(c.servers[0].GetStatus().Quarantined) > 0 })
+	require.Equal(t, []dispatch.WorkerName{{Pool: poolName, Name: "wrong"}}, c.servers[0].GetStatus().Quarantined)
+}
+
+func TestWorkerWithMisroutedUploadsEndsItsTrialAndHasCapacity(t *testing.T) {
+	c := startCluster(t)
+	c.servers[0].quarantineAbsentWorker()
+	c.startWorker("new", &testWorker{}, c.misrouteTransfers)
+	c.requireResult(c.addJob(c.servers[0]), "new")
+	require.Positive(t, c.servers[0].GetStatus().Load.Capacity)
+}
+
+func TestMisroutedUploadOfAClosedJobIsRefused(t *testing.T) {
+	c, w := startCluster(t), &testWorker{}
+	w.encodes.close()
+	c.startWorker("late", w, c.misrouteTransfers)
+	added := c.addJob(c.servers[0])
+	c.waitForEncodes(w, 1)
+	c.mutex.Lock()
+	delete(c.openJobs, added.ID)
+	c.mutex.Unlock()
+	w.encodes.open()
+	c.waitUntil("the upload has ended", func() bool { return len(w.listUploads()) > 0 })
+	require.Equal(t, http.StatusGone, w.listUploads()[0].Status)
+}
+
+type invalidEncoder struct{}
+
+func (invalidEncoder) Encode(context.Context, encoder.Request) ([][]byte, error) {
+	return [][]byte{[]byte("invalid")}, nil
+}
+
+func TestMisroutedInvalidUploadIsRefused(t *testing.T) {
+	c := startCluster(t)
+	w := c.startWorker("invalid", &testWorker{}, c.misrouteTransfers, func(o *worker.Options) {
+		o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return invalidEncoder{}, nil }
+	})
+	added := c.addJob(c.servers[0])
+	c.waitUntil("the worker is disconnected", func() bool { return w.GetServer() == "" })
+	require.Len(t, c.servers[0].GetStatus().Quarantined, 1)
+	require.Empty(t, c.getAuthor(added.ID))
+}
+
+func TestUploadIsNotForwardedToAFailedServer(t *testing.T) {
+	c := startCluster(t)
+	c.servers[1].changeView(func(v *cluster.View) { v.Servers[0].Live = false })
+	c.startWorker("one", &testWorker{}, c.misrouteTransfers)
+	c.requireResult(c.addJob(c.servers[0]), "one")
+	require.Zero(t, c.servers[0].writeCount.Load())
+}
