@@ -855,7 +855,7 @@ components:
           type: object
           required: [pool_too_small, verified_workers]
           properties:
-            pool_too_small: {type: boolean, description: "Fewer than three workers are attached, so one with wrong pictures cannot be removed."}
+            pool_too_small: {type: boolean, description: "Fewer than three workers with distinct names have a slot for checks, so one with wrong pictures cannot be removed."}
             verified_workers: {type: integer, description: Workers whose latest checked result was right.}
             quarantined: {type: array, items: {type: string}, description: "Workers that are refused for wrong pictures or invalid data, as pool/name."}
         format_version: {type: integer, description: The format version that the servers write. It rises once all of them have been upgraded.}
@@ -892,7 +892,7 @@ components:
             type: object
             required: [worker_count, slot_count, capacity]
             properties:
-              worker_count: {type: integer}
+              worker_count: {type: integer, description: "Workers that offer a slot. The `worker_count` of a server includes the others."}
               slot_count: {type: integer}
               capacity: {$ref: "#/components/schemas/Work"}
     Server:

@@ -26,6 +26,7 @@ type serverReport struct {
 	UnderReplicated int
 	DiskFailing     bool
 	DiskFull        bool
+	Verifiers       []string // As from Dispatcher.ListVerifiers; nil only from a server of an earlier release.
 }
 
 var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/report")
@@ -33,8 +34,8 @@ var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/repor
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
-		FailedShards: s.shards.ListFailures(),
-		Shards:       s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
+		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(),
+		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full,
 	}, nil
 }
@@ -51,14 +52,15 @@ func (s *server) serveHistory(w http.ResponseWriter, _ *http.Request) {
 func (s *server) collectStatus(ctx context.Context) admin.Status {
 	view, _ := s.membership.GetView()
 	load := s.controller.GetStatus()
+	servers, reports := s.collectServerStatuses(ctx, view)
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
 		HasQuorum: view.HasQuorum, ShardCount: s.config.ShardCount, Channels: s.registry.CountChannels(),
 		Metadata: s.describeMetadata(), IsStarting: !s.isStarted.Load(), LoadAgeSeconds: load.AgeSeconds,
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
-		Servers: s.collectServerStatuses(ctx, view), Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
+		Servers: servers, Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
-	status.Verification = describeVerification(load, status.CountWorkers())
+	status.Verification = describeVerification(load, countVerifiers(reports))
 	if s.isStarted.Load() {
 		status.FormatVersion = int(s.format.GetVersion())
 	}
@@ -105,10 +107,11 @@ func (s *server) convertOutcomes(outcomes []shard.Outcomes) []admin.RenditionSta
 	return renditions
 }
 
-func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) []admin.ServerStatus {
+func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) ([]admin.ServerStatus, []serverReport) {
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	statuses := make([]admin.ServerStatus, len(view.Servers))
+	reports := make([]serverReport, len(view.Servers))
 	shards := s.shards.ListShardsByServer()
 	var group sync.WaitGroup
 	for index, server := range view.Servers {
@@ -127,13 +130,14 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 				status.Error = err.Error()
 				return
 			}
+			reports[index] = report
 			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
 			status.FailedShards, status.DiskFull = report.FailedShards, report.DiskFull
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated
 		})
 	}
 	group.Wait()
-	return statuses
+	return statuses, reports
 }
 
 func (s *server) describeMetadata() admin.MetadataStatus {
@@ -164,8 +168,20 @@ func getEtcdRole(status etcd.Status, name string) string {
 	return admin.EtcdClient
 }
 
-func describeVerification(load controller.Status, workerCount int) admin.VerificationStatus {
-	described := admin.VerificationStatus{IsPoolTooSmall: workerCount < verification.MinWorkerCount, VerifiedWorkerCount: load.VerifiedWorkerCount}
+// countVerifiers is exact below verification.MinWorkerCount. Workers with the same name have one vote.
+func countVerifiers(reports []serverReport) (count int) {
+	var names []string
+	for _, report := range reports {
+		if names = append(names, report.Verifiers...); report.Verifiers == nil {
+			count += report.WorkerCount
+		}
+	}
+	slices.Sort(names)
+	return count + len(slices.Compact(names))
+}
+
+func describeVerification(load controller.Status, verifierCount int) admin.VerificationStatus {
+	described := admin.VerificationStatus{IsPoolTooSmall: verifierCount < verification.MinWorkerCount, VerifiedWorkerCount: load.VerifiedWorkerCount}
 	for _, worker := range load.Quarantined {
 		described.Quarantined = append(described.Quarantined, worker.Pool+"/"+worker.Name)
 	}

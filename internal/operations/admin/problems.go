@@ -167,6 +167,6 @@ func (d *diagnosis) checkVerification() {
 		d.addProblem(SeverityWarning, english.Plural(len(names), "worker", "")+" quarantined", "Wrong pictures or invalid data came from %s.", joinNames(names))
 	}
 	if d.Verification.IsPoolTooSmall && d.CountWorkers() > 0 {
-		d.addProblem(SeverityInfo, "Too few workers to verify", "Removing a worker that returns wrong pictures takes two others.")
+		d.addProblem(SeverityInfo, "Too few workers to verify", "Removing a worker that returns wrong pictures takes two others, each with a slot and its own name.")
 	}
 }

@@ -166,6 +166,22 @@ func (s *session) endCheck(bundle job.Bundle, state workerproto.State) {
 	}
 }
 
+// ListVerifiers returns the distinct names of up to verification.MinWorkerCount workers that take checks.
+func (d *Dispatcher) ListVerifiers() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now, names := monotonic.Now(), []string{}
+	for id, s := range d.sessions {
+		if len(names) == verification.MinWorkerCount {
+			break
+		}
+		if name := formatWorkerName(s.identity); d.scheduler.IsVerifier(now, id) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func formatWorkerName(identity workerproto.Identity) string {
 	return identity.Pool + "/" + identity.Name
 }

@@ -13,6 +13,13 @@ func (s *Scheduler) CanAssignCheck(now time.Duration, id WorkerID) bool {
 	return w != nil && w.isUsable(now) && w.liveness == responsive && !slices.ContainsFunc(w.attempts, func(a *attempt) bool { return a.isCheck })
 }
 
+// IsVerifier reports whether a worker takes checks of published results. Unlike CanAssignCheck, it ignores
+// brief obstacles: another check, a late heartbeat or a move.
+func (s *Scheduler) IsVerifier(now time.Duration, id WorkerID) bool {
+	w := s.workersByID[id]
+	return w != nil && w.slots > 0 && now >= w.suspendedUntil && !w.isLeaving && !w.isOnTrial
+}
+
 // AddCheck queues a check that costs as much as decoding pixelCount source pixels, on a worker for which
 // CanAssignCheck holds. It runs after the bundles that the worker has, and later ones are planned around it,
 // so it makes no job late. The caller sends it to the worker, and reports its end with ReturnBundle.
