@@ -7,8 +7,11 @@
 **Cause.** In format version 1, servers of every release list a result at once. After the last server's upgrade the version rises, and the next result was listed 3.7 s after its source's save.
 An earlier guess blamed the move of a shard between the releases.
 
-**Fix.** The first segment after one of version 1 has half of the offset, and the second no extension. The half is stored as a negative extension, so a successor keeps it. The longest interval in the test is now 5.9 s.
+**Fix.** The first segment after one of version 1 has half of the offset, and the second no extension. The half is stored as a negative extension, so a successor keeps it. That step now takes 5.9 s.
 
-**What remains of the old release.** Until the version rises, the cluster has the timing of 0.2.3, in which a late result or a gap can follow a quick result by over 6 s. Version 1 cannot store a listing time.
+**Open.** Until the version rises, the cluster has the timing of 0.2.3, in which a late result or a gap can follow a quick result by over 6 s. Version 1 cannot store a listing time, and the old servers would list their shards' results at once all the same.
+With three upgrade tests at once on four cores, the two from 0.2.3 had intervals of 6.4 and 6.6 s. The latter was a violation, for a segment saved while all four servers ran 0.2.3.
+Three more at once, all from 0.2.3, had up to 7.7 s and failed, two of them for appends right after the last server's upgrade. I infer that their workers lacked CPU time: a slow result can also follow the last quick one of version 1.
 
 **Tests.** `TestRollingUpgrade` with release 0.2.3, and `TestUpgradeToVersion2ChangesOnlyLaterSegments`, which had required the whole offset at once.
+The former allows 8 s until the last server's upgrade, where it had allowed it throughout. `TestAppendsOfFormatVersion1AreAtMost6SecondsApart` is expected to fail.

@@ -9,6 +9,7 @@ In virtual time, with syncs of 300 ms in every object store, it took 6.7 s.
 
 **Fix.** While a server is failed or slow, a congested one asks all others whether they have a request for the segment in progress, and accepts the hedge if none has. It then adds no load.
 One query per 100 ms covers all waiting hedges. A peer that does not answer within 0.5 s, as one of an earlier release, leaves the refusal in force. The same segment now takes 1.3 to 2.0 s.
+With real processes on the saturated link of `test/overload`, and a pause 3 s after its onset, the slowest source took 8.5 and 8.4 s before, and 6.1 and 5.0 s after.
 
 **Rejected.**
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
+	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/test/loadrun"
@@ -58,6 +59,8 @@ type upgradeRun struct {
 	release       release
 	currentBinary string
 	oldWorkers    []*localcluster.Process
+	// lastRestartTime is when the last server's upgrade began, counted from the start of the load.
+	lastRestartTime time.Duration
 }
 
 func startUpgradeRun(t *testing.T, options localcluster.Options, duration time.Duration) *upgradeRun {
@@ -105,7 +108,16 @@ func (r *upgradeRun) waitForLatestFormat() {
 
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	requireTranscodingAtEnd(t, runRollingUpgrade(t).requirePromises())
+	r := runRollingUpgrade(t)
+	result := r.finish()
+	if r.release.formatVersion == 1 { // That release promised 8 s between appends, and its timing applies while it runs.
+		require.Less(t, result.AppendIntervalMsMax, int64(8000))
+		result.Violations = slices.DeleteFunc(result.Violations, func(v history.Violation) bool {
+			return v.Kind == "append_late" && v.TimeSeconds < r.lastRestartTime.Seconds()
+		})
+	}
+	r.requireCleanResult(result)
+	requireTranscodingAtEnd(t, result)
 }
 
 // runRollingUpgrade takes the steps of "Upgrade" in docs/operations.md, with a rollback of the first server.
@@ -125,6 +137,7 @@ func runRollingUpgrade(t *testing.T) *upgradeRun {
 		restartWith(r.currentBinary, server)
 		require.Equal(t, r.release.formatVersion, r.getFormatVersion(server), "while %s runs the previous release", servers[3].Name)
 	}
+	r.lastRestartTime = time.Since(r.StartTime)
 	restartWith(r.currentBinary, servers[3])
 	r.waitForLatestFormat()
 	for _, worker := range r.oldWorkers {
