@@ -24,8 +24,8 @@ func (s *Sender) RegisterPeerRoutes(router httpapi.Router) {
 	})
 }
 
-// sendEvent posts from the current route: this server or a peer. A request without a response moves
-// all later ones to the next route.
+// sendEvent posts from the current route: this server or a peer. A failed request moves all later
+// ones to the next route.
 func (s *Sender) sendEvent(ctx context.Context, id string, body []byte) (err error) {
 	view, _ := s.options.Membership.GetView()
 	peers, routeNumber := view.ListEligible(view.Self), s.routeNumber.Load()
@@ -37,10 +37,11 @@ func (s *Sender) sendEvent(ctx context.Context, id string, body []byte) (err err
 		defer cancel()
 		status, err = relayEvent.Call(callContext, s.options.PeerClient, peers[index-1].PeerURL, relayedEvent{id, body})
 	}
+	if err == nil && status/100 != 2 {
+		err = fmt.Errorf("status is %d, expected 2xx", status)
+	}
 	if err != nil {
 		s.routeNumber.CompareAndSwap(routeNumber, routeNumber+1)
-	} else if status/100 != 2 {
-		err = fmt.Errorf("status is %d, expected 2xx", status)
 	}
 	return err
 }

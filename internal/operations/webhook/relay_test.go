@@ -27,6 +27,9 @@ func TestControllerWithoutARouteToTheReceiverPostsThroughAPeer(t *testing.T) {
 			<-request.Context().Done()
 			return nil, request.Context().Err()
 		})
+		rejectRequest := roundTripFunc(func(*http.Request) (*http.Response, error) { // As a broken proxy does.
+			return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}, nil
+		})
 		routers := map[string]*http.ServeMux{}
 		callPeer := roundTripFunc(func(request *http.Request) (*http.Response, error) {
 			recorder := httptest.NewRecorder()
@@ -36,7 +39,7 @@ func TestControllerWithoutARouteToTheReceiverPostsThroughAPeer(t *testing.T) {
 		servers := []cluster.Server{{ID: 1, Live: true, PeerURL: "http://a"}, {ID: 2, Live: true, PeerURL: "http://b"}, {ID: 3, Live: true, PeerURL: "http://c"}}
 		var group sync.WaitGroup
 		t.Cleanup(group.Wait)
-		for index, transport := range []http.RoundTripper{dropRequest, dropRequest, f} {
+		for index, transport := range []http.RoundTripper{dropRequest, rejectRequest, f} {
 			sender, err := New(Options{
 				URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: f.store.NewClient(), Logger: slog.New(slog.DiscardHandler),
 				Membership: fixedMembership{&cluster.View{Self: servers[index].ID, HasQuorum: true, Servers: servers}},
