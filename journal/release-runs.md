@@ -177,4 +177,4 @@ That is [the documented behavior](../docs/players.md#long-keyframe-intervals). T
 
 Two workers at 94% load once missed eight deadlines in 29 segments without shedding. That run's settings and logs were not kept. Eight synthetic channels on two real workers at 94 to 100% then missed none in 220 segments.
 The simulator comes closest with two channels, 500 ms of jitter, unequal workers and `encode_noise` 0.2: up to six misses of 720p60 in 29 segments per channel, beside some shedding.
-That is no bug: the line keeps no reserve, so a segment that does not fit loses its highest renditions. In 20 seeds there was no violation, no inversion and no gap in the lowest rendition.
+The observation itself stays unexplained. The simulated misses are no bug: the line keeps no reserve, so a segment that does not fit loses its highest renditions. In 20 seeds there was no violation, no inversion and no gap in the lowest rendition.

@@ -138,11 +138,11 @@ func (o *outbox) serveChannel(ctx context.Context, channelName string) {
 
 // deliverEvent returns nil once the event is delivered, expired, or deleted by another controller.
 func (o *outbox) deliverEvent(ctx context.Context, event pendingEvent) error {
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for attemptIndex, delay := uint64(0), minRetryDelay; ; attemptIndex, delay = attemptIndex+1, min(2*delay, maxRetryDelay) {
 		if err := o.requestSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		isFinished := o.attemptDelivery(ctx, event)
+		isFinished := o.attemptDelivery(ctx, event, attemptIndex)
 		o.requestSlots.Release(1)
 		if isFinished {
 			return nil
@@ -151,7 +151,7 @@ func (o *outbox) deliverEvent(ctx context.Context, event pendingEvent) error {
 	}
 }
 
-func (o *outbox) attemptDelivery(ctx context.Context, event pendingEvent) (isFinished bool) {
+func (o *outbox) attemptDelivery(ctx context.Context, event pendingEvent, attemptIndex uint64) (isFinished bool) {
 	if !o.isStored(event.entry.Key) {
 		return true
 	}
@@ -160,7 +160,7 @@ func (o *outbox) attemptDelivery(ctx context.Context, event pendingEvent) (isFin
 		o.options.Logger.Error("webhook event discarded", "id", event.ID, "type", event.Type, "channel", event.Channel, "max_age", o.options.MaxAge)
 		return true
 	}
-	err := o.sendEvent(ctx, event.ID, event.entry.Value)
+	err := o.sendEvent(ctx, event.ID, event.entry.Value, attemptIndex)
 	if err == nil {
 		o.attempts.WithLabelValues("delivered").Inc()
 	} else if ctx.Err() == nil {

@@ -17,7 +17,7 @@ func TestSenderUsesTheProxyAlthoughTheProcessHasCachedNone(t *testing.T) {
 	_, _ = http.ProxyFromEnvironment(request)
 	t.Setenv("HTTP_PROXY", "http://proxy.invalid:3128")
 	t.Setenv("NO_PROXY", "exempt.invalid")
-	sender, err := New(Options{URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: kvtest.NewStore().NewClient(), Membership: membership{}, Logger: slog.Default()})
+	sender, err := New(Options{PeerClient: failingClient, URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: kvtest.NewStore().NewClient(), Membership: membership{}, Logger: slog.Default()})
 	require.NoError(t, err)
 	proxy, err := sender.options.Transport.(*http.Transport).Proxy(request)
 	require.NoError(t, err)

@@ -24,11 +24,11 @@ func (s *Sender) RegisterPeerRoutes(router httpapi.Router) {
 	})
 }
 
-// sendEvent posts from the current route: this server or a peer. A failed request moves all later
-// ones to the next route.
-func (s *Sender) sendEvent(ctx context.Context, id string, body []byte) (err error) {
+// sendEvent posts over a route: from this server or a peer. An event's first attempt takes the route that
+// succeeded last, and each further attempt the next one.
+func (s *Sender) sendEvent(ctx context.Context, id string, body []byte, attemptIndex uint64) (err error) {
 	view, _ := s.options.Membership.GetView()
-	peers, routeNumber := view.ListEligible(view.Self), s.routeNumber.Load()
+	peers, routeNumber := view.ListEligible(view.Self), s.routeNumber.Load()+attemptIndex
 	var status int
 	if index := routeNumber % uint64(len(peers)+1); index == 0 {
 		status, err = s.postEvent(ctx, id, body)
@@ -40,8 +40,8 @@ func (s *Sender) sendEvent(ctx context.Context, id string, body []byte) (err err
 	if err == nil && status/100 != 2 {
 		err = fmt.Errorf("status is %d, expected 2xx", status)
 	}
-	if err != nil {
-		s.routeNumber.CompareAndSwap(routeNumber, routeNumber+1)
+	if err == nil {
+		s.routeNumber.Store(routeNumber)
 	}
 	return err
 }

@@ -17,6 +17,8 @@ type roundTripFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
 
+var failingClient = &http.Client{Transport: roundTripFunc(func(*http.Request) (*http.Response, error) { return nil, http.ErrServerClosed })}
+
 type fixedMembership struct{ view *cluster.View }
 
 func (m fixedMembership) GetView() (*cluster.View, <-chan struct{}) { return m.view, nil }

@@ -55,8 +55,8 @@ func New(options Options) (*Sender, error) {
 	if parsed, err := url.Parse(options.URL); err != nil || parsed.Host == "" {
 		return nil, errors.New("webhook option URL must be an absolute URL")
 	}
-	if options.Secret == "" || options.Store == nil || options.Membership == nil || options.Logger == nil {
-		return nil, errors.New("webhook options Secret, Store, Membership and Logger are required")
+	if options.Secret == "" || options.Store == nil || options.Membership == nil || options.PeerClient == nil || options.Logger == nil {
+		return nil, errors.New("webhook options Secret, Store, Membership, PeerClient and Logger are required")
 	}
 	if options.MaxAge <= 0 {
 		return nil, fmt.Errorf("webhook option MaxAge is %v, expected a positive duration", options.MaxAge)

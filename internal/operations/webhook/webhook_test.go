@@ -74,7 +74,7 @@ func runWithFixture(t *testing.T, statusByID map[string]int, test func(*testing.
 		for _, id := range []cluster.ServerID{1, 2} {
 			sender, err := New(Options{
 				URL: testURL, Secret: testSecret, MaxAge: time.Hour, Store: f.store.NewClient(),
-				Membership: membership{f, id}, Logger: slog.New(slog.DiscardHandler), Transport: f,
+				Membership: membership{f, id}, Logger: slog.New(slog.DiscardHandler), Transport: f, PeerClient: failingClient,
 			})
 			require.NoError(t, err)
 			group.Go(func() { sender.Run(t.Context()) })
