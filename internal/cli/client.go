@@ -39,11 +39,12 @@ func addClientFlags(command *cobra.Command) func() (*admin.Client, error) {
 		}
 		settings.CAFile = cmp.Or(*caFile, os.Getenv("SPARECAST_CA_FILE"), settings.CAFile)
 		settings.AllowPlaintext = settings.AllowPlaintext || *allowPlaintext
-		token := os.Getenv("SPARECAST_ADMIN_TOKEN")
-		if path := cmp.Or(*tokenFile, settings.AdminTokenFile); *tokenFile != "" || (token == "" && path != "") {
-			if token, err = config.ReadSecret(path); err != nil {
-				return nil, fmt.Errorf("admin token: %w", err)
-			}
+		token, err := config.ReadSecretVariable("SPARECAST_ADMIN_TOKEN")
+		if path := cmp.Or(*tokenFile, settings.AdminTokenFile); *tokenFile != "" || (token == "" && err == nil && path != "") {
+			token, err = config.ReadSecret(path)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("admin token: %w", err)
 		}
 		return newAdminClient(settings, token)
 	}

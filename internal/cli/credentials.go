@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/pki"
@@ -21,8 +20,8 @@ func readCredential(name, flag, path, variable string) (string, error) {
 		}
 		return secret, nil
 	}
-	if secret := os.Getenv(variable); secret != "" {
-		return secret, nil
+	if secret, err := config.ReadSecretVariable(variable); secret != "" || err != nil {
+		return secret, err
 	}
 	return "", fmt.Errorf("no %s: pass %s or set %s", name, flag, variable)
 }

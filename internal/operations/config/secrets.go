@@ -54,9 +54,20 @@ func ReadSecret(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	secret := strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff"))
+	secret := trimSecret(string(data))
 	if !secretPattern.MatchString(secret) {
 		return "", fmt.Errorf("file %s must hold one line of 16 to 512 ASCII characters without spaces", path)
 	}
 	return secret, nil
 }
+
+// ReadSecretVariable returns the secret in an environment variable, without surrounding white space, or "" if there is none.
+func ReadSecretVariable(name string) (string, error) {
+	secret := trimSecret(os.Getenv(name))
+	if strings.ContainsFunc(secret, func(character rune) bool { return character < '!' || character > '~' }) {
+		return "", fmt.Errorf("environment variable %s must hold one line of ASCII characters without spaces", name)
+	}
+	return secret, nil
+}
+
+func trimSecret(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }
