@@ -90,7 +90,8 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 		return err
 	}
 	budget := host.PlanBudget(machine.GetCores(), machine.ReadMemoryLimit(), settings.slots)
-	options.Slots, options.NewEncoder, options.Logger = budget.Slots, settings.newEncoder, logger.With("worker", options.Name)
+	options.Slots, options.Logger = budget.Slots, logger.With("worker", options.Name)
+	options.NewEncoder = func(cluster encoder.Settings) (encoder.Encoder, error) { return settings.newEncoder(ctx, cluster) }
 	role, err := worker.New(options)
 	if err != nil {
 		return err
@@ -149,10 +150,10 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	return options, nil
 }
 
-func (f *workerFlags) newEncoder(settings encoder.Settings) (encoder.Encoder, error) {
+func (f *workerFlags) newEncoder(ctx context.Context, settings encoder.Settings) (encoder.Encoder, error) {
 	switch {
 	case settings.Kind == encoder.KindFFmpeg:
-		return ffmpeg.NewFromSettings(settings, f.ffmpeg)
+		return ffmpeg.NewFromSettings(ctx, settings, f.ffmpeg)
 	case f.isDedicated:
 		return synthetic.NewFromSettings(settings)
 	}

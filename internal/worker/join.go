@@ -13,6 +13,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -27,6 +28,9 @@ const (
 	// quickly and a distant worker still connects.
 	minHandshakeTimeout = timing.Failure
 	maxHandshakeTimeout = 8 * minHandshakeTimeout
+	// maxIdleTimeoutCount consecutive timeouts on a host with spare cores show that an encoder hangs. A single
+	// one may result from a pause of the worker, or from load that has just ended.
+	maxIdleTimeoutCount = 2
 )
 
 // join tries servers until one accepts the worker. It returns no session if ctx is cancelled or the
@@ -44,6 +48,9 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 			}
 			if err := w.applyWelcome(candidate, welcome); err != nil {
 				session.stream.Close()
+				if errors.Is(err, context.Canceled) { // A preemption notice has ended the encoder's self-test.
+					return nil, nil
+				}
 				return nil, err
 			}
 			w.hasJoined = true
@@ -130,7 +137,7 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 
 func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) error {
 	if w.encoder == nil || welcome.Encoder != w.encoderSettings {
-		created, err := w.options.NewEncoder(welcome.Encoder)
+		created, err := w.createEncoder(welcome.Encoder)
 		if err != nil {
 			return fmt.Errorf("the cluster's encoder %q cannot run on this worker: %w", welcome.Encoder.Kind, err)
 		}
@@ -139,6 +146,25 @@ func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) err
 	w.directory.markJoined(source, welcome)
 	w.logger.Info("joined server", "server", welcome.Self.Name, "url", source.url, "encoder", welcome.Encoder.Kind)
 	return nil
+}
+
+// createEncoder repeats the encoder's self-test for as long as the host's own load explains its timeouts.
+func (w *Worker) createEncoder(settings encoder.Settings) (encoder.Encoder, error) {
+	for idleTimeoutCount := 0; ; {
+		created, err := w.options.NewEncoder(settings)
+		if !errors.Is(err, encoder.ErrTimeout) {
+			return created, err
+		}
+		w.mutex.Lock()
+		slots := w.slots
+		w.mutex.Unlock()
+		if idleTimeoutCount++; slots == 0 {
+			idleTimeoutCount = 0
+		} else if idleTimeoutCount == maxIdleTimeoutCount {
+			return nil, err
+		}
+		w.logger.Warn("the encoder's self-test timed out; retrying", "slots", slots, "error", err)
+	}
 }
 
 // sleepUpTo waits for a random time below limit, or until ctx is cancelled.

@@ -20,6 +20,9 @@ const (
 // ErrInput is wrapped by Encode if the source is at fault, so that no other worker would succeed.
 var ErrInput = errors.New("source segment cannot be encoded")
 
+// ErrTimeout is wrapped by an encoder or its Factory if an encode did not end in time. It hangs, or lacked CPU time.
+var ErrTimeout = errors.New("timeout")
+
 // Settings select a cluster's encoder. A server sends them to each worker that joins.
 type Settings struct {
 	Kind    string

@@ -31,17 +31,21 @@ type Encoder struct {
 }
 
 // New validates the options and proves with a short encode that they give right pictures on this machine.
-func New(options Options) (*Encoder, error) {
+func New(options Options) (*Encoder, error) { return newWithContext(context.Background(), options) }
+
+func newWithContext(ctx context.Context, options Options) (*Encoder, error) {
 	err := options.applyDefaults()
 	if err != nil {
 		return nil, err
 	}
 	for _, scaler := range []string{zimgScaler, standardScaler} { // Not every build has zscale.
-		// At idle priority the check would time out on a busy machine, and the worker would exit.
+		// At idle priority the check would time out on a busy machine.
 		probe := &Encoder{options: options, scaler: scaler}
 		probe.options.KeepsPriority = true
-		if err = probe.checkInstallation(context.Background()); err == nil {
+		if err = probe.checkInstallation(ctx); err == nil {
 			return &Encoder{options: options, scaler: scaler}, nil
+		} else if errors.Is(err, encoder.ErrTimeout) {
+			break // A lack of CPU time must not select the slower scaler.
 		}
 	}
 	return nil, err

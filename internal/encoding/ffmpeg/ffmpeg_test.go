@@ -389,7 +389,7 @@ func TestServerCannotSetMachineOptions(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "ffmpeg")
 	settings := encoder.Settings{Kind: encoder.KindFFmpeg, Options: `{"preset": "fast", "Program": "false", "OutputArguments": ["-y"]}`}
-	created, err := NewFromSettings(settings, Options{KeepsPriority: true})
+	created, err := NewFromSettings(t.Context(), settings, Options{KeepsPriority: true})
 	require.NoError(t, err)
 	options := created.(*Encoder).options
 	require.Equal(t, []string{"fast", DefaultProgram}, []string{options.Preset, options.Program})

@@ -2,6 +2,7 @@ package ffmpeg
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -67,12 +68,12 @@ func (o *Options) applyDefaults() error {
 	return o.Validate()
 }
 
-// NewFromSettings is New with the ClusterOptions that a server sent.
-func NewFromSettings(settings encoder.Settings, options Options) (encoder.Encoder, error) {
+// NewFromSettings is New with the ClusterOptions that a server sent. It returns promptly once ctx is cancelled.
+func NewFromSettings(ctx context.Context, settings encoder.Settings, options Options) (encoder.Encoder, error) {
 	if err := settings.DecodeOptions(encoder.KindFFmpeg, &options.ClusterOptions); err != nil {
 		return nil, err
 	}
-	e, err := New(options)
+	e, err := newWithContext(ctx, options)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
 )
 
@@ -34,7 +35,7 @@ var errInterrupted = errors.New("FFmpeg did not run to its end")
 // outputs[n] to descriptor firstOutputDescriptor+n. runProcess returns at once when ctx ends, because
 // a killed process of idle priority can take long to exit on a busy machine.
 func runProcess(ctx context.Context, options *Options, arguments []string, input io.Reader, outputs []io.Writer) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("timeout of %v expired", options.Timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("%w of %v expired", encoder.ErrTimeout, options.Timeout))
 	defer cancel()
 	log := &logTail{}
 	command := exec.CommandContext(ctx, options.Program, arguments...)

@@ -1,0 +1,41 @@
+package worker
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+)
+
+func TestSelfTestIsRepeatedWhileTheHostIsBusy(t *testing.T) {
+	errMissing := errors.New("program not found")
+	for name, test := range map[string]struct {
+		slotsAtFailures   []int
+		failure, expected error
+	}{
+		"busy host":       {[]int{0, 0, 0, 1, 0, 1}, encoder.ErrTimeout, nil},
+		"paused worker":   {[]int{1}, encoder.ErrTimeout, nil},
+		"hung encoder":    {[]int{0, 1, 1}, encoder.ErrTimeout, encoder.ErrTimeout},
+		"missing program": {[]int{0}, errMissing, errMissing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, err := New(Options{Servers: []string{"https://a"}, JoinToken: "token", Name: "one", Slots: 1, NewEncoder: synthetic.NewFromSettings})
+			require.NoError(t, err)
+			failureCount := 0
+			w.options.NewEncoder = func(settings encoder.Settings) (encoder.Encoder, error) {
+				if failureCount == len(test.slotsAtFailures) {
+					return synthetic.NewFromSettings(settings)
+				}
+				w.SetSlots(test.slotsAtFailures[failureCount])
+				failureCount++
+				return nil, test.failure
+			}
+			require.ErrorIs(t, w.applyWelcome(endpoint{}, &workerproto.Welcome{Encoder: encoder.Settings{Kind: encoder.KindSynthetic}}), test.expected)
+			require.Len(t, test.slotsAtFailures, failureCount)
+		})
+	}
+}
