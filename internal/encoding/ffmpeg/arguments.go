@@ -17,7 +17,8 @@ const (
 	globalArguments = "-hide_banner -nostdin -nostats -loglevel error -max_error_rate 1 -filter_complex_threads 1"
 	// Probing would decode the first frames twice. Without it, "-strict strict" is needed for the
 	// decoder to take the reordering depth from the SPS, rather than learn it by dropping a frame.
-	pipeInputArguments = "-copyts -protocol_whitelist pipe -f mpegts -nofind_stream_info -strict strict -noautorotate -c:v h264"
+	// Without "-flags unaligned", FFmpeg 5.1 rounds the SPS's left crop down to keep its rows aligned in memory.
+	pipeInputArguments = "-copyts -protocol_whitelist pipe -f mpegts -nofind_stream_info -strict strict -flags unaligned -noautorotate -c:v h264"
 )
 
 // outputPlan holds what decides the arguments of one output.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
@@ -187,6 +188,33 @@ func TestRenditionsHaveTheColorsOfTheSource(t *testing.T) {
 					require.InDeltaSlice(t, expectedColors, renderColors(t, result), 4, "scaler %s", e.scaler)
 					const contentLightLevel = "\x90\x04\x03\xe8\x01\x90"
 					require.Equal(t, name == "PQ", bytes.Contains(result, []byte(contentLightLevel)))
+				}
+			}
+		})
+	}
+}
+
+func TestRenditionsOmitCroppedColumns(t *testing.T) {
+	for name, test := range map[string]struct {
+		columnCount int
+		arguments   string
+	}{
+		"2 columns": {2, ""}, "16 columns": {16, ""}, "10 bits": {6, "-pix_fmt yuv420p10le"}, "interlaced": {6, "-flags +ildct+ilme"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const visibleLuma = 60
+			source := runFFmpeg(t, nil, fmt.Sprintf("-f lavfi -i color=s=%dx72:r=30,geq=lum='%d+170*lt(X,%[3]d)':cb=128:cr=128 -frames:v 4"+
+				" -c:v libx264 -x264-params qp=4:crop-rect=%[3]d,0,0,0 %s -f mpegts -", 128+test.columnCount, visibleLuma, test.columnCount, test.arguments))
+			request := buildRequest(t, [][]byte{source}, 0,
+				media.Output{Width: 96, Height: 54, FrameDivisor: 1, Bitrate: 1e6}, media.Output{Width: 128, Height: 72, FrameDivisor: 1, Bitrate: 1e6})
+			for _, e := range []*Encoder{newEncoder(t), newOtherEncoder(t)} {
+				results, err := e.Encode(t.Context(), request)
+				require.NoError(t, err)
+				for index, result := range results {
+					luma := runFFmpeg(t, result, "-f mpegts -i - -vf extractplanes=y -f rawvideo -")
+					require.InDelta(t, visibleLuma, slices.Max(luma), 4, "scaler %s, output %d", e.scaler, index)
+					require.NoError(t, newEncoder(t).Verify(t.Context(), encoder.Sample{Description: request.Describe(index), Source: source, Result: result}))
 				}
 			}
 		})
