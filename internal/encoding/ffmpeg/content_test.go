@@ -220,3 +220,38 @@ func TestRenditionsOmitCroppedColumns(t *testing.T) {
 		})
 	}
 }
+
+func TestUnitsAfterTheLastSliceMoveNoFrame(t *testing.T) {
+	t.Parallel()
+	plain := runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=30 -vf "+numberedFrames+" -frames:v 24 -c:v libx264 -g 10 -sc_threshold 0 -bf 3 -b_strategy 0 -f mpegts -")
+	original, err := mpegts.Demux(plain)
+	require.NoError(t, err)
+	sei := appendSEIUnit(nil, []byte("\x05\x11unregistered data"))
+	for name, test := range map[string]struct{ keyframeUnits, otherUnits []byte }{
+		"SEI after keyframes":  {sei, nil},
+		"SEI after all frames": {sei, sei},
+		"parameter sets":       {nil, collectParameterSets(original.Video[:1])},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := mpegts.Stream{Layout: mpegts.NewLayout(0, false)}
+			for _, frame := range original.Video {
+				frame.Data = slices.Concat(frame.Data, map[bool][]byte{true: test.keyframeUnits, false: test.otherUnits}[frame.IsKeyframe])
+				stream.Video = append(stream.Video, frame)
+			}
+			request := buildRequest(t, [][]byte{mpegts.Mux(nil, stream)}, 0, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 200_000})
+			source, err := mpegts.Demux(request.Source)
+			require.NoError(t, err)
+			for index, expected := range original.Video {
+				require.Equal(t, []int64{expected.PTS, expected.DTS}, []int64{source.Video[index].PTS, source.Video[index].DTS}, "frame %d", index)
+			}
+			results, err := newEncoder(t).Encode(t.Context(), request)
+			require.NoError(t, err)
+			for _, result := range append(results, encodeInSlices(t, request, 2, 4)...) {
+				require.Equal(t, decodeFrameNumbers(t, plain), decodeFrameNumbers(t, result))
+				for _, seed := range []uint64{11, 23} {
+					require.NoError(t, newOtherEncoder(t).Verify(t.Context(), encoder.Sample{Description: request.Describe(0), Source: request.Source, Result: result, Seed: seed}))
+				}
+			}
+		})
+	}
+}

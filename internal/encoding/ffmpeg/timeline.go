@@ -109,6 +109,9 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 			frame.Data = insertUnits(frame.Data, collectParameterSets(t.frames[:start]))
 		}
 		frame.Data = removeOrientation(frame)
+		if start+index == len(t.frames)-1 { // The demuxer gives the trailing units of any other frame to the next one.
+			frame.Data = trimTrailingUnits(frame.Data)
+		}
 		// After a loss, the decoder can return a picture out of order. If the DTS increased, FFmpeg would then use them instead of the PTS.
 		frame.DTS, frame.PTS = 0, int64(rankOffset+rank)*line.stepTicks
 		if rank < 0 {

@@ -64,6 +64,18 @@ func readDelimiter(accessUnit []byte) []byte {
 	return nil
 }
 
+// trimTrailingUnits removes the NAL units after an access unit's last slice. At the end of its input,
+// FFmpeg reports them as a frame without a picture.
+func trimTrailingUnits(accessUnit []byte) []byte {
+	for {
+		index := bytes.LastIndex(accessUnit, []byte(startCode[1:]))
+		if header := index + len(startCode) - 1; index < 0 || header < len(accessUnit) && mpegts.IsSlice(h264.NALUType(accessUnit[header]&0x1f)) {
+			return accessUnit
+		}
+		accessUnit = accessUnit[:index]
+	}
+}
+
 // replaceSEI returns a copy of an access unit that has the Annex B units of sei instead of its own SEI.
 func replaceSEI(accessUnit, sei []byte) []byte {
 	result := make([]byte, 0, len(accessUnit)+len(sei)+len(startCode))

@@ -28,6 +28,8 @@ type videoReader struct {
 	hasSlice    bool
 	// nextOffset, if positive, is the first NAL unit after a slice that may start the next access unit.
 	nextOffset int
+	// delimiterOffset is positive if the access unit's delimiter follows units that trailed the previous frame.
+	delimiterOffset int
 
 	clock videoClock
 	// isUnaligned is set once a PES packet has started inside an access unit.
@@ -93,7 +95,10 @@ func (r *videoReader) readUnit(offset int, unitType h264.NALUType, startsPicture
 		r.discard(offset)
 	case !r.hasSlice:
 	case startsPicture || unitType == h264.NALUTypeAccessUnitDelimiter:
-		err = r.emitFrame(cmp.Or(r.nextOffset, offset))
+		size := cmp.Or(r.nextOffset, offset)
+		if err = r.emitFrame(size); unitType == h264.NALUTypeAccessUnitDelimiter {
+			r.delimiterOffset = offset - size
+		}
 	case IsSlice(unitType):
 		r.nextOffset = 0
 	case unitType >= h264.NALUTypeSEI && unitType <= h264.NALUTypePPS:
@@ -108,6 +113,12 @@ func (r *videoReader) emitFrame(size int) (err error) {
 	frame := Frame{Data: r.data[:size], IsKeyframe: IsKeyframe(r.data[:size])}
 	// At offset 1, the zero byte before the start code was the previous packet's padding.
 	index := slices.IndexFunc(r.packets, func(packet packetStart) bool { return packet.hasTimestamps && packet.offset <= 1 })
+	// A PES packet that starts at the delimiter has the frame's timestamps, whichever packet held the earlier units.
+	if delimiterIndex := slices.IndexFunc(r.packets, func(packet packetStart) bool {
+		return packet.hasTimestamps && (packet.offset == r.delimiterOffset || packet.offset == r.delimiterOffset+1)
+	}); r.delimiterOffset > 0 && delimiterIndex >= 0 {
+		index, r.isUnaligned = delimiterIndex, true
+	}
 	if index >= 0 {
 		frame.PTS, frame.DTS, r.packets[index].hasTimestamps = r.packets[index].pts, r.packets[index].dts, false
 		r.clock.record(frame)
@@ -119,7 +130,7 @@ func (r *videoReader) emitFrame(size int) (err error) {
 		return packet.hasTimestamps && packet.offset > 0 && packet.offset < size-1
 	})
 	r.discard(size)
-	r.hasSlice, r.nextOffset = false, 0
+	r.hasSlice, r.nextOffset, r.delimiterOffset = false, 0, 0
 	return err
 }
 
