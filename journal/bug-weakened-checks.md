@@ -41,3 +41,20 @@ The checker's model of a correct cluster listed gaps up to 7 s after the previou
 **Cost.** `make test-faults-short` takes about a minute longer, and `make test` has 13 more virtual clusters. `bench` exits with 1 after a stall.
 
 **Tests.** `TestHistories`, `TestRunWithAViolationIsFailedAndNeverInvalid`, `TestCheckerLimitsTheDelayOfAServerFailureToItsTakeover`.
+
+## Second review
+
+Another model read the remaining rules that had changed after a failure. It tried `fallback` on faulty histories, and judged the rest from the code.
+
+| Change | Verdict |
+| --- | --- |
+| `fallback` accepts a preroll (83fda01). | Weaker: any prefix passed. **Replaced:** only the source's immediate predecessors do. The rule does not check that they reach the keyframe. |
+| `fallback` skips a segment with an unobserved entry (8f53acd). | Weaker than needed. **Replaced:** only if that entry can be the fallback. `TestCheckerJudgesFallbacksWithAPrerollOrBesideAHiddenEntry` has four violations that the rule had missed. |
+| The economy order has 2 s (cfc864e). | That is the promise's tolerance, and all unprotected channels now count. But a failed request restarted the 2 s. **Repaired.** |
+| `TestVideo`'s throttle follows the number of outputs (8500a9c). | The same for four outputs, and easier for fewer. Kept: shedding could free no capacity before. Nothing asserts that jobs were sliced. |
+| `object_wrong` accepts a slice without a response (e4814c1). | Right: it may have completed the join. `TestHistories` has both sides. |
+| A joined result has only the server's checksum. | No client has another. Only the audit's `determinism` and `frames` rules can find a faulty join. |
+| `TestSlowServerEndsBlockingReloads` accepts a reset. | The reset is documented, but the test then passes without the promised 503. **Restored** as `TestSlowServerAnswersNewViewersWith503`. |
+| The watch page's pause of 125 s; `TestSnapshotsAndCompaction` | Kept: the expected range is as wide, and the snapshot is asserted. |
+| FFmpeg as a player has `-analyzeduration 10M`. | **Weaker, not restored.** `docs/players.md` names the option; no test shows the failure without it. |
+| `worker-killed` reads its expected fallback from the server. | **Weaker, not restored:** it also passes if the source stands in. The audit checks the choice. |

@@ -186,3 +186,17 @@ No existing scenario file changed. Renames, signatures and moves into virtual ti
 | The players' `shed` cases | They wait for shedding beside two workers, which have 8 s for 7.5 s of work. Release 0.3.0 shed there, after missed deadlines. This one published all renditions in three of five runs, with 0, 2 and 8 missed deadlines. | Their jobs take 2.9 s, so that the shortfall is real. |
 | The audit's `TestVideo` | An interrupted `push` now saves what it has read, which can end between a picture and its B-frames. | The encoder ends the stream. An integration test sends the signal. |
 | The dashboard's `shards.test.js` | A second voter's drain is now refused. | A member with `metadata_only` keeps the quorum. |
+
+## Changes since f40ed0a
+
+A model that had written none of them read each changed or removed line of the tests and the checker up to d2af2c3, and judged them from the diffs.
+Nobody else has read its repairs. Former expected failures assert the same or more, except as listed.
+
+| Change | Verdict |
+| --- | --- |
+| `TestRollingUpgrade` from 0.2.3 ignores `append_late` until the last restart. | Stricter than before, but weaker than the promise, which is a known issue. A result lists only 20 violations of a kind, so early ones could hide later ones. **Tightened:** the counts must agree. |
+| `TestQuarantinedWorkerPublishesNothingUnderANewName` no longer waited for the session. | As strict: the server has no other worker, so the job waits for this one. |
+| d47451f: a late status 200 needs an upload that was in time. | Stricter, but a refused upload counted. **Tightened**, with a history that had passed. Any status 200 still passes once the checker has forgotten the segment. |
+| `TestPauseBesideACongestedServerMakesNoSourceLate` has a virtual cluster instead of stubs. | The stubs could not show a fix in the server. The limit is 3 s instead of 8 s, but writes are faster than the stubs' 2.5 s, and the paused server is drained first. |
+| `TestUpgradeToVersion2ChangesOnlyLaterSegments` expects half of the offset first. | The old value broke the 6 s between appends. The values are exact. |
+| The etcd model lets a slow disk lead unless another is four times as fast. | That is the rule of `etcd/leadership.go`. |

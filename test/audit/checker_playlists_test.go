@@ -156,9 +156,6 @@ func (c *channelChecker) checkGaps() {
 			if l.GapReason != "shed" && l.GapReason != "deadline" {
 				c.addViolation("format", "%s sequence %d has gap reason %q", renditions[level], sequence, l.GapReason)
 			}
-			if c.countSelected(sequence) < 0 { // A new window hid an entry. checkTimeliness allows that only around a ban.
-				continue
-			}
 			// With no lower rendition, the choice depends on which higher ones were published by then.
 			var permitted []string
 			for otherLevel, others := range c.listings {
@@ -175,12 +172,41 @@ func (c *channelChecker) checkGaps() {
 				}
 				permitted = append(permitted, other.Segment)
 			}
-			// A source that starts inside a GOP is preceded by the names of its preroll.
-			if !slices.Contains(permitted, l.Segment[strings.LastIndex(l.Segment, "~")+1:]) {
+			if name := c.trimPreroll(l.Segment, sequence); !slices.Contains(permitted, name) && !c.mayBeHiddenFallback(name, level, sequence) {
 				c.addViolation("fallback", "%s sequence %d falls back to %s, expected one of %v", renditions[level], sequence, l.Segment, permitted)
 			}
 		}
 	}
+}
+
+// trimPreroll returns the source's name if name joins the source of sequence to its immediate predecessors, or else name.
+func (c *channelChecker) trimPreroll(name string, sequence int) string {
+	sources := c.listings[sourceLevel]
+	expected := sources[sequence].Segment
+	for distance := range strings.Count(name, "~") {
+		expected = strings.TrimSuffix(sources[sequence-1-distance].Segment, ".ts") + "~" + expected
+	}
+	if name != expected {
+		return name
+	}
+	return sources[sequence].Segment
+}
+
+// mayBeHiddenFallback reports whether name may be that of an unobserved entry which is the fallback of level.
+// A new window can hide an entry, which checkTimeliness allows only around a ban.
+func (c *channelChecker) mayBeHiddenFallback(name string, level, sequence int) (hasCandidate bool) {
+	for otherLevel, others := range c.listings {
+		switch other, isListed := others[sequence]; {
+		case !isListed:
+			hasCandidate = hasCandidate || otherLevel < level || otherLevel < sourceLevel && !c.hasPublishedBelow(level, sequence)
+		case other.GapReason != "":
+		case other.Segment == name:
+			return false
+		case otherLevel < level:
+			hasCandidate = false
+		}
+	}
+	return hasCandidate
 }
 
 func (c *channelChecker) hasPublishedBelow(level, sequence int) bool {

@@ -198,6 +198,35 @@ func TestCheckerForbidsLowestRenditionGapsUnlessTheOwnerFails(t *testing.T) {
 	}
 }
 
+func TestCheckerJudgesFallbacksWithAPrerollOrBesideAHiddenEntry(t *testing.T) {
+	const noLevel = -1
+	for _, test := range []struct {
+		gapLevel, hiddenLevel int
+		fallback              string
+		isViolation           bool
+	}{
+		{0, noLevel, "4-1~4-2~4-3", false},
+		{0, noLevel, "4-1~4-3", true},
+		{3, noLevel, "4-2~2-3", true},
+		{3, 2, "2-3", false},
+		{3, 2, "1-3", false},
+		{0, 1, "1-3", false},
+		{3, 2, "0-3", true},
+		{3, 0, "0-3", true},
+	} {
+		channel := newValidChannel(100, 3)
+		*getLastEntry(channel, test.gapLevel) = entry{test.fallback, "4.000,", 0, "deadline", getDate(3)}
+		if test.hiddenLevel != noLevel {
+			p := getLastRead(channel, test.hiddenLevel).Playlist
+			p.Entries = p.Entries[:segmentCount-1]
+		}
+		violations, _ := checkHistory(&history{Channels: []*channelHistory{channel}})
+		if slices.ContainsFunc(violations, func(v violation) bool { return v.rule == "fallback" }) != test.isViolation {
+			t.Errorf("case %+v has the violations %v", test, violations)
+		}
+	}
+}
+
 func TestCheckerExemptsALateRenditionOnlyDuringAServerFailure(t *testing.T) {
 	for faultScope, isViolation := range map[scope]bool{scopeWorkers: true, scopeServer: true, scopeServerFailure: false} {
 		channel := newValidChannel(100, 3)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -130,9 +131,15 @@ func (c *channelClients) pushVideo(ctx context.Context, t *testing.T, source vid
 // watchEconomy requires that the unprotected channels have economy settings whenever a rendition is shed.
 // Their count comes from the servers' next reports, so it follows a change of the line.
 func (t *traffic) watchEconomy(test *testing.T) {
-	descriptions, inOrderAt := map[string]int{}, time.Duration(0)
+	descriptions, inOrderAt, wasInOrder := map[string]int{}, time.Duration(0), true
 	for server := 0; sleep(t.ctx, ownershipSampleInterval); server = (server + 1) % len(t.cluster.servers) {
 		_, result := t.sendTo(t.cluster.client, server, request{url: "/v1/status", token: t.cluster.AdminToken, timeout: time.Second})
+		if result.status != http.StatusOK {
+			if wasInOrder { // A failed request neither starts nor ends a violation.
+				inOrderAt = t.getTime()
+			}
+			continue
+		}
 		status := decodeJSON[struct {
 			Channels struct{ Live int }
 			CutLine  struct {
@@ -143,7 +150,7 @@ func (t *traffic) watchEconomy(test *testing.T) {
 		}](result)
 		line := status.CutLine
 		descriptions[line.Description]++
-		if line.Rendition == "" || line.EconomyCount >= status.Channels.Live-line.ProtectedCount {
+		if wasInOrder = line.Rendition == "" || line.EconomyCount >= status.Channels.Live-line.ProtectedCount; wasInOrder {
 			inOrderAt = t.getTime()
 		} else if t.getTime()-inOrderAt > shedChangeTolerance {
 			test.Errorf("from %v to %v renditions were shed before economy settings were used: %s", inOrderAt, t.getTime(), line.Description)

@@ -112,9 +112,12 @@ func TestRollingUpgrade(t *testing.T) {
 	result := r.finish()
 	if r.release.formatVersion == 1 { // That release promised 8 s between appends, and its timing applies while it runs.
 		require.Less(t, result.AppendIntervalMsMax, int64(8000))
+		recordedCount := len(result.Violations) // The list has only the first violations of each kind.
 		result.Violations = slices.DeleteFunc(result.Violations, func(v history.Violation) bool {
 			return v.Kind == "append_late" && v.TimeSeconds < r.lastRestartTime.Seconds()
 		})
+		require.EqualValues(t, recordedCount-len(result.Violations), result.ViolationCounts["append_late"],
+			"not every append_late is known to precede the last restart: %v", result.Violations)
 	}
 	r.requireCleanResult(result)
 	requireTranscodingAtEnd(t, result)

@@ -82,6 +82,17 @@ func TestSlowServerEndsBlockingReloads(t *testing.T) {
 	testEndOfBlockingReloads(t, Delay, "^0 .*connection reset|^503 .*retry on another server")
 }
 
+// Only the connections that were open at the verdict may be reset.
+func TestSlowServerAnswersNewViewersWith503(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		Delay.Inject(c, c.Servers[0])
+		time.Sleep(2 * time.Second)
+		status, text := c.FetchURL(c.Servers[0].URL+"/hls/unknown/master.m3u8", 5*time.Second)
+		require.Regexp(t, "^503 .*retry on another server", fmt.Sprint(status, " ", text))
+	})
+}
+
 func testEndOfBlockingReloads(t *testing.T, fault Fault, expected string) {
 	t.Parallel()
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {

@@ -211,6 +211,9 @@ func TestHistories(t *testing.T) {
 		{name: "late repetition confirmed", editEvents: combineEdits(
 			editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 7, 0 }),
 			editFetch("high-5.ts", func(f *history.ObjectFetch) { f.Hash = 7 }), insertResult(31*second, 7, 200))},
+		{name: "late repetition of a refused upload confirmed", expectedKinds: "result_late", editEvents: combineEdits(
+			editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 7, 410 }),
+			editFetch("high-5.ts", func(f *history.ObjectFetch) { f.Hash = 7 }), insertResult(31*second, 7, 200))},
 		{name: "zombie accepted", expectedKinds: "result_late", editEvents: insertResult(88*second, 7, 201)},
 		{name: "accepted result dropped", expectedKinds: "result_lost", editModel: missHigh, editEvents: insertResult(25*second, 7, 201)},
 		{name: "accepted result delayed", expectedKinds: "result_delayed", editModel: delayHigh},

@@ -41,7 +41,7 @@ type jobEntry struct {
 // isConfirmation reports whether status 200 may answer the repetition of an upload that was in time.
 func (job jobEntry) isConfirmation(event workerEvent) bool {
 	isOriginal := func(e workerEvent) bool {
-		return e.isResult && e.hash == event.hash && e.start <= job.savedBy+promiseLimit
+		return e.isResult && !e.isRefused() && e.hash == event.hash && e.start <= job.savedBy+promiseLimit
 	}
 	return event.status == 200 && (job.events == nil || slices.ContainsFunc(job.events, isOriginal))
 }
