@@ -71,7 +71,7 @@ paths:
                 priority: {type: integer, minimum: -1000000, maximum: 1000000, description: A higher value loses each rendition later.}
                 protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition. 409 during an upgrade from 0.2.}
                 disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
-                stream_key: {type: string, pattern: '^[A-Za-z0-9_.~-]{8,128}$', description: "Generated if absent at creation. Choose a random one, since it is stored as an unsalted SHA-256. 409 if another channel has it."}
+                stream_key: {type: string, pattern: '^[A-Za-z0-9_-][A-Za-z0-9_.~-]{7,127}$', description: "Generated if absent at creation. Choose a random one, since it is stored as an unsalted SHA-256. 409 if another channel has it."}
       responses:
         "200": {$ref: "#/components/responses/Channel"}
         "201": {$ref: "#/components/responses/Channel"}
@@ -148,7 +148,7 @@ paths:
             schema:
               type: object
               properties:
-                viewers: {type: object, description: By channel name., additionalProperties: {type: integer, minimum: 0}}
+                viewers: {type: object, description: By channel name., additionalProperties: {type: integer, minimum: 0, maximum: 1000000000}}
       responses:
         "200":
           description: The counts are stored.
@@ -159,7 +159,7 @@ paths:
                 required: [updated, unknown]
                 properties:
                   updated: {type: integer}
-                  unknown: {type: array, description: Names without a channel., items: {type: string}}
+                  unknown: {type: array, description: "Names without a channel, including invalid ones.", items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/ingest/{channel}/{broadcast}/{index}:

@@ -53,11 +53,18 @@ func validateName(parameter, name string) error {
 	return nil
 }
 
+func validateViewerCount(name string, count int) error {
+	if count < 0 || count > maxViewerCount {
+		return fmt.Errorf("%w: viewers of channel %.80q is %d, expected 0 to %d", ErrInvalidArgument, name, count, maxViewerCount)
+	}
+	return nil
+}
+
 func (s ChannelSettings) validate() error {
-	switch {
-	case s.Viewers < 0 || s.Viewers > maxViewerCount:
-		return fmt.Errorf("%w: viewers of channel %.80q is %d, expected 0 to %d", ErrInvalidArgument, s.Name, s.Viewers, maxViewerCount)
-	case s.Priority < -maxPriority || s.Priority > maxPriority:
+	if err := validateViewerCount(s.Name, s.Viewers); err != nil {
+		return err
+	}
+	if s.Priority < -maxPriority || s.Priority > maxPriority {
 		return fmt.Errorf("%w: priority of channel %.80q is %d, expected %d to %d", ErrInvalidArgument, s.Name, s.Priority, -maxPriority, maxPriority)
 	}
 	return validateName("channel", s.Name)
@@ -134,10 +141,16 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string) error {
 // UpdateViewers sets the viewer counts of existing channels and returns the other names, sorted. All
 // counts are validated first, then committed in batches; after an error the call can be repeated.
 func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]int) (unknownNames []string, err error) {
-	names := slices.Sorted(maps.Keys(viewersByName))
-	for _, name := range names {
-		if err := (ChannelSettings{Name: name, Viewers: viewersByName[name]}).validate(); err != nil {
+	var names []string
+	for _, name := range slices.Sorted(maps.Keys(viewersByName)) {
+		if err := validateViewerCount(name, viewersByName[name]); err != nil {
 			return nil, err
+		}
+		// An invalid name must not become a key of a transaction shared with other requests.
+		if validateName("channel", name) == nil {
+			names = append(names, name)
+		} else {
+			unknownNames = append(unknownNames, name)
 		}
 	}
 	if c := getCaller(ctx); c != nil && c.arrivedAt.After(c.deadline) {
@@ -166,6 +179,7 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 		}
 		unknownNames = append(unknownNames, unknownInChunk...)
 	}
+	slices.Sort(unknownNames)
 	return unknownNames, nil
 }
 

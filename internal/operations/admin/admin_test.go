@@ -82,6 +82,7 @@ func TestResponses(t *testing.T) {
 		{"POST /v1/restore", `{"version": 1, "pools": [null]}`, 400, `name`},
 		{"GET /v1/channels/a", ``, 200, `"viewers":0.*"segments":\[\]}`},
 		{"PUT /v1/viewers", `{"viewers": {"a": 5, "c": 6}}`, 200, `{"updated":1,"unknown":\["c"\]}`},
+		{"PUT /v1/viewers", `{"viewers": {"a": 5, "": 6, "No name!": 7}}`, 200, `{"updated":1,"unknown":\["","No name!"\]}`},
 		{"DELETE /v1/channels/a", ``, 204, `^$`},
 		{"DELETE /v1/channels/a", ``, 204, `^$`},
 		{"GET /v1/channels/a", ``, 404, `does not exist`},
