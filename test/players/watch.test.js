@@ -224,6 +224,17 @@ const cases = {
     await repeatOutage('viewer', 11, (isStopped) => viewer.page.context().setOffline(isStopped));
   },
 
+  /** The broadcast ends before the playback delay has passed. */
+  async 'short-broadcast'({cluster, openPage, startFastCluster}) {
+    const path = await prepareSmallSource({seconds: 3});
+    await startFastCluster();
+    const viewer = await openPage('viewer');
+    await viewer.waitForText('This channel is offline');
+    cluster.startBroadcaster(path);
+    await viewer.page.waitForFunction(() => document.querySelector('video').ended, undefined, {timeout: 45_000});
+    await viewer.waitForText('The broadcast has ended');
+  },
+
   async addresses({cluster, openPage}) {
     await cluster.start(ladderArguments);
     const url = cluster.getWatchURL();

@@ -42,7 +42,7 @@ function closeSession() {
 
 /** Starts a session once the target position is listed. Until then, the previous one's last picture stays. */
 function startSessionIfReady() {
-  const canStart = channel.status === 'live' || (channel.status === 'ended' && session);
+  const canStart = channel.status === 'live' || channel.status === 'ended'; // A broadcast may be shorter than the playback delay.
   const start = canStart && channel.timeline.findStart(session?.timeline === channel.timeline ? session.nextSequence : 0);
   if (!start) return;
   closeSession();
