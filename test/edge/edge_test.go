@@ -1,4 +1,4 @@
-// Package edge tests the shipped nginx configuration before a mock origin.
+// Package edge tests the shipped nginx and HAProxy configurations before mock origins.
 package edge
 
 import (
