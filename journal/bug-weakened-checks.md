@@ -56,5 +56,5 @@ Another model read the remaining rules that had changed after a failure. It trie
 | A joined result has only the server's checksum. | No client has another. Only the audit's `determinism` and `frames` rules can find a faulty join. |
 | `TestSlowServerEndsBlockingReloads` accepts a reset. | The reset is documented, but the test then passes without the promised 503. **Restored** as `TestSlowServerAnswersNewViewersWith503`. |
 | The watch page's pause of 125 s; `TestSnapshotsAndCompaction` | Kept: the expected range is as wide, and the snapshot is asserted. |
-| FFmpeg as a player has `-analyzeduration 10M`. | **Weaker, not restored.** `docs/players.md` names the option; no test shows the failure without it. |
+| FFmpeg as a player has `-analyzeduration 10M`. | **Weaker, not restored.** The failure without it is a [known issue](bug-ffmpeg-probe-misses-source.md). |
 | `worker-killed` reads its expected fallback from the server. | **Weaker, not restored:** it also passes if the source stands in. The audit checks the choice. |

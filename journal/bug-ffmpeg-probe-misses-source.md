@@ -1,0 +1,7 @@
+# FFmpeg's default probe misses the source while a rendition is late (open)
+
+- **Found by** the player tests, which then got `-analyzeduration 10M`. A review of changed tests, by a model, noted that no test showed it.
+- **Symptom.** FFmpeg opens `master.m3u8` and reports "Could not find codec parameters" for the source. It then plays a rendition instead.
+- **Cause.** FFmpeg starts each variant three entries before its own end, and probes 5 s in the order of the timestamps. While a result is over 4 s late, the source starts 8 s after that rendition.
+- **Tried.** With the aligned playlists of Chromium's native player, the test passes. That was not kept: FFmpeg differs from other players only in `User-Agent`, which shared caches cannot use as a key, and aligning for everyone would make the source wait for the renditions.
+- **Test.** `TestFFmpegFindsASourceThatIsTwoSegmentsAhead`, expected to fail. `TestFFmpegFindsASourceThatIsOneSegmentAhead` is its control.
