@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
 	"runtime"
 
@@ -23,6 +24,9 @@ func newDevCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.Encoder == encoder.KindFFmpeg && !command.Flags().Changed("channels") {
 				options.ChannelCount = 1
+			}
+			if options.ServerCount == 1 && options.ChannelCount > 0 {
+				return errors.New("--servers is 1, but a segment needs two copies; pass at least 2, or --channels 0")
 			}
 			// A cluster's encoder cannot change, so each has its own default directory.
 			options.DataDirectory = cmp.Or(options.DataDirectory, filepath.Join("data", options.Encoder))

@@ -27,7 +27,7 @@ func TestStatusOfAStartingServerHasNoAlarmAndNoCounts(t *testing.T) {
 
 func TestStatusNamesABusyHost(t *testing.T) {
 	status := admin.Status{
-		HasQuorum: true, FormatVersion: 2, Channels: registry.ChannelCounts{Live: 1}, Servers: []admin.ServerStatus{{Live: true, WorkerCount: 2}},
+		HasQuorum: true, FormatVersion: 2, Channels: registry.ChannelCounts{Live: 1}, Servers: []admin.ServerStatus{{Live: true, WorkerCount: 2}, {Live: true}},
 	}
 	require.Regexp(t, `(?s)version 2.*2 without a slot: on a busy host.*CRITICAL\tNo slots`, formatStatus(status))
 	status.Pools, status.Capacity = []admin.PoolStatus{{WorkerCount: 1}}, 1

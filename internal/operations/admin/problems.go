@@ -115,6 +115,9 @@ func (d *diagnosis) checkServers() {
 		slices.SortFunc(downNames, CompareNames)
 		d.addProblem(SeverityCritical, english.Plural(len(downNames), "server", "")+" down", "No heartbeat or no answer from %s.", joinNames(downNames))
 	}
+	if d.HasQuorum && len(d.Servers) == 1 {
+		d.addProblem(SeverityCritical, "Only one server", "No segment can be saved, because each needs two copies. Start another server.")
+	}
 	if objectCount > 0 {
 		d.addProblem(SeverityWarning, "Copies missing or unverified", "Two verified copies are lacking for %s. Stop no further server until repair has ended.",
 			english.Plural(objectCount, "stored segment", ""))

@@ -37,6 +37,7 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 		`^warning Copies missing or unverified: .* 7 stored segments`:        func(s *Status) { s.Servers[2].UnderReplicated = 7 },
 		`^warning Server slow: .* s3`:                                        func(s *Status) { s.Servers[2].Draining, s.Servers[2].Slow = true, true },
 		`^critical Disk failing: .* s3`:                                      func(s *Status) { s.Servers[2].DiskFailing = true },
+		`^critical Only one server: `:                                        func(s *Status) { s.Servers, s.ShardCount = s.Servers[:1], 2 },
 		`^warning No controller: .* 9 s old`:                                 func(s *Status) { s.LoadAgeSeconds = 9 },
 		`^critical No slots: .*busy`:                                         func(s *Status) { s.Capacity, s.Pools = 0, nil },
 		`^warning Economy settings: Workers cover 80%.* 4 of 10`:             func(s *Status) { s.Capacity, s.CutLine.EconomyChannelCount = 80, 4 },
