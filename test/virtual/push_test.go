@@ -108,3 +108,40 @@ func TestPushThatResumesInsideAGOPRepeatsItsPreroll(t *testing.T) {
 		})
 	}
 }
+
+// prerollIgnoringProxy has each upload that got 412 saved too, as by a parallel attempt on a server of release 0.3.0.
+type prerollIgnoringProxy struct{ http.RoundTripper }
+
+func (p prerollIgnoringProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method != http.MethodPut {
+		return p.RoundTripper.RoundTrip(request)
+	}
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	sendUpload := func(query string) (*http.Response, error) {
+		upload := request.Clone(request.Context())
+		upload.URL.RawQuery, upload.Body = query, io.NopCloser(bytes.NewReader(body))
+		return p.RoundTripper.RoundTrip(upload)
+	}
+	response, err := sendUpload(request.URL.RawQuery)
+	if err == nil && response.StatusCode == http.StatusPreconditionFailed {
+		query := request.URL.Query()
+		query.Del("needs_preroll")
+		if saved, err := sendUpload(query.Encode()); err == nil {
+			saved.Body.Close()
+		}
+	}
+	return response, err
+}
+
+func TestPushContinuesIfAnotherAttemptSavesTheRefusedSegment(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		time.AfterFunc(6*time.Second, func() { time.AfterFunc(35*time.Second, ClientPartition.Inject(c, c.Servers[0])) })
+		require.NoError(t, runPush(t.Context(), c, &http.Client{Transport: prerollIgnoringProxy{c.HTTPClient.Transport}}, streamKey, 360))
+		require.Equal(t, 4, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"), "the refused segment and the 3 segments of the GOP")
+	})
+}

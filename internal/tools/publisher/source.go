@@ -77,11 +77,15 @@ func (p *Publisher) publishPaced(pacingContext, ctx context.Context, source Sour
 // publishLast uploads the last segment of gop. If the playlists have ended since the others were saved, it
 // repeats them first, under new indexes, so that the new playlists can be decoded.
 func (p *Publisher) publishLast(ctx context.Context, gop []Segment) error {
+	refusedIndex := int64(-1)
 	for remaining := gop[len(gop)-1:]; len(remaining) > 0; {
 		_, err := p.Publish(ctx, remaining[0])
 		switch refusal, isRefused := errors.AsType[*RefusedError](err); {
 		case isRefused && refusal.Status == http.StatusPreconditionFailed && len(remaining) < len(gop):
-			remaining = gop
+			remaining, refusedIndex = gop, p.nextIndex
+		case isRefused && refusal.Status == http.StatusConflict && p.nextIndex == refusedIndex && refusal.ExpectedIndex == refusedIndex+1:
+			// A server of an earlier release ignores needs_preroll, and has saved another attempt of the refused upload.
+			p.nextIndex++
 		case err != nil:
 			return err
 		default:
