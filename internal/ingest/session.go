@@ -51,6 +51,8 @@ type session struct {
 	latency   atomic.Int64 // The time.Duration for which the protocol holds the stream back. It is not idle time.
 	// countArrivedPackets is set for a protocol with a latency. It shows now what the frames will show after that.
 	countArrivedPackets func() uint64
+	// probe is set for the same protocols. Only the announcements use it, and never concurrently.
+	probe *inputProbe
 
 	// stopReading disconnects the publisher; what it sent is still saved. abort also stops that.
 	readContext, saveContext context.Context
@@ -265,9 +267,9 @@ func (s *session) announceFirstSegment() {
 	}
 }
 
-// hasInput reports whether a frame has arrived, or a packet that cannot be read yet.
+// hasInput reports whether a frame has arrived, even if it cannot be read yet.
 func (s *session) hasInput() bool {
-	return s.hasFrame.Load() || s.countArrivedPackets != nil && s.countArrivedPackets() > 0
+	return s.hasFrame.Load() || s.probe != nil && s.probe.findFrame()
 }
 
 // withdrawAnnouncement lets a silent predecessor continue, if this stream has ended without a segment.

@@ -30,6 +30,7 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 	}
 	session.latency.Store(int64(conn.GetLatency()))
 	session.countArrivedPackets = conn.CountArrivedPackets
+	session.probe = &inputProbe{service: s, peekPackets: conn.PeekPackets}
 	// SRT cannot carry a reason after the handshake; the session has recorded it.
 	_ = session.run(func(writer mpegts.FrameWriter) error { return readTransportStream(conn, writer) }, func() {
 		// The other causes must disconnect the caller even if the reader is blocked, so that it reconnects or stops.

@@ -166,3 +166,28 @@ func TestSRTStreamSendsAndIsSilentRegardlessOfItsLatency(t *testing.T) {
 	}
 	testenv.WaitUntil(t, latency-time.Second, "the silent stream yields", func() bool { return server.service.CountPublishers() == 0 })
 }
+
+// A stalled predecessor would yield to it, and the channel would have no publisher after the refusal.
+func TestSRTStreamThatWillBeRefusedIsNotAnnouncedAsSending(t *testing.T) {
+	t.Parallel()
+	stream := encodeClips(t, clip{seconds: 0.2, options: "-c:v mpeg2video"})
+	var announcementCount atomic.Int64
+	var wasSending atomic.Bool
+	server := startServer(t, func(options *ingest.Options) {
+		options.AnnouncePublisher = func(_ context.Context, _ channel.ID, _ int64, isSending bool) error {
+			wasSending.CompareAndSwap(false, isSending)
+			announcementCount.Add(1)
+			return nil
+		}
+	})
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Latency = streamKey, time.Minute
+	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(stream)
+	require.NoError(t, err)
+	expectedCount := announcementCount.Load() + 3
+	testenv.WaitUntil(t, 20*time.Second, "three more announcements", func() bool { return announcementCount.Load() >= expectedCount })
+	require.False(t, wasSending.Load(), "the stream was announced as sending")
+}

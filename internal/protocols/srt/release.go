@@ -2,11 +2,14 @@ package srt
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"reflect"
+	"sync"
 	"time"
 
 	"github.com/datarhei/gosrt/congestion"
+	"github.com/datarhei/gosrt/packet"
 )
 
 // ReleasePackets passes the packets that have arrived to Read, without waiting for their latency or for
@@ -23,8 +26,7 @@ func (c *Conn) ReleasePackets(ctx context.Context) {
 		maxUnreadCount = 64
 	)
 	fields := reflect.ValueOf(c.conn).Elem()
-	receiver := fields.FieldByName("recv")
-	advanceClock := reflect.NewAt(receiver.Type(), receiver.Addr().UnsafePointer()).Elem().Interface().(congestion.Receiver).Tick
+	advanceClock := (*getField[congestion.Receiver](c.conn, "recv")).Tick
 	readQueue := fields.FieldByName("readQueue")
 	statistics, maxLead := c.getStatistics(), c.GetLatency()+margin
 	nowMicroseconds := fields.FieldByName("tsbpdTimeBase").Uint() + statistics.MsTimeStamp*1000
@@ -40,4 +42,23 @@ func (c *Conn) ReleasePackets(ctx context.Context) {
 			time.Sleep(time.Millisecond)
 		}
 	}
+}
+
+// PeekPackets returns a copy of the payloads of the first maxCount packets that wait for their latency.
+func (c *Conn) PeekPackets(maxCount int) (data []byte) {
+	receiver := *getField[congestion.Receiver](c.conn, "recv")
+	lock := getField[sync.RWMutex](receiver, "lock")
+	lock.RLock()
+	defer lock.RUnlock()
+	packets := *getField[*list.List](receiver, "packetList")
+	for element, count := packets.Front(), 0; element != nil && count < maxCount; element, count = element.Next(), count+1 {
+		data = append(data, element.Value.(packet.Packet).Data()...)
+	}
+	return data
+}
+
+// getField returns the address of an unexported field. It panics unless the field exists and has type T.
+func getField[T any](structPointer any, name string) *T {
+	field := reflect.ValueOf(structPointer).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
