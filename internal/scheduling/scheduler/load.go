@@ -107,7 +107,9 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 		load.Outgoing[t.destination] += t.capacity
 	}
 	for _, c := range s.suspendedChannels {
-		load.SuspendedChannels = append(load.SuspendedChannels, c.latestSegment.Channel)
+		if g := c.latestSegment; g.isSuspended() {
+			load.SuspendedChannels = append(load.SuspendedChannels, g.Channel)
+		}
 	}
 	for _, g := range s.queue {
 		load.QueuedJobCount += g.pending.Count()

@@ -72,7 +72,7 @@ func (s *Scheduler) reserveLowestDemand(totalSupply float64) {
 // estimateLowestDemand returns the work per second of the lowest rendition, from the last media.TargetDuration.
 func (s *Scheduler) estimateLowestDemand() (demand float64) {
 	for _, g := range s.expiries {
-		if s.now-g.addedAt < media.TargetDuration && g.lowestOutput.Width > 0 && !g.isDelegated && !g.content.isSuspended {
+		if s.now-g.addedAt < media.TargetDuration && g.lowestOutput.Width > 0 && !g.isDelegated && !g.isSuspended() {
 			demand += s.model.costs.estimateJobWork(g.info, 0, g.lowestOutput) / media.TargetDuration.Seconds()
 		}
 	}

@@ -51,6 +51,7 @@ type segment struct {
 	isDelegated       bool
 	// suspension.go describes these.
 	isOversized, hasProbe bool
+	pixelRate             float64
 }
 
 // AddJob opens a job, unless it is past its deadline. If it is open already, it gets the new deadline,
@@ -110,7 +111,7 @@ func (s *Scheduler) findTask(id job.ID) (*segment, *task) {
 
 func (s *Scheduler) closeTask(g *segment, t *task) {
 	closed := job.NewRenditionSet(t.ID.Rendition)
-	if !t.isComplete && s.now >= g.deadline && !g.isDelegated && !g.content.isSuspended {
+	if !t.isComplete && s.now >= g.deadline && !g.isDelegated && !g.isSuspended() {
 		s.missedWork += s.model.estimateUsefulWork(g, closed, wholeSegment)
 	}
 	g.tasks[t.ID.Rendition], g.open = nil, g.open&^closed
@@ -166,7 +167,7 @@ func (s *Scheduler) updateSegment(g *segment) {
 			}
 		}
 		t.missing = findTiling(wholeSegment, s.sliceBuffer).missing
-		if t.missing != 0 && !g.isDelegated && !g.content.isSuspended && !t.isAbandoned && t.lostAttemptCount < maxLostAttemptCount {
+		if t.missing != 0 && !g.isDelegated && !g.isSuspended() && !t.isAbandoned && t.lostAttemptCount < maxLostAttemptCount {
 			pending |= job.NewRenditionSet(rendition)
 		}
 	}

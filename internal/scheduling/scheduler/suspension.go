@@ -14,6 +14,7 @@ import (
 // A source is oversized if its pixel rate exceeds that of all sources whose lowest rendition was completed lately.
 // Its unfinished attempts say nothing about their workers. If it misses the lowest rendition while other sources get theirs, its
 // channel is suspended: it has no attempts, backlog or demand until a probe shows that the pool is fast enough.
+// A suspension does not apply to the channel's sources with a lower pixel rate, as after a change of the encoder's settings.
 
 const (
 	// oversizeFactor covers the variation of the pixel rate among the segments of one format.
@@ -48,11 +49,13 @@ func (h *completionHistory) isExceededBy(info *media.SegmentInfo) bool {
 
 // suspension is that of one channel.
 type suspension struct {
-	isSuspended   bool
-	latestSegment *segment
-	nextProbeAt   time.Duration
-	probeDelay    time.Duration // From the next suspension to its first probe.
-	poolSlotCount int           // At the latest probe.
+	// suspendedPixelRate is that of the source that caused the suspension, or 0 if there is none.
+	suspendedPixelRate float64
+	appliedAt          time.Duration // When the suspension last applied to a new segment, or began.
+	latestSegment      *segment
+	nextProbeAt        time.Duration
+	probeDelay         time.Duration // From the next suspension to its first probe.
+	poolSlotCount      int           // At the latest probe.
 	// Until resumedUntil, the channel's sources do not count as oversized, so that the cost model learns from them.
 	resumedUntil time.Duration
 }
@@ -61,10 +64,19 @@ func computePixelRate(info *media.SegmentInfo) float64 {
 	return countSourcePixels(info) / max(info.Duration, time.Second).Seconds()
 }
 
+func (g *segment) isSuspended() bool {
+	return g.content.suspendedPixelRate > 0 && oversizeFactor*g.pixelRate >= g.content.suspendedPixelRate
+}
+
 // classifySource is called for a new segment.
 func (s *Scheduler) classifySource(g *segment, info *media.SegmentInfo) {
-	g.content.latestSegment = g
-	g.isOversized = g.content.isSuspended || s.completions.isExceededBy(info) && s.now >= g.content.resumedUntil
+	g.content.latestSegment, g.pixelRate = g, computePixelRate(info)
+	if c := g.content; g.isSuspended() {
+		c.appliedAt = s.now
+	} else if c.suspendedPixelRate > 0 && s.now-c.appliedAt > staleAge {
+		s.endSuspension(c)
+	}
+	g.isOversized = g.isSuspended() || s.completions.isExceededBy(info) && s.now >= g.content.resumedUntil
 	if g.isOversized {
 		s.oversizedSegments = append(s.oversizedSegments, g)
 	}
@@ -79,12 +91,12 @@ func (s *Scheduler) IsTypicalSource(id job.SegmentID) bool {
 // hasOversizedSource is false for a resumed channel, whose late attempts have to make the cluster shed.
 func (a *attempt) hasOversizedSource() bool {
 	g := a.segment
-	return g != nil && g.isOversized && (g.content.isSuspended || g.content.resumedUntil == 0)
+	return g != nil && g.isOversized && (g.isSuspended() || g.content.resumedUntil == 0)
 }
 
 func (s *Scheduler) recordLowestCompletion(g *segment) {
 	s.completions.maxPixelRates[0] = max(s.completions.maxPixelRates[0], computePixelRate(g.info))
-	if s.completions.latestAt = s.now; g.content.isSuspended {
+	if s.completions.latestAt = s.now; g.isSuspended() {
 		s.resumeChannel(g.content)
 	}
 	if c := g.content; c.resumedUntil > 0 {
@@ -99,19 +111,21 @@ func (s *Scheduler) reviewSuspensions() {
 			return true
 		}
 		isMissed := g.deadline-s.now <= s.tuning.DeadlineMargin
-		if isMissed && !g.isDelegated && !g.content.isSuspended && s.completions.latestAt > g.addedAt && s.completions.isExceededBy(g.info) {
-			s.suspendChannel(g.content)
+		if isMissed && !g.isDelegated && !g.isSuspended() && s.completions.latestAt > g.addedAt && s.completions.isExceededBy(g.info) {
+			s.suspendChannel(g.content, g.pixelRate)
 		}
 		return isMissed
 	})
 	s.suspendedChannels = slices.DeleteFunc(s.suspendedChannels, func(c *contentCost) bool { return s.model.contents[c.latestSegment.Channel] != c })
 }
 
-func (s *Scheduler) suspendChannel(c *contentCost) {
-	c.isSuspended, c.nextProbeAt = true, s.now+c.probeDelay
-	s.suspendedChannels = append(s.suspendedChannels, c)
+func (s *Scheduler) suspendChannel(c *contentCost, pixelRate float64) {
+	if c.suspendedPixelRate == 0 {
+		s.suspendedChannels = append(s.suspendedChannels, c)
+	}
+	c.suspendedPixelRate, c.appliedAt, c.nextProbeAt = pixelRate, s.now, s.now+c.probeDelay
 	for _, g := range s.expiries {
-		if g.content == c {
+		if g.content == c && g.isSuspended() {
 			for _, a := range slices.Backward(g.attempts) {
 				if a.isLate || a.isExploration {
 					s.cancelAttempt(a)
@@ -125,7 +139,12 @@ func (s *Scheduler) suspendChannel(c *contentCost) {
 }
 
 func (s *Scheduler) resumeChannel(c *contentCost) {
-	c.isSuspended, c.resumedUntil, c.probeDelay = false, s.now+resumeDuration, probeBackoff
+	c.resumedUntil, c.probeDelay = s.now+resumeDuration, probeBackoff
+	s.endSuspension(c)
+}
+
+func (s *Scheduler) endSuspension(c *contentCost) {
+	c.suspendedPixelRate = 0
 	s.suspendedChannels = slices.DeleteFunc(s.suspendedChannels, func(other *contentCost) bool { return other == c })
 	for _, g := range s.expiries {
 		if g.content == c {

@@ -72,3 +72,31 @@ func TestFailedProbeIsRepeatedLaterOrWhenThePoolGrows(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspensionDoesNotApplyToASmallerSource(t *testing.T) {
+	for name, width := range map[string]int{"typical": 1, "oversized": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newSuspensionFixture(t)
+			f.addSource(oversizedChannel, 4)
+			f.advance(3 * time.Second) // The probe fails.
+
+			f.addSource(oversizedChannel, width)
+			require.Empty(t, f.GetLoad(f.time).SuspendedChannels)
+			f.completeAssignment()
+
+			f.addSource(oversizedChannel, 4)
+			require.Empty(t, f.advance(time.Second))
+			require.Equal(t, []channel.ID{oversizedChannel}, f.GetLoad(f.time).SuspendedChannels)
+		})
+	}
+}
+
+func TestSuspensionExpiresWithoutItsSource(t *testing.T) {
+	f := newSuspensionFixture(t)
+	for endTime := f.time + staleAge + 2*time.Second; f.time < endTime; {
+		f.addSource(oversizedChannel, 1)
+		f.completeAssignment()
+	}
+	f.addSource(oversizedChannel, 4)
+	require.Empty(t, f.GetLoad(f.time).SuspendedChannels)
+}
