@@ -50,7 +50,7 @@ type Dispatcher struct {
 	verification       *verification.Policy
 	dueChecks          []dueCheck
 	dueTrials          []*session
-	latestJob          job.Job // Of the lowest rendition; trials copy it.
+	trialJobs          trialJobs
 	sessions           map[scheduler.WorkerID]*session
 	sessionsByIdentity map[workerproto.Identity]*session
 	lastWorkerID       scheduler.WorkerID
@@ -94,6 +94,7 @@ func New(options Options) (*Dispatcher, error) {
 		sessions:           make(map[scheduler.WorkerID]*session),
 		sessionsByIdentity: make(map[workerproto.Identity]*session),
 		transferCounts:     make(map[transferKey]int),
+		trialJobs:          trialJobs{latest: make(map[channel.ID]job.Job)},
 		quarantine:         quarantine{endTimes: make(map[WorkerName]time.Duration)},
 	}
 	d.metrics = newMetrics(d)

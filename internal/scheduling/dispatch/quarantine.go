@@ -12,6 +12,9 @@ import (
 
 const (
 	quarantineDuration = 10 * time.Minute
+	// quarantineCloseDelay keeps a quarantined worker's stream open until the other servers know the quarantine.
+	// Otherwise the worker would join one of them at once, and publish its results there.
+	quarantineCloseDelay = timing.Failover
 	// maxQuarantinedWorkers bounds the list of one server. Beyond it, disable the pool.
 	maxQuarantinedWorkers = 1000
 	// maxReportAge exceeds the time in which a remaining time travels between servers. A smaller difference
@@ -71,12 +74,13 @@ func (q *quarantine) removeExpired(now time.Duration) {
 	maps.DeleteFunc(q.endTimes, func(_ WorkerName, endTime time.Duration) bool { return endTime <= now })
 }
 
-// quarantineWorker disconnects a worker and refuses it from now on. The caller holds the mutex.
+// quarantineWorker ends a worker's session and refuses it from now on. The caller holds the mutex.
 func (d *Dispatcher) quarantineWorker(identity workerproto.Identity, cause error) {
 	d.logger.Warn("worker quarantined", "pool", identity.Pool, "worker", identity.Name, "cause", cause)
 	d.quarantine.setEndTime(WorkerName{Pool: identity.Pool, Name: identity.Name}, monotonic.Now()+quarantineDuration)
 	if s := d.sessionsByIdentity[identity]; s != nil {
-		d.closeSession(s, endReasonQuarantined)
+		d.removeSession(s, endReasonQuarantined)
+		time.AfterFunc(quarantineCloseDelay, s.stream.Close)
 	}
 }
 

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -43,7 +45,7 @@ func TestServerAdmitsNoWorkerBeforeItKnowsTheQuarantines(t *testing.T) {
 }
 
 // launchPictureWorker does not wait for the session, which a failed trial can end at once.
-func (c *testCluster) launchPictureWorker(name string, e *pictureEncoder) {
+func (c *testCluster) launchPictureWorker(name string, e encoder.Encoder) {
 	c.launchWorker(name, &testWorker{}, func(o *worker.Options) {
 		o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return e, nil }
 	})
@@ -70,6 +72,14 @@ func TestQuarantinedWorkerPublishesNothingUnderANewName(t *testing.T) {
 	require.NotEqual(t, "renamed", c.getAuthor(added.ID))
 }
 
+func TestQuarantinedWorkerJoinsNoOtherServerBeforeItsQuarantineArrives(t *testing.T) {
+	c := startCluster(t)
+	c.startPool(&pictureEncoder{hasWrongPictures: true}, &pictureEncoder{}, &pictureEncoder{})
+	require.Len(t, c.servers[0].GetStatus().Quarantined, 1)
+	time.Sleep(3 * timing.Report) // Longer than a failover of the worker. This cluster has no controller to spread the quarantine.
+	require.Equal(t, 2, c.servers[1].countWorkers()+c.servers[2].countWorkers())
+}
+
 func TestWorkersOnTrialVerifyEachOther(t *testing.T) {
 	c := startCluster(t)
 	server := c.servers[0]
@@ -87,6 +97,53 @@ func TestWorkerOnTrialIsAdmittedIfNoOtherCanVerifyIt(t *testing.T) {
 	c.servers[0].quarantineAbsentWorker()
 	c.launchPictureWorker("alone", &pictureEncoder{})
 	c.requireResult(c.addJob(c.servers[0]), "alone")
+}
+
+// selectiveEncoder reports an input error for all sources but one.
+type selectiveEncoder struct {
+	pictureEncoder
+	validChecksum uint64
+	failureCount  atomic.Int64
+}
+
+func (e *selectiveEncoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
+	if request.Describe(0).SourceChecksum != e.validChecksum {
+		e.failureCount.Add(1)
+		return nil, encoder.ErrInput
+	}
+	return e.pictureEncoder.Encode(ctx, request)
+}
+
+// addJobOfOtherChannel schedules a job of channel 2.
+func (c *testCluster) addJobOfOtherChannel(server *testServer) job.ID {
+	added := c.createJobs(server, 1)[0]
+	added.ID.Channel = 2
+	server.AddJob(added)
+	return added.ID
+}
+
+func TestTrialContinuesWithAnotherChannelAfterAnUndecodableSource(t *testing.T) {
+	c := startCluster(t)
+	server := c.servers[0]
+	server.quarantineAbsentWorker()
+	valid := c.addJob(server)
+	c.addJobOfOtherChannel(server)
+	c.launchPictureWorker("healthy", &selectiveEncoder{validChecksum: valid.Source.Checksum})
+	c.requireResult(valid, "healthy")
+}
+
+func TestTrialStartsWithTheChannelOfTheLatestResult(t *testing.T) {
+	c := startCluster(t)
+	server := c.servers[0]
+	valid := c.addJob(server)
+	c.launchPictureWorker("first", &selectiveEncoder{validChecksum: valid.Source.Checksum})
+	c.waitUntil("the result has been checked", func() bool { return server.sumCounter(t, "sparecast_picture_checks_total") == 1 })
+	server.quarantineAbsentWorker()
+	server.CloseJob(c.addJobOfOtherChannel(server))
+	second := &selectiveEncoder{validChecksum: valid.Source.Checksum}
+	c.launchPictureWorker("second", second)
+	c.waitUntil("the trial has been checked", func() bool { return server.sumCounter(t, "sparecast_picture_checks_total") > 1 })
+	require.Zero(t, second.failureCount.Load())
 }
 
 func TestWorkerThatChangesServersGetsNoTrial(t *testing.T) {

@@ -61,6 +61,7 @@ func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
 	d.quarantine.removeExpired(now)
+	d.trialJobs.removeExpired(now)
 	for id, held := range d.held.jobs {
 		if !d.scheduler.HasSegment(id.GetSegment()) {
 			for slice := range held { // A delegated job is still open here, and may be recalled.

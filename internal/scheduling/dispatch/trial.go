@@ -3,9 +3,12 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -21,6 +24,8 @@ import (
 const (
 	// trialRetryDelay doubles with each failed or disputed trial, up to verification.Interval.
 	trialRetryDelay = timing.Failure
+	// The first failure on each of maxExemptChannelCount channels does not double it, because the source may be the cause.
+	maxExemptChannelCount = 8
 	// maxInconclusiveCount checks without any verdict admit a worker, because the pool may have no other.
 	maxInconclusiveCount = 4
 )
@@ -31,18 +36,44 @@ type trial struct {
 	result chan object.Ref
 }
 
+// trialJobs are the jobs that a trial can copy.
+type trialJobs struct {
+	latest           map[channel.ID]job.Job // Of the lowest rendition.
+	publishedChannel channel.ID             // Of the latest published result, so its source can be encoded.
+}
+
+func (t *trialJobs) removeExpired(now time.Duration) {
+	maps.DeleteFunc(t.latest, func(_ channel.ID, j job.Job) bool { return now > j.Deadline+verification.VerdictTimeout })
+}
+
+// selectJob returns the job of a channel with the lowest of failureCounts: that of publishedChannel, or else the
+// latest one. It returns the zero Job if there is none.
+func (t *trialJobs) selectJob(failureCounts map[channel.ID]int) (selected job.Job) {
+	for id, j := range t.latest {
+		difference := failureCounts[id] - failureCounts[selected.ID.Channel]
+		if selected.ID.Channel == 0 || difference < 0 || difference == 0 && j.Deadline > selected.Deadline {
+			selected = j
+		}
+	}
+	if j, found := t.latest[t.publishedChannel]; found && failureCounts[t.publishedChannel] == failureCounts[selected.ID.Channel] {
+		return j
+	}
+	return selected
+}
+
 // recordLatestJob requires the mutex.
 func (d *Dispatcher) recordLatestJob(added job.Job) {
 	if added.ID.Rendition == 0 && d.scheduler.IsTypicalSource(added.ID.GetSegment()) {
-		d.latestJob = added
+		d.trialJobs.latest[added.ID.Channel] = added
 	}
 }
 
 // runTrials returns once the worker is admitted or its session has ended.
 func (d *Dispatcher) runTrials(ctx context.Context, s *session) {
 	inconclusiveCount, isAccused, retryDelay := 0, false, trialRetryDelay
+	failureCounts := make(map[channel.ID]int) // Of the attempts without a result.
 	for ctx.Err() == nil && d.needsTrial(s) {
-		grant, result := d.assignTrial(s)
+		grant, result := d.assignTrial(s, failureCounts)
 		if result == nil {
 			monotonic.Sleep(ctx, timing.Poll)
 			continue
@@ -50,12 +81,15 @@ func (d *Dispatcher) runTrials(ctx context.Context, s *session) {
 		var outcome verification.Outcome
 		if grant.Result = waitForTrialResult(ctx, result); grant.Result.Size > 0 {
 			outcome = d.checkTrial(ctx, s, grant, inconclusiveCount > 0 || isAccused)
+		} else {
+			failureCounts[grant.Bundle.Channel]++
 		}
 		isAccused = isAccused || outcome == verification.OutcomeDisputed
 		if outcome == verification.OutcomeInconclusive {
 			inconclusiveCount++
 		}
-		if outcome != verification.OutcomeInconclusive || isAccused {
+		isExempt := grant.Result.Size == 0 && failureCounts[grant.Bundle.Channel] == 1 && len(failureCounts) <= maxExemptChannelCount
+		if outcome != verification.OutcomeInconclusive && !isExempt || isAccused {
 			retryDelay = min(2*retryDelay, verification.Interval)
 		}
 		if outcome == verification.OutcomeRight || inconclusiveCount >= maxInconclusiveCount && !isAccused {
@@ -75,12 +109,15 @@ func (d *Dispatcher) needsTrial(s *session) bool {
 	return d.sessions[s.id] == s && d.quarantine.hasPool(s.identity.Pool)
 }
 
-// assignTrial sends the worker a copy of the latest job. It returns no channel if there is no recent one.
-func (d *Dispatcher) assignTrial(s *session) (workerproto.Grant, <-chan object.Ref) {
+// assignTrial sends the worker a copy of a recent job. It returns a nil channel if there is none, or if the worker has no slot.
+func (d *Dispatcher) assignTrial(s *session, failureCounts map[channel.ID]int) (workerproto.Grant, <-chan object.Ref) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	latest := &d.latestJob
-	if latest.ID.Channel == 0 || monotonic.Now() > latest.Deadline+verification.VerdictTimeout || s.slots == 0 {
+	if s.slots == 0 {
+		return workerproto.Grant{}, nil
+	}
+	latest := d.trialJobs.selectJob(failureCounts)
+	if latest.ID.Channel == 0 {
 		return workerproto.Grant{}, nil
 	}
 	bundle := job.NewBundle(job.ID{Channel: latest.ID.Channel, Sequence: workerproto.MinTrialSequence | rand.Int64()})

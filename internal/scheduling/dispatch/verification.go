@@ -42,10 +42,11 @@ type dueCheck struct {
 	allowsVerifiersOnTrial bool // As in verifyRequest.
 }
 
-// queueChecks offers each contribution to a published result to the policy.
+// queueChecks offers each contribution to a published result to the policy, and its channel to the trials.
 func (d *Dispatcher) queueChecks(grant *workerproto.Grant, complete result, published object.Ref) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.trialJobs.publishedChannel = complete.id.Channel
 	for _, part := range complete.contributions {
 		if check := d.verification.StartCheck(monotonic.Now(), verification.WorkerID(part.author)); check != nil {
 			d.dueChecks = append(d.dueChecks, dueCheck{Check: check, suspect: d.sessions[part.author].identity, grant: workerproto.Grant{
