@@ -28,6 +28,8 @@ type Encoder struct {
 	// isReference selects the worst rate control that a right worker may have, for a verifier's own encode:
 	// x264 gets referenceRateShare of each output's bitrate, and no quantizer limit, which other codecs lack too.
 	isReference bool
+	// usesIncreasingDTS selects the decoder input of version 0.3.0, for a verifier's own encode.
+	usesIncreasingDTS bool
 }
 
 // New validates the options and proves with a short encode that they give right pictures on this machine.
@@ -74,6 +76,12 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	}
 	frames := request.Info.FindFrames(request.Slice)
 	videos, err := e.encodeVideos(ctx, request, source, frames)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errInterrupted) && new(mpegts.PictureParser).Parse(source.frames[0].Data).StartsRefresh() {
+		// After lost frames, the decoder may never count the refresh as complete. FFmpeg then fails because it gets no picture.
+		lenient := *e
+		lenient.options.InputArguments = slices.Concat([]string{"-flags2", "+showall"}, e.options.InputArguments)
+		videos, err = lenient.encodeVideos(ctx, request, source, frames)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +108,11 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	line := source.newTimeline(frames, func(rank int) bool {
 		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })
 	})
+	if e.usesIncreasingDTS {
+		for index := range line.input {
+			line.input[index].DTS = int64(index) * line.stepTicks
+		}
+	}
 	hints := source.measureContent(request.Info, frames)
 
 	var plans []outputPlan

@@ -88,6 +88,13 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	case resultErr != nil:
 		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
 	case isFarOff:
+		// After lost frames, a worker of version 0.3.0 shifts the pictures, which is no fault of its machine.
+		reference.usesIncreasingDTS = true
+		if ownDifferences, err = reference.measureOwnResult(ctx, sample.Description, source, window.Start-frames.Start, expected); err != nil {
+			return fmt.Errorf("own result with increasing DTS: %w", err)
+		} else if findOwnDifference(ownMarginFrameCount) > ownDifference+maxDifference {
+			return errors.New("source is damaged: the decoder returns its pictures out of order")
+		}
 		return fmt.Errorf("%w: frames %d to %d differ from the source by %.1f levels, expected about %.1f",
 			encoder.ErrWrongPictures, window.Start, window.End-1, difference, ownDifference)
 	}
