@@ -6,4 +6,4 @@
 - **Fix.** A segment waits for the audio's usual delay. A gap of up to 4 s stays if over 0.5 s of new audio has arrived during it.
 - **Cost.** During a dropout, segments are as late as while audio arrives.
 - **Test.** `TestLateAudioAfterADropoutIsKept`, `TestAudioThatReturnsBeforeTheVideoIsKept`.
-- **Still open.** A gap with less audio than that, or one of over 4 s, is still removed whole if the audio has a dropout in it. Shortening it as [a pause](bug-video-pause.md) needs continuous audio, and extending that was not tried (`TestAudioThatReturnsDuringALongPauseIsKept`).
+- **Limit.** A gap with less audio than that counts as a stall of both tracks, and is removed whole. Gaps of over 4 s have [their own fix](bug-dropout-in-long-pause.md).

@@ -120,6 +120,36 @@ func (a *audioTrack) continuesUntil(clock *videoClock, time int64) bool {
 		a.frames[a.mappedCount].PTS+clock.offset+a.correction < time
 }
 
+// hasDropoutInPause reports whether the audio has played during the first maxFrameGap of a video gap that ends at endTime,
+// and has only steps that lost frames explain: they go forward, and stay inside that gap.
+func (a *audioTrack) hasDropoutInPause(clock *videoClock, endTime int64) bool {
+	if !a.usual.isMeasured || a.offset != clock.offset+a.confirmed || a.inputEnd+a.offset-a.getUsualLead() > endTime+maxEvenStep {
+		return false
+	}
+	var playedTicks int64
+	for _, frame := range a.frames[a.mappedCount:] {
+		if frame.step < -maxJitter {
+			return false
+		}
+		if frame.PTS+a.offset < clock.getTime()+maxFrameGap {
+			playedTicks += mpegts.GetAudioTicks(frame.Data)
+		}
+	}
+	return slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep) && playedTicks > max(0, a.usual.high)+clock.keyframeDelay+2*maxEvenStep
+}
+
+// shortenPauseWithDropout is shortenPause after hasDropoutInPause. Arrival times cannot decide
+// steps during a video gap, so it maps the frames by their timestamps.
+func (a *audioTrack) shortenPauseWithDropout(endPTS, shift int64) {
+	for index := a.mappedCount; index < len(a.frames); index++ {
+		frame := &a.frames[index]
+		if frame.step = min(frame.step, 0); index == a.mappedCount && frame.PTS+a.offset < endPTS {
+			a.mapFrame(a.offset)
+		}
+	}
+	a.offset += shift
+}
+
 // shortenPause keeps the audio up to endPTS, where the video's offset is about to change by shift. The frames
 // of the omitted time then overlap earlier ones, and are dropped.
 func (a *audioTrack) shortenPause(clock *videoClock, endPTS, shift int64) {

@@ -49,6 +49,23 @@ func TestJitterOfAFastAudioClockIsNoBurst(t *testing.T) {
 	}
 }
 
+// The timestamps come from a clock that is 1.5% slow and is read every 0.11 s, so they are up to that much too early.
+func TestCoarseDriftingAudioClockKeepsSync(t *testing.T) {
+	t.Parallel()
+	const periodTicks = 11 * second / 100
+	frames := newStalledModel(30, 0, false, false)
+	for index := range frames {
+		if frame := &frames[index]; frame.isAudio {
+			frame.sendTime = frame.captureTime * 985 / 1000
+			frame.step = frame.sendTime/periodTicks*periodTicks + frame.sendTime%periodTicks/20 - frame.captureTime
+		}
+	}
+	audio, video := publishModel(t, frames)
+	for _, frame := range audio {
+		assert.InDelta(t, -frame.captureTime*15/1000, frame.delay-video[0].delay, periodTicks, "capture time %d", frame.captureTime)
+	}
+}
+
 // Each burst is dated at its end, so the second one's forward step follows the first one's overlaps.
 func TestTwoAudioBurstsShiftNoLaterAudio(t *testing.T) {
 	t.Parallel()

@@ -90,10 +90,14 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, pauseT
 	result.isIrregular = result.isJump || goesBack || step > min(maxEvenStep, max(c.previousStep, c.frameTicks)+maxJitter)
 	if c.previousJump = 0; result.isJump {
 		audio.settleFrames(c)
-		result.shift, result.isPause = c.frameTicks-step, step > maxFrameGap && audio.continuesUntil(c, dts-step/2)
+		hasDropout := step > maxFrameGap && audio.hasDropoutInPause(c, dts)
+		result.shift, result.isPause = c.frameTicks-step, hasDropout || step > maxFrameGap && audio.continuesUntil(c, dts-step/2)
 		if result.isPause {
-			result.shift = max(c.frameTicks, pauseTicks) - step
-			audio.shortenPause(c, dts+result.shift, result.shift)
+			if result.shift = max(c.frameTicks, pauseTicks) - step; hasDropout {
+				audio.shortenPauseWithDropout(dts+result.shift, result.shift)
+			} else {
+				audio.shortenPause(c, dts+result.shift, result.shift)
+			}
 			step += result.shift
 		}
 		c.offset, c.previousJump, pts, dts = c.offset+result.shift, step, pts+result.shift, dts+result.shift

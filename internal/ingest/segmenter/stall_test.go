@@ -122,5 +122,22 @@ func TestAudioThatReturnsBeforeTheVideoIsKept(t *testing.T) {
 
 func TestAudioThatReturnsDuringALongPauseIsKept(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "and [1-9][0-9]* are lost", func(t *testing.T) { checkEarlierReturnOfAudio(t, 5*second, false) })
+	for _, gapTicks := range []int64{5 * second, 9 * second} {
+		checkEarlierReturnOfAudio(t, gapTicks, false)
+		checkEarlierReturnOfAudio(t, gapTicks, true)
+	}
+}
+
+// Arrival times cannot tell the jump from the dropout, and a new latency changes the skew as much.
+func TestAudioJumpInALongPauseWithADropoutIsRealigned(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "sync error", func(t *testing.T) {
+		frames := dropAudio(newStalledModel(30, 0, false, false, [2]int64{faultTicks, faultTicks + 5*second}), faultTicks+second, faultTicks+3*second)
+		for index := range frames {
+			if frame := &frames[index]; frame.isAudio && frame.captureTime > faultTicks+second/2 {
+				frame.step = second
+			}
+		}
+		assert.InDelta(t, 0, measureSyncError(t, frames), second/10, "sync error")
+	})
 }

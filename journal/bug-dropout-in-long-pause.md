@@ -1,0 +1,17 @@
+# A dropout during a long video pause cut the rest of its sound
+
+- **Found by** a comparison of releases on seeded streams, by a model. Version 0.3.0 had it too.
+- **Symptom.** A video gap of over 4 s lost all of its sound if over 1 s of that was missing.
+- **Cause.** Only a gap with continuous audio counted as [a pause](bug-video-pause.md).
+- **Fix.** It also counts if over 0.5 s of audio plays in its first 4 s, and the audio's steps go forward and stay inside the gap.
+- **Cost.** Seconds lost or out of sync in 400 simulated streams each, including what a pause loses after 4 s:
+
+  | Pause and dropout | 0.3.0 | Before | After | Streams that got worse |
+  | --- | --- | --- | --- | --- |
+  | Alone | 1,883 | 1,035 | 454 | 1 |
+  | Repeated | 3,719 | 2,363 | 1,599 | 1 |
+  | With a new latency | 2,702 | 2,061 | 1,664 | 3 |
+  | With a jump | 5,103 | 3,219 | 2,952 | 3 |
+
+- **Still open.** A jump of one track in the same pause can leave the sound out of sync; 72 of the last row's streams are worse than in 0.3.0. Realigning by the skew after the pause cut that row's total by half, but made 114 of 200 streams with a new latency worse. Their timestamps are valid, so it was not kept.
+- **Test.** `TestAudioThatReturnsDuringALongPauseIsKept`, and the expected failure `TestAudioJumpInALongPauseWithADropoutIsRealigned`.
