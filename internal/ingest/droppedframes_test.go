@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -59,7 +60,7 @@ func TestDroppedEncodedFramesMoveNoOtherFrame(t *testing.T) {
 		}
 		return timestamps
 	}
-	for _, options := range []string{"-bf 2", "-bf 3", "-bf 3 -x264-params open-gop=1:repeat-headers=1"} {
+	for _, options := range []string{"-bf 0 -s 96x64 -x264-params tff=1", "-bf 2", "-bf 3", "-bf 3 -x264-params open-gop=1:repeat-headers=1"} {
 		input, random := encodeNoise(t, 30, 10, "-g 60 "+options), rand.New(rand.NewPCG(1, 2))
 		for range 60 {
 			start := 2 + 4*random.Float64()
@@ -86,8 +87,25 @@ func TestRenditionsOfAnOpenGOPRecoverFromDroppedFrames(t *testing.T) {
 	server := publishOver(t, "mpegts", dropEncodedFrames(t, input, 5, 7, true))["mpegts"]
 	_, renditions := transcodeSegments(t, server)
 	listLastLumas := func(data []byte) []byte {
-		lumas := mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -f rawvideo -")
+		lumas := listLumas(t, data)
 		return lumas[len(lumas)-58:] // From the second frame after the recovery point at 6 s.
 	}
 	require.InDeltaSlice(t, listLastLumas(input), listLastLumas(slices.Concat(renditions[0]...)), 2)
+}
+
+// The picture order count wraps during the loss, so the decoder returns the pictures in its reorder buffer late or never.
+func TestRenditionsKeepTheFramesBeforeALoss(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "luma of the frames before the loss", func(t *testing.T) {
+		const intactCount = 151 // It ends a run of B-frames.
+		input := encodeNoise(t, 30, 8, "-g 60 -bf 2 -crf 15 -x264-params open-gop=1:repeat-headers=1 -vf geq=lum=16+mod(N*9\\,210):cb=128:cr=128")
+		sent := mpegtstest.RunFFmpeg(t, input, fmt.Sprintf("-i - -c copy -bsf:v noise=amount=0:drop=between(n\\,%d\\,%d) -f mpegts -", intactCount, intactCount+26))
+		_, renditions := transcodeSegments(t, publishOver(t, "mpegts", sent)["mpegts"])
+		require.InDeltaSlice(t, listLumas(t, input)[:intactCount], listLumas(t, slices.Concat(renditions[0]...))[:intactCount], 4, "luma of the frames before the loss")
+	})
+}
+
+// listLumas returns the mean luma of each picture.
+func listLumas(t *testing.T, data []byte) []byte {
+	return mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -f rawvideo -")
 }

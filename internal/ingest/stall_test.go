@@ -59,6 +59,30 @@ func TestNumberedSegmentThatEndsInAVideoGapLastsAsLongAsItsAudio(t *testing.T) {
 	}
 }
 
+// requireDurationBeforeGap cuts both tracks at the PTS of a keyframe that follows a video gap from gapStart to 4 s.
+// With B-frames, that gap reaches the DTS only in the next segment.
+func requireDurationBeforeGap(t *testing.T, gapStart float64) {
+	stream, err := mpegts.Demux(encodeNoise(t, 30, 5, "-bf 2 -g 999 -force_key_frames 4"+omitVideo(gapStart, 3.99)))
+	require.NoError(t, err)
+	index := 1 + slices.IndexFunc(stream.Video[1:], func(frame mpegts.Frame) bool { return frame.IsKeyframe })
+	keyframe := stream.Video[index]
+	stream.Video, stream.Audio = stream.Video[:index], slices.DeleteFunc(stream.Audio, func(frame mpegts.Frame) bool { return frame.PTS >= keyframe.PTS })
+	inspection, err := mpegts.InspectUpload(mpegts.Mux(nil, stream), 0)
+	require.NoError(t, err)
+	require.InDelta(t, mpegts.ConvertToDuration(keyframe.DTS-stream.Video[0].DTS).Seconds(), inspection.Info.Duration.Seconds(), 0.01, "segment duration")
+}
+
+func TestVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
+	t.Parallel()
+	requireDurationBeforeGap(t, 2.5)
+	requireDurationBeforeGap(t, 2.05)
+}
+
+func TestLongVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "segment duration", func(t *testing.T) { requireDurationBeforeGap(t, 1.5) })
+}
+
 // An encoder counts its GOP in frames, so pauses add to the keyframe interval.
 func TestPausesDoNotCountTowardsTheKeyframeLimit(t *testing.T) {
 	t.Parallel()
@@ -132,6 +156,25 @@ func TestSoundOfASecondPauseWithIntraRefreshIsKept(t *testing.T) {
 	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
 		input := encodeNoise(t, 10, 20, "-g 20 -tune zerolatency -intra-refresh 1 -vf select=not(between(t\\,3\\,8)+between(t\\,10.5\\,15.5))")
 		require.Less(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), 2.5, "seconds of sound are missing")
+	})
+}
+
+// A segment with a long gap ends before its refresh, so it cannot start a preroll. The owner accepts 19 s of preroll.
+func TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "preroll duration", func(t *testing.T) {
+		input := encodeNoise(t, 10, 36, "-g 20 -s 640x32 -tune zerolatency -intra-refresh 1 -vf select=not(between(t\\,5\\,24)*lt(mod(t\\,5)\\,3))")
+		var prerollDuration time.Duration
+		cutter, err := segmenter.New(segmenter.Options{OnSegment: func(segment segmenter.Segment) error {
+			require.LessOrEqual(t, prerollDuration, 19*time.Second, "preroll duration")
+			if prerollDuration += segment.Info.Duration; segment.Info.IsDecodingStart() {
+				prerollDuration = segment.Info.Duration
+			}
+			return nil
+		}})
+		require.NoError(t, err)
+		_, err = mpegts.NewDemuxer(cutter).Write(input)
+		require.NoError(t, err)
 	})
 }
 

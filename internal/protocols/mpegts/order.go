@@ -56,6 +56,9 @@ func RankFrames(frames []Frame, pictures []Picture) (ranks []int, depth int) {
 // hasWrappedOrder reports whether the slice headers contradict the PTS, but only across lost frames. A header
 // holds only the low bits of its order, so the loss of a few frames can make that appear to go back.
 func hasWrappedOrder(frames []Frame, pictures []Picture) (hasWrapped bool) {
+	if !mayReorderFrames(pictures) && slices.IsSortedFunc(frames, comparePTS) {
+		return !slices.IsSortedFunc(pictures, func(a, b Picture) int { return cmp.Compare(a.order, b.order) })
+	}
 	indexes, presented := make([]int, len(frames)), make([]Frame, len(frames))
 	for index, rank := range RankByPTS(frames) {
 		indexes[rank], presented[rank].DTS = index, frames[index].PTS
@@ -82,6 +85,11 @@ func hasWrappedOrder(frames []Frame, pictures []Picture) (hasWrapped bool) {
 		}
 	}
 	return hasWrapped
+}
+
+// mayReorderFrames reports whether pictures holds a B-frame, or its SPS declares a reorder depth above 0.
+func mayReorderFrames(pictures []Picture) bool {
+	return slices.ContainsFunc(pictures, func(picture Picture) bool { return picture.isBFrame || picture.reorderDepth > 0 })
 }
 
 // SortLastDTS restores a strictly increasing DTS after a frame was appended. Only the timestamps move,

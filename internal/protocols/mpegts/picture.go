@@ -15,6 +15,7 @@ type Picture struct {
 	IsRecoveryPoint bool
 	recoveryCount   int
 	isReference     bool
+	isBFrame        bool // Its first slice is a B slice.
 	// IsSecondField is set if the picture completes the frame of the previous access unit.
 	IsSecondField bool
 	// IsContinuation is set if the access unit holds further slices of the previous one's picture.
@@ -134,10 +135,12 @@ func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
 	const maxSliceType, maxLSBLength, idrOrderStep = 9, 16, 1 << 20
 	sps, reader := p.sps, bitReader{data: unit[1:]}
 	firstMacroblock := reader.readGolomb()
-	if sliceType := reader.readGolomb(); sliceType > maxSliceType {
+	sliceType := reader.readGolomb()
+	if sliceType > maxSliceType {
 		return
 	}
-	reader.readGolomb() // pic_parameter_set_id
+	picture.isBFrame = sliceType%5 == 1 // Table 7-6.
+	reader.readGolomb()                 // pic_parameter_set_id
 	if sps.SeparateColourPlaneFlag {
 		reader.readBits(2)
 	}

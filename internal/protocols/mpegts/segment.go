@@ -107,7 +107,11 @@ func (c *frameCollector) estimateDuration(frameTicks int64) int64 {
 	for _, frame := range c.stream.Audio {
 		sampleTicks += GetAudioTicks(frame.Data)
 	}
-	if sampleTicks <= videoTicks+maxAudioExcess || c.stream.Audio[len(c.stream.Audio)-1].PTS <= slices.MaxFunc(video, comparePTS).PTS+frameTicks+maxAudioExcess {
+	maxEndOffset := int64(maxAudioExcess)
+	if mayReorderFrames(c.pictures) { // The DTS may put the gap into the next segment, so count it only to avoid a refusal.
+		maxEndOffset = maxAudioOffset
+	}
+	if sampleTicks <= videoTicks+maxAudioExcess || c.stream.Audio[len(c.stream.Audio)-1].PTS <= slices.MaxFunc(video, comparePTS).PTS+frameTicks+maxEndOffset {
 		return videoTicks
 	}
 	return max(videoTicks, min(sampleTicks, ConvertToTicks(media.MaxSegmentDuration)))
