@@ -227,9 +227,12 @@ func TestUnitsAfterTheLastSliceMoveNoFrame(t *testing.T) {
 	original, err := mpegts.Demux(plain)
 	require.NoError(t, err)
 	sei := appendSEIUnit(nil, []byte("\x05\x11unregistered data"))
+	delimiter := []byte(startCode + "\x09\xf0")
 	for name, test := range map[string]struct{ keyframeUnits, otherUnits []byte }{
 		"SEI after keyframes":  {sei, nil},
 		"SEI after all frames": {sei, sei},
+		"delimiter":            {delimiter, delimiter},
+		"delimiter and SEI":    {slices.Concat(sei, delimiter), slices.Concat(delimiter, sei)},
 		"parameter sets":       {nil, collectParameterSets(original.Video[:1])},
 	} {
 		t.Run(name, func(t *testing.T) {

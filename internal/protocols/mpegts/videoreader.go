@@ -94,6 +94,10 @@ func (r *videoReader) readUnit(offset int, unitType h264.NALUType, startsPicture
 		r.hasUnit, r.startsInsideFrame = true, len(bytes.Trim(r.data[:offset], "\x00")) > 0
 		r.discard(offset)
 	case !r.hasSlice:
+		// The units that trailed the previous frame may include a delimiter.
+		if unitType == h264.NALUTypeAccessUnitDelimiter && r.findPacketAt(offset) >= 0 {
+			r.delimiterOffset = offset
+		}
 	case startsPicture || unitType == h264.NALUTypeAccessUnitDelimiter:
 		size := cmp.Or(r.nextOffset, offset)
 		if err = r.emitFrame(size); unitType == h264.NALUTypeAccessUnitDelimiter {
@@ -108,15 +112,20 @@ func (r *videoReader) readUnit(offset int, unitType h264.NALUType, startsPicture
 	return err
 }
 
+// findPacketAt returns the index of the PES packet with timestamps that starts with the NAL unit at offset, or -1.
+func (r *videoReader) findPacketAt(offset int) int {
+	return slices.IndexFunc(r.packets, func(packet packetStart) bool {
+		return packet.hasTimestamps && (packet.offset == offset || packet.offset == offset+1)
+	})
+}
+
 // emitFrame emits the first size bytes. It drops a frame that precedes the track's first timestamps.
 func (r *videoReader) emitFrame(size int) (err error) {
 	frame := Frame{Data: r.data[:size], IsKeyframe: IsKeyframe(r.data[:size])}
 	// At offset 1, the zero byte before the start code was the previous packet's padding.
 	index := slices.IndexFunc(r.packets, func(packet packetStart) bool { return packet.hasTimestamps && packet.offset <= 1 })
 	// A PES packet that starts at the delimiter has the frame's timestamps, whichever packet held the earlier units.
-	if delimiterIndex := slices.IndexFunc(r.packets, func(packet packetStart) bool {
-		return packet.hasTimestamps && (packet.offset == r.delimiterOffset || packet.offset == r.delimiterOffset+1)
-	}); r.delimiterOffset > 0 && delimiterIndex >= 0 {
+	if delimiterIndex := r.findPacketAt(r.delimiterOffset); r.delimiterOffset > 0 && delimiterIndex >= 0 {
 		index, r.isUnaligned = delimiterIndex, true
 	}
 	if index >= 0 {
