@@ -398,7 +398,7 @@ paths:
               properties:
                 role: {type: string, enum: [admin, join]}
                 pool: {type: string, description: Only for a join token. A new name creates the pool.}
-                description: {type: string}
+                description: {type: string, maxLength: 200, description: At most 200 bytes of UTF-8.}
                 expires_in: {type: string, description: No expiry if absent., examples: [720h]}
       responses:
         "201":

@@ -70,7 +70,7 @@ func (s *server) serveRecovery(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if err := admin.DiscardBody(r); err != nil {
-		httpapi.WriteError(w, http.StatusServiceUnavailable, err)
+		admin.WriteError(w, err)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), recoveryTimeout)

@@ -11,8 +11,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -71,6 +73,26 @@ func NewHandler(options Options) (*Handler, error) {
 // route returns the status and the JSON body of a success.
 type route func(r *http.Request) (status int, body any, err error)
 
+// writeParameters has the query parameters of the routes that write, by pattern.
+var writeParameters = map[string][]string{
+	"PUT /v1/channels/{channel}": {"must_exist"},
+	"POST /v1/restore":           {"on_conflict", "skip_deleted"},
+}
+
+// validateQuery rejects a malformed parameter, which URL.Query would omit, and a write's parameter that is not in knownNames.
+func validateQuery(r *http.Request, knownNames []string) error {
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return fmt.Errorf("%w: query: %w", registry.ErrInvalidArgument, err)
+	}
+	for name := range values {
+		if r.Method != http.MethodGet && r.Method != http.MethodHead && !slices.Contains(knownNames, name) {
+			return fmt.Errorf("%w: unknown parameter %.80q; the route's parameters are %q", registry.ErrInvalidArgument, name, knownNames)
+		}
+	}
+	return nil
+}
+
 // RegisterRoutes registers the routes, each behind RequireAdmin.
 func (h *Handler) RegisterRoutes(router httpapi.Router) {
 	for pattern, serve := range map[string]route{
@@ -91,9 +113,13 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 	} {
 		router.HandleFunc(pattern, h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(responseTimeout)) // Fails only without a connection.
+			if err := validateQuery(r, writeParameters[pattern]); err != nil {
+				WriteError(w, err)
+				return
+			}
 			switch status, body, err := serve(r); {
 			case err != nil:
-				writeError(w, err)
+				WriteError(w, err)
 			case status == http.StatusNoContent:
 				w.WriteHeader(status)
 			default:
@@ -109,7 +135,7 @@ func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 		secret := httpapi.GetBearerToken(r)
 		ctx := h.registry.WithCaller(r.Context(), secret, socket.RecordRequest(r))
 		if err := h.registry.AuthenticateAdmin(r.Context(), secret); err != nil {
-			writeError(w, err)
+			WriteError(w, err)
 		} else {
 			next(w, r.WithContext(ctx))
 		}
@@ -121,9 +147,9 @@ func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 func (h *Handler) RequireCurrentAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
 		if err := DiscardBody(r); err != nil {
-			writeError(w, err)
+			WriteError(w, err)
 		} else if err := h.registry.ConfirmCaller(r.Context()); err != nil {
-			writeError(w, err)
+			WriteError(w, err)
 		} else {
 			next(w, r)
 		}
@@ -135,7 +161,8 @@ func (h *Handler) logChange(r *http.Request, message string, attributes ...any) 
 	h.logger.Info(message, append(attributes, "admin_token_id", registry.ComputeTokenID(httpapi.GetBearerToken(r)))...)
 }
 
-func writeError(w http.ResponseWriter, err error) {
+// WriteError answers with the HTTP status that corresponds to err.
+func WriteError(w http.ResponseWriter, err error) {
 	status := http.StatusServiceUnavailable
 	if tooLarge, found := errors.AsType[*http.MaxBytesError](err); found {
 		status, err = http.StatusRequestEntityTooLarge, fmt.Errorf("request body exceeds %d bytes", tooLarge.Limit)
@@ -156,10 +183,11 @@ func writeError(w http.ResponseWriter, err error) {
 	httpapi.WriteError(w, status, err)
 }
 
-// DiscardBody reads a body that the route ignores. Until then net/http does not notice a closed connection,
+// DiscardBody reads the body of a route without fields, which must be empty or {}.
+// Until then net/http does not notice a closed connection,
 // and a client that has sent "Expect: 100-continue" has not confirmed its request.
 func DiscardBody(r *http.Request) error {
-	_, err := io.Copy(io.Discard, io.LimitReader(r.Body, maxBodySize))
+	_, err := decodeBody[struct{}](r, maxBodySize)
 	return err
 }
 
@@ -196,9 +224,6 @@ func decodeBody[T any](r *http.Request, maxSize int64) (body T, err error) {
 	if err := rejectFoldedNames(data); err != nil {
 		return body, err
 	}
-	if _, isBackup := any(body).(registry.Backup); isBackup {
-		return body, nil // Its empty lists may be null, and the registry validates each element.
-	}
 	return body, rejectNull(data)
 }
 
@@ -223,6 +248,9 @@ func rejectFoldedNames(data []byte) error {
 
 // rejectNull checks valid JSON. encoding/json would take a null for 0, or for an absent field.
 func rejectNull(data []byte) error {
+	if !bytes.Contains(data, []byte("null")) {
+		return nil // Tokenizing a large backup is slow.
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	for {
