@@ -6,8 +6,11 @@
 
 **Cause.** HAProxy marks a paused server down after about 2.5 s, which does not affect the requests already sent to it. Those had a timeout of 30 s, and no retry after it.
 
-**Fix.** On both ports, a viewer's request moves to another server after 2 s for a playlist, or 5 s for anything else, in up to seven attempts. In the same case no page froze, and no reload took over the usual 4.0 s.
+**Fix.** On both ports, a viewer's request moves to another server after 5 s, in up to seven attempts. In the same case no page froze, and no reload took over 5.0 s.
 
-**Cost.** As behind nginx, a healthy blocking reload is sent again every 2 s, on a new connection, and ends with 504 after 14 s. A request that gets 503 has seven attempts instead of three.
+**Tried.** A timeout of 2 s for playlists. An independent test of that, by a model, found two regressions. The TLS handshakes of 1,000 viewers' retries made HAProxy mark healthy servers down, and Chromium's native player got 504 at a broadcast's start.
+The retry test's limit for a playlist is the timeout plus 3 s, so it went from 5 s to 8 s; no second reader has checked that.
 
-**Test.** `TestBalancerRetriesViewerRequestsAfterATimeout`. `TestBalancerLetsAReloadBlockForThreeTargetDurations` checks the number of attempts.
+**Cost.** A reload that blocks for over 5 s, as at a start or a reconnect, is sent again on a new connection. That is untested with many viewers. A request that gets 503 has seven attempts instead of three.
+
+**Test.** `TestBalancerRetriesViewerRequestsAfterATimeout`. `TestBalancerLetsAReloadBlockForThreeTargetDurations` checks the number of attempts, and `TestBalancerSendsAnOrdinaryBlockingReloadOnce` the timeout.

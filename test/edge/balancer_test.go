@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func TestBalancerRetriesViewerRequestsAfterATimeout(t *testing.T) {
 	})
 	var group sync.WaitGroup
 	for _, address := range addresses {
-		for target, timeout := range map[string]time.Duration{playlistPath + "?_HLS_msn=1": 5 * time.Second, "/hls/arena/segments/token.ts": 10 * time.Second} {
+		for target, timeout := range map[string]time.Duration{playlistPath + "?_HLS_msn=1": 8 * time.Second, "/hls/arena/segments/token.ts": 10 * time.Second} {
 			group.Go(func() {
 				if response, err := (&http.Client{Timeout: timeout}).Get("http://" + address + target); assert.NoError(t, err) {
 					response.Body.Close()
@@ -79,8 +80,22 @@ func TestBalancerLetsAReloadBlockForThreeTargetDurations(t *testing.T) {
 		case <-r.Context().Done():
 		}
 	})
-	time.AfterFunc(12*time.Second, func() { close(listed) })
+	time.AfterFunc(16*time.Second, func() { close(listed) }) // The start playlist of Chromium's native player needs a fourth.
 	require.Equal(t, "playlist", newTextGetter(addresses[1])(playlistPath+"?_HLS_msn=1"))
+}
+
+// A retry needs a new connection, and a channel's viewers would all open theirs at once.
+func TestBalancerSendsAnOrdinaryBlockingReloadOnce(t *testing.T) {
+	t.Parallel()
+	var attemptCount atomic.Int64
+	addresses := startBalancer(t, func(w http.ResponseWriter, _ *http.Request) {
+		attemptNumber := attemptCount.Add(1)
+		if attemptNumber == 1 {
+			time.Sleep(3 * time.Second)
+		}
+		_, _ = fmt.Fprint(w, attemptNumber)
+	})
+	require.Equal(t, "1", newTextGetter(addresses[1])(playlistPath+"?_HLS_msn=1"))
 }
 
 func TestProxyErrorsAllowAnyOriginAndAreNotCacheable(t *testing.T) {
