@@ -208,6 +208,12 @@ func TestHistories(t *testing.T) {
 		{name: "late first upload confirmed", expectedKinds: "result_late", editEvents: editResult(func(r *history.ResultUpload) {
 			r.Start, r.End, r.Status = 31*second, 31*second, 200
 		})},
+		{name: "late repetition of a joined result confirmed", editEvents: combineEdits(
+			editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 0, 503 }),
+			editFetch("high-5.ts", func(f *history.ObjectFetch) { f.Hash = 7 }), insertResult(31*second, 7, 200))},
+		{name: "late result confirmed after a waiting slice", expectedKinds: "result_late", editEvents: combineEdits(
+			editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 0, 202 }),
+			editFetch("high-5.ts", func(f *history.ObjectFetch) { f.Hash = 7 }), insertResult(31*second, 7, 200))},
 		{name: "late repetition confirmed", editEvents: combineEdits(
 			editResult(func(r *history.ResultUpload) { r.Hash, r.Status = 7, 0 }),
 			editFetch("high-5.ts", func(f *history.ObjectFetch) { f.Hash = 7 }), insertResult(31*second, 7, 200))},

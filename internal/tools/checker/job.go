@@ -26,6 +26,10 @@ func (e workerEvent) isAccepted() bool { return e.status/100 == 2 && !e.isWaitin
 func (e workerEvent) isWaiting() bool  { return e.status == 202 }
 func (e workerEvent) isRefused() bool  { return e.status/100 == 4 }
 
+func (e workerEvent) mayHaveDelivered(hash uint64) bool {
+	return e.isResult && (e.hash == hash || e.hash == 0) && !e.isRefused() && !e.isWaiting()
+}
+
 // jobEntry is what viewers saw of a job.
 type jobEntry struct {
 	jobKey
@@ -39,9 +43,10 @@ type jobEntry struct {
 }
 
 // isConfirmation reports whether status 200 may answer the repetition of an upload that was in time.
+// That can have been a job's last slice, which has no hash.
 func (job jobEntry) isConfirmation(event workerEvent) bool {
 	isOriginal := func(e workerEvent) bool {
-		return e.isResult && !e.isRefused() && e.hash == event.hash && e.start <= job.savedBy+promiseLimit
+		return e.mayHaveDelivered(event.hash) && e.start <= job.savedBy+promiseLimit
 	}
 	return event.status == 200 && (job.events == nil || slices.ContainsFunc(job.events, isOriginal))
 }
@@ -95,9 +100,7 @@ func (ch *channel) checkJob(job jobEntry) {
 	}
 	// A slice has no hash, but a salt shows that the object comes from one of the recorded workers.
 	isSuspect := func(e workerEvent) bool { return e.isRefused() && (e.hash == job.hash || e.hash == 0 && job.isSalted) }
-	mayBeListed := func(e workerEvent) bool {
-		return e.isAccepted() || (e.isResult && (e.hash == job.hash || e.hash == 0) && !e.isRefused() && !e.isWaiting())
-	}
+	mayBeListed := func(e workerEvent) bool { return e.isAccepted() || e.mayHaveDelivered(job.hash) }
 	if refused := slices.IndexFunc(events, isSuspect); refused >= 0 && !slices.ContainsFunc(events, mayBeListed) {
 		ch.reportViolation(objectWrong, job.playlistIndex, job.sequence, job.listedAt,
 			"the object has hash %x, whose upload from %v was refused with %d", job.hash, events[refused].start, events[refused].status)
