@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // broadcastSegments saves count segments in real time, each with a prompt result in the lowest rendition.
@@ -129,6 +131,25 @@ func TestRenditionResumesAtTheDeadlineAfterAReconnect(t *testing.T) {
 	require.True(t, o.IsReady(SourceIndex, ViewFilled) && o.IsReady(MultivariantIndex, ViewFilled))
 	o.advance(commitInterval)
 	require.True(t, o.IsReady(0, ViewFilled))
+}
+
+// The viewer's buffer is empty, so playback resumes as soon as the first new entry is served.
+func TestViewerOfTheSourceHasAReserveAfterALongReconnect(t *testing.T) {
+	knownbug.ExpectFailure(t, "the buffer is empty", func(t *testing.T) {
+		const segmentDuration, jitter = 4 * time.Second, 200 * time.Millisecond
+		o := newOwner(t)
+		o.broadcastSegments("a", 3)
+		o.advance(18 * time.Second)
+		o.save(o.newSource("b", 0), 1)
+		var played time.Duration
+		for elapsed := time.Duration(0); elapsed < segmentDuration+jitter; elapsed += commitInterval {
+			if o.IsReady(SourceIndex, ViewFilled) {
+				played += commitInterval
+			}
+			o.advance(commitInterval)
+		}
+		require.LessOrEqual(t, played, segmentDuration, "the buffer is empty before the second segment")
+	})
 }
 
 func TestAlignedViewsEndWithTheSlowestRendition(t *testing.T) {
