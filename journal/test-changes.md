@@ -200,3 +200,12 @@ Nobody else has read its repairs. Former expected failures assert the same or mo
 | `TestPauseBesideACongestedServerMakesNoSourceLate` has a virtual cluster instead of stubs. | The stubs could not show a fix in the server. The limit is 3 s instead of 8 s, but writes are faster than the stubs' 2.5 s, and the paused server is drained first. |
 | `TestUpgradeToVersion2ChangesOnlyLaterSegments` expects half of the offset first. | The old value broke the 6 s between appends. The values are exact. |
 | The etcd model lets a slow disk lead unless another is four times as fast. | That is the rule of `etcd/leadership.go`. |
+
+## After 5aff1fd
+
+Another model, which had written none of them, read the changes from 5aff1fd to f238515. None is weaker than at f40ed0a, and two are weaker than just before.
+
+| Change | Verdict |
+| --- | --- |
+| `result_late` accepts a late 200 after a timely slice with an unknown outcome. | The rule of d47451f was wrong, and failed `TestFailuresOfTheDelegate`: a trace showed slices that were joined in time, and then the same bytes whole. The rule does not compare the workers. |
+| The balancer's retry of a playlist may take 7 s instead of 5 s. | Its timeout rose from 2 s to 5 s. The reader proposed 6.5 s, and 4 s instead of 3 s for the ordinary reload. Both keep a margin of 2 s for busy cores. |

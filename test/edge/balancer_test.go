@@ -58,7 +58,7 @@ func TestBalancerRetriesViewerRequestsAfterATimeout(t *testing.T) {
 	})
 	var group sync.WaitGroup
 	for _, address := range addresses {
-		for target, timeout := range map[string]time.Duration{playlistPath + "?_HLS_msn=1": 8 * time.Second, "/hls/arena/segments/token.ts": 10 * time.Second} {
+		for target, timeout := range map[string]time.Duration{playlistPath + "?_HLS_msn=1": 7 * time.Second, "/hls/arena/segments/token.ts": 10 * time.Second} {
 			group.Go(func() {
 				if response, err := (&http.Client{Timeout: timeout}).Get("http://" + address + target); assert.NoError(t, err) {
 					response.Body.Close()
@@ -70,7 +70,7 @@ func TestBalancerRetriesViewerRequestsAfterATimeout(t *testing.T) {
 	group.Wait()
 }
 
-func TestBalancerLetsAReloadBlockForThreeTargetDurations(t *testing.T) {
+func TestBalancerLetsAReloadBlockForFourTargetDurations(t *testing.T) {
 	t.Parallel()
 	listed := make(chan struct{})
 	addresses := startBalancer(t, func(w http.ResponseWriter, r *http.Request) {

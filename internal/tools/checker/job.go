@@ -43,7 +43,7 @@ type jobEntry struct {
 }
 
 // isConfirmation reports whether status 200 may answer the repetition of an upload that was in time.
-// That can have been a job's last slice, which has no hash.
+// A whole result also repeats one that was joined from slices, whose uploads have no hash.
 func (job jobEntry) isConfirmation(event workerEvent) bool {
 	isOriginal := func(e workerEvent) bool {
 		return e.mayHaveDelivered(event.hash) && e.start <= job.savedBy+promiseLimit
