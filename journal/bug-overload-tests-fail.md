@@ -35,7 +35,7 @@ Both commits had more slow reads in later rounds, so these counts neither show n
 By the code, the owner has no copy when a write avoids it or a hedge finishes first, and then reads from a peer over the full link. Why that read takes so long was not traced.
 Closing entries early (c350f5e) took at most 0.19 s from the gaps that were examined.
 
-**Not tried.** Completing the owner's copy after a hedge; letting a read that makes progress continue beyond the timeout.
+**Not tried.** Completing the owner's copy after a hedge; letting a read that makes progress continue beyond the timeout. `TestInputThatArrivesSlowlyIsRead` is expected to fail.
 
 **A second delay**, which caused no gap here. On a worker, a newer bundle can get its input first and take the slot of an attempt with only the lowest rendition. That attempt took over 0.5 s from its input to its end 2 to 7 times per run, and at most 1.9 s, on both commits.
 Starting it beside the newer bundle cut that to 0.15 s in two of the six runs above. It was rejected, because the worker would exceed its slots and their memory.

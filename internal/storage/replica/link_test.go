@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/replica/replicatest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // A slow connection carries five sources per second.
@@ -80,5 +81,20 @@ func TestStoredObjectIsVerifiedWithoutATransfer(t *testing.T) {
 			require.True(t, node.IsStored(t.Context(), ref))
 			require.False(t, node.IsStored(t.Context(), invented))
 		}
+	})
+}
+
+// A job has 5.5 s, but a read is abandoned after 3 s, and its repetition starts from the beginning.
+func TestInputThatArrivesSlowlyIsRead(t *testing.T) {
+	knownbug.ExpectFailure(t, "timeout after 3s", func(t *testing.T) {
+		replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+			ref := writeObject(t, c.Nodes[0], generateData(0, sourceSize), c.Nodes[1].ID)
+			for _, holder := range c.Nodes[:2] {
+				holder.NanosecondsPerByte.Store(int64(3500 * time.Millisecond / sourceSize))
+			}
+			content, err := c.Nodes[2].ReadInput(t.Context(), ref)
+			require.NoError(t, err)
+			content.Release()
+		})
 	})
 }
