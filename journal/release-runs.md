@@ -165,7 +165,7 @@ All on one 32 vCPU VM, each on its own cores beside other work. The scenarios ha
 | | 5ba1c0a | Passed |
 | `make test-players`, 8 cores | 7e04ec6 | Stopped after both `shed` cases had **failed**; they were [changed](test-changes.md#release-031) |
 | The same with three cases at once on 10 cores, where the default is one on 12 | 5ba1c0a | Four cases **failed**: Shaka ended below its quality, and Shaka, video.js and Chromium stalled for 0.5 to 2 s |
-| Those four, one at a time | 5ba1c0a | Passed. Contention is the likely cause, but was not shown. |
+| Those four, one at a time | 5ba1c0a | Passed. `long-reconnect` later [failed without contention](bug-no-reserve-after-reconnect.md). |
 | `go test ./test/virtual`, 20 times in a row | 5ba1c0a | Passed |
 | `steady`, `preempt-800`, `noisy-capacity` at full counts | 5ba1c0a | No violation or stall |
 | `server-faults` at full counts | 0b70bf3; 5ba1c0a | No violation or stall. Slowest source 3.0 s; 2.4 s. 30; 5 gaps in 160p30, all at an owner's failure. |
@@ -178,3 +178,26 @@ That is [the documented behavior](../docs/players.md#long-keyframe-intervals). T
 Two workers at 94% load once missed eight deadlines in 29 segments without shedding. That run's settings and logs were not kept. Eight synthetic channels on two real workers at 94 to 100% then missed none in 220 segments.
 The simulator comes closest with two channels, 500 ms of jitter, unequal workers and `encode_noise` 0.2: up to six misses of 720p60 in 29 segments per channel, beside some shedding.
 The observation itself stays unexplained. The simulated misses are no bug: the line keeps no reserve, so a segment that does not fit loses its highest renditions. In 20 seeds there was no violation, no inversion and no gap in the lowest rendition.
+
+### After f40ed0a
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `make test` on 2 cores | 3be678c | Passed |
+| `make test-virtual SEEDS=1000` | d2af2c3 | Passed |
+| `make test-upgrade` | 5aff1fd | Passed |
+| `make test-overload` | 7c5e95b | [**Failed**](bug-overload-tests-fail.md) with one gap in 160p30 |
+| `make test-players`, 12 cores | 7c5e95b | [**Failed**](bug-no-reserve-after-reconnect.md) in `long-reconnect` |
+| `make test-faults` | 3e8a8df | **Failed** in two cases. One was [the checker's error](test-changes.md#after-5aff1fd), and passed after its correction. The other is the first entry below. |
+| `go test ./test/virtual`, 20 times in a row | 1c1d4bb | Passed |
+| `make audit` | b2ec041 | Passed |
+| Ten independent histories with 170 faults, by a model | f40ed0a | No wrong bytes, playlist regression or lost admin write. Five **failed**: [one find](bug-hedge-delay-grows.md), a harness error, an unseen last entry, and two with time limits missed during several failures. |
+
+### Untraced in 0.3.1
+
+- At a partition in `TestRandomFaults`, the four results of one bundle were listed although their upload got 410 (`object_wrong`). Sixteen repetitions of that fault passed. It may be a remainder of [an earlier bug](bug-listed-result-answered-with-410.md).
+- `TestRollingUpgrade` from 0.2.3 failed four of five times with three clusters on four cores.
+- A worker that changes its server just around its quarantine may publish for about 2 s more.
+- With two of three disks full for 36 s, the healthy member led 44 recoveries, and the cluster took 31 s to count as repaired.
+- After a cut of 2 s between 48 workers and one server, all stayed on a single server.
+- Five numbered inputs with an SEI after the slices have two doubled timestamp steps in the source. All their pictures are right.
