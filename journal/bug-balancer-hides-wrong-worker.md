@@ -6,6 +6,6 @@
 - **Cause.** Any server published a whole bundle, but only the server with the session starts checks, measures capacity and ends trials. A worker notices an ignored header only when it joins a named server.
 - **Fix.** `dispatch/forward.go`. A server forwards the upload of an open, whole bundle or of a trial to the live server that the header names, by the peer route that slices use. Release 0.3.0 has that route. Its 403, 410 and 422 reach the worker.
 - **Cost.** Such an upload crosses one more link. It is forwarded once it is complete, so on a slow link its lowest rendition waits for the others.
-- **Limits.** The worker sets the header. A modified worker that omits it, or names the receiver, and uploads to a server without its session is still not checked; it is credited with no capacity for those results. Nor is an upload checked that outlasts its session.
+- **Limits.** The worker sets the header. Without it, uploads to a server that lacks the session are [checked there](bug-worker-avoids-its-sessions-server.md), but credit the worker with no capacity.
 - **Rejected,** by reasoning. Refusing the upload would stop workers that reach only the balancer. Reporting the published result to the session's server would need a new peer method for checks, capacity and trials.
 - **Test.** `TestWrongWorkerWithMisroutedUploadsIsRemoved`, `TestWorkerWithMisroutedUploadsEndsItsTrialAndHasCapacity`.

@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,10 @@ import (
 
 // misrouteTransfers connects a worker to a load balancer that sends its session to the first server, and its transfers to the second.
 func (c *testCluster) misrouteTransfers(options *worker.Options) {
+	c.misrouteTransfersWithout(options, "")
+}
+
+func (c *testCluster) misrouteTransfersWithout(options *worker.Options, removedHeader string) {
 	balancer := httptest.NewServer(&httputil.ReverseProxy{
 		Transport: &http.Transport{DisableKeepAlives: true},
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -28,14 +33,15 @@ func (c *testCluster) misrouteTransfers(options *worker.Options) {
 			}
 			backend, _ := url.Parse(server.identity.PublicURL)
 			r.SetURL(backend)
+			r.Out.Header.Del(removedHeader)
 		},
 	})
 	c.t.Cleanup(balancer.Close)
 	options.Servers = []string{balancer.URL}
 }
 
-func TestWrongWorkerWithMisroutedUploadsIsRemoved(t *testing.T) {
-	c := startCluster(t)
+// startWrongWorker starts one on the first server, and a verifier on each of the others.
+func (c *testCluster) startWrongWorker(setRoute func(*worker.Options)) {
 	for _, server := range c.servers[1:] {
 		c.launchWorker(server.identity.Name, &testWorker{}, func(o *worker.Options) {
 			o.Servers = []string{server.identity.PublicURL}
@@ -43,9 +49,24 @@ func TestWrongWorkerWithMisroutedUploadsIsRemoved(t *testing.T) {
 		})
 		c.waitUntil("the verifier has joined", func() bool { return server.countWorkers() == 1 })
 	}
-	c.startWorker("wrong", &testWorker{}, c.misrouteTransfers, func(o *worker.Options) {
+	c.startWorker("wrong", &testWorker{}, setRoute, func(o *worker.Options) {
 		o.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return &pictureEncoder{hasWrongPictures: true}, nil }
 	})
+}
+
+func TestWrongWorkerThatAvoidsItsSessionsServerIsRemoved(t *testing.T) {
+	c := startCluster(t)
+	c.startWrongWorker(func(o *worker.Options) { c.misrouteTransfersWithout(o, workerproto.ServerHeader) })
+	for start := time.Now(); len(c.servers[1].GetStatus().Quarantined) == 0; time.Sleep(time.Second) {
+		require.Less(t, time.Since(start), time.Minute, "no worker is quarantined")
+		c.addJob(c.servers[0])
+	}
+	require.Equal(t, []dispatch.WorkerName{{Pool: poolName, Name: "wrong"}}, c.servers[1].GetStatus().Quarantined)
+}
+
+func TestWrongWorkerWithMisroutedUploadsIsRemoved(t *testing.T) {
+	c := startCluster(t)
+	c.startWrongWorker(c.misrouteTransfers)
 	c.addJob(c.servers[0])
 	c.waitUntil("a worker is quarantined", func() bool { return len(c.servers[0].GetStatus().Quarantined) > 0 })
 	require.Equal(t, []dispatch.WorkerName{{Pool: poolName, Name: "wrong"}}, c.servers[0].GetStatus().Quarantined)

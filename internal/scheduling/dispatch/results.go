@@ -167,7 +167,7 @@ func (d *Dispatcher) recordDelivery(u *upload, open job.RenditionSet, contents [
 		delivered := result{id: grant.Bundle.GetJob(rendition), index: index}
 		own := contribution{slice: grant.Bundle.Slice}
 		if index == u.checkedIndex {
-			own.author = workerID
+			own.author = &grant.Holder
 		}
 		if grant.Bundle.Slice.IsWhole() { // Any server can store it, without the job's other attempts.
 			delivered.slices, delivered.contributions = []*buffer.Buffer{contents[index].Retain()}, []contribution{own}

@@ -3,8 +3,8 @@ package dispatch
 import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
-	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
 // heldSlices keeps the valid slices of open jobs in memory until the rest arrive. They are not worth
@@ -16,11 +16,11 @@ type heldSlices struct {
 
 type heldSlice struct {
 	content *buffer.Buffer
-	author  scheduler.WorkerID // As in contribution.
+	author  *workerproto.Identity // As in contribution.
 }
 
 // addSlice keeps the first of two results for the same slice.
-func (h *heldSlices) addSlice(id job.ID, slice media.Slice, content *buffer.Buffer, author scheduler.WorkerID) {
+func (h *heldSlices) addSlice(id job.ID, slice media.Slice, content *buffer.Buffer, author *workerproto.Identity) {
 	if h.jobs[id] == nil {
 		h.jobs[id] = map[media.Slice]heldSlice{}
 	}

@@ -30,7 +30,7 @@ type verifyRequest struct {
 
 // contribution is the slice of a result that one worker encoded.
 type contribution struct {
-	author scheduler.WorkerID // 0 if this result of the worker's bundle is not the one to check.
+	author *workerproto.Identity // nil if this result of the worker's bundle is not the one to check.
 	slice  media.Slice
 }
 
@@ -48,13 +48,24 @@ func (d *Dispatcher) queueChecks(grant *workerproto.Grant, complete result, publ
 	defer d.mutex.Unlock()
 	d.trialJobs.publishedChannel = complete.id.Channel
 	for _, part := range complete.contributions {
-		if check := d.verification.StartCheck(monotonic.Now(), verification.WorkerID(part.author)); check != nil {
-			d.dueChecks = append(d.dueChecks, dueCheck{Check: check, suspect: d.sessions[part.author].identity, grant: workerproto.Grant{
+		if check := d.startCheck(part.author); check != nil {
+			d.dueChecks = append(d.dueChecks, dueCheck{Check: check, suspect: *part.author, grant: workerproto.Grant{
 				Bundle: job.Bundle{SegmentID: job.SegmentID{Sequence: check.Seed}, Renditions: job.LowestRendition, Slice: part.slice},
 				Source: grant.Source, Preroll: grant.Preroll, Info: grant.Info, Outputs: []media.Output{grant.Outputs[complete.index]}, Threads: 1, Result: published,
 			}})
 		}
 	}
+}
+
+// startCheck returns nil unless a result of author is due for a check. The caller holds the mutex.
+func (d *Dispatcher) startCheck(author *workerproto.Identity) *verification.Check {
+	if author == nil {
+		return nil
+	}
+	if id := d.findWorker(*author); id != 0 {
+		return d.verification.StartCheck(monotonic.Now(), verification.WorkerID(id))
+	}
+	return d.verification.StartDetachedCheck(monotonic.Now(), formatWorkerName(*author))
 }
 
 func (d *Dispatcher) takeDueChecks() (checks []dueCheck, trials []*session) {

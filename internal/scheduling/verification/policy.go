@@ -51,6 +51,7 @@ type Policy struct {
 	random      *rand.Rand
 	workersByID map[WorkerID]*worker
 	workers     []*worker
+	detached    detachedWorkers
 
 	tokens     float64 // Checks that may start now.
 	refilledAt time.Duration
@@ -60,7 +61,7 @@ type Policy struct {
 
 // New returns a policy without workers. Workers must not be able to predict random.
 func New(random *rand.Rand) *Policy {
-	return &Policy{random: random, workersByID: make(map[WorkerID]*worker), tokens: minBurst}
+	return &Policy{random: random, workersByID: make(map[WorkerID]*worker), detached: detachedWorkers{dueTimes: make(map[string]time.Duration)}, tokens: minBurst}
 }
 
 // AddWorker attaches a worker, whose first result is due for a check.
@@ -104,17 +105,9 @@ func (p *Policy) CountVerified() (count int) {
 // be checked; the caller then collects the verdicts and calls FinishCheck.
 func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 	w := p.workersByID[id]
-	if w == nil || w.hasCheck || now < w.dueAt {
+	if w == nil || w.hasCheck || now < w.dueAt || !p.takeToken(now, w.isVerified) {
 		return nil
 	}
-	rate := peakRateFactor * float64(max(len(p.workers), minBurst)) / Interval.Seconds()
-	burst := max(minBurst, rate)
-	p.tokens, p.refilledAt = min(burst, p.tokens+rate*(now-p.refilledAt).Seconds()), now
-	// Workers that are new or accused go first: the others leave them half of the burst.
-	if p.tokens < 1 || (w.isVerified && p.tokens < burst/2) {
-		return nil
-	}
-	p.tokens--
 	w.hasCheck = true
 	check := &Check{Seed: p.random.Int64(), startedAt: now, suspect: id, participants: []string{w.name}}
 	for _, other := range p.workers {
@@ -123,6 +116,28 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 		}
 	}
 	return check
+}
+
+// takeToken reports whether the rate limit allows another check, and counts it.
+func (p *Policy) takeToken(now time.Duration, isVerified bool) bool {
+	rate := peakRateFactor * float64(max(len(p.workers), minBurst)) / Interval.Seconds()
+	burst := max(minBurst, rate)
+	p.tokens, p.refilledAt = min(burst, p.tokens+rate*(now-p.refilledAt).Seconds()), now
+	// Workers that are new or accused go first: the others leave them half of the burst.
+	if p.tokens < 1 || (isVerified && p.tokens < burst/2) {
+		return false
+	}
+	p.tokens--
+	return true
+}
+
+// drawInterval returns the time until a worker's next check.
+func (p *Policy) drawInterval(now time.Duration) time.Duration {
+	interval := float64(Interval) * (1 + intervalJitter*(2*p.random.Float64()-1))
+	if now < p.alertUntil {
+		interval /= peakRateFactor
+	}
+	return time.Duration(interval)
 }
 
 // StartTrialCheck is StartCheck for the unpublished result of a worker on trial. It has no rate limit,
@@ -161,11 +176,7 @@ func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
 	w.hasCheck, w.dueAt = false, now+w.retryDelay
 	switch outcome {
 	case OutcomeRight:
-		interval := float64(Interval) * (1 + intervalJitter*(2*p.random.Float64()-1))
-		if now < p.alertUntil {
-			interval /= peakRateFactor
-		}
-		w.isVerified, w.approver, w.retryDelay, w.dueAt = true, check.approver, 0, check.startedAt+time.Duration(interval)
+		w.isVerified, w.approver, w.retryDelay, w.dueAt = true, check.approver, 0, check.startedAt+p.drawInterval(now)
 	case OutcomeWrong, OutcomeDisputed:
 		w.isVerified = false
 	}
