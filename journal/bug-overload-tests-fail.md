@@ -18,7 +18,7 @@ With the fixes the whole suite passed once on five cores, and these four tests i
 
 **Test.** These, unchanged. They need root and are not part of CI.
 
-## Open: the owner reads a source from a peer too slowly
+## The owner read a source from a peer too slowly
 
 `TestSaturatedLinkShedsRenditions` passed 12 times on f40ed0a, and later failed in a whole run with one gap in 160p30, of 590. A model then traced every job, in four to six simultaneous runs on five cores.
 
@@ -32,10 +32,9 @@ Six more runs failed because together they filled the tmpfs; they had no gap bef
 Both commits had more slow reads in later rounds, so these counts neither show nor exclude a regression.
 
 **Cause.** For each of the 19 gaps, `ReadInput` of the source reached `readTimeout`, 3 s. The worker's retry starts the read anew, and hedged attempts wait for the same shared fetch. f40ed0a has the same timeouts.
-By the code, the owner has no copy when a write avoids it or a hedge finishes first, and then reads from a peer over the full link. Why that read takes so long was not traced.
 Closing entries early (c350f5e) took at most 0.19 s from the gaps that were examined.
 
-**Not tried.** Completing the owner's copy after a hedge; letting a read that makes progress continue beyond the timeout. `TestInputThatArrivesSlowlyIsRead` is expected to fail.
+**Fixes.** [Transfers continue while they make progress](bug-progressing-transfer-restarts.md), and [an avoided owner still gets its copy](bug-avoided-owner-lacks-source.md).
 
 **A second delay**, which caused no gap here. On a worker, a newer bundle can get its input first and take the slot of an attempt with only the lowest rendition. That attempt took over 0.5 s from its input to its end 2 to 7 times per run, and at most 1.9 s, on both commits.
 Starting it beside the newer bundle cut that to 0.15 s in two of the six runs above. It was rejected, because the worker would exceed its slots and their memory.

@@ -162,6 +162,8 @@ func WatchCondition(ctx context.Context, membership Membership, isMet func(*View
 type Health interface {
 	// IsSuspect reports whether the server has recently been late, for a probe or according to ReportLate.
 	IsSuspect(id ServerID) bool
+	// HasLateProbes is IsSuspect without ReportLate.
+	HasLateProbes(id ServerID) bool
 	// ReportLate records that a request to the server, which may be this one, has failed or needed a hedge.
 	ReportLate(id ServerID)
 }

@@ -232,8 +232,19 @@ func (m *Monitor) IsLinkFailed(id cluster.ServerID) bool {
 func (m *Monitor) IsSuspect(id cluster.ServerID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.avoidance[id].isActive(m.now) || m.hasLateProbes(id)
+}
+
+// HasLateProbes implements cluster.Health.
+func (m *Monitor) HasLateProbes(id cluster.ServerID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.hasLateProbes(id)
+}
+
+func (m *Monitor) hasLateProbes(id cluster.ServerID) bool {
 	l := m.links[id]
-	return m.avoidance[id].isActive(m.now) || l != nil && l.countLateProbes(m.now) > 0
+	return l != nil && l.countLateProbes(m.now) > 0
 }
 
 // ReportLate implements cluster.Health.

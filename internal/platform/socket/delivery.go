@@ -13,6 +13,8 @@ func MeasureDelivery(conn net.Conn) (packetCount uint32, hasBacklog bool) {
 	switch conn := conn.(type) {
 	case interface{ NetConn() net.Conn }:
 		return MeasureDelivery(conn.NetConn())
+	case interface{ MeasureDelivery() (uint32, bool) }:
+		return conn.MeasureDelivery()
 	case syscall.Conn:
 		if raw, err := conn.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) {
@@ -23,4 +25,9 @@ func MeasureDelivery(conn net.Conn) (packetCount uint32, hasBacklog bool) {
 		}
 	}
 	return packetCount, hasBacklog
+}
+
+// MeasureDelivery is the function of that name for the underlying socket.
+func (c *Conn) MeasureDelivery() (packetCount uint32, hasBacklog bool) {
+	return MeasureDelivery(c.Conn)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -89,12 +90,22 @@ func (p *peerClient) getStream(class streamClass) *clientStream {
 	defer p.mutex.Unlock()
 	current := &p.streams[class]
 	if *current == nil || (*current).isReplaceable() {
-		stream := &clientStream{calls: map[uint64]pendingCall{}}
+		stream := &clientStream{calls: map[uint64]pendingCall{}, receivedAt: math.MinInt64}
 		stream.sender = newSender(func(callID uint64) { stream.failCall(callID, errOverdue) })
 		*current = stream
 		go func() { stream.failCalls(p.runStream(stream)) }()
 	}
 	return *current
+}
+
+// getReceiveTime returns clientStream.receivedAt of a class on which a call has been started.
+func (p *peerClient) getReceiveTime(class streamClass) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stream := p.streams[class]
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	return stream.receivedAt
 }
 
 func (p *peerClient) runStream(stream *clientStream) error {
@@ -149,6 +160,7 @@ type clientStream struct {
 	calls      map[uint64]pendingCall
 	lastCallID uint64
 	progressAt time.Duration // The last response, the first call of a busy period, or the failure.
+	receivedAt time.Duration // The last progress of a slow response; see receiver.onProgress.
 	failure    error
 }
 
@@ -191,6 +203,11 @@ func (s *clientStream) failCall(callID uint64, err error) {
 }
 
 func (s *clientStream) receiveResponses(responses *receiver) error {
+	responses.onProgress = func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.receivedAt = monotonic.Now()
+	}
 	var response frame
 	for {
 		callErr, err := responses.receiveFrame(&response)
@@ -222,8 +239,8 @@ func (s *clientStream) receiveResponses(responses *receiver) error {
 	}
 }
 
-// watchProgress fails a stream whose calls get no response, so that it is replaced instead of
-// waiting for TCP's retransmission backoff.
+// watchProgress fails a stream whose calls get no response and whose transfers do not advance, so that
+// it is replaced instead of waiting for TCP's retransmission backoff.
 func (s *clientStream) watchProgress(ctx context.Context) error {
 	ticker := time.NewTicker(streamTimeout / 2)
 	defer ticker.Stop()
@@ -234,7 +251,7 @@ func (s *clientStream) watchProgress(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		s.mutex.Lock()
-		isStalled := len(s.calls) > 0 && monotonic.Now() > s.progressAt+streamTimeout
+		isStalled := len(s.calls) > 0 && monotonic.Now() > max(s.progressAt, s.receivedAt, time.Duration(s.sender.deliveredAt.Load()))+streamTimeout
 		s.mutex.Unlock()
 		if isStalled {
 			return fmt.Errorf("no response for %v", streamTimeout)

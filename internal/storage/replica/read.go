@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,12 +13,16 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 const (
+	// readTimeout is how long a fetch may go without progress.
 	readTimeout = timing.Failover
+	// maxHedgeSilence is the longest silence before a fetch asks another server.
+	maxHedgeSilence = readTimeout / 3
 	// maxSearches bounds the reads that ask servers other than the holders, as invented refs do.
 	maxSearches = 64
 )
@@ -28,10 +33,19 @@ type fetchKey struct {
 	class streamClass
 }
 
+// newFetchKey omits the holders of an input, because its put may name others. A viewer can invent them.
+func newFetchKey(ref object.Ref, class streamClass) fetchKey {
+	if class == classInput {
+		clear(ref.Holders[:])
+	}
+	return fetchKey{ref, class}
+}
+
 // sharedFetch is one fetch and the reads that wait for it. Replica.fetchesMutex guards waiterCount
 // and the closing of done.
 type sharedFetch struct {
 	done        chan struct{}
+	arrived     chan struct{} // Signalled when a put has brought the object into the cache.
 	waiterCount int
 	content     *buffer.Buffer // Has one reference for each waiter.
 	err         error
@@ -55,13 +69,13 @@ func (r *Replica) readObject(ctx context.Context, ref object.Ref, class streamCl
 	if content := r.pool.FindCached(ref); content != nil {
 		return content, nil
 	}
-	key := fetchKey{ref, class}
+	key := newFetchKey(ref, class)
 	r.fetchesMutex.Lock()
 	shared := r.fetches[key]
 	if shared == nil {
-		shared = &sharedFetch{done: make(chan struct{})}
+		shared = &sharedFetch{done: make(chan struct{}), arrived: make(chan struct{}, 1)}
 		r.fetches[key] = shared
-		go r.runSharedFetch(key, shared)
+		go r.runSharedFetch(ref, key, shared)
 	}
 	shared.waiterCount++
 	r.fetchesMutex.Unlock()
@@ -96,8 +110,17 @@ func (r *Replica) IsStored(ctx context.Context, ref object.Ref) bool {
 	return len(holders) > 0 && slices.Equal(holders[0].queryObjects(ctx, classRead, refList{ref}), []byte{1})
 }
 
-func (r *Replica) runSharedFetch(key fetchKey, shared *sharedFetch) {
-	content, err := r.fetchObject(key.ref, key.class)
+// reportArrival ends the fetch of an input whose put was still in transit.
+func (r *Replica) reportArrival(ref object.Ref) {
+	r.fetchesMutex.Lock()
+	defer r.fetchesMutex.Unlock()
+	if shared := r.fetches[newFetchKey(ref, classInput)]; shared != nil {
+		notify.Send(shared.arrived)
+	}
+}
+
+func (r *Replica) runSharedFetch(ref object.Ref, key fetchKey, shared *sharedFetch) {
+	content, err := r.fetchObject(ref, key.class, shared)
 	if err == nil {
 		defer content.Release()
 		r.pool.AddToCache(key.ref, content)
@@ -150,35 +173,61 @@ type getOutcome struct {
 
 // fetch is the state of one read from the disk or from peers.
 type fetch struct {
-	fetchKey
-	outcomes     chan getOutcome // Has room for every server, so a late outcome never blocks.
-	pendingCount int
-	cancels      []func()
-	failures     []error
-	deadline     time.Duration
+	ref      object.Ref
+	class    streamClass
+	shared   *sharedFetch
+	pool     *buffer.Pool
+	outcomes chan getOutcome // Has room for every server, so a late outcome never blocks.
+	pending  []*target
+	cancels  []func()
+	failures []error
+	deadline time.Duration
 }
 
 // fetchObject asks the holders, and then the servers that may have a repaired copy. The result is
 // ErrNotFound only if every registered holder and every live server has denied having the object.
-func (r *Replica) fetchObject(ref object.Ref, class streamClass) (*buffer.Buffer, error) {
+func (r *Replica) fetchObject(ref object.Ref, class streamClass, shared *sharedFetch) (*buffer.Buffer, error) {
 	set, start := r.getTargets(), monotonic.Now()
-	f := &fetch{fetchKey: fetchKey{ref, class}, outcomes: make(chan getOutcome, len(set.ordered)+1+copyCount), deadline: start + readTimeout}
+	f := &fetch{
+		ref: ref, class: class, shared: shared, pool: r.pool,
+		outcomes: make(chan getOutcome, len(set.ordered)+1+copyCount), deadline: start + readTimeout,
+	}
 	defer func() {
-		if f.pendingCount > 0 {
+		if len(f.pending) > 0 {
 			for _, cancel := range f.cancels {
 				cancel()
 			}
-			go releaseOutcomes(f.outcomes, f.pendingCount)
+			go releaseOutcomes(f.outcomes, len(f.pending))
 		}
 	}()
 	if !set.view.HasQuorum {
 		f.failures = append(f.failures, errors.New("the list of servers may be outdated"))
 	}
-	content := r.askSources(f, r.listHolders(set, ref), 1)
+	content := r.askServers(f, set)
+	for content == nil && r.extendDeadline(f) {
+		content = r.askServers(f, set)
+	}
+	if len(f.pending) > 0 || content != nil { // The quick denials of an invented ref must not lower the mean.
+		r.readHedging[class].addLatency(ref.Size, monotonic.Now()-start)
+	}
+	if content != nil {
+		return content, nil
+	} else if len(f.pending) > 0 {
+		f.failures = append(f.failures, fmt.Errorf("timeout after %v", (f.deadline-start).Round(timing.Poll)))
+	}
+	if len(f.failures) == 0 {
+		return nil, ErrNotFound
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(f.failures...))
+}
+
+// askServers asks the servers that have no pending get, and waits until f.deadline.
+func (r *Replica) askServers(f *fetch, set *targetSet) *buffer.Buffer {
+	content := r.askSources(f, r.listHolders(set, f.ref), 1)
 	if content == nil {
 		select {
 		case r.searchSlots <- struct{}{}:
-			content = r.askSources(f, set.listOthers(ref), 2)
+			content = r.askSources(f, set.listOthers(f.ref), 2)
 			<-r.searchSlots
 		default:
 			f.failures = append(f.failures, fmt.Errorf("%d searches are in progress", maxSearches))
@@ -187,37 +236,51 @@ func (r *Replica) fetchObject(ref object.Ref, class streamClass) (*buffer.Buffer
 	if content == nil {
 		content, _ = f.waitForContent(readTimeout)
 	}
-	if f.pendingCount > 0 || content != nil { // The quick denials of an invented ref must not lower the mean.
-		r.readHedging[class].addLatency(ref.Size, monotonic.Now()-start)
+	return content
+}
+
+// extendDeadline reports whether f continues, because a stream is still receiving its object or those before it. A new
+// fetch would queue behind the same bytes. A server that refuses viewers gives up, so that its client tries another.
+func (r *Replica) extendDeadline(f *fetch) bool {
+	r.fetchesMutex.Lock()
+	waiterCount := f.shared.waiterCount
+	r.fetchesMutex.Unlock()
+	if waiterCount == 0 || len(f.pending) == 0 || r.getTargets().view.CheckViewerAccess() != nil {
+		return false
 	}
-	if content != nil {
-		return content, nil
-	} else if f.pendingCount > 0 {
-		f.failures = append(f.failures, fmt.Errorf("timeout after %v", readTimeout))
+	f.deadline = max(f.deadline, f.getReceiveTime()+readTimeout)
+	return monotonic.Now() < f.deadline
+}
+
+// getReceiveTime returns the latest progress of a slow response on the streams of the pending gets.
+func (f *fetch) getReceiveTime() time.Duration {
+	latest := time.Duration(math.MinInt64)
+	for _, t := range f.pending {
+		if t.client != nil {
+			latest = max(latest, t.client.getReceiveTime(f.class))
+		}
 	}
-	if len(f.failures) == 0 {
-		return nil, ErrNotFound
-	}
-	return nil, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(f.failures...))
+	return latest
 }
 
 // askSources asks a batch of sources whenever the previous one has failed or is late. The first batch
 // has one source, and each further one growthFactor times as many.
 func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buffer.Buffer {
+	sources = slices.DeleteFunc(sources, func(t *target) bool { return containsServer(f.pending, t.ID) })
 	for batchSize := 1; len(sources) > 0; batchSize *= growthFactor {
 		if monotonic.Now() >= f.deadline {
 			f.failures = append(f.failures, fmt.Errorf("%d servers were not asked within %v", len(sources), readTimeout))
 			return nil
 		}
 		batch := sources[:min(batchSize, len(sources))]
-		if sources = sources[len(batch):]; f.pendingCount > 0 {
+		if sources = sources[len(batch):]; len(f.pending) > 0 {
 			r.hedgeCount.Add(int64(len(batch)))
 		}
 		for _, t := range batch {
-			f.pendingCount++
+			f.pending = append(f.pending, t)
 			f.cancels = append(f.cancels, t.startGet(f.ref, f.class, func(content *buffer.Buffer, err error) { f.outcomes <- getOutcome{t, content, err} }))
 		}
-		content, answered := f.waitForContent(min(r.readHedging[f.class].getDelay(f.ref.Size), readTimeout/3))
+		content, answered := f.waitForHedge(r.readHedging[f.class].getDelay(f.ref.Size))
 		if content != nil {
 			return content
 		} else if len(batch) == 1 && !slices.Contains(answered, batch[0]) {
@@ -227,16 +290,36 @@ func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buf
 	return nil
 }
 
+// waitForHedge is waitForContent, but also ends after maxHedgeSilence without progress. On a full link
+// every read takes that long, and hedging them all would double the load.
+func (f *fetch) waitForHedge(delay time.Duration) (content *buffer.Buffer, answered []*target) {
+	for start := monotonic.Now(); content == nil && len(f.pending) > 0; {
+		timeout := min(start+delay, max(start, f.getReceiveTime())+maxHedgeSilence, f.deadline) - monotonic.Now()
+		if timeout <= 0 {
+			break
+		}
+		var targets []*target
+		content, targets = f.waitForContent(timeout)
+		answered = append(answered, targets...)
+	}
+	return content, answered
+}
+
 // waitForContent returns nil content after timeout, at the deadline, or once no request is pending.
 func (f *fetch) waitForContent(timeout time.Duration) (content *buffer.Buffer, answered []*target) {
 	timer := time.NewTimer(min(timeout, f.deadline-monotonic.Now()))
 	defer timer.Stop()
-	for f.pendingCount > 0 {
+	for len(f.pending) > 0 {
 		select {
 		case <-timer.C:
 			return nil, answered
+		case <-f.shared.arrived:
+			if content := f.pool.FindCached(f.ref); content != nil {
+				return content, answered
+			}
 		case outcome := <-f.outcomes:
-			if f.pendingCount, answered = f.pendingCount-1, append(answered, outcome.target); outcome.err == nil {
+			index := slices.Index(f.pending, outcome.target)
+			if f.pending, answered = slices.Delete(f.pending, index, index+1), append(answered, outcome.target); outcome.err == nil {
 				return outcome.content, answered
 			} else if !errors.Is(outcome.err, ErrNotFound) {
 				f.failures = append(f.failures, outcome.target.describeError(outcome.err))

@@ -3,14 +3,18 @@ package replica
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -23,6 +27,8 @@ type receiver struct {
 	reader *bufio.Reader
 	pool   *buffer.Pool
 	header [checksumSize + 255 + tagSize]byte
+	// onProgress, if set, is called when more of a payload arrives that has already taken timing.Poll.
+	onProgress func()
 }
 
 func newReceiver(conn link, pool *buffer.Pool) *receiver {
@@ -36,14 +42,15 @@ func (r *receiver) receiveFrame(f *frame) (payloadErr, err error) {
 		return nil, err
 	}
 	sealedSize := r.conn.opener.getSealedSize(f.payloadSize)
-	if sealedSize > r.reader.Buffered() { // A sender that pauses must not hold a buffer for long.
-		if err := r.conn.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
+	if sealedSize > r.reader.Buffered() {
+		if err := r.conn.SetReadDeadline(time.Now().Add(timing.Poll)); err != nil {
 			return nil, err
 		}
 		defer r.conn.SetReadDeadline(time.Time{}) //nolint:errcheck // The next read reports a closed connection.
 	}
-	body := socket.NewBulkReader(r.conn.Conn, r.reader, sealedSize)
-	defer body.Close()
+	bulk, now := socket.NewBulkReader(r.conn.Conn, r.reader, sealedSize), monotonic.Now()
+	defer bulk.Close()
+	body := &payloadReader{receiver: r, source: bulk, startedAt: now, progressAt: now}
 	capacity := f.payloadSize + r.conn.opener.getOverhead()
 	if f.kind != kindPut && f.ref.Size <= 0 {
 		data := make([]byte, capacity)
@@ -70,6 +77,30 @@ func (r *receiver) receiveFrame(f *frame) (payloadErr, err error) {
 	}
 	f.payload = payload
 	return nil, nil
+}
+
+// payloadReader fails after streamTimeout without a byte, so that a sender that pauses does not hold a buffer for long.
+// The read deadline expires every timing.Poll, because bytes below the socket's low watermark wake no reader.
+type payloadReader struct {
+	receiver              *receiver
+	source                io.Reader
+	startedAt, progressAt time.Duration
+}
+
+func (p *payloadReader) Read(destination []byte) (count int, err error) {
+	for count == 0 && err == nil {
+		count, err = p.source.Read(destination)
+		now := monotonic.Now()
+		if count > 0 {
+			if p.progressAt = now; now-p.startedAt >= timing.Poll && p.receiver.onProgress != nil {
+				p.receiver.onProgress()
+			}
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) && now-p.progressAt < streamTimeout {
+			err = p.receiver.conn.SetReadDeadline(time.Now().Add(timing.Poll))
+		}
+	}
+	return count, err
 }
 
 // readRecords reads a payload of size bytes. Each record goes stride bytes further into destination

@@ -193,14 +193,14 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	return remaining
 }
 
-// copyObjects returns the objects that still lack a copy. It stops at the first failure of t.
+// copyObjects returns the objects that still lack a copy. It starts no copy after the first failure of t.
 func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *target) (remaining []object.Ref, err error) {
-	group, ctx := errgroup.WithContext(ctx)
+	group, startCtx := errgroup.WithContext(ctx)
 	window, outcomes := semaphore.NewWeighted(repairWindow), slices.Repeat([]error{context.Canceled}, len(deficits))
 	for index, deficit := range deficits {
 		cost := max(deficit.ref.Size, minRepairCost)
 		weight := int64(min(cost, repairWindow))
-		if waitForTokens(ctx, p.limiter, cost) != nil || window.Acquire(ctx, weight) != nil {
+		if waitForTokens(startCtx, p.limiter, cost) != nil || window.Acquire(startCtx, weight) != nil {
 			break
 		}
 		group.Go(func() error {
@@ -243,9 +243,15 @@ func (p *repairer) copyObject(ctx context.Context, ref object.Ref, t *target) er
 	outcome := make(chan error, 1)
 	cancel := t.startPut(ref, content, repairLevel, classWrite, func(err error) { outcome <- err })
 	defer cancel()
+	// A late put may still be in transit. It has arrived once a later query is answered, which fails if the stream stalls.
+	expired := make(chan struct{})
+	timer := time.AfterFunc(writeTimeout-timing.Failure, func() {
+		t.startQuery(classWrite, refList{ref}, func([]byte) { time.AfterFunc(timing.Failure, func() { close(expired) }) })
+	})
+	defer timer.Stop()
 	select {
 	case err = <-outcome:
-	case <-time.After(writeTimeout):
+	case <-expired:
 		err = fmt.Errorf("server %s: timeout after %v", t.Name, writeTimeout)
 	case <-ctx.Done():
 		return ctx.Err()

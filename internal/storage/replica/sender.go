@@ -7,8 +7,10 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
@@ -31,6 +33,8 @@ type sender struct {
 	ready chan struct{}
 	// discard, if set, is told of each frame that has waited for store.QueueTimeout and will not be sent.
 	discard func(callID uint64)
+	// deliveredAt is a monotonic time after which the peer has acknowledged a part of the socket's backlog.
+	deliveredAt atomic.Int64
 
 	mutex  sync.Mutex
 	queue  priority.Queue[frame]
@@ -38,7 +42,9 @@ type sender struct {
 }
 
 func newSender(discard func(callID uint64)) *sender {
-	return &sender{ready: make(chan struct{}, 1), discard: discard}
+	s := &sender{ready: make(chan struct{}, 1), discard: discard}
+	s.deliveredAt.Store(int64(monotonic.Now()))
+	return s
 }
 
 // sendFrame takes over the caller's reference to f.payload. It returns nil if the sender is closed.
@@ -81,7 +87,9 @@ func (s *sender) takeFrame() (next *frame) {
 	s.mutex.Unlock()
 	for _, f := range overdue {
 		f.releasePayload()
-		s.discard(f.callID)
+		if f.kind != kindCancel { // Its call has been sent, and gets a response.
+			s.discard(f.callID)
+		}
 	}
 	return next
 }
@@ -99,6 +107,9 @@ func (s *sender) close() {
 
 // run writes the queued frames to conn until ctx ends or a write fails.
 func (s *sender) run(ctx context.Context, conn link) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.watchDelivery(ctx, conn)
 	for w := (frameWriter{conn: conn}); err == nil; {
 		select {
 		case <-s.ready:
@@ -120,6 +131,22 @@ func (s *sender) run(ctx context.Context, conn link) (err error) {
 		stagingBuffers.Put(staging)
 	}
 	return err
+}
+
+// watchDelivery extends the write deadline while the socket's backlog drains. The kernel of a paused
+// peer acknowledges at once and then not at all, so only progress between two samples with a backlog counts.
+func (s *sender) watchDelivery(ctx context.Context, conn link) {
+	var previousCount uint32
+	var hadBacklog bool
+	var sampledAt time.Duration
+	monotonic.Repeat(ctx, streamTimeout/5, func() {
+		count, hasBacklog := socket.MeasureDelivery(conn.Conn)
+		if hadBacklog && hasBacklog && count != previousCount {
+			s.deliveredAt.Store(int64(sampledAt))
+			_ = conn.SetWriteDeadline(time.Now().Add(streamTimeout)) // The write reports a closed connection.
+		}
+		previousCount, hadBacklog, sampledAt = count, hasBacklog, monotonic.Now()
+	})
 }
 
 // frameWriter joins small frames into one write.

@@ -128,6 +128,7 @@ func (r *Replica) handleRequest(request *frame, responses *sender, calls *cancel
 	switch {
 	case request.kind == kindPut && request.payload != nil:
 		r.pool.AddToCache(ref, request.payload)
+		r.reportArrival(ref)
 		calls.addCall(callID)
 		calls.setCancel(callID, r.store.Put(ref, request.payload, request.level, func(err error) {
 			calls.takeCancel(callID)

@@ -119,18 +119,8 @@ func (s *survey) queryTargets(ctx context.Context, placements []placement, listT
 
 // queryObjects returns 1 for each ref that is durable on t and 0 for the others, or nil on failure.
 func (t *target) queryObjects(ctx context.Context, class streamClass, refs refList) []byte {
-	if t.client == nil {
-		return t.replica.queryLocally(refs)
-	}
 	answer := make(chan []byte, 1)
-	request := frame{kind: kindQuery, payload: buffer.Wrap(wire.Append(nil, refListVersion, &refs))}
-	t.client.startCall(class, request, func(payload *buffer.Buffer, _ error) {
-		if payload == nil {
-			answer <- nil
-		} else {
-			answer <- payload.Bytes() // A query's response is on the heap and needs no release.
-		}
-	})
+	t.startQuery(class, refs, func(present []byte) { answer <- present })
 	select {
 	case present := <-answer:
 		return present
@@ -138,4 +128,20 @@ func (t *target) queryObjects(ctx context.Context, class streamClass, refs refLi
 	case <-ctx.Done():
 	}
 	return nil
+}
+
+// startQuery calls done exactly once, with the result that queryObjects describes.
+func (t *target) startQuery(class streamClass, refs refList, done func(present []byte)) {
+	if t.client == nil {
+		done(t.replica.queryLocally(refs))
+		return
+	}
+	request := frame{kind: kindQuery, payload: buffer.Wrap(wire.Append(nil, refListVersion, &refs))}
+	t.client.startCall(class, request, func(payload *buffer.Buffer, _ error) {
+		if payload == nil {
+			done(nil)
+		} else {
+			done(payload.Bytes()) // A query's response is on the heap and needs no release.
+		}
+	})
 }

@@ -25,6 +25,10 @@ type target struct {
 func (t *target) isSuspect() bool { return t.replica.options.Health.IsSuspect(t.ID) }
 func (t *target) reportLate()     { t.replica.options.Health.ReportLate(t.ID) }
 
+func (t *target) sharesZone(holders []*target) bool {
+	return t.Zone != "" && slices.ContainsFunc(holders, func(holder *target) bool { return holder.Zone == t.Zone })
+}
+
 // getWeight ranks the servers for one object. This is rendezvous hashing, so all servers agree.
 func (t *target) getWeight(ref object.Ref) uint64 {
 	return rand.NewPCG(ref.Nonce, uint64(t.ID)).Uint64()
@@ -111,7 +115,7 @@ func (s *targetSet) selectTarget(ref object.Ref, preferred cluster.ServerID, exc
 			continue
 		}
 		rank := [4]uint64{3: t.getWeight(ref)}
-		if t.Zone != "" && slices.ContainsFunc(holders, func(holder *target) bool { return holder.Zone == t.Zone }) {
+		if t.sharesZone(holders) {
 			rank[1] = 1
 		}
 		if t.client != nil && t.ID == preferred {

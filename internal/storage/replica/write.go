@@ -40,6 +40,7 @@ type WriteRequest struct {
 	// Content, if set, is a buffer from Receive or Allocate, and replaces Body and Size. The caller keeps its reference.
 	Content *buffer.Buffer
 	// Preferred, if not 0, gets the second copy when it is eligible, responsive and in another zone.
+	// If only its requests have been late, it gets a third one.
 	Preferred cluster.ServerID
 	// Rendition is a result's ladder index, and 0 for a source. The lowest goes first, at every disk and peer.
 	Rendition int
@@ -149,6 +150,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	w.set, w.outcomes = r.getTargets(), make(chan putOutcome, maxPutsPerWrite)
 	w.onlyWritable = w.set.findOnlyWritable()
 	w.startPuts()
+	w.startPreferredPut()
 	hedgeDelay := min(hedging.getDelay(w.ref.Size), writeTimeout/2)
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
@@ -209,6 +211,18 @@ func (w *replication) startPuts() int64 {
 		}
 	}
 	return int64(len(w.tried) - firstIndex)
+}
+
+// startPreferredPut sends a copy that the write does not rely on to a preferred server that it has avoided. That server
+// needs the bytes in any case, and its read would start later, on a connection that takes seconds to get a share of a full link.
+func (w *replication) startPreferredPut() {
+	t := w.set.targets[w.preferred]
+	if t == nil || t.client == nil || !t.IsEligible() || containsServer(w.tried, t.ID) || t.sharesZone(w.tried) ||
+		w.onlyWritable != nil || t.replica.options.Health.HasLateProbes(t.ID) {
+		return
+	}
+	w.tried = append(w.tried, t)
+	w.startPut(t)
 }
 
 func (w *replication) startPut(t *target) {

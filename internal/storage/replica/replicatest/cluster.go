@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +55,8 @@ type Node struct {
 	Disk *vfstest.Disk
 	// NanosecondsPerByte slows each connection that the node has accepted, as a full link does.
 	NanosecondsPerByte atomic.Int64
+	// RequestNanosecondsPerByte slows the node's writes to each connection that it has dialed, in virtual time.
+	RequestNanosecondsPerByte atomic.Int64
 
 	cluster *Cluster
 	index   int
@@ -135,11 +136,18 @@ func (n *Node) Start() {
 	}
 	if c.options.TLS {
 		n.server.StartTLS()
+		n.server.Client().Transport.(*http.Transport).TLSClientConfig.ServerName = n.server.Certificate().DNSNames[0]
 	} else {
 		n.server.Start()
 	}
 	if dial != nil {
-		n.server.Client().Transport.(*http.Transport).DialContext = dial
+		n.server.Client().Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &throttledConn{Conn: conn, nanosecondsPerByte: &n.RequestNanosecondsPerByte}, nil
+		}
 	}
 	// Without peers to probe, the monitor knows only what the replica reports.
 	monitor := health.New(health.Options{
@@ -194,21 +202,12 @@ func (l pausableListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pausableConn{conn, l.node}, nil
+	return pausableConn{&throttledConn{Conn: conn, nanosecondsPerByte: &l.node.NanosecondsPerByte}, l.node}, nil
 }
 
 type pausableConn struct {
-	net.Conn
+	*throttledConn
 	node *Node
-}
-
-func (c pausableConn) waitForLink(byteCount int) {
-	time.Sleep(time.Duration(int64(byteCount) * c.node.NanosecondsPerByte.Load()))
-}
-
-func (c pausableConn) Write(data []byte) (int, error) {
-	c.waitForLink(len(data))
-	return c.Conn.Write(data)
 }
 
 func (c pausableConn) Read(data []byte) (int, error) {
