@@ -177,6 +177,7 @@ paths:
         - {name: Sparecast-Hedge, in: header, description: "Another attempt of this upload is in progress. A congested server answers 503 without reading the body, unless that attempt is on a failed or slow server.", schema: {type: boolean}}
         - {name: Sparecast-Start-Revision, in: header, description: "For index 0: the header of `getTimeline`. The segment replaces no broadcast that started after that answer.", schema: {type: integer}}
         - {name: needs_preroll, in: query, description: "The segment cannot be decoded without the previous one, so it must not start new playlists.", schema: {type: boolean}}
+        - {name: must_continue, in: query, description: "The segment must start within 0.5 s of the channel's `end_ticks`, if it has any.", schema: {type: boolean}}
         - {name: discontinuity, in: query, description: The timestamps or the format change here., schema: {type: boolean}}
         - {name: exact_duration, in: query, description: "For MPEG-TS: seconds until the next segment's first frame.", schema: {type: number}}
         - {name: keyframe_interval, in: query, description: "The source's keyframe interval in seconds.", schema: {type: number}}
@@ -207,7 +208,7 @@ paths:
                   error: {type: string}
                   expected_index: {type: integer}
         "410": {$ref: "#/components/responses/Error", description: "The broadcast was replaced, the index has expired, or the channel is disabled or deleted."}
-        "412": {$ref: "#/components/responses/Error", description: "With `needs_preroll`: the playlists have ended. Send a segment that starts with a keyframe under this index."}
+        "412": {$ref: "#/components/responses/Error", description: "With `needs_preroll`: the playlists have ended. Send a segment that starts with a keyframe under this index. With `must_continue`: shift the segment to the new `end_ticks`."}
         "413": {$ref: "#/components/responses/Error", description: The segment is too large.}
         "415": {$ref: "#/components/responses/Error", description: The content type or a codec is not supported.}
         "429": {$ref: "#/components/responses/Error", description: Segments arrive too fast; retry after `Retry-After`.}

@@ -180,12 +180,12 @@ func (s *Service) recordRefusal(target channel.Channel, protocol string, err err
 	status := getHTTPStatus(err)
 	s.metrics.countRefusal(protocol, status)
 	// Anybody can cause an unauthenticated refusal, and a retryable one comes in large numbers.
-	level, isAbandoned := slog.LevelWarn, isAbandonedUpload(err)
-	if target.ID == 0 || status == http.StatusUnauthorized || isRetryable(err) || isAbandoned {
+	level, isRoutine := slog.LevelWarn, isAbandonedUpload(err) || status == http.StatusPreconditionFailed
+	if target.ID == 0 || status == http.StatusUnauthorized || isRetryable(err) || isRoutine {
 		level = slog.LevelDebug
 	}
 	s.options.Logger.Log(context.Background(), level, "publisher refused", "channel", target.Name, "protocol", protocol, "error", err)
-	if target.ID != 0 && !isAbandoned && (hasType[*statusError](err) || status != http.StatusServiceUnavailable) {
+	if target.ID != 0 && !isRoutine && (hasType[*statusError](err) || status != http.StatusServiceUnavailable) {
 		s.options.Registry.RecordDisconnect(target.ID, err.Error())
 	}
 }

@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"mime"
@@ -69,6 +70,9 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		return err
 	}
 	receipt, err := s.appendSource(ctx, p, u.source)
+	if errors.Is(err, playlist.ErrTimelineAdvanced) {
+		err = &statusError{http.StatusPreconditionFailed, err}
+	}
 	if receipt.IsDuplicate || err != nil && getHTTPStatus(err) != http.StatusServiceUnavailable {
 		s.quotas.recordWaste(p.channel.ID, u.source.Object.Size)
 	}
@@ -137,7 +141,7 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 	query := r.URL.Query()
 	for name, flag := range map[string]*bool{
 		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio, "shortened_pause": &u.hasShortenedPause,
-		"needs_preroll": &u.source.NeedsPreroll,
+		"needs_preroll": &u.source.NeedsPreroll, "must_continue": &u.source.MustContinue,
 	} {
 		if !query.Has(name) {
 			continue

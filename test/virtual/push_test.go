@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,5 +145,57 @@ func TestPushContinuesIfAnotherAttemptSavesTheRefusedSegment(t *testing.T) {
 		time.AfterFunc(6*time.Second, func() { time.AfterFunc(35*time.Second, ClientPartition.Inject(c, c.Servers[0])) })
 		require.NoError(t, runPush(t.Context(), c, &http.Client{Transport: prerollIgnoringProxy{c.HTTPClient.Transport}}, streamKey, 360))
 		require.Equal(t, 4, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"), "the refused segment and the 3 segments of the GOP")
+	})
+}
+
+// receiptLosingProxy fails the first upload of index 1 after it has been saved, and all requests during the following outage.
+type receiptLosingProxy struct {
+	http.RoundTripper
+	outage  time.Duration
+	endTime atomic.Pointer[time.Time]
+}
+
+func (p *receiptLosingProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if endTime := p.endTime.Load(); endTime != nil && time.Now().Before(*endTime) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	response, err := p.RoundTripper.RoundTrip(request)
+	if err == nil && strings.HasSuffix(request.URL.Path, "/1") && p.endTime.CompareAndSwap(nil, new(time.Now().Add(p.outage))) {
+		response.Body.Close()
+		return nil, io.ErrUnexpectedEOF
+	}
+	return response, err
+}
+
+func TestPushContinuesAfterItsUnconfirmedSegmentHasExpired(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{time.Minute, 5 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				client := &http.Client{Transport: &receiptLosingProxy{RoundTripper: c.HTTPClient.Transport, outage: outage}}
+				require.NoError(t, runPush(t.Context(), c, client, createChannel(c, "news"), 360))
+				require.Equal(t, 3, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"), "listed segments of the GOP")
+			})
+		})
+	}
+}
+
+func TestTimestampsContinueInATakeoverByPush(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		first := sendBurst(c, c.Servers[1], "news", streamKey, 2)
+		time.Sleep(time.Second)
+		saveNextSegment := sync.OnceFunc(func() {
+			_, _ = first.writer.Write(mpegtstest.NewSegment(t, 2, 10))
+			time.Sleep(300 * time.Millisecond)
+		})
+		require.NoError(t, runPush(t.Context(), c, newProxyClient(c, func(*http.Request) { saveNextSegment() }), streamKey, 240))
+		startTicks := fetchStartTicks(t, c)
+		require.Len(t, startTicks, 4)
+		for index, ticks := range startTicks {
+			require.Equal(t, startTicks[0]+int64(index)*4*mpegts.TicksPerSecond, ticks)
+		}
 	})
 }

@@ -217,6 +217,19 @@ func TestSilentStreamSavesItsTailBeforeAReconnectToAnotherServer(t *testing.T) {
 	})
 }
 
+// fetchStartTicks returns the first DTS of each listed source segment of the channel news.
+func fetchStartTicks(t *testing.T, c *Cluster) (startTicks []int64) {
+	for line := range strings.Lines(fetchSourcePlaylist(c, "news")) {
+		if path, isURI := strings.CutPrefix(strings.TrimSpace(line), ".."); isURI {
+			_, body := c.FetchURL(c.Servers[2].URL+"/hls/news"+path, time.Second)
+			segment, err := mpegts.Demux([]byte(body))
+			require.NoError(t, err)
+			startTicks = append(startTicks, segment.Video[0].DTS)
+		}
+	}
+	return startTicks
+}
+
 // The first stream's segment is committed while the successor's first one is being stored.
 func TestTimestampsContinueInATakeoverFromAnotherServer(t *testing.T) {
 	t.Parallel()
@@ -238,15 +251,7 @@ func TestTimestampsContinueInATakeoverFromAnotherServer(t *testing.T) {
 		require.Regexp(t, "^200 ", <-first.answer)
 		resume()
 		require.Regexp(t, "^200 ", <-successor.answer)
-		var startTicks []int64
-		for line := range strings.Lines(fetchSourcePlaylist(c, "news")) {
-			if path, isURI := strings.CutPrefix(strings.TrimSpace(line), ".."); isURI {
-				_, body := c.FetchURL(c.Servers[2].URL+"/hls/news"+path, time.Second)
-				segment, err := mpegts.Demux([]byte(body))
-				require.NoError(t, err)
-				startTicks = append(startTicks, segment.Video[0].DTS)
-			}
-		}
+		startTicks := fetchStartTicks(t, c)
 		require.IsIncreasing(t, startTicks, "the successor repeats the timestamps")
 		require.Len(t, startTicks, 4)
 	})

@@ -31,3 +31,16 @@ func MeasureDelivery(conn net.Conn) (packetCount uint32, hasBacklog bool) {
 func (c *Conn) MeasureDelivery() (packetCount uint32, hasBacklog bool) {
 	return MeasureDelivery(c.Conn)
 }
+
+// MeasureBacklog returns the number of written bytes that the peer has not acknowledged, or 0 without a socket.
+func MeasureBacklog(conn net.Conn) (size int) {
+	switch conn := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return MeasureBacklog(conn.NetConn())
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { size, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+		}
+	}
+	return size
+}

@@ -148,6 +148,9 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 //
 // The draining of the socket is progress too. On a narrow uplink it takes seconds, and a second upload would only slow it.
 type bodyReader struct {
+	size      int
+	startTime time.Time
+
 	mutex        sync.Mutex
 	remaining    []byte
 	isDetached   bool
@@ -156,11 +159,12 @@ type bodyReader struct {
 	watchdog     *time.Timer
 
 	conn           net.Conn
-	deliveredCount uint32
+	deliveredCount uint32 // Packets.
+	deliveredSize  int    // Bytes of the body.
 }
 
 func newBodyReader(data []byte) *bodyReader {
-	return &bodyReader{remaining: data, progressTime: time.Now()}
+	return &bodyReader{size: len(data), startTime: time.Now(), remaining: data, progressTime: time.Now()}
 }
 
 func (b *bodyReader) Read(buffer []byte) (int, error) {
@@ -193,6 +197,15 @@ func (b *bodyReader) pollSocket() {
 		b.progressTime = time.Now()
 	}
 	b.deliveredCount = count
+}
+
+func (b *bodyReader) getDeliveredSize() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isDetached {
+		b.deliveredSize = max(b.deliveredSize, b.size-len(b.remaining)-socket.MeasureBacklog(b.conn))
+	}
+	return b.deliveredSize
 }
 
 func (b *bodyReader) getIdleTime() time.Duration {

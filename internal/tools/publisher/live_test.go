@@ -68,3 +68,57 @@ func TestReadErrorKeepsTheEarlierFrames(t *testing.T) {
 		require.EqualValues(t, 2, broadcast.GetNextIndex())
 	})
 }
+
+// runRealTimeInput writes a segment every interval, in 8 parts. It returns the longest time for which a write blocked.
+func runRealTimeInput(t *testing.T, broadcast *publisher.Publisher, segmentCount int64, interval time.Duration) (longest time.Duration) {
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		for index := range segmentCount {
+			data := mpegtstest.NewSegment(t, index, 10)
+			for part := range slices.Chunk(data, (len(data)+7)/8) {
+				time.Sleep(interval / 8)
+				start := time.Now()
+				_, _ = writer.Write(part)
+				longest = max(longest, time.Since(start))
+			}
+		}
+	}()
+	require.NoError(t, broadcast.RunLive(t.Context(), reader))
+	require.Equal(t, segmentCount, broadcast.GetNextIndex())
+	return longest
+}
+
+func TestPipeIsReadDuringSlowRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slowServer := healthyServer
+		slowServer.delay = 2 * time.Second
+		broadcast, _ := newPublisher(t, fakeCluster{"a": {delay: time.Hour}, "b": slowServer})
+		require.Zero(t, runRealTimeInput(t, broadcast, 10, 4*time.Second))
+	})
+}
+
+func TestPipeWithAFastClockIsNeverBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broadcast, _ := newPublisher(t, fakeCluster{"a": healthyServer})
+		require.Zero(t, runRealTimeInput(t, broadcast, 1500, 4*time.Second-3600*time.Microsecond))
+	})
+}
+
+func TestPipeThatIsFasterThanRealTimeIsPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broadcast, _ := newPublisher(t, fakeCluster{"a": healthyServer})
+		start := time.Now()
+		runRealTimeInput(t, broadcast, 100, 3600*time.Millisecond)
+		require.Equal(t, 99*4*time.Second, time.Since(start))
+	})
+}
+
+func TestRefusalEndsTheReadingOfAPipe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broadcast, _ := newPublisher(t, fakeCluster{"a": {status: http.StatusUnauthorized}})
+		start := time.Now()
+		require.ErrorContains(t, runUntilStop(t, broadcast), "status 401")
+		require.Zero(t, time.Since(start))
+	})
+}

@@ -71,6 +71,10 @@ type Segment struct {
 	AudioTrackCount int
 	// FollowsShortenedPause is set once the audio during a long pause of the input's video has been cut.
 	FollowsShortenedPause bool
+
+	// mustContinue is set for a first segment that continues the channel's timestamps at startTicks.
+	mustContinue bool
+	startTicks   int64
 }
 
 // encodeQuery returns "" or a query with its question mark.
@@ -97,6 +101,9 @@ func (s Segment) encodeQuery() string {
 	if s.NeedsPreroll {
 		query.Set("needs_preroll", "true")
 	}
+	if s.mustContinue {
+		query.Set("must_continue", "true")
+	}
 	if s.FollowsShortenedPause {
 		query.Set("shortened_pause", "true")
 	}
@@ -114,6 +121,8 @@ type Publisher struct {
 	latency     time.Duration // Of the attempt that was last answered.
 	// startRevision is the value of httpapi.StartRevisionHeader, or empty.
 	startRevision string
+	timelineTime  time.Time // When FetchTimeline returned.
+	trial         trial     // The latest.
 }
 
 // New returns a Publisher whose first segment has index 0. It sends nothing.
@@ -135,6 +144,9 @@ func New(options Options) (*Publisher, error) {
 		return nil, fmt.Errorf("first server index is %d, expected at least 0", options.FirstServerIndex)
 	}
 	options.Servers = orderServers(options.Servers, options.FirstServerIndex)
+	if len(options.Servers) == 1 { // It may be a load balancer, where a parallel attempt reaches another server.
+		options.Servers = slices.Repeat(options.Servers, maxImmediateAttempts)
+	}
 	return &Publisher{options: options}, nil
 }
 
@@ -154,6 +166,7 @@ func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
 // with a *RefusedError or because ctx has ended; the index then stays the same. segment.Data may be
 // reused when Publish returns.
 func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int64, err error) {
+	segment.mustContinue = segment.mustContinue && p.nextIndex == 0 // It may be repeated as a preroll.
 	upload := request{
 		method:      http.MethodPut,
 		path:        p.getBroadcastPath() + "/" + strconv.FormatInt(p.nextIndex, 10) + segment.encodeQuery(),
@@ -222,27 +235,36 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			}
 			return Attempt{}, context.Cause(parent)
 		case <-timer.C:
+			p.trial.finishIfDue()
+			delay, hasProgress := progressTimeout, false
 			if newest != nil {
 				if remaining := progressTimeout - newest.getIdleTime(); remaining > 0 {
-					timer.Reset(remaining)
-					continue
+					delay, hasProgress = remaining, true
 				}
 			}
-			timer.Reset(progressTimeout)
-			if len(running) == serverCount {
+			timer.Reset(delay)
+			if len(running) == serverCount || hasProgress && !p.trial.isDue(newest) {
 				continue
 			}
 			for running[nextServer] != nil {
 				nextServer = (nextServer + 1) % serverCount
 			}
-			newest = newBodyReader(r.body)
-			running[nextServer] = newest
+			body := newBodyReader(r.body)
+			attemptContext, cancelAttempt := context.WithCancel(ctx)
+			if running[nextServer] = body; hasProgress {
+				p.trial = trial{body: body, original: newest, startSize: newest.getDeliveredSize(), startTime: time.Now(), cancel: cancelAttempt}
+			} else {
+				newest = body
+			}
 			attempt := Attempt{
 				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, Number: attemptCount,
 				Server: p.options.Servers[nextServer], serverIndex: nextServer,
-				isHedge: len(running) > 1 && len(r.body) > 0 && time.Now().Before(hedgePeriodEnd),
+				isHedge: hasProgress || len(running) > 1 && len(r.body) > 0 && time.Now().Before(hedgePeriodEnd),
 			}
-			go func(body *bodyReader) { results <- p.sendAttempt(ctx, r, body, attempt) }(newest)
+			go func() {
+				defer cancelAttempt()
+				results <- p.sendAttempt(attemptContext, r, body, attempt)
+			}()
 			attemptCount++
 			nextServer = (nextServer + 1) % serverCount
 		case attempt := <-results:

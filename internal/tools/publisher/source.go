@@ -8,14 +8,20 @@ import (
 	"math/bits"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // endTimeout bounds the request that ends the broadcast after the context of Run has ended.
 const endTimeout = 3 * time.Second
+
+// maxClockDrift is the share by which a live input may be faster than real time, as 30 fps that are dated as 29.97.
+const maxClockDrift = 0.002
 
 // Source yields the segments of a broadcast, each with its Duration, and then io.EOF. A segment's
 // Data is valid until the next call.
@@ -26,7 +32,7 @@ type Source interface {
 // Run publishes source in real time, the first segment at once, and ends the broadcast when source
 // is exhausted or ctx ends. After a delay it catches up with back-to-back uploads.
 func (p *Publisher) Run(ctx context.Context, source Source) error {
-	err := p.publishPaced(ctx, ctx, source)
+	err := p.publishAll(ctx, newPacedSource(ctx, source).ReadSegment)
 	if ctx.Err() != nil && p.nextIndex > 0 && errors.Is(err, context.Cause(ctx)) {
 		err = nil
 	}
@@ -46,32 +52,80 @@ func (p *Publisher) endAfter(ctx context.Context, err error) error {
 	return errors.Join(err, p.End(ctx))
 }
 
-// publishPaced uploads without pacing once pacingContext has ended.
-func (p *Publisher) publishPaced(pacingContext, ctx context.Context, source Source) error {
-	dueTime := time.Now()
+// pacedSource yields copies of a source's segments in real time, and without delay once ctx has ended.
+type pacedSource struct {
+	ctx        context.Context
+	source     Source
+	dueTime    time.Time
+	hasSegment bool
+}
+
+func newPacedSource(ctx context.Context, source Source) *pacedSource {
+	return &pacedSource{ctx: ctx, source: source, dueTime: time.Now()}
+}
+
+func (s *pacedSource) ReadSegment() (Segment, error) {
+	startTime := time.Now()
+	segment, err := s.source.ReadSegment()
+	if err != nil {
+		return segment, err
+	}
+	if s.hasSegment {
+		s.dueTime = s.dueTime.Add(segment.Duration)
+	}
+	// A live input paces itself, and must not be blocked when its clock has gained on this one.
+	if isLive := time.Since(startTime).Seconds() >= segment.Duration.Seconds()*(1-maxClockDrift); isLive && s.dueTime.After(startTime) {
+		s.dueTime = startTime
+	}
+	monotonic.Sleep(s.ctx, time.Until(s.dueTime))
+	s.hasSegment, segment.Data = true, slices.Clone(segment.Data)
+	return segment, nil
+}
+
+// publishAll uploads the segments of readSegment, whose Data must stay valid.
+func (p *Publisher) publishAll(ctx context.Context, readSegment func() (Segment, error)) error {
 	var gop []Segment
-	for isFirst := true; ; isFirst = false {
-		segment, err := source.ReadSegment()
-		if errors.Is(err, io.EOF) {
+	var shiftTicks int64
+	for {
+		segment, err := readSegment()
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
-		}
-		if !isFirst {
-			dueTime = dueTime.Add(segment.Duration)
-		}
-		if monotonic.Sleep(pacingContext, time.Until(dueTime)); ctx.Err() != nil {
+		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		}
-		if !segment.NeedsPreroll {
+		case !segment.NeedsPreroll:
 			gop = nil
 		}
-		segment.Data = slices.Clone(segment.Data)
-		gop = append(gop, segment)
-		if err := p.publishLast(ctx, gop); err != nil {
+		if shiftTicks != 0 {
+			mpegts.ShiftTimestamps(segment.Data, shiftTicks)
+		}
+		if gop = append(gop, segment); segment.mustContinue {
+			shiftTicks, err = p.publishFirst(ctx, segment)
+		} else {
+			err = p.publishLast(ctx, gop)
+		}
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// isSavedWithOtherBytes reports whether err says that the latest saved index is the one that Publish has sent.
+func (p *Publisher) isSavedWithOtherBytes(err error) bool {
+	refusal, isRefused := errors.AsType[*RefusedError](err)
+	return isRefused && refusal.Status == http.StatusConflict && refusal.ExpectedIndex == p.nextIndex+1
+}
+
+// saveSegment is Publish, but also succeeds if a receipt was lost, and the segment has since left the playlists.
+func (p *Publisher) saveSegment(ctx context.Context, segment Segment) error {
+	_, err := p.Publish(ctx, segment)
+	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && strings.HasSuffix(refusal.Message, playlist.ErrIndexExpired.Error()) {
+		p.nextIndex++
+		return nil
+	}
+	return err
 }
 
 // publishLast uploads the last segment of gop. If the playlists have ended since the others were saved, it
@@ -79,11 +133,11 @@ func (p *Publisher) publishPaced(pacingContext, ctx context.Context, source Sour
 func (p *Publisher) publishLast(ctx context.Context, gop []Segment) error {
 	refusedIndex := int64(-1)
 	for remaining := gop[len(gop)-1:]; len(remaining) > 0; {
-		_, err := p.Publish(ctx, remaining[0])
+		err := p.saveSegment(ctx, remaining[0])
 		switch refusal, isRefused := errors.AsType[*RefusedError](err); {
 		case isRefused && refusal.Status == http.StatusPreconditionFailed && len(remaining) < len(gop):
 			remaining, refusedIndex = gop, p.nextIndex
-		case isRefused && refusal.Status == http.StatusConflict && p.nextIndex == refusedIndex && refusal.ExpectedIndex == refusedIndex+1:
+		case p.nextIndex == refusedIndex && p.isSavedWithOtherBytes(err):
 			// A server of an earlier release ignores needs_preroll, and has saved another attempt of the refused upload.
 			p.nextIndex++
 		case err != nil:

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
-	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -40,35 +38,17 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 	source.segmenter, err = segmenter.New(segmenter.Options{
 		FindPrevious: findPrevious,
 		OnSegment: func(segment segmenter.Segment) error {
-			source.hasSegment = true
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
 				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, FollowsShortenedPause: segment.FollowsShortenedPause,
-				NeedsPreroll: !segment.Info.IsDecodingStart(),
+				NeedsPreroll: !segment.Info.IsDecodingStart(), mustContinue: findPrevious != nil && !source.hasSegment, startTicks: segment.Info.StartTicks,
 			})
+			source.hasSegment = true
 			return nil
 		},
 	})
 	source.demuxer = mpegts.NewDemuxer(source.segmenter)
 	return source, err
-}
-
-// FetchTimeline returns how the channel's playlists end. The broadcast counts as started from this call, so
-// that its first segment cannot replace a later broadcast, however long a proxy delays it.
-//
-// It ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
-func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previous, exists bool) {
-	attempt, err := p.sendUntilAnswered(ctx, request{method: http.MethodGet, path: "/v1/ingest/" + p.options.Channel})
-	timeline := attempt.timeline
-	p.startRevision = timeline.startRevision
-	if err != nil || timeline.EndTicks == nil {
-		return previous, false
-	}
-	previous = segmenter.Previous{EndTicks: *timeline.EndTicks, IsVideoOnly: timeline.IsVideoOnly}
-	if timeline.SampleRate > 0 {
-		previous.Audio = mpegts.FindAudioConfig(media.Format{AudioCodec: mpegts.DefaultAudioCodec, SampleRate: timeline.SampleRate, ChannelCount: timeline.ChannelCount})
-	}
-	return previous, true
 }
 
 // ReadSegment implements Source.
