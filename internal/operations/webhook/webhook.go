@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -64,7 +65,9 @@ func New(options Options) (*Sender, error) {
 	if options.Transport == nil {
 		findProxy := httpproxy.FromEnvironment().ProxyFunc() // Package etcd disables http.ProxyFromEnvironment.
 		options.Transport = &http.Transport{
-			Proxy:               func(request *http.Request) (*url.URL, error) { return findProxy(request.URL) },
+			Proxy: func(request *http.Request) (*url.URL, error) { return findProxy(request.URL) },
+			// The default resolver may answer with a former address, which another party may have by now.
+			DialContext:         (&net.Dialer{Resolver: new(net.Resolver)}).DialContext,
 			MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: timing.Housekeeping,
 		}
 	}
