@@ -178,6 +178,7 @@ paths:
         - {name: Sparecast-Start-Revision, in: header, description: "For index 0: the header of `getTimeline`. The segment replaces no broadcast that started after that answer.", schema: {type: integer}}
         - {name: needs_preroll, in: query, description: "The segment cannot be decoded without the previous one, so it must not start new playlists.", schema: {type: boolean}}
         - {name: must_continue, in: query, description: "The segment must start within 0.5 s of the channel's `end_ticks`, if it has any.", schema: {type: boolean}}
+        - {name: preroll_duration, in: query, description: "For MPEG-TS: seconds of earlier segments that decoding needs. Without it, an intra refresh that spans segments does not count as a keyframe.", schema: {type: number}}
         - {name: discontinuity, in: query, description: The timestamps or the format change here., schema: {type: boolean}}
         - {name: exact_duration, in: query, description: "For MPEG-TS: seconds until the next segment's first frame.", schema: {type: number}}
         - {name: keyframe_interval, in: query, description: "The source's keyframe interval in seconds.", schema: {type: number}}

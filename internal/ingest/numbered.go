@@ -30,6 +30,9 @@ const (
 	uploadTimeout = 3 * timing.Session
 	commitTimeout = timing.Session
 
+	// maxStatedPreroll only bounds the parameter preroll_duration. The owner applies the lower limit of a job.
+	maxStatedPreroll = time.Hour
+
 	// opaqueVideoCodec is what the multivariant playlist declares for an opaque source: High, level 4.2.
 	opaqueVideoCodec = "avc1.64002a"
 )
@@ -155,6 +158,9 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 	case contentType == "" || mediaType == "video/mp2t":
 		if u.exactDuration, err = parseSeconds(query, "exact_duration", media.MaxSegmentDuration); err == nil {
 			u.keyframeInterval, err = parseSeconds(query, "keyframe_interval", segmenter.MaxKeyframeInterval)
+		}
+		if err == nil {
+			u.source.PrerollDuration, err = parseSeconds(query, "preroll_duration", maxStatedPreroll)
 		}
 	case mediaType != "application/octet-stream":
 		err = newStatusError(http.StatusUnsupportedMediaType, "Content-Type %.80q is not video/mp2t or application/octet-stream", contentType)

@@ -84,7 +84,7 @@ func (s *session) saveSegments() {
 
 // saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
 func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Receipt, err error) {
-	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity}
+	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity, PrerollDuration: segment.PrerollDuration}
 	shiftSource(&source, segment.Data, s.shiftTicks)
 	var isStale, wasPaced, needsShift bool
 	var shiftCount int

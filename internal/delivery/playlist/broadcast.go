@@ -65,7 +65,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
 	record := &sourceRecord{Source: source}
-	record.MustContinue, record.NeedsPreroll = false, false
+	record.MustContinue, record.NeedsPreroll, record.PrerollDuration = false, false, 0
 	if c.settings.Format.GetVersion() < 3 {
 		record.ArrivalRevision = 0
 	}

@@ -74,7 +74,7 @@ func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }
 func (c *Channel) GetJobs(sequence int64) []job.Job {
 	s := c.findSegment(sequence)
 	var preroll []object.Ref
-	for _, earlier := range c.findPreroll(s) {
+	for _, earlier := range c.findJobPreroll(s) {
 		preroll = append(preroll, earlier.Object)
 	}
 	outputs := c.settings.Ladder.FitUpToSource(s.Info.Format)

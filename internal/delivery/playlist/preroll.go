@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -23,6 +24,16 @@ func (c *Channel) findPreroll(s *segment) []*segment {
 		needsEarlier = !c.segments[start].Info.IsDecodingStart()
 	}
 	return c.segments[start:end]
+}
+
+// findJobPreroll returns the last maxPrerollDuration of findPreroll. If that omits segments, s was accepted
+// for its PrerollDuration, so the others hold a complete refresh, which the worker finds.
+func (c *Channel) findJobPreroll(s *segment) []*segment {
+	preroll := c.findPreroll(s)
+	for sumDurations(preroll) > maxPrerollDuration {
+		preroll = preroll[1:]
+	}
+	return preroll
 }
 
 // continuesGOP reports whether s may refer to frames of previous. It does across a discontinuity
@@ -61,5 +72,6 @@ func (c *Channel) measurePreroll(source *Source) (duration time.Duration) {
 	for _, s := range c.findPreroll(previous) {
 		duration += s.Info.Duration
 	}
-	return duration + previous.Info.Duration
+	duration += previous.Info.Duration
+	return min(duration, cmp.Or(source.PrerollDuration, duration))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -52,6 +53,9 @@ type Source struct {
 	MustContinue bool `json:",omitempty"`
 	// NeedsPreroll is set if the segment cannot be decoded without earlier ones, which its sender can repeat. It is not stored.
 	NeedsPreroll bool `json:",omitempty"`
+	// PrerollDuration, if positive, is that of the earlier segments that decoding needs. It is less than their Info
+	// implies if an intra refresh spans several of them. It is not stored.
+	PrerollDuration time.Duration `json:",omitempty"`
 }
 
 // getArrivalRevision orders the broadcast that the source starts.

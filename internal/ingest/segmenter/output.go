@@ -28,6 +28,7 @@ type outputState struct {
 	format     media.Format
 	order      mpegts.OrderRestorer
 	dtsExcess  int64
+	preroll    prerollTracker
 
 	// audioConfig is the latest one that was output or inherited.
 	audioConfig mpegts.AudioConfig
@@ -144,6 +145,7 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
 		Info: info, Discontinuity: output.index > 0 && (first.followsJump || !isSameFormat(info.Format, output.format)),
 		KeyframeInterval: min(MaxKeyframeInterval, mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
+		PrerollDuration:  output.preroll.addSegment(pictures, info.Duration),
 		Silence:          mpegts.ConvertToDuration(audio.SilenceTicks),
 		AudioTrackCount:  s.audioTrackCount, DroppedAudioFrameCount: droppedCount, FollowsShortenedPause: s.hasShortenedPause,
 	}

@@ -42,6 +42,8 @@ type Segment struct {
 	Discontinuity bool
 	// KeyframeInterval is the length of the latest GOP, or of the unfinished one if that is longer.
 	KeyframeInterval time.Duration
+	// PrerollDuration is that of the earlier segments that must be decoded before this one.
+	PrerollDuration time.Duration
 	// DroppedAudioFrameCount counts frames whose timestamps overlapped earlier ones.
 	DroppedAudioFrameCount int
 	// FollowsShortenedPause is set once the audio during a long pause of the video has been cut.

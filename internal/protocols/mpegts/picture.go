@@ -46,8 +46,8 @@ func (p Picture) Precedes(other Picture) bool {
 	return p.hasOrder && other.hasOrder && p.order < other.order
 }
 
-// isRecovered reports whether a decoder that starts at the first picture is correct after the last.
-func isRecovered(pictures []Picture) bool {
+// IsRecovered reports whether a decoder that starts at the first picture is correct after the last.
+func IsRecovered(pictures []Picture) bool {
 	referenceCount := 0
 	for _, picture := range pictures {
 		if picture.isReference {

@@ -29,7 +29,7 @@ func CollectPreroll(segments [][]byte, first Frame) ([]Frame, error) {
 	}
 	for index, picture := range slices.Backward(pictures) {
 		frames[index].PTS = UnwrapTimestamp(frames[index].PTS, first.DTS)
-		if picture.IsRandomAccess() && (index == 0 || isRecovered(pictures[index:])) && hasParameterSet(frames[index]) {
+		if picture.IsRandomAccess() && (index == 0 || IsRecovered(pictures[index:])) && hasParameterSet(frames[index]) {
 			return frames[index:], nil
 		}
 	}

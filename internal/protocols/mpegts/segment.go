@@ -125,7 +125,7 @@ func DescribePictures(format media.Format, pictures []Picture) media.SegmentInfo
 	first := pictures[0]
 	return media.SegmentInfo{
 		Format: format, FrameCount: len(pictures),
-		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && isRecovered(pictures),
+		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && IsRecovered(pictures),
 		Keyframes: media.SelectKeyframes(len(pictures), func(index int) bool { return pictures[index].IsIDR }),
 	}
 }

@@ -67,6 +67,8 @@ type Segment struct {
 	EndsInGOP bool
 	// NeedsPreroll is set if Data cannot be decoded without the previous segment.
 	NeedsPreroll bool
+	// PrerollDuration, if positive, is that of the earlier segments that must be decoded before Data.
+	PrerollDuration time.Duration
 	// AudioTrackCount is the number of audio tracks in the input from which Data was cut.
 	AudioTrackCount int
 	// FollowsShortenedPause is set once the audio during a long pause of the input's video has been cut.
@@ -92,6 +94,7 @@ func (s Segment) encodeQuery() string {
 		setSeconds("exact_duration", s.Duration)
 	}
 	setSeconds("keyframe_interval", s.KeyframeInterval)
+	setSeconds("preroll_duration", s.PrerollDuration)
 	if s.Discontinuity {
 		query.Set("discontinuity", "true")
 	}

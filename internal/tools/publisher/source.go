@@ -23,6 +23,10 @@ const endTimeout = 3 * time.Second
 // maxClockDrift is the share by which a live input may be faster than real time, as 30 fps that are dated as 29.97.
 const maxClockDrift = 0.002
 
+// maxRepeatedDuration bounds the segments that are kept for publishLast. Only a series of intra refreshes
+// that each span segments reaches it.
+const maxRepeatedDuration = time.Minute
+
 // Source yields the segments of a broadcast, each with its Duration, and then io.EOF. A segment's
 // Data is valid until the next call.
 type Source interface {
@@ -85,6 +89,7 @@ func (s *pacedSource) ReadSegment() (Segment, error) {
 // publishAll uploads the segments of readSegment, whose Data must stay valid.
 func (p *Publisher) publishAll(ctx context.Context, readSegment func() (Segment, error)) error {
 	var gop []Segment
+	var gopDuration time.Duration
 	var shiftTicks int64
 	for {
 		segment, err := readSegment()
@@ -95,9 +100,10 @@ func (p *Publisher) publishAll(ctx context.Context, readSegment func() (Segment,
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case !segment.NeedsPreroll:
-			gop = nil
+		case !segment.NeedsPreroll || gopDuration > maxRepeatedDuration:
+			gop, gopDuration = nil, 0
 		}
+		gopDuration += segment.Duration
 		if shiftTicks != 0 {
 			mpegts.ShiftTimestamps(segment.Data, shiftTicks)
 		}

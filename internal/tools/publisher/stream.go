@@ -41,7 +41,7 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
 				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, FollowsShortenedPause: segment.FollowsShortenedPause,
-				NeedsPreroll: !segment.Info.IsDecodingStart(), mustContinue: findPrevious != nil && !source.hasSegment, startTicks: segment.Info.StartTicks,
+				NeedsPreroll: !segment.Info.IsDecodingStart(), PrerollDuration: segment.PrerollDuration, mustContinue: findPrevious != nil && !source.hasSegment, startTicks: segment.Info.StartTicks,
 			})
 			source.hasSegment = true
 			return nil
