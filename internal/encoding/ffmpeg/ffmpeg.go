@@ -30,6 +30,8 @@ type Encoder struct {
 	isReference bool
 	// usesIncreasingDTS selects the decoder input of version 0.3.0, for a verifier's own encode.
 	usesIncreasingDTS bool
+	// keepsOrderCounts only omits mpegts.UnwrapOrderCounts, as the first builds of version 0.3.1 did.
+	keepsOrderCounts bool
 }
 
 // New validates the options and proves with a short encode that they give right pictures on this machine.
@@ -104,6 +106,10 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	videos := make([][]mpegts.Frame, len(request.Outputs))
 	if frames.Count() == 0 {
 		return videos, nil
+	}
+	if e.usesIncreasingDTS || e.keepsOrderCounts {
+		original := *source
+		original.unwrappedFrames, source = nil, &original
 	}
 	line := source.newTimeline(frames, func(rank int) bool {
 		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })

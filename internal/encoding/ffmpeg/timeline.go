@@ -27,6 +27,8 @@ type track struct {
 	// presentation order, which are negative in the preroll.
 	frames []mpegts.Frame
 	ranks  []int
+	// unwrappedFrames is frames after mpegts.UnwrapOrderCounts, or nil if that changes none.
+	unwrappedFrames []mpegts.Frame
 	// presented is stream.Video in presentation order.
 	presented []mpegts.Frame
 	// stepTicks is the mean frame duration, so that rate control sees the true segment duration.
@@ -59,6 +61,9 @@ func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte
 		t.ranks, t.presented[rank] = append(t.ranks, t.firstRank+rank), stream.Video[index]
 	}
 	t.frames = append(t.frames, stream.Video...)
+	if unwrapped := slices.Clone(t.frames); mpegts.UnwrapOrderCounts(unwrapped, info.FrameRate) {
+		t.unwrappedFrames = unwrapped
+	}
 	return t, nil
 }
 
@@ -101,6 +106,9 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 	line.startTicks = int64(rankOffset+frames.Start) * line.stepTicks
 	for index, frame := range t.frames[start:end] {
 		rank := t.ranks[start+index]
+		if t.unwrappedFrames != nil {
+			frame = t.unwrappedFrames[start+index]
+		}
 		// The deinterlacer compares each frame with its neighbors.
 		if isUsed := rank >= frames.Start && (t.format.Interlaced || isNeeded(rank)); !isUsed && mpegts.IsDisposable(frame) {
 			continue

@@ -88,12 +88,18 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	case resultErr != nil:
 		return fmt.Errorf("%w: %w", encoder.ErrWrongPictures, resultErr)
 	case isFarOff:
-		// After lost frames, a worker of version 0.3.0 shifts the pictures, which is no fault of its machine.
-		reference.usesIncreasingDTS = true
-		if ownDifferences, err = reference.measureOwnResult(ctx, sample.Description, source, window.Start-frames.Start, expected); err != nil {
-			return fmt.Errorf("own result with increasing DTS: %w", err)
-		} else if findOwnDifference(ownMarginFrameCount) > ownDifference+maxDifference {
-			return errors.New("source is damaged: the decoder returns its pictures out of order")
+		// After lost frames, workers of earlier versions shift or omit pictures, which is no fault of their machines.
+		reference.keepsOrderCounts = true
+		dtsModes := []bool{true}
+		if source.unwrappedFrames != nil {
+			dtsModes = append(dtsModes, false)
+		}
+		for _, reference.usesIncreasingDTS = range dtsModes {
+			if ownDifferences, err = reference.measureOwnResult(ctx, sample.Description, source, window.Start-frames.Start, expected); err != nil {
+				return fmt.Errorf("own result with the decoder input of an earlier version: %w", err)
+			} else if findOwnDifference(ownMarginFrameCount) > ownDifference+maxDifference {
+				return errors.New("source is damaged: the decoder returns its pictures out of order")
+			}
 		}
 		return fmt.Errorf("%w: frames %d to %d differ from the source by %.1f levels, expected about %.1f",
 			encoder.ErrWrongPictures, window.Start, window.End-1, difference, ownDifference)

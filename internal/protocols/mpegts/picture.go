@@ -130,31 +130,38 @@ func (p *PictureParser) readSEI(picture *Picture, unit []byte) {
 	}
 }
 
-// readSliceHeader follows ITU-T H.264, 7.3.3 and 8.2.1. The order is unknown with pic_order_cnt_type 1.
-func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
-	const maxSliceType, maxLSBLength, idrOrderStep = 9, 16, 1 << 20
-	sps, reader := p.sps, bitReader{data: unit[1:]}
-	firstMacroblock := reader.readGolomb()
-	sliceType := reader.readGolomb()
-	if sliceType > maxSliceType {
-		return
-	}
-	picture.isBFrame = sliceType%5 == 1 // Table 7-6.
-	reader.readGolomb()                 // pic_parameter_set_id
+// readPictureID reads a slice header (ITU-T H.264, 7.3.3) up to the end of pic_order_cnt_lsb.
+func readPictureID(reader *bitReader, sps *h264.SPS, isIDR bool) (id pictureID, firstMacroblock, sliceType int) {
+	firstMacroblock, sliceType = reader.readGolomb(), reader.readGolomb()
+	reader.readGolomb() // pic_parameter_set_id
 	if sps.SeparateColourPlaneFlag {
 		reader.readBits(2)
 	}
-	field := fieldID{frameNumber: reader.readBits(int(sps.Log2MaxFrameNumMinus4) + 4)}
-	if field.isField = !sps.FrameMbsOnlyFlag && reader.readBits(1) == 1; field.isField {
-		field.isBottom = reader.readBits(1) == 1
+	id.exists, id.isIDR, id.frameNumber = true, isIDR, reader.readBits(int(sps.Log2MaxFrameNumMinus4)+4)
+	if id.isField = !sps.FrameMbsOnlyFlag && reader.readBits(1) == 1; id.isField {
+		id.isBottom = reader.readBits(1) == 1
 	}
-	id, lsbLength := pictureID{fieldID: field, exists: true, isIDR: picture.IsIDR, isReference: picture.isReference}, int(sps.Log2MaxPicOrderCntLsbMinus4)+4
-	if picture.IsIDR {
+	if isIDR {
 		id.idrID = reader.readGolomb()
 	}
 	if sps.PicOrderCntType == 0 {
-		id.lsb = reader.readBits(lsbLength)
+		id.lsb = reader.readBits(getLSBLength(sps))
 	}
+	return id, firstMacroblock, sliceType
+}
+
+func getLSBLength(sps *h264.SPS) int { return int(sps.Log2MaxPicOrderCntLsbMinus4) + 4 }
+
+// readSliceHeader follows ITU-T H.264, 8.2.1. The order is unknown with pic_order_cnt_type 1.
+func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
+	const maxSliceType, maxLSBLength, idrOrderStep = 9, 16, 1 << 20
+	sps, reader := p.sps, bitReader{data: unit[1:]}
+	id, firstMacroblock, sliceType := readPictureID(&reader, sps, picture.IsIDR)
+	if sliceType > maxSliceType {
+		return
+	}
+	picture.isBFrame, id.isReference = sliceType%5 == 1, picture.isReference // Table 7-6.
+	field, lsbLength := id.fieldID, getLSBLength(sps)
 	if picture.IsContinuation = firstMacroblock > 0 && id == p.previous; picture.IsContinuation {
 		return
 	}
