@@ -200,4 +200,3 @@ The observation itself stays unexplained. The simulated misses are no bug: the l
 - A worker that changes its server just around its quarantine may publish for about 2 s more.
 - With two of three disks full for 36 s, the healthy member led 44 recoveries, and the cluster took 31 s to count as repaired.
 - After a cut of 2 s between 48 workers and one server, all stayed on a single server.
-- Five numbered inputs with an SEI after the slices have two doubled timestamp steps in the source. All their pictures are right.

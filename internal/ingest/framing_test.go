@@ -158,3 +158,18 @@ func TestFramesThatShareAnRTMPMessageAreSeparated(t *testing.T) {
 		checkRenditions(t, server)
 	}
 }
+
+func TestSEIAtTheEndOfANumberedSegmentStaysWithItsFrame(t *testing.T) {
+	t.Parallel()
+	const sei = "\x00\x00\x01\x06\x05\x100123456789abcdef\x80"
+	input, server := encodeNoise(t, 10, 2, "-an -g 10"), startServer(t)
+	var segments [][]byte
+	for frames := range slices.Chunk(mpegtstest.ReadFrames(t, input).Video, 10) {
+		frames[9].Data = slices.Concat(frames[9].Data, []byte(sei))
+		segments = append(segments, mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(int64(len(segments)), false), Video: frames}))
+	}
+	uploadSegments(t, server, segments...)
+	output := slices.Concat(server.getSegments()...)
+	require.Contains(t, string(mpegtstest.ReadFrames(t, output).Video[9].Data), sei, "frame 9 ends inside its segment")
+	require.Equal(t, hashPictures(t, input), hashPictures(t, output))
+}

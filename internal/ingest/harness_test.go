@@ -149,13 +149,13 @@ func (b *backend) DescribeChannel(context.Context, channel.ID) (playlist.Descrip
 		return playlist.Description{}, nil
 	}
 	last := saved[len(saved)-1].Info
-	formats := map[int64]media.Format{}
+	formats, startTicks := map[int64]media.Format{}, map[int64]int64{}
 	for _, source := range saved {
-		formats[source.Index] = source.Info.Format
+		formats[source.Index], startTicks[source.Index] = source.Info.Format, source.Info.StartTicks
 	}
 	return playlist.Description{
-		EarlierFormats: formats,
-		Live:           true, Broadcast: saved[len(saved)-1].Broadcast,
+		EarlierFormats: formats, StartTicks: startTicks,
+		Live: true, Broadcast: saved[len(saved)-1].Broadcast,
 		Segments: make([]playlist.SegmentDescription, len(saved)), Format: last.Format, EndTicks: last.StartTicks + mpegts.ConvertToTicks(last.Duration),
 	}, nil
 }

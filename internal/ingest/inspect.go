@@ -20,6 +20,12 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 			return s.checkLimits(len(data), u.source.Info)
 		}
 		inspection, err := mpegts.InspectUpload(data, u.exactDuration)
+		listedGap, findErr := s.findListedGap(ctx, request.Channel, u, inspection.LeadingGap)
+		if findErr != nil {
+			return &statusError{getHTTPStatus(findErr), findErr}
+		} else if listedGap.FrameCount > 0 {
+			err = mpegts.ErrIrregular
+		}
 		var previousAudio mpegts.AudioConfig
 		if errors.Is(err, mpegts.ErrIrregular) || err == nil && inspection.Info.AudioCodec == "" {
 			var findErr error
@@ -31,7 +37,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (mpegts.AudioConfig{}) {
 			return newInputError(s.acceptInspection(u, len(data), inspection, err))
 		}
-		if repaired, err = mpegts.Repair(data, previousAudio, u.exactDuration); err != nil {
+		if repaired, err = mpegts.Repair(data, previousAudio, listedGap, u.exactDuration); err != nil {
 			return newInputError(err)
 		}
 		return mpegts.ErrIrregular

@@ -78,9 +78,35 @@ func TestVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
 	requireDurationBeforeGap(t, 2.05)
 }
 
+// Both tracks are cut at the PTS of the keyframes at 4 and 5 s. The first segment cannot tell these cases apart.
 func TestLongVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "segment duration", func(t *testing.T) { requireDurationBeforeGap(t, 1.5) })
+	const options = "-bf 2 -g 999 -force_key_frames 4,5"
+	for name, input := range map[string][]byte{
+		"capture gap":            encodeNoise(t, 30, 6, options+omitVideo(1.5, 3.99)),
+		"both tracks stall":      encodeNoise(t, 30, 6, options+" -pes_payload_size 0"+omitVideo(1.5, 3.99)+omitAudio(1.5, 4.1)),
+		"dropped encoded frames": dropEncodedFrames(t, encodeNoise(t, 30, 6, options), 1.51, 4.1, true),
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream, server := mpegtstest.ReadFrames(t, input), startServer(t)
+			var segments [][]byte
+			for index, frame := range slices.Backward(stream.Video) {
+				if frame.IsKeyframe {
+					audioIndex := min(index, 1) * slices.IndexFunc(stream.Audio, func(audio mpegts.Frame) bool { return audio.PTS >= frame.PTS })
+					segments = slices.Insert(segments, 0, mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, true), Video: stream.Video[index:], Audio: stream.Audio[audioIndex:]}))
+					stream.Video, stream.Audio = stream.Video[:index], stream.Audio[:audioIndex]
+				}
+			}
+			uploadSegments(t, server, segments...)
+			require.Regexp(t, "^200 ", server.request(t, "PUT", "arena/a/1", streamKey, "", segments[1]), "a late retry is recognized")
+			saved := server.getState().saved
+			for index, source := range saved[:2] {
+				require.InDelta(t, saved[index+1].Info.StartTicks-source.Info.StartTicks, mpegts.ConvertToTicks(source.Info.Duration), second/10, "duration of segment %d", index)
+			}
+			require.Zero(t, requireSameMedia(t, input, server))
+			requireOrderedRenditions(t, server)
+		})
+	}
 }
 
 // An encoder counts its GOP in frames, so pauses add to the keyframe interval.

@@ -54,6 +54,26 @@ func (s *Service) findAudioToContinue(ctx context.Context, id channel.ID, source
 	return mpegts.FindAudioConfig(description.Format), nil
 }
 
+// findListedGap returns gap if the previous segment lasts until its end, and otherwise zero. For a retry it
+// follows the saved segment, so that the repair yields the same bytes.
+func (s *Service) findListedGap(ctx context.Context, id channel.ID, u *upload, gap mpegts.LeadingGap) (mpegts.LeadingGap, error) {
+	const maxErrorTicks = mpegts.TicksPerSecond / 2
+	if gap.FrameCount == 0 || u.exactDuration > 0 || u.source.Index == 0 {
+		return mpegts.LeadingGap{}, nil
+	}
+	description, err := s.describeChannel(ctx, id)
+	startTicks, isKnown := description.StartTicks[u.source.Index]
+	if !isKnown {
+		_, isKnown = description.StartTicks[u.source.Index-1]
+		startTicks = description.EndTicks
+	}
+	errorTicks := mpegts.UnwrapTimestamp(startTicks-gap.EndTicks, 0)
+	if !isKnown || description.Broadcast != u.source.Broadcast || max(errorTicks, -errorTicks) > maxErrorTicks {
+		return mpegts.LeadingGap{}, err
+	}
+	return gap, err
+}
+
 // findPrevious is retried like a save, and its failure aborts the session.
 func (s *session) findPrevious() (previous segmenter.Previous, exists bool) {
 	s.isBlocked.Store(true)

@@ -17,6 +17,8 @@ type Description struct {
 	Format media.Format `json:"format"`
 	// EarlierFormats holds, by index, the formats of the segments of Broadcast that differ from Format.
 	EarlierFormats map[int64]media.Format `json:"earlier_formats,omitempty"`
+	// StartTicks holds, by index, the first DTS of the segments of Broadcast.
+	StartTicks map[int64]int64 `json:"start_ticks,omitempty"`
 	// FirstRevision is the arrival revision of Broadcast.
 	FirstRevision int64 `json:"first_revision,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
@@ -52,7 +54,11 @@ func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
 	description.EarlierFormats, description.FirstRevision = map[int64]media.Format{}, c.broadcast.firstRevision
+	description.StartTicks = map[int64]int64{}
 	for index, s := range c.segments {
+		if s.Broadcast == description.Broadcast {
+			description.StartTicks[s.Index] = s.Info.StartTicks
+		}
 		if s.Broadcast == description.Broadcast && s.Info.Format != description.Format {
 			description.EarlierFormats[s.Index] = s.Info.Format
 		}

@@ -1,11 +1,14 @@
 package mpegts
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // In a segment that another muxer has cut, audio may be offset from the video, and shorter, by these many ticks.
@@ -20,30 +23,58 @@ var ErrIrregular = errors.New("segment is irregular")
 // InspectUpload is Inspect for a segment that players are to get unchanged. It returns ErrIrregular for
 // stray bytes, PES packets that do not hold one frame each, timestamps that contradict the frames'
 // order, and audio that has gaps or changes its configuration. AudioTrackCount is set then too.
+// LeadingGap is also set with any error about the frames.
 func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error) {
 	collector := frameCollector{keepsOnlyHeaders: true}
 	if err := collector.collect(data); err != nil {
 		return Inspection{}, err
 	}
-	if hasChanged, err := collector.repair(AudioConfig{}, exactDuration); err != nil {
-		return Inspection{}, err
-	} else if hasChanged {
-		return Inspection{AudioTrackCount: collector.demuxer.audioTrackCount}, ErrIrregular
+	inspection, gap := Inspection{AudioTrackCount: collector.demuxer.audioTrackCount}, findLeadingGap(collector.stream.Video)
+	hasChanged, err := collector.repair(AudioConfig{}, exactDuration)
+	if err == nil && hasChanged {
+		err = ErrIrregular
+	} else if err == nil {
+		inspection, err = collector.inspect(exactDuration)
 	}
-	return collector.inspect(exactDuration)
+	inspection.LeadingGap = gap
+	return inspection, err
 }
 
 // Repair returns a segment as InspectUpload accepts it. previousAudio is the configuration of the
-// channel's previous segment, or zero; a segment without audio gets silence in it.
-func Repair(data []byte, previousAudio AudioConfig, exactDuration time.Duration) ([]byte, error) {
+// channel's previous segment, or zero; a segment without audio gets silence in it. listedGap is its
+// LeadingGap if the previous segment's duration includes that, and otherwise zero.
+func Repair(data []byte, previousAudio AudioConfig, listedGap LeadingGap, exactDuration time.Duration) ([]byte, error) {
 	collector := frameCollector{storage: make([]byte, 0, len(data))}
 	if err := collector.collect(data); err != nil {
 		return nil, err
 	}
+	listedGap.removeFrom(collector.stream.Video)
 	if _, err := collector.repair(previousAudio, exactDuration); err != nil {
 		return nil, err
 	}
+	if last := &collector.stream.Video[len(collector.stream.Video)-1]; collector.demuxer.video.endsWithSEI {
+		last.Data = moveTrailingSEI(last.Data)
+	}
 	return Mux(nil, collector.stream), nil
+}
+
+// moveTrailingSEI puts the SEI units that follow an access unit's last slice before its first. A player would start
+// the next segment's first frame at them, in a PES packet that has no timestamps left for that frame.
+func moveTrailingSEI(accessUnit []byte) []byte {
+	var leading, middle, trailing, trailingSEI [][]byte
+	for unit := range bytes.SplitSeq(accessUnit, shortStartCode) {
+		switch {
+		case len(unit) > 0 && IsSlice(h264.NALUType(unit[0]&0x1f)):
+			middle, trailing, trailingSEI = append(append(append(middle, trailing...), trailingSEI...), unit), nil, nil
+		case middle == nil:
+			leading = append(leading, unit)
+		case len(unit) > 0 && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI:
+			trailingSEI = append(trailingSEI, unit)
+		default:
+			trailing = append(trailing, unit)
+		}
+	}
+	return bytes.Join(slices.Concat(leading, trailingSEI, middle, trailing), shortStartCode)
 }
 
 func (c *frameCollector) repair(previousAudio AudioConfig, exactDuration time.Duration) (hasChanged bool, err error) {
@@ -55,7 +86,7 @@ func (c *frameCollector) repair(previousAudio AudioConfig, exactDuration time.Du
 		return false, err
 	}
 	hasNewAudio, err := c.repairAudio(previousAudio, exactDuration)
-	return hasNewVideo || hasNewAudio || c.hasIrregularPTS || c.demuxer.hasJunk || c.demuxer.video.isUnaligned, err
+	return hasNewVideo || hasNewAudio || c.hasIrregularPTS || c.demuxer.hasJunk || c.demuxer.video.isUnaligned || c.demuxer.video.endsWithSEI, err
 }
 
 func (c *frameCollector) repairVideo() (hasChanged bool, err error) {

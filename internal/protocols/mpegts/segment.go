@@ -46,6 +46,7 @@ type Inspection struct {
 	KeyframeInterval time.Duration
 	// AudioTrackCount includes the tracks that are not read.
 	AudioTrackCount int
+	LeadingGap      LeadingGap // Set by InspectUpload.
 }
 
 // Inspect is Probe with more detail. A segment does not say how long its last frame lasts; that is

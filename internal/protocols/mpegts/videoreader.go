@@ -36,6 +36,8 @@ type videoReader struct {
 	isUnaligned bool
 	// startsInsideFrame is set if data precedes the track's first NAL unit.
 	startsInsideFrame bool
+	// endsWithSEI is set if an SEI follows the track's last slice.
+	endsWithSEI bool
 }
 
 type packetStart struct {
@@ -158,6 +160,11 @@ func (r *videoReader) discard(size int) {
 func (r *videoReader) flush() error {
 	if err := cmp.Or(r.scan(), r.pes.checkEnd()); err != nil || !r.hasSlice {
 		return err
+	}
+	if r.nextOffset > 0 {
+		for unitType := range IterateHeaders(r.data[r.nextOffset:]) {
+			r.endsWithSEI = r.endsWithSEI || unitType == h264.NALUTypeSEI
+		}
 	}
 	return r.emitFrame(len(r.data))
 }
