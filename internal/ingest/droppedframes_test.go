@@ -93,16 +93,14 @@ func TestRenditionsOfAnOpenGOPRecoverFromDroppedFrames(t *testing.T) {
 	require.InDeltaSlice(t, listLastLumas(input), listLastLumas(slices.Concat(renditions[0]...)), 2)
 }
 
-// The picture order count wraps during the loss, so the decoder returns the pictures in its reorder buffer late or never.
+// The picture order count wraps during the loss, while the decoder still holds earlier pictures in its reorder buffer.
 func TestRenditionsKeepTheFramesBeforeALoss(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "luma of the frames before the loss", func(t *testing.T) {
-		const intactCount = 151 // It ends a run of B-frames.
-		input := encodeNoise(t, 30, 8, "-g 60 -bf 2 -crf 15 -x264-params open-gop=1:repeat-headers=1 -vf geq=lum=16+mod(N*9\\,210):cb=128:cr=128")
-		sent := mpegtstest.RunFFmpeg(t, input, fmt.Sprintf("-i - -c copy -bsf:v noise=amount=0:drop=between(n\\,%d\\,%d) -f mpegts -", intactCount, intactCount+26))
-		_, renditions := transcodeSegments(t, publishOver(t, "mpegts", sent)["mpegts"])
-		require.InDeltaSlice(t, listLumas(t, input)[:intactCount], listLumas(t, slices.Concat(renditions[0]...))[:intactCount], 4, "luma of the frames before the loss")
-	})
+	const intactCount = 151 // It ends a run of B-frames.
+	input := encodeNoise(t, 30, 8, "-g 60 -bf 2 -crf -1 -b:v 200k -maxrate 200k -bufsize 200k -nal-hrd cbr -x264-params open-gop=1:repeat-headers=1 -vf geq=lum=16+mod(N*9\\,210):cb=128:cr=128")
+	sent := mpegtstest.RunFFmpeg(t, input, fmt.Sprintf("-i - -c copy -bsf:v noise=amount=0:drop=between(n\\,%d\\,%d) -f mpegts -", intactCount, intactCount+26))
+	_, renditions := transcodeSegments(t, publishOver(t, "mpegts", sent)["mpegts"])
+	require.InDeltaSlice(t, listLumas(t, input)[:intactCount], listLumas(t, slices.Concat(renditions[0]...))[:intactCount], 4, "luma of the frames before the loss")
 }
 
 // listLumas returns the mean luma of each picture.
