@@ -3,7 +3,7 @@
 - **Found by** a comparison of releases on seeded streams, by a model. Version 0.3.0 had it too.
 - **Symptom.** A video gap of over 4 s lost all of its sound if over 1 s of that was missing.
 - **Cause.** Only a gap with continuous audio counted as [a pause](bug-video-pause.md).
-- **Fix.** It also counts if over 0.5 s of audio plays in its first 4 s, and the audio's steps go forward and stay inside the gap.
+- **Fix.** It also counts if over 0.5 s of audio plays in its first 4 s, and the audio's steps go forward and end within 1 s after the gap.
 - **Cost.** Seconds lost or out of sync in 400 simulated streams each, including what a pause loses after 4 s:
 
   | Pause and dropout | 0.3.0 | Before | After | Streams that got worse |

@@ -26,9 +26,29 @@ The segmenters of four commits got the same simulated streams, 400 of each kind,
 | A jump inside a loss | 400 | 331 | 172 | 172 | 3 |
 | A jump while a track is delayed | 400 | 69 | 155 | 157 | 118 |
 
-The last row is [open](bug-one-track-jump.md#still-open).
+The last row has [a later fix](bug-jump-during-latency-change.md).
+
+## Sudden changes
+
+- **Found by** that comparison. Over RTMP, video that became 0.85 s late inside an audio loss of 1.6 s left the sound that much early. So did video that returned 0.5 s late from a pause with a dropout.
+- **Cause.** A step that arrived a third of its length early counted as a jump. So did a dropout in a pause, if the audio then led by over 0.25 s.
+- **Fix.** A change of the skew up to 1 s must equal a step that took no time, or two thirds of the steps' sum. The audio may lead by 1 s after a pause.
+- **Cost.** A jump of up to 1 s inside a loss or pause has the same order of arrival, and is missed more often. Valid timestamps take precedence.
+- **Test.** `TestSuddenLatencyChangeInALongLossMovesNoAudio`, `TestVideoThatReturnsLateFromAPauseWithADropoutStaysInSync`.
+
+Seconds lost or out of sync in 400 streams of each kind, with seeds that were not used for tuning:
+
+| Kind | Valid | 0.3.0 | Before | After | Streams that got worse |
+| --- | --- | --- | --- | --- | --- |
+| Sudden delay, losses | Yes | 506 | 332 | 143 | 0 |
+| Sudden delay, pause with a dropout | Yes | 2,647 | 1,981 | 892 | 0 |
+| Delay of up to 2.8 s within 3 s, losses | Yes | 1,009 | 101 | 85 | 1, from 14 to 15 s |
+| A jump inside a loss | No | 7,584 | 2,199 | 2,746 | 24 |
+| A jump in a pause with a dropout | No | 5,140 | 3,172 | 3,330 | 9 |
+
+Ignoring every small jump near a loss was tried too. It saved 2 more valid streams of 400, missed 42 more jumps, and failed `TestRandomPublishersStayInSync`.
 
 ## Still open
 
-If the latency changes suddenly during the loss or during a still period, if losses of both tracks overlap in part, or if a group of audio hides the loss, the frames can arrive in the order of a jump.
-The sound is then moved until the latency ends (`TestLossAtASuddenLatencyChangeMovesNoAudio`). Only the time of arrival could tell the two apart, and the segmenter has no clock.
+If the latency changes suddenly by about the length of the loss or during a still period, if losses of both tracks overlap in part, or if a group of audio hides the loss, the frames can arrive in the order of a jump.
+The sound is then moved until the latency ends (`TestLossAtASuddenLatencyChangeMovesNoAudio`). A wall clock would not settle it: a sender that stalls, and dates one track by the clock and the other by counting, sends the same bytes at the same times, and needs the correction.

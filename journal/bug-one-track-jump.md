@@ -19,4 +19,4 @@ all the samples for its video (`TestSoundAndPictureStayTogether`).
 | The publisher's muxer sorts by timestamp | A forward jump gives the same bytes at the same times as lost frames, so any correction would damage a valid stream. FFmpeg clamps a backward jump, as it does the overlap of concatenated files, where the timestamps are right. | `TestSortedJumpIsRealigned` |
 | A jump up to 1 s in a numbered segment, or up to 2 s between two | Muxers group audio by 0.4 s, so a segment's tracks differ that much anyway, and a false refusal ends a broadcast. | `TestSmallJumpInANumberedSegmentIsRefused` |
 | A jump in a stream with still periods: 9, 9 and 13 of 500 new seeds in three of the cases | The order of arrival is exact only between evenly spaced frames. | `TestJumpDuringAStillScreenIsRealigned` |
-| A jump that is smaller than an earlier change of the latency, and points the other way | A sender that drops a part of its backlog sends the same, and so does a drifting clock that steps back. Version 0.3.0 realigned more of these jumps, and damaged those streams. | `TestJumpOfADelayedTrackIsRealigned` |
+| A jump of up to 1 s near [a change of the latency](bug-jump-during-latency-change.md): a forward one, or a backward one that just cancels that change | A sender that drops a part of its backlog sends the same, and so do a drifting clock that steps back and a delay that ends. Version 0.3.0 realigned more of these jumps, and damaged those streams. | `TestJumpOfADelayedTrackIsRealigned` |

@@ -33,6 +33,8 @@ type alignment struct {
 	usual skewRange
 	// uncorrected is usual as of the latest window without a correction.
 	uncorrected skewRange
+	// certainCorrection is the latest correction that has exactly undone a backward step, which no latency explains.
+	certainCorrection int64
 }
 
 // openSteps describes the steps that no window has decided yet.
@@ -43,6 +45,10 @@ type openSteps struct {
 	netStep int64
 	// netEarlyStep is that sum over the steps that may have arrived sooner than after lost frames.
 	netEarlyStep int64
+	// netInstantStep is that sum over the steps during which the other track has advanced no further than usual.
+	// instantSteps holds the first of them.
+	netInstantStep int64
+	instantSteps   []int64
 	// hasEarlyStep is set if one has arrived so much sooner that no group of audio frames explains it.
 	hasEarlyStep bool
 	// hasStillPeriod is set by consecutive gaps in the video, which blur the times of arrival. Those around
@@ -61,6 +67,11 @@ func (a *alignment) insertAlternatives(index int, corrections ...int64) {
 func (a *alignment) recordStep(sign, step, elapsedTicks int64, clock *videoClock) {
 	a.netStep, a.hasBackwardStep = a.netStep+sign*step, a.hasBackwardStep || step < 0
 	usualTicks := a.usual.groupTicks + 2*clock.frameTicks + maxJitter/2
+	if elapsedTicks <= usualTicks-maxJitter/4 {
+		if a.netInstantStep += sign * step; len(a.instantSteps) < maxAlternativeCount {
+			a.instantSteps = append(a.instantSteps, sign*step)
+		}
+	}
 	isEarly := elapsedTicks <= max(step*2/3-usualTicks, step-maxAudioWait)
 	if step >= minJumpTicks && (isEarly || elapsedTicks <= usualTicks) {
 		a.netEarlyStep, a.hasEarlyStep = a.netEarlyStep+sign*step, a.hasEarlyStep || isEarly
@@ -173,15 +184,47 @@ func (a *audioTrack) confirmCorrection(clock *videoClock) {
 	} else if len(a.alternatives) > 0 { // A jump may coincide with a loss of frames.
 		maxError = 2 * maxJitter
 	}
-	a.correction = a.chooseCorrection(peak, peak-tolerance, peak+tolerance, maxError-tolerance)
+	if a.isExactJump(peak+a.confirmed, tolerance) {
+		if a.correction = a.confirmed - a.netStep; getDistance(a.correction, 0) <= tolerance {
+			a.correction = 0
+		} else if a.hasBackwardStep && getDistance(a.netStep, 0) > a.usual.groupTicks { // A burst may step back by a group.
+			a.certainCorrection = a.correction
+		}
+	} else {
+		a.correction = a.chooseCorrection(peak, peak-tolerance, peak+tolerance, maxError-tolerance)
+	}
 	// A latency that was taken for a jump may end too slowly for any one window to be unusual.
-	if a.correction != 0 && a.uncorrected.isMeasured && a.uncorrected.getError(peak, peak) <= maxJitter/4 {
+	if a.mayEndCorrection(peak, a.correction) && a.uncorrected.isMeasured && a.uncorrected.getError(peak, peak) <= maxJitter/4 {
 		a.correction, a.usual = 0, a.uncorrected
 	}
 	a.confirmed, a.offset, a.openSteps = a.correction, clock.offset+a.correction, openSteps{}
-	if a.usual.addPeak(peak+a.correction, a.peak.spread, tolerance); a.correction == 0 {
+	if a.usual.addPeak(peak+a.correction, a.peak.spread, -3*clock.frameTicks/2, tolerance); a.correction == 0 {
 		a.uncorrected = a.usual
 	}
+}
+
+// mayEndCorrection reports whether correction may have been a latency that has ended: the uncorrected peak is
+// nearer to the first one without it.
+func (a *alignment) mayEndCorrection(peak, correction int64) bool {
+	return correction != a.certainCorrection && getDistance(peak, a.usual.first) < getDistance(peak+correction, a.usual.first)
+}
+
+// isExactJump reports whether the open steps took no time, and explain the change from the latest peak to skew
+// better than no jump does. They are then undone exactly, and the rest of that change is latency.
+func (a *alignment) isExactJump(skew, tolerance int64) bool {
+	if !a.usual.isMeasured || a.netInstantStep != a.netStep || a.hasStillPeriod || !a.hasEarlyStep && !a.hasBackwardStep || getDistance(a.netStep, 0) < minJumpTicks {
+		return false
+	}
+	// A dropped backlog restores any earlier skew, and a clock that steps back restores the one before its drift.
+	margin := tolerance + a.usual.changeTicks
+	if a.usual.getError(skew-margin, skew+margin) == 0 && (!a.hasBackwardStep || a.usual.isOrigin(skew, tolerance)) {
+		return false
+	}
+	// A short loss also takes no time if the other track is held back for longer, so only a close match counts then.
+	if margin += a.usual.changeTicks; a.hasBackwardStep || getDistance(a.netStep, 0) > maxAudioWait {
+		margin = maxAudioWait
+	}
+	return getDistance(skew-a.netStep, a.usual.latest) < min(margin, getDistance(skew, a.usual.latest))
 }
 
 // chooseCorrection takes the uncorrected skew, which was measured as peak and is between low and high.
@@ -189,6 +232,9 @@ func (a *audioTrack) confirmCorrection(clock *videoClock) {
 // that undoes a step. Without any, an error up to maxError counts as a new latency of the publisher.
 func (a *alignment) chooseCorrection(peak, low, high, maxError int64) int64 {
 	candidates, isLatency := []int64{a.confirmed, 0}, a.isLatencyChange(low+a.confirmed, high+a.confirmed)
+	if len(a.alternatives) == 0 && a.usual.isMeasured && a.usual.getError(low+a.confirmed, high+a.confirmed) <= maxError && !a.mayEndCorrection(peak, a.confirmed) {
+		return a.confirmed
+	}
 	if !isLatency {
 		candidates = append(append(append(candidates, a.correction), a.alternatives...), a.confirmed-a.netStep)
 	}
@@ -227,7 +273,11 @@ func (a *alignment) isLatencyChange(low, high int64) bool {
 	if mayBeJump && max(low, -high) > maxAudioWait { // No latency changes so fast.
 		return false
 	}
-	return a.usual.isChanging || !mayBeJump && !a.hasStillPeriod
+	// Steps that took over a third of their time count as a loss during which the latency has changed.
+	equalsChange := func(step int64) bool { return explainsChange(step, step) }
+	mayBeJump = mayBeJump && (equalsChange(a.netInstantStep) || slices.ContainsFunc(a.instantSteps, equalsChange) ||
+		a.netEarlyStep == a.netStep && explainsChange(a.netStep*2/3, a.netStep))
+	return a.usual.changeTicks > 0 || !mayBeJump && !a.hasStillPeriod
 }
 
 // getRun returns the unmapped frames up to the next step.

@@ -121,9 +121,9 @@ func (a *audioTrack) continuesUntil(clock *videoClock, time int64) bool {
 }
 
 // hasDropoutInPause reports whether the audio has played during the first maxFrameGap of a video gap that ends at endTime,
-// and has only steps that lost frames explain: they go forward, and stay inside that gap.
+// and has only steps that lost frames explain: they go forward, and stay inside that gap but for a new latency.
 func (a *audioTrack) hasDropoutInPause(clock *videoClock, endTime int64) bool {
-	if !a.usual.isMeasured || a.offset != clock.offset+a.confirmed || a.inputEnd+a.offset-a.getUsualLead() > endTime+maxEvenStep {
+	if !a.usual.isMeasured || a.offset != clock.offset+a.confirmed || a.inputEnd+a.offset-a.getUsualLead() > endTime+maxAudioWait {
 		return false
 	}
 	var playedTicks int64

@@ -111,6 +111,38 @@ func TestTwoCloseJumpsOfTheVideoAreRealigned(t *testing.T) {
 	assert.Zero(t, measureSyncError(t, frames))
 }
 
+// No dropped backlog explains these jumps, so each is undone exactly, and stays so while the latency rises and falls.
+func TestJumpDuringALatencyChangeIsRealigned(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		delayedTrack, jumpingTrack int
+		start, step                int64 // start is relative to the start of the latency.
+	}{
+		"forward, latency rises":     {videoTrack, audioTrack, second, 2 * second},
+		"backward, latency rises":    {audioTrack, videoTrack, 2 * second, -2 * second},
+		"backward, within latency":   {videoTrack, audioTrack, 5 * second, -second / 3},
+		"backward, before latency":   {videoTrack, audioTrack, -3 * second, -second / 2},
+		"forward, latency has risen": {videoTrack, audioTrack, 5 * second, second / 2},
+	} {
+		frames := latencyChange{4 * second / 5, 3 * second, 10 * second}.applyTo(newStalledModel(30, 0, false, false), c.delayedTrack, videoTrack, 0, 0)
+		for index, frame := range frames {
+			if frame.isIn(c.jumpingTrack) && frame.captureTime >= faultTicks+c.start {
+				frames[index].step = c.step
+			}
+		}
+		assert.Zero(t, measureSyncError(t, frames), name)
+	}
+}
+
+// The latency rises by half of the loss, so the gap takes only the other half to arrive.
+func TestSuddenLatencyChangeInALongLossMovesNoAudio(t *testing.T) {
+	t.Parallel()
+	for _, tracks := range [][2]int{{videoTrack, audioTrack}, {audioTrack, videoTrack}} {
+		frames := latencyChange{4 * second / 5, 1, 5 * second}.applyTo(newStalledModel(60, 0, false, false), tracks[0], tracks[1], faultTicks-second/2, 17*second/10)
+		checkStalledStream(t, frames, 0, fmt.Sprint("tracks ", tracks))
+	}
+}
+
 // A sender that drops a part of its backlog sends the same timestamps in the same order.
 func TestJumpOfADelayedTrackIsRealigned(t *testing.T) {
 	t.Parallel()
@@ -165,6 +197,34 @@ func TestDroppedVideoBacklogKeepsItsAudio(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
 		checkDroppedBacklog(t, seed)
 	}
+}
+
+// The track is 0.5 s late from the start, so no earlier window has the skew that follows the drop.
+func checkDroppedInitialBacklog(t *testing.T, backlog int64) {
+	const initialDelay = second / 2
+	for _, track := range []int{audioTrack, videoTrack} {
+		frames := newStalledModel(30, 0, false, false)
+		for index, frame := range frames {
+			if frame.isIn(track) && frame.captureTime < faultTicks {
+				frames[index].sendTime += min(backlog, initialDelay+frame.captureTime/10)
+			}
+		}
+		frames = slices.DeleteFunc(frames, func(f modelFrame) bool {
+			return f.isIn(track) && f.captureTime >= faultTicks && f.captureTime < faultTicks+backlog
+		})
+		checkStalledStream(t, frames, 0, fmt.Sprint("track ", track))
+	}
+}
+
+func TestDroppedBacklogThatPrecedesTheStreamMovesNoAudio(t *testing.T) {
+	t.Parallel()
+	checkDroppedInitialBacklog(t, 3*second/2)
+}
+
+// A forward jump of a track with a constant latency has the same timestamps in the same order.
+func TestDroppedConstantBacklogMovesNoAudio(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "[1-9][0-9]* audio frames are out of sync", func(t *testing.T) { checkDroppedInitialBacklog(t, second/2) })
 }
 
 // These seeds send their audio in groups, and about 1 s late.

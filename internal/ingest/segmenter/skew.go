@@ -44,20 +44,35 @@ func (m *skewMeter) addVideoFrame(now, audioEnd int64) (peak skewPeak) {
 // It forgets none: timestamps that drift and then step back are right again, and so is a sender that
 // drops its backlog.
 type skewRange struct {
-	low, high, latest int64
+	low, high, first, latest int64
 	// groupTicks is the lowest spread of a window: how much audio the publisher sends at once.
 	groupTicks int64
-	isChanging bool // The two latest peaks differ.
-	isMeasured bool // Otherwise the values are estimated from the first frames.
+	// changeTicks is the distance between the two latest peaks, or 0 if they agree.
+	changeTicks int64
+	isMeasured  bool // Otherwise the values are estimated from the first frames.
 }
 
-func (r *skewRange) addPeak(skew, spread, tolerance int64) {
-	r.isChanging = r.isMeasured && getDistance(skew, r.latest) > tolerance
+// addPeak adds skew. sortedSkew is the peak of tracks that are sent in the order of their timestamps.
+func (r *skewRange) addPeak(skew, spread, sortedSkew, tolerance int64) {
+	if r.changeTicks = getDistance(skew, r.latest); !r.isMeasured || r.changeTicks <= tolerance {
+		r.changeTicks = 0
+	}
 	if !r.isMeasured {
-		r.low, r.high, r.groupTicks, r.isMeasured = skew, skew, spread, true
+		r.low, r.high, r.first, r.groupTicks, r.isMeasured = skew, skew, skew, spread, true
 	}
 	r.low, r.high, r.latest, r.groupTicks = min(r.low, skew), max(r.high, skew), skew, min(r.groupTicks, spread)
+	// A backlog that grows may have begun before the first peak.
+	if skew > r.first+tolerance {
+		r.low = min(r.low, sortedSkew)
+	} else if skew < r.first-tolerance {
+		r.high = max(r.high, sortedSkew)
+	}
 }
 
 // getError returns the distance between the range and a skew that is between low and high.
 func (r *skewRange) getError(low, high int64) int64 { return max(0, r.low-high, low-r.high) }
+
+// isOrigin reports whether a drift may have started at skew: at the first peak, or at an end of the range.
+func (r *skewRange) isOrigin(skew, tolerance int64) bool {
+	return min(getDistance(skew, r.first), skew-r.low, r.high-skew) <= tolerance
+}

@@ -128,6 +128,18 @@ func TestAudioThatReturnsDuringALongPauseIsKept(t *testing.T) {
 	}
 }
 
+func TestVideoThatReturnsLateFromAPauseWithADropoutStaysInSync(t *testing.T) {
+	t.Parallel()
+	const gapTicks, latency = 5 * second, second / 2
+	frames := dropAudio(newStalledModel(30, 0, false, false, [2]int64{faultTicks, faultTicks + gapTicks}), faultTicks+second, faultTicks+second+latency)
+	for index, frame := range frames {
+		if !frame.isAudio && frame.captureTime > faultTicks {
+			frames[index].sendTime += latency
+		}
+	}
+	checkStalledStream(t, frames, gapTicks-39*second/10, "late video")
+}
+
 // Arrival times cannot tell the jump from the dropout, and a new latency changes the skew as much.
 func TestAudioJumpInALongPauseWithADropoutIsRealigned(t *testing.T) {
 	t.Parallel()
