@@ -103,6 +103,8 @@ type segment struct {
 	savedAt time.Duration
 	// savedAtError is by how much a successor's savedAt may be too early.
 	savedAtError time.Duration
+	// isSourceReleased is set once this owner has reached sourceHold after savedAt. It is not stored.
+	isSourceReleased bool
 }
 
 // NewChannel returns a channel without history.

@@ -34,6 +34,10 @@ const (
 	maxStartHold = startDuration - media.TargetDuration + media.TargetDuration/16
 	// maxEntryHold applies while only the last of startEntryCount entries is missing. It allows for the longest segments.
 	maxEntryHold = maxStartHold + (startEntryCount-1)*(media.MaxSegmentDuration-media.TargetDuration)
+	// minLongAbsence can empty the buffer of a player that started startDuration behind, and needs 1 s to load a segment.
+	minLongAbsence = startDuration - media.TargetDuration - time.Second
+	// sourceHold lets a player switch from the source to a late rendition, and leaves 1 s of the promised 8 s.
+	sourceHold = 7 * time.Second
 )
 
 // GetFileName returns the last path element of a media playlist in this view.
@@ -100,29 +104,50 @@ func (c *Channel) IsReady(rendition int, view View) bool {
 	}
 	position := c.GetPosition(rendition, view)
 	entryCount := position.NextSequence - position.FirstSequence
-	// After a reconnect the source is not held: its blocking reloads have already waited longest, and would time out.
-	isHeld := isStarting || (c.isHeld && rendition != SourceIndex && position.NextSequence > c.heldSequence)
+	followsRenditions := rendition != SourceIndex || view > ViewFilled
+	isHeld := isStarting || (c.isHeld && position.NextSequence > c.heldSequence && (followsRenditions || c.isSourceHeld()))
 	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
 	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
 	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence
 	return !isHeld && hasStartBuffer && !isEntryLate
 }
 
+// isSourceHeld reports whether the hold after a reconnect includes the source. After a short absence
+// its viewers still have a buffer, and a hold would make their blocking reloads time out.
+func (c *Channel) isSourceHeld() bool {
+	held := c.findSegment(c.heldSequence)
+	return held != nil && !held.isSourceReleased && c.followsLongAbsence(held)
+}
+
+func (c *Channel) followsLongAbsence(s *segment) bool {
+	previous := c.findSegment(s.sequence - 1)
+	return previous != nil && s.savedAt-s.Info.Duration-(previous.savedAt+previous.savedAtError) >= minLongAbsence
+}
+
 // proposeRelease ends the hold of a broadcast's first segment. A new window is held until
-// it has startDuration. After a reconnect, the hold lasts until the deadline.
+// it has startDuration. After a reconnect, the hold lasts until the deadline. After a long absence it is
+// a player's whole buffer, so it lasts one segment longer: a player that polls can see a gap that much later.
 func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
 	if !c.isHeld {
 		return records
 	}
 	if held := c.findSegment(c.heldSequence); held != nil {
-		releaseAt := c.getDeadline(held)
-		if c.heldSequence == c.firstSequence {
+		if c.isSourceHeld() && c.hasReached(held.savedAt+sourceHold, now) {
+			held.isSourceReleased = true
+			if len(records) == 0 || records[len(records)-1].Channel != c.id { // Only a record wakes the waiting requests.
+				records = append(records, Record{Kind: KindDue, Channel: c.id, Sequence: c.nextDueSequence})
+			}
+		}
+		releaseAt, maxHeldDuration := c.getDeadline(held), startDuration
+		if c.followsLongAbsence(held) {
+			releaseAt, maxHeldDuration = releaseAt+media.MaxSegmentDuration, startDuration+media.TargetDuration
+		} else if c.heldSequence == c.firstSequence {
 			releaseAt = held.savedAt + maxStartHold
 			if len(c.segments) == startEntryCount-1 {
 				releaseAt = held.savedAt + maxEntryHold
 			}
 		}
-		if sumDurations(c.segments[c.heldSequence-c.firstSequence:]) < startDuration && !c.hasReached(releaseAt, now) {
+		if sumDurations(c.segments[c.heldSequence-c.firstSequence:]) < maxHeldDuration && !c.hasReached(releaseAt, now) {
 			return records
 		}
 	}

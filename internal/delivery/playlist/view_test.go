@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // broadcastSegments saves count segments in real time, each with a prompt result in the lowest rendition.
@@ -135,21 +133,54 @@ func TestRenditionResumesAtTheDeadlineAfterAReconnect(t *testing.T) {
 
 // The viewer's buffer is empty, so playback resumes as soon as the first new entry is served.
 func TestViewerOfTheSourceHasAReserveAfterALongReconnect(t *testing.T) {
-	knownbug.ExpectFailure(t, "the buffer is empty", func(t *testing.T) {
-		const segmentDuration, jitter = 4 * time.Second, 200 * time.Millisecond
+	const segmentDuration, jitter = 4 * time.Second, 200 * time.Millisecond
+	o := newOwner(t)
+	o.broadcastSegments("a", 3)
+	o.advance(18 * time.Second)
+	o.save(o.newSource("b", 0), 1)
+	var played time.Duration
+	for elapsed := time.Duration(0); elapsed < segmentDuration+jitter; elapsed += commitInterval {
+		if o.IsReady(SourceIndex, ViewFilled) {
+			played += commitInterval
+		}
+		o.advance(commitInterval)
+	}
+	require.LessOrEqual(t, played, segmentDuration, "the buffer is empty before the second segment")
+}
+
+func TestResumeTimesAfterAReconnect(t *testing.T) {
+	type resumeTimes struct{ source, rendition, alignedSource time.Duration }
+	for absence, expected := range map[time.Duration]resumeTimes{
+		6500 * time.Millisecond: {0, testTiming.ResultTimeout, testTiming.ResultTimeout},
+		7500 * time.Millisecond: {7 * time.Second, 10 * time.Second, 10 * time.Second},
+		18 * time.Second:        {7 * time.Second, 10 * time.Second, 10 * time.Second},
+	} {
 		o := newOwner(t)
 		o.broadcastSegments("a", 3)
-		o.advance(18 * time.Second)
-		o.save(o.newSource("b", 0), 1)
-		var played time.Duration
-		for elapsed := time.Duration(0); elapsed < segmentDuration+jitter; elapsed += commitInterval {
-			if o.IsReady(SourceIndex, ViewFilled) {
-				played += commitInterval
+		o.advance(absence)
+		var actual resumeTimes
+		var elapsed time.Duration
+		updateResumeTime := func(resumeTime *time.Duration, rendition int, view View) {
+			if !o.IsReady(rendition, view) {
+				*resumeTime = elapsed
 			}
-			o.advance(commitInterval)
 		}
-		require.LessOrEqual(t, played, segmentDuration, "the buffer is empty before the second segment")
-	})
+		for index := range int64(3) {
+			o.save(o.newSource("b", index), 1)
+			require.NoError(t, o.deliver(3+index, 0))
+			for range 4 * time.Second / commitInterval {
+				elapsed += commitInterval
+				updateResumeTime(&actual.source, SourceIndex, ViewFilled)
+				updateResumeTime(&actual.rendition, 0, ViewFilled)
+				updateResumeTime(&actual.alignedSource, SourceIndex, ViewAligned)
+				require.True(t, o.IsReady(SourceIndex, ViewGaps) && o.IsReady(MultivariantIndex, ViewFilled))
+				require.Equal(t, 4+index, o.GetPosition(SourceIndex, ViewFilled).NextSequence)
+				o.advance(commitInterval)
+			}
+		}
+		require.InDeltaSlice(t, []time.Duration{expected.source, expected.rendition, expected.alignedSource},
+			[]time.Duration{actual.source, actual.rendition, actual.alignedSource}, float64(commitInterval), "absence %v: %v", absence, actual)
+	}
 }
 
 func TestAlignedViewsEndWithTheSlowestRendition(t *testing.T) {
