@@ -15,9 +15,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
-// requireShortDTSSteps drops three frames after the given second, and applies the rule of mpegts.LimitDTSSteps across segments.
-func requireShortDTSSteps(t *testing.T, dropSeconds float64) {
-	server := publishOver(t, "mpegts", encodeNoise(t, 30, 6, "-g 999 -force_key_frames 4"+omitVideo(dropSeconds, dropSeconds+0.1)))["mpegts"]
+// requireShortDTSSteps drops droppedCount frames after the given second, and applies the rule of mpegts.LimitDTSSteps across segments.
+func requireShortDTSSteps(t *testing.T, dropSeconds float64, droppedCount int) {
+	server := publishOver(t, "mpegts", encodeNoise(t, 30, 6, "-g 999 -force_key_frames 4"+omitVideo(dropSeconds, dropSeconds+float64(droppedCount)/30)))["mpegts"]
 	video := mpegtstest.ReadFrames(t, slices.Concat(server.getSegments()...)).Video
 	ranks := mpegts.RankByPTS(video)
 	for index, frame := range video[:len(video)-1] {
@@ -29,12 +29,20 @@ func requireShortDTSSteps(t *testing.T, dropSeconds float64) {
 
 func TestFramesDroppedInsideASegmentLeaveNoLongDTSStep(t *testing.T) {
 	t.Parallel()
-	requireShortDTSSteps(t, 2.85)
+	requireShortDTSSteps(t, 2.85, 3)
 }
 
 func TestFramesDroppedAtASegmentsEndLeaveNoLongDTSStep(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "DTS step after frame 11[56]", func(t *testing.T) { requireShortDTSSteps(t, 3.75) })
+	for offset := -2; offset <= 4; offset++ {
+		requireShortDTSSteps(t, 3.75+float64(offset)/30, 3)
+	}
+}
+
+// A B-frame from before the gap is decoded three frames before the keyframe, and its DTS cannot exceed its PTS.
+func TestManyFramesDroppedInASegmentsLastBFramesLeaveNoLongDTSStep(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "DTS step after frame 109", func(t *testing.T) { requireShortDTSSteps(t, 3.55, 10) })
 }
 
 // dropEncodedFrames drops the frames from start to end, in decode order, as a congested sender does. It stops at a

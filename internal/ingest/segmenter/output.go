@@ -130,7 +130,12 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 		startPTS, info.VideoSize = min(startPTS, frame.PTS), info.VideoSize+len(frame.Data)
 	}
 	info.FrameRate = chooseFrameRate(mpegts.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, info.FrameRate), durationTicks)
+	if c.frameCount < len(s.video.frames) { // The step to the next segment's first frame is limited too.
+		nextPTS := max(c.endPTS, highestPTS+int64(mpegts.TicksPerSecond/info.FrameRate))
+		video = append(video, mpegts.Frame{DTS: c.endDTS + dtsOffset, PTS: nextPTS + ptsOffset})
+	}
 	mpegts.LimitDTSSteps(video)
+	video = video[:c.frameCount]
 	info.Duration, info.StartTicks, info.EndsInGOP = mpegts.ConvertToDuration(durationTicks), output.startTicks&mpegts.TimestampMask, c.endsInGOP
 	// The format changes only where a discontinuity is possible.
 	if !first.picture.IsRandomAccess() {
