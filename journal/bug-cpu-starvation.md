@@ -44,6 +44,8 @@ In every run with late sources the load tool's timers were 1 to 4 s late too. Th
 One cause has since been fixed: [the flood was admitted after the starvation](bug-outage-admits-flood.md). With that, and the load tool on its own cores, a run at half scale no longer collapsed, but sources saved up to 12 s after the loops were still seen late.
 In that time thousands of playlist requests per second got no response; I infer that their new connections waited for the limit on handshakes.
 The test itself still collapses on four cores. There the load tool takes 1.8 cores, partly from the servers, and a third of that is TLS handshakes. About every upload had a canceled attempt, which closes its connection.
+A mass start on too few cores does not recover while the load lasts: `zombies --scale 1.8` needs 21 cores with its load tool, and collapsed on 16. Each server counted all 16 as its own,
+admission measures what others take only after 12 s, and a live channel is never dropped.
 The other cases still have late appends. RTMP and SRT streams do not pass the queues, and shards are still placed by count.
 
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.

@@ -191,6 +191,10 @@ The observation itself stays unexplained. The simulated misses are no bug: the l
 | `make test-faults` | 3e8a8df | **Failed** in two cases. One was [the checker's error](test-changes.md#after-5aff1fd), and passed after its correction. The other is the first entry below. |
 | `go test ./test/virtual`, 20 times in a row | 1c1d4bb | Passed |
 | `make audit` | b2ec041 | Passed |
+| `noisy-capacity`, `preempt-800` at full counts | 787aba8 | No violation |
+| `zombies --scale 1.8 --payload-scale 0.001`, twice, on 16 cores | 787aba8 | **Failed** with over 500,000 violations each, from [a lack of CPU time](bug-cpu-starvation.md). A short run of f40ed0a collapsed too. |
+| The same on 32 cores, of which it used 21 | 787aba8 | No violation or stall, at 13,521 writes/s |
+| `server-faults`, beside the first of those runs | 787aba8 | No violation, but **stalls** of 5,304 viewer-seconds |
 | Ten independent histories with 170 faults, by a model | f40ed0a | No wrong bytes, playlist regression or lost admin write. Five **failed**: [one find](bug-hedge-delay-grows.md), a harness error, an unseen last entry, and two with time limits missed during several failures. |
 
 ### Untraced in 0.3.1

@@ -80,6 +80,11 @@ func TestTokenAndPoolCommands(t *testing.T) {
 	require.Regexp(t, `join +ci +revoked .*"\\x1b\[2J"`, requireSuccess(t, "token list"))
 }
 
+func TestEmptyExpiryCreatesNoPermanentToken(t *testing.T) {
+	selectNewCluster(t)
+	requireFailure(t, "token create --admin --expires-in=", "--expires-in is empty")
+}
+
 func TestBackupRestoresIntoANewCluster(t *testing.T) {
 	t.Chdir(t.TempDir())
 	selectNewCluster(t)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -43,6 +44,9 @@ func newTokenCreateCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("pool", "admin")
 	command.MarkFlagsMutuallyExclusive("pool", "admin")
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (admin.CreatedToken, error) {
+		if flags.Changed("expires-in") && request.ExpiresIn == "" {
+			return admin.CreatedToken{}, errors.New("--expires-in is empty; give a duration such as 720h, or omit the flag for no expiry")
+		}
 		if *isAdmin {
 			request.Role = registry.RoleAdmin
 		}

@@ -46,3 +46,20 @@ func TestOnlyAServerWithBlockedEgressDisconnectsItsStreams(t *testing.T) {
 		})
 	}
 }
+
+func TestServerThatReachesOnlyEtcdDisconnectsItsStreams(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		separated := c.Servers[0]
+		upload := startStream(c, separated, "news", createChannel(c, "news"), 10)
+		other := startStream(c, c.Servers[1], "sports", createChannel(c, "sports"), 10)
+		time.Sleep(9 * time.Second)
+		for _, s := range c.Servers[1:] { // The model of etcd opens no connections.
+			defer c.Network.AddRules(nettest.Rule{From: separated.Host, To: s.Host, BlocksEgress: true}, nettest.Rule{From: s.Host, To: separated.Host, BlocksEgress: true})()
+		}
+		time.Sleep(8 * time.Second)
+		require.Len(t, upload.answer, 1, "the server keeps a stream that it cannot save")
+		require.Regexp(t, "^503 .*cut off", <-upload.answer)
+		require.Empty(t, other.answer)
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,7 @@ type Store struct {
 	retries    retryBudget
 	history    history
 	revision   atomic.Int64 // A recent revision that a call has returned.
+	tlsCopies  []*os.File
 
 	ctx    context.Context // Ends with Close.
 	cancel context.CancelFunc
@@ -48,6 +50,10 @@ func New(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, history: history{onLoss: options.OnCommitsLost, current: &generation{}}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if err := s.copyTLSFiles(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("load the TLS files: %w", err)
+	}
 	s.poller = &poller{
 		options: &s.options, latest: reports{}, errors: map[string]error{},
 		absences: map[string]time.Duration{}, askedAt: map[string]time.Time{}, startTime: time.Now(),
@@ -150,5 +156,8 @@ func (s *Store) Close() {
 	s.tasks.Wait()
 	for _, e := range s.endpoints {
 		_ = e.connection.Close() // Fails only if it is already closed.
+	}
+	for _, file := range s.tlsCopies {
+		_ = file.Close() // Likewise.
 	}
 }

@@ -33,11 +33,12 @@ func (t *Tracker) SetHealth(report health.Report) {
 
 // IsIsolated reports whether this server lacks a quorum because of its own links (it hears no other server, most
 // links are bad and a peer accuses it, or peers accuse it of missing heartbeats), or cannot connect to any server
-// while they are healthy. An election is neither.
+// while they are healthy, or hears none and is called slow by them. An election is none of these.
 func (t *Tracker) IsIsolated() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return (t.health.IsIsolated || t.health.IsAccusationConfirmed || t.health.IsAccused) && !t.hasQuorum || t.health.IsEgressBlocked
+	return (t.health.IsIsolated || t.health.IsAccusationConfirmed || t.health.IsAccused) && !t.hasQuorum || t.health.IsEgressBlocked ||
+		t.health.IsIsolated && t.view.GetSelf().Slow
 }
 
 func (t *Tracker) isSelfAtFaultLocked() bool {

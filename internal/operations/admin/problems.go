@@ -76,16 +76,21 @@ func (d *diagnosis) checkMetadata() {
 	} else if isWaiting {
 		d.addProblem(SeverityWarning, "Metadata store waits", "It has no leader: %s.", d.Metadata.Problem)
 	}
+	hasLeader := slices.ContainsFunc(d.Metadata.Members, func(member MemberStatus) bool { return member.Role == EtcdLeader })
 	for _, member := range d.Metadata.Members {
 		isServerDown := slices.ContainsFunc(d.Servers, func(server ServerStatus) bool { return server.Name == member.Name && server.isDown() })
 		if member.State == "unreachable" {
 			causes := strings.Split(member.Error, ": ")
 			member.Error = causes[len(causes)-1] // Such as "connection refused", without the request.
 		}
-		if member.State != "running" && !isServerDown {
+		switch {
+		case member.State != "running" && !isServerDown:
 			d.addProblem(SeverityWarning, "Member "+member.State, "The etcd member on %s is %s.", member.Name, strings.TrimSuffix(member.State+": "+member.Error, ": "))
-		} else if member.State == "running" && member.Error != "" {
+		case member.State == "running" && member.Error != "":
 			d.addProblem(SeverityWarning, "Member damaged", "The etcd member on %s runs from memory: its %s.", member.Name, member.Error)
+		case hasLeader && !isServerDown && (member.Role == EtcdLearner || member.Role == EtcdLagging):
+			d.addProblem(SeverityWarning, "Member "+member.Role, "The etcd member on %s does not count toward the quorum until it has caught up. "+
+				"Stop no other member. If this lasts, check that they reach its etcd ports.", member.Name)
 		}
 	}
 }

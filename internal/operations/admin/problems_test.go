@@ -30,6 +30,8 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 			s.Metadata.Problem = `member "s1" is running`
 		},
 		`^critical Operator needed: .*recover.*s3 may hold`:                  func(s *Status) { s.Metadata.NeedsOperator, s.Metadata.Problem = true, "s3 may hold commits" },
+		`^warning Member learner: .* s2 does not count`:                      func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLearner },
+		`^warning Member lagging: .* s2 does not count`:                      func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLagging },
 		`^warning Member damaged: .* s2 runs from memory`:                    func(s *Status) { s.Metadata.Members[1].Error = "disk is damaged" },
 		`^warning Member stopped: .* s2 is stopped: damaged`:                 func(s *Status) { s.Metadata.Members[1].State, s.Metadata.Members[1].Error = "stopped", "damaged" },
 		`^critical Shards without an owner: .* 2 of 6 `:                      func(s *Status) { s.Servers[0].ShardCount = 0 },
