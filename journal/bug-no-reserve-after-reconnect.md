@@ -14,6 +14,6 @@
   After a shorter one, only the second cause is corrected: viewers still have a buffer, and a hold would make the source's blocking reloads time out.
   A hold delays a response and never changes its content, so playlists stay append-only. The owner derives the absence from the times of two saves, and no format changes.
 - **Cost.** After such an absence, a viewer's one stall is up to 7 s longer on the source and 4.5 s on a rendition, and one more blocking reload can get 503. Several short absences are not added up.
-- **Runs.** Seven of seven passed on five cores, with absences of 17 to 20 s and three to eight players. With 18 Shaka viewers on overloaded cores, all cases failed with and without the fix; with it, the six logs that were kept show dropped frames but no second empty buffer.
-  Shaka sometimes skips 4 to 7 s ahead after the reconnect, as it did before.
+  Two of five adaptive Shaka viewers later jumped 6.5 s toward the live edge, without a stall, as they switched back to the source. None of seven did with the shorter holds. The reason was not traced.
+- **Runs.** Eight of eight passed on five cores, one behind nginx, with absences of 17 to 20 s and three to eight players. With 18 Shaka viewers on overloaded cores, all cases failed with and without the fix; with it, the six logs that were kept show dropped frames but no second empty buffer.
 - **Tests.** `TestViewerOfTheSourceHasAReserveAfterALongReconnect`, `TestResumeTimesAfterAReconnect`, `TestHeldSourceIsServedWithin8SecondsOfItsSave`, and the player case `long-reconnect`.
