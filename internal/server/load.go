@@ -132,9 +132,10 @@ func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usa
 func (s *server) measureLoad(ctx context.Context) {
 	s.environment.Machine.Measure(admission.SampleInterval) // Discards the CPU time of the start.
 	previous, previousTime := s.replica.GetStatus(), monotonic.Now()
+	disk := diskCapacity{storageTime: computeStorageTime(&s.config)}
 	for {
 		if available, err := s.replica.MeasureAvailableBytes(); err == nil {
-			s.capacity.diskBytes.Store(previous.DiskBytes + available)
+			s.capacity.diskBytes.Store(disk.addSample(previousTime, previous, available))
 		}
 		if !monotonic.Sleep(ctx, admission.SampleInterval) {
 			return

@@ -87,6 +87,7 @@ func TestResponses(t *testing.T) {
 		{"DELETE /v1/channels/a", `{"dry_run": true}`, 400, `unknown field`},
 		{"DELETE /v1/channels/a?dry_run=true", ``, 400, `unknown parameter`},
 		{"PUT /v1/channels/c?must-exist=true", ``, 400, `unknown parameter`},
+		{"PUT /v1/channels/c?must_exist", ``, 400, `expected true or false`},
 		{"PUT /v1/channels/c?must_exist=true;", ``, 400, `semicolon`},
 		{"GET /v1/channels?search=100%", ``, 400, `invalid URL escape`},
 		{"GET /v1/channels?search=x;y", ``, 400, `semicolon`},

@@ -3,7 +3,6 @@ package admin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -193,7 +192,11 @@ func DiscardBody(r *http.Request) error {
 
 // parseFlag reads a boolean query parameter, which defaults to false.
 func parseFlag(r *http.Request, name string) (bool, error) {
-	text := cmp.Or(r.URL.Query().Get(name), "false")
+	query := r.URL.Query()
+	if !query.Has(name) {
+		return false, nil
+	}
+	text := query.Get(name)
 	value, err := strconv.ParseBool(text)
 	if err != nil {
 		return false, fmt.Errorf("%w: %s is %.80q, expected true or false", registry.ErrInvalidArgument, name, text)
