@@ -18,7 +18,8 @@ It costs a round trip for each write, and a proxy that drops the header makes th
 An independent test of this, by a model, showed that it does not help behind nginx, which answers the 100 itself. It also found that `server recover` did not read the new body, so an interrupted one
 ran after a pause. All write routes now read it (`TestWritesWithoutParametersWaitForTheirBody`).
 
-**Left to try** for other clients, the dashboard included. HAProxy can report the connection's idle time (`%Ti`). Refusing on that would cover the partition, but not the pause, and would give connection pools 503 in a healthy cluster.
+**Why it stays open** for other clients (the dashboard only reads). A paused proxy delivers the same bytes at the same time as it would for a new write, which must succeed, so no rule in the server can tell them apart.
+HAProxy can report the connection's idle time (`%Ti`). Refusing on that would cover the partition, but not the pause, and would give connection pools 503 in a healthy cluster.
 Only a precondition from the client, such as `If-Match`, covers every proxy; that is an addition to the API.
 
 **Tests.** `TestCommandAbandonedAtAPausedBalancerUndoesNoBan`, and `TestWriteAbandonedAtAPausedBalancerUndoesNoBan`, expected to fail.
