@@ -5,5 +5,5 @@
 - **Cause.** A segment lasts at most 4.499 s, so the run is cut. A job cannot see the next segment, and its preroll starts at a recovery point whose leading pictures need an earlier one.
 - **Fix.** None yet.
 - **Cost.** None.
-- **Tried or rejected.** Cutting only between runs is impossible, since each run is longer than a segment. A job would need frames of a later segment, which does not exist when the job starts.
+- **Tried or rejected.** Cutting only between runs is impossible, since each run is longer than a segment. A job would need frames of a later segment, which does not exist when the job starts. The reverse was considered but not built: a later job could show the frame that ends the run, from its preroll. But servers and verifiers of every release require a result to have the frames of its own segment, so they would refuse both results. With unchanged frame counts, one picture of each run would be lost instead.
 - **Test.** `TestRenditionsOfVeryLongBFrameRuns`, which is expected to fail.

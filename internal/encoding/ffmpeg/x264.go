@@ -31,6 +31,9 @@ const (
 	// Above quantizer 51, x264 drops coefficients. That keeps noise within the ladder's bitrates, and turns
 	// a slate or a flash gray at a bitrate below lowBitrate, or lowPixelBitrate per pixel.
 	lowBitrate, lowPixelBitrate = 100_000, 1
+	// A fixed pattern puts B-frames on flashes, for which rate control then chooses a quantizer above 51.
+	// So x264 places the B-frames itself below adaptivePixelBitrate per pixel and 30 fps.
+	adaptivePixelBitrate = 1.84
 
 	// Runs of three B-frames cost a fifth more CPU than single ones. They gain nothing in fast motion,
 	// and up to 20% of the bitrate in calm pictures. Those have a keyframe of more than
@@ -93,6 +96,9 @@ func buildX264Arguments(preset string, plan outputPlan, isReference bool) []stri
 	switch {
 	case preset == DefaultPreset || (plan.IsEconomy && preset != presets[0]):
 		preset, parameters = "superfast", parameters+":"+tunedParameters+":"+selectAnalysis(plan)
+		if !isReference && needsAdaptiveBFrames(plan) {
+			parameters += ":b-adapt=1"
+		}
 	case plan.reorderDepth == 0:
 		parameters += ":bframes=0"
 	case plan.reorderDepth == 1:
@@ -118,6 +124,12 @@ func needsQuantizerLimit(plan outputPlan) bool {
 	uncapped.Bitrate = math.MaxInt32
 	scaledBitrate := uncapped.LimitBitrate(plan.source, plan.motionBitrate).Bitrate
 	return hasLowBitrate(plan.Output) && float64(scaledBitrate) <= max(lowBitrate, (1+maxExcessShare)*float64(plan.Bitrate))
+}
+
+// needsAdaptiveBFrames reports whether an output without a quantizer limit would lose the B-frames of flashes.
+func needsAdaptiveBFrames(plan outputPlan) bool {
+	rateFactor := max(1, plan.GetFrameRate(plan.source.FrameRate)/30)
+	return !needsQuantizerLimit(plan) && float64(plan.Bitrate) < adaptivePixelBitrate*rateFactor*float64(plan.Width*plan.Height)
 }
 
 func hasLowBitrate(output media.Output) bool {
