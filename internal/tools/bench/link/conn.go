@@ -3,6 +3,7 @@ package link
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,14 +20,15 @@ type conn struct {
 
 	closeOnce      sync.Once
 	closed         chan struct{}
-	isClosePending bool // Guarded by link.mutex.
+	isClosePending bool         // Guarded by link.mutex.
+	writeDeadline  atomic.Value // A time.Time.
 }
 
 func (c *conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer[:c.link.receiver.limitChunk(len(buffer))])
 	c.link.receiver.wait(count)
 	// A read usually began before the pause, so the check follows it.
-	if err := c.link.waitUntilRunning(c.closed); err != nil {
+	if err := c.link.waitUntilRunning(c.closed, time.Time{}); err != nil {
 		return 0, err
 	}
 	return count, err
@@ -34,10 +36,11 @@ func (c *conn) Read(buffer []byte) (int, error) {
 
 func (c *conn) Write(data []byte) (int, error) {
 	total := 0
+	deadline, _ := c.writeDeadline.Load().(time.Time)
 	for total < len(data) {
 		size := c.link.sender.limitChunk(len(data) - total)
 		c.link.sender.wait(size)
-		if err := c.link.waitUntilRunning(c.closed); err != nil {
+		if err := c.link.waitUntilRunning(c.closed, deadline); err != nil {
 			return total, err
 		}
 		count, err := c.Conn.Write(data[total : total+size])
@@ -47,6 +50,12 @@ func (c *conn) Write(data []byte) (int, error) {
 		}
 	}
 	return total, nil
+}
+
+// SetWriteDeadline also bounds the wait of later writes for a paused link. tls.Conn.Close depends on that.
+func (c *conn) SetWriteDeadline(deadline time.Time) error {
+	c.writeDeadline.Store(deadline)
+	return c.Conn.SetWriteDeadline(deadline)
 }
 
 // Close releases the caller at once, but the peer learns of it only while the link is running.

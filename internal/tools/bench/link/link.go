@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -52,7 +53,7 @@ func New(options Options) *Link {
 
 // DialContext opens a TCP connection through the link. It fits http.Transport.
 func (l *Link) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	if err := l.waitUntilRunning(ctx.Done()); err != nil {
+	if err := l.waitUntilRunning(ctx.Done(), time.Time{}); err != nil {
 		return nil, err
 	}
 	time.Sleep(l.roundTrip) // The TCP handshake.
@@ -74,8 +75,9 @@ func (l *Link) DialContext(ctx context.Context, network, address string) (net.Co
 	return c, nil
 }
 
-// waitUntilRunning blocks while the link is paused. It returns net.ErrClosed if done is closed first.
-func (l *Link) waitUntilRunning(done <-chan struct{}) error {
+// waitUntilRunning blocks while the link is paused. It returns net.ErrClosed if done is closed first,
+// and os.ErrDeadlineExceeded at deadline, unless that is zero.
+func (l *Link) waitUntilRunning(done <-chan struct{}, deadline time.Time) error {
 	l.mutex.Lock()
 	isDown, resumed := l.isDown, l.resumed
 	l.mutex.Unlock()
@@ -84,9 +86,15 @@ func (l *Link) waitUntilRunning(done <-chan struct{}) error {
 	} else if resumed == nil {
 		return nil
 	}
+	var timeout <-chan time.Time
+	if !deadline.IsZero() {
+		timeout = time.After(time.Until(deadline))
+	}
 	select {
 	case <-resumed:
 		return nil
+	case <-timeout:
+		return os.ErrDeadlineExceeded
 	case <-l.down:
 		return ErrDown
 	case <-done:

@@ -1,8 +1,11 @@
 package link
 
 import (
+	"context"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"syscall"
 	"testing"
@@ -53,6 +56,34 @@ func TestPauseHidesClose(t *testing.T) {
 	l.Resume()
 	_, err := server.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
+}
+
+// A worker records an upload when its request returns, and the checker needs that record within 30 s.
+func TestCanceledTLSRequestReturnsDuringAPause(t *testing.T) {
+	l := New(Options{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		l.Pause()
+		time.AfterFunc(100*time.Millisecond, cancel) // During a Write, tls.Conn.Close would send no alert.
+	}))
+	defer server.Close()
+	defer l.Reset()
+	client := server.Client()
+	client.Transport.(*http.Transport).DialContext = l.DialContext
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.URL, nil)
+	require.NoError(t, err)
+	returned := make(chan error, 1)
+	go func() {
+		_, err := client.Do(request) //nolint:bodyclose // The paused link delivers no response.
+		returned <- err
+	}()
+	select {
+	case err := <-returned:
+		require.ErrorIs(t, err, context.Canceled)
+	case <-time.After(30 * time.Second):
+		require.Fail(t, "the request has not returned 30 s after its cancellation")
+	}
 }
 
 func TestSilenceLeavesSocketsOpenAndResetDoesNot(t *testing.T) {
