@@ -197,10 +197,13 @@ The observation itself stays unexplained. The simulated misses are no bug: the l
 | `server-faults`, beside the first of those runs | 787aba8 | No violation, but **stalls** of 5,304 viewer-seconds |
 | Ten independent histories with 170 faults, by a model | f40ed0a | No wrong bytes, playlist regression or lost admin write. Five **failed**: [one find](bug-hedge-delay-grows.md), a harness error, an unseen last entry, and two with time limits missed during several failures. |
 
+### Traced in 0.3.1, with the servers unchanged
+
+- **Listed results whose upload got 410** were [a bug of the load tool](bug-paused-link-hides-upload.md).
+- **A quarantined worker may publish through another server for 2 s.** The quarantine travels with the cluster status, which takes up to 1 s to the controller and 1 s back, and longer during its failover. That is part of the 60 s in which a wrong worker is out; invalid bytes are refused by any server regardless. See `TestEveryServerRefusesAQuarantinedWorkerWithinTwoSeconds`.
+- **48 workers stay on one server after a partition of 2 s.** While a third reconnects, the controller may count under 40 and name a delegate, which stays up to 80 workers. A pool that grows from 39 reaches the same state, and the promises hold through that server's crash. See `TestPoolThatWasBrieflySmallSurvivesItsDelegate`.
+- **With two of three disks full, the healthy member leads a recovery every 0.6 s.** An invitation overrides the others' restart delay, and they fail again. In six minutes, 636 recoveries took 0.18 cores, and the healthy server's memory, disk use and descriptors did not grow. Writes resumed 1.4 s after the disks had space, and nothing was lost. A member that is not invited waits out its restart delay of up to 30 s: that explains one repair of 31 s, and writes took 12 s to resume in a run in which the healthy member led no recovery. See `TestRecoveriesWithTwoFailingDisksLoseNoCommit`.
+
 ### Untraced in 0.3.1
 
-- At a partition in `TestRandomFaults`, the four results of one bundle were listed although their upload got 410 (`object_wrong`). Sixteen repetitions of that fault passed. It may be a remainder of [an earlier bug](bug-listed-result-answered-with-410.md).
 - `TestRollingUpgrade` from 0.2.3 failed four of five times with three clusters on four cores.
-- A worker that changes its server just around its quarantine may publish for about 2 s more.
-- With two of three disks full for 36 s, the healthy member led 44 recoveries, and the cluster took 31 s to count as repaired.
-- After a cut of 2 s between 48 workers and one server, all stayed on a single server.

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -61,20 +62,45 @@ func TestRestartedControllerAdmitsNoQuarantinedWorker(t *testing.T) {
 
 // requestSession returns the status of a worker's handshake, or 0 after a network error.
 func requestSession(t *testing.T, c *Cluster, s *Server, workerName string) int {
+	connection, status := dialSession(t, c, s, workerName)
+	if connection != nil {
+		_ = connection.CloseNow()
+	}
+	return status
+}
+
+// dialSession is requestSession, but leaves the stream of an admitted worker open.
+func dialSession(t *testing.T, c *Cluster, s *Server, workerName string) (*websocket.Conn, int) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	//nolint:bodyclose // Dial closes the body.
-	connection, response, err := websocket.Dial(ctx, s.URL+workerproto.SessionPath, &websocket.DialOptions{HTTPClient: c.HTTPClient, HTTPHeader: http.Header{
+	connection, response, _ := websocket.Dial(ctx, s.URL+workerproto.SessionPath, &websocket.DialOptions{HTTPClient: c.HTTPClient, HTTPHeader: http.Header{
 		"Authorization": {"Bearer " + joinToken}, workerproto.ProtocolHeader: {workerproto.SupportedVersions.String()},
 		workerproto.WorkerHeader: {workerName}, workerproto.InstanceHeader: {"1"},
 	}})
-	if err == nil {
-		_ = connection.CloseNow()
-	}
 	if response == nil {
-		return 0
+		return nil, 0
 	}
-	return response.StatusCode
+	return connection, response.StatusCode
+}
+
+// A quarantine takes one exchange of the cluster status to reach the controller, and one to leave it.
+func TestEveryServerRefusesAQuarantinedWorkerWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		time.Sleep(2 * time.Second)
+		for index := range 30 {
+			workerName := fmt.Sprint("faulty-", index)
+			connection, status := dialSession(t, c, c.Servers[index%len(c.Servers)], workerName)
+			require.Equal(t, http.StatusSwitchingProtocols, status)
+			require.NoError(t, connection.Write(t.Context(), websocket.MessageBinary, []byte("malformed heartbeat")))
+			time.Sleep(2100 * time.Millisecond) // The 100 ms also vary the phase relative to the exchanges.
+			_ = connection.CloseNow()
+			for _, s := range c.Servers {
+				require.Equal(t, http.StatusForbidden, requestSession(t, c, s, workerName), "%s at %s", workerName, s.Name)
+			}
+		}
+	})
 }
 
 func TestQuarantineOutlastsAPowerLossOfAllServers(t *testing.T) {

@@ -48,6 +48,24 @@ func TestProcessSurvivesFailingDisk(t *testing.T) {
 	c.waitUntilRecovered()
 }
 
+// The healthy member leads one recovery after another, because each invites the others and they fail again.
+func TestRecoveriesWithTwoFailingDisksLoseNoCommit(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t, 3)
+	leader := c.waitUntilRecovered()
+	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+	c.setDiskFailing(true, followers...)
+	identities := map[memberID]bool{}
+	testenv.WaitUntil(t, testTimeout, "two recoveries have failed", func() bool {
+		if r := c.client.poller.getReports()[c.specs[leader].Name]; r != nil && r.ID != 0 {
+			identities[r.ID] = true
+		}
+		return len(identities) > 2
+	})
+	c.setDiskFailing(false, followers...)
+	c.waitUntilRecovered()
+}
+
 func TestFailedInstanceReleasesItsDatabase(t *testing.T) {
 	t.Parallel()
 	c := startProcessCluster(t, 3)
