@@ -202,6 +202,15 @@ func (p *Publisher) getBroadcastPath() string {
 	return "/v1/ingest/" + p.options.Channel + "/" + p.options.Broadcast
 }
 
+// getProgressTimeout allows a single URL its usual latency. It may be a nearby proxy whose buffers hide
+// the progress on a narrow uplink, which parallel uploads would saturate.
+func (p *Publisher) getProgressTimeout() time.Duration {
+	if p.options.Servers[0] == p.options.Servers[1] {
+		return max(progressTimeout, 2*p.latency)
+	}
+	return progressTimeout
+}
+
 // sendUntilAnswered returns the first attempt that a server accepted or refused for good.
 //
 // A stalled attempt is hedged, not canceled: if every acknowledgement took longer than
@@ -241,8 +250,8 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			p.trial.finishIfDue()
 			delay, hasProgress := progressTimeout, false
 			if newest != nil {
-				if remaining := progressTimeout - newest.getIdleTime(); remaining > 0 {
-					delay, hasProgress = remaining, true
+				if remaining := p.getProgressTimeout() - newest.getIdleTime(); remaining > 0 {
+					delay, hasProgress = min(delay, remaining), true
 				}
 			}
 			timer.Reset(delay)

@@ -81,3 +81,18 @@ func TestOnlyURLIsTriedAgainInParallel(t *testing.T) {
 		require.Equal(t, 2*time.Second, measureUploads(t, broadcast, 1))
 	})
 }
+
+func TestOnlyURLWithAUsualDelayGetsOneUploadPerSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bufferingProxy := healthyServer
+		bufferingProxy.delay = 2500 * time.Millisecond
+		attemptCounts := make([]int, 4)
+		broadcast, err := publisher.New(publisher.Options{
+			Servers: []string{"http://proxy"}, Channel: "arena", StreamKey: "key", HTTPClient: &http.Client{Transport: fakeCluster{"proxy": bufferingProxy}},
+			OnAttempt: func(attempt publisher.Attempt) { attemptCounts[attempt.Index]++ },
+		})
+		require.NoError(t, err)
+		measureUploads(t, broadcast, 4)
+		require.Equal(t, []int{1, 1, 1}, attemptCounts[1:])
+	})
+}
