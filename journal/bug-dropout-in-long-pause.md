@@ -15,3 +15,13 @@
 
 - **Still open.** A jump of one track in the same pause can leave the sound out of sync; 72 of the last row's streams are worse than in 0.3.0. Realigning by the skew after the pause cut that row's total by half, but made 114 of 200 streams with a new latency worse. Their timestamps are valid, so it was not kept.
 - **Test.** `TestAudioThatReturnsDuringALongPauseIsKept`, and the expected failure `TestAudioJumpInALongPauseWithADropoutIsRealigned`.
+
+## Audio that returns after the pause
+
+- **Found by** an independent test of recorded requests, by a model. Version 0.3.0 had it too.
+- **Symptom.** If the audio stopped in the first half of the pause, its sound was cut, or played over the video after the pause and displaced that video's sound: 30 of 60 streams over RTMP and HTTP.
+- **Cause.** Only a step showed a dropout, and that step arrived after the video.
+- **Fix.** Audio that has stopped counts as a dropout too, in a gap of up to 15 s after evenly spaced frames. None of the 60 streams fails now.
+- **Cost.** A video that stalls and then jumps ahead, by over 4 s in all, counts as a pause too, so it gets up to 3.5 s of silence. Of 1,200 streams with still periods and a video jump, 10 end out of sync instead of 8, and they lose 1,639 s of sound instead of 1,434.
+- **Tried.** Without the two limits, 15 of those streams lost all later sound. Keeping the pause as an open step did not help. So a pause within 4 s of another gap is not covered.
+- **Test.** `TestAudioThatStopsInALongPauseAndReturnsAfterItIsKept`.

@@ -107,7 +107,7 @@ func (a *audioTrack) observeVideo(clock *videoClock, step videoStep, isKeyframe 
 		a.hasStillPeriod = a.hasStillPeriod || isStill
 	} else if peak := a.meter.addVideoFrame(clock.getTime(), a.inputEnd); peak.exists && clock.getTime()-a.arrivalTime < skewWindow/2 { // Audio may stop inside a group.
 		a.peak = peak
-		if a.isMapped && len(a.alternatives) == 0 && !slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep) {
+		if a.isMapped && len(a.alternatives) == 0 && !a.hasPendingStep() {
 			a.confirmCorrection(clock)
 		}
 	}

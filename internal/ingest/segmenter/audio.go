@@ -110,6 +110,10 @@ func (a *audioTrack) getUsualLead() int64 { return min(a.usual.latest, maxAudioW
 // getUsualDelay returns how long after its video the first frame of a group arrives.
 func (a *audioTrack) getUsualDelay() int64 { return max(0, a.usual.groupTicks-a.usual.latest) }
 
+func (a *audioTrack) hasPendingStep() bool {
+	return slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep)
+}
+
 func (a *audioTrack) hasPendingJump() bool {
 	return slices.ContainsFunc(a.frames[a.mappedCount:], func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxSilentGap })
 }
@@ -121,7 +125,8 @@ func (a *audioTrack) continuesUntil(clock *videoClock, time int64) bool {
 }
 
 // hasDropoutInPause reports whether the audio has played during the first maxFrameGap of a video gap that ends at endTime,
-// and has only steps that lost frames explain: they go forward, and stay inside that gap but for a new latency.
+// and has then stopped in the first half of that gap, or has steps.
+// Those must be steps that lost frames explain: they go forward, and stay inside that gap but for a new latency.
 func (a *audioTrack) hasDropoutInPause(clock *videoClock, endTime int64) bool {
 	if !a.usual.isMeasured || a.offset != clock.offset+a.confirmed || a.inputEnd+a.offset-a.getUsualLead() > endTime+maxAudioWait {
 		return false
@@ -135,7 +140,10 @@ func (a *audioTrack) hasDropoutInPause(clock *videoClock, endTime int64) bool {
 			playedTicks += mpegts.GetAudioTicks(frame.Data)
 		}
 	}
-	return slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep) && playedTicks > max(0, a.usual.high)+clock.keyframeDelay+2*maxEvenStep
+	// A jump of the video during a still period also leaves audio that ends early in the gap.
+	hasStopped := clock.gapTicks <= maxEvenStep && mpegts.ConvertToDuration(endTime-clock.getTime()) <= MaxKeyframeInterval &&
+		!a.continuesUntil(clock, (clock.getTime()+endTime)/2)
+	return (hasStopped || a.hasPendingStep()) && playedTicks > max(0, a.usual.high)+clock.keyframeDelay+2*maxEvenStep
 }
 
 // shortenPauseWithDropout is shortenPause after hasDropoutInPause. Arrival times cannot decide

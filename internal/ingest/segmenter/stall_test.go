@@ -128,6 +128,18 @@ func TestAudioThatReturnsDuringALongPauseIsKept(t *testing.T) {
 	}
 }
 
+// No step shows the dropout when the video returns.
+func TestAudioThatStopsInALongPauseAndReturnsAfterItIsKept(t *testing.T) {
+	t.Parallel()
+	const pauseEnd = faultTicks + 9*second
+	for _, returnDelay := range []int64{second / 10, 3 * second / 2, 4 * second} {
+		for _, delaysVideo := range []bool{false, true} {
+			frames := dropAudio(newStalledModel(30, 0, delaysVideo, false, [2]int64{faultTicks, pauseEnd}), faultTicks+7*second/2, pauseEnd+returnDelay)
+			checkStalledStream(t, frames, 0, fmt.Sprintf("return after %d ticks, delaysVideo %v", returnDelay, delaysVideo))
+		}
+	}
+}
+
 func TestVideoThatReturnsLateFromAPauseWithADropoutStaysInSync(t *testing.T) {
 	t.Parallel()
 	const gapTicks, latency = 5 * second, second / 2
