@@ -37,6 +37,8 @@ In every run with late sources the load tool's timers were 1 to 4 s late too. Th
 - The Go runtime's mean scheduling latency as the only signal. The quorum was gone at a mean of 20 to 40 ms, before any response: 28,360 violations.
 - The queues without the failed probes. The starved server looked healthy and kept its shards, with waits of 12 s: 18,241 violations.
 - Scaling the viewers' guaranteed share by the available cores. A busy loop never leaves idle time, so viewers stayed at that floor: 4,830 violations instead of 11.
+- Letting a publisher's losing attempts finish, so that their connections stay open, and then also exempting HTTP/2 handshakes from the limit.
+  The test below failed in all three runs. With both changes, sources took up to 27 s, against 29 s without them.
 
 **Cost.** Shedding starts sooner and lasts for up to 40 s; see `capacity_share`. A request on a busy machine yields once more; that was not measured.
 

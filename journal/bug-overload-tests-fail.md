@@ -35,6 +35,7 @@ Both commits had more slow reads in later rounds, so these counts neither show n
 Closing entries early (c350f5e) took at most 0.19 s from the gaps that were examined.
 
 **Fixes.** [Transfers continue while they make progress](bug-progressing-transfer-restarts.md), and [an avoided owner still gets its copy](bug-avoided-owner-lacks-source.md).
+With them, on 4d4e446, the whole suite passed once on five cores, and this test in all of six further runs on three.
 
 **A second delay**, which caused no gap here. On a worker, a newer bundle can get its input first and take the slot of an attempt with only the lowest rendition. That attempt took over 0.5 s from its input to its end 2 to 7 times per run, and at most 1.9 s, on both commits.
 Starting it beside the newer bundle cut that to 0.15 s in two of the six runs above. It was rejected, because the worker would exceed its slots and their memory.
