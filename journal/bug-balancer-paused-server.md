@@ -11,6 +11,6 @@
 **Tried.** A timeout of 2 s for playlists. An independent test of that, by a model, found two regressions. The TLS handshakes of 1,000 viewers' retries made HAProxy mark healthy servers down, and Chromium's native player got 504 at a broadcast's start.
 The retry test's limit for a playlist [rose with the timeout](test-changes.md#after-5aff1fd).
 
-**Cost.** A reload that blocks for over 5 s, as at a start or a reconnect, is sent again on a new connection. That is untested with many viewers. A request that gets 503 has seven attempts instead of three.
+**Cost.** A reload that blocks for over 5 s, as at a start or a reconnect, is sent again, which [needed HTTP/2](bug-balancer-retry-handshakes.md). A request that gets 503 has seven attempts instead of three.
 
 **Test.** `TestBalancerRetriesViewerRequestsAfterATimeout`. `TestBalancerLetsAReloadBlockForFourTargetDurations` checks the number of attempts, and `TestBalancerSendsAnOrdinaryBlockingReloadOnce` the timeout.

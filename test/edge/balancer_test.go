@@ -5,7 +5,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,7 +23,10 @@ import (
 // startBalancer runs the shipped HAProxy configuration, and returns its public and its viewer address.
 func startBalancer(t *testing.T, handleOrigin http.HandlerFunc) []string {
 	addresses := []string{reserveAddress(t), reserveAddress(t)}
-	command := exec.Command(testenv.RequireProgram(t, "haproxy"), "-dW", "-n", "100", "-f", "../../deploy/haproxy/haproxy.cfg")
+	// Each thread has its own backend connections, so their number would depend on the machine.
+	threadsPath := filepath.Join(t.TempDir(), "threads.cfg")
+	require.NoError(t, os.WriteFile(threadsPath, []byte("global\n nbthread 2\n"), 0o600))
+	command := exec.Command(testenv.RequireProgram(t, "haproxy"), "-dW", "-n", "100", "-f", threadsPath, "-f", "../../deploy/haproxy/haproxy.cfg")
 	command.Env = []string{
 		"LB_USER=", "LB_CERTIFICATE=", "LB_CLUSTER_CA=",
 		"LB_HTTP_BIND=" + addresses[0], "LB_VIEWER_BIND=" + addresses[1], "LB_RTMP_BIND=" + reserveAddress(t),
@@ -29,7 +35,11 @@ func startBalancer(t *testing.T, handleOrigin http.HandlerFunc) []string {
 	mux.Handle("/", handleOrigin)
 	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ready") })
 	for index := range 3 {
-		origin := httptest.NewServer(mux)
+		origin := httptest.NewUnstartedServer(mux)
+		origin.Config.Protocols = new(http.Protocols)
+		origin.Config.Protocols.SetHTTP1(true)
+		origin.Config.Protocols.SetUnencryptedHTTP2(true)
+		origin.Start()
 		t.Cleanup(origin.Close)
 		for _, listener := range []string{"HTTP", "RTMP", "VIEWER"} {
 			command.Env = append(command.Env, fmt.Sprintf("LB_%s_%d=%s", listener, index+1, origin.Listener.Addr()))
@@ -84,7 +94,6 @@ func TestBalancerLetsAReloadBlockForFourTargetDurations(t *testing.T) {
 	require.Equal(t, "playlist", newTextGetter(addresses[1])(playlistPath+"?_HLS_msn=1"))
 }
 
-// A retry needs a new connection, and a channel's viewers would all open theirs at once.
 func TestBalancerSendsAnOrdinaryBlockingReloadOnce(t *testing.T) {
 	t.Parallel()
 	var attemptCount atomic.Int64
@@ -96,6 +105,117 @@ func TestBalancerSendsAnOrdinaryBlockingReloadOnce(t *testing.T) {
 		_, _ = fmt.Fprint(w, attemptNumber)
 	})
 	require.Equal(t, "1", newTextGetter(addresses[1])(playlistPath+"?_HLS_msn=1"))
+}
+
+// A channel's reloads time out together. With a connection per retry, the TLS handshakes made health checks fail.
+func TestBalancerRetriesBlockingReloadsOnExistingConnections(t *testing.T) {
+	t.Parallel()
+	const reloadCount = 60
+	var attempts, connections sync.Map
+	var retryConnectionCount, canceledCount atomic.Int64
+	addresses := startBalancer(t, func(w http.ResponseWriter, r *http.Request) {
+		_, isReused := connections.LoadOrStore(r.RemoteAddr, true)
+		if _, isRetry := attempts.LoadOrStore(r.RequestURI, true); !isRetry {
+			<-r.Context().Done()
+			canceledCount.Add(1)
+			return
+		}
+		if !isReused {
+			retryConnectionCount.Add(1)
+		}
+		// An attempt that is not canceled would count toward the server's limit of requests.
+		assert.Eventually(t, func() bool { return canceledCount.Load() == reloadCount }, 4*time.Second, 10*time.Millisecond)
+		_, _ = io.WriteString(w, "playlist")
+	})
+	var group sync.WaitGroup
+	for index := range reloadCount {
+		group.Go(func() {
+			assert.Equal(t, "playlist", newTextGetter(addresses[index%2])(fmt.Sprint(playlistPath, "?_HLS_msn=", index)))
+		})
+	}
+	group.Wait()
+	require.Less(t, retryConnectionCount.Load(), int64(reloadCount/2))
+}
+
+// Viewers share the backend connections of playlists.
+func TestBalancerIsNotBlockedByUnreadPlaylists(t *testing.T) {
+	t.Parallel()
+	const maxEntryCount, maxEntryBytes = 192, 200
+	text := strings.Repeat("#", maxEntryCount*maxEntryBytes)
+	var attempts sync.Map
+	addresses := startBalancer(t, func(w http.ResponseWriter, r *http.Request) {
+		_, isRetry := attempts.LoadOrStore(r.RequestURI, true)
+		assert.False(t, isRetry, "%s timed out", r.RequestURI)
+		_, _ = io.WriteString(w, text)
+	})
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	for index := range 12 {
+		response, err := (&http.Client{Transport: transport}).Get(fmt.Sprint("http://", addresses[0], playlistPath, "?_HLS_msn=", index))
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
+}
+
+// getStatus requests target with the header "Accept-Encoding: acceptEncoding".
+func getStatus(t *testing.T, address, target, acceptEncoding string) int {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+target, nil)
+	if !assert.NoError(t, err) {
+		return 0
+	}
+	request.Header.Set("Accept-Encoding", acceptEncoding)
+	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
+	if !assert.NoError(t, err) {
+		return 0
+	}
+	response.Body.Close()
+	return response.StatusCode
+}
+
+const chromiumAcceptEncoding = "gzip, identity;q=1, *;q=0"
+
+func TestBalancerRetriesNativePlayerWithinOneTargetDuration(t *testing.T) {
+	t.Parallel()
+	var attempts sync.Map
+	addresses := startBalancer(t, func(_ http.ResponseWriter, r *http.Request) {
+		if start, isRetry := attempts.LoadOrStore(r.Host+r.RequestURI, time.Now()); isRetry {
+			assert.Less(t, time.Since(start.(time.Time)), 4*time.Second, r.RequestURI)
+			return
+		}
+		<-r.Context().Done()
+	})
+	var group sync.WaitGroup
+	for _, address := range addresses {
+		for target, acceptEncoding := range map[string]string{playlistPath: chromiumAcceptEncoding, "/hls/arena/segments/token.ts": "identity;q=1, *;q=0"} {
+			group.Go(func() { assert.Equal(t, http.StatusOK, getStatus(t, address, target, acceptEncoding)) })
+		}
+	}
+	group.Wait()
+}
+
+// With segments of 4.5 s, a rendition's start playlist is ready after about 17 s. One of nginx's origins is dead.
+func TestProxiesWaitForPlaylistsAtBroadcastStart(t *testing.T) {
+	t.Parallel()
+	listed := make(chan struct{})
+	handleRunning := func(_ http.ResponseWriter, r *http.Request) {
+		select {
+		case <-listed:
+		case <-r.Context().Done():
+		}
+	}
+	handleDead := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	addresses := append(startBalancer(t, handleRunning), startEdgeProcess(t, handleDead, handleRunning, handleRunning))
+	time.AfterFunc(17*time.Second, func() { close(listed) })
+	var group sync.WaitGroup
+	for index, address := range addresses {
+		for _, acceptEncoding := range []string{"gzip", chromiumAcceptEncoding} {
+			group.Go(func() {
+				assert.Equal(t, http.StatusOK, getStatus(t, address, playlistPath, acceptEncoding), "address %d, %s", index, acceptEncoding)
+			})
+		}
+	}
+	group.Wait()
 }
 
 func TestProxyErrorsAllowAnyOriginAndAreNotCacheable(t *testing.T) {

@@ -38,6 +38,8 @@ export class Channel {
     const url = new URL('source/index.m3u8', this.masterURL);
     const newestSequence = this.timeline.entries.at(-1)?.sequence;
     if (this.status === 'live') url.searchParams.set('_HLS_msn', newestSequence + 1);
+    // While the broadcaster is away, a blocking reload gets 503, or times out because a proxy retries it.
+    const otherStatus = url.search ? 'connecting' : 'unreachable';
     try {
       const response = await fetch(url, {cache: 'no-store', signal: AbortSignal.timeout(timeoutMilliseconds)});
       const text = await response.text();
@@ -46,11 +48,9 @@ export class Channel {
         return this.status === 'live';
       }
       if (response.status < 500) this.timeline = new Timeline(); // A channel that is created again counts from 0.
-      // A blocking reload also gets 503 while the broadcaster is away.
-      const otherStatus = url.search ? 'connecting' : 'unreachable';
       this.status = {404: text.includes('offline') ? 'offline' : 'unknown', 410: 'gone'}[response.status] ?? otherStatus;
-    } catch {
-      this.status = 'unreachable';
+    } catch (error) {
+      this.status = error.name === 'TimeoutError' ? otherStatus : 'unreachable';
     }
     return false;
   }
