@@ -32,12 +32,35 @@ func (p sequenceProgress) getNextBefore(instant time.Duration) int {
 	return 0
 }
 
+// computeMinAlignedNext returns the sequence that aligned.m3u8 must have reached at instant: that of the slowest
+// ordinary playlist, except that a backlog is listed in steps of three entries, at 4/3 of real time and at most 18 s late.
+func computeMinAlignedNext(ordinary []sequenceProgress, segmentDuration, instant time.Duration) int {
+	const stepEntryCount, maxDelay = 3, 18 * time.Second
+	getCompleteNext := func(instant time.Duration) int {
+		next := ordinary[0].getNextBefore(instant)
+		for _, progress := range ordinary[1:] {
+			next = min(next, progress.getNextBefore(instant))
+		}
+		return next
+	}
+	next := getCompleteNext(instant)
+	if next == 0 {
+		return 0
+	}
+	previousNext := computeMinAlignedNext(ordinary, segmentDuration, instant-stepEntryCount*segmentDuration*3/4)
+	return max(getCompleteNext(instant-maxDelay), min(next, previousNext+stepEntryCount))
+}
+
 // checkNativePlaylists requires that the playlists for Chromium's native player show the same log as
 // the ordinary ones without its dates, never go backward, end together, and end no earlier than documented.
 func (c *channelChecker) checkNativePlaylists() {
 	var ordinary [sourceLevel + 1]sequenceProgress
 	for level := range ordinary {
 		ordinary[level] = newSequenceProgress(c.PlaylistReads, func(r playlistRead) bool { return r.Level == level })
+	}
+	segmentDuration := time.Second // The longest of the channel.
+	for _, l := range c.listings[sourceLevel] {
+		segmentDuration = max(segmentDuration, l.getDuration())
 	}
 	readsByKind := map[bool][]playlistRead{}
 	for _, r := range c.NativeReads {
@@ -63,10 +86,7 @@ func (c *channelChecker) checkNativePlaylists() {
 		}
 		// The player changes from the start playlist to an aligned one, and between all renditions.
 		next, earlierNext := p.getNextSequence(), start.getNextBefore(r.Start)
-		minNext := ordinary[sourceLevel].getNextBefore(r.Start)
-		for _, rendition := range ordinary[:sourceLevel] {
-			minNext = min(minNext, rendition.getNextBefore(r.Start))
-		}
+		minNext := computeMinAlignedNext(ordinary[:], segmentDuration, r.Start)
 		if r.IsStart {
 			minNext--
 		} else {

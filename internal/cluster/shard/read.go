@@ -189,7 +189,7 @@ func (m *Manager) waitForPlaylist(
 		if err != nil {
 			return nil, nil, err
 		}
-		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence)
+		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence, m.options.Now())
 		s.mutex.Unlock()
 		if changed == nil {
 			return text, s, err
@@ -201,7 +201,7 @@ func (m *Manager) waitForPlaylist(
 }
 
 // readPlaylist returns the playlist, or a channel to wait on before trying again.
-func (c *channelState) readPlaylist(query Query, minSequence int64) ([]byte, <-chan struct{}, error) {
+func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Duration) ([]byte, <-chan struct{}, error) {
 	if c == nil || c.log.IsOffline() {
 		return nil, nil, ErrOffline
 	}
@@ -216,6 +216,7 @@ func (c *channelState) readPlaylist(query Query, minSequence int64) ([]byte, <-c
 	position := c.log.GetPosition(query.Rendition, query.View)
 	switch {
 	case position.IsEnded || minSequence < 0 || query.View > playlist.ViewFilled || max(minSequence, position.FirstSequence) < position.NextSequence:
+		c.log.RecordRead(query.View, now)
 		return c.log.RenderMedia(query.Rendition, query.View), nil, nil
 	case minSequence >= position.NextSequence+maxSequenceLead:
 		return nil, nil, ErrSequenceTooLarge

@@ -81,6 +81,7 @@ type Channel struct {
 	isClosing bool
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
 	hasRequestRecord bool
+	pacing           alignedPacing
 	rendered         [][ViewCount][]byte // By ladder index + 1 and View; nil after a change.
 }
 
@@ -105,6 +106,8 @@ type segment struct {
 	savedAtError time.Duration
 	// isSourceReleased is set once this owner has reached sourceHold after savedAt. It is not stored.
 	isSourceReleased bool
+	// alignedAt is when ViewAligned lists the segment, or 0 if it does so once that is complete. It is not stored.
+	alignedAt time.Duration
 }
 
 // NewChannel returns a channel without history.

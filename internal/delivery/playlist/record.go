@@ -166,6 +166,7 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		c.isEnded, c.isAnnounced, c.isClosing, c.activeAt = true, false, false, commit.ConfirmedAt
 		c.endedRevision = commit.Revision
 	}
+	c.scheduleAlignedEntries(commit.ConfirmedAt)
 	c.rendered, c.wakeAt = nil, 0
 	return nil
 }

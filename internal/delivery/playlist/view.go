@@ -16,6 +16,7 @@ const (
 	// ViewFilled has only the private tag, so players fetch the fallback.
 	ViewFilled
 	// ViewAligned is ViewFilled up to the newest segment that every playlist lists, without dates and blocking reload.
+	// It lists a backlog in steps; see scheduleAlignedEntries.
 	ViewAligned
 	// ViewStart is ViewAligned without its last entry, until the playlist ends.
 	ViewStart
@@ -60,9 +61,9 @@ func (c *Channel) GetPosition(rendition int, view View) Position {
 	switch {
 	case position.IsEnded:
 	case view == ViewStart:
-		position.NextSequence = c.firstSequence + int64(max(0, c.countCompleteSegments()-1))
+		position.NextSequence = c.firstSequence + int64(max(0, c.countAlignedSegments()-1))
 	case view == ViewAligned:
-		position.NextSequence = c.firstSequence + int64(c.countCompleteSegments())
+		position.NextSequence = c.firstSequence + int64(c.countAlignedSegments())
 	case rendition != SourceIndex:
 		position.NextSequence = min(c.firstSequence+int64(c.countCommittedEntries(rendition)), c.nextDueSequence)
 	}
@@ -108,7 +109,8 @@ func (c *Channel) IsReady(rendition int, view View) bool {
 	isHeld := isStarting || (c.isHeld && position.NextSequence > c.heldSequence && (followsRenditions || c.isSourceHeld()))
 	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
 	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
-	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence
+	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence &&
+		c.countAlignedSegments() == c.countCompleteSegments()
 	return !isHeld && hasStartBuffer && !isEntryLate
 }
 
