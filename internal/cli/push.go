@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/resolver"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/tools/publisher"
 )
@@ -69,6 +70,9 @@ func runPush(command *cobra.Command, settings *pushFlags, channelName, path stri
 	broadcast, err := publisher.New(options)
 	if err != nil {
 		return err
+	}
+	for _, server := range options.Servers {
+		resolver.PrefetchHost(server)
 	}
 	ctx := command.Context()
 	if settings.duration > 0 {

@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/platform/asynclog"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
+	"github.com/pocket-arena/sparecast/internal/platform/resolver"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
 
@@ -133,10 +134,11 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 		return options, err
 	}
 	options = worker.Options{
-		Servers:   f.servers,
-		Name:      f.name,
-		Proxy:     transport.Proxy,
-		TLSConfig: transport.TLSClientConfig,
+		Servers:     f.servers,
+		Name:        f.name,
+		Proxy:       transport.Proxy,
+		TLSConfig:   transport.TLSClientConfig,
+		OnServerURL: resolver.PrefetchHost,
 	}
 	if options.JoinToken, err = readCredential("join token", "--join-token-file", f.joinTokenFile, joinTokenVariable); err != nil {
 		return options, err

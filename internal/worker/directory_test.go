@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -70,4 +71,15 @@ func TestNewValidatesOptions(t *testing.T) {
 		_, err := New(options)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestJoinReportsTheURLsThatAFailoverNeeds(t *testing.T) {
+	var urls []string
+	w, err := New(Options{
+		Servers: []string{"https://alias"}, JoinToken: "token", Name: "one", Slots: 1, OnServerURL: func(url string) { urls = append(urls, url) },
+		NewEncoder: func(encoder.Settings) (encoder.Encoder, error) { return nil, nil },
+	})
+	require.NoError(t, err)
+	require.NoError(t, w.applyWelcome(endpoint{url: "https://alias"}, buildWelcomeFromA()))
+	require.ElementsMatch(t, []string{"https://alias", "https://a", "https://b", "https://c"}, urls)
 }

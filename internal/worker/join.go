@@ -144,6 +144,14 @@ func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) err
 		w.encoder, w.encoderSettings = created, welcome.Encoder
 	}
 	w.directory.markJoined(source, welcome)
+	if w.options.OnServerURL != nil {
+		for _, server := range w.directory.servers {
+			w.options.OnServerURL(server.URL)
+		}
+		for _, url := range w.directory.configuredURLs {
+			w.options.OnServerURL(url)
+		}
+	}
 	w.logger.Info("joined server", "server", welcome.Self.Name, "url", source.url, "encoder", welcome.Encoder.Kind)
 	return nil
 }

@@ -41,7 +41,9 @@ type Options struct {
 	OnUpload     func(Upload)
 	// OnRefusal is called each time that the cluster refuses the worker as quarantined, or its pool as disabled.
 	OnRefusal func()
-	Logger    *slog.Logger
+	// OnServerURL receives, after each join, every URL that a failover may need. It must not block.
+	OnServerURL func(string)
+	Logger      *slog.Logger
 }
 
 // Assignment records that a server leased a bundle to the worker.

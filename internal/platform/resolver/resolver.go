@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"net/url"
 
 	"golang.org/x/net/dns/dnsmessage"
 )
@@ -25,6 +26,13 @@ func New(lookup LookupFunc) *net.Resolver {
 		go c.serveQuery(server)
 		return client, nil
 	}}
+}
+
+// PrefetchHost looks up the host of a URL in the background, so that the default resolver has an answer if the name servers fail.
+func PrefetchHost(rawURL string) {
+	if parsed, err := url.Parse(rawURL); err == nil {
+		go func() { _, _ = net.DefaultResolver.LookupHost(context.Background(), parsed.Hostname()) }() // A dial reports a failure.
+	}
 }
 
 // serveQuery answers one message in TCP's framing.

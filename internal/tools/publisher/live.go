@@ -6,8 +6,6 @@ import (
 	"io"
 	"sync"
 	"time"
-
-	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 )
 
 // stopTimeout bounds the uploads of RunLive after its context has ended.
@@ -29,20 +27,8 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	readContext, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	var tasks sync.WaitGroup
-	var previous segmenter.Previous
-	hasPrevious := make(chan bool, 1)
-	startFetch := sync.OnceFunc(func() {
-		tasks.Go(func() {
-			var exists bool
-			previous, exists = p.FetchTimeline(uploadContext)
-			hasPrevious <- exists
-			close(hasPrevious)
-		})
-	})
-	source, err := NewStreamSource(cancellableReader{readContext, reader, startFetch}, nil, func() (segmenter.Previous, bool) {
-		exists := <-hasPrevious
-		return previous, exists
-	})
+	timeline := p.newTimelinePrefetch(uploadContext, &tasks)
+	source, err := NewStreamSource(cancellableReader{readContext, reader, timeline.startOnce}, nil, timeline.findPrevious)
 	if err != nil {
 		return err
 	}
@@ -59,6 +45,7 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	})
 	err = p.publishAll(uploadContext, func() (Segment, error) {
 		if segment, isOpen := <-queue; isOpen {
+			<-timeline.done
 			return segment, nil
 		}
 		return Segment{}, readErr

@@ -122,3 +122,30 @@ func TestRefusalEndsTheReadingOfAPipe(t *testing.T) {
 		require.Zero(t, time.Since(start))
 	})
 }
+
+// recoveringCluster fails until recoveryTime, and then records the first DTS of each upload.
+type recoveringCluster struct {
+	recoveryTime time.Time
+	startTicks   []int64
+}
+
+func (c *recoveringCluster) RoundTrip(r *http.Request) (*http.Response, error) {
+	if time.Now().Before(c.recoveryTime) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	if r.Method == http.MethodPut {
+		data, _ := io.ReadAll(r.Body)
+		info, _ := mpegts.Probe(data)
+		c.startTicks = append(c.startTicks, info.StartTicks)
+	}
+	return fakeCluster{r.URL.Host: {status: http.StatusOK, body: `{"sequence":7,"end_ticks":5000000}`}}.RoundTrip(r)
+}
+
+func TestPipeIsReadDuringAnOutageAtItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &recoveringCluster{recoveryTime: time.Now().Add(10 * time.Second)}
+		broadcast, _ := newPublisher(t, cluster)
+		require.Zero(t, runRealTimeInput(t, broadcast, 4, 4*time.Second))
+		require.Equal(t, []int64{5_000_000, 5_360_000, 5_720_000, 6_080_000}, cluster.startTicks)
+	})
+}

@@ -124,6 +124,7 @@ type Publisher struct {
 	latency     time.Duration // Of the attempt that was last answered.
 	// startRevision is the value of httpapi.StartRevisionHeader, or empty.
 	startRevision string
+	endTicks      *int64    // Of the latest timeline.
 	timelineTime  time.Time // When FetchTimeline returned.
 	trial         trial     // The latest.
 }

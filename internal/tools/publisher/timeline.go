@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
@@ -14,11 +15,14 @@ import (
 // maxShiftCount lets a broadcast take over from one that saves segments faster than it can follow.
 const maxShiftCount = 3
 
+// prefetchTimeout ends before the first segment of a live input is complete.
+const prefetchTimeout = media.TargetDuration / 2
+
 // FetchTimeline returns how the channel's playlists end. The broadcast counts as started from this call, so
 // that its first segment cannot replace a later broadcast, however long a proxy delays it.
 func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previous, exists bool) {
 	timeline := p.requestTimeline(ctx)
-	p.startRevision, p.timelineTime = timeline.startRevision, time.Now()
+	p.startRevision, p.endTicks, p.timelineTime = timeline.startRevision, timeline.EndTicks, time.Now()
 	if timeline.EndTicks == nil {
 		return previous, false
 	}
@@ -27,6 +31,41 @@ func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previ
 		previous.Audio = mpegts.FindAudioConfig(media.Format{AudioCodec: mpegts.DefaultAudioCodec, SampleRate: timeline.SampleRate, ChannelCount: timeline.ChannelCount})
 	}
 	return previous, true
+}
+
+// timelinePrefetch runs FetchTimeline while the first segment is being read.
+type timelinePrefetch struct {
+	startOnce func()
+	deadline  time.Time
+	done      chan struct{} // The fields below, and the Publisher, may be used once it is closed.
+	previous  segmenter.Previous
+	exists    bool
+}
+
+func (p *Publisher) newTimelinePrefetch(ctx context.Context, tasks *sync.WaitGroup) *timelinePrefetch {
+	prefetch := &timelinePrefetch{done: make(chan struct{})}
+	prefetch.startOnce = sync.OnceFunc(func() {
+		prefetch.deadline = time.Now().Add(prefetchTimeout)
+		tasks.Go(func() {
+			defer close(prefetch.done)
+			prefetch.previous, prefetch.exists = p.FetchTimeline(ctx)
+		})
+	})
+	return prefetch
+}
+
+// findPrevious returns nothing at the deadline. publishFirst then continues the timestamps, but not the audio format of a silent input.
+func (f *timelinePrefetch) findPrevious() (segmenter.Previous, bool) {
+	select {
+	case <-f.done:
+	case <-time.After(time.Until(f.deadline)):
+	}
+	select {
+	case <-f.done:
+		return f.previous, f.exists
+	default:
+		return segmenter.Previous{}, false
+	}
 }
 
 // requestTimeline ignores a refusal. An older server lacks the route, and the first upload reports any other cause.
@@ -40,10 +79,11 @@ func (p *Publisher) requestTimeline(ctx context.Context) timelineFields {
 func (p *Publisher) publishFirst(ctx context.Context, segment Segment) (shiftTicks int64, err error) {
 	for shiftCount := 0; ; shiftCount++ {
 		if shiftCount > 0 || time.Since(p.timelineTime) > progressTimeout {
-			if endTicks := p.requestTimeline(ctx).EndTicks; endTicks != nil {
-				mpegts.ShiftTimestamps(segment.Data, *endTicks-segment.startTicks-shiftTicks)
-				shiftTicks = *endTicks - segment.startTicks
-			}
+			p.endTicks = p.requestTimeline(ctx).EndTicks
+		}
+		if p.endTicks != nil {
+			mpegts.ShiftTimestamps(segment.Data, *p.endTicks-segment.startTicks-shiftTicks)
+			shiftTicks = *p.endTicks - segment.startTicks
 		}
 		segment.mustContinue = shiftCount < maxShiftCount
 		err = p.saveSegment(ctx, segment)
