@@ -9,7 +9,10 @@
 **Tried.** A second list of the origins for updates, in shared memory. Of the test's 200 reloads, 26 or 27 wait twice as shipped, 1 with `least_conn`, and 1 or 2 with `max_fails=1` (three runs each).
 Both learn only from other requests, so they do nothing for a quiet edge, and the worst case stays. Healthy origins also time out during every start of a broadcast, so `max_fails` would mark them all. Neither was kept, since operators would have to list every origin twice.
 
-**Considered, not built.** Sending the update to the origin that ended the wait: stock nginx then has no keep-alive and no failover.
-An edge whose only origin is HAProxy's viewer port avoids paused servers by its health checks; that is untested.
+**Also tried.** Sending the update to the origin that ended the wait, only if that answered within 50 ms after a failed attempt. Other updates keep their keep-alive, and `@store_retry` gives the failover.
+The test then passes, but real servers do not: in three pauses the slowest blocking reloads took 6.5, 6.9 and 9.2 s, of which 4 s are the segment's; as shipped, 8.0 s in one pause. A reload can still queue behind a plain update.
+It was not kept. The origin's address also travels in a header, with which any local user could have the origin secret sent elsewhere.
+
+**Considered, not built.** An edge whose only origin is HAProxy's viewer port avoids paused servers by its health checks; that is untested.
 
 **Test.** `TestPausedOriginCostsABlockingReloadOneTimeout`, expected to fail.
