@@ -65,7 +65,7 @@ func (s *server) buildMetadata() (err error) {
 		})
 	}
 	if files := s.config.TLS; files.IsEnabled() {
-		options.TLS = &etcd.TLSFiles{CAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key}
+		options.TLS = &etcd.TLSFiles{CAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key, GetTime: s.tls.peer.Time}
 	}
 	if s.metadata, err = s.environment.OpenMetadata(options); err != nil {
 		return err

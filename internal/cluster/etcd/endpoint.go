@@ -40,6 +40,7 @@ func (s *Store) newEndpoint(member Member) (*endpoint, error) {
 		if err != nil {
 			return nil, err
 		}
+		config.Time = s.options.TLS.GetTime
 		security = credentials.NewTLS(config)
 	}
 	address, err := url.Parse(member.EtcdClientURL)

@@ -118,6 +118,7 @@ func startInstance(g *guard, options *Options, polls *poller, log *raftLog, dire
 		if serverTLS, err = options.getTLSInfo().ServerConfig(); err != nil {
 			return nil, fmt.Errorf("load the TLS files: %w", err)
 		}
+		serverTLS.Time = options.TLS.GetTime
 	}
 	probes, err := rafthttp.NewRoundTripper(options.getTLSInfo(), probeDialTimeout)
 	if err != nil {

@@ -29,6 +29,7 @@ type Member struct {
 // TLSFiles are the PEM files for mutual TLS on both etcd listeners.
 type TLSFiles struct {
 	CAFile, CertFile, KeyFile string
+	GetTime                   func() time.Time // Optional; as tls.Config.Time.
 }
 
 // Options configures a Store.
