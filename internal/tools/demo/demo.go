@@ -35,9 +35,11 @@ type Options struct {
 }
 
 func (o Options) validate() error {
-	switch {
+	switch earlierCount := localcluster.CountServers(o.DataDirectory); {
 	case o.ServerCount < 1 || o.ServerCount > localcluster.MaxServerCount:
 		return fmt.Errorf("--servers is %d, expected 1 to %d", o.ServerCount, localcluster.MaxServerCount)
+	case o.ServerCount < earlierCount: // The others would stay registered, and may hold both copies of a segment.
+		return fmt.Errorf("--servers is %d, but %s holds a cluster of %d; pass --servers %[3]d, or another --data-dir", o.ServerCount, o.DataDirectory, earlierCount)
 	case o.WorkerCount < 0 || o.WorkerCount > maxProcessCount:
 		return fmt.Errorf("--workers is %d, expected 0 to %d", o.WorkerCount, maxProcessCount)
 	case o.ChannelCount < 0 || o.ChannelCount > maxProcessCount:

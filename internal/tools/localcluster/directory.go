@@ -19,6 +19,16 @@ import (
 
 func (c *Cluster) getPath(name string) string { return filepath.Join(c.options.Directory, name) }
 
+// CountServers returns how many servers an earlier cluster has configured in directory.
+func CountServers(directory string) int {
+	for index := range MaxServerCount {
+		if _, err := os.Stat(filepath.Join(directory, getServerName(index)+".yaml")); err != nil {
+			return index
+		}
+	}
+	return MaxServerCount
+}
+
 // prepareDirectory writes what all servers share, and builds the template of their configurations.
 func (c *Cluster) prepareDirectory() (err error) {
 	t := config.NewDefault()
