@@ -36,6 +36,7 @@ test-dashboard: build test/players/node_modules
 test-install: dist
 	rm -rf dist/root
 	dpkg-deb --extract dist/sparecast_*_$$(go env GOHOSTARCH).deb dist/root
+	cd dist/root/usr/share/doc/sparecast/docs && grep -ohP '\]\(\K[^):#]+(?=[)#])' *.md | xargs ls -d > /dev/null
 	PATH="$$PWD/dist/root/usr/bin:$$PATH" test/install/run-main-job
 
 test/players/node_modules: test/players/package-lock.json
@@ -130,7 +131,8 @@ install-files:
 	install -D -m 644 -t "$(prefix)/lib/systemd/system" deploy/systemd/*.service deploy/systemd/*.slice
 	install -D -m 644 deploy/systemd/sysusers.conf "$(prefix)/lib/sysusers.d/sparecast.conf"
 	install -D -m 644 LICENSE "$(prefix)/share/doc/sparecast/copyright"
-	find README.md CHANGELOG.md api docs deploy scenarios -type f ! -path 'deploy/debian/*' -exec install -D -m 644 {} "$(prefix)/share/doc/sparecast/{}" ';'
+	find README.md CHANGELOG.md LICENSE api docs deploy journal scenarios internal/operations/config/sparecast.yaml internal/tools/sim/options.go \
+	  -type f ! -path 'deploy/debian/*' -exec install -D -m 644 {} "$(prefix)/share/doc/sparecast/{}" ';'
 	for entry in bash:bash-completion/completions/sparecast zsh:zsh/vendor-completions/_sparecast fish:fish/vendor_completions.d/sparecast.fish; do \
 	  bin/sparecast completion $${entry%:*} > bin/completion && install -D -m 644 bin/completion "$(prefix)/share/$${entry#*:}" || exit; \
 	done

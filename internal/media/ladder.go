@@ -18,7 +18,8 @@ const (
 
 var renditionNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,31}$`)
 
-// Rendition is one configured step of the ladder. Its size and frame rate are upper bounds.
+// Rendition is one configured step of the ladder. Its size and frame rate are upper bounds,
+// apart from the rounding to even sides and the tolerances of Ladder.fit.
 type Rendition struct {
 	Name      string  `json:"name"       yaml:"name"`
 	Width     int     `json:"width"      yaml:"width"`

@@ -38,7 +38,8 @@ encoder:
     decode_cost: 0
 
 # 1 to 8 transcoded renditions, lowest first. Their names and order cannot change later.
-# Size and frame rate are upper bounds; bitrate is in bit/s.
+# The picture is scaled down to fit the size, and each side is rounded to the nearest even number. A source up to
+# 2% above the size and 10% above frame_rate counts as fitting. bitrate is in bit/s.
 ladder:
   - {name: 160p30, width: 284, height: 160, frame_rate: 30, bitrate: 230000}
   - {name: 360p30, width: 640, height: 360, frame_rate: 30, bitrate: 630000}
