@@ -209,3 +209,18 @@ Another model, which had written none of them, read the changes from 5aff1fd to 
 | --- | --- |
 | `result_late` accepts a late 200 after a timely slice with an unknown outcome. | The rule of d47451f was wrong, and failed `TestFailuresOfTheDelegate`: a trace showed slices that were joined in time, and then the same bytes whole. The rule does not compare the workers. |
 | The balancer's retry of a playlist may take 7 s instead of 5 s. | Its timeout rose from 2 s to 5 s. The reader proposed 6.5 s, and 4 s instead of 3 s for the ordinary reload. Both keep a margin of 2 s for busy cores. |
+
+## After 787aba8
+
+A model that had written none of them read the changed and removed lines of the tests up to 19d868c.
+It ran the seven former expected failures against the product code of 787aba8, where each fails for its bug's reason. Nobody else has read its one repair.
+
+| Change | Verdict |
+| --- | --- |
+| `TestLongVideoGapWithBFramesCountsInOneNumberedSegment` uploads three inputs, and allowed 100 ms instead of 10 ms. | Broader, but **weaker**. **Tightened** to 10 ms for four of six durations. The other two, including the original case, are 53 ms too long and may be 54 ms: they are decided before the next DTS is known. 787aba8 is off by 2.6 s. |
+| `TestInputThatArrivesSlowlyIsRead` is unchanged, but `replicatest` now throttles in packets of 16 KiB. | The test needs that: with one delay per write it still fails. That link was silent and then delivered everything, like a paused peer. The rate is the same, 787aba8 fails with either link, and the file's three older tests pass with either. |
+| `TestRenditionsKeepTheFramesBeforeALoss` has a source of constant bitrate. | The same loss and limit. 787aba8 is off by 10, where 4 is allowed. |
+| `TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit` uses the owner's own limit, two protocols and a larger picture. | Stricter: it also compares the media and the renditions. 787aba8 needs 23 s of preroll. |
+| `TestFramesDroppedAtASegmentsEndLeaveNoLongDTSStep`, `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestViewerOfTheSourceHasAReserveAfterALongReconnect` | The same case and limit. The first two have further cases. |
+| The audit lets `aligned.m3u8` list a backlog up to 18 s late. | **Weaker**, as is the promise: in 0.3.0 it always ended at the newest segment of all renditions. 8fa048f gave that up to keep Chromium playing. Up to three entries in 2.25 segment durations are checked as before. Judged from the diff. |
+| The balancer's tests run two threads, and their origins also accept HTTP/2. Other tests share extracted functions. | No assertion changed. |

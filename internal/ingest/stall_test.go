@@ -101,7 +101,11 @@ func TestLongVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
 			require.Regexp(t, "^200 ", server.request(t, "PUT", "arena/a/1", streamKey, "", segments[1]), "a late retry is recognized")
 			saved := server.getState().saved
 			for index, source := range saved[:2] {
-				require.InDelta(t, saved[index+1].Info.StartTicks-source.Info.StartTicks, mpegts.ConvertToTicks(source.Info.Duration), second/10, "duration of segment %d", index)
+				toleranceTicks := float64(second / 100)
+				if index == 0 && name != "both tracks stall" {
+					toleranceTicks = second * 54 / 1000 // Its duration is estimated from the audio, before the keyframe's DTS is known.
+				}
+				require.InDelta(t, saved[index+1].Info.StartTicks-source.Info.StartTicks, mpegts.ConvertToTicks(source.Info.Duration), toleranceTicks, "duration of segment %d", index)
 			}
 			require.Zero(t, requireSameMedia(t, input, server))
 			requireOrderedRenditions(t, server)
