@@ -15,3 +15,15 @@ Three more at once, all from 0.2.3, had up to 7.7 s and failed, two of them for 
 
 **Tests.** `TestRollingUpgrade` with release 0.2.3, and `TestUpgradeToVersion2ChangesOnlyLaterSegments`, which had required the whole offset at once.
 The former allows 8 s until the last server's upgrade, where it had allowed it throughout. `TestAppendsOfFormatVersion1AreAtMost6SecondsApart` is expected to fail.
+
+## On overloaded cores
+
+With two clusters and a compiler on two cores, `TestRollingUpgrade` failed four of four times, with intervals of 7.6 to 8.7 s. The only kind of violation was `append_late`.
+The workers were slow: in the two runs whose reports I read, a rendition's results took 4.8 to 6.5 s at the 99th percentile. Three runs had gaps in 160p30. No listed violation came over 5 s after the version rose.
+
+As a control, I paused all workers for 6 s, once each. At the version's rise, that gave an interval of 9.2 s. After 24 s it gave no violation; that run failed for appends of version 1.
+
+So the known issue was understated. The bound is a segment plus `result_timeout`, 9.5 s, and the two segments in which the offset rises are affected too.
+`TestAppendsRightAfterFormatVersion1AreAtMost6SecondsApart` is expected to fail, and `TestThirdAppendAfterFormatVersion1IsInTime` shows where it ends.
+
+**Rejected without a trial.** Deadlines of 2 s and 3.85 s for those two segments would keep the 6 s, but turn every slower result into a gap, also in the lowest rendition.

@@ -76,6 +76,26 @@ func TestOutageOfTheClusterRestartsTheReconnectWindow(t *testing.T) {
 	})
 }
 
+// No viewer could reload the last entries during the outage.
+func TestOutageOfTheClusterRestartsTheListingOfAnEndedPlaylist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		c.save(c.newSource(1, 0))
+		time.Sleep(26 * time.Second)
+		for _, isPartitioned := range []bool{true, false} { // From 6 to 16 s after the end.
+			time.Sleep(10 * time.Second)
+			for _, server := range c.servers {
+				server.client.SetPartitioned(isPartitioned)
+			}
+		}
+		time.Sleep(14 * time.Second)
+		require.False(t, c.describeFirstChannel().Live)
+		require.Len(t, c.describeFirstChannel().Segments, 1)
+		time.Sleep(4 * time.Second)
+		require.Empty(t, c.describeFirstChannel().Segments)
+	})
+}
+
 // While most members are paused, no server can depose the owner.
 func TestPauseOfAnOwnerThatKeepsItsShardRestartsTheReconnectWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
