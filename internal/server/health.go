@@ -46,7 +46,9 @@ func (s *server) newStarvationCheck() func() bool {
 
 // buildDialer follows the components that judge the direct links, which are the probes and etcd.
 func (s *server) buildDialer() error {
-	s.dialer = peer.NewDialer(peer.DialerOptions{Credentials: s.credentials, Membership: s.membership, IsLinkFailed: s.health.IsLinkFailed, Logger: s.logger})
+	s.dialer = peer.NewDialer(peer.DialerOptions{
+		Credentials: s.credentials, Membership: s.membership, IsLinkFailed: s.health.IsLinkFailed, OnUnreachable: s.health.ReconnectProbes, Logger: s.logger,
+	})
 	s.credentials = s.credentials.WithDialer(s.dialer.DialContext)
 	s.peerClient = s.credentials.NewCallClient()
 	return nil

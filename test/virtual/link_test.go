@@ -90,3 +90,33 @@ func TestSlowServerLosesItsShardsWhileAnotherDrains(t *testing.T) {
 		r.RequirePromises()
 	})
 }
+
+func TestServerWithoutNewConnectionsIsDrained(t *testing.T) {
+	t.Parallel()
+	for _, direction := range []string{"inbound", "outbound"} {
+		t.Run(direction, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				faulty := c.Servers[1]
+				time.Sleep(5 * time.Second)
+				var rules []nettest.Rule
+				for _, s := range c.Servers {
+					rule := nettest.Rule{From: s.Host, To: faulty.Host, BlocksDials: true}
+					if direction == "outbound" {
+						rule.From, rule.To = rule.To, rule.From
+					}
+					rules = append(rules, rule)
+				}
+				revert := c.Network.AddRules(rules...)
+				for index := range 30 {
+					name := fmt.Sprint("channel-", index)
+					startStream(c, c.Servers[index%2], name, createChannel(c, name), 3)
+				}
+				time.Sleep(14 * time.Second)
+				requireUnready(t, c, 5*time.Second, faulty.Name)
+				revert()
+				c.WaitUntilRepaired()
+			})
+		})
+	}
+}

@@ -80,6 +80,13 @@ func (m *Monitor) CheckOwnURL(ctx context.Context, peerURL string) error {
 	return nil
 }
 
+// ReconnectProbes makes the probes of a server depend on a new connection, so that they fail if only established ones work.
+func (m *Monitor) ReconnectProbes(server cluster.Server) {
+	if !m.HasLateProbes(server.ID) { // On a slow link dials time out too, and the peer must still hear this server.
+		m.options.Client.CloseStream(server.PeerURL + probePath)
+	}
+}
+
 func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL string, l *link, request []byte) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

@@ -22,7 +22,9 @@ type DialerOptions struct {
 	Membership  cluster.Membership
 	// IsLinkFailed reports whether the probes of a server fail, although they succeed from the others.
 	IsLinkFailed func(cluster.ServerID) bool
-	Logger       *slog.Logger
+	// OnUnreachable, if set, receives a responsive server to which no new connection succeeds, not even through a relay.
+	OnUnreachable func(cluster.Server)
+	Logger        *slog.Logger
 }
 
 // Dialer connects to other servers: directly, or through a third server while only the link between
@@ -50,10 +52,7 @@ func NewDialer(options DialerOptions) *Dialer {
 // DialContext fits Credentials.WithDialer.
 func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
 	d.mutex.Lock()
-	if d.routes[address] == nil {
-		d.routes[address] = &route{conns: map[*routedConn]struct{}{}}
-	}
-	r := d.routes[address]
+	r := d.getRoute(address)
 	relay := r.relay
 	d.mutex.Unlock()
 
@@ -70,6 +69,14 @@ func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, 
 	routed := &routedConn{conn, d, r}
 	r.conns[routed] = struct{}{}
 	return routed, nil
+}
+
+// getRoute requires the mutex.
+func (d *Dialer) getRoute(address string) *route {
+	if d.routes[address] == nil {
+		d.routes[address] = &route{conns: map[*routedConn]struct{}{}}
+	}
+	return d.routes[address]
 }
 
 // connect uses no relay if relayURL is empty.
@@ -122,7 +129,13 @@ func (d *Dialer) findRelay(ctx context.Context, address string, current cluster.
 	}
 	view, _ = d.options.Membership.GetView() // A failed dial takes as long as the detection of a failed server.
 	relay, isFound := selectRelay(view, target.ID, current)
-	if !isFound || !view.GetSelf().IsResponsive() || !findServerAt(view, address).IsResponsive() || !d.canConnect(ctx, address, relay.PeerURL) {
+	if !isFound || !view.GetSelf().IsResponsive() || !findServerAt(view, address).IsResponsive() {
+		return cluster.Server{}
+	}
+	if !d.canConnect(ctx, address, relay.PeerURL) {
+		if d.options.OnUnreachable != nil {
+			d.options.OnUnreachable(target)
+		}
 		return cluster.Server{}
 	}
 	return relay

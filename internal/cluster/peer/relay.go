@@ -102,6 +102,9 @@ func (d *Dialer) serveTunnel(w http.ResponseWriter, r *http.Request) {
 	}
 	target, err := d.connect(r.Context(), address, "")
 	if err != nil {
+		d.mutex.Lock()
+		d.getRoute(address).hasFailed = true // A verdict on the target needs two servers.
+		d.mutex.Unlock()
 		httpapi.WriteError(w, http.StatusBadGateway, err)
 		return
 	}

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,15 @@ func (c *StreamClient) Call(ctx context.Context, url, procedure string, request 
 		s.takeCall(callID)
 		s.sendFrame(frame{kind: kindCancel, callID: callID})
 		return nil, ctx.Err()
+	}
+}
+
+// CloseStream fails the calls to url. The next one needs a new connection.
+func (c *StreamClient) CloseStream(url string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s := c.streams[url]; s != nil {
+		s.fail(net.ErrClosed)
 	}
 }
 

@@ -32,6 +32,8 @@ type Rule struct {
 	LossShare float64 // 1 is a partition.
 	// BlocksEgress drops all that From sends on the connections that it opens, like a firewall. Those that To opens work.
 	BlocksEgress bool
+	// BlocksDials drops only the SYN packets of From.
+	BlocksDials bool
 }
 
 func (r Rule) matchesPath(from, to *Host) bool {
@@ -121,8 +123,16 @@ func (n *Network) getPath(from, to *Host) (delay time.Duration, deliveryShare fl
 }
 
 func (n *Network) isEgressBlocked(from, to *Host) bool {
+	return n.hasRule(func(rule Rule) bool { return rule.BlocksEgress && rule.matchesPath(from, to) })
+}
+
+func (n *Network) isDialBlocked(from, to *Host) bool {
+	return n.hasRule(func(rule Rule) bool { return (rule.BlocksEgress || rule.BlocksDials) && rule.matchesPath(from, to) })
+}
+
+func (n *Network) hasRule(matches func(Rule) bool) bool {
 	return slices.ContainsFunc(n.ruleSets, func(rules *[]Rule) bool {
-		return slices.ContainsFunc(*rules, func(rule Rule) bool { return rule.BlocksEgress && rule.matchesPath(from, to) })
+		return slices.ContainsFunc(*rules, matches)
 	})
 }
 

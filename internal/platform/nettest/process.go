@@ -142,7 +142,7 @@ func (p *Process) sendSYN(address string) (*conn, time.Duration, error) {
 	}
 	requestArrival, isDelivered := n.transmit(p.host, target, 0)
 	responseArrival, isAnswered := n.transmit(target, p.host, 0)
-	if !isDelivered || !isAnswered || n.isEgressBlocked(p.host, target) {
+	if !isDelivered || !isAnswered || n.isDialBlocked(p.host, target) {
 		return nil, 0, nil
 	}
 	roundTrip, l := time.Until(requestArrival)+time.Until(responseArrival), n.listeners[address]

@@ -1,0 +1,10 @@
+# A firewall that dropped only new connections went unnoticed
+
+- **Found by** an independent test of clocks and environments, by a model. Release 0.3.0 has it too.
+- **Symptom.** New connections to one server's peer port were dropped. All servers stayed ready, and one or two of five channels had only gaps.
+- **Cause.** The probes kept their established connection, while other traffic opens connections on demand.
+- **Fix.** After a failed dial, a server already tried a direct connection and a relay. If both fail while its probes are timely, it now closes their connection, and so does the relay after its own check. The probes then fail, and the server is drained.
+  In the same case one segment of one channel had gaps.
+- **Rejected.** Probes on new connections: their handshakes would exceed the probes' timeout on busy servers.
+- **Limit.** Nothing is noticed until a running server needs a new connection. Another server that restarts before then can fail `/readyz`; the service continued in that run.
+- **Test.** `TestServerWithoutNewConnectionsIsDrained`.
