@@ -227,6 +227,23 @@ func TestDroppedConstantBacklogMovesNoAudio(t *testing.T) {
 	knownbug.ExpectFailure(t, "[1-9][0-9]* audio frames are out of sync", func(t *testing.T) { checkDroppedInitialBacklog(t, second/2) })
 }
 
+// An audio device that starts 4 s late, with its own clock at 0, sends the same until the latency falls.
+func TestAudioWithALongInitialLatencyStaysInSync(t *testing.T) {
+	t.Parallel()
+	checkLatency := func(t *testing.T, latency int64) {
+		frames := newStalledModel(30, 0, false, false)
+		for index, frame := range frames {
+			if frame.isAudio {
+				frames[index].sendTime += max(0, latency-frame.captureTime/4)
+			}
+		}
+		assert.Zero(t, measureSyncError(t, frames), "sync error after the latency of %d ticks has ended", latency)
+		checkStalledStream(t, frames, 0, fmt.Sprint("initial latency ", latency))
+	}
+	checkLatency(t, 5*second/2)
+	knownbug.ExpectFailure(t, "[1-9][0-9]* audio frames are out of sync", func(t *testing.T) { checkLatency(t, 4*second) })
+}
+
 // These seeds send their audio in groups, and about 1 s late.
 func TestDroppedVideoBacklogKeepsLateAudio(t *testing.T) {
 	t.Parallel()

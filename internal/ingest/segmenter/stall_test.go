@@ -140,6 +140,42 @@ func TestAudioThatStopsInALongPauseAndReturnsAfterItIsKept(t *testing.T) {
 	}
 }
 
+func checkStoppedAudioAfterVideoGap(t *testing.T, gapEnd int64) {
+	const pauseEnd = faultTicks + 9*second
+	for _, delaysVideo := range []bool{false, true} {
+		frames := newStalledModel(30, 0, delaysVideo, false, [2]int64{gapEnd - second, gapEnd}, [2]int64{faultTicks, pauseEnd})
+		checkStalledStream(t, dropAudio(frames, faultTicks+7*second/2, pauseEnd+second), 0, fmt.Sprintf("gap ends at %d, delaysVideo %v", gapEnd, delaysVideo))
+	}
+}
+
+func TestAudioThatStopsInALongPauseSoonAfterAnotherGapIsKept(t *testing.T) {
+	t.Parallel()
+	for _, distance := range []int64{second / 2, 3 * second / 2, 3 * second} {
+		checkStoppedAudioAfterVideoGap(t, faultTicks-distance)
+	}
+}
+
+// Only one frame separates the gaps, as in a still period in which the video jumps.
+func TestAudioThatStopsInALongPauseDirectlyAfterAnotherGapIsKept(t *testing.T) {
+	t.Parallel()
+	checkStoppedAudioAfterVideoGap(t, faultTicks)
+}
+
+// With these seeds, the jump coincides with a gap and counts as a pause. More gaps follow it.
+func TestVideoJumpThatCountsAsAPauseKeepsLaterAudio(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{379, 447, 463} {
+		frames := newModel(rand.New(rand.NewPCG(seed, 9)), true)
+		for index, frame := range frames {
+			if !frame.isAudio && frame.captureTime >= faultTicks {
+				frames[index].step = 11 * second
+			}
+		}
+		audio, _ := publishModel(t, frames)
+		assert.Less(t, modelTicks-len(audio)*mpegtstest.AudioFrameTicks, 3*second/2, "lost ticks of audio, seed %d", seed)
+	}
+}
+
 func TestVideoThatReturnsLateFromAPauseWithADropoutStaysInSync(t *testing.T) {
 	t.Parallel()
 	const gapTicks, latency = 5 * second, second / 2
