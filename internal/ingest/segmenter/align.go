@@ -278,7 +278,8 @@ func (a *alignment) isLatencyChange(low, high int64) bool {
 	// Steps that took over a third of their time count as a loss during which the latency has changed.
 	equalsChange := func(step int64) bool { return explainsChange(step, step) }
 	mayBeJump = mayBeJump && (equalsChange(a.netInstantStep) || slices.ContainsFunc(a.instantSteps, equalsChange) ||
-		a.netEarlyStep == a.netStep && explainsChange(a.netStep*2/3, a.netStep))
+		a.netEarlyStep == a.netStep && explainsChange(a.netStep*2/3, a.netStep) ||
+		-a.netEarlyStep > maxSilentGap && equalsChange(a.netEarlyStep)) // The timeline may have omitted such a video step.
 	return a.usual.changeTicks > 0 || !mayBeJump && !a.hasStillPeriod
 }
 

@@ -201,3 +201,12 @@ func TestAudioJumpInALongPauseWithADropoutIsRealigned(t *testing.T) {
 		assert.InDelta(t, 0, measureSyncError(t, frames), second/10, "sync error")
 	})
 }
+
+// The timeline omits the first video gap, during which some audio has arrived. A second gap follows the keyframe at 14 s.
+func TestAudioBeforeALossThatOverlapsTwoVideoGapsIsKept(t *testing.T) {
+	t.Parallel()
+	frames := slices.DeleteFunc(newStalledModel(30, 0, false, false), func(f modelFrame) bool {
+		return !f.isAudio && !f.isKeyframe && f.captureTime > 1236*second/100 && f.captureTime < 149*second/10
+	})
+	checkStalledStream(t, dropAudio(frames, 128*second/10, 154*second/10), 0, "overlapping losses")
+}
