@@ -12,6 +12,8 @@ Retries are now cheap, so Chromium's native player gets a timeout of 2 s; it fai
 **Tried.** HTTP/2 with `http-reuse safe`, in which a client's first request never reuses a connection. Servers went down again when the viewers reconnected after a timeout of their own.
 With `always` and the default buffer, a client that did not read a playlist of 20 KB blocked other viewers. So the buffer now holds the largest playlist.
 
+**Regression.** An independent test of this fix, by a model, showed that an `Upgrade` header, as of `curl --http2`, ended a shared connection, and a huge method blocked one. Neither is forwarded now (`TestBalancerForwardsNoUpgradeOrUnknownMethodForPlaylists`).
+
 **Cost.** Seven backends instead of five, and buffers of 40 KiB instead of 16. A playlist request has up to twelve attempts, and gets 400 above 12 KiB of headers or 3 KiB of URL.
 
 **Test.** `TestBalancerRetriesBlockingReloadsOnExistingConnections`, `TestBalancerIsNotBlockedByUnreadPlaylists`, `TestBalancerRetriesNativePlayerWithinOneTargetDuration`.

@@ -10,10 +10,12 @@
 - **Tried.** Holding the source for 3.7 s and its aligned views for 5.5 s: two of four runs still failed, mostly by the third cause.
   With the renditions held for 8 s, Shaka and the native player passed, but `hlsdemux` stalled for 4 s in one of five runs, as in one of three before.
   It reloads 4 s after a response, so any hold below 9.5 s leaves it no margin at a gap.
-- **Fix.** After an absence of 7 s or more, renditions and aligned views are held for 10 s, and the source's `filled.m3u8` for 7 s, which is within the promised 8 s.
+- **Fix.** After an absence of 7 s or more, renditions and aligned views are held for 10 s, and the source's `filled.m3u8` for 7 s, which is within 8 s unless a server fails.
   After a shorter one, only the second cause is corrected: viewers still have a buffer, and a hold would make the source's blocking reloads time out.
   A hold delays a response and never changes its content, so playlists stay append-only. The owner derives the absence from the times of two saves, and no format changes.
 - **Cost.** After such an absence, a viewer's one stall is up to 7 s longer on the source and 4.5 s on a rendition, and one more blocking reload can get 503. Several short absences are not added up.
   Two of five adaptive Shaka viewers later jumped 6.5 s toward the live edge, without a stall, as they switched back to the source. None of seven did with the shorter holds. The reason was not traced.
+  An independent test of the fix, by a model, paused a server during the hold. The source's `filled.m3u8` then took up to 12.3 s through a proxy, against 2.3 s without the hold; `index.m3u8` was on time.
+  The hold was kept, because that needs a failure within 7 s of a long absence, and the stalls needed none.
 - **Runs.** Eight of eight passed on five cores, one behind nginx, with absences of 17 to 20 s and three to eight players. With 18 Shaka viewers on overloaded cores, all cases failed with and without the fix; with it, the six logs that were kept show dropped frames but no second empty buffer.
 - **Tests.** `TestViewerOfTheSourceHasAReserveAfterALongReconnect`, `TestResumeTimesAfterAReconnect`, `TestHeldSourceIsServedWithin8SecondsOfItsSave`, and the player case `long-reconnect`.

@@ -158,6 +158,22 @@ func TestBalancerIsNotBlockedByUnreadPlaylists(t *testing.T) {
 	}
 }
 
+// Either request would end or block a connection that other viewers share.
+func TestBalancerForwardsNoUpgradeOrUnknownMethodForPlaylists(t *testing.T) {
+	t.Parallel()
+	for _, address := range startBalancer(t, func(http.ResponseWriter, *http.Request) {}) {
+		for method, expectedStatus := range map[string]int{http.MethodGet: http.StatusOK, "UNKNOWN": http.StatusMethodNotAllowed} {
+			request, err := http.NewRequestWithContext(t.Context(), method, "http://"+address+playlistPath, nil)
+			require.NoError(t, err)
+			request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"TLS/1.2"}}
+			response, err := (&http.Client{Timeout: time.Minute}).Do(request)
+			require.NoError(t, err)
+			response.Body.Close()
+			assert.Equal(t, expectedStatus, response.StatusCode, method)
+		}
+	}
+}
+
 // getStatus requests target with the header "Accept-Encoding: acceptEncoding".
 func getStatus(t *testing.T, address, target, acceptEncoding string) int {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+target, nil)
