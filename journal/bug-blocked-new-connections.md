@@ -1,4 +1,4 @@
-# A firewall that dropped only new connections went unnoticed
+# A firewall that dropped only new connections went unnoticed (partly open)
 
 - **Found by** an independent test of clocks and environments, by a model. Release 0.3.0 has it too.
 - **Symptom.** New connections to one server's peer port were dropped. All servers stayed ready, and one or two of five channels had only gaps.
@@ -7,4 +7,5 @@
   In the same case one segment of one channel had gaps.
 - **Rejected.** Probes on new connections: their handshakes would exceed the probes' timeout on busy servers.
 - **Limit.** Nothing is noticed until a running server needs a new connection. Another server that restarts before then can fail `/readyz`; the service continued in that run.
-- **Test.** `TestServerWithoutNewConnectionsIsDrained`.
+- **Open** for a server that cannot open connections. The first version drained it too. An independent test, by a model, showed that the same rule on all servers then drained working ones, once all three. A server cannot tell the two cases apart by its own dials, so the relay must now be reachable.
+- **Tests.** `TestServerThatAcceptsNoNewConnectionIsDrained`, `TestBlockedDialsOfAllServersDrainNone`, and the expected failure `TestServerThatOpensNoNewConnectionServesAllChannelsOrNone`.

@@ -4,5 +4,6 @@
 - **Symptom.** Another program filled one server's disk. Twelve of 30 channels got 503 on every server, beside two empty disks.
 - **Cause.** A shard's owner admits by its own disk, whose capacity had shrunk to its own files.
 - **Fix.** While its disk is full and its writes succeed elsewhere, a server admits by its former capacity, as an estimate of the others'.
-- **Limit.** A disk that is nearly full, or was full when the server started, still refuses, and names `disk_space`.
+- **Remainder.** An independent test of the fix, by a model, restarted the full server. Without a former capacity it now applies no limit of its own (`TestDiskThatIsFullAtTheStartLimitsNoAdmission`).
+- **Limit.** A disk that is nearly full still refuses, and names `disk_space`.
 - **Test.** `TestFullDiskLimitsAdmissionOnlyIfNoOtherTakesItsWrites`.

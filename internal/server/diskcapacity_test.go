@@ -26,3 +26,11 @@ func TestFullDiskLimitsAdmissionOnlyIfNoOtherTakesItsWrites(t *testing.T) {
 	status.LacksSpace = false
 	require.EqualValues(t, 10, capacity.addSample(3*time.Minute+10*time.Second, status, 0), "between refused writes")
 }
+
+func TestDiskThatIsFullAtTheStartLimitsNoAdmission(t *testing.T) {
+	capacity := diskCapacity{storageTime: time.Minute}
+	var status replica.Status
+	status.DiskBytes = 10
+	require.Zero(t, capacity.addSample(0, status, 0))
+	require.Zero(t, capacity.addSample(time.Second, status, 1))
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func countShards(c *Cluster, s *Server) int {
@@ -91,32 +92,53 @@ func TestSlowServerLosesItsShardsWhileAnotherDrains(t *testing.T) {
 	})
 }
 
-func TestServerWithoutNewConnectionsIsDrained(t *testing.T) {
-	t.Parallel()
-	for _, direction := range []string{"inbound", "outbound"} {
-		t.Run(direction, func(t *testing.T) {
-			t.Parallel()
-			Test(t, Options{}, func(t *testing.T, c *Cluster) {
-				faulty := c.Servers[1]
-				time.Sleep(5 * time.Second)
-				var rules []nettest.Rule
-				for _, s := range c.Servers {
-					rule := nettest.Rule{From: s.Host, To: faulty.Host, BlocksDials: true}
-					if direction == "outbound" {
-						rule.From, rule.To = rule.To, rule.From
-					}
-					rules = append(rules, rule)
-				}
-				revert := c.Network.AddRules(rules...)
-				for index := range 30 {
-					name := fmt.Sprint("channel-", index)
-					startStream(c, c.Servers[index%2], name, createChannel(c, name), 3)
-				}
-				time.Sleep(14 * time.Second)
-				requireUnready(t, c, 5*time.Second, faulty.Name)
-				revert()
-				c.WaitUntilRepaired()
-			})
-		})
+// blockDials drops the SYN packets that isBlocked selects, and starts broadcasts that need new connections.
+func blockDials(c *Cluster, isBlocked func(from, to *Server) bool) (revert func()) {
+	time.Sleep(5 * time.Second)
+	var rules []nettest.Rule
+	for _, from := range c.Servers {
+		for _, to := range c.Servers {
+			rules = append(rules, nettest.Rule{From: from.Host, To: to.Host, BlocksDials: isBlocked(from, to)})
+		}
 	}
+	revert = c.Network.AddRules(rules...)
+	for index := range 30 {
+		name := fmt.Sprint("channel-", index)
+		startStream(c, c.Servers[index%2], name, createChannel(c, name), 3)
+	}
+	return revert
+}
+
+func TestServerThatAcceptsNoNewConnectionIsDrained(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		revert := blockDials(c, func(_, to *Server) bool { return to == c.Servers[1] })
+		time.Sleep(14 * time.Second)
+		requireUnready(t, c, 5*time.Second, c.Servers[1].Name)
+		revert()
+		c.WaitUntilRepaired()
+	})
+}
+
+func TestBlockedDialsOfAllServersDrainNone(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		defer blockDials(c, func(_, _ *Server) bool { return true })()
+		requireUnready(t, c, 20*time.Second)
+	})
+}
+
+func TestServerThatOpensNoNewConnectionServesAllChannelsOrNone(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a ready server fails a live playlist", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			faulty := c.Servers[1]
+			defer blockDials(c, func(from, _ *Server) bool { return from == faulty })()
+			time.Sleep(14 * time.Second)
+			for index := range 30 {
+				status, _ := c.FetchURL(fmt.Sprint(faulty.URL, "/hls/channel-", index, "/source/index.m3u8"), time.Second)
+				require.True(t, status == http.StatusOK || !c.IsReady(faulty), "a ready server fails a live playlist")
+			}
+		})
+	})
 }

@@ -22,7 +22,7 @@ type DialerOptions struct {
 	Membership  cluster.Membership
 	// IsLinkFailed reports whether the probes of a server fail, although they succeed from the others.
 	IsLinkFailed func(cluster.ServerID) bool
-	// OnUnreachable, if set, receives a responsive server to which no new connection succeeds, not even through a relay.
+	// OnUnreachable, if set, receives a responsive server to which no new connection succeeds, not even through a reachable relay.
 	OnUnreachable func(cluster.Server)
 	Logger        *slog.Logger
 }
@@ -133,7 +133,7 @@ func (d *Dialer) findRelay(ctx context.Context, address string, current cluster.
 		return cluster.Server{}
 	}
 	if !d.canConnect(ctx, address, relay.PeerURL) {
-		if d.options.OnUnreachable != nil {
+		if d.options.OnUnreachable != nil && d.canConnect(ctx, getPeerAddress(relay), "") {
 			d.options.OnUnreachable(target)
 		}
 		return cluster.Server{}
