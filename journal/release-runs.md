@@ -197,6 +197,24 @@ The observation itself stays unexplained. The simulated misses are no bug: the l
 | `server-faults`, beside the first of those runs | 787aba8 | No violation, but **stalls** of 5,304 viewer-seconds |
 | Ten independent histories with 170 faults, by a model | f40ed0a | No wrong bytes, playlist regression or lost admin write. Five **failed**: [one find](bug-hedge-delay-grows.md), a harness error, an unseen last entry, and two with time limits missed during several failures. |
 
+### After 787aba8
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| Five independent histories with 89 faults, by a model | 787aba8 | No acknowledged segment or admin write was lost. Four **failed**: unseen last entries, [refused starts](bug-one-full-disk-refuses-starts.md), and stalls on overloaded cores. |
+| `make test-overload` | 4d4e446 | Passed, with one expected failure |
+| `make test-virtual SEEDS=1000` | ec454fd | Passed |
+| `make test-faults` | c4b1144 | Passed |
+| The 64 scripts that showed the bugs of 0.3.0 | c4b1144 | 60 passed. Two show known issues. Two **failed** from busy cores and a used port, and then passed. |
+| Four faults of `make audit` on 3 cores, where it asks for 8 | 8fa048f | **Failed** three times with late renditions and freezes, and passed once on d07eb16. Busy cores are the suspected cause. |
+| `make audit` on 11 cores | 782b26a | Passed |
+| `make test-upgrade` | 9c8283f | Passed |
+| `zombies --scale 1.8 --payload-scale 0.001`, alone on 32 cores | cc184ae | No violation or stall, at 13,523 writes/s |
+| `server-faults` at full counts, on 20 cores beside the player tests | cc184ae | No violation, but **stalls** of 1,423 viewer-seconds (3.6 s among the sampled viewers) and 43 gaps in 160p30. Untraced. |
+
+An independent test of the media fixes, by a model, left four leads that 787aba8 has too, and that nobody has repeated: a wrong frame in a rendition of an open GOP at 5 fps; FFmpeg's warnings about timestamps in joined renditions;
+a disconnect of intra refresh with B-frames and gaps at 5 fps; and discontinuities at video gaps in numbered segments that were cut by DTS.
+
 ### Traced in 0.3.1, with the servers unchanged
 
 - **Listed results whose upload got 410** were [a bug of the load tool](bug-paused-link-hides-upload.md).
