@@ -15,9 +15,10 @@ type diskCapacity struct {
 }
 
 // addSample returns the store's capacity. While other disks take the writes of this full one, it is the former
-// capacity, or 0 for no limit if that is unknown, so that one full disk stops no more starts than a failed server does.
+// capacity, so that one full disk stops no more starts than a failed server does.
 func (c *diskCapacity) addSample(now time.Duration, status replica.Status, availableBytes int64) int64 {
 	capacityBytes := status.DiskBytes + availableBytes
+	c.peakBytes = max(c.peakBytes, capacityBytes)
 	if status.Full || availableBytes == 0 { // The open and spare files may last for a while.
 		c.fullUntil = now + c.storageTime
 	}
@@ -26,9 +27,6 @@ func (c *diskCapacity) addSample(now time.Duration, status replica.Status, avail
 	}
 	if now < c.fullUntil && now >= c.lacksSpaceUntil {
 		return c.peakBytes
-	}
-	if now >= c.fullUntil {
-		c.peakBytes = max(c.peakBytes, capacityBytes)
 	}
 	return capacityBytes
 }

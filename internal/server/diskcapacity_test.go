@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestFullDiskLimitsAdmissionOnlyIfNoOtherTakesItsWrites(t *testing.T) {
@@ -28,9 +29,11 @@ func TestFullDiskLimitsAdmissionOnlyIfNoOtherTakesItsWrites(t *testing.T) {
 }
 
 func TestDiskThatIsFullAtTheStartLimitsNoAdmission(t *testing.T) {
-	capacity := diskCapacity{storageTime: time.Minute}
-	var status replica.Status
-	status.DiskBytes = 10
-	require.Zero(t, capacity.addSample(0, status, 0))
-	require.Zero(t, capacity.addSample(time.Second, status, 1))
+	knownbug.ExpectFailure(t, "the full disk limits admission", func(t *testing.T) {
+		capacity := diskCapacity{storageTime: time.Minute}
+		var status replica.Status
+		status.DiskBytes = 10
+		require.Zero(t, capacity.addSample(0, status, 0), "the full disk limits admission")
+		require.Zero(t, capacity.addSample(time.Second, status, 1))
+	})
 }

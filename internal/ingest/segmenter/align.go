@@ -128,9 +128,7 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 		return true
 	}
 	isOpen := len(a.alternatives) > 0
-	// A jump of the video that was taken for a pause leaves all audio before videoStepStart, by more than any latency.
-	isFarBehind := skew-offset+a.offset < a.usual.low-maxAudioSkew/2
-	if isOpen && !isFarBehind && !frame.hasStep() && frame.PTS+a.offset < a.videoStepStart {
+	if isOpen && !frame.hasStep() && frame.PTS+a.offset < a.videoStepStart {
 		if frame.arrivalTime > a.meter.startTime { // The audio lags, so its own step may be yet to come.
 			a.restartWindow(frame.arrivalTime)
 		}
