@@ -1,10 +1,14 @@
-# One full disk kept a third of the channels from starting (partly open)
+# One full disk kept a third of the channels from starting
 
 - **Found by** an independent test of fault histories, by a model. Release 0.3.0 has it too.
 - **Symptom.** Another program filled one server's disk. Twelve of 30 channels got 503 on every server, beside two empty disks.
 - **Cause.** A shard's owner admits by its own disk, whose capacity had shrunk to its own files.
-- **Fix.** While its disk is full and its writes succeed elsewhere, a server admits by its former capacity, as an estimate of the others'.
-- **Open** after a restart of the full server, which forgets that capacity, as an independent test of the fix, by a model, showed. `TestDiskThatIsFullAtTheStartLimitsNoAdmission` is expected to fail.
-- **Tried** in cc184ae, and undone: no limit in that case. It lasted for 120 s after space had been freed, so a flood then filled all disks.
-- **Limit.** A disk that is nearly full still refuses, and names `disk_space`.
-- **Test.** `TestFullDiskLimitsAdmissionOnlyIfNoOtherTakesItsWrites`.
+- **Tried.** Two versions guessed the others' space from the own disk's past. Independent tests and a review, by models, broke both.
+  - The former capacity for 120 s: a restart forgot it, and a partly freed disk kept it.
+  - No limit if it is unknown (cc184ae): that outlasted the freeing of space, so a flood filled all disks.
+- **Fix.** Each second a server asks its neighbors for their capacity and write rate. With less than half of the median capacity, it admits by the median disk. No history or timer remains.
+  The write rate is needed too: a full disk writes nothing, so its channels would look free. The factor of two leaves similar disks with their own measurements.
+- **Cost.** Up to four small calls per server and second. One very small disk can now fill up. A neighbor of an earlier release gives no answer and is left out.
+- **Limit.** A disk with at least half of the median capacity refuses by its own, and names `disk_space`.
+- **Tests.** `TestDiskThatIsFullAtTheStartLimitsNoAdmission`, `TestFloodBesideAFullDiskIsLimitedByTheOtherDisks`, `TestServerWithAFullDiskCountsTheWritesOfTheOtherDisks` and `TestDisksThatAreAllSmallRefuseBroadcasts` run whole clusters, and replace the unit tests of the former guess.
+  On real processes, 30 of 30 channels started after the full server's restart, against 20 before. Of 150 that started right after space was freed, wholly or partly, 34 and 36 were admitted, and no upload was late.

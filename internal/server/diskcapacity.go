@@ -1,32 +1,61 @@
 package server
 
 import (
-	"time"
+	"cmp"
+	"slices"
+	"sync"
 
-	"github.com/pocket-arena/sparecast/internal/storage/replica"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 )
 
-// diskCapacity is the disk space by which a server admits the channels of its shards.
-type diskCapacity struct {
-	// storageTime spans the periods in which expiry has made room on a full disk.
-	storageTime                time.Duration
-	peakBytes                  int64
-	fullUntil, lacksSpaceUntil time.Duration
+// diskLoad is what admission knows about one disk.
+type diskLoad struct {
+	CapacityBytes int64   // The store's files, and the space by which they can grow.
+	WriteRate     float64 // Bytes per second, without repair.
 }
 
-// addSample returns the store's capacity. While other disks take the writes of this full one, it is the former
-// capacity, so that one full disk stops no more starts than a failed server does.
-func (c *diskCapacity) addSample(now time.Duration, status replica.Status, availableBytes int64) int64 {
-	capacityBytes := status.DiskBytes + availableBytes
-	c.peakBytes = max(c.peakBytes, capacityBytes)
-	if status.Full || availableBytes == 0 { // The open and spare files may last for a while.
-		c.fullUntil = now + c.storageTime
+// selectAdmissionDisk returns the disk by which a server admits channels. That is own, unless it has less than half of
+// the capacity that most servers have. It then counts as one failed disk, whose writes the others take once it is full.
+func selectAdmissionDisk(own diskLoad, neighbors []neighborReport) diskLoad {
+	disks := []diskLoad{own}
+	for _, neighbor := range neighbors {
+		disks = append(disks, neighbor.Disk)
 	}
-	if status.LacksSpace {
-		c.lacksSpaceUntil = now + c.storageTime
+	slices.SortFunc(disks, func(a, b diskLoad) int {
+		return cmp.Or(cmp.Compare(a.CapacityBytes, b.CapacityBytes), cmp.Compare(b.WriteRate, a.WriteRate))
+	})
+	if median := disks[(len(disks)-1)/2]; own.CapacityBytes < median.CapacityBytes/2 {
+		return median
 	}
-	if now < c.fullUntil && now >= c.lacksSpaceUntil {
-		return c.peakBytes
+	return own
+}
+
+func (s *server) measureDiskCapacity() (int64, error) {
+	availableBytes, err := s.replica.MeasureAvailableBytes()
+	if err != nil {
+		return 0, err
 	}
-	return capacityBytes
+	return s.replica.GetStatus().DiskBytes + availableBytes, nil
+}
+
+// rateWindow holds the samples between two polls by a neighbor.
+type rateWindow struct {
+	mutex sync.Mutex
+	rates [neighborPollInterval / admission.SampleInterval]float64
+}
+
+func (w *rateWindow) addSample(rate float64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	copy(w.rates[1:], w.rates[:])
+	w.rates[0] = rate
+}
+
+func (w *rateWindow) computeMean() (mean float64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, rate := range w.rates {
+		mean += rate / float64(len(w.rates))
+	}
+	return mean
 }

@@ -2,38 +2,28 @@ package server
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pocket-arena/sparecast/internal/storage/replica"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
-func TestFullDiskLimitsAdmissionOnlyIfNoOtherTakesItsWrites(t *testing.T) {
-	capacity := diskCapacity{storageTime: time.Minute}
-	var status replica.Status
-	status.DiskBytes = 10
-	require.EqualValues(t, 100, capacity.addSample(0, status, 90))
-	require.EqualValues(t, 30, capacity.addSample(time.Second, status, 20), "a smaller disk")
-	require.EqualValues(t, 100, capacity.addSample(time.Second, status, 0), "only spare files")
-	status.Full = true
-	require.EqualValues(t, 100, capacity.addSample(2*time.Second, status, 0), "a full disk")
-	status.Full = false
-	require.EqualValues(t, 100, capacity.addSample(3*time.Second, status, 1), "after an expiry")
-	require.EqualValues(t, 11, capacity.addSample(2*time.Minute, status, 1), "no longer full")
-	status.Full, status.LacksSpace = true, true
-	require.EqualValues(t, 10, capacity.addSample(3*time.Minute, status, 0), "other disks are full too")
-	status.LacksSpace = false
-	require.EqualValues(t, 10, capacity.addSample(3*time.Minute+10*time.Second, status, 0), "between refused writes")
-}
-
-func TestDiskThatIsFullAtTheStartLimitsNoAdmission(t *testing.T) {
-	knownbug.ExpectFailure(t, "the full disk limits admission", func(t *testing.T) {
-		capacity := diskCapacity{storageTime: time.Minute}
-		var status replica.Status
-		status.DiskBytes = 10
-		require.Zero(t, capacity.addSample(0, status, 0), "the full disk limits admission")
-		require.Zero(t, capacity.addSample(time.Second, status, 1))
-	})
+func TestOnlyADiskFarBelowTheMajorityIsReplacedForAdmission(t *testing.T) {
+	for name, test := range map[string]struct {
+		capacities []int64 // The own disk first.
+		expected   int64
+	}{
+		"no neighbor":           {[]int64{10}, 10},
+		"one of two is full":    {[]int64{10, 100}, 10},
+		"one of three is full":  {[]int64{0, 200, 100}, 100},
+		"partly freed":          {[]int64{60, 100, 100}, 60},
+		"two of three are full": {[]int64{10, 11, 100}, 10},
+		"all are small":         {[]int64{10, 10, 10}, 10},
+		"the largest":           {[]int64{100, 10, 10}, 100},
+		"two of five are full":  {[]int64{10, 10, 100, 100, 100}, 100},
+	} {
+		var reports []neighborReport
+		for _, capacityBytes := range test.capacities {
+			reports = append(reports, neighborReport{Disk: diskLoad{CapacityBytes: capacityBytes}})
+		}
+		require.Equal(t, test.expected, selectAdmissionDisk(reports[0].Disk, reports[1:]).CapacityBytes, name)
+	}
 }

@@ -45,7 +45,7 @@ const (
 // capacity is what the machine and the configuration allow this server.
 type capacity struct {
 	bufferBytes, heapBytes int64
-	diskBytes              atomic.Int64 // Follows the filesystem's other users.
+	diskBytes              atomic.Int64 // See selectAdmissionDisk.
 	// connections bounds each listener, and viewerConnections the viewers on all of them.
 	connections, viewerConnections int
 }
@@ -132,14 +132,8 @@ func (s *server) computeUsage(cores, heapBytes, writeRate float64) admission.Usa
 func (s *server) measureLoad(ctx context.Context) {
 	s.environment.Machine.Measure(admission.SampleInterval) // Discards the CPU time of the start.
 	previous, previousTime := s.replica.GetStatus(), monotonic.Now()
-	disk := diskCapacity{storageTime: computeStorageTime(&s.config)}
-	for {
-		if available, err := s.replica.MeasureAvailableBytes(); err == nil {
-			s.capacity.diskBytes.Store(disk.addSample(previousTime, previous, available))
-		}
-		if !monotonic.Sleep(ctx, admission.SampleInterval) {
-			return
-		}
+	s.updateAdmissionDisk(0)
+	for monotonic.Sleep(ctx, admission.SampleInterval) {
 		storage, now := s.replica.GetStatus(), monotonic.Now()
 		elapsed := now - previousTime
 		load := s.environment.Machine.Measure(elapsed)
@@ -148,7 +142,8 @@ func (s *server) measureLoad(ctx context.Context) {
 		usage := s.computeUsage(load.OwnCores, readLiveHeap(), writeRate)
 		// Repair is no rate that lasts for a retention.
 		repairRate := float64(storage.RepairedBytes-previous.RepairedBytes) / elapsed.Seconds()
-		usage[admission.DiskSpace] = s.computeUsage(0, 0, writeRate-repairRate)[admission.DiskSpace]
+		disk := s.updateAdmissionDisk(writeRate - repairRate)
+		usage[admission.DiskSpace] = s.computeUsage(0, 0, disk.WriteRate)[admission.DiskSpace]
 		if storage.LacksSpace { // Refused writes have no rate.
 			usage[admission.DiskSpace] = max(1, usage[admission.DiskSpace])
 		}
@@ -167,6 +162,15 @@ func (s *server) measureLoad(ctx context.Context) {
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now
 	}
+}
+
+// updateAdmissionDisk takes a sample of the own disk's write rate, and sets s.capacity.diskBytes.
+func (s *server) updateAdmissionDisk(writeRate float64) diskLoad {
+	s.diskWriteRate.addSample(writeRate)
+	capacityBytes, _ := s.measureDiskCapacity() // 0 until the filesystem has reported its space.
+	disk := selectAdmissionDisk(diskLoad{capacityBytes, writeRate}, s.listNeighborReports())
+	s.capacity.diskBytes.Store(disk.CapacityBytes)
+	return disk
 }
 
 func computeWriteLatency(before, after replica.Status) time.Duration {

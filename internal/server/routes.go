@@ -39,6 +39,7 @@ func (s *server) newPeerHandler() http.Handler {
 		s.webhooks.RegisterPeerRoutes(mux)
 	}
 	getServerReport.Handle(mux, s.buildReport)
+	getNeighborReport.Handle(mux, s.buildNeighborReport)
 	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
 	filterPendingSegments.Handle(mux, s.filterPendingSegments)
 	listClockSamples.Handle(mux, s.listClockSamples)
@@ -174,6 +175,8 @@ func (s *server) checkReadiness() error {
 		return nil
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
+	case view.GetSelf().Slow && s.hasCertificateExpiredFirst():
+		return errCertificateExpired
 	case view.GetSelf().Slow:
 		return cluster.ErrSlow
 	case s.drain.isActive() || view.GetSelf().Draining:

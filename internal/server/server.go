@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
@@ -73,6 +74,9 @@ type server struct {
 	clients    sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
 	capacity   capacity
 
+	neighbors     neighborReports
+	diskWriteRate rateWindow
+
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
 	lifetime context.Context
 	abort    context.CancelCauseFunc
@@ -107,6 +111,7 @@ func (e Environment) Run(ctx context.Context, configuration config.Config, logge
 
 func (e Environment) runOnce(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
 	s := &server{environment: e, config: configuration, logger: logger.With("server", configuration.Name), startEnded: make(chan struct{})}
+	s.neighbors.byServer = map[cluster.ServerID]neighborReport{}
 	s.lifetime, s.abort = context.WithCancelCause(context.Background())
 	defer s.close()
 	if err := s.build(); err != nil {
@@ -170,6 +175,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.resetViewersWhenSlow)
 	s.runTask(s.upgradeFormat)
 	s.runTask(s.pauses.Run)
+	s.runTask(s.pollNeighbors)
 	s.runTask(s.measureLoad)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)

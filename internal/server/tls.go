@@ -3,11 +3,21 @@ package server
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/cluster/pki"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
+
+// commonExpiryTolerance is the largest difference between the expiries of certificates that count as issued together.
+const commonExpiryTolerance = timing.Housekeeping
+
+var errCertificateExpired = errors.New("tls.certificate has expired; renew it and restart this server")
 
 // tlsConfigs has a nil field for each kind of listener without TLS.
 type tlsConfigs struct {
@@ -29,4 +39,27 @@ func loadTLS(files config.TLS) (configs tlsConfigs, err error) {
 		configs.public = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 	}
 	return configs, nil
+}
+
+// getPeerCertificateExpiry returns the zero time without TLS.
+func (c tlsConfigs) getPeerCertificateExpiry() time.Time {
+	if c.peer == nil {
+		return time.Time{}
+	}
+	return c.peer.Certificates[0].Leaf.NotAfter
+}
+
+// hasCertificateExpiredFirst reports whether this server's certificate has expired before all of its neighbors'.
+// Its established connections, those of the probes included, still work, but no new one does.
+func (s *server) hasCertificateExpiredFirst() bool {
+	expiry := s.tls.getPeerCertificateExpiry()
+	return !expiry.IsZero() && s.tls.peer.Time().After(expiry) && isFirstExpiry(expiry, s.listNeighborReports())
+}
+
+// isFirstExpiry holds for at most one of two neighbors, whatever their clocks say. So a cluster whose
+// certificates all expire keeps serving on its established connections.
+func isFirstExpiry(expiry time.Time, neighbors []neighborReport) bool {
+	return len(neighbors) >= health.MinAccuserCount && !slices.ContainsFunc(neighbors, func(neighbor neighborReport) bool {
+		return !neighbor.CertificateExpiry.After(expiry.Add(commonExpiryTolerance))
+	})
 }

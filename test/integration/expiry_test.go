@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/operations/config"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
@@ -29,22 +28,40 @@ func writeExpiringCertificate(t *testing.T, files config.TLS, expiry time.Time) 
 	return output.writeFile("server.crt", certificate), output.writeFile("ca.crt", output.readFile(files.CA)+certificate)
 }
 
-func TestServerWithAnExpiredPeerCertificateIsNotReady(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "is ready although no peer can connect to it", func(t *testing.T) {
-		expiry := time.Now().Add(time.Minute)
-		var caPath string
-		var first sync.Once
-		c := startCluster(t, localcluster.Options{TLS: true}, func(configuration *config.Config) {
-			files := &configuration.TLS
-			files.PublicCertificate, files.PublicKey = files.Certificate, files.Key
-			first.Do(func() { files.Certificate, caPath = writeExpiringCertificate(t, *files, expiry) })
-			files.CA = caPath
-		})
-		time.Sleep(time.Until(expiry) + 2*time.Second)
-		for range 20 {
-			require.NotEqual(t, http.StatusOK, c.fetchURL(c.GetURLs()[0]+"/readyz").status, "the first server is ready although no peer can connect to it")
-			time.Sleep(time.Second)
+// startClusterUntilExpiry returns 2 s after the peer certificate of the first expiringCount servers has expired.
+func startClusterUntilExpiry(t *testing.T, expiringCount int) *testCluster {
+	expiry := time.Now().Add(time.Minute)
+	var certificatePath, caPath string
+	var first sync.Once
+	c := startCluster(t, localcluster.Options{TLS: true}, func(configuration *config.Config) {
+		files := &configuration.TLS
+		files.PublicCertificate, files.PublicKey = files.Certificate, files.Key
+		first.Do(func() { certificatePath, caPath = writeExpiringCertificate(t, *files, expiry) })
+		files.CA = caPath
+		if expiringCount--; expiringCount >= 0 {
+			files.Certificate = certificatePath
 		}
 	})
+	time.Sleep(time.Until(expiry) + 2*time.Second)
+	return c
+}
+
+func TestServerWithAnExpiredPeerCertificateIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := startClusterUntilExpiry(t, 1)
+	for range 20 {
+		require.NotEqual(t, http.StatusOK, c.fetchURL(c.GetURLs()[0]+"/readyz").status, "the first server is ready although no peer can connect to it")
+		for _, url := range c.GetURLs()[1:] {
+			require.Equal(t, http.StatusOK, c.fetchURL(url+"/readyz").status)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestCommonExpiryOfPeerCertificatesDrainsNoServer(t *testing.T) {
+	t.Parallel()
+	c := startClusterUntilExpiry(t, 3)
+	for _, url := range c.GetURLs() { // A drain for an expiry would never end.
+		require.Eventually(t, func() bool { return c.fetchURL(url+"/readyz").status == http.StatusOK }, 20*time.Second, time.Second)
+	}
 }

@@ -1,15 +1,21 @@
 package virtual
 
 import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 func TestUnwritableDiskIsReportedAndPreventsAnotherDrain(t *testing.T) {
@@ -47,5 +53,100 @@ func TestDisksThatRefuseSegmentsCountAsUsed(t *testing.T) {
 			require.NoError(t, err)
 			require.Greater(t, usage, s.Config.Limits.Utilization)
 		}
+	})
+}
+
+// smallDiskBytes admits a flood of 7 channels of startPublishers per server.
+const smallDiskBytes = 32 << 20
+
+// startPublishers starts one broadcast per interval, through the last server, and returns how many were admitted.
+// These continue until the end of the test, and fail it if a segment is refused.
+func startPublishers(c *Cluster, channelCount int, interval time.Duration) (admittedCount int) {
+	ctx := c.t.Context()
+	for channelIndex := range channelCount {
+		name := fmt.Sprint("channel-", channelIndex)
+		streamKey := createChannel(c, name)
+		uploadSegment := func(index int) error {
+			url := fmt.Sprintf("%s/v1/ingest/%s/b/%d?duration=4&source=1080p60", c.Servers[2].URL, name, index)
+			request, _ := http.NewRequestWithContext(ctx, http.MethodPut, url, bytes.NewReader(make([]byte, 20_000)))
+			request.Header = http.Header{"Authorization": {"Bearer " + streamKey}, "Content-Type": {"application/octet-stream"}}
+			response, err := c.HTTPClient.Do(request)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusCreated {
+				return fmt.Errorf("status %d: %s", response.StatusCode, body)
+			}
+			return nil
+		}
+		time.Sleep(interval)
+		if err := uploadSegment(0); err != nil {
+			require.ErrorContains(c.t, err, "disk_space")
+			continue
+		}
+		admittedCount++
+		go func() {
+			var err error
+			for index := 1; err == nil && monotonic.Sleep(ctx, 4*time.Second); index++ {
+				err = uploadSegment(index)
+			}
+			if ctx.Err() == nil {
+				assert.NoError(c.t, err)
+			}
+		}()
+	}
+	return admittedCount
+}
+
+// restartWithCapacities gives each server's disk its size, and restarts the last server.
+func restartWithCapacities(c *Cluster, capacities ...int64) {
+	for index, capacityBytes := range capacities {
+		c.Servers[index].Disk.SetCapacity(capacityBytes)
+	}
+	Restart.Inject(c, c.Servers[2])()
+	c.WaitUntil("the shards are balanced", func() bool { return countShards(c, c.Servers[2]) >= c.Servers[2].Config.ShardCount/3 })
+}
+
+func TestDiskThatIsFullAtTheStartLimitsNoAdmission(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		restartWithCapacities(c, 1<<30, 1<<30, 1<<20)
+		require.Equal(t, 30, startPublishers(c, 30, time.Second))
+		require.True(t, c.GetStatus().Servers[2].DiskFull)
+	})
+}
+
+func TestFloodBesideAFullDiskIsLimitedByTheOtherDisks(t *testing.T) {
+	t.Parallel()
+	for _, freedBytes := range []int64{0, smallDiskBytes / 4, smallDiskBytes} {
+		t.Run(fmt.Sprint(freedBytes, " bytes freed"), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				restartWithCapacities(c, smallDiskBytes, smallDiskBytes, 1<<40)
+				for _, capacityBytes := range []int64{0, freedBytes} {
+					c.Servers[2].Disk.SetCapacity(capacityBytes)
+					time.Sleep(5 * time.Second)
+				}
+				require.InDelta(t, 21, startPublishers(c, 90, 0), 3)
+			})
+		})
+	}
+}
+
+func TestServerWithAFullDiskCountsTheWritesOfTheOtherDisks(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		restartWithCapacities(c, smallDiskBytes, smallDiskBytes, 0)
+		// Each channel fills 2% of both disks, and the limit is 53%.
+		require.InDelta(t, 26, startPublishers(c, 150, time.Second), 8)
+	})
+}
+
+func TestDisksThatAreAllSmallRefuseBroadcasts(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		restartWithCapacities(c, 1<<20, 1<<20, 1<<20)
+		require.Zero(t, startPublishers(c, 30, 0))
 	})
 }

@@ -29,7 +29,7 @@ const (
 
 var (
 	errOtherServer = errors.New("leads to another server")
-	errStarved     = errors.New("server gets too little CPU time")
+	errImpaired    = errors.New("server is impaired, and gives up its work")
 )
 
 type probe struct {
@@ -140,8 +140,8 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 			m.peerHadLateLinksAt = m.now
 		}
 	}
-	if m.isStarved {
-		return nil, errStarved
+	if m.isImpaired {
+		return nil, errImpaired
 	}
 	return []byte(m.options.Self.String()), nil
 }

@@ -10,9 +10,9 @@ import (
 
 func TestStarvedServerFailsProbesAndAccusesNoBusyPeer(t *testing.T) {
 	m := newTestMonitor()
-	m.isStarved = true
+	m.isImpaired = true
 	_, err := m.receiveProbe(t.Context(), wire.Append(nil, wire.LatestVersion, &probe{sender: healthy}))
-	require.ErrorIs(t, err, errStarved)
+	require.ErrorIs(t, err, errImpaired)
 	require.False(t, m.runTicks(2*maxLateCount, true))
 	var sent probe
 	require.NoError(t, wire.Decode(m.encodeProbe(), wire.LatestVersion, &sent))

@@ -58,12 +58,13 @@ func (n *inode) getPage(offset int64) []byte {
 
 // Disk holds one directory.
 type Disk struct {
-	mutex        sync.Mutex
-	random       *rand.Rand
-	hook         Hook
-	generation   int // Handles of an earlier generation fail.
-	names        map[string]*inode
-	durableNames map[string]*inode
+	mutex         sync.Mutex
+	random        *rand.Rand
+	hook          Hook
+	capacityBytes *int64 // Nil for a disk that never fills.
+	generation    int    // Handles of an earlier generation fail.
+	names         map[string]*inode
+	durableNames  map[string]*inode
 }
 
 // NewDisk returns an empty disk. The seed decides what survives a power loss.
@@ -83,6 +84,13 @@ func (d *Disk) SetHook(hook Hook) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.hook = hook
+}
+
+// SetCapacity sets the space that other programs leave to this directory. Only GetSpace depends on it.
+func (d *Disk) SetCapacity(capacityBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.capacityBytes = &capacityBytes
 }
 
 // Crash invalidates all handles. Unsynced writes stay visible, and stay unsynced.

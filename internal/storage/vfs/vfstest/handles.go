@@ -37,7 +37,18 @@ func (d directory) runOperation(operation Operation, action func() error) error 
 
 func (d directory) Close() error { return nil }
 
-func (d directory) GetSpace() (available, total int64, err error) { return 1 << 40, 1 << 40, nil }
+func (d directory) GetSpace() (available, total int64, err error) {
+	d.disk.mutex.Lock()
+	defer d.disk.mutex.Unlock()
+	if d.disk.capacityBytes == nil {
+		return 1 << 40, 1 << 40, nil
+	}
+	available = *d.disk.capacityBytes
+	for _, node := range d.disk.names {
+		available -= node.size
+	}
+	return max(0, available), *d.disk.capacityBytes, nil
+}
 
 func (d directory) ListNames() (names []string, err error) {
 	err = d.runOperation(List, func() error {
