@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"time"
-
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 )
 
 // LoadClientConfig returns a configuration that trusts only the certificates in caFile, or the
@@ -43,8 +41,6 @@ func LoadMutualConfig(caFile, certificateFile, keyFile string) (*tls.Config, err
 	}
 	config.Certificates, config.MinVersion = []tls.Certificate{certificate}, tls.VersionTLS13
 	config.ClientCAs, config.ClientAuth = config.RootCAs, tls.RequireAndVerifyClientCert
-	clock := &validityClock{certificate: certificate.Leaf}
-	config.Time = func() time.Time { return clock.selectTime(time.Now(), monotonic.Now()) }
-	config.Time() // The wall clock may step before the first handshake.
+	installValidityClock(config, time.Now)
 	return config, nil
 }
