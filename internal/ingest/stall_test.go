@@ -100,12 +100,17 @@ func TestLongVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
 			uploadSegments(t, server, segments...)
 			require.Regexp(t, "^200 ", server.request(t, "PUT", "arena/a/1", streamKey, "", segments[1]), "a late retry is recognized")
 			saved := server.getState().saved
+			keyframeIntervals, expectedDurations := []int64{4 * second, second}, []int64{4 * second, second}
+			if name == "both tracks stall" { // Without audio in the gap, the DTS put it into segment 1.
+				keyframeIntervals = []int64{second * 3 / 2, second * 7 / 2}
+				expectedDurations = keyframeIntervals
+			} else { // Segment 0 lasts as long as its AAC frames: the encoder's priming frame, and those that start within 4 s.
+				const audioFrameTicks = 1024 * second / 24000
+				expectedDurations[0] = (1 + (4*second+audioFrameTicks-1)/audioFrameTicks) * audioFrameTicks
+			}
 			for index, source := range saved[:2] {
-				toleranceTicks := float64(second / 100)
-				if index == 0 && name != "both tracks stall" {
-					toleranceTicks = second * 54 / 1000 // Its duration is estimated from the audio, before the keyframe's DTS is known.
-				}
-				require.InDelta(t, saved[index+1].Info.StartTicks-source.Info.StartTicks, mpegts.ConvertToTicks(source.Info.Duration), toleranceTicks, "duration of segment %d", index)
+				require.InDelta(t, keyframeIntervals[index], saved[index+1].Info.StartTicks-source.Info.StartTicks, second/100, "DTS interval of segment %d", index)
+				require.InDelta(t, expectedDurations[index], mpegts.ConvertToTicks(source.Info.Duration), second/100, "duration of segment %d", index)
 			}
 			require.Zero(t, requireSameMedia(t, input, server))
 			requireOrderedRenditions(t, server)
