@@ -135,23 +135,24 @@ func requireOrderedRenditions(t *testing.T, server *testServer) {
 func TestRenditionsOfADividedBFrameRunShowTheirOwnPictures(t *testing.T) {
 	t.Parallel()
 	const ramp = ",geq=lum=T*12:cb=128:cr=128"
-	listLumas := func(data []byte) []byte {
-		return mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -f rawvideo -")
-	}
 	for _, options := range []string{"-g 4 -bf 1" + omitVideo(8.6, 14.1), "-g 8 -bf 2" + omitVideo(8.6, 12.8)} {
-		server := publishOver(t, "mpegts", encodeNoise(t, 2, 18, options+ramp))["mpegts"]
-		source := slices.Concat(server.getSegments()...)
-		_, renditions := transcodeSegments(t, server)
-		expected, video := map[int64]byte{}, mpegtstest.ReadFrames(t, source).Video
-		lumas := listLumas(source)
+		requireSourcePictures(t, publishOver(t, "mpegts", encodeNoise(t, 2, 18, options+ramp))["mpegts"])
+	}
+}
+
+// requireSourcePictures requires each frame of a rendition to have the mean luma of the source frame with its PTS.
+func requireSourcePictures(t *testing.T, server *testServer) {
+	source := slices.Concat(server.getSegments()...)
+	_, renditions := transcodeSegments(t, server)
+	expected, video := map[int64]byte{}, mpegtstest.ReadFrames(t, source).Video
+	lumas := listLumas(t, source)
+	for index, rank := range mpegts.RankByPTS(video) {
+		expected[video[index].PTS] = lumas[rank]
+	}
+	for _, segment := range renditions[0] {
+		video, lumas := mpegtstest.ReadFrames(t, segment).Video, listLumas(t, segment)
 		for index, rank := range mpegts.RankByPTS(video) {
-			expected[video[index].PTS] = lumas[rank]
-		}
-		for _, segment := range renditions[0] {
-			video, lumas := mpegtstest.ReadFrames(t, segment).Video, listLumas(segment)
-			for index, rank := range mpegts.RankByPTS(video) {
-				require.InDelta(t, expected[video[index].PTS], lumas[rank], 2, "PTS %d", video[index].PTS)
-			}
+			require.InDelta(t, expected[video[index].PTS], lumas[rank], 2, "PTS %d", video[index].PTS)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func requireSufficientPreroll(t *testing.T, server *testServer, expected []byte)
 		stream, err := mpegts.Demux(segment)
 		require.NoError(t, err)
 		size := len(stream.Video) * thumbnailSize
-		preroll, err := mpegts.CollectPreroll(segments[:index], stream.Video[0])
+		preroll, _, err := mpegts.CollectPreroll(segments[:index], stream.Video)
 		require.NoError(t, err)
 		stream.Video = append(preroll, stream.Video...)
 		actual := decodeThumbnails(t, mpegts.Mux(nil, stream))

@@ -26,14 +26,28 @@ func (c *Channel) findPreroll(s *segment) []*segment {
 	return c.segments[start:end]
 }
 
-// findJobPreroll returns the last maxPrerollDuration of findPreroll. If that omits segments, s was accepted
-// for its PrerollDuration, so the others hold a complete refresh, which the worker finds.
+// findJobPreroll returns the last maxPrerollDuration of findPreroll, after the GOP that leading pictures may need. If that omits
+// segments of findPreroll, s was accepted for its PrerollDuration, so the others hold a complete refresh, which the worker finds.
 func (c *Channel) findJobPreroll(s *segment) []*segment {
 	preroll := c.findPreroll(s)
+	if mayHoldLeadingPictures(s, preroll) {
+		preroll = slices.Concat(c.findPreroll(preroll[0]), preroll)
+	}
 	for sumDurations(preroll) > maxPrerollDuration {
 		preroll = preroll[1:]
 	}
 	return preroll
+}
+
+// mayHoldLeadingPictures reports whether s may start among the B-frames that are presented before the recovery point
+// of its preroll. Those refer to the previous GOP.
+func mayHoldLeadingPictures(s *segment, preroll []*segment) bool {
+	const maxConsecutiveBFrames = 16
+	frameCount := 0
+	for _, earlier := range preroll {
+		frameCount += earlier.Info.FrameCount
+	}
+	return len(preroll) > 0 && !s.Info.Recovers && frameCount <= maxConsecutiveBFrames
 }
 
 // continuesGOP reports whether s may refer to frames of previous. It does across a discontinuity

@@ -19,6 +19,8 @@ const (
 	// decoder to take the reordering depth from the SPS, rather than learn it by dropping a frame.
 	// Without "-flags unaligned", FFmpeg 5.1 rounds the SPS's left crop down to keep its rows aligned in memory.
 	pipeInputArguments = "-copyts -protocol_whitelist pipe -f mpegts -nofind_stream_info -strict strict -flags unaligned -noautorotate -c:v h264"
+	// showAllArguments make the decoder return the pictures that it does not count as recovered.
+	showAllArguments = "-flags2 +showall"
 )
 
 // outputPlan holds what decides the arguments of one output.
@@ -35,8 +37,12 @@ func (e *Encoder) buildArguments(line *timeline, plans []outputPlan, threads int
 	for index, plan := range plans {
 		outputs[index] = plan.Output
 	}
+	inputArguments := pipeInputArguments
+	if line.showsAllFrames {
+		inputArguments += " " + showAllArguments
+	}
 	arguments := slices.Concat(
-		strings.Fields(globalArguments), strings.Fields(pipeInputArguments), e.buildDecoderArguments(outputs, threads),
+		strings.Fields(globalArguments), strings.Fields(inputArguments), e.buildDecoderArguments(outputs, threads),
 		[]string{"-i", "pipe:0", "-filter_complex", e.buildGraph(line.buildSelectionFilters(), line.format, outputs, line.frames.Start)},
 	)
 	for index, plan := range plans {

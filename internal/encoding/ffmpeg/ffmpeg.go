@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -30,7 +31,7 @@ type Encoder struct {
 	isReference bool
 	// usesIncreasingDTS selects the decoder input of version 0.3.0, for a verifier's own encode.
 	usesIncreasingDTS bool
-	// keepsOrderCounts only omits mpegts.UnwrapOrderCounts, as the first builds of version 0.3.1 did.
+	// keepsOrderCounts selects that of the first builds of version 0.3.1, which differs from it only in the DTS.
 	keepsOrderCounts bool
 }
 
@@ -81,7 +82,7 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errInterrupted) && new(mpegts.PictureParser).Parse(source.frames[0].Data).StartsRefresh() {
 		// After lost frames, the decoder may never count the refresh as complete. FFmpeg then fails because it gets no picture.
 		lenient := *e
-		lenient.options.InputArguments = slices.Concat([]string{"-flags2", "+showall"}, e.options.InputArguments)
+		lenient.options.InputArguments = slices.Concat(strings.Fields(showAllArguments), e.options.InputArguments)
 		videos, err = lenient.encodeVideos(ctx, request, source, frames)
 	}
 	if err != nil {
@@ -109,7 +110,8 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	}
 	if e.usesIncreasingDTS || e.keepsOrderCounts {
 		original := *source
-		original.unwrappedFrames, source = nil, &original
+		original.frames, original.ranks = source.frames[source.recoveryIndex:], source.ranks[source.recoveryIndex:]
+		original.unwrappedFrames, original.recoversInPreroll, source = nil, false, &original
 	}
 	line := source.newTimeline(frames, func(rank int) bool {
 		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })

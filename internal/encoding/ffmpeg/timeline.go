@@ -27,6 +27,10 @@ type track struct {
 	// presentation order, which are negative in the preroll.
 	frames []mpegts.Frame
 	ranks  []int
+	// recoveryIndex is that of mpegts.CollectPreroll.
+	recoveryIndex int
+	// recoversInPreroll is set if the preroll starts at a recovery point, and suffices for every frame of the segment.
+	recoversInPreroll bool
 	// unwrappedFrames is frames after mpegts.UnwrapOrderCounts, or nil if that changes none.
 	unwrappedFrames []mpegts.Frame
 	// presented is stream.Video in presentation order.
@@ -50,7 +54,7 @@ func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte
 	}
 	t.stepTicks = max(1, mpegts.ConvertToTicks(info.Duration)/int64(info.FrameCount))
 	t.format.FrameRate, t.format.Interlaced = info.FrameRate, t.format.Interlaced || info.Interlaced
-	if t.frames, err = mpegts.CollectPreroll(preroll, stream.Video[0]); err != nil {
+	if t.frames, t.recoveryIndex, err = mpegts.CollectPreroll(preroll, stream.Video); err != nil {
 		return nil, err
 	}
 	prerollCount := len(t.frames)
@@ -60,11 +64,25 @@ func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte
 	for index, rank := range mpegts.RankByPTS(stream.Video) {
 		t.ranks, t.presented[rank] = append(t.ranks, t.firstRank+rank), stream.Video[index]
 	}
+	t.recoversInPreroll = isRecoveredBefore(t.frames, t.presented[0].PTS)
 	t.frames = append(t.frames, stream.Video...)
 	if unwrapped := slices.Clone(t.frames); mpegts.UnwrapOrderCounts(unwrapped, info.FrameRate) {
 		t.unwrappedFrames = unwrapped
 	}
 	return t, nil
+}
+
+// isRecoveredBefore reports whether preroll starts at a recovery point that precedes pts, and completes its recovery.
+func isRecoveredBefore(preroll []mpegts.Frame, pts int64) bool {
+	if len(preroll) == 0 || preroll[0].IsKeyframe || preroll[0].PTS > pts {
+		return false
+	}
+	var parser mpegts.PictureParser
+	pictures := make([]mpegts.Picture, len(preroll))
+	for index, frame := range preroll {
+		pictures[index] = parser.Parse(frame.Data)
+	}
+	return mpegts.IsRecovered(pictures)
 }
 
 // listPresented returns a range of the segment's frames.
@@ -93,6 +111,9 @@ type timeline struct {
 	prerollCount int
 	stepTicks    int64
 	startTicks   int64 // The PTS of the range's first frame.
+	// showsAllFrames is set if the input may end while the picture that completes a recovery is in the decoder's reorder
+	// buffer. FFmpeg 5.1 then discards the other pictures in that buffer, although they are correct.
+	showsAllFrames bool
 }
 
 // newTimeline omits each frame that no other refers to and for which isNeeded(rank) is false.
@@ -102,6 +123,7 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 	for t.ranks[end-1] >= frames.End {
 		end--
 	}
+	line.showsAllFrames = t.recoversInPreroll && frames.End <= maxSourceReorderDepth
 	rankOffset := maxSourceReorderDepth - slices.Min(t.ranks[start:end])
 	line.startTicks = int64(rankOffset+frames.Start) * line.stepTicks
 	for index, frame := range t.frames[start:end] {

@@ -15,22 +15,31 @@ import (
 func (s *Segmenter) recordJump(step videoStep) {
 	s.hasJumped, s.hasShortenedPause = true, s.hasShortenedPause || step.isPause
 	if step.shift >= 0 {
+		s.mayLackReferences = true
 		return
 	}
-	frames, keyframeIndex := s.video.frames, -1
+	frames, keyframeIndex, isInEncoderInput := s.video.frames, -1, false
 	for index := range frames {
 		if frame := &frames[index]; frame.PTS+step.shift >= s.clock.getTime()-maxJitter && frame.PTS-frame.DTS > maxSilentGap/2 {
+			isInEncoderInput = true
 			if frame.PTS += step.shift; keyframeIndex < 0 && canMarkJump(frame.picture) && index >= s.openIndex {
 				keyframeIndex = index
 			}
 		}
 	}
+	s.mayLackReferences = s.mayLackReferences || !isInEncoderInput
 	if keyframeIndex >= 0 {
-		s.video.frames[keyframeIndex].followsJump, s.hasJumped = true, false
+		s.markJump(&frames[keyframeIndex])
 	}
 	if keyframeIndex > s.openIndex {
 		s.cutBefore(keyframeIndex - s.openIndex)
 	}
+}
+
+// markJump assigns the pending jumps to frame, which may have an earlier one.
+func (s *Segmenter) markJump(frame *queuedFrame) {
+	frame.keepsReferences = !frame.IsKeyframe && !s.mayLackReferences && (frame.keepsReferences || !frame.followsJump)
+	frame.followsJump, s.hasJumped, s.mayLackReferences = true, false, false
 }
 
 // canMarkJump reports whether picture may get the discontinuity of a jump. A job gets no preroll across a

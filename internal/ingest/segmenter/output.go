@@ -148,7 +148,7 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 
 	segment := Segment{
 		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
-		Info: info, Discontinuity: output.index > 0 && (first.followsJump || !isSameFormat(info.Format, output.format)),
+		Info: info, Discontinuity: output.index > 0 && (first.followsJump && !first.keepsReferences || !isSameFormat(info.Format, output.format)),
 		KeyframeInterval: min(MaxKeyframeInterval, mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
 		PrerollDuration:  output.preroll.addSegment(pictures, info.Duration),
 		Silence:          mpegts.ConvertToDuration(audio.SilenceTicks),

@@ -14,6 +14,9 @@ type queuedFrame struct {
 	picture     mpegts.Picture
 	parameters  *activeParameters
 	followsJump bool // It is the first frame since a jump that canMarkJump accepts.
+	// keepsReferences is set with followsJump at a recovery point whose leading pictures can still be decoded.
+	// It gets no discontinuity, because its job would then get no preroll.
+	keepsReferences bool
 
 	// Audio only.
 	arrivalTime int64 // The video's time on the timeline.

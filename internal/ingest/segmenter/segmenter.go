@@ -89,6 +89,7 @@ type Segmenter struct {
 
 	clock             videoClock
 	hasJumped         bool // Since the latest keyframe or recovery point.
+	mayLackReferences bool // Encoded frames may be missing at one of those jumps.
 	hasShortenedPause bool
 	isFrameQueued     bool           // The latest frame was not dropped.
 	lastPresented     mpegts.Picture // The last so far in presentation order.
@@ -170,8 +171,8 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	}
 	if s.isFrameQueued = s.isDecodable(picture); s.isFrameQueued {
 		queued := queuedFrame{Frame: mpegts.Frame{PTS: pts, DTS: dts, IsKeyframe: picture.IsIDR}, picture: picture, parameters: s.parameters.active}
-		if canMarkJump(picture) {
-			queued.followsJump, s.hasJumped = s.hasJumped, false
+		if s.hasJumped && canMarkJump(picture) {
+			s.markJump(&queued)
 		}
 		s.video.push(queued, unit.headers, unit.slices)
 		open := s.getOpenFrames()
@@ -249,7 +250,7 @@ func (s *Segmenter) Flush() error {
 	switch {
 	case s.output.index > 0:
 		s.audio, s.clock = audioTrack{}, videoClock{frameTicks: s.clock.frameTicks}
-		s.hasJumped, s.isFrameQueued = true, false
+		s.hasJumped, s.mayLackReferences, s.isFrameQueued = true, true, false
 		return nil
 	case s.clock.hasStarted:
 		return errors.New("stream ended before its first keyframe with an SPS and a PPS")

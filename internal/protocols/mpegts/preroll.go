@@ -11,29 +11,39 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// CollectPreroll returns the frames that must be decoded before first, on first's unwrapped clock. They
+// CollectPreroll returns the frames that must be decoded before video, on its unwrapped clock. They
 // start at the latest IDR picture, or recovery point whose recovery is complete. A first frame that is a
 // recovery point may have no preroll; the pictures that refer to earlier ones are then undecodable.
-func CollectPreroll(segments [][]byte, first Frame) ([]Frame, error) {
+//
+// If video holds leading pictures of that recovery point, frames starts at the previous one, provided that segments
+// has it. recoveryIndex is then the index of the later one, and otherwise 0.
+func CollectPreroll(segments [][]byte, video []Frame) (frames []Frame, recoveryIndex int, err error) {
+	first, startPTS := video[0], slices.MinFunc(video, comparePTS).PTS
 	if new(PictureParser).Parse(first.Data).IsRecoveryPoint && len(segments) == 0 || first.IsKeyframe {
-		return nil, nil
+		return nil, 0, nil
 	}
-	var frames []Frame
 	var pictures []Picture
 	for index, data := range segments {
 		collector := frameCollector{storage: make([]byte, 0, len(data))}
 		if err := collector.collect(data); err != nil {
-			return nil, fmt.Errorf("preroll segment %d: %w", index, err)
+			return nil, 0, fmt.Errorf("preroll segment %d: %w", index, err)
 		}
 		frames, pictures = append(frames, collector.stream.Video...), append(pictures, collector.pictures...)
 	}
+	latestIndex := -1
 	for index, picture := range slices.Backward(pictures) {
 		frames[index].PTS = UnwrapTimestamp(frames[index].PTS, first.DTS)
 		if picture.IsRandomAccess() && (index == 0 || IsRecovered(pictures[index:])) && hasParameterSet(frames[index]) {
-			return frames[index:], nil
+			latestIndex = max(latestIndex, index)
+			if index < latestIndex || picture.IsIDR || frames[index].PTS <= startPTS {
+				return frames[index:], latestIndex - index, nil
+			}
 		}
 	}
-	return nil, errors.New("neither the source's first frame nor its preroll has a keyframe")
+	if latestIndex < 0 {
+		return nil, 0, errors.New("neither the source's first frame nor its preroll has a keyframe")
+	}
+	return frames[latestIndex:], 0, nil
 }
 
 func hasParameterSet(frame Frame) bool {
@@ -65,7 +75,7 @@ func JoinPreroll(preroll [][]byte, segment []byte) ([]byte, error) {
 		return nil, err
 	}
 	first := stream.Video[0]
-	frames, err := CollectPreroll(preroll, first)
+	frames, recoveryIndex, err := CollectPreroll(preroll, stream.Video)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +85,7 @@ func JoinPreroll(preroll [][]byte, segment []byte) ([]byte, error) {
 	if distance := first.DTS - UnwrapTimestamp(frames[len(frames)-1].DTS, first.DTS); distance <= 0 || ConvertToDuration(distance) > media.MaxSegmentDuration {
 		return nil, fmt.Errorf("preroll ends %d ticks before the segment, so it does not belong to it", distance)
 	}
-	frames = slices.DeleteFunc(frames, IsDisposable)
+	frames = slices.DeleteFunc(frames[recoveryIndex:], IsDisposable) // Every version must serve the same bytes.
 
 	frameRate := cmp.Or(EstimateFrameRate(stream.Video), DefaultFrameRate)
 	frameTicks := int64(TicksPerSecond / frameRate)
