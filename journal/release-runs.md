@@ -212,8 +212,15 @@ The observation itself stays unexplained. The simulated misses are no bug: the l
 | `zombies --scale 1.8 --payload-scale 0.001`, alone on 32 cores | cc184ae | No violation or stall, at 13,523 writes/s |
 | `server-faults` at full counts, on 20 cores beside the player tests | cc184ae | No violation, but **stalls** of 1,423 viewer-seconds (3.6 s among the sampled viewers) and 43 gaps in 160p30. Untraced. |
 
-An independent test of the media fixes, by a model, left four leads that 787aba8 has too, and that nobody has repeated: a wrong frame in a rendition of an open GOP at 5 fps; FFmpeg's warnings about timestamps in joined renditions;
-a disconnect of intra refresh with B-frames and gaps at 5 fps; and discontinuities at video gaps in numbered segments that were cut by DTS.
+An independent test of the media fixes, by a model, left five leads. All repeated on real processes with 7cc7ae7:
+
+| Lead | Outcome |
+| --- | --- |
+| Gaps with the reason `input`, for an open GOP at 2 fps with video gaps | [Fixed](bug-short-input-after-recovery-point.md). |
+| A wrong frame in a rendition of an open GOP at 5 fps | [Fixed](bug-pause-loses-leading-pictures.md). The order in a [divided run of B-frames](bug-long-b-frame-run.md) is still open. |
+| A disconnect of intra refresh with B-frames and gaps at 5 fps | The documented limit of one segment per refresh: the same stream without gaps is refused too. Four settings that are accepted without gaps had no disconnect in 80 streams with gaps. |
+| Discontinuities at video gaps in numbered segments that were cut by DTS | [Open](bug-short-gap-before-numbered-segment.md). |
+| FFmpeg's warnings about timestamps in joined renditions | At 5 fps, one remains from a divided run of B-frames. At 30 fps all DTS and decoded PTS increase, and the warnings end with `-copyts -fps_mode passthrough -enc_time_base 1/90000`. FFmpeg otherwise rewrites timestamps, also a source's. It probably follows the frame rate in the SPS, which in a rendition is its segment's mean. |
 
 ### Traced in 0.3.1, with the servers unchanged
 

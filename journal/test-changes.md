@@ -217,7 +217,7 @@ It ran the seven former expected failures against the product code of 787aba8, w
 
 | Change | Verdict |
 | --- | --- |
-| `TestLongVideoGapWithBFramesCountsInOneNumberedSegment` uploads three inputs, and allowed 100 ms instead of 10 ms. | Broader, but **weaker**. **Tightened** to 10 ms for four of six durations. The other two, including the original case, are 53 ms too long and may be 54 ms: they are decided before the next DTS is known. 787aba8 is off by 2.6 s. |
+| `TestLongVideoGapWithBFramesCountsInOneNumberedSegment` uploads three inputs, and allowed 100 ms instead of 10 ms. | Broader, but **weaker**. **Tightened** to 10 ms for all six durations and six DTS intervals, around derived values. Two durations, including the original case, equal their audio and exceed the DTS interval by 53 ms: they are decided before the next DTS is known. 787aba8 is off by 2.6 s. |
 | `TestInputThatArrivesSlowlyIsRead` is unchanged, but `replicatest` now throttles in packets of 16 KiB. | The test needs that: with one delay per write it still fails. That link was silent and then delivered everything, like a paused peer. The rate is the same, 787aba8 fails with either link, and the file's three older tests pass with either. |
 | `TestRenditionsKeepTheFramesBeforeALoss` has a source of constant bitrate. | The same loss and limit. 787aba8 is off by 10, where 4 is allowed. |
 | `TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit` uses the owner's own limit, two protocols and a larger picture. | Stricter: it also compares the media and the renditions. 787aba8 needs 23 s of preroll. |

@@ -59,6 +59,31 @@ func TestNumberedSegmentThatEndsInAVideoGapLastsAsLongAsItsAudio(t *testing.T) {
 	}
 }
 
+// requireContinuousSegments applies the owner's rule for a discontinuity to the first two saved segments.
+func requireContinuousSegments(t *testing.T, server *testServer) {
+	saved := server.getState().saved
+	require.InDelta(t, saved[1].Info.StartTicks-saved[0].Info.StartTicks, mpegts.ConvertToTicks(saved[0].Info.Duration), second/2, "duration causes a discontinuity")
+}
+
+// Its first segment ends like that of TestLeadingAudioDoesNotLengthenANumberedSegment.
+func TestShortVideoGapBeforeANumberedSegmentIsNoDiscontinuity(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "duration causes a discontinuity", func(t *testing.T) {
+		requireContinuousSegments(t, uploadHLSSegments(t, encodeNoise(t, 30, 6, "-bf 0 -g 999 -force_key_frames 4"+omitVideo(3.1, 3.99))))
+	})
+}
+
+// A muxer that interleaves by arrival puts 0.9 s of extra audio into the first segment of a slow video encoder.
+func TestLeadingAudioDoesNotLengthenANumberedSegment(t *testing.T) {
+	t.Parallel()
+	stream, server := mpegtstest.ReadFrames(t, encodeNoise(t, 30, 6, "-bf 0 -g 93")), startServer(t)
+	audioIndex := slices.IndexFunc(stream.Audio, func(frame mpegts.Frame) bool { return frame.PTS >= stream.Video[93].PTS+second*9/10 })
+	uploadSegments(t, server,
+		mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, true), Video: stream.Video[:93], Audio: stream.Audio[:audioIndex]}),
+		mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(1, true), Video: stream.Video[93:], Audio: stream.Audio[audioIndex:]}))
+	requireContinuousSegments(t, server)
+}
+
 // requireDurationBeforeGap cuts both tracks at the PTS of a keyframe that follows a video gap from gapStart to 4 s.
 // With B-frames, that gap reaches the DTS only in the next segment.
 func requireDurationBeforeGap(t *testing.T, gapStart float64) {
