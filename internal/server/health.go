@@ -12,7 +12,6 @@ import (
 )
 
 func (s *server) buildHealth() error {
-	isStarved := s.newStarvationCheck()
 	s.health = health.New(health.Options{
 		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.listProbedPeers,
 		ListRelayablePeers: s.listRelayablePeers,
@@ -24,15 +23,14 @@ func (s *server) buildHealth() error {
 			view, _ := s.membership.GetView()
 			return view.IsDown(id)
 		},
-		IsImpaired: func() bool { return isStarved() || s.hasCertificateExpiredFirst() },
-		OnReport:   func(report health.Report) { s.membership.SetHealth(report) },
-		Logger:     s.logger,
+		IsStarved: s.newStarvationCheck(),
+		OnReport:  func(report health.Report) { s.membership.SetHealth(report) },
+		Logger:    s.logger,
 	})
 	return nil
 }
 
-// newStarvationCheck returns a function that reports whether clients wait because the machine withholds CPU time.
-// Probes do not wait behind them. A server keeps its work if another has just given up its
+// newStarvationCheck returns health.Options.IsStarved. A server keeps its work if another has just given up its
 // own, if too few remain, or if the cluster is saturated: the work would only circulate, at the cost of each takeover.
 func (s *server) newStarvationCheck() func() bool {
 	var suppressedUntil time.Duration

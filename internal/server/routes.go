@@ -175,7 +175,7 @@ func (s *server) checkReadiness() error {
 		return nil
 	case !s.isStarted.Load():
 		return errors.New("server is starting")
-	case view.GetSelf().Slow && s.hasCertificateExpiredFirst():
+	case s.drain.isActive() && s.tls.hasPeerCertificateExpired():
 		return errCertificateExpired
 	case view.GetSelf().Slow:
 		return cluster.ErrSlow

@@ -176,6 +176,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.upgradeFormat)
 	s.runTask(s.pauses.Run)
 	s.runTask(s.pollNeighbors)
+	s.runTask(s.drainAfterCertificateExpiry)
 	s.runTask(s.measureLoad)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)

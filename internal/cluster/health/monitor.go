@@ -35,8 +35,9 @@ type Options struct {
 	IsSilent func(cluster.ServerID) bool
 	// IsDown, if set, reports whether a registered server is not live. Its link then says nothing about this server.
 	IsDown func(cluster.ServerID) bool
-	// IsImpaired, if set, reports whether this server has a fault that delays no probe. It then fails the probes.
-	IsImpaired func() bool
+	// IsStarved, if set, reports whether this server's clients wait because the machine withholds CPU time.
+	// Probes do not wait behind them, so the server fails the probes instead.
+	IsStarved func() bool
 	// OnReport receives the state after every tick.
 	OnReport func(Report)
 	Logger   *slog.Logger
@@ -71,7 +72,7 @@ type Monitor struct {
 	avoidance    map[cluster.ServerID]hold // From ReportLate.
 	report       Report
 	hasLateLinks bool
-	isImpaired   bool
+	isStarved    bool
 	// The latest ticks at which most links of this server worked, at which a peer had late links, and at which one accused this server.
 	workedAt, peerHadLateLinksAt, accusedAt tick
 	// The latest ticks at which a peer responded, and at which no peer was heard.
@@ -92,10 +93,10 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer probes.Wait()
 	monotonic.Repeat(ctx, timing.Tick, func() {
 		peerURLs := m.options.ListPeers()
-		isImpaired := m.options.IsImpaired != nil && m.options.IsImpaired()
+		isStarved := m.options.IsStarved != nil && m.options.IsStarved()
 		m.mutex.Lock()
 		m.now++
-		m.isImpaired = isImpaired
+		m.isStarved = isStarved
 		m.updateLinks(peerURLs)
 		m.updateReport()
 		report, request := m.report, m.encodeProbe()
@@ -151,7 +152,7 @@ func (m *Monitor) updateReport() {
 		}
 	}
 	majority := serverCount/2 + 1
-	m.hasLateLinks = cleanCount < majority || m.isImpaired // Beside two impaired servers, the third must not blame itself.
+	m.hasLateLinks = cleanCount < majority || m.isStarved // Beside two starved servers, the third must not blame itself.
 	if workingCount >= majority || len(m.links) < MinAccuserCount {
 		m.workedAt = m.now
 	}

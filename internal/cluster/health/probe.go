@@ -29,7 +29,7 @@ const (
 
 var (
 	errOtherServer = errors.New("leads to another server")
-	errImpaired    = errors.New("server is impaired, and gives up its work")
+	errStarved     = errors.New("server gets too little CPU time")
 )
 
 type probe struct {
@@ -140,8 +140,8 @@ func (m *Monitor) receiveProbe(_ context.Context, request []byte) ([]byte, error
 			m.peerHadLateLinksAt = m.now
 		}
 	}
-	if m.isImpaired {
-		return nil, errImpaired
+	if m.isStarved {
+		return nil, errStarved
 	}
 	return []byte(m.options.Self.String()), nil
 }

@@ -10,9 +10,9 @@ import (
 
 func TestStarvedServerFailsProbesAndAccusesNoBusyPeer(t *testing.T) {
 	m := newTestMonitor()
-	m.isImpaired = true
+	m.isStarved = true
 	_, err := m.receiveProbe(t.Context(), wire.Append(nil, wire.LatestVersion, &probe{sender: healthy}))
-	require.ErrorIs(t, err, errImpaired)
+	require.ErrorIs(t, err, errStarved)
 	require.False(t, m.runTicks(2*maxLateCount, true))
 	var sent probe
 	require.NoError(t, wire.Decode(m.encodeProbe(), wire.LatestVersion, &sent))

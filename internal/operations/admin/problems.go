@@ -106,7 +106,7 @@ func (d *diagnosis) checkServers() {
 			downNames = append(downNames, server.Name)
 		}
 		if server.Slow && server.Live {
-			d.addProblem(SeverityWarning, "Server slow", "The links of %s are slow or lossy, its peer URL is wrong, or its certificate has expired, so the others have its work.", server.Name)
+			d.addProblem(SeverityWarning, "Server slow", "The links of %s are slow or lossy, or its peer URL is wrong, so the others have its work.", server.Name)
 		}
 		if server.DiskFailing {
 			d.addProblem(SeverityCritical, "Disk failing", "Writes fail on %s; its disk is broken or hangs.", server.Name)
