@@ -18,8 +18,10 @@ func (c *testCluster) deliverLowest(sequence int64) error {
 }
 
 // waitForLowest returns when the lowest rendition of channel 1 lists sequence.
-func (c *testCluster) waitForLowest(sequence int64) {
-	_, err := c.getServer(c.findOwner()).readPlaylist(c.t.Context(), Query{Channel: 1}, sequence)
+func (c *testCluster) waitForLowest(sequence int64) { c.waitForEntry(0, sequence) }
+
+func (c *testCluster) waitForEntry(rendition int, sequence int64) {
+	_, err := c.getServer(c.findOwner()).readPlaylist(c.t.Context(), Query{Channel: 1, Rendition: rendition}, sequence)
 	require.NoError(c.t, err)
 }
 
@@ -54,17 +56,47 @@ func TestSuccessorKeepsTheListingTimes(t *testing.T) {
 						c.waitForLowest(0)
 						require.WithinDuration(t, savedAt.Add(timing.ListingOffset), time.Now(), clockResolution)
 
-						c.save(c.newSource(1, 1)) // No worker delivers a result for it.
+						c.save(c.newSource(1, 1)) // No worker delivers a higher rendition of it.
 						savedAt = time.Now()
-						time.Sleep(timing.ResultTimeout - clockResolution)
+						if name == "crash" { // A failover postpones the deadline otherwise.
+							require.NoError(t, c.deliverLowest(1))
+						}
+						time.Sleep(timing.ResultTimeout - clockResolution - time.Since(savedAt))
 						require.NotEqual(t, firstOwner, c.findOwner())
-						require.NoError(t, c.getServer(c.findOwner()).CheckJob(job.ID{Channel: 1, Sequence: 1}), "deadline is too early")
+						require.NoError(t, c.getServer(c.findOwner()).CheckJob(job.ID{Channel: 1, Sequence: 1, Rendition: 1}), "deadline is too early")
 						c.waitForLowest(1)
+						c.waitForEntry(1, 1)
 						require.LessOrEqual(t, time.Since(savedAt), timing.ResultTimeout+100*time.Millisecond)
 					})
 				})
 			}
 		}
+	}
+}
+
+func TestOnlyAFailoverPostponesTheDeadlineOfAMissingLowestRendition(t *testing.T) {
+	const faultDelay, clockResolution = 4600 * time.Millisecond, 300 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		injectFault     func(*testServer)
+		expectedTimeout time.Duration
+	}{
+		"drain": {func(s *testServer) { s.SetDraining(true) }, playlist.NewDefaultTiming().ResultTimeout},
+		"crash": {func(s *testServer) { s.stop() }, playlist.MaxResultTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTestCluster(t, 5, nil)
+				c.save(c.newSource(1, 0)) // No worker delivers a result for it.
+				savedAt, firstOwner := time.Now(), c.findOwner()
+				time.Sleep(faultDelay)
+				testCase.injectFault(c.getServer(firstOwner))
+				time.Sleep(testCase.expectedTimeout - clockResolution - time.Since(savedAt))
+				require.NotEqual(t, firstOwner, c.findOwner())
+				require.NoError(t, c.getServer(c.findOwner()).CheckJob(job.ID{Channel: 1}), "deadline is too early")
+				c.waitForLowest(0)
+				require.LessOrEqual(t, time.Since(savedAt), testCase.expectedTimeout+100*time.Millisecond)
+			})
+		})
 	}
 }
 

@@ -49,8 +49,8 @@ func (m *Manager) runPlacement(ctx context.Context) {
 			nextRebalanceAt = now + rebalanceDelay
 		}
 		previousRun = now
-		if claims, epochs := m.reconcile(view, now >= nextRebalanceAt); len(claims) > 0 && view.HasQuorum && now >= firstClaimAt {
-			if err := m.claimShards(ctx, view, claims, epochs); err != nil && ctx.Err() == nil {
+		if claims, owners, epochs := m.reconcile(view, now >= nextRebalanceAt); len(claims) > 0 && view.HasQuorum && now >= firstClaimAt {
+			if err := m.claimShards(ctx, view, claims, owners, epochs); err != nil && ctx.Err() == nil {
 				m.options.Logger.Warn("claiming shards failed", "shards", claims, "error", err)
 				time.Sleep(placementInterval)
 			}
@@ -67,10 +67,10 @@ func (m *Manager) runPlacement(ctx context.Context) {
 }
 
 // reconcile releases the shards that have a later epoch, and returns those to claim, with the known
-// epochs of all shards.
-func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int, epochs []int64) {
+// owners and epochs of all shards.
+func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int, owners []ownerRecord, epochs []int64) {
 	self := buildOwnerRecord(view)
-	owners := make([]ownerRecord, len(m.shards))
+	owners = make([]ownerRecord, len(m.shards))
 	epochs = make([]int64, len(m.shards))
 	for index, ownership := range *m.directory.owners.Load() {
 		owners[index], epochs[index] = ownership.ownerRecord, ownership.epoch
@@ -95,9 +95,9 @@ func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int
 		}
 	}
 	if !view.GetSelf().IsEligible() {
-		return nil, epochs
+		return nil, owners, epochs
 	}
-	return append(claims, planClaims(view, owners, mayRebalance)...), epochs
+	return append(claims, planClaims(view, owners, mayRebalance)...), owners, epochs
 }
 
 func buildOwnerRecord(view *cluster.View) ownerRecord {
@@ -106,7 +106,7 @@ func buildOwnerRecord(view *cluster.View) ownerRecord {
 
 // claimShards begins a new epoch of each shard, unless another server was first, and then loads its
 // log. The claim comes first, so the log can no longer grow while it is read.
-func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes []int, epochs []int64) error {
+func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes []int, owners []ownerRecord, epochs []int64) error {
 	self, startedAt := buildOwnerRecord(view), m.options.Now()
 	value := wire.Append(nil, m.GetFormatVersion(), &self)
 	transactions := []kv.Transaction{{Puts: []kv.Entry{{Key: ownerVersionKey}}}}
@@ -139,7 +139,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 			claimed, m.loadedEpochs[index] = append(claimed, index), owner.Revision
 			group.Go(func() error {
 				defer endClaims[position]()
-				err := m.loadShard(ctx, index, owner.Revision)
+				err := m.loadShard(ctx, index, owner.Revision, !owners[index].canHandOver(view))
 				m.recordOutcome(index, err)
 				return err
 			})
@@ -165,7 +165,7 @@ func (m *Manager) WaitForClaim(ctx context.Context, id channel.ID) {
 }
 
 // loadShard replays a claimed shard's log and serves it.
-func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
+func (m *Manager) loadShard(ctx context.Context, index int, epoch int64, isFailover bool) error {
 	s := &shard{
 		index: index, epoch: epoch, released: make(chan struct{}),
 		channels: map[channel.ID]*channelState{}, openJobs: map[job.ID]openJob{},
@@ -197,7 +197,7 @@ func (m *Manager) loadShard(ctx context.Context, index int, epoch int64) error {
 		m.options.Admission.AddLiveChannels(now, s.appendLiveChannels(nil))
 	}
 	for _, state := range s.channels {
-		s.addJobs(m.options.Dispatcher, state.log.Recover(now, m.options.Membership.GetInstantBefore))
+		s.addJobs(m.options.Dispatcher, state.log.Recover(now, isFailover, m.options.Membership.GetInstantBefore))
 		if m.failures[index].Load() == nil {
 			state.log.ResumeSilence(now, timing.Failover, m.getServedTime)
 		}

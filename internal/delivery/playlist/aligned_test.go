@@ -45,7 +45,7 @@ func TestOwnerThatHasJustStartedDelaysNoAlignedEntry(t *testing.T) {
 	o := newOwner(t)
 	o.broadcastSegments("a", 4)
 	o.Channel, o.follower, o.now = o.follower, o.Channel, time.Second
-	o.Recover(o.now, func(int64) (time.Duration, bool) { return 0, false })
+	o.Recover(o.now, false, func(int64) (time.Duration, bool) { return 0, false })
 	o.RecordRead(ViewAligned, o.now)
 	o.save(o.newSource("a", 4), 1)
 	o.advance(testTiming.ResultTimeout)

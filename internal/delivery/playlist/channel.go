@@ -104,6 +104,8 @@ type segment struct {
 	savedAt time.Duration
 	// savedAtError is by how much a successor's savedAt may be too early.
 	savedAtError time.Duration
+	// minResultTimeout postpones the deadline after a failover. It is not stored.
+	minResultTimeout time.Duration
 	// isSourceReleased is set once this owner has reached sourceHold after savedAt. It is not stored.
 	isSourceReleased bool
 	// alignedAt is when ViewAligned lists the segment, or 0 if it does so once that is complete. It is not stored.

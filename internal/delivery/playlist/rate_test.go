@@ -69,7 +69,7 @@ func TestDelayedPublisherCatchesUpAtOnce(t *testing.T) {
 		o.save(o.newSource("a", 0), 1)
 		o.advance(backlogLength * media.TargetDuration)
 		if hasNewOwner {
-			o.Recover(o.now, func(int64) (time.Duration, bool) { return 0, false })
+			o.Recover(o.now, false, func(int64) (time.Duration, bool) { return 0, false })
 		}
 		for index := range int64(backlogLength) {
 			receipt, err := o.upload(o.newSource("a", 1+index), 1)

@@ -32,7 +32,7 @@ func TestRestartsOfAllServersRefuseNoRealTimeSegment(t *testing.T) {
 			o.save(source, 0)
 			o.advance(segmentDuration)
 			if index%int64(restartInterval/segmentDuration) == 0 {
-				o.Recover(o.now, func(int64) (time.Duration, bool) { return 0, false })
+				o.Recover(o.now, false, func(int64) (time.Duration, bool) { return 0, false })
 			}
 			require.LessOrEqual(t, len(o.segments), maxGraceLength+1)
 		}
@@ -51,7 +51,7 @@ func TestTakeoverShortensNoListing(t *testing.T) {
 		o.save(source, 0)
 		savedAt, instants[o.findSegment(index).savedRevision] = append(savedAt, o.now), o.now-datingError
 		if index == 4 {
-			o.Recover(o.now, func(revision int64) (time.Duration, bool) { return instants[revision], true })
+			o.Recover(o.now, false, func(revision int64) (time.Duration, bool) { return instants[revision], true })
 		}
 		if o.advance(saveInterval); o.firstSequence > 0 {
 			require.GreaterOrEqual(t, o.now-savedAt[o.firstSequence-1], minListingDuration)

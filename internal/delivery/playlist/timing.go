@@ -12,6 +12,9 @@ import (
 // MaxResultTimeout leaves 500 ms of the promised 8 s for the commit and for the client's reload.
 const MaxResultTimeout = 7500 * time.Millisecond
 
+// failoverGrace is what the workers of a failed owner need after the takeover, to repeat an upload or a job.
+const failoverGrace = 2 * time.Second
+
 // Timing says when a segment's renditions are listed, counting from the source's save. Appends are at
 // most a target duration plus ResultTimeout minus ListingOffset apart. journal/deadline.md has the trade-off.
 type Timing struct {
@@ -66,7 +69,7 @@ func (c *Channel) extendTiming(record *sourceRecord, extension time.Duration) {
 }
 
 func (c *Channel) getDeadline(s *segment) time.Duration {
-	return s.savedAt + cmp.Or(s.resultTimeout, c.getTiming().ResultTimeout)
+	return s.savedAt + max(cmp.Or(s.resultTimeout, c.getTiming().ResultTimeout), s.minResultTimeout)
 }
 
 func (c *Channel) getDueTime(s *segment) time.Duration {
@@ -116,7 +119,10 @@ type FindInstantFunc func(revision int64) (instant time.Duration, isKnown bool)
 
 // Recover prepares a channel that was read from the log, and returns the jobs that can still finish.
 // If findInstant cannot date a save, its deadline counts as passed, and its age is that in a real-time stream.
-func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs []job.Job) {
+//
+// After a failover, a segment without its lowest rendition gets failoverGrace, within MaxResultTimeout. Otherwise all
+// its gaps could have the source as their fallback, which stalls the viewers with slow links.
+func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindInstantFunc) (jobs []job.Job) {
 	c.EndOutage(now)
 	c.mediaClock, c.initialLead = now-maxBacklog, 0 // They are not stored, and the outage may have been long.
 	laterDuration := sumDurations(c.segments)
@@ -127,6 +133,9 @@ func (c *Channel) Recover(now time.Duration, findInstant FindInstantFunc) (jobs 
 			s.savedAt = now - max(MaxResultTimeout, laterDuration)
 		}
 		s.savedAtError = min(now-s.savedAt, maxSavedAtError)
+		if isFailover && s.selectedCount > 0 && s.entries[0].state == open {
+			s.minResultTimeout = min(now-s.savedAt+failoverGrace, MaxResultTimeout)
+		}
 		if now < c.getDeadline(s) {
 			jobs = append(jobs, c.GetJobs(s.sequence)...)
 		}

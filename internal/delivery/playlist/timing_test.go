@@ -31,7 +31,7 @@ func (o *owner) restoreSnapshot() *owner {
 	for _, s := range o.segments {
 		instants[s.savedRevision] = s.savedAt
 	}
-	successor.Recover(o.now, func(revision int64) (time.Duration, bool) { return instants[revision], true })
+	successor.Recover(o.now, false, func(revision int64) (time.Duration, bool) { return instants[revision], true })
 	return successor
 }
 
@@ -88,7 +88,7 @@ func TestDeadlineOfAnUndatedSaveHasPassed(t *testing.T) {
 	o.save(o.newSource("a", 0), 1)
 	firstDatedRevision := o.revision + 1
 	o.save(o.newSource("a", 1), 1)
-	jobs := o.follower.Recover(o.now, func(revision int64) (time.Duration, bool) { return o.now, revision >= firstDatedRevision })
+	jobs := o.follower.Recover(o.now, false, func(revision int64) (time.Duration, bool) { return o.now, revision >= firstDatedRevision })
 	require.Len(t, jobs, 1)
 	require.EqualValues(t, 1, jobs[0].ID.Sequence)
 }

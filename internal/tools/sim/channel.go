@@ -181,9 +181,9 @@ func (c *simulatedChannel) recordListings() {
 }
 
 // recoverJobs gives the open jobs to the channel's new owner.
-func (c *simulatedChannel) recoverJobs() {
+func (c *simulatedChannel) recoverJobs(isFailover bool) {
 	c.home = c.getOwner().partition
-	c.addJobs(c.log.Recover(c.home.now, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
+	c.addJobs(c.log.Recover(c.home.now, isFailover, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
 	c.requestBatch(c.home.now)
 }
 

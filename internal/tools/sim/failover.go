@@ -66,7 +66,7 @@ func (s *simulation) failServer(event scenario.ServerEvent) {
 			})
 		}
 	}
-	s.barrier.scheduleAt(s.barrier.now+peerDelay, func() { s.takeOver(failed) })
+	s.barrier.scheduleAt(s.barrier.now+peerDelay, func() { s.takeOver(failed, event.Action != scenario.ActionRestart) })
 	s.barrier.scheduleAt(s.barrier.now+event.Duration, func() {
 		returned := s.startServer(failed.id)
 		s.servers[failed.id-1] = returned
@@ -74,12 +74,12 @@ func (s *simulation) failServer(event scenario.ServerEvent) {
 	})
 }
 
-func (s *simulation) takeOver(failed *server) {
+func (s *simulation) takeOver(failed *server, isFailover bool) {
 	running := s.listRunningServers()
 	s.controllerServer = slices.MinFunc(running, func(a, b *server) int { return cmp.Compare(a.startedAt, b.startedAt) })
 	for shard, owner := range s.owners {
 		if owner == failed {
-			s.moveShard(shard, slices.MinFunc(running, s.compareShardCounts))
+			s.moveShard(shard, slices.MinFunc(running, s.compareShardCounts), isFailover)
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (s *simulation) returnShard(returned *server) {
 		return
 	}
 	if donor := slices.MaxFunc(s.listRunningServers(), s.compareShardCounts); s.compareShardCounts(donor, returned) > 1 {
-		s.moveShard(slices.Index(s.owners[:], donor), returned)
+		s.moveShard(slices.Index(s.owners[:], donor), returned, false)
 		s.barrier.scheduleAt(s.barrier.now+shardReturnInterval, func() { s.returnShard(returned) })
 	}
 }
@@ -108,13 +108,13 @@ func (s *simulation) compareShardCounts(a, b *server) (difference int) {
 }
 
 // moveShard leaves the shard's jobs with the previous owner's scheduler, whose attempts may still win.
-func (s *simulation) moveShard(shard int, destination *server) {
+func (s *simulation) moveShard(shard int, destination *server, isFailover bool) {
 	previous := s.owners[shard]
 	s.owners[shard] = destination
 	for _, c := range s.channels {
 		if c.id.GetShard(shardCount) == shard {
 			previous.tracker.ReleaseChannel(c.id)
-			c.recoverJobs()
+			c.recoverJobs(isFailover)
 		}
 	}
 }
