@@ -8,6 +8,10 @@
   HAProxy repeats that player's requests after 2 s. Afterward no viewer failed: 6 with a stall of 18 s, 4 with one of 26 s, 8 with two of 9 s, and 12 with six pauses.
 - **Cost.** An entry of a backlog reaches `aligned.m3u8` up to 18 s after `filled.m3u8`, and a native viewer who joins then stays that much further behind. The audit's rule `native-stale` demanded the jump, and now computes the steps.
   That rule found a defect of the first version: a server withheld entries in the first 9 s of its clock.
+- **The promise of 0.3.0** that `aligned.m3u8` ends at the newest segment of all renditions cannot hold beside this fix. After a stall of 18 s, four or more entries become complete between two reloads, and the player takes three. Delaying the other playlists too would break their deadlines.
+- **The rule.** A second reader, a model, judged the first `native-stale` with steps weaker. It computed every step from the channel's longest segment, so it also excused real-time entries among shorter ones, and it allowed steps in an ended playlist, in a new window and before any such viewer.
+  It now computes each entry's time from the listed durations. Outside a backlog that is the original limit. The check of a viewer is still coarse: any earlier request counts, not only those of the last 30 s.
+  `TestCheckerRequiresEachAlignedEntryAtItsExactTime` tries every entry of ten histories 20 ms before and after its time. A run of `TestFaults` with seven faults on three cores did not violate the rule; it failed with one `failure-gap` during `slow-link`, which was not traced.
 - **Open.** A stall leaves the viewer behind by its length. The player reloads early only after 4 s for each queued entry, so a long queue can run out with four entries new.
   With segments of 2.3 s, 6 of 6 viewers survived a stall of 18 s but failed within a minute. By the player's source, 4 s segments need a viewer about 29 s behind.
   A change of owner, the broadcast's end, or a backlog of over nine entries also lists the rest at once.

@@ -1,14 +1,20 @@
 package audit
 
 import (
+	"cmp"
+	"math"
 	"net/http"
 	"slices"
 	"sort"
 	"time"
 )
 
+const neverListed = time.Duration(math.MaxInt64)
+
 // sequenceProgress holds, for reads in the order of their ends, the highest next sequence up to each.
-type sequenceProgress []struct {
+type sequenceProgress []progressStep
+
+type progressStep struct {
 	end  time.Duration
 	next int
 }
@@ -32,42 +38,81 @@ func (p sequenceProgress) getNextBefore(instant time.Duration) int {
 	return 0
 }
 
-// computeMinAlignedNext returns the sequence that aligned.m3u8 must have reached at instant: that of the slowest
-// ordinary playlist, except that a backlog is listed in steps of three entries, at 4/3 of real time and at most 18 s late.
-func computeMinAlignedNext(ordinary []sequenceProgress, segmentDuration, instant time.Duration) int {
-	const stepEntryCount, maxDelay = 3, 18 * time.Second
-	getCompleteNext := func(instant time.Duration) int {
-		next := ordinary[0].getNextBefore(instant)
-		for _, progress := range ordinary[1:] {
-			next = min(next, progress.getNextBefore(instant))
+// findListingTime returns the end of the first read that had passed sequence, or neverListed.
+func (p sequenceProgress) findListingTime(sequence int) time.Duration {
+	if index := sort.Search(len(p), func(i int) bool { return p[i].next > sequence }); index < len(p) {
+		return p[index].end
+	}
+	return neverListed
+}
+
+// computeCompleteProgress has one element per sequence, from 0: when the last ordinary playlist was seen to list it.
+func (c *channelChecker) computeCompleteProgress() (complete sequenceProgress) {
+	var ordinary [sourceLevel + 1]sequenceProgress
+	for level := range ordinary {
+		ordinary[level] = newSequenceProgress(c.PlaylistReads, func(r playlistRead) bool { return r.Level == level })
+	}
+	for sequence := 0; ; sequence++ {
+		var completeAt time.Duration
+		for _, progress := range ordinary {
+			completeAt = max(completeAt, progress.findListingTime(sequence))
 		}
-		return next
+		if completeAt == neverListed {
+			return complete
+		}
+		complete = append(complete, progressStep{completeAt, sequence + 1})
 	}
-	next := getCompleteNext(instant)
-	if next == 0 {
-		return 0
+}
+
+// computeRequiredProgress returns when aligned.m3u8 must list each sequence: as soon as it is complete, unless it is
+// part of a backlog (docs/players.md). Then it is due 3/4 of the duration of the last three entries after its
+// third predecessor, and at most 18 s after it is complete.
+func (c *channelChecker) computeRequiredProgress(complete, aligned sequenceProgress) sequenceProgress {
+	const stepEntryCount, maxDelay, durationPrecision = 3, 18 * time.Second, time.Millisecond
+	firstReadAt, endTimes := neverListed, map[int]time.Duration{} // endTimes is by the ended playlist's next sequence.
+	for _, r := range c.NativeReads {
+		firstReadAt = min(firstReadAt, r.Start)
 	}
-	previousNext := computeMinAlignedNext(ordinary, segmentDuration, instant-stepEntryCount*segmentDuration*3/4)
-	return max(getCompleteNext(instant-maxDelay), min(next, previousNext+stepEntryCount))
+	for _, r := range c.PlaylistReads {
+		if r.Playlist != nil && r.Playlist.IsEnded {
+			next := r.Playlist.getNextSequence()
+			endTimes[next] = min(r.End, cmp.Or(endTimes[next], neverListed))
+		}
+	}
+	required, windowStart := slices.Clone(complete), 0
+	for sequence, step := range complete {
+		if endTimes[sequence] != 0 {
+			windowStart = sequence
+		}
+		predecessor := sequence - stepEntryCount
+		if predecessor < windowStart || step.end < firstReadAt {
+			continue
+		}
+		pacedAt := min(required[predecessor].end, aligned.findListingTime(predecessor))
+		for offset := range stepEntryCount {
+			pacedAt += (c.listings[sourceLevel][sequence-offset].getDuration() + durationPrecision) * 3 / 4
+		}
+		required[sequence].end = max(step.end, required[sequence-1].end, min(pacedAt, step.end+maxDelay))
+	}
+	for next, endedAt := range endTimes { // The end tag lists the rest of a backlog.
+		for sequence := range min(next, len(required)) {
+			required[sequence].end = max(complete[sequence].end, min(required[sequence].end, endedAt))
+		}
+	}
+	return required
 }
 
 // checkNativePlaylists requires that the playlists for Chromium's native player show the same log as
 // the ordinary ones without its dates, never go backward, end together, and end no earlier than documented.
 func (c *channelChecker) checkNativePlaylists() {
-	var ordinary [sourceLevel + 1]sequenceProgress
-	for level := range ordinary {
-		ordinary[level] = newSequenceProgress(c.PlaylistReads, func(r playlistRead) bool { return r.Level == level })
-	}
-	segmentDuration := time.Second // The longest of the channel.
-	for _, l := range c.listings[sourceLevel] {
-		segmentDuration = max(segmentDuration, l.getDuration())
-	}
 	readsByKind := map[bool][]playlistRead{}
 	for _, r := range c.NativeReads {
 		readsByKind[r.IsStart] = append(readsByKind[r.IsStart], r.playlistRead)
 	}
 	includeAll := func(playlistRead) bool { return true }
 	aligned, start := newSequenceProgress(readsByKind[false], includeAll), newSequenceProgress(readsByKind[true], includeAll)
+	complete := c.computeCompleteProgress()
+	required := c.computeRequiredProgress(complete, aligned)
 
 	for _, r := range c.NativeReads {
 		name, p := renditions[r.Level], r.Playlist
@@ -86,7 +131,10 @@ func (c *channelChecker) checkNativePlaylists() {
 		}
 		// The player changes from the start playlist to an aligned one, and between all renditions.
 		next, earlierNext := p.getNextSequence(), start.getNextBefore(r.Start)
-		minNext := computeMinAlignedNext(ordinary[:], segmentDuration, r.Start)
+		minNext := required.getNextBefore(r.Start)
+		if p.IsEnded {
+			minNext = complete.getNextBefore(r.Start)
+		}
 		if r.IsStart {
 			minNext--
 		} else {

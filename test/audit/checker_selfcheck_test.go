@@ -246,10 +246,3 @@ func TestCheckerLimitsTheDelayOfAServerFailureToItsTakeover(t *testing.T) {
 		require.True(t, slices.ContainsFunc(violations, func(v violation) bool { return v.rule == rule }), rule)
 	}
 }
-
-func TestCheckerAllowsOnlyABacklogToBeLateInAlignedPlaylists(t *testing.T) {
-	ordinary := []sequenceProgress{{{4 * time.Second, 1}, {8 * time.Second, 2}, {40 * time.Second, 12}}}
-	for seconds, expected := range map[time.Duration]int{5: 1, 9: 2, 41: 5, 49: 5, 50: 8, 59: 12} {
-		require.Equal(t, expected, computeMinAlignedNext(ordinary, 4*time.Second, seconds*time.Second), "second %d", seconds)
-	}
-}
