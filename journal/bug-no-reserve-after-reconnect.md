@@ -16,6 +16,6 @@
 - **Cost.** After such an absence, a viewer's one stall is up to 7 s longer on the source and 4.5 s on a rendition, and one more blocking reload can get 503. Several short absences are not added up.
   Two of five adaptive Shaka viewers later jumped 6.5 s toward the live edge, without a stall, as they switched back to the source. None of seven did with the shorter holds. The reason was not traced.
   An independent test of the fix, by a model, paused a server during the hold. The source's `filled.m3u8` then took up to 12.3 s through a proxy, against 2.3 s without the hold; `index.m3u8` was on time.
-  The hold was kept, because that needs a failure within 7 s of a long absence, and the stalls needed none.
+  The hold was kept, because that needs a failure within 7 s of a long absence, and the stalls needed none. It is [an open bug](bug-held-source-after-failure.md).
 - **Runs.** Eight of eight passed on five cores, one behind nginx, with absences of 17 to 20 s and three to eight players. With 18 Shaka viewers on overloaded cores, all cases failed with and without the fix; with it, the six logs that were kept show dropped frames but no second empty buffer.
 - **Tests.** `TestViewerOfTheSourceHasAReserveAfterALongReconnect`, `TestResumeTimesAfterAReconnect`, `TestHeldSourceIsServedWithin8SecondsOfItsSave`, and the player case `long-reconnect`.

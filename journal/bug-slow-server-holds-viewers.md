@@ -9,6 +9,6 @@
 **Fix.** A server that becomes slow resets its viewers' connections. In four faults per build on separate machines, the longest interval between appends fell from 7.7 s to 5.9 s.
 A first version reset every connection that had ever carried a viewer, and lost HTTP broadcasts behind a load balancer. A connection with another request in progress is spared.
 
-**Cost.** Its viewers see a reset instead of a 503. A proxy cannot retry a response that it has begun to forward, so that segment ends short of its `Content-Length`, as at a crash.
+**Cost.** Its viewers see a reset instead of a 503. A proxy cannot retry a response that it has begun to forward, so that segment [ends short](bug-interrupted-segment.md) of its `Content-Length`, as at a crash.
 
 **Test.** `TestSlowServerResetsOnlyViewers`.

@@ -222,5 +222,5 @@ It ran the seven former expected failures against the product code of 787aba8, w
 | `TestRenditionsKeepTheFramesBeforeALoss` has a source of constant bitrate. | The same loss and limit. 787aba8 is off by 10, where 4 is allowed. |
 | `TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit` uses the owner's own limit, two protocols and a larger picture. | Stricter: it also compares the media and the renditions. 787aba8 needs 23 s of preroll. |
 | `TestFramesDroppedAtASegmentsEndLeaveNoLongDTSStep`, `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestViewerOfTheSourceHasAReserveAfterALongReconnect` | The same case and limit. The first two have further cases. |
-| The audit lets `aligned.m3u8` list a backlog up to 18 s late. | **Weaker**, as is the promise: in 0.3.0 it always ended at the newest segment of all renditions. 8fa048f gave that up to keep Chromium playing. Up to three entries in 2.25 segment durations are checked as before. Judged from the diff. |
+| The audit lets `aligned.m3u8` list a backlog up to 18 s late. | **Weaker**, as is the promise: in 0.3.0 it always ended at the newest segment of all renditions. 8fa048f gave that up to keep Chromium playing. Up to three entries in 2.25 segment durations are checked as before. Judged from the diff. The rule was later [made exact](bug-chromium-skips-backlog.md). |
 | The balancer's tests run two threads, and their origins also accept HTTP/2. Other tests share extracted functions. | No assertion changed. |
