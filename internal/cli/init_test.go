@@ -107,3 +107,18 @@ func TestAddedServerInheritsTheFlagsOfTheFirstInit(t *testing.T) {
 	}
 	require.Contains(t, requireSuccess(t, "init --add --server c=c.invalid"), "only this command's --extra-host")
 }
+
+func TestRenewedServerKeepsItsZone(t *testing.T) {
+	t.Chdir(t.TempDir())
+	requireSuccess(t, "init --encoder ffmpeg --server a=a.invalid --server b=b.invalid --server c=c.invalid --zone a=first")
+	requireSuccess(t, "init --add --server d=d.invalid --zone d=added")
+	for _, step := range []struct{ name, flags, expectedZone string }{
+		{"a", "", "first"}, {"b", "", ""}, {"d", "", "added"}, {"a", " --zone a=moved", "moved"}, {"a", "", "moved"}, {"a", " --zone a=", ""}, {"a", "", ""},
+	} {
+		require.NoError(t, os.RemoveAll(filepath.Join("sparecast-cluster", step.name)))
+		requireSuccess(t, fmt.Sprintf("init --add --server %s=%[1]s.invalid%s", step.name, step.flags))
+		c, err := config.Load(filepath.Join("sparecast-cluster", step.name, "sparecast.yaml"), os.Getenv, nil)
+		require.NoError(t, err)
+		require.Equal(t, step.expectedZone, c.Zone, step)
+	}
+}

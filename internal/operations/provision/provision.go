@@ -2,6 +2,7 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -29,7 +30,7 @@ type Options struct {
 }
 
 // WriteCluster writes the files, and tells the operator on output what to do with them. It replaces
-// no file, and writes none if an option is invalid.
+// no file but the record of a zone, and writes none if an option is invalid.
 func WriteCluster(output io.Writer, options Options) error {
 	servers, err := parseServers(options)
 	if err != nil {
@@ -39,7 +40,7 @@ func WriteCluster(output io.Writer, options Options) error {
 	newFiles := map[string][]byte{}
 	if options.IsAddition {
 		if cluster, err = loadClusterFiles(options.Directory); err == nil {
-			err = options.inheritFlags(output)
+			err = errors.Join(options.inheritFlags(output), options.inheritZones(servers))
 		}
 	} else if cluster, err = createClusterFiles(options, servers); err == nil {
 		maps.Copy(newFiles, cluster.files)
@@ -57,6 +58,9 @@ func WriteCluster(output io.Writer, options Options) error {
 		}
 	}
 	if err := createFiles(options.Directory, newFiles); err != nil {
+		return err
+	}
+	if err := options.recordZones(); err != nil {
 		return err
 	}
 	printNextSteps(output, options, cluster.template, servers)
