@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -32,12 +33,14 @@ type drainReport struct {
 	IsDraining       bool
 	IsApproving      bool // It holds the lock, or asks for it.
 	IsDiskUnwritable bool // Its disk is failing or full.
+	IsReplicating    bool // Its etcd member, if it has one, votes.
 }
 
 var getDrainReport = peer.Method[struct{}, drainReport]("/peer/v1/server/drain-report")
 
 func (s *server) buildDrainReport(context.Context, struct{}) (drainReport, error) {
 	report := drainReport{IsDraining: s.drain.isActive(), IsApproving: s.drain.isApproving.Load()}
+	report.IsReplicating = s.metadata.IsReady()
 	if !s.config.MetadataOnly && s.isStarted.Load() {
 		report.IsDiskUnwritable = s.replica.GetStatus().Unwritable
 	}
@@ -145,7 +148,14 @@ func (s *server) checkDrain(ctx context.Context, name string) error {
 	if _, storesSegments := view.FindServer(cluster.ComputeServerID(name)); storesSegments && remainingCount < 2 {
 		return fmt.Errorf("%w: draining server %q would leave fewer than two servers to store segments", errDrainRefused, name)
 	}
-	if err := s.describeMetadata().CheckStop(name, draining); err != nil {
+	metadata := s.describeMetadata()
+	for index, member := range metadata.Members {
+		// A member that has moved answers only at its registered address, not at the configured one that is polled.
+		if member.Role == admin.EtcdLagging && member.State == string(etcd.StateUnreachable) && reports[member.Name].IsReplicating {
+			metadata.Members[index].Role = admin.EtcdFollower
+		}
+	}
+	if err := metadata.CheckStop(name, draining); err != nil {
 		return fmt.Errorf("%w: %w; restore the other members first, or accept an interruption and restart it without a drain", errDrainRefused, err)
 	}
 	return nil

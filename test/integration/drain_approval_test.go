@@ -1,7 +1,9 @@
 package integration
 
 import (
+	"bytes"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -80,4 +82,21 @@ func TestMetadataOnlyMembersDrainOneAtATimeAndReportOnlyEtcd(t *testing.T) {
 	require.Equal(t, http.StatusConflict, c.requestDrain(servers[3], servers[1]).status)
 	c.runCommand("server", "resume", servers[0].Name)
 	c.waitUntilReady()
+}
+
+// The other members poll the moved one at its old address until their own restart, which begins with a drain.
+func TestMovedMemberCountsForTheQuorumOfADrain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{})
+	moved, other := c.GetServers()[0], c.GetServers()[1]
+	moved.Kill()
+	require.NoError(t, moved.Wipe())
+	text, err := os.ReadFile(moved.ConfigPath)
+	require.NoError(t, err)
+	address := moved.Config.Listen.Peer
+	text = bytes.ReplaceAll(text, []byte(address), []byte(strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)))
+	require.NoError(t, os.WriteFile(moved.ConfigPath, text, 0o600))
+	require.NoError(t, moved.Start())
+	require.NoError(t, moved.WaitUntilReady(t.Context()))
+	c.waitUntil("the drain is accepted", func() bool { return c.requestDrain(other, other).status == http.StatusOK })
 }
