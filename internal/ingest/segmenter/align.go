@@ -55,6 +55,9 @@ type openSteps struct {
 	// a keyframe do not count, because a congested sender drops all other frames.
 	hasStillPeriod  bool
 	hasBackwardStep bool
+	// videoRuns holds the latest runs. hasVideoJump is set if the timeline has omitted a step.
+	videoRuns    []videoRun
+	hasVideoJump bool
 }
 
 func (a *alignment) insertAlternatives(index int, corrections ...int64) {
@@ -103,6 +106,7 @@ func (a *audioTrack) observeVideo(clock *videoClock, step videoStep, isKeyframe 
 			a.videoStepStart = step.startPTS
 		}
 		a.insertAlternatives(len(a.alternatives), a.correction+step.excess)
+		a.startVideoRun(clock, step)
 		a.recordStep(-1, step.excess, arrivedTicks, clock)
 		a.hasStillPeriod = a.hasStillPeriod || isStill
 	} else if peak := a.meter.addVideoFrame(clock.getTime(), a.inputEnd); peak.exists && clock.getTime()-a.arrivalTime < skewWindow/2 { // Audio may stop inside a group.
@@ -128,7 +132,10 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 		return true
 	}
 	isOpen := len(a.alternatives) > 0
-	if isOpen && !frame.hasStep() && frame.PTS+a.offset < a.videoStepStart {
+	// A jump of the video that was taken for a pause leaves all audio before videoStepStart, by more than any latency.
+	// The skew alone is as low in a frame that was captured before a stall, and has arrived after it.
+	isFarBehind := max(skew-offset, frame.PTS-a.videoStepStart)+a.offset < a.usual.low-maxAudioSkew/2
+	if isOpen && !isFarBehind && !frame.hasStep() && frame.PTS+a.offset < a.videoStepStart {
 		if frame.arrivalTime > a.meter.startTime { // The audio lags, so its own step may be yet to come.
 			a.restartWindow(frame.arrivalTime)
 		}
@@ -151,6 +158,9 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 	}
 	if isMeasured {
 		a.confirmCorrection(clock)
+		return true
+	}
+	if a.endsAtVideoStep(run) || a.alignToVideoRun(frame) {
 		return true
 	}
 	// A frame may have arrived at any time during a gap in the video, and the run may end inside a group.

@@ -169,6 +169,9 @@ func (a *audioTrack) shortenPause(clock *videoClock, endPTS, shift int64) {
 // changes clock.offset. It takes only those whose timestamps agree with the video that they arrived with.
 // A backward step may be that same jump, in audio that leads.
 func (a *audioTrack) settleFrames(clock *videoClock) {
+	for a.isMapped && a.hasPendingStep() && a.endsAtVideoStep(a.getRun()) {
+		a.mapFrame(a.offset)
+	}
 	offset := clock.offset + a.confirmed
 	for a.isMapped && a.mappedCount < len(a.frames) {
 		frame := &a.frames[a.mappedCount]
@@ -186,7 +189,11 @@ func (a *audioTrack) settleFrames(clock *videoClock) {
 
 // isComplete reports whether a cut segment need not wait for more audio.
 func (a *audioTrack) isComplete(c cut, now int64) bool {
-	hasStopped := a.mappedCount == len(a.frames) && now-a.latestArrivalTime >= maxAudioWait
+	timeout := int64(maxAudioWait)
+	if a.hasVideoJump { // A stall may have interrupted a group.
+		timeout += a.getUsualDelay()
+	}
+	hasStopped := a.mappedCount == len(a.frames) && now-a.latestArrivalTime >= timeout
 	// Audio that resumes inside the segment arrives as late as it did before.
 	return !a.hasFrames || (a.isMapped && a.mappedPTS >= c.endPTS) || (hasStopped && now-c.endDTS >= maxJitter+a.getUsualDelay())
 }

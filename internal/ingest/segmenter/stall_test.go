@@ -216,3 +216,56 @@ func TestAudioBeforeALossThatOverlapsTwoVideoGapsIsKept(t *testing.T) {
 	})
 	checkStalledStream(t, dropAudio(frames, 128*second/10, 154*second/10), 0, "overlapping losses")
 }
+
+// newBlockedSenderModel stalls both tracks, and sends the audio that was queued at the start of a stall after it.
+func newBlockedSenderModel(frameRate, audioDelay int64, delaysVideo bool, stalls ...[2]int64) []modelFrame {
+	frames := newStalledModel(frameRate, audioDelay, delaysVideo, true, stalls...)
+	for index := range frames {
+		for _, stall := range stalls {
+			if frame := &frames[index]; frame.isAudio && frame.captureTime <= stall[0] && frame.sendTime > stall[0] {
+				frame.sendTime += stall[1] - stall[0]
+			}
+		}
+	}
+	return frames
+}
+
+func TestLateAudioIsKeptThroughTwoStalls(t *testing.T) {
+	t.Parallel()
+	const ms = second / 1000
+	for name, c := range map[string]struct {
+		frameRate, audioDelay   int64
+		firstStall, secondStall [2]int64
+	}{
+		"audio outlasts the last picture":       {10, 300 * ms, [2]int64{6350 * ms, 7610 * ms}, [2]int64{8730 * ms, 14070 * ms}},
+		"audio steps after the second stall":    {30, 820 * ms, [2]int64{5550 * ms, 10010 * ms}, [2]int64{10330 * ms, 13440 * ms}},
+		"skew is as low as after a missed jump": {25, 910 * ms, [2]int64{8210 * ms, 10050 * ms}, [2]int64{12710 * ms, 14630 * ms}},
+	} {
+		for _, delaysVideo := range []bool{false, true} {
+			frames := newBlockedSenderModel(c.frameRate, c.audioDelay, delaysVideo, c.firstStall, c.secondStall)
+			checkStalledStream(t, frames, 2*second/c.frameRate, fmt.Sprintf("%s, delaysVideo %v", name, delaysVideo))
+		}
+	}
+}
+
+// The audio that was queued before the stall arrives 1.2 s after the video has resumed.
+func TestQueuedAudioThatResumesLateAfterAStallIsKept(t *testing.T) {
+	t.Parallel()
+	frames := newBlockedSenderModel(30, 6*second/10, false, [2]int64{16*second - frameTicks, 21 * second})
+	for index, frame := range frames {
+		if frame.isAudio && frame.sendTime > 16*second {
+			frames[index].sendTime = max(frame.sendTime, 222*second/10)
+		}
+	}
+	checkStalledStream(t, frames, frameTicks, "late return")
+}
+
+// The timeline keeps both stalls, so the audio between them looks as late as after a jump of the video.
+func TestLateAudioBetweenAShortAndALongStallStaysInSync(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, ": [1-9][0-9]* audio frames are out of sync", func(t *testing.T) {
+		const ms = second / 1000
+		frames := newBlockedSenderModel(60, 750*ms, false, [2]int64{9770 * ms, 10570 * ms}, [2]int64{10900 * ms, 13750 * ms})
+		checkStalledStream(t, frames, frameTicks, "short first stall")
+	})
+}
