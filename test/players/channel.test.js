@@ -17,3 +17,18 @@ for (const [status, error, expectedStatus] of [
     assert.equal(channel.status, expectedStatus);
   });
 }
+
+const createPlaylist = (sequences, firstDate) => ({entries: sequences.map((sequence, index) => ({sequence, date: firstDate + 4 * index, duration: 4}))});
+
+for (const [name, playlist, expectedSequences] of [
+  ['a channel that was created again', createPlaylist([0], 200), [0]],
+  ['one that has reached the old window', createPlaylist([9, 10, 11], 200), [9, 10, 11]],
+  ['a rendition that lags', createPlaylist([9, 10, 11], 96), [10, 11, 12]],
+]) {
+  test(`the playlist of ${name} leaves the entries ${expectedSequences}`, () => {
+    const channel = new Channel('http://localhost/hls/arena/master.m3u8');
+    channel.addPlaylist(createPlaylist([10, 11, 12], 100));
+    channel.addPlaylist(playlist);
+    assert.deepEqual(channel.timeline.entries.map(({sequence}) => sequence), expectedSequences);
+  });
+}

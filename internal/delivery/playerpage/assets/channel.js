@@ -22,6 +22,7 @@ export class Channel {
 
   addPlaylist(playlist) {
     this.status = playlist.isEnded ? 'ended' : 'live';
+    if (this.timeline.isRestartedBy(playlist)) this.timeline = new Timeline();
     this.timeline.addPlaylist(playlist);
   }
 

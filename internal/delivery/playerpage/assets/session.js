@@ -90,6 +90,7 @@ export class Session {
       if (type !== 'level') return;
       const playlist = parsePlaylist(response.data);
       this.#channel.addPlaylist(playlist);
+      if (this.timeline !== this.#channel.timeline) this.#finish(0);
       const {text, hasEndTag} = clipPlaylist(playlist, this.#start.sequence);
       response.data = text;
       this.isReloading &&= !hasEndTag;

@@ -40,6 +40,12 @@ export class Timeline {
   #estimateTime;
   #runSequence = -1;
 
+  /** Returns whether a playlist has later media under an earlier sequence number, as in a channel that was created again. */
+  isRestartedBy({entries}) {
+    const newest = entries.at(-1), known = this.entries.at(-1);
+    return newest?.sequence <= known?.sequence && newest.date > known.date;
+  }
+
   /** Adds a playlist that has just arrived. */
   addPlaylist({entries}) {
     const newest = entries.at(-1);
