@@ -44,6 +44,7 @@ func (s *server) newPeerHandler() http.Handler {
 	filterPendingSegments.Handle(mux, s.filterPendingSegments)
 	listClockSamples.Handle(mux, s.listClockSamples)
 	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
+	findLivePeerURL.Handle(mux, s.findLivePeerURL)
 	getDrainReport.Handle(mux, s.buildDrainReport)
 	setDraining.Handle(mux, func(ctx context.Context, isDraining bool) (struct{}, error) {
 		if s.hasBacklog() {

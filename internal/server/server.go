@@ -143,6 +143,9 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.health.CheckOwnURL(ctx, s.config.Advertise.PeerURL); err != nil {
 		return fmt.Errorf("advertise.peer_url: %w; give each server its own address", err)
 	}
+	if err := s.waitForUnusedName(ctx); err != nil {
+		return err
+	}
 	s.logger.Info("waiting for the metadata store")
 	if err := s.metadata.Start(ctx); err != nil {
 		return fmt.Errorf("start the metadata store: %w", err)
