@@ -3,6 +3,10 @@
 - **Found by** the project's own tests, written by a model: 11 of 260 random FFmpeg streams.
 - **Symptom.** In MPEG-TS, silence replaces the last frames before a dropout that outlasts their segment by a second.
 - **Cause.** FFmpeg's muxer writes a group of audio frames when the next frame arrives. With a dropout from 3 to 8 s, `ffprobe` shows the group of 2.7 s after the video of 8 s. Its segment has been published by then.
-- **Rejected by reasoning.** Waiting for the audio delays a live segment by the whole dropout, which stalls viewers. Playing the group after the dropout puts it seconds from its picture.
+- **Tried,** and none passed the test:
+  - Waiting up to 3 s for audio that has stopped. The segment came out at 7.1 s instead of 4.3 s, still before the group.
+  - Waiting up to 15 s. A dropout from 3 to 15 s held three segments until its end, which would stall viewers. The late group also came out 5.3 s from its picture.
+  - Playing the group at the start of the next segment, 1.4 s from its picture.
+- **Why it stays.** The group's bytes are still in the sender when their segment is due, so they can only be late, or make the video late.
 - **Workaround.** RTMP, or `-pes_payload_size 0`.
 - **Test.** `TestSoundBeforeADropoutIsKept`, an expected failure.
