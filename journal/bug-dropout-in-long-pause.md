@@ -23,5 +23,5 @@
 - **Cause.** Only a step showed a dropout, and that step arrived after the video.
 - **Fix.** Audio that has stopped counts as a dropout too, in a gap of up to 15 s after evenly spaced frames. None of the 60 streams fails now.
 - **Cost.** A video that stalls and then jumps ahead, by over 4 s in all, counts as a pause too, so it gets up to 3.5 s of silence. Of 1,200 streams with still periods and a video jump, 10 end out of sync instead of 8, and they lose 1,639 s of sound instead of 1,434.
-- **Tried.** Without the two limits, 15 of those streams lost all later sound. Keeping the pause as an open step did not help. So [a pause within 4 s of another gap](bug-pause-after-video-gap.md) is not covered.
+- **Tried.** Without the two limits, 15 of those streams lost all later sound. Keeping the pause as an open step did not help. [A later fix](bug-pause-after-video-gap.md) found the cause, and needs no evenly spaced frames.
 - **Test.** `TestAudioThatStopsInALongPauseAndReturnsAfterItIsKept`.

@@ -140,8 +140,8 @@ func (a *audioTrack) hasDropoutInPause(clock *videoClock, endTime int64) bool {
 			playedTicks += mpegts.GetAudioTicks(frame.Data)
 		}
 	}
-	// A jump of the video during a still period also leaves audio that ends early in the gap.
-	hasStopped := clock.gapTicks <= maxEvenStep && mpegts.ConvertToDuration(endTime-clock.getTime()) <= MaxKeyframeInterval &&
+	// A jump of the video also leaves audio that ends early in the gap. Above MaxKeyframeInterval, that is the likelier cause.
+	hasStopped := mpegts.ConvertToDuration(endTime-clock.getTime()) <= MaxKeyframeInterval &&
 		!a.continuesUntil(clock, (clock.getTime()+endTime)/2)
 	return (hasStopped || a.hasPendingStep()) && playedTicks > max(0, a.usual.high)+clock.keyframeDelay+2*maxEvenStep
 }

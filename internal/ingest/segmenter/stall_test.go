@@ -150,36 +150,30 @@ func checkStoppedAudioAfterVideoGap(t *testing.T, gapEnd int64) {
 
 func TestAudioThatStopsInALongPauseSoonAfterAnotherGapIsKept(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "and [1-9][0-9]* are lost", func(t *testing.T) {
-		for _, distance := range []int64{second / 2, 3 * second / 2, 3 * second} {
-			checkStoppedAudioAfterVideoGap(t, faultTicks-distance)
-		}
-	})
+	for _, distance := range []int64{second / 2, 3 * second / 2, 3 * second} {
+		checkStoppedAudioAfterVideoGap(t, faultTicks-distance)
+	}
 }
 
 // Only one frame separates the gaps, as in a still period in which the video jumps.
 func TestAudioThatStopsInALongPauseDirectlyAfterAnotherGapIsKept(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "and [1-9][0-9]* are lost", func(t *testing.T) {
-		checkStoppedAudioAfterVideoGap(t, faultTicks)
-	})
+	checkStoppedAudioAfterVideoGap(t, faultTicks)
 }
 
 // With these seeds, the jump coincides with a gap and counts as a pause. More gaps follow it.
 func TestVideoJumpThatCountsAsAPauseKeepsLaterAudio(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "lost ticks of audio", func(t *testing.T) {
-		for _, seed := range []uint64{379, 447, 463} {
-			frames := newModel(rand.New(rand.NewPCG(seed, 9)), true)
-			for index, frame := range frames {
-				if !frame.isAudio && frame.captureTime >= faultTicks {
-					frames[index].step = 11 * second
-				}
+	for _, seed := range []uint64{379, 447, 463} {
+		frames := newModel(rand.New(rand.NewPCG(seed, 9)), true)
+		for index, frame := range frames {
+			if !frame.isAudio && frame.captureTime >= faultTicks {
+				frames[index].step = 11 * second
 			}
-			audio, _ := publishModel(t, frames)
-			assert.Less(t, modelTicks-len(audio)*mpegtstest.AudioFrameTicks, 3*second/2, "lost ticks of audio, seed %d", seed)
 		}
-	})
+		audio, _ := publishModel(t, frames)
+		assert.Less(t, modelTicks-len(audio)*mpegtstest.AudioFrameTicks, 3*second/2, "lost ticks of audio, seed %d", seed)
+	}
 }
 
 func TestVideoThatReturnsLateFromAPauseWithADropoutStaysInSync(t *testing.T) {
