@@ -120,7 +120,9 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	for _, pool := range backup.Pools {
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
 	}
-	for _, settings := range backup.Channels {
+	channels := slices.Clone(backup.Channels)
+	slices.SortFunc(channels, func(a, b ChannelSettings) int { return compareFenceBuckets(a.Name, b.Name) })
+	for _, settings := range channels {
 		plan.channelNames[settings.Name] = true
 		if err := r.checkProtectionIsStorable(settings.Name); settings.Protected && err != nil {
 			return RestoreResult{}, err
@@ -235,6 +237,8 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 	}
 	if s.decideWrite("channel "+settings.Name, existing.exists(), existing.exists() && existing.ChannelSettings == settings) {
 		s.replaceChannel(existing, settings)
+	} else if existing.ChannelSettings == settings {
+		s.channelFences.addFence(s.draft, settings.Name)
 	}
 }
 
@@ -242,6 +246,7 @@ func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSe
 	if existing != nil && existing.KeyHash != s.getInterimKeyHash(settings.Name) && s.isSupersededAt(existing.settingsWrittenAt) {
 		s.isSuperseded = true
 	}
+	s.isSuperseded = s.isSuperseded || s.channelFences.hasLaterFence(s.draft, settings.Name)
 	s.putChannel(settings)
 }
 
@@ -262,8 +267,10 @@ func (s *restoration) restorePool(pool Pool) {
 	existing := s.pools.getDrafted(s.draft, pool.Name)
 	isEqual := existing != nil && *existing == pool
 	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && (!s.isUnused || !s.isSeededPool(*existing)), isEqual) {
-		s.isSuperseded = s.isSuperseded || s.isSupersededAt(s.versions[s.pools.prefix+pool.Name].appliedAt)
+		s.isSuperseded = s.isSuperseded || s.isSupersededAt(s.versions[s.pools.prefix+pool.Name].appliedAt) || s.poolFences.hasLaterFence(s.draft, pool.Name)
 		s.pools.putDrafted(s.draft, pool.Name, pool)
+	} else if isEqual {
+		s.poolFences.addFence(s.draft, pool.Name)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
@@ -88,6 +89,14 @@ func (r *Registry) ConfirmCaller(ctx context.Context) error {
 	return nil
 }
 
+// CheckOverwrite fails if a change outside the registry, made at least age ago, may stem from a later request of the caller.
+func CheckOverwrite(ctx context.Context, age time.Duration) error {
+	if c := getCaller(ctx); c != nil && age < time.Since(c.deadline) {
+		return errSuperseded
+	}
+	return nil
+}
+
 // isSupersededAt reports whether a change at instant may stem from a later request of the caller.
 func (d *draft) isSupersededAt(instant time.Time) bool {
 	return !d.deadline.IsZero() && instant.After(d.deadline)
@@ -106,6 +115,9 @@ func (d *draft) draftRequest(request *writeRequest) error {
 	previous := maps.Clone(d.records)
 	request.mutate(d)
 	for key, record := range d.records {
+		if strings.HasPrefix(key, fencePrefix) {
+			continue // A fence undoes nothing.
+		}
 		previousRecord, isDrafted := previous[key]
 		if isDrafted && previousRecord != record || !isDrafted && d.isSupersededAt(d.versions[key].appliedAt) {
 			d.records = previous

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -44,6 +46,22 @@ func TestAbandonedWriteUndoesNoLaterWrite(t *testing.T) {
 	restore := func(ctx context.Context, s testServer) error {
 		backup := Backup{Version: BackupVersion, Channels: []ChannelSettings{{Name: "news", KeyHash: hashSecret("saved")}}}
 		return getError(s.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictOverwrite}))
+	}
+	restorePool := func(ctx context.Context, s testServer) error {
+		return getError(s.Restore(ctx, Backup{Version: BackupVersion, Pools: []Pool{{Name: DefaultPool}}}, RestoreOptions{OnConflict: ConflictOverwrite}))
+	}
+	createOther := func(ctx context.Context, s testServer) error {
+		return getError(s.PutChannel(ctx, "other", ChannelUpdate{}))
+	}
+	restoreOther := func(ctx context.Context, s testServer) error {
+		backup := Backup{Version: BackupVersion, Channels: []ChannelSettings{{Name: "other", KeyHash: hashSecret("other")}}}
+		return getError(s.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictFail}))
+	}
+	deleteAbsent := func(ctx context.Context, s testServer) error {
+		if err := s.DeleteChannel(ctx, "other"); !errors.Is(err, channel.ErrNotFound) {
+			return errors.Join(errors.New("expected channel.ErrNotFound"), err)
+		}
+		return nil
 	}
 	// Each delay starts the abandoned write, calls sendLater, and returns the abandoned write's result.
 	delays := map[string]func(t *testing.T, s testServer, abandoned adminWrite, sendLater func()) error{
@@ -84,6 +102,16 @@ func TestAbandonedWriteUndoesNoLaterWrite(t *testing.T) {
 		"pool":              {newPoolWrite(true), newPoolWrite(false), newPoolWrite(true)},
 		"restore":           {liftBan, restore, ban},
 		"viewers":           {liftBan, newViewersWrite(1), newViewersWrite(2)},
+
+		// The later request finds its result in place.
+		"same count":                {liftBan, newViewersWrite(1), newViewersWrite(0)},
+		"same count in bulk":        {liftBan, newChannelWrite(ChannelUpdate{Viewers: new(1)}), newViewersWrite(0)},
+		"same count of one channel": {liftBan, newViewersWrite(1), newChannelWrite(ChannelUpdate{Viewers: new(0)})},
+		"ban before restore":        {restore, ban, restore},
+		"deletion before restore":   {restore, deleteChannel, restore},
+		"pool before restore":       {liftBan, newPoolWrite(true), restorePool},
+		"creation before 404":       {liftBan, createOther, deleteAbsent},
+		"restore before 404":        {liftBan, restoreOther, deleteAbsent},
 	} {
 		for delayName, delay := range delays {
 			t.Run(name+"/"+delayName, func(t *testing.T) {
@@ -184,7 +212,6 @@ func TestRequestOfUnknownAgeIsNotConfirmed(t *testing.T) {
 	})
 }
 
-// An update that repeats the stored count leaves no trace against which the abandoned one could be compared.
 func TestViewerUpdateOfUnknownAgeIsRefused(t *testing.T) {
 	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, b testServer) {
 		a.putChannel(t, "news", ChannelUpdate{})

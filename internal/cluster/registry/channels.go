@@ -127,7 +127,11 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string) error {
 	_, err := writeChannel(ctx, r, name, func(d *draft) (any, error) {
 		record := d.channels.getDrafted(d, name)
 		if record == nil {
+			d.channelFences.addFence(d, name)
 			return nil, channel.ErrNotFound
+		}
+		if d.channelFences.hasLaterFence(d, name) {
+			return nil, errSuperseded
 		}
 		if record.exists() {
 			d.keyOwners.deleteDrafted(d, record.KeyHash)
@@ -154,17 +158,19 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 		}
 	}
 	if c := getCaller(ctx); c != nil && c.arrivedAt.After(c.deadline) {
-		return nil, errSuperseded // A later update that repeated the stored counts has left no trace.
+		return nil, errSuperseded // A snapshot of the mirror hides a count that has changed and changed back.
 	}
+	slices.SortFunc(names, compareFenceBuckets)
 	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
-		// The update may take seconds, so only a change of the count itself supersedes it.
+		// The update may take seconds, so only a write of the count itself supersedes it.
 		unknownInChunk, err := submitWrite(r, writeRequest{ctx: ctx, keyCount: len(chunk)}, func(d *draft) (unknown []string, _ error) {
 			for _, name := range chunk {
 				switch record := d.channels.getDrafted(d, name); {
 				case !record.exists():
 					unknown = append(unknown, name)
 				case record.Viewers == viewersByName[name]:
-				case d.isSupersededAt(record.viewersChangedAt):
+					d.viewerFences.addFence(d, name)
+				case d.isSupersededAt(record.viewersChangedAt), d.viewerFences.hasLaterFence(d, name):
 					return nil, errSuperseded
 				default:
 					settings := record.ChannelSettings
@@ -207,6 +213,13 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	}
 	if d.isKeyTaken(settings) {
 		return PutResult{}, fmt.Errorf("%w: stream_key belongs to another channel", ErrConflict)
+	}
+	hasNewCount := result.IsCreated || settings.Viewers != previous.Viewers
+	if d.channelFences.hasLaterFence(d, name) || hasNewCount && !result.IsCreated && d.viewerFences.hasLaterFence(d, name) {
+		return PutResult{}, errSuperseded
+	}
+	if update.Viewers != nil && !hasNewCount {
+		d.viewerFences.addFence(d, name)
 	}
 	result.Channel = d.putChannel(settings).toChannel()
 	return result, nil

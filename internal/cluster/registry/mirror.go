@@ -90,6 +90,8 @@ type mirror struct {
 	pools        table[Pool]
 	logger       *slog.Logger
 
+	channelFences, viewerFences, poolFences fenceTable
+
 	mutex         sync.RWMutex
 	versions      map[string]version // By key; nil until the first snapshot.
 	changed       chan struct{}      // Closed and replaced after each change.
@@ -102,6 +104,9 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *Pool) { broadcastSignal(&m.accessChanged) }
+	m.channelFences.initialize("channels")
+	m.viewerFences.initialize("viewers")
+	m.poolFences.initialize("pools")
 	return m
 }
 
@@ -144,6 +149,9 @@ func (m *mirror) apply(change kv.Change) {
 	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
+	for _, fences := range []*fenceTable{&m.channelFences, &m.viewerFences, &m.poolFences} {
+		fences.applyChange(change, m.versions, m.logger)
+	}
 	previous, now := m.versions, time.Now()
 	if change.IsSnapshot {
 		m.versions = map[string]version{}

@@ -39,6 +39,9 @@ func (r *Registry) SetPoolDisabled(ctx context.Context, name string, isDisabled 
 		if d.pools.getDrafted(d, name) == nil {
 			return Pool{}, fmt.Errorf("pool %.80q %w; a pool is created with its first join token", name, ErrNotFound)
 		}
+		if d.poolFences.hasLaterFence(d, name) {
+			return Pool{}, errSuperseded
+		}
 		pool := Pool{Name: name, Disabled: isDisabled}
 		d.pools.putDrafted(d, name, pool)
 		return pool, nil
