@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -34,6 +37,9 @@ var setDraining = peer.Method[bool, struct{}]("/peer/v1/server/set-draining")
 type drainState struct {
 	mutex sync.Mutex
 	timer *time.Timer
+	// Each accepted request replaces both, even if it repeats the state.
+	version     string
+	requestedAt time.Time
 
 	// See runWithDrainLock.
 	approvalMutex sync.Mutex
@@ -46,11 +52,41 @@ func (d *drainState) isActive() bool {
 	return d.timer != nil
 }
 
+func (d *drainState) getVersionLocked() string { return cmp.Or(d.version, "initial") }
+
+// buildReport sets the fields that must stem from one state.
+func (d *drainState) buildReport() drainReport {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return drainReport{IsDraining: d.timer != nil, Version: d.getVersionLocked(), VersionAge: time.Since(d.requestedAt)}
+}
+
+// sendDrainRequest sets the state of the server at peerURL. It replaces only a state that precedes the
+// admin request, so an abandoned request undoes no later one, however long either call is delayed.
+func (s *server) sendDrainRequest(ctx context.Context, peerURL string, isDraining bool) error {
+	report, err := getDrainReport.Call(ctx, s.peerClient, peerURL, struct{}{})
+	if err != nil && !errors.Is(err, peer.ErrUnknownMethod) { // Version 0.3.0 has no report.
+		return err
+	}
+	if report.Version != "" && report.IsDraining != isDraining {
+		if err := registry.CheckOverwrite(ctx, report.VersionAge); err != nil {
+			return err
+		}
+	}
+	_, err = setDraining.CallConditionally(ctx, s.peerClient, peerURL, isDraining, report.Version)
+	return err
+}
+
 // setDraining makes the other servers take this one's shards and workers, or ends that.
-func (s *server) setDraining(_ context.Context, isDraining bool) (struct{}, error) {
+func (s *server) setDraining(ctx context.Context, isDraining bool) (struct{}, error) {
 	s.drain.mutex.Lock()
 	defer s.drain.mutex.Unlock()
-	if isDraining == (s.drain.timer != nil) {
+	isChange := isDraining != (s.drain.timer != nil)
+	if expected := peer.GetPrecondition(ctx); isChange && expected != "" && expected != s.drain.getVersionLocked() {
+		return struct{}{}, errors.New("server has accepted another drain request meanwhile, so this one may be outdated; send it again")
+	}
+	s.drain.version, s.drain.requestedAt = rand.Text(), time.Now()
+	if !isChange {
 		return struct{}{}, nil
 	}
 	if isDraining {
@@ -103,7 +139,7 @@ func (s *server) serveDrain(w http.ResponseWriter, r *http.Request) {
 	case !isRunning:
 		status, err = http.StatusConflict, fmt.Errorf("server %q is not running", name)
 	case !isDraining:
-		_, err = setDraining.Call(ctx, s.peerClient, peerURL, false)
+		err = s.sendDrainRequest(ctx, peerURL, false)
 	default:
 		if err = s.startDrain(ctx, name, peerURL); errors.Is(err, errDrainRefused) {
 			status = http.StatusConflict

@@ -34,13 +34,17 @@ type drainReport struct {
 	IsApproving      bool // It holds the lock, or asks for it.
 	IsDiskUnwritable bool // Its disk is failing or full.
 	IsReplicating    bool // Its etcd member, if it has one, votes.
+
+	// Version identifies the last request that set IsDraining. It is the precondition of setDraining.
+	Version    string
+	VersionAge time.Duration
 }
 
 var getDrainReport = peer.Method[struct{}, drainReport]("/peer/v1/server/drain-report")
 
 func (s *server) buildDrainReport(context.Context, struct{}) (drainReport, error) {
-	report := drainReport{IsDraining: s.drain.isActive(), IsApproving: s.drain.isApproving.Load()}
-	report.IsReplicating = s.metadata.IsReady()
+	report := s.drain.buildReport()
+	report.IsApproving, report.IsReplicating = s.drain.isApproving.Load(), s.metadata.IsReady()
 	if !s.config.MetadataOnly && s.isStarted.Load() {
 		report.IsDiskUnwritable = s.replica.GetStatus().Unwritable
 	}
@@ -104,8 +108,7 @@ func (s *server) startDrain(ctx context.Context, name, peerURL string) error {
 			if err := s.checkDrain(ctx, name); err != nil {
 				return err
 			}
-			_, err := setDraining.Call(ctx, s.peerClient, peerURL, true)
-			return err
+			return s.sendDrainRequest(ctx, peerURL, true)
 		})
 		if !errors.Is(err, errDrainRefused) || time.Since(startTime) > refusalDelay || !monotonic.Sleep(ctx, timing.Heartbeat) {
 			return err
