@@ -24,6 +24,7 @@ The first fix also made `restore --on-conflict overwrite` fail halfway beside th
 
 A test of the fix, by a model, found that a bulk update which repeats the stored counts is not stored, so an abandoned one undid it. A bulk update that arrives delayed now gets 503 (`TestViewerUpdateOfUnknownAgeIsRefused`).
 It also showed that [a delay at or before a proxy](bug-write-delayed-by-proxy.md) is still open.
+Later fixes cover [requests that change nothing](bug-unchanged-write-is-undone.md) and [drains on a slow link](bug-abandoned-drain-request.md).
 
 **Rejected.** Ignoring changes of the viewer count for all writes, which would spare 7 of 838 bans a 503 at a round trip of 80 ms: in a snapshot of the mirror, a lift and a ban beside a new count look like such a change. Refusing every write for 2 s after a pause misses delays inside the server, and refuses writes that conflict with nothing.
 `abortonclose` on all routes would drop FFmpeg's uploads, which close without waiting for the answer.
