@@ -34,6 +34,8 @@ type Rule struct {
 	BlocksEgress bool
 	// BlocksDials drops only the SYN packets of From.
 	BlocksDials bool
+	// MaxPacketSize, if positive, drops the packets with more bytes, like an MTU black hole.
+	MaxPacketSize int
 }
 
 func (r Rule) matchesPath(from, to *Host) bool {
@@ -148,7 +150,10 @@ func (n *Network) transmit(from, to *Host, size int) (arrival time.Time, ok bool
 		return time.Now(), true
 	}
 	delay, deliveryShare := n.getPath(from, to)
-	if n.random.Float64() >= deliveryShare {
+	isTooLarge := func(rule Rule) bool {
+		return rule.MaxPacketSize > 0 && size > rule.MaxPacketSize && rule.matchesPath(from, to)
+	}
+	if n.random.Float64() >= deliveryShare || n.hasRule(isTooLarge) {
 		return arrival, false
 	}
 	if arrival, ok = from.enqueue(&from.outbound, time.Now(), size); ok {

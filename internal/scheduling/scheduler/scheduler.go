@@ -99,6 +99,8 @@ type Scheduler struct {
 	oversizedSegments []*segment // Whose lowest rendition is undecided.
 	suspendedChannels []*contentCost
 
+	transferCounts TransferCounts
+
 	abandonedWork float64
 	missedWork    float64
 	counters      Counters

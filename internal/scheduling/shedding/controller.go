@@ -104,6 +104,7 @@ type Controller struct {
 	budget     budgetState
 	saturation saturationLimit
 	delegate   Delegate
+	pathSearch pathSearch
 
 	hasDecided                        bool
 	startupEndsAt                     time.Duration
@@ -182,6 +183,9 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	} else if report.Load.Capacity == 0 && report.Load.WorkerCount > 0 {
 		server.isUnreachable = true
 		c.holdLineForSilentWorkers(now, server)
+	}
+	if report.Server == c.delegate.Server {
+		c.pathSearch.recordLoad(now, report.Server, &server.Load, &report.Load)
 	}
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
 	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)

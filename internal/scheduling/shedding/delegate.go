@@ -50,7 +50,14 @@ func (c *Controller) selectDelegate(now time.Duration) {
 		c.delegate, c.delegateHoldUntil = Delegate{}, now+delegationHold
 	case now < c.delegateHoldUntil:
 	case current != nil && (current.Load.WorkerCount > 0 || current.incoming > 0 || largest.Load.WorkerCount == 0):
-		c.delegate = describeDelegate(c.selectReachableDelegate(now, current, candidates))
+		selected := c.selectReachableDelegate(now, current, candidates)
+		if selected == current {
+			selected = c.selectFasterDelegate(now, current, candidates)
+		}
+		if selected != current { // The successor may have no worker yet.
+			c.delegateHoldUntil, c.nextHandoverAt = now+serverTimeout, now+timing.Session
+		}
+		c.delegate = describeDelegate(selected)
 	case largest != nil && largest.Load.WorkerCount > 0:
 		if c.delegate.Server != 0 { // The successor has to measure all workers.
 			c.holdUntil = now + failoverHold
@@ -69,22 +76,21 @@ func (c *Controller) selectReachableDelegate(now time.Duration, current *serverS
 	if excludedSlotCount == 0 {
 		return current
 	}
-	getExcluded := func(s *serverState) int {
-		if now-s.excludedAt > exclusionMemory {
-			return 0
-		}
-		return s.excludedSlotCount
-	}
-	current.excludedSlotCount, current.excludedAt = max(getExcluded(current), excludedSlotCount), now
+	current.excludedSlotCount, current.excludedAt = max(current.getExcludedSlots(now), excludedSlotCount), now
 	best := slices.MinFunc(candidates, func(a, b *serverState) int {
-		return cmp.Or(cmp.Compare(getExcluded(a), getExcluded(b)), cmp.Compare(b.Load.WorkerCount, a.Load.WorkerCount))
+		return cmp.Or(cmp.Compare(a.getExcludedSlots(now), b.getExcludedSlots(now)), cmp.Compare(b.Load.WorkerCount, a.Load.WorkerCount))
 	})
-	if now < c.nextHandoverAt || getExcluded(best) == getExcluded(current) || !c.line.IsActive() && current.Load.QueuedJobCount == 0 {
+	if now < c.nextHandoverAt || best.getExcludedSlots(now) == current.getExcludedSlots(now) || !c.line.IsActive() && current.Load.QueuedJobCount == 0 {
 		return current
 	}
-	// The successor may have no worker yet.
-	c.delegateHoldUntil, c.nextHandoverAt = now+serverTimeout, now+timing.Session
 	return best
+}
+
+func (s *serverState) getExcludedSlots(now time.Duration) int {
+	if now-s.excludedAt > exclusionMemory {
+		return 0
+	}
+	return s.excludedSlotCount
 }
 
 func describeDelegate(server *serverState) Delegate {

@@ -1,0 +1,132 @@
+package virtual
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+)
+
+var (
+	blackHole = nettest.Rule{MaxPacketSize: 12_000} // It passes the cluster status, but no source.
+	longPath  = nettest.Rule{Delay: 400 * time.Millisecond}
+)
+
+// startPool starts 8 channels, whose demand is load times the capacity of the workers.
+func startPool(c *Cluster, workerCount int, load float64) {
+	c.StartLoad(Load{PayloadScale: 0.05, Scenario: fmt.Sprintf(`
+duration: 5m
+load: %v
+channels: [{name: streams, count: 8}]
+workers: [{name: runners, count: %d, slots: 4}]
+`, load, workerCount)})
+}
+
+// degradePath applies the rules to the packets between the clients and each of servers.
+func degradePath(c *Cluster, inbound, outbound nettest.Rule, servers ...*Server) (revert func()) {
+	var rules []nettest.Rule
+	for _, s := range servers {
+		inbound.From, inbound.To, outbound.From, outbound.To = c.clientHost, s.Host, s.Host, c.clientHost
+		rules = append(rules, inbound, outbound)
+	}
+	return c.Network.AddRules(rules...)
+}
+
+// listDelegates returns the servers that have the most workers in turn during duration.
+func listDelegates(c *Cluster, duration time.Duration) (names []string) {
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Second) {
+		for _, s := range c.GetStatus().Servers {
+			if s.WorkerCount > 2 {
+				names = append(names, s.Name)
+				break
+			}
+		}
+	}
+	return slices.Compact(names)
+}
+
+func requireLowestRendition(t *testing.T, c *Cluster) {
+	t.Helper()
+	before := c.GetStatus().Renditions[0]
+	time.Sleep(20 * time.Second)
+	after := c.GetStatus().Renditions[0]
+	require.Equal(t, before.Missed+before.Shed, after.Missed+after.Shed, "gaps in the lowest rendition")
+	require.GreaterOrEqual(t, after.Published-before.Published, int64(32))
+}
+
+func TestSmallPoolLeavesADegradedPath(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		inbound, outbound nettest.Rule
+		serverCount       int
+	}{
+		"fetches":     {outbound: blackHole, serverCount: 1},
+		"uploads":     {inbound: nettest.Rule{MaxPacketSize: 3000}, serverCount: 1},
+		"delay":       {inbound: longPath, outbound: longPath, serverCount: 1},
+		"two servers": {inbound: blackHole, outbound: blackHole, serverCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				startPool(c, 4, 0.6)
+				delegate := c.FindBusiest()
+				others := slices.DeleteFunc(slices.Clone(c.Servers), func(s *Server) bool { return s == delegate })
+				degradePath(c, testCase.inbound, testCase.outbound, append(others[:testCase.serverCount-1], delegate)...)
+				time.Sleep(time.Duration(8+6*testCase.serverCount) * time.Second)
+				requireLowestRendition(t, c)
+				require.NotEqual(t, delegate.Name, c.FindBusiest().Name)
+			})
+		})
+	}
+}
+
+func TestSlowPathsToAllServersCauseOneSearch(t *testing.T) {
+	for name, rules := range map[string][2]nettest.Rule{"black hole": {{}, blackHole}, "delay": {longPath, longPath}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				startPool(c, 4, 1.5)
+				revert := degradePath(c, rules[0], rules[1], c.Servers...)
+				delegates := listDelegates(c, 100*time.Second)
+				require.Len(t, delegates, 4)
+				require.Equal(t, delegates[0], delegates[3])
+				revert()
+				require.Equal(t, delegates[:1], listDelegates(c, 90*time.Second))
+				degradePath(c, blackHole, blackHole, c.FindBusiest())
+				time.Sleep(14 * time.Second)
+				requireLowestRendition(t, c)
+			})
+		})
+	}
+}
+
+func TestShortfallMovesNoDelegate(t *testing.T) {
+	for _, load := range []float64{2, 60} {
+		t.Run(fmt.Sprint("load ", load), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				startPool(c, 4, load)
+				require.Len(t, listDelegates(c, time.Minute), 1)
+				require.Positive(t, c.GetStatus().Renditions[3].Shed)
+			})
+		})
+	}
+}
+
+func TestDividedPoolLeavesADegradedPath(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "gaps in the lowest rendition", func(t *testing.T) {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			startPool(c, 90, 0.6)
+			degradePath(c, blackHole, blackHole, c.FindBusiest())
+			time.Sleep(14 * time.Second)
+			for range 4 {
+				requireLowestRendition(t, c)
+			}
+		})
+	})
+}
