@@ -31,9 +31,9 @@ var errDrainRefused = errors.New("drain refused")
 // drainReport is a server's part in the drains.
 type drainReport struct {
 	IsDraining       bool
-	IsApproving      bool // It holds the lock, or asks for it.
-	IsDiskUnwritable bool // Its disk is failing or full.
-	IsReplicating    bool // Its etcd member, if it has one, votes.
+	IsApproving      bool                  // It holds the lock, or asks for it.
+	IsDiskUnwritable bool                  // Its disk is failing or full.
+	Metadata         *admin.MetadataStatus // Nil from release 0.3.0.
 
 	// Version identifies the last request that set IsDraining. It is the precondition of setDraining.
 	Version    string
@@ -44,7 +44,7 @@ var getDrainReport = peer.Method[struct{}, drainReport]("/peer/v1/server/drain-r
 
 func (s *server) buildDrainReport(context.Context, struct{}) (drainReport, error) {
 	report := s.drain.buildReport()
-	report.IsApproving, report.IsReplicating = s.drain.isApproving.Load(), s.metadata.IsReady()
+	report.IsApproving, report.Metadata = s.drain.isApproving.Load(), new(s.describeMetadata())
 	if !s.config.MetadataOnly && s.isStarted.Load() {
 		report.IsDiskUnwritable = s.replica.GetStatus().Unwritable
 	}
@@ -151,15 +151,27 @@ func (s *server) checkDrain(ctx context.Context, name string) error {
 	if _, storesSegments := view.FindServer(cluster.ComputeServerID(name)); storesSegments && remainingCount < 2 {
 		return fmt.Errorf("%w: draining server %q would leave fewer than two servers to store segments", errDrainRefused, name)
 	}
-	metadata := s.describeMetadata()
-	for index, member := range metadata.Members {
-		// A member that has moved answers only at its registered address, not at the configured one that is polled.
-		if member.Role == admin.EtcdLagging && member.State == string(etcd.StateUnreachable) && reports[member.Name].IsReplicating {
-			metadata.Members[index].Role = admin.EtcdFollower
-		}
-	}
-	if err := metadata.CheckStop(name, draining); err != nil {
+	if err := checkQuorumAfterStop(s.describeMetadata(), reports, name, draining); err != nil {
 		return fmt.Errorf("%w: %w; restore the other members first, or accept an interruption and restart it without a drain", errDrainRefused, err)
 	}
 	return nil
+}
+
+// checkQuorumAfterStop also asks whether one of the remaining voters reaches a majority: two that this server
+// reaches may not reach each other.
+func checkQuorumAfterStop(metadata admin.MetadataStatus, reports drainReports, name string, draining []string) (err error) {
+	if err := metadata.CheckStop(name, draining); err != nil {
+		return err
+	}
+	for _, member := range metadata.Members {
+		reported := reports[member.Name].Metadata
+		if reported == nil || member.Role == admin.EtcdLearner || member.Name == name || slices.Contains(draining, member.Name) {
+			continue
+		}
+		if err = reported.CheckStop(name, draining); err == nil {
+			return nil
+		}
+		err = fmt.Errorf("%w, as seen from server %q", err, member.Name)
+	}
+	return err
 }

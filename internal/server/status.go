@@ -12,6 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
@@ -143,12 +144,24 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 func (s *server) describeMetadata() admin.MetadataStatus {
 	status := s.metadata.GetStatus()
 	described := admin.MetadataStatus{Problem: status.Problem, NeedsOperator: status.NeedsOperator, Members: []admin.MemberStatus{}}
-	for _, member := range status.Members {
+	for index, member := range status.Members {
+		if member.State == etcd.StateUnreachable && s.isLiveAtAnotherAddress(member.Name) {
+			status.Members[index].IsReplicating = true // Otherwise it would lose its vote.
+		}
 		described.Members = append(described.Members, admin.MemberStatus{
 			Name: member.Name, State: string(member.State), Role: getEtcdRole(status, member.Name), Error: member.Error,
 		})
 	}
 	return described
+}
+
+// isLiveAtAnotherAddress reports whether a member has moved from the configured address, at which this server polls it.
+func (s *server) isLiveAtAnotherAddress(name string) bool {
+	view, _ := s.membership.GetView()
+	registered, _ := view.FindServer(cluster.ComputeServerID(name))
+	return view.HasQuorum && registered.IsResponsive() && !slices.ContainsFunc(s.config.Members, func(member config.Member) bool {
+		return member.Name == name && member.PeerURL == registered.PeerURL
+	})
 }
 
 func getEtcdRole(status etcd.Status, name string) string {

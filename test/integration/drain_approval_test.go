@@ -2,6 +2,7 @@ package integration
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
@@ -99,4 +101,34 @@ func TestMovedMemberCountsForTheQuorumOfADrain(t *testing.T) {
 	require.NoError(t, moved.Start())
 	require.NoError(t, moved.WaitUntilReady(t.Context()))
 	c.waitUntil("the drain is accepted", func() bool { return c.requestDrain(other, other).status == http.StatusOK })
+	c.waitUntil("the status lets the drain command return", func() bool { return c.fetchMetadataStatus(other).CheckStop(other.Name, nil) == nil })
+}
+
+func (c *testCluster) fetchMetadataStatus(through *localcluster.Server) admin.MetadataStatus {
+	var status admin.Status
+	c.waitUntil("the status is served", func() bool {
+		result := c.sendRequest(http.MethodGet, through.URL+"/v1/status", "", "Authorization", "Bearer "+c.AdminToken)
+		return result.status == http.StatusOK && json.Unmarshal([]byte(result.body), &status) == nil
+	})
+	return status.Metadata
+}
+
+func TestDrainOfTheMemberBetweenTwoSeparatedOnesIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{Partitionable: true})
+	servers := c.GetServers()
+	var leaderIndex int
+	c.waitUntil("a member leads", func() bool {
+		leaderIndex = slices.IndexFunc(c.fetchMetadataStatus(servers[0]).Members, func(m admin.MemberStatus) bool { return m.Role == admin.EtcdLeader })
+		return leaderIndex >= 0
+	})
+	first, second := servers[(leaderIndex+1)%3], servers[(leaderIndex+2)%3]
+	for from, to := range map[*localcluster.Server]*localcluster.Server{first: second, second: first} {
+		require.NoError(t, c.SetLink(from, to, localcluster.Link{IsBlocked: true}))
+		c.waitUntil("the poll over the link fails", func() bool { return c.fetchMetadataStatus(from).Members[to.Index].State == "unreachable" })
+	}
+	for _, through := range servers {
+		result := c.requestDrain(through, servers[leaderIndex])
+		require.Equal(t, http.StatusConflict, result.status, result.body)
+	}
 }
