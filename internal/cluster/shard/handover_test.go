@@ -75,26 +75,30 @@ func TestSuccessorKeepsTheListingTimes(t *testing.T) {
 }
 
 func TestOnlyAFailoverPostponesTheDeadlineOfAMissingLowestRendition(t *testing.T) {
-	const faultDelay, clockResolution = 4600 * time.Millisecond, 300 * time.Millisecond
+	const clockResolution = 300 * time.Millisecond
+	resultTimeout := playlist.NewDefaultTiming().ResultTimeout
+	crash := func(s *testServer) { s.stop() }
 	for name, testCase := range map[string]struct {
-		injectFault     func(*testServer)
-		expectedTimeout time.Duration
+		injectFault                        func(*testServer)
+		faultDelay, minTimeout, maxTimeout time.Duration
 	}{
-		"drain": {func(s *testServer) { s.SetDraining(true) }, playlist.NewDefaultTiming().ResultTimeout},
-		"crash": {func(s *testServer) { s.stop() }, playlist.MaxResultTimeout},
+		"drain":       {func(s *testServer) { s.SetDraining(true) }, 4600 * time.Millisecond, resultTimeout, resultTimeout},
+		"early crash": {crash, 500 * time.Millisecond, resultTimeout, resultTimeout},
+		"crash":       {crash, 3300 * time.Millisecond, 6200 * time.Millisecond, 6700 * time.Millisecond}, // The takeover takes about 1 s.
+		"late crash":  {crash, 5 * time.Second, playlist.MaxResultTimeout, playlist.MaxResultTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startTestCluster(t, 5, nil)
 				c.save(c.newSource(1, 0)) // No worker delivers a result for it.
 				savedAt, firstOwner := time.Now(), c.findOwner()
-				time.Sleep(faultDelay)
+				time.Sleep(testCase.faultDelay)
 				testCase.injectFault(c.getServer(firstOwner))
-				time.Sleep(testCase.expectedTimeout - clockResolution - time.Since(savedAt))
+				time.Sleep(testCase.minTimeout - clockResolution - time.Since(savedAt))
 				require.NotEqual(t, firstOwner, c.findOwner())
 				require.NoError(t, c.getServer(c.findOwner()).CheckJob(job.ID{Channel: 1}), "deadline is too early")
 				c.waitForLowest(0)
-				require.LessOrEqual(t, time.Since(savedAt), testCase.expectedTimeout+100*time.Millisecond)
+				require.LessOrEqual(t, time.Since(savedAt), testCase.maxTimeout+100*time.Millisecond)
 			})
 		})
 	}
