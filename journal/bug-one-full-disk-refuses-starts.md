@@ -6,9 +6,10 @@
 - **Tried.** Two versions guessed the others' space from the own disk's past. Independent tests and a review, by models, broke both.
   - The former capacity for 120 s: a restart forgot it, and a partly freed disk kept it.
   - No limit if it is unknown (cc184ae): that outlasted the freeing of space, so a flood filled all disks.
-- **Fix.** Each second a server asks its neighbors for their capacity and write rate. With less than half of the median capacity, it admits by the median disk. No history or timer remains.
+- **Fix.** Each second a server asks its neighbors for their capacity and write rate. If its disk was full within the storage time, and has less than half of the median capacity, it admits by the median disk.
+  Without the first condition (7fe14b7), a merely small disk admitted 30 channels instead of 22, filled up, and made uploads late after another server's crash. An independent test of that fix, by a model, found it.
   The write rate is needed too: a full disk writes nothing, so its channels would look free. The factor of two leaves similar disks with their own measurements.
-- **Cost.** Up to four small calls per server and second. One very small disk can now fill up. A neighbor of an earlier release gives no answer and is left out.
-- **Limit.** A disk with at least half of the median capacity refuses by its own, and names `disk_space`.
-- **Tests.** `TestDiskThatIsFullAtTheStartLimitsNoAdmission`, `TestFloodBesideAFullDiskIsLimitedByTheOtherDisks`, `TestServerWithAFullDiskCountsTheWritesOfTheOtherDisks` and `TestDisksThatAreAllSmallRefuseBroadcasts` run whole clusters, and replace the unit tests of the former guess.
+- **Cost.** Up to four small calls per server and second. A neighbor of an earlier release gives no answer and is left out.
+- **Limit.** A disk with at least half of the median capacity refuses by its own, and names `disk_space`. The other servers' channels can still fill a much smaller disk: at 160 MiB beside two of 1 GiB, a crash then made 9 uploads late.
+- **Tests.** `TestDiskThatIsFullAtTheStartLimitsNoAdmission`, `TestFloodBesideAFullDiskIsLimitedByTheOtherDisks`, `TestSmallDiskThatWasNeverFullLimitsItsServersAdmission`, `TestServerWithAFullDiskCountsTheWritesOfTheOtherDisks` and `TestDisksThatAreAllSmallRefuseBroadcasts` run whole clusters, and replace the unit tests of the former guess.
   On real processes, 30 of 30 channels started after the full server's restart, against 20 before. Of 150 that started right after space was freed, wholly or partly, 34 and 36 were admitted, and no upload was late.

@@ -8,14 +8,17 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 )
 
+// A disk counts as full with less than 1/fullDiskDivisor of the median capacity left, even before a write has failed.
+const fullDiskDivisor = 100
+
 // diskLoad is what admission knows about one disk.
 type diskLoad struct {
 	CapacityBytes int64   // The store's files, and the space by which they can grow.
 	WriteRate     float64 // Bytes per second, without repair.
 }
 
-// selectAdmissionDisk returns the disk by which a server admits channels. That is own, unless it has less than half of
-// the capacity that most servers have. It then counts as one failed disk, whose writes the others take once it is full.
+// selectAdmissionDisk returns the disk by which a server with a full disk admits channels. That is own, unless it has less
+// than half of the capacity that most servers have. It then counts as one failed disk, whose writes the others take.
 func selectAdmissionDisk(own diskLoad, neighbors []neighborReport) diskLoad {
 	disks := []diskLoad{own}
 	for _, neighbor := range neighbors {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -76,6 +77,7 @@ type server struct {
 
 	neighbors     neighborReports
 	diskWriteRate rateWindow
+	diskFullAt    time.Time // When measureLoad last found the disk full.
 
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
 	lifetime context.Context

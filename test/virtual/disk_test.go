@@ -150,3 +150,12 @@ func TestDisksThatAreAllSmallRefuseBroadcasts(t *testing.T) {
 		require.Zero(t, startPublishers(c, 30, 0))
 	})
 }
+
+// It would otherwise fill up in plain use, and leave one writable disk after a crash.
+func TestSmallDiskThatWasNeverFullLimitsItsServersAdmission(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		restartWithCapacities(c, 1<<30, 1<<30, smallDiskBytes)
+		require.Less(t, startPublishers(c, 90, 0), 90)
+	})
+}
