@@ -20,6 +20,7 @@ Each file named `bug-*.md` records one bug: who found it, its cause, its fix and
 - [data-plane](data-plane.md): where the CPU time of a stored byte goes
 - [server-cpu](server-cpu.md): CPU time per segment
 - [tls-cost](tls-cost.md): the roofline with TLS, and why its target was missed
+- [fix-cost](fix-cost.md): what the fixes of 0.3.1 cost
 - [plumbing](plumbing.md): hand-written code against libraries
 - [latency-tail](latency-tail.md): the tail of the listing latency
 

@@ -224,3 +224,12 @@ It ran the seven former expected failures against the product code of 787aba8, w
 | `TestFramesDroppedAtASegmentsEndLeaveNoLongDTSStep`, `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestViewerOfTheSourceHasAReserveAfterALongReconnect` | The same case and limit. The first two have further cases. |
 | The audit lets `aligned.m3u8` list a backlog up to 18 s late. | **Weaker**, as is the promise: in 0.3.0 it always ended at the newest segment of all renditions. 8fa048f gave that up to keep Chromium playing. Up to three entries in 2.25 segment durations are checked as before. Judged from the diff. The rule was later [made exact](bug-chromium-skips-backlog.md). |
 | The balancer's tests run two threads, and their origins also accept HTTP/2. Other tests share extracted functions. | No assertion changed. |
+
+## After 7cc7ae7
+
+Models that had written none of them read these changes. Nobody else has read the additions that followed.
+
+| Change | Verdict |
+| --- | --- |
+| With a crash, `TestSuccessorKeepsTheListingTimes` times a higher rendition, because a [missing lowest one now waits](bug-takeover-outlasts-deadline.md). | Slightly **weaker**: a longer and a shorter grace passed. The two crash times that the reader proposed were added to the new test. |
+| Virtual clusters replace the unit tests of [disk admission](bug-one-full-disk-refuses-starts.md). | Stricter overall. The assertion on the time between refused writes has no successor. |
