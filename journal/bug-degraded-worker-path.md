@@ -10,3 +10,6 @@
 - **Open** for a divided pool, where the channels of that server have the gaps. An attempt gave the only slow server a substitute, and moved its workers there. On real processes, one run each had 0 gaps with it and 11 without. But it passed 6 of the first 10 runs of the test: two had gaps, and two failed a wrong assertion.
   The rebalancer meanwhile sends that server most workers, so the others look unreachable, and the pool alternates between divided and small. It was left out, also because its effect on overloaded large clusters was not measured.
 - **Tests.** `TestSmallPoolLeavesADegradedPath`, `TestSlowPathsToAllServersCauseOneSearch`, `TestShortfallMovesNoDelegate`, and the expected failure `TestDividedPoolLeavesADegradedPath`.
+
+An independent test of the fix, by a model, found a further cost, which is open and has no test. If the workers' own link is full, the search starts before shedding has relieved it, and tries unreachable servers too.
+Four workers on 10 to 12 Mbit/s had 22 to 53 gaps in 160p30 instead of 5 to 20, over about 35 s. The fix stays, because the former gaps never ended.

@@ -230,3 +230,22 @@ An independent test of the media fixes, by a model, left five leads. All repeate
 - **With two of three disks full, the healthy member leads a recovery every 0.6 s.** An invitation overrides the others' restart delay, and they fail again. In six minutes, 636 recoveries took 0.18 cores, and the healthy server's memory, disk use and descriptors did not grow. Writes resumed 1.4 s after the disks had space, and nothing was lost. A member that is not invited waits out its restart delay of up to 30 s: that explains one repair of 31 s, and writes took 12 s to resume in a run in which the healthy member led no recovery. See `TestRecoveriesWithTwoFailingDisksLoseNoCommit`.
 - **`TestRollingUpgrade` from 0.2.3 failed four of five times with three clusters on four cores.** Workers without CPU time expose [that release's timing](bug-append-interval-in-old-upgrade.md#on-overloaded-cores), a known issue.
 - **An ended playlist was removed 16 s late after a kill of all servers.** The broadcast ended at 462.4 s, the servers were down from 468.3 s for up to 9.3 s, and the last 200 was at 493.4 s, about 15 s after their return. An outage restarts that period, because no viewer could read the last entries. 0.3.0 has the same code, but its documents omitted the exception. See `TestOutageOfTheClusterRestartsTheListingOfAnEndedPlaylist`.
+
+### After 7cc7ae7
+
+The product's code is the same from 949b789 on.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `server-faults` at full counts, alone on 32 cores | 7cc7ae7 | **Failed** with 10,786 violations and stalls. All violations came in the first 85 s, in which the host mostly stole 29 to 49% of the CPU time. About eight viewers stalled at every segment until the end; that was not traced. |
+| The same at scale 0.3, on 8 cores | 7cc7ae7 | **Failed** with 1,296 violations during 34 to 42% of steal. One earlier stall was [traced](bug-takeover-outlasts-deadline.md). |
+| Its first 115 s at full counts, three times on an idle machine | dc63883 | [No violation, stall or missed entry](fix-cost.md) |
+| 13 independent histories with 165 faults, by a model | 7cc7ae7 | No lost source, older playlist or wrong bytes. Two **failed** from a [degraded path](bug-degraded-worker-path.md); three passed only after corrections of the checker. |
+| Real video over five protocols through a server's crash, by a model | 7cc7ae7 | Passed |
+| Seven faults of `make audit` on 3 busy cores | about 29c702c | **Failed** with one gap in 160p30 during a slow link, which was not traced |
+| `make test-virtual SEEDS=1000` | dc63883 | Passed |
+| `make test-players PLAYER_TESTS=players` | 244ad91 | Passed |
+| `make test-faults`, `test-overload`, `test-upgrade` | 949b789 | Passed |
+
+Leads that nobody has repeated: a correct clock step past a known peer certificate's expiry may be ignored; picture checks of short open-GOP segments are often inconclusive; and a divided pool on a degraded path alternated with a delegated one.
+With FFmpeg 9.0.2, the slow intra refresh of `TestStreamsWithoutFurtherIDRFramesGetAllRenditions` fails; it passes with 5.1.

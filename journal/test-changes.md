@@ -233,3 +233,5 @@ Models that had written none of them read these changes. Nobody else has read th
 | --- | --- |
 | With a crash, `TestSuccessorKeepsTheListingTimes` times a higher rendition, because a [missing lowest one now waits](bug-takeover-outlasts-deadline.md). | Slightly **weaker**: a longer and a shorter grace passed. The two crash times that the reader proposed were added to the new test. |
 | Virtual clusters replace the unit tests of [disk admission](bug-one-full-disk-refuses-starts.md). | Stricter overall. The assertion on the time between refused writes has no successor. |
+| The audit's `native-stale` derives each entry's own limit (29c702c). | The original limit outside a backlog. Accepted with two gaps: any earlier native request permits pacing, and an entry that is over 3 s late excuses its third successor by the excess. |
+| `TestLongVideoGapWithBFramesCountsInOneNumberedSegment` pins derived values within 10 ms (8fdbe45). | Tighter than 54 ms, but still **weaker** than its first version: it accepts a duration that exceeds its DTS interval by 53 ms. |
