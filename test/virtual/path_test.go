@@ -120,13 +120,16 @@ func TestShortfallMovesNoDelegate(t *testing.T) {
 func TestDividedPoolLeavesADegradedPath(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "gaps in the lowest rendition", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			startPool(c, 90, 0.6)
-			degradePath(c, blackHole, blackHole, c.FindBusiest())
-			time.Sleep(14 * time.Second)
-			for range 4 {
-				requireLowestRendition(t, c)
-			}
-		})
+		// Some runs have no gap by chance, so a fix must pass all of these.
+		for runIndex := 0; runIndex < 10 && !t.Failed(); runIndex++ {
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				startPool(c, 90, 0.6)
+				degradePath(c, blackHole, blackHole, c.FindBusiest())
+				time.Sleep(14 * time.Second)
+				for range 4 {
+					requireLowestRendition(t, c)
+				}
+			})
+		}
 	})
 }
