@@ -6,7 +6,7 @@ linters:
     presets: [std-error-handling]
     rules:
       # forbidigo applies only to the state machines.
-      - {linters: [forbidigo], path-except: "/(playlist|scheduler|segmenter|shedding)/"}
+      - {linters: [forbidigo], path-except: "/(timeline|hls|scheduler|segmenter|shedding)/"}
       - {linters: [forbidigo], path: _test\.go$}
   settings:
     forbidigo:
@@ -18,13 +18,14 @@ linters:
     depguard:
       rules:
         state-machines:
-          files: ["**/internal/delivery/playlist/**", "**/internal/scheduling/scheduler/**", "**/internal/ingest/segmenter/**", "**/internal/scheduling/shedding/**", "**/internal/scheduling/verification/**", "!$test"]
+          files: ["**/internal/channel/timeline/**", "**/internal/delivery/hls/**", "**/internal/scheduling/scheduler/**", "**/internal/ingest/segmenter/**", "**/internal/scheduling/shedding/**", "**/internal/scheduling/verification/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/pocket-arena/sparecast/internal/channel
             - github.com/pocket-arena/sparecast/internal/cluster$
             - github.com/pocket-arena/sparecast/internal/scheduling/job
             - github.com/pocket-arena/sparecast/internal/media
+            - github.com/pocket-arena/sparecast/internal/codec
             - github.com/pocket-arena/sparecast/internal/platform/timing
             - github.com/pocket-arena/sparecast/internal/protocols/mpegts$
             - github.com/pocket-arena/sparecast/internal/storage/object

@@ -65,7 +65,7 @@ test-faults-short:
 # One cluster runs on each core.
 test-faults: SEED = 1
 test-faults:
-	go test ./internal/cluster/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
+	go test ./internal/shard -count 1 -timeout 1h -run TestRandomFaults -seeds 500
 	go test ./internal/cluster/etcd -count 1 -timeout 1h -run TestRandomFaults -fault-rounds 30 -fault-seed $(SEED)
 	go test ./test/faults -count 1 -v -timeout 1h -faults long -fault-seed $(SEED)
 

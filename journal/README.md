@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed.
 Entries describe the code at the time of writing. [The manual](../README.md#documentation) describes it today.
 
-Each file named `bug-*.md` records one bug: who found it, its cause, its fix and its test. [The README](../README.md#known-issues) lists the open ones.
+Each file in `bugs/` records one bug: who found it, its cause, its fix and its test. [The README](../README.md#known-issues) lists the open ones.
 [unmerged](unmerged.md) holds the notes on work after release 0.3.0 that was not merged.
 
 ## Ingest

@@ -57,7 +57,7 @@ every other case must be exact. A stream needs one second of evenly spaced frame
 
 - A reference that follows the recent skew would take a drifting clock's own correction for a jump. The reference is the range of all earlier peaks.
 - Accepting only corrections that equal a step missed 80 of 200 small video jumps in still periods. A skew more than 0.2 s outside the range is now corrected after any step.
-  The price: a publisher whose latency changes that much just when it loses frames is shifted until the latency returns. [That is now rarer](bug-loss-during-latency-change.md).
+  The price: a publisher whose latency changes that much just when it loses frames is shifted until the latency returns. [That is now rarer](bugs/loss-during-latency-change.md).
 - Numbered segments have no order of arrival. Refusing a forward step when both tracks hold equally much media also refused 4 of 100 valid segments with losses in both, so only backward steps are refused.
 
 ## In Chromium with hls.js 1.7.5

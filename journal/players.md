@@ -96,7 +96,7 @@ No tag makes a player wait, so the response must.
 | After a reconnect, hold for 8 s too | Not built: the source's blocking reload would always exceed its 12 s, and end in a 503. |
 | **After a reconnect, hold the renditions until the first segment's deadline** | A viewer who polls can still stall once, for up to 2 s. |
 
-Since 0.3.1, [a long absence is held for longer](bug-no-reserve-after-reconnect.md).
+Since 0.3.1, [a long absence is held for longer](bugs/no-reserve-after-reconnect.md).
 
 With all workers paused after an absence of 18 s, 7 of 16 viewers stalled again on release 0.2.3, for 3.9 to 8.1 s, and none does now. Of viewers who joined at the first segment, 4 stalled on the release.
 With an absence of 12 s, GStreamer's `hlsdemux2` played through on its buffer and paused for 4 s a minute later; nothing in a playlist can prevent that.

@@ -159,21 +159,21 @@ All on one 32 vCPU VM, each on its own cores beside other work. The scenarios ha
 | --- | --- | --- |
 | `make test-upgrade` | 36c41b6 | Passed, with the expected failure for 0.2.3 |
 | `make test-faults`; `make test-virtual SEEDS=1000` | 6dcbe2e | Passed |
-| `make test-overload` | 5a9045b | [**Failed**](bug-overload-tests-fail.md) in four tests |
+| `make test-overload` | 5a9045b | [**Failed**](bugs/overload-tests-fail.md) in four tests |
 | | 7e04ec6 | Passed, with one expected failure |
 | `make audit` | 6dcbe2e | **Failed** in `TestVideo`, which was [changed](test-changes.md#release-031) |
 | | 5ba1c0a | Passed |
 | `make test-players`, 8 cores | 7e04ec6 | Stopped after both `shed` cases had **failed**; they were [changed](test-changes.md#release-031) |
 | The same with three cases at once on 10 cores, where the default is one on 12 | 5ba1c0a | Four cases **failed**: Shaka ended below its quality, and Shaka, video.js and Chromium stalled for 0.5 to 2 s |
-| Those four, one at a time | 5ba1c0a | Passed. `long-reconnect` later [failed without contention](bug-no-reserve-after-reconnect.md). |
+| Those four, one at a time | 5ba1c0a | Passed. `long-reconnect` later [failed without contention](bugs/no-reserve-after-reconnect.md). |
 | `go test ./test/virtual`, 20 times in a row | 5ba1c0a | Passed |
 | `steady`, `preempt-800`, `noisy-capacity` at full counts | 5ba1c0a | No violation or stall |
 | `server-faults` at full counts | 0b70bf3; 5ba1c0a | No violation or stall. Slowest source 3.0 s; 2.4 s. 30; 5 gaps in 160p30, all at an owner's failure. |
 | `zombies --scale 1.8 --payload-scale 0.001` | 5ba1c0a | No violation or stall, at 13,542 writes/s |
-| Independent histories, by a model | 5ba1c0a | Numbered segments: no violation. Streams: **eight**, from the [replaced window](bug-new-broadcast-removes-ended-window.md) and a [lost end](bug-next-stream-discards-clean-end.md). |
+| Independent histories, by a model | 5ba1c0a | Numbered segments: no violation. Streams: **eight**, from the [replaced window](bugs/new-broadcast-removes-ended-window.md) and a [lost end](bugs/next-stream-discards-clean-end.md). |
 
 One `master.m3u8` omitted the source while its server's link was limited. A repeat showed that for two of 18 SRT channels: each had lost two keyframes in a row, so a segment began inside a GOP.
-That is [the documented behavior](../docs/players.md#long-keyframe-intervals). The ends without a webhook in a history of mixed versions match [a bug of 0.3.0](bug-short-broadcast-has-no-events.md).
+That is [the documented behavior](../docs/players.md#long-keyframe-intervals). The ends without a webhook in a history of mixed versions match [a bug of 0.3.0](bugs/short-broadcast-has-no-events.md).
 
 Two workers at 94% load once missed eight deadlines in 29 segments without shedding. That run's settings and logs were not kept. Eight synthetic channels on two real workers at 94 to 100% then missed none in 220 segments.
 The simulator comes closest with two channels, 500 ms of jitter, unequal workers and `encode_noise` 0.2: up to six misses of 720p60 in 29 segments per channel, beside some shedding.
@@ -186,22 +186,22 @@ The observation itself stays unexplained. The simulated misses are no bug: the l
 | `make test` on 2 cores | 3be678c | Passed |
 | `make test-virtual SEEDS=1000` | d2af2c3 | Passed |
 | `make test-upgrade` | 5aff1fd | Passed |
-| `make test-overload` | 7c5e95b | [**Failed**](bug-overload-tests-fail.md) with one gap in 160p30 |
-| `make test-players`, 12 cores | 7c5e95b | [**Failed**](bug-no-reserve-after-reconnect.md) in `long-reconnect` |
+| `make test-overload` | 7c5e95b | [**Failed**](bugs/overload-tests-fail.md) with one gap in 160p30 |
+| `make test-players`, 12 cores | 7c5e95b | [**Failed**](bugs/no-reserve-after-reconnect.md) in `long-reconnect` |
 | `make test-faults` | 3e8a8df | **Failed** in two cases. One was [the checker's error](test-changes.md#after-5aff1fd), and passed after its correction. The other is the first entry below. |
 | `go test ./test/virtual`, 20 times in a row | 1c1d4bb | Passed |
 | `make audit` | b2ec041 | Passed |
 | `noisy-capacity`, `preempt-800` at full counts | 787aba8 | No violation |
-| `zombies --scale 1.8 --payload-scale 0.001`, twice, on 16 cores | 787aba8 | **Failed** with over 500,000 violations each, from [a lack of CPU time](bug-cpu-starvation.md). A short run of f40ed0a collapsed too. |
+| `zombies --scale 1.8 --payload-scale 0.001`, twice, on 16 cores | 787aba8 | **Failed** with over 500,000 violations each, from [a lack of CPU time](bugs/cpu-starvation.md). A short run of f40ed0a collapsed too. |
 | The same on 32 cores, of which it used 21 | 787aba8 | No violation or stall, at 13,521 writes/s |
 | `server-faults`, beside the first of those runs | 787aba8 | No violation, but **stalls** of 5,304 viewer-seconds |
-| Ten independent histories with 170 faults, by a model | f40ed0a | No wrong bytes, playlist regression or lost admin write. Five **failed**: [one find](bug-hedge-delay-grows.md), a harness error, an unseen last entry, and two with time limits missed during several failures. |
+| Ten independent histories with 170 faults, by a model | f40ed0a | No wrong bytes, playlist regression or lost admin write. Five **failed**: [one find](bugs/hedge-delay-grows.md), a harness error, an unseen last entry, and two with time limits missed during several failures. |
 
 ### After 787aba8
 
 | Run | Commit | Outcome |
 | --- | --- | --- |
-| Five independent histories with 89 faults, by a model | 787aba8 | No acknowledged segment or admin write was lost. Four **failed**: unseen last entries, [refused starts](bug-one-full-disk-refuses-starts.md), and stalls on overloaded cores. |
+| Five independent histories with 89 faults, by a model | 787aba8 | No acknowledged segment or admin write was lost. Four **failed**: unseen last entries, [refused starts](bugs/one-full-disk-refuses-starts.md), and stalls on overloaded cores. |
 | `make test-overload` | 4d4e446 | Passed, with one expected failure |
 | `make test-virtual SEEDS=1000` | ec454fd | Passed |
 | `make test-faults` | c4b1144 | Passed |
@@ -216,19 +216,19 @@ An independent test of the media fixes, by a model, left five leads. All repeate
 
 | Lead | Outcome |
 | --- | --- |
-| Gaps with the reason `input`, for an open GOP at 2 fps with video gaps | [Fixed](bug-short-input-after-recovery-point.md). |
-| A wrong frame in a rendition of an open GOP at 5 fps | [Fixed](bug-pause-loses-leading-pictures.md). The order in a [divided run of B-frames](bug-long-b-frame-run.md) is still open. |
+| Gaps with the reason `input`, for an open GOP at 2 fps with video gaps | [Fixed](bugs/short-input-after-recovery-point.md). |
+| A wrong frame in a rendition of an open GOP at 5 fps | [Fixed](bugs/pause-loses-leading-pictures.md). The order in a [divided run of B-frames](bugs/long-b-frame-run.md) is still open. |
 | A disconnect of intra refresh with B-frames and gaps at 5 fps | The documented limit of one segment per refresh: the same stream without gaps is refused too. Four settings that are accepted without gaps had no disconnect in 80 streams with gaps. |
-| Discontinuities at video gaps in numbered segments that were cut by DTS | [Open](bug-short-gap-before-numbered-segment.md). |
+| Discontinuities at video gaps in numbered segments that were cut by DTS | [Open](bugs/short-gap-before-numbered-segment.md). |
 | FFmpeg's warnings about timestamps in joined renditions | At 5 fps, one remains from a divided run of B-frames. At 30 fps all DTS and decoded PTS increase, and the warnings end with `-copyts -fps_mode passthrough -enc_time_base 1/90000`. FFmpeg otherwise rewrites timestamps, also a source's. It probably follows the frame rate in the SPS, which in a rendition is its segment's mean. |
 
 ### Traced in 0.3.1, with the servers unchanged
 
-- **Listed results whose upload got 410** were [a bug of the load tool](bug-paused-link-hides-upload.md).
+- **Listed results whose upload got 410** were [a bug of the load tool](bugs/paused-link-hides-upload.md).
 - **A quarantined worker may publish through another server for 2 s.** The quarantine travels with the cluster status, which takes up to 1 s to the controller and 1 s back, and longer during its failover. That is part of the 60 s in which a wrong worker is out; invalid bytes are refused by any server regardless. See `TestEveryServerRefusesAQuarantinedWorkerWithinTwoSeconds`.
 - **48 workers stay on one server after a partition of 2 s.** While a third reconnects, the controller may count under 40 and name a delegate, which stays up to 80 workers. A pool that grows from 39 reaches the same state, and the promises hold through that server's crash. See `TestPoolThatWasBrieflySmallSurvivesItsDelegate`.
 - **With two of three disks full, the healthy member leads a recovery every 0.6 s.** An invitation overrides the others' restart delay, and they fail again. In six minutes, 636 recoveries took 0.18 cores, and the healthy server's memory, disk use and descriptors did not grow. Writes resumed 1.4 s after the disks had space, and nothing was lost. A member that is not invited waits out its restart delay of up to 30 s: that explains one repair of 31 s, and writes took 12 s to resume in a run in which the healthy member led no recovery. See `TestRecoveriesWithTwoFailingDisksLoseNoCommit`.
-- **`TestRollingUpgrade` from 0.2.3 failed four of five times with three clusters on four cores.** Workers without CPU time expose [that release's timing](bug-append-interval-in-old-upgrade.md#on-overloaded-cores), a known issue.
+- **`TestRollingUpgrade` from 0.2.3 failed four of five times with three clusters on four cores.** Workers without CPU time expose [that release's timing](bugs/append-interval-in-old-upgrade.md#on-overloaded-cores), a known issue.
 - **An ended playlist was removed 16 s late after a kill of all servers.** The broadcast ended at 462.4 s, the servers were down from 468.3 s for up to 9.3 s, and the last 200 was at 493.4 s, about 15 s after their return. An outage restarts that period, because no viewer could read the last entries. 0.3.0 has the same code, but its documents omitted the exception. See `TestOutageOfTheClusterRestartsTheListingOfAnEndedPlaylist`.
 
 ### After 7cc7ae7
@@ -238,9 +238,9 @@ The product's code is the same from 949b789 on.
 | Run | Commit | Outcome |
 | --- | --- | --- |
 | `server-faults` at full counts, alone on 32 cores | 7cc7ae7 | **Failed** with 10,786 violations and stalls. All violations came in the first 85 s, in which the host mostly stole 29 to 49% of the CPU time. About eight viewers stalled at every segment until the end; that was not traced. |
-| The same at scale 0.3, on 8 cores | 7cc7ae7 | **Failed** with 1,296 violations during 34 to 42% of steal. One earlier stall was [traced](bug-takeover-outlasts-deadline.md). |
+| The same at scale 0.3, on 8 cores | 7cc7ae7 | **Failed** with 1,296 violations during 34 to 42% of steal. One earlier stall was [traced](bugs/takeover-outlasts-deadline.md). |
 | Its first 115 s at full counts, three times on an idle machine | dc63883 | [No violation, stall or missed entry](fix-cost.md) |
-| 13 independent histories with 165 faults, by a model | 7cc7ae7 | No lost source, older playlist or wrong bytes. Two **failed** from a [degraded path](bug-degraded-worker-path.md); three passed only after corrections of the checker. |
+| 13 independent histories with 165 faults, by a model | 7cc7ae7 | No lost source, older playlist or wrong bytes. Two **failed** from a [degraded path](bugs/degraded-worker-path.md); three passed only after corrections of the checker. |
 | Real video over five protocols through a server's crash, by a model | 7cc7ae7 | Passed |
 | Seven faults of `make audit` on 3 busy cores | about 29c702c | **Failed** with one gap in 160p30 during a slow link, which was not traced |
 | `make test-virtual SEEDS=1000` | dc63883 | Passed |

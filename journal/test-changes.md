@@ -222,7 +222,7 @@ It ran the seven former expected failures against the product code of 787aba8, w
 | `TestRenditionsKeepTheFramesBeforeALoss` has a source of constant bitrate. | The same loss and limit. 787aba8 is off by 10, where 4 is allowed. |
 | `TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit` uses the owner's own limit, two protocols and a larger picture. | Stricter: it also compares the media and the renditions. 787aba8 needs 23 s of preroll. |
 | `TestFramesDroppedAtASegmentsEndLeaveNoLongDTSStep`, `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestViewerOfTheSourceHasAReserveAfterALongReconnect` | The same case and limit. The first two have further cases. |
-| The audit lets `aligned.m3u8` list a backlog up to 18 s late. | **Weaker**, as is the promise: in 0.3.0 it always ended at the newest segment of all renditions. 8fa048f gave that up to keep Chromium playing. Up to three entries in 2.25 segment durations are checked as before. Judged from the diff. The rule was later [made exact](bug-chromium-skips-backlog.md). |
+| The audit lets `aligned.m3u8` list a backlog up to 18 s late. | **Weaker**, as is the promise: in 0.3.0 it always ended at the newest segment of all renditions. 8fa048f gave that up to keep Chromium playing. Up to three entries in 2.25 segment durations are checked as before. Judged from the diff. The rule was later [made exact](bugs/chromium-skips-backlog.md). |
 | The balancer's tests run two threads, and their origins also accept HTTP/2. Other tests share extracted functions. | No assertion changed. |
 
 ## After 7cc7ae7
@@ -231,7 +231,7 @@ Models that had written none of them read these changes. Nobody else has read th
 
 | Change | Verdict |
 | --- | --- |
-| With a crash, `TestSuccessorKeepsTheListingTimes` times a higher rendition, because a [missing lowest one now waits](bug-takeover-outlasts-deadline.md). | Slightly **weaker**: a longer and a shorter grace passed. The two crash times that the reader proposed were added to the new test. |
-| Virtual clusters replace the unit tests of [disk admission](bug-one-full-disk-refuses-starts.md). | Stricter overall. The assertion on the time between refused writes has no successor. |
+| With a crash, `TestSuccessorKeepsTheListingTimes` times a higher rendition, because a [missing lowest one now waits](bugs/takeover-outlasts-deadline.md). | Slightly **weaker**: a longer and a shorter grace passed. The two crash times that the reader proposed were added to the new test. |
+| Virtual clusters replace the unit tests of [disk admission](bugs/one-full-disk-refuses-starts.md). | Stricter overall. The assertion on the time between refused writes has no successor. |
 | The audit's `native-stale` derives each entry's own limit (29c702c). | The original limit outside a backlog. Accepted with two gaps: any earlier native request permits pacing, and an entry that is over 3 s late excuses its third successor by the excess. |
 | `TestLongVideoGapWithBFramesCountsInOneNumberedSegment` pins derived values within 10 ms (8fdbe45). | Tighter than 54 ms, but still **weaker** than its first version: it accepts a duration that exceeds its DTS interval by 53 ms. |

@@ -1,6 +1,6 @@
 # Work after 0.3.0 that was not merged
 
-These notes describe **unmerged code**. It mixed speed work and features with bug fixes, and CI refused it when [virtual time stopped](bug-virtual-time-stops.md).
+These notes describe **unmerged code**. It mixed speed work and features with bug fixes, and CI refused it when [virtual time stopped](bugs/virtual-time-stops.md).
 Its bug fixes were taken over one by one, each with a `bug-` entry. The other changes, the commits named here and all figures do not describe the product.
 Each section holds what that work added to the journal entry of the same name.
 
@@ -663,10 +663,10 @@ These changes had no entry:
 | Change | Why | Independent check |
 | --- | --- | --- |
 | Ingest's video-only inputs expect a silent track as long as the video, instead of none. | Intended. | As strict. The audit also decodes the silence. |
-| `TestAudioTrackSurvivesAReconnectWithoutIt` became `TestAudioTrackExistsBeforeAndAfterTheInputHasOne`. It no longer requires that `push` continues the previous sample rate. | `push` adds its own silence, after a discontinuity. The test now also decodes audio that appears. | **Weaker** for `push`, otherwise stricter. [The old test is back](bug-push-changes-silent-format.md). |
+| `TestAudioTrackSurvivesAReconnectWithoutIt` became `TestAudioTrackExistsBeforeAndAfterTheInputHasOne`. It no longer requires that `push` continues the previous sample rate. | `push` adds its own silence, after a discontinuity. The test now also decodes audio that appears. | **Weaker** for `push`, otherwise stricter. [The old test is back](bugs/push-changes-silent-format.md). |
 | `TestNoRenditionOutranksTheSource` lets a rendition's limit exceed a source below 230 kbit/s. The order of `BANDWIDTH` is still required, for two more sizes. | It demanded limits that ruin the picture. The change followed a failure. | **Weaker** below 230 kbit/s, by design: the source then ranks first only by an overstated `BANDWIDTH`. |
 | `FuzzAccessUnits` skips an input with a start code after its first slice. | It found that two frames in one call are counted as one. That breaks the caller's contract. RTMP did that, and now separates them (`TestFramesThatShareAnRTMPMessageAreSeparated`). The change followed a failure. | It was **weaker**: in a trial, an RTMP message with two frames reached that call. The new test covers that input, and the fuzz test now passes it through the demuxer instead of skipping it. |
-| `TestRandomPublishersStayInSync` runs 10 seeds of 29 cases instead of 20 seeds of 12, and a jump of the video must be undone exactly. | The same CI time. `-seeds` runs more; 1,000 were run. | Stricter per case. The ten dropped seeds passed then; one [failed later](bug-still-start.md), so the test has 20 again. |
+| `TestRandomPublishersStayInSync` runs 10 seeds of 29 cases instead of 20 seeds of 12, and a jump of the video must be undone exactly. | The same CI time. `-seeds` runs more; 1,000 were run. | Stricter per case. The ten dropped seeds passed then; one [failed later](bugs/still-start.md), so the test has 20 again. |
 
 ### Players
 

@@ -67,7 +67,7 @@ func newEncoder() (*ffmpeg.Encoder, error) {
 }
 
 func getSlice(index int) media.Slice {
-	return media.Slice{Start: index * media.PartCount / *sliceCount, End: (index + 1) * media.PartCount / *sliceCount}
+	return media.Slice{Start: index * media.SliceUnitCount / *sliceCount, End: (index + 1) * media.SliceUnitCount / *sliceCount}
 }
 
 // encodeClip does the work of workers and of a server's Join. It names its files as FFmpeg's HLS muxer

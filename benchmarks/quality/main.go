@@ -40,7 +40,7 @@ var variantNames = []string{"reference", "continuous", "full", "economy"}
 
 func main() {
 	flag.Parse()
-	if flag.NArg() == 0 || *sliceCount < 1 || *sliceCount > media.PartCount || *repeatCount < 1 || *renditionCount < 1 {
+	if flag.NArg() == 0 || *sliceCount < 1 || *sliceCount > media.SliceUnitCount || *repeatCount < 1 || *renditionCount < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}

@@ -16,9 +16,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/push"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/broadcaster"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
-	"github.com/pocket-arena/sparecast/internal/tools/publisher"
 )
 
 const broadcastName = "benchmark"
@@ -48,9 +48,9 @@ func loadSource(clipPath string, segmentSize int) (s *source, err error) {
 }
 
 func probeClip(clip []byte) (total media.SegmentInfo, err error) {
-	stream, err := publisher.NewStreamSource(bytes.NewReader(clip), nil, nil)
+	stream, err := push.NewStreamSource(bytes.NewReader(clip), nil, nil)
 	for err == nil {
-		var segment publisher.Segment
+		var segment push.Segment
 		var info media.SegmentInfo
 		if segment, err = stream.ReadSegment(); err == nil {
 			info, err = mpegts.Probe(segment.Data)
@@ -64,12 +64,12 @@ func probeClip(clip []byte) (total media.SegmentInfo, err error) {
 }
 
 // open starts a clip at a random segment, so that the channels do not encode the same scene at once.
-func (s *source) open(random *rand.Rand) (publisher.Source, error) {
+func (s *source) open(random *rand.Rand) (push.Source, error) {
 	if s.clip == nil {
-		return &publisher.SyntheticSource{Source: "1080p60", SegmentSize: s.segmentSize, Seed: random.Uint64()}, nil
+		return &push.SyntheticSource{Source: "1080p60", SegmentSize: s.segmentSize, Seed: random.Uint64()}, nil
 	}
 	reader := bytes.NewReader(s.clip)
-	stream, err := publisher.NewStreamSource(reader, func() error { reader.Reset(s.clip); return nil }, nil)
+	stream, err := push.NewStreamSource(reader, func() error { reader.Reset(s.clip); return nil }, nil)
 	for skipCount := random.IntN(max(1, int(s.info.Duration/media.TargetDuration))); skipCount > 0 && err == nil; skipCount-- {
 		_, err = stream.ReadSegment()
 	}
@@ -88,9 +88,9 @@ func (t *trial) runChannel(ctx context.Context, index int, random *rand.Rand) er
 		return err
 	}
 	upload := history.Upload{Channel: name, Broadcast: broadcastName}
-	p, err := publisher.New(publisher.Options{
+	p, err := push.New(push.Options{
 		Servers: t.cluster.join.Servers, FirstServerIndex: index, Channel: name, StreamKey: created.StreamKey, Broadcast: broadcastName, HTTPClient: t.cluster.httpClient,
-		OnAttempt: func(attempt publisher.Attempt) {
+		OnAttempt: func(attempt push.Attempt) {
 			if attempt.Method == http.MethodPut {
 				t.recorder.Record(broadcaster.CompleteUpload(upload, attempt, t.clock))
 			}

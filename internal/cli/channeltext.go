@@ -10,7 +10,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 )
 
@@ -90,7 +90,7 @@ func printChannelHistory(w io.Writer, history admin.ChannelHistory) {
 	}
 }
 
-func describeEntry(entry playlist.EntryDescription) string {
+func describeEntry(entry timeline.EntryDescription) string {
 	if entry.Reason != "" {
 		return fmt.Sprintf("gap (%s; plays %s)", entry.Reason, entry.Fallback)
 	}

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/admin/admintest"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
@@ -125,8 +125,8 @@ func TestRestoreListsDeletedChannelsFirst(t *testing.T) {
 
 func TestChannelHistory(t *testing.T) {
 	selectNewCluster(t).Runs = []outcomes.Run{
-		{Entry: outcomes.Entry{Sequence: 9, Rendition: 3, Gap: playlist.GapShed, Fallback: 2}, Count: 5},
-		{Entry: outcomes.Entry{Sequence: 1, Rendition: playlist.SourceIndex}, Count: 13, FirstAge: time.Minute},
+		{Entry: outcomes.Entry{Sequence: 9, Rendition: 3, Gap: timeline.GapShed, Fallback: 2}, Count: 5},
+		{Entry: outcomes.Entry{Sequence: 1, Rendition: timeline.SourceIndex}, Count: 13, FirstAge: time.Minute},
 	}
 	requireSuccess(t, "channel create news")
 	require.Regexp(t, `Z +1 +13 +source +published\n.*Z +9 +5 +720p60 +gap \(shed; plays 480p30\)\n$`, requireSuccess(t, "channel history news"))

@@ -17,7 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/resolver"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
-	"github.com/pocket-arena/sparecast/internal/tools/publisher"
+	"github.com/pocket-arena/sparecast/internal/push"
 )
 
 const streamKeyVariable = "SPARECAST_STREAM_KEY"
@@ -67,7 +67,7 @@ func runPush(command *cobra.Command, settings *pushFlags, channelName, path stri
 		return err
 	}
 	options.OnAttempt = newAttemptPrinter(command.OutOrStdout(), command.ErrOrStderr())
-	broadcast, err := publisher.New(options)
+	broadcast, err := push.New(options)
 	if err != nil {
 		return err
 	}
@@ -86,12 +86,12 @@ func runPush(command *cobra.Command, settings *pushFlags, channelName, path stri
 	return err
 }
 
-func (f *pushFlags) buildOptions(channelName string) (options publisher.Options, err error) {
+func (f *pushFlags) buildOptions(channelName string) (options push.Options, err error) {
 	servers := cmp.Or(strings.Join(f.servers, ","), os.Getenv("SPARECAST_SERVER"))
 	if servers == "" {
 		return options, errors.New("no server: pass --server or set SPARECAST_SERVER")
 	}
-	options = publisher.Options{Servers: strings.Split(servers, ","), Channel: channelName}
+	options = push.Options{Servers: strings.Split(servers, ","), Channel: channelName}
 	if options.StreamKey, err = readCredential("stream key", "--stream-key-file", f.streamKeyFile, streamKeyVariable); err != nil {
 		return options, err
 	}
@@ -100,7 +100,7 @@ func (f *pushFlags) buildOptions(channelName string) (options publisher.Options,
 	return options, err
 }
 
-func (f *pushFlags) publishInput(ctx context.Context, broadcast *publisher.Publisher, path string, standardInput io.Reader) error {
+func (f *pushFlags) publishInput(ctx context.Context, broadcast *push.Publisher, path string, standardInput io.Reader) error {
 	switch {
 	case path == "":
 		size := f.bitrateMbps * 1e6 / 8 * media.TargetDuration.Seconds()
@@ -108,7 +108,7 @@ func (f *pushFlags) publishInput(ctx context.Context, broadcast *publisher.Publi
 			return fmt.Errorf("--bitrate-mbps %v gives segments of %.0f bytes, expected 1 to %d", f.bitrateMbps, size, media.MaxSegmentSize)
 		}
 		broadcast.FetchTimeline(ctx)
-		return broadcast.Run(ctx, &publisher.SyntheticSource{Source: f.source, SegmentSize: int(size), Seed: rand.Uint64()})
+		return broadcast.Run(ctx, &push.SyntheticSource{Source: f.source, SegmentSize: int(size), Seed: rand.Uint64()})
 	case path == "-" && f.loop:
 		return errors.New("--loop cannot repeat standard input")
 	case path == "-":
@@ -142,10 +142,10 @@ func (f *pushFlags) publishInput(ctx context.Context, broadcast *publisher.Publi
 }
 
 // newAttemptPrinter prints each saved segment, and each server's failure unless it repeats.
-func newAttemptPrinter(output, diagnostics io.Writer) func(publisher.Attempt) {
+func newAttemptPrinter(output, diagnostics io.Writer) func(push.Attempt) {
 	lastFailures := map[string]string{}
-	return func(attempt publisher.Attempt) {
-		_, isRefused := errors.AsType[*publisher.RefusedError](attempt.Err)
+	return func(attempt push.Attempt) {
+		_, isRefused := errors.AsType[*push.RefusedError](attempt.Err)
 		switch {
 		case attempt.Err == nil && attempt.Method == http.MethodDelete:
 			fmt.Fprintln(output, "broadcast ended")

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 )
 
 // reauthenticate checks that the publisher's stream key still belongs to the same enabled channel.
@@ -23,9 +23,9 @@ func (s *Service) reauthenticate(ctx context.Context, p publisher) error {
 
 // appendSource commits a stored segment. Its bytes may have arrived long after the publisher's
 // authentication, so the stream key is checked again.
-func (s *Service) appendSource(ctx context.Context, p publisher, source playlist.Source) (playlist.Receipt, error) {
+func (s *Service) appendSource(ctx context.Context, p publisher, source timeline.Source) (timeline.Receipt, error) {
 	if err := s.reauthenticate(ctx, p); err != nil {
-		return playlist.Receipt{}, err
+		return timeline.Receipt{}, err
 	}
 	source.ArrivalRevision = min(source.ArrivalRevision, source.Object.Revision) // A future one would exclude every successor.
 	return s.options.Router.AppendSource(ctx, source)

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
@@ -43,8 +43,8 @@ func (b *discardingBackend) Write(_ context.Context, request replica.WriteReques
 	return object.Ref{Size: request.Size}, nil
 }
 
-func (b *discardingBackend) AppendSource(context.Context, playlist.Source) (playlist.Receipt, error) {
-	return playlist.Receipt{}, nil
+func (b *discardingBackend) AppendSource(context.Context, timeline.Source) (timeline.Receipt, error) {
+	return timeline.Receipt{}, nil
 }
 
 // BenchmarkStreams reports what it costs to receive and cut streams of 6 Mbit/s, which FFmpeg processes

@@ -10,16 +10,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/bluenviron/gortmplib"
 	"github.com/bluenviron/gortmplib/pkg/codecs"
 	"github.com/bluenviron/gortmplib/pkg/message"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
-	"github.com/pocket-arena/sparecast/internal/tools/publisher"
+	"github.com/pocket-arena/sparecast/internal/push"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -104,7 +107,7 @@ type rtmpWriter struct {
 	t           testing.TB
 	client      *gortmplib.Client
 	timeOffset  time.Duration
-	audioConfig mpegts.AudioConfig
+	audioConfig aac.AudioConfig
 	dts         int64
 }
 
@@ -112,22 +115,22 @@ func (w *rtmpWriter) convertTime(ticks int64) time.Duration {
 	if w.dts == 0 {
 		w.dts = ticks
 	}
-	w.dts = mpegts.UnwrapTimestamp(ticks, w.dts)
-	return (mpegts.ConvertToDuration(w.dts) + w.timeOffset).Round(time.Millisecond) % (time.Millisecond << 32)
+	w.dts = media.UnwrapTimestamp(ticks, w.dts)
+	return (media.ConvertToDuration(w.dts) + w.timeOffset).Round(time.Millisecond) % (time.Millisecond << 32)
 }
 
-func (w *rtmpWriter) WriteVideo(frame mpegts.Frame) error {
-	var units h264.AnnexB
+func (w *rtmpWriter) WriteVideo(frame media.Sample) error {
+	var units h264syntax.AnnexB
 	require.NoError(w.t, units.Unmarshal(frame.Data))
 	var codec codecs.H264
 	units = slices.DeleteFunc(units, func(unit []byte) bool {
-		switch h264.NALUType(unit[0] & 0x1f) {
-		case h264.NALUTypeSPS:
+		switch h264syntax.NALUType(unit[0] & 0x1f) {
+		case h264syntax.NALUTypeSPS:
 			codec.SPS = unit
-		case h264.NALUTypePPS:
+		case h264syntax.NALUTypePPS:
 			codec.PPS = unit
 		default:
-			return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeAccessUnitDelimiter
+			return h264syntax.NALUType(unit[0]&0x1f) == h264syntax.NALUTypeAccessUnitDelimiter
 		}
 		return true
 	})
@@ -137,7 +140,7 @@ func (w *rtmpWriter) WriteVideo(frame mpegts.Frame) error {
 		_ = writer.Initialize()
 	}
 	dts := w.convertTime(frame.DTS)
-	_ = writer.WriteH264(track, dts+mpegts.ConvertToDuration(mpegts.UnwrapTimestamp(frame.PTS-frame.DTS, 0)).Round(time.Millisecond), dts, units)
+	_ = writer.WriteH264(track, dts+media.ConvertToDuration(media.UnwrapTimestamp(frame.PTS-frame.DTS, 0)).Round(time.Millisecond), dts, units)
 	return nil
 }
 
@@ -150,17 +153,17 @@ func (w *rtmpWriter) writeAudioHeader(config *mpeg4audio.AudioSpecificConfig) {
 }
 
 // DeclareAudio sends a sequence header before the first frame, as encoders do.
-func (w *rtmpWriter) DeclareAudio(_ mpegts.AudioConfig, trackCount int) {
-	if trackCount > 0 && w.audioConfig == (mpegts.AudioConfig{}) {
+func (w *rtmpWriter) DeclareAudio(_ aac.AudioConfig, trackCount int) {
+	if trackCount > 0 && w.audioConfig == (aac.AudioConfig{}) {
 		w.writeAudioHeader(&mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48000, ChannelConfig: 2})
 	}
 }
 
-func (w *rtmpWriter) WriteAudio(frame mpegts.Frame) error {
+func (w *rtmpWriter) WriteAudio(frame media.Sample) error {
 	var packets mpeg4audio.ADTSPackets
 	require.NoError(w.t, packets.Unmarshal(frame.Data))
 	packet := packets[0]
-	if config := mpegts.GetAudioConfig(frame.Data); config != w.audioConfig {
+	if config := aac.GetAudioConfig(frame.Data); config != w.audioConfig {
 		w.audioConfig = config
 		w.writeAudioHeader(&mpeg4audio.AudioSpecificConfig{Type: packet.Type, SampleRate: packet.SampleRate, ChannelConfig: packet.ChannelConfig})
 	}
@@ -195,7 +198,7 @@ func endRTMP(client *gortmplib.Client) {
 
 // pushSegments cuts data as the push command does, and uploads it without pacing.
 func pushSegments(t testing.TB, server *testServer, data []byte) error {
-	broadcast, err := publisher.New(publisher.Options{
+	broadcast, err := push.New(push.Options{
 		Servers: []string{server.httpURL}, Channel: channelName, StreamKey: streamKey, HTTPClient: server.httpClient,
 	})
 	require.NoError(t, err)

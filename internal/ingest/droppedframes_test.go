@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
@@ -15,11 +17,11 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
-// requireShortDTSSteps drops droppedCount frames after the given second, and applies the rule of mpegts.LimitDTSSteps across segments.
+// requireShortDTSSteps drops droppedCount frames after the given second, and applies the rule of h264.LimitDTSSteps across segments.
 func requireShortDTSSteps(t *testing.T, dropSeconds float64, droppedCount int) {
 	server := publishOver(t, "mpegts", encodeNoise(t, 30, 6, "-g 999 -force_key_frames 4"+omitVideo(dropSeconds, dropSeconds+float64(droppedCount)/30)))["mpegts"]
 	video := mpegtstest.ReadFrames(t, slices.Concat(server.getSegments()...)).Video
-	ranks := mpegts.RankByPTS(video)
+	ranks := h264.RankByPTS(video)
 	for index, frame := range video[:len(video)-1] {
 		if next := slices.Index(ranks, ranks[index]+1); next >= 0 {
 			require.LessOrEqual(t, video[index+1].DTS-frame.DTS, 2*(video[next].PTS-frame.PTS), "DTS step after frame %d", index)
@@ -50,7 +52,7 @@ func TestManyFramesDroppedInASegmentsLastBFramesLeaveNoLongDTSStep(t *testing.T)
 func dropEncodedFrames(t *testing.T, input []byte, start, end float64, stopsAtKeyframe bool) []byte {
 	hasStopped := false
 	return muxSentFrames(changeFrames("video", start, end, func(frame *sentFrame) {
-		if new(mpegts.PictureParser).Parse(frame.Data).IsRandomAccess() {
+		if new(h264.PictureParser).Parse(frame.Data).IsRandomAccess() {
 			hasStopped = stopsAtKeyframe
 		} else if !hasStopped {
 			frame.Data = nil

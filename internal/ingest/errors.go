@@ -7,9 +7,10 @@ import (
 	"net/http"
 	"os"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/spool"
 )
@@ -55,7 +56,7 @@ func newInputError(err error) error {
 	if err == nil || hasType[*statusError](err) {
 		return err
 	}
-	if hasType[*mpegts.UnsupportedCodecError](err) || hasType[*mpegts.NoVideoError](err) {
+	if hasType[*media.UnsupportedCodecError](err) || hasType[*media.NoVideoError](err) {
 		return &statusError{http.StatusUnsupportedMediaType, err}
 	}
 	return &statusError{http.StatusBadRequest, err}
@@ -76,19 +77,19 @@ func getHTTPStatus(err error) int {
 		return http.StatusUnauthorized
 	case errors.Is(err, channel.ErrNotFound):
 		return http.StatusNotFound
-	case errors.Is(err, channel.ErrGone), errors.Is(err, playlist.ErrBroadcastClosed), errors.Is(err, playlist.ErrIndexExpired):
+	case errors.Is(err, channel.ErrGone), errors.Is(err, timeline.ErrBroadcastClosed), errors.Is(err, timeline.ErrIndexExpired):
 		return http.StatusGone
-	case hasType[*playlist.IndexConflictError](err):
+	case hasType[*timeline.IndexConflictError](err):
 		return http.StatusConflict
-	case errors.Is(err, playlist.ErrPrerollExpired):
+	case errors.Is(err, timeline.ErrPrerollExpired):
 		return http.StatusPreconditionFailed
-	case errors.Is(err, playlist.ErrRateExceeded):
+	case errors.Is(err, timeline.ErrRateExceeded):
 		return http.StatusTooManyRequests
 	case errors.Is(err, replica.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
 	case errors.Is(err, replica.ErrTruncated) && errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, spool.ErrEvicted):
 		return http.StatusRequestTimeout
-	case errors.Is(err, replica.ErrTruncated), errors.Is(err, replica.ErrInvalid), errors.Is(err, playlist.ErrKeyframeOverdue):
+	case errors.Is(err, replica.ErrTruncated), errors.Is(err, replica.ErrInvalid), errors.Is(err, timeline.ErrKeyframeOverdue):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable

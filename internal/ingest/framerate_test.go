@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/ingest"
@@ -37,19 +40,19 @@ func requireSameMedia(t *testing.T, input []byte, server *testServer) (lostSecon
 	expected, actual := mpegtstest.ReadFrames(t, input), mpegtstest.ReadFrames(t, data)
 	actualTimes := map[string]int64{}
 	for _, frame := range actual.Audio {
-		actualTimes[string(frame.Data[mpegts.ADTSHeaderSize:])] = frame.PTS
+		actualTimes[string(frame.Data[aac.ADTSHeaderSize:])] = frame.PTS
 	}
 	for _, frame := range expected.Audio {
 		shownIndex := -1 // The picture at the end of the audio frame.
 		for index, picture := range expected.Video {
-			if picture.PTS < frame.PTS+mpegts.GetAudioTicks(frame.Data) && (shownIndex < 0 || picture.PTS > expected.Video[shownIndex].PTS) {
+			if picture.PTS < frame.PTS+aac.GetAudioTicks(frame.Data) && (shownIndex < 0 || picture.PTS > expected.Video[shownIndex].PTS) {
 				shownIndex = index
 			}
 		}
-		if pts, exists := actualTimes[string(frame.Data[mpegts.ADTSHeaderSize:])]; shownIndex >= 0 && exists {
+		if pts, exists := actualTimes[string(frame.Data[aac.ADTSHeaderSize:])]; shownIndex >= 0 && exists {
 			require.InDelta(t, frame.PTS-expected.Video[shownIndex].PTS, pts-actual.Video[shownIndex].PTS, roundingTicks, "audio PTS %d", frame.PTS)
 		} else if shownIndex >= 0 {
-			lostSeconds += float64(mpegts.GetAudioTicks(frame.Data)) / second
+			lostSeconds += float64(aac.GetAudioTicks(frame.Data)) / second
 		}
 	}
 	for _, source := range server.getState().saved {
@@ -146,12 +149,12 @@ func requireSourcePictures(t *testing.T, server *testServer) {
 	_, renditions := transcodeSegments(t, server)
 	expected, video := map[int64]byte{}, mpegtstest.ReadFrames(t, source).Video
 	lumas := listLumas(t, source)
-	for index, rank := range mpegts.RankByPTS(video) {
+	for index, rank := range h264.RankByPTS(video) {
 		expected[video[index].PTS] = lumas[rank]
 	}
 	for _, segment := range renditions[0] {
 		video, lumas := mpegtstest.ReadFrames(t, segment).Video, listLumas(t, segment)
-		for index, rank := range mpegts.RankByPTS(video) {
+		for index, rank := range h264.RankByPTS(video) {
 			require.InDelta(t, expected[video[index].PTS], lumas[rank], 2, "PTS %d", video[index].PTS)
 		}
 	}
@@ -186,6 +189,6 @@ func TestFirstFrameHasALongerTimeout(t *testing.T) {
 	client, err := connectRTMP(t, server.rtmpAddress, streamKey)
 	require.NoError(t, err)
 	writer := &rtmpWriter{t: t, client: client}
-	require.NoError(t, writer.WriteVideo(mpegts.Frame{Data: []byte(mpegtstest.SPS + mpegtstest.PPS)}))
+	require.NoError(t, writer.WriteVideo(media.Sample{Data: []byte(mpegtstest.SPS + mpegtstest.PPS)}))
 	server.waitForDisconnect(t, "no audio or video frame arrived for 1.5s")
 }

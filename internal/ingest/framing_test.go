@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -15,7 +17,7 @@ import (
 
 // repacketize divides the bytes of the video track among PES packets at the offsets that getSize implies.
 // A packet has the timestamps of the first frame that starts in it, or none.
-func repacketize(t *testing.T, data []byte, getSize func(frames []mpegts.Frame, index int) int) (output []byte) {
+func repacketize(t *testing.T, data []byte, getSize func(frames []media.Sample, index int) int) (output []byte) {
 	stream, err := mpegts.Demux(data)
 	require.NoError(t, err)
 	var track []byte
@@ -28,7 +30,7 @@ func repacketize(t *testing.T, data []byte, getSize func(frames []mpegts.Frame, 
 		index, _ := slices.BinarySearch(starts, offset)
 		end, frame := min(len(track), offset+getSize(stream.Video, count)), stream.Video[min(index, len(starts)-1)]
 		frame.Data = track[offset:end]
-		part := mpegts.Stream{Layout: mpegts.NewLayout(int64(count), true), Video: []mpegts.Frame{frame}}
+		part := mpegts.Stream{Layout: mpegts.NewLayout(int64(count), true), Video: []media.Sample{frame}}
 		for len(audio) > 0 && (audio[0].PTS < frame.DTS || end == len(track)) {
 			part.Audio, audio = append(part.Audio, audio[0]), audio[1:]
 		}
@@ -53,7 +55,7 @@ func TestAnyFramingGivesIntactPictures(t *testing.T) {
 	t.Parallel()
 	shiftBoundaries := func(byteCount int) func(*testing.T, []byte) []byte {
 		return func(t *testing.T, data []byte) []byte {
-			return repacketize(t, data, func(frames []mpegts.Frame, index int) int {
+			return repacketize(t, data, func(frames []media.Sample, index int) int {
 				if index == 0 {
 					return len(frames[0].Data) + byteCount
 				}
@@ -64,7 +66,7 @@ func TestAnyFramingGivesIntactPictures(t *testing.T) {
 	random := func(maxSize int) func(*testing.T, []byte) []byte {
 		return func(t *testing.T, data []byte) []byte {
 			source := rand.New(rand.NewPCG(7, 8))
-			return repacketize(t, data, func([]mpegts.Frame, int) int { return 1 + source.IntN(maxSize) })
+			return repacketize(t, data, func([]media.Sample, int) int { return 1 + source.IntN(maxSize) })
 		}
 	}
 	junk := func(period int, junk []byte) func(*testing.T, []byte) []byte {

@@ -5,9 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
@@ -41,7 +43,7 @@ func TestStreamsWithoutFurtherIDRFramesGetAllRenditions(t *testing.T) {
 			frames := listSentFrames(t, input)
 			if c.skippedCount > 0 { // The parameter sets come from a sequence header.
 				firstSlice := strings.Index(string(frames[0].Data), "\x00\x00\x01\x65")
-				frames[c.skippedCount].Data = slices.Concat(frames[0].Data[:firstSlice], mpegts.TrimDelimiter(frames[c.skippedCount].Data))
+				frames[c.skippedCount].Data = slices.Concat(frames[0].Data[:firstSlice], h264.TrimDelimiter(frames[c.skippedCount].Data))
 			}
 			servers, expected := publishOver(t, "http mpegts rtmp srt", muxSentFrames(frames[c.skippedCount:])), decodeThumbnails(t, input)
 			if c.skippedCount > 0 {
@@ -49,7 +51,7 @@ func TestStreamsWithoutFurtherIDRFramesGetAllRenditions(t *testing.T) {
 			}
 			for protocol, server := range servers {
 				require.Equal(t, expected, decodeThumbnails(t, server.getSegments()...), protocol)
-				require.True(t, slices.ContainsFunc(server.getState().saved, func(s playlist.Source) bool { return s.Info.Recovers }), protocol)
+				require.True(t, slices.ContainsFunc(server.getState().saved, func(s timeline.Source) bool { return s.Info.Recovers }), protocol)
 				require.NotEmpty(t, server.getState().status.Warnings, protocol)
 			}
 			requireSufficientPreroll(t, servers["rtmp"], expected)

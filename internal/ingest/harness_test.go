@@ -18,13 +18,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/pki"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
@@ -41,7 +40,7 @@ const (
 
 // backendState is what ingest has told the rest of the server, and the faults that it will meet.
 type backendState struct {
-	saved       []playlist.Source
+	saved       []timeline.Source
 	ended       []string
 	status      channel.InputStatus
 	disconnects []string
@@ -117,46 +116,46 @@ func (b *backend) Write(_ context.Context, request replica.WriteRequest) (object
 
 func (b *backend) GetOwner(channel.ID) cluster.ServerID { return ownerID }
 
-func (b *backend) AppendSource(_ context.Context, source playlist.Source) (playlist.Receipt, error) {
+func (b *backend) AppendSource(_ context.Context, source timeline.Source) (timeline.Receipt, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	state := &b.state
 	if len(state.appendErrors) > 0 {
 		err := state.appendErrors[0]
 		state.appendErrors = state.appendErrors[1:]
-		return playlist.Receipt{}, err
+		return timeline.Receipt{}, err
 	}
 	var expectedIndex int64
-	if first := slices.IndexFunc(state.saved, func(s playlist.Source) bool { return s.Broadcast == source.Broadcast }); first >= 0 {
+	if first := slices.IndexFunc(state.saved, func(s timeline.Source) bool { return s.Broadcast == source.Broadcast }); first >= 0 {
 		if state.saved[len(state.saved)-1].Broadcast != source.Broadcast {
-			return playlist.Receipt{}, playlist.ErrBroadcastClosed
+			return timeline.Receipt{}, timeline.ErrBroadcastClosed
 		}
 		expectedIndex = int64(len(state.saved) - first)
 		if sequence := int64(first) + source.Index; source.Index < expectedIndex && state.saved[sequence].Object.Checksum == source.Object.Checksum {
-			return playlist.Receipt{Sequence: sequence, IsDuplicate: true}, nil
+			return timeline.Receipt{Sequence: sequence, IsDuplicate: true}, nil
 		}
 	}
 	if source.Index != expectedIndex {
-		return playlist.Receipt{}, &playlist.IndexConflictError{Index: source.Index, ExpectedIndex: expectedIndex}
+		return timeline.Receipt{}, &timeline.IndexConflictError{Index: source.Index, ExpectedIndex: expectedIndex}
 	}
 	state.saved = append(state.saved, source)
-	return playlist.Receipt{Sequence: int64(len(state.saved) - 1), IsAhead: state.isAhead}, nil
+	return timeline.Receipt{Sequence: int64(len(state.saved) - 1), IsAhead: state.isAhead}, nil
 }
 
-func (b *backend) DescribeChannel(context.Context, channel.ID) (playlist.Description, error) {
+func (b *backend) DescribeChannel(context.Context, channel.ID) (timeline.Description, error) {
 	saved := b.getState().saved
 	if len(saved) == 0 {
-		return playlist.Description{}, nil
+		return timeline.Description{}, nil
 	}
 	last := saved[len(saved)-1].Info
 	formats, startTicks := map[int64]media.Format{}, map[int64]int64{}
 	for _, source := range saved {
 		formats[source.Index], startTicks[source.Index] = source.Info.Format, source.Info.StartTicks
 	}
-	return playlist.Description{
+	return timeline.Description{
 		EarlierFormats: formats, StartTicks: startTicks,
 		Live: true, Broadcast: saved[len(saved)-1].Broadcast,
-		Segments: make([]playlist.SegmentDescription, len(saved)), Format: last.Format, EndTicks: last.StartTicks + mpegts.ConvertToTicks(last.Duration),
+		Segments: make([]timeline.SegmentDescription, len(saved)), Format: last.Format, EndTicks: last.StartTicks + media.ConvertToTicks(last.Duration),
 	}, nil
 }
 

@@ -6,25 +6,28 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
+
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
-func splitUnits(t *testing.T, frame mpegts.Frame) (units h264.AnnexB) {
+func splitUnits(t *testing.T, frame media.Sample) (units h264syntax.AnnexB) {
 	require.NoError(t, units.Unmarshal(frame.Data))
 	return units
 }
 
-func getUnitType(unit []byte) h264.NALUType { return h264.NALUType(unit[0] & 0x1f) }
+func getUnitType(unit []byte) h264syntax.NALUType { return h264syntax.NALUType(unit[0] & 0x1f) }
 
 // replaceUnits returns a video-only stream in which replace has been applied to each NAL unit of one type.
-func replaceUnits(t *testing.T, data []byte, unitType h264.NALUType, replace func(unit []byte) [][]byte) []byte {
+func replaceUnits(t *testing.T, data []byte, unitType h264syntax.NALUType, replace func(unit []byte) [][]byte) []byte {
 	video := mpegtstest.ReadFrames(t, data).Video
 	for index, frame := range video {
-		var units h264.AnnexB
+		var units h264syntax.AnnexB
 		for _, unit := range splitUnits(t, frame) {
 			if getUnitType(unit) == unitType {
 				units = append(units, replace(unit)...)
@@ -61,13 +64,13 @@ func TestPicturesKeepTheSPSThatTheyUse(t *testing.T) {
 		func(sps []byte) [][]byte { return [][]byte{sps, other[0], other[1]} },
 		func(sps []byte) [][]byte { return [][]byte{other[0], sps} },
 	} {
-		requirePictures(t, replaceUnits(t, input, h264.NALUTypeSPS, insert), hashPictures(t, input), hashPictures)
+		requirePictures(t, replaceUnits(t, input, h264syntax.NALUTypeSPS, insert), hashPictures(t, input), hashPictures)
 	}
 }
 
 func TestParameterSetIDsMayChangeAtEachKeyframe(t *testing.T) {
 	t.Parallel()
-	var video []mpegts.Frame
+	var video []media.Sample
 	for id := range 10 {
 		video = append(video, mpegtstest.ReadFrames(t, encodeClips(t, clip{seconds: 0.1, options: fmt.Sprint("-an -bf 0 -x264-params sps-id=", id)})).Video...)
 	}
@@ -82,7 +85,7 @@ func TestTruncatedVUIIsAccepted(t *testing.T) {
 	t.Parallel()
 	for _, options := range []string{"-an -bf 0", "-an"} {
 		input := encodeClips(t, clip{seconds: 1, options: options})
-		truncated := replaceUnits(t, input, h264.NALUTypeSPS, func(sps []byte) [][]byte { return [][]byte{sps[:len(sps)-3]} })
+		truncated := replaceUnits(t, input, h264syntax.NALUTypeSPS, func(sps []byte) [][]byte { return [][]byte{sps[:len(sps)-3]} })
 		requirePictures(t, truncated, hashPictures(t, input), func(t testing.TB, data []byte) []string {
 			return hashPicturesWithOptions(t, data, "-v fatal -strict strict") // FFmpeg complains of the VUI, and would guess the reorder depth.
 		})
@@ -93,7 +96,7 @@ func TestOrientationMessagesDoNotStopRenditions(t *testing.T) {
 	t.Parallel()
 	const rotationBy180 = "\x06\x2f\x03\x10\x00\x09\x80"
 	input := encodeClips(t, clip{seconds: 3, options: "-an"})
-	rotated := replaceUnits(t, input, h264.NALUTypePPS, func(pps []byte) [][]byte { return [][]byte{pps, []byte(rotationBy180)} })
+	rotated := replaceUnits(t, input, h264syntax.NALUTypePPS, func(pps []byte) [][]byte { return [][]byte{pps, []byte(rotationBy180)} })
 	_, expected := transcodeSegments(t, publishOver(t, "mpegts", input)["mpegts"])
 	_, actual := transcodeSegments(t, publishOver(t, "mpegts", rotated)["mpegts"])
 	require.Len(t, hashPictures(t, actual[0][0]), len(hashPictures(t, expected[0][0])))
@@ -106,15 +109,15 @@ func TestSlicesOfAPictureAreJoined(t *testing.T) {
 	client, err := connectRTMP(t, server.rtmpAddress, streamKey)
 	require.NoError(t, err)
 	writer := &rtmpWriter{t: t, client: client}
-	var parts []mpegts.Frame // As a relay writes such messages to MPEG-TS.
+	var parts []media.Sample // As a relay writes such messages to MPEG-TS.
 	for _, frame := range mpegtstest.ReadFrames(t, input).Video {
 		var headers []byte
 		for _, unit := range splitUnits(t, frame) {
-			if frame.Data = slices.Concat(headers, []byte{0, 0, 0, 1}, unit); getUnitType(unit) >= h264.NALUTypeSPS {
+			if frame.Data = slices.Concat(headers, []byte{0, 0, 0, 1}, unit); getUnitType(unit) >= h264syntax.NALUTypeSPS {
 				headers = frame.Data
 			} else {
 				require.NoError(t, writer.WriteVideo(frame))
-				frame.Data, headers = slices.Concat([]byte{0, 0, 0, 1, 9, 0xf0}, mpegts.TrimDelimiter(frame.Data)), nil
+				frame.Data, headers = slices.Concat([]byte{0, 0, 0, 1, 9, 0xf0}, h264.TrimDelimiter(frame.Data)), nil
 				parts = append(parts, frame)
 			}
 		}

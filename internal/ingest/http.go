@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -72,7 +72,7 @@ func writeRefusal(w http.ResponseWriter, r *http.Request, err error) {
 	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		w.Header().Set("Retry-After", "1")
 	}
-	if conflict, isConflict := errors.AsType[*playlist.IndexConflictError](err); isConflict {
+	if conflict, isConflict := errors.AsType[*timeline.IndexConflictError](err); isConflict {
 		httpapi.WriteJSON(w, status, struct {
 			httpapi.ErrorBody
 			ExpectedIndex int64 `json:"expected_index"`
@@ -108,7 +108,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 		return err
 	}
 	err = session.run(
-		func(writer mpegts.FrameWriter) error {
+		func(writer media.SampleWriter) error {
 			socket.BatchBodyReads(r)
 			return readTransportStream(r.Body, writer)
 		},
@@ -127,7 +127,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 
 // readTransportStream returns nil at the end of reader, even inside a packet: the publisher meant to
 // stop, and every complete frame has been passed on.
-func readTransportStream(reader io.Reader, writer mpegts.FrameWriter) error {
+func readTransportStream(reader io.Reader, writer media.SampleWriter) error {
 	demuxer := mpegts.NewDemuxer(writer)
 	if _, err := io.CopyBuffer(demuxer, reader, make([]byte, streamBufferSize)); err != nil {
 		return err

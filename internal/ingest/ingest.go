@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -57,8 +57,8 @@ type ObjectWriter interface {
 // Router reaches the owner of a channel's playlists.
 type Router interface {
 	GetOwner(channel.ID) cluster.ServerID
-	AppendSource(context.Context, playlist.Source) (playlist.Receipt, error)
-	DescribeChannel(context.Context, channel.ID) (playlist.Description, error)
+	AppendSource(context.Context, timeline.Source) (timeline.Receipt, error)
+	DescribeChannel(context.Context, channel.ID) (timeline.Description, error)
 	EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error
 }
 

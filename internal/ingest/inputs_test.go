@@ -11,10 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
@@ -148,7 +151,7 @@ func (c inputCase) checkOutput(t *testing.T, server *testServer, protocol string
 		require.LessOrEqual(t, source.Info.Duration, media.MaxSegmentDuration)
 		if index > 0 {
 			previous := state.saved[index-1].Info
-			require.Equal(t, previous.StartTicks+mpegts.ConvertToTicks(previous.Duration), source.Info.StartTicks)
+			require.Equal(t, previous.StartTicks+media.ConvertToTicks(previous.Duration), source.Info.StartTicks)
 		}
 	}
 	require.Equal(t, c.segments, strings.Join(summary, " "))
@@ -156,7 +159,7 @@ func (c inputCase) checkOutput(t *testing.T, server *testServer, protocol string
 	status := state.status
 	require.Equal(t, protocol, status.Protocol)
 	if protocol == "http" && strings.HasSuffix(c.format, " ") {
-		c.format += mpegts.DefaultAudioCodec // push has added the silent track.
+		c.format += aac.DefaultAudioCodec // push has added the silent track.
 	}
 	require.Equal(t, cmp.Or(c.format, "160x90@30 mp4a.40.2"), fmt.Sprintf("%dx%d@%v %s", status.Width, status.Height, status.FrameRate, status.AudioCodec))
 	require.Positive(t, status.Bitrate)
@@ -181,15 +184,15 @@ func (c inputCase) compareFrames(t *testing.T, input, output *mpegtstest.Recorde
 		return
 	}
 	require.InDelta(t, len(input.Audio), len(output.Audio), 2, "only audio after the last video frame may be missing")
-	const dtsLead = 80 * mpegts.TicksPerSecond / 1000
+	const dtsLead = 80 * media.TicksPerSecond / 1000
 	offset := output.Video[0].DTS - input.Video[0].DTS + dtsLead
 	for index, frame := range output.Video {
-		require.InDelta(t, 0, mpegts.UnwrapTimestamp(input.Video[index].PTS+offset-frame.PTS, 0), roundingTicks)
-		require.InDelta(t, 0, mpegts.UnwrapTimestamp(input.Video[index].DTS+offset-dtsLead-frame.DTS, 0), roundingTicks)
+		require.InDelta(t, 0, media.UnwrapTimestamp(input.Video[index].PTS+offset-frame.PTS, 0), roundingTicks)
+		require.InDelta(t, 0, media.UnwrapTimestamp(input.Video[index].DTS+offset-dtsLead-frame.DTS, 0), roundingTicks)
 	}
 	for index, frame := range output.Audio {
 		require.Equal(t, input.Audio[index].Data, frame.Data)
-		require.InDelta(t, 0, mpegts.UnwrapTimestamp(input.Audio[index].PTS+offset-frame.PTS, 0), roundingTicks)
+		require.InDelta(t, 0, media.UnwrapTimestamp(input.Audio[index].PTS+offset-frame.PTS, 0), roundingTicks)
 	}
 }
 
@@ -272,7 +275,7 @@ func TestFFmpegSegmentsPass33Bits(t *testing.T) {
 	}
 	saved := server.getState().saved
 	require.Less(t, saved[2].Info.StartTicks, saved[0].Info.StartTicks)
-	require.NotContains(t, string(checkRenditions(t, server).RenderMedia(playlist.SourceIndex, playlist.ViewGaps)), "#EXT-X-DISCONTINUITY\n")
+	require.NotContains(t, string(hls.RenderMedia(checkRenditions(t, server), timeline.SourceIndex, timeline.ViewGaps)), "#EXT-X-DISCONTINUITY\n")
 }
 
 func TestUnsupportedInputIsRefusedWithItsName(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -26,7 +28,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 		} else if listedGap.FrameCount > 0 {
 			err = mpegts.ErrIrregular
 		}
-		var previousAudio mpegts.AudioConfig
+		var previousAudio aac.AudioConfig
 		if errors.Is(err, mpegts.ErrIrregular) || err == nil && inspection.Info.AudioCodec == "" {
 			var findErr error
 			if previousAudio, findErr = s.findAudioToContinue(ctx, request.Channel, u.source); findErr != nil {
@@ -34,7 +36,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 			}
 		}
 		u.hasExtraAudio = u.hasExtraAudio || inspection.AudioTrackCount > 1
-		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (mpegts.AudioConfig{}) {
+		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (aac.AudioConfig{}) {
 			return newInputError(s.acceptInspection(u, len(data), inspection, err))
 		}
 		if repaired, err = mpegts.Repair(data, previousAudio, listedGap, u.exactDuration); err != nil {

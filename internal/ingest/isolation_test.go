@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
@@ -38,7 +38,7 @@ type panickingRouter struct {
 	isArmed atomic.Bool
 }
 
-func (r *panickingRouter) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+func (r *panickingRouter) DescribeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
 	if r.isArmed.Load() {
 		panic("parser bug")
 	}

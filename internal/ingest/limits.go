@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // minRateInterval is the least time over which a rate is measured, because a shorter segment may be
@@ -21,9 +20,9 @@ func (s *Service) checkLimits(size int, info media.SegmentInfo) error {
 			float64(computeBitrate(size, info.Duration))/1e6, limit/1e6)
 	}
 	// The 1% covers timestamps in milliseconds and an estimated duration.
-	if float64(info.FrameCount) > 1.01*mpegts.MaxFrameRate*interval.Seconds() {
+	if float64(info.FrameCount) > 1.01*media.MaxFrameRate*interval.Seconds() {
 		return newStatusError(http.StatusBadRequest, "frame rate is %.0f fps; the limit is %d fps",
-			float64(info.FrameCount)/info.Duration.Seconds(), mpegts.MaxFrameRate)
+			float64(info.FrameCount)/info.Duration.Seconds(), media.MaxFrameRate)
 	}
 	return nil
 }

@@ -14,14 +14,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -41,7 +42,7 @@ var opaqueSourcePattern = regexp.MustCompile(`^([0-9]{2,4})p([0-9]{1,3}(?:\.[0-9
 
 // upload is what the URL and headers of a numbered segment say.
 type upload struct {
-	source                          playlist.Source // Info is complete only for an opaque segment.
+	source                          timeline.Source // Info is complete only for an opaque segment.
 	exactDuration, keyframeInterval time.Duration
 	receiveTime                     time.Time // Of the body's last byte.
 	hasExtraAudio, isRepaired       bool
@@ -73,7 +74,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		return err
 	}
 	receipt, err := s.appendSource(ctx, p, u.source)
-	if errors.Is(err, playlist.ErrTimelineAdvanced) {
+	if errors.Is(err, timeline.ErrTimelineAdvanced) {
 		err = &statusError{http.StatusPreconditionFailed, err}
 	}
 	if receipt.IsDuplicate || err != nil && getHTTPStatus(err) != http.StatusServiceUnavailable {
@@ -204,8 +205,8 @@ func parseOpaqueInfo(query url.Values, keyframeInterval time.Duration) (media.Se
 	}
 	height, _ := strconv.Atoi(match[1])
 	frameRate, _ := strconv.ParseFloat(match[2], 64)
-	if height < minHeight || height > maxHeight || frameRate < 1 || frameRate > mpegts.MaxFrameRate {
-		return media.SegmentInfo{}, fmt.Errorf("parameter source %q must have %d to %d lines and 1 to %d frames per second", match[0], minHeight, maxHeight, mpegts.MaxFrameRate)
+	if height < minHeight || height > maxHeight || frameRate < 1 || frameRate > media.MaxFrameRate {
+		return media.SegmentInfo{}, fmt.Errorf("parameter source %q must have %d to %d lines and 1 to %d frames per second", match[0], minHeight, maxHeight, media.MaxFrameRate)
 	}
 	frameCount := max(1, int(math.Round(duration.Seconds()*frameRate)))
 	gopLength := max(1, int(math.Round(keyframeInterval.Seconds()*frameRate)))
@@ -213,7 +214,7 @@ func parseOpaqueInfo(query url.Values, keyframeInterval time.Duration) (media.Se
 		Keyframes: media.SelectKeyframes(frameCount, func(index int) bool { return index%gopLength == 0 }),
 		Format: media.Format{
 			Width: (height * 16 / 9) &^ 1, Height: height, FrameRate: frameRate,
-			VideoCodec: opaqueVideoCodec, AudioCodec: mpegts.DefaultAudioCodec,
+			VideoCodec: opaqueVideoCodec, AudioCodec: aac.DefaultAudioCodec,
 		},
 		Duration: duration, FrameCount: frameCount, Opaque: true,
 	}, nil

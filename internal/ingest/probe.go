@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -40,9 +42,9 @@ type sliceDetector struct {
 	hasSlice bool
 }
 
-func (d *sliceDetector) WriteVideo(frame mpegts.Frame) error {
-	for unitType := range mpegts.IterateHeaders(frame.Data) {
-		d.hasSlice = d.hasSlice || mpegts.IsSlice(unitType)
+func (d *sliceDetector) WriteVideo(frame media.Sample) error {
+	for unitType := range h264.IterateHeaders(frame.Data) {
+		d.hasSlice = d.hasSlice || h264.IsSlice(unitType)
 	}
 	return d.Segmenter.WriteVideo(frame)
 }

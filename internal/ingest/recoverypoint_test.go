@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 )
 
 const (
@@ -28,7 +28,7 @@ func TestLongLossInAnOpenGOPIsADiscontinuity(t *testing.T) {
 	t.Parallel()
 	input := dropEncodedFrames(t, encodeNoise(t, 10, 12, "-g 80 -bf 3"+openGOPOptions), 2, 9, true)
 	saved := publishOver(t, "mpegts", input)["mpegts"].getState().saved
-	require.True(t, slices.ContainsFunc(saved, func(source playlist.Source) bool { return source.Discontinuity && source.Info.Recovers }))
+	require.True(t, slices.ContainsFunc(saved, func(source timeline.Source) bool { return source.Discontinuity && source.Info.Recovers }))
 }
 
 func TestRenditionsOfASegmentThatStartsWithLeadingPictures(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -29,13 +30,13 @@ var getEncoder = sync.OnceValues(func() (*ffmpeg.Encoder, error) { return ffmpeg
 
 // transcodeSegments takes the saved segments through the playlist's jobs and the FFmpeg encoder, and
 // returns the segments of each rendition that had a job.
-func transcodeSegments(t *testing.T, server *testServer) (*playlist.Channel, [][][]byte) {
-	log, segments := playlist.NewChannel(&playlist.Settings{Ladder: renditionLadder}, 1), server.getSegments()
+func transcodeSegments(t *testing.T, server *testServer) (*timeline.Channel, [][][]byte) {
+	log, segments := timeline.NewChannel(&timeline.Settings{Ladder: renditionLadder}, 1), server.getSegments()
 	results := make([][][]byte, len(renditionLadder))
 	for index, source := range server.getState().saved {
 		receipt, records, err := log.ProposeSource(source, 0, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
 		require.NoError(t, err)
-		require.NoError(t, log.Apply(&records[0], playlist.Commit{}))
+		require.NoError(t, log.Apply(&records[0], timeline.Commit{}))
 		requireVariant(t, log, media.SourceName, segments[index])
 		jobs := log.GetJobs(receipt.Sequence)
 		require.NotEmpty(t, jobs)
@@ -52,7 +53,7 @@ func transcodeSegments(t *testing.T, server *testServer) (*playlist.Channel, [][
 }
 
 // checkRenditions requires each rendition to decode without an error, also when it alternates with the source.
-func checkRenditions(t *testing.T, server *testServer) *playlist.Channel {
+func checkRenditions(t *testing.T, server *testServer) *timeline.Channel {
 	segments := server.getSegments()
 	log, renditions := transcodeSegments(t, server)
 	for _, rendition := range renditions {
@@ -71,12 +72,12 @@ func checkRenditions(t *testing.T, server *testServer) *playlist.Channel {
 }
 
 // requireVariant checks that the multivariant playlist describes the bytes of a variant's newest segment.
-func requireVariant(t *testing.T, log *playlist.Channel, name string, segment []byte) {
+func requireVariant(t *testing.T, log *timeline.Channel, name string, segment []byte) {
 	inspection, err := mpegts.Inspect(segment, media.MaxSegmentDuration)
 	require.NoError(t, err)
 	info := inspection.Info
 	codecs := strings.TrimSuffix(info.VideoCodec+","+info.AudioCodec, ",")
-	require.Regexp(t, fmt.Sprintf(`RESOLUTION=%dx%d,FRAME-RATE=[\d.]+,CODECS="%s",.*\n%s/`, info.Width, info.Height, codecs, name), string(log.RenderMultivariant(playlist.ViewGaps)))
+	require.Regexp(t, fmt.Sprintf(`RESOLUTION=%dx%d,FRAME-RATE=[\d.]+,CODECS="%s",.*\n%s/`, info.Width, info.Height, codecs, name), string(hls.RenderMultivariant(log, timeline.ViewGaps)))
 }
 
 func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte {
@@ -100,6 +101,6 @@ func encodeJob(t *testing.T, j job.Job, preroll [][]byte, source []byte) []byte 
 	require.InEpsilon(t, float64(j.Info.Width)/float64(j.Info.Height), float64(info.Width)/float64(info.Height), 0.02)
 	require.True(t, info.Width <= j.Info.Width && info.Width%2 == 0 && info.Height%2 == 0, "size is %dx%d", info.Width, info.Height)
 	sourceAudio, audio := mpegtstest.ReadFrames(t, source).Audio, mpegtstest.ReadFrames(t, result).Audio
-	require.True(t, slices.EqualFunc(sourceAudio, audio, func(a, b mpegts.Frame) bool { return slices.Equal(a.Data, b.Data) }), "audio is copied")
+	require.True(t, slices.EqualFunc(sourceAudio, audio, func(a, b media.Sample) bool { return slices.Equal(a.Data, b.Data) }), "audio is copied")
 	return result
 }

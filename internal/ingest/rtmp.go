@@ -7,9 +7,10 @@ import (
 	"net"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/rtmp"
 )
 
@@ -45,7 +46,7 @@ func (s *Service) serveRTMPConn(ctx context.Context, transport net.Conn, endHand
 		endHandshake()
 		_ = transport.SetDeadline(time.Time{})
 		err = session.run(
-			func(writer mpegts.FrameWriter) error {
+			func(writer media.SampleWriter) error {
 				if err := conn.Start(); err != nil {
 					return err
 				}

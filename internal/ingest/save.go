@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -57,7 +57,7 @@ func (s *session) saveSegments() {
 	var warnings []string // A warning lasts for the session.
 	for segment := range s.queue {
 		size := len(segment.Data)
-		var receipt playlist.Receipt
+		var receipt timeline.Receipt
 		err := service.checkLimits(size, segment.Info)
 		if err == nil {
 			receipt, err = s.saveSegment(segment.Segment)
@@ -83,8 +83,8 @@ func (s *session) saveSegments() {
 }
 
 // saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
-func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Receipt, err error) {
-	source := playlist.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity, PrerollDuration: segment.PrerollDuration}
+func (s *session) saveSegment(segment segmenter.Segment) (receipt timeline.Receipt, err error) {
+	source := timeline.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity, PrerollDuration: segment.PrerollDuration}
 	shiftSource(&source, segment.Data, s.shiftTicks)
 	var isStale, wasPaced, needsShift bool
 	var shiftCount int
@@ -117,9 +117,9 @@ func (s *session) saveSegment(segment segmenter.Segment) (receipt playlist.Recei
 			}
 		}
 		receipt, err = s.service.appendSource(ctx, s.publisher, source)
-		needsShift = errors.Is(err, playlist.ErrTimelineAdvanced)
-		s.isPaced.Store(errors.Is(err, playlist.ErrRateExceeded))
-		isStale, wasPaced = errors.Is(err, playlist.ErrStaleObject), wasPaced || s.isPaced.Load()
+		needsShift = errors.Is(err, timeline.ErrTimelineAdvanced)
+		s.isPaced.Store(errors.Is(err, timeline.ErrRateExceeded))
+		isStale, wasPaced = errors.Is(err, timeline.ErrStaleObject), wasPaced || s.isPaced.Load()
 		return err
 	})
 	receipt.IsAhead = receipt.IsAhead || wasPaced
@@ -144,7 +144,7 @@ func (s *session) retryUntilFinal(attempt func() error) error {
 		switch {
 		case err == nil || !isRetryable(err):
 			return err
-		case errors.Is(err, playlist.ErrRateExceeded):
+		case errors.Is(err, timeline.ErrRateExceeded):
 			deadline = time.Now().Add(saveTimeout)
 		case time.Now().After(deadline):
 			s.service.metrics.lateAttempts.Inc()

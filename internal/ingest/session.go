@@ -14,14 +14,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 const (
@@ -71,7 +73,7 @@ type session struct {
 	hasFrame   atomic.Bool // A frame has arrived, not only parameter sets.
 	isBlocked  atomic.Bool // The session waits for the cluster, so silence is not the publisher's fault.
 	isSilent   atomic.Bool // No frame has arrived for timing.Failure.
-	isPaced    atomic.Bool // The owner's latest answer was playlist.ErrRateExceeded.
+	isPaced    atomic.Bool // The owner's latest answer was timeline.ErrRateExceeded.
 	isReplaced atomic.Bool // A successor waits, and replacementDelay has passed without a clean end.
 }
 
@@ -113,7 +115,7 @@ func (s *Service) closeSession(closed *session) {
 // run calls read, which returns nil at a clean end of the stream, and records the outcome. interrupt
 // makes read return; it is called at most once, and not after run has returned. With errIsolated, run
 // returns before the saves have finished, because its caller has to disconnect the publisher.
-func (s *session) run(read func(mpegts.FrameWriter) error, interrupt func()) error {
+func (s *session) run(read func(media.SampleWriter) error, interrupt func()) error {
 	logger := s.service.options.Logger.With("channel", s.channel.Name, "protocol", s.protocol, "broadcast", s.broadcast)
 	logger.Info("publisher connected")
 
@@ -165,7 +167,7 @@ func (s *session) finishStream(err error, group *sync.WaitGroup, logger *slog.Lo
 }
 
 // readStream reads to the end of the stream, and returns nil if that is clean.
-func (s *session) readStream(read func(mpegts.FrameWriter) error) (err error) {
+func (s *session) readStream(read func(media.SampleWriter) error) (err error) {
 	defer s.service.recoverPanic(&err)
 	err = read(s)
 	if err == nil {
@@ -191,24 +193,24 @@ func (s *session) flushFrames(readErr error) (err error) {
 	return newInputError(s.segmenter.Flush())
 }
 
-func (s *session) WriteVideo(frame mpegts.Frame) error {
+func (s *session) WriteVideo(frame media.Sample) error {
 	s.hasNewData.Store(true)
 	if !s.hasFrame.Load() {
-		for unitType := range mpegts.IterateHeaders(frame.Data) {
-			s.hasFrame.Store(mpegts.IsSlice(unitType))
+		for unitType := range h264.IterateHeaders(frame.Data) {
+			s.hasFrame.Store(h264.IsSlice(unitType))
 		}
 	}
 	return s.segmenter.WriteVideo(frame)
 }
 
-func (s *session) WriteAudio(frame mpegts.Frame) error {
+func (s *session) WriteAudio(frame media.Sample) error {
 	s.hasNewData.Store(true)
 	s.hasFrame.Store(true)
 	return s.segmenter.WriteAudio(frame)
 }
 
 // DeclareAudio implements mpegts.TrackListener.
-func (s *session) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
+func (s *session) DeclareAudio(config aac.AudioConfig, trackCount int) {
 	s.segmenter.DeclareAudio(config, trackCount)
 }
 
@@ -261,7 +263,7 @@ func (s *session) announceFirstSegment() {
 	for announce != nil && s.savedCount.Load() == 0 && s.readContext.Err() == nil {
 		isSending := s.hasInput()
 		_ = announce(s.readContext, s.channel.ID, s.arrivalRevision, isSending) // The next call replaces a failed one.
-		for dueAt := time.Now().Add(playlist.AnnouncementInterval); time.Now().Before(dueAt) && s.hasInput() == isSending && s.readContext.Err() == nil; {
+		for dueAt := time.Now().Add(timeline.AnnouncementInterval); time.Now().Before(dueAt) && s.hasInput() == isSending && s.readContext.Err() == nil; {
 			monotonic.Sleep(s.readContext, timing.Tick)
 		}
 	}

@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
@@ -108,14 +110,14 @@ func TestNewPublisherTakesOverFromAHalfOpenOne(t *testing.T) {
 		require.Equal(t, []string{state.saved[2].Broadcast}, state.ended)
 		require.NotEqual(t, state.saved[0].Broadcast, state.saved[2].Broadcast)
 		tail := state.saved[1].Info
-		require.Equal(t, tail.StartTicks+mpegts.ConvertToTicks(tail.Duration), state.saved[2].Info.StartTicks, "timestamps continue")
+		require.Equal(t, tail.StartTicks+media.ConvertToTicks(tail.Duration), state.saved[2].Info.StartTicks, "timestamps continue")
 	})
 }
 
 func TestTakeoverOnAnotherServerDisconnects(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
 		server := startServer(t)
-		server.update(func(state *backendState) { state.appendErrors = []error{playlist.ErrBroadcastClosed} })
+		server.update(func(state *backendState) { state.appendErrors = []error{timeline.ErrBroadcastClosed} })
 		dial(t, server).send(newStream(t, 3, 10))
 		require.Empty(t, server.waitForDisconnect(t, "was replaced").saved)
 	})
@@ -140,7 +142,7 @@ func TestSegmentsSurviveAFailoverInOrder(t *testing.T) {
 	client, outage, savedInOutage := dialRTMP(t, server), errors.New("no quorum"), 0
 	server.update(func(state *backendState) {
 		state.authenticationError = outage
-		state.appendErrors = []error{outage, outage, playlist.ErrStaleObject, playlist.ErrRateExceeded, outage}
+		state.appendErrors = []error{outage, outage, timeline.ErrStaleObject, timeline.ErrRateExceeded, outage}
 	})
 	// The outage outlasts several checks of the stream key, and no segment is saved without one.
 	time.AfterFunc(2*time.Second, func() {

@@ -9,6 +9,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -18,7 +22,7 @@ import (
 // The test signal flashes and beeps together, 0.5 s into each second, over a moving picture.
 
 const (
-	second        = mpegts.TicksPerSecond
+	second        = media.TicksPerSecond
 	signalSeconds = 12
 	// maxSyncError is what viewers do not notice (ITU-R BT.1359). It covers one frame of each track.
 	maxSyncError = 45 * second / 1000
@@ -41,7 +45,7 @@ func encodeSignal(t testing.TB, options string) []byte {
 
 // sentFrame is a frame with the time at which a live publisher would send it.
 type sentFrame struct {
-	mpegts.Frame
+	media.Sample
 	isAudio bool
 	time    float64 // Seconds since the first video frame.
 }
@@ -58,7 +62,7 @@ func listSentFrames(t testing.TB, data []byte) (frames []sentFrame) {
 func muxSentFrames(frames []sentFrame) (data []byte) {
 	slices.SortStableFunc(frames, func(a, b sentFrame) int { return cmp.Compare(a.time, b.time) })
 	for index, frame := range frames {
-		stream := mpegts.Stream{Layout: mpegts.NewLayout(int64(index), true), Video: []mpegts.Frame{frame.Frame}}
+		stream := mpegts.Stream{Layout: mpegts.NewLayout(int64(index), true), Video: []media.Sample{frame.Sample}}
 		if frame.isAudio {
 			stream.Video, stream.Audio = nil, stream.Video
 		}
@@ -86,7 +90,7 @@ func findFlashes(t testing.TB, data []byte) (times []int64) {
 	video := mpegtstest.ReadFrames(t, data).Video
 	lumas := mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf crop=iw/2:ih:0:0,scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -f rawvideo -")
 	require.Len(t, lumas, len(video))
-	slices.SortFunc(video, func(a, b mpegts.Frame) int { return cmp.Compare(a.PTS, b.PTS) })
+	slices.SortFunc(video, func(a, b media.Sample) int { return cmp.Compare(a.PTS, b.PTS) })
 	for index, luma := range lumas {
 		if index > 0 && luma > 230 && lumas[index-1] <= 230 {
 			times = append(times, video[index].PTS)
@@ -98,11 +102,11 @@ func findFlashes(t testing.TB, data []byte) (times []int64) {
 // findBeeps decodes the audio and returns the time of each beep. The track must have no gap.
 func findBeeps(t testing.TB, segments [][]byte) (times []int64) {
 	var end, loudTime int64
-	var runs [][]mpegts.Frame // Each has one configuration.
+	var runs [][]media.Sample // Each has one configuration.
 	for _, segment := range segments {
 		audio := mpegtstest.ReadFrames(t, segment).Audio
 		require.NotEmpty(t, audio)
-		if last := len(runs) - 1; last >= 0 && mpegts.GetAudioConfig(runs[last][0].Data) == mpegts.GetAudioConfig(audio[0].Data) {
+		if last := len(runs) - 1; last >= 0 && aac.GetAudioConfig(runs[last][0].Data) == aac.GetAudioConfig(audio[0].Data) {
 			runs[last] = append(runs[last], audio...)
 		} else {
 			runs = append(runs, audio)
@@ -116,9 +120,9 @@ func findBeeps(t testing.TB, segments [][]byte) (times []int64) {
 		samples := mpegtstest.RunFFmpeg(t, data, "-f aac -i - -ac 1 -f s16le -")
 		require.Len(t, samples, len(audio)*1024*2)
 		for index, frame := range audio {
-			require.Equal(t, mpegts.GetAudioConfig(audio[0].Data), mpegts.GetAudioConfig(frame.Data))
-			require.LessOrEqual(t, frame.PTS, cmp.Or(end, frame.PTS)+mpegts.MaxAudioGap)
-			end = frame.PTS + mpegts.GetAudioTicks(frame.Data)
+			require.Equal(t, aac.GetAudioConfig(audio[0].Data), aac.GetAudioConfig(frame.Data))
+			require.LessOrEqual(t, frame.PTS, cmp.Or(end, frame.PTS)+aac.MaxAudioGap)
+			end = frame.PTS + aac.GetAudioTicks(frame.Data)
 			for offset := range int64(1024) {
 				if time := frame.PTS + (end-frame.PTS)*offset/1024; int16(binary.LittleEndian.Uint16(samples[2*(1024*index+int(offset)):])) > 1500 {
 					if time-loudTime > second/4 {
@@ -146,7 +150,7 @@ func requireSync(t testing.TB, segments [][]byte, beepCount int) {
 // requirePresentationOrder checks that the PTS order the frames as those of the intact input do.
 func requirePresentationOrder(t testing.TB, input []byte, segments [][]byte) {
 	video := mpegtstest.ReadFrames(t, slices.Concat(segments...)).Video
-	require.Equal(t, mpegts.RankByPTS(mpegtstest.ReadFrames(t, input).Video), mpegts.RankByPTS(video))
+	require.Equal(t, h264.RankByPTS(mpegtstest.ReadFrames(t, input).Video), h264.RankByPTS(video))
 	for index, frame := range video {
 		require.True(t, frame.PTS >= frame.DTS && (index == 0 || frame.DTS > video[index-1].DTS), "frame %d has PTS %d and DTS %d", index, frame.PTS, frame.DTS)
 	}

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
 
@@ -32,7 +33,7 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 	session.countArrivedPackets = conn.CountArrivedPackets
 	session.probe = &inputProbe{service: s, peekPackets: conn.PeekPackets}
 	// SRT cannot carry a reason after the handshake; the session has recorded it.
-	_ = session.run(func(writer mpegts.FrameWriter) error { return readTransportStream(conn, writer) }, func() {
+	_ = session.run(func(writer media.SampleWriter) error { return readTransportStream(conn, writer) }, func() {
 		// The other causes must disconnect the caller even if the reader is blocked, so that it reconnects or stops.
 		if errors.Is(context.Cause(session.readContext), errReplaced) {
 			conn.ReleasePackets(session.saveContext)

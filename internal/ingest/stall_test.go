@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
@@ -62,7 +65,7 @@ func TestNumberedSegmentThatEndsInAVideoGapLastsAsLongAsItsAudio(t *testing.T) {
 // requireContinuousSegments applies the owner's rule for a discontinuity to the first two saved segments.
 func requireContinuousSegments(t *testing.T, server *testServer) {
 	saved := server.getState().saved
-	require.InDelta(t, saved[1].Info.StartTicks-saved[0].Info.StartTicks, mpegts.ConvertToTicks(saved[0].Info.Duration), second/2, "duration causes a discontinuity")
+	require.InDelta(t, saved[1].Info.StartTicks-saved[0].Info.StartTicks, media.ConvertToTicks(saved[0].Info.Duration), second/2, "duration causes a discontinuity")
 }
 
 // Its first segment ends like that of TestLeadingAudioDoesNotLengthenANumberedSegment.
@@ -77,7 +80,7 @@ func TestShortVideoGapBeforeANumberedSegmentIsNoDiscontinuity(t *testing.T) {
 func TestLeadingAudioDoesNotLengthenANumberedSegment(t *testing.T) {
 	t.Parallel()
 	stream, server := mpegtstest.ReadFrames(t, encodeNoise(t, 30, 6, "-bf 0 -g 93")), startServer(t)
-	audioIndex := slices.IndexFunc(stream.Audio, func(frame mpegts.Frame) bool { return frame.PTS >= stream.Video[93].PTS+second*9/10 })
+	audioIndex := slices.IndexFunc(stream.Audio, func(frame media.Sample) bool { return frame.PTS >= stream.Video[93].PTS+second*9/10 })
 	uploadSegments(t, server,
 		mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, true), Video: stream.Video[:93], Audio: stream.Audio[:audioIndex]}),
 		mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(1, true), Video: stream.Video[93:], Audio: stream.Audio[audioIndex:]}))
@@ -89,12 +92,12 @@ func TestLeadingAudioDoesNotLengthenANumberedSegment(t *testing.T) {
 func requireDurationBeforeGap(t *testing.T, gapStart float64) {
 	stream, err := mpegts.Demux(encodeNoise(t, 30, 5, "-bf 2 -g 999 -force_key_frames 4"+omitVideo(gapStart, 3.99)))
 	require.NoError(t, err)
-	index := 1 + slices.IndexFunc(stream.Video[1:], func(frame mpegts.Frame) bool { return frame.IsKeyframe })
+	index := 1 + slices.IndexFunc(stream.Video[1:], func(frame media.Sample) bool { return frame.IsKeyframe })
 	keyframe := stream.Video[index]
-	stream.Video, stream.Audio = stream.Video[:index], slices.DeleteFunc(stream.Audio, func(frame mpegts.Frame) bool { return frame.PTS >= keyframe.PTS })
+	stream.Video, stream.Audio = stream.Video[:index], slices.DeleteFunc(stream.Audio, func(frame media.Sample) bool { return frame.PTS >= keyframe.PTS })
 	inspection, err := mpegts.InspectUpload(mpegts.Mux(nil, stream), 0)
 	require.NoError(t, err)
-	require.InDelta(t, mpegts.ConvertToDuration(keyframe.DTS-stream.Video[0].DTS).Seconds(), inspection.Info.Duration.Seconds(), 0.01, "segment duration")
+	require.InDelta(t, media.ConvertToDuration(keyframe.DTS-stream.Video[0].DTS).Seconds(), inspection.Info.Duration.Seconds(), 0.01, "segment duration")
 }
 
 func TestVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
@@ -117,7 +120,7 @@ func TestLongVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
 			var segments [][]byte
 			for index, frame := range slices.Backward(stream.Video) {
 				if frame.IsKeyframe {
-					audioIndex := min(index, 1) * slices.IndexFunc(stream.Audio, func(audio mpegts.Frame) bool { return audio.PTS >= frame.PTS })
+					audioIndex := min(index, 1) * slices.IndexFunc(stream.Audio, func(audio media.Sample) bool { return audio.PTS >= frame.PTS })
 					segments = slices.Insert(segments, 0, mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, true), Video: stream.Video[index:], Audio: stream.Audio[audioIndex:]}))
 					stream.Video, stream.Audio = stream.Video[:index], stream.Audio[:audioIndex]
 				}
@@ -135,7 +138,7 @@ func TestLongVideoGapWithBFramesCountsInOneNumberedSegment(t *testing.T) {
 			}
 			for index, source := range saved[:2] {
 				require.InDelta(t, keyframeIntervals[index], saved[index+1].Info.StartTicks-source.Info.StartTicks, second/100, "DTS interval of segment %d", index)
-				require.InDelta(t, expectedDurations[index], mpegts.ConvertToTicks(source.Info.Duration), second/100, "duration of segment %d", index)
+				require.InDelta(t, expectedDurations[index], media.ConvertToTicks(source.Info.Duration), second/100, "duration of segment %d", index)
 			}
 			require.Zero(t, requireSameMedia(t, input, server))
 			requireOrderedRenditions(t, server)
@@ -193,10 +196,10 @@ func TestAudioWithTimestampsInBurstsIsKept(t *testing.T) {
 		input := encodeNoise(t, 10, 12, fmt.Sprintf("-g 20 -b:a 96k -af asetpts=(floor(T/%v)*%[1]v+mod(T\\,%[1]v)/10)/TB", period))
 		expected := mpegtstest.ReadFrames(t, input).Audio
 		actual := mpegtstest.ReadFrames(t, slices.Concat(publishOver(t, "mpegts", input)["mpegts"].getSegments()...)).Audio
-		actual = slices.DeleteFunc(actual, func(frame mpegts.Frame) bool { return len(frame.Data) < 30 }) // Silence.
+		actual = slices.DeleteFunc(actual, func(frame media.Sample) bool { return len(frame.Data) < 30 }) // Silence.
 		require.InDelta(t, len(expected), len(actual), period*24000/1024, "no later burst confirms the last one")
 		for index := 1; index < len(expected)*5/6; index++ {
-			require.InDelta(t, mpegts.GetAudioTicks(actual[index].Data), actual[index].PTS-actual[index-1].PTS, second/20, "frame %d", index)
+			require.InDelta(t, aac.GetAudioTicks(actual[index].Data), actual[index].PTS-actual[index-1].PTS, second/20, "frame %d", index)
 		}
 	}
 }
@@ -253,7 +256,7 @@ func TestAudioFramesInBurstsGetNoSilence(t *testing.T) {
 			frames := listSentFrames(t, input)
 			burstPTS := int64(-second * 2)
 			frames = changeFrames("audio", -1, 10, func(frame *sentFrame) {
-				if frame.PTS+mpegts.GetAudioTicks(frame.Data)-burstPTS > period {
+				if frame.PTS+aac.GetAudioTicks(frame.Data)-burstPTS > period {
 					burstPTS = frame.PTS
 				}
 				shift := (frame.PTS - burstPTS) * (divisor - 1) / divisor

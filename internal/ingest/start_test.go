@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
@@ -54,7 +54,7 @@ func TestOutdatedStreamDoesNotReplaceALiveBroadcast(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
 		server := startServer(t)
 		require.Regexp(t, "^201 ", server.request(t, "PUT", "arena/later/0", streamKey, "", mpegtstest.NewSegment(t, 0, 10)))
-		server.update(func(state *backendState) { state.appendErrors = []error{playlist.ErrStaleObject} })
+		server.update(func(state *backendState) { state.appendErrors = []error{timeline.ErrStaleObject} })
 		dial(t, server).send(newStream(t, 2, 10))
 		require.Len(t, server.waitForDisconnect(t, "too old to replace").saved, 1)
 	})

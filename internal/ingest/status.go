@@ -4,11 +4,12 @@ import (
 	"math"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // Warnings hold no measured value, so that the stored status changes rarely.
@@ -47,7 +48,7 @@ func appendAudioWarnings(warnings []string, segment segmenter.Segment) []string 
 }
 
 // describeInput returns the status that one saved segment implies.
-func (s *Service) describeInput(protocol string, info media.SegmentInfo, size int, keyframeInterval time.Duration, receipt playlist.Receipt) channel.InputStatus {
+func (s *Service) describeInput(protocol string, info media.SegmentInfo, size int, keyframeInterval time.Duration, receipt timeline.Receipt) channel.InputStatus {
 	status := channel.InputStatus{
 		Protocol: protocol, Server: s.options.ServerName, Format: info.Format,
 		Bitrate:                 computeBitrate(size, info.Duration),
@@ -61,7 +62,7 @@ func (s *Service) describeInput(protocol string, info media.SegmentInfo, size in
 	if receipt.IsAhead {
 		status.Warnings = append(status.Warnings, warningTooFast)
 	}
-	if !mpegts.HasPlayableProfile(info.VideoCodec) {
+	if !h264.HasPlayableProfile(info.VideoCodec) {
 		status.Warnings = append(status.Warnings, warningProfile)
 	}
 	return status

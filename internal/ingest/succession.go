@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -92,7 +92,7 @@ func (s *session) yieldChannel() {
 // stream's first segment closes this broadcast, long before the idle timeout would save its last frames.
 func (s *session) watchRemoteSuccessors() {
 	var packetCount uint64
-	for monotonic.Sleep(s.readContext, playlist.AnnouncementInterval) {
+	for monotonic.Sleep(s.readContext, timeline.AnnouncementInterval) {
 		isSilent := s.isSilent.Load()
 		if previousCount := packetCount; s.countArrivedPackets != nil {
 			packetCount = s.countArrivedPackets()

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
@@ -25,18 +27,18 @@ type failingRouter struct {
 	failureCount atomic.Int64
 }
 
-func (r *failingRouter) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+func (r *failingRouter) DescribeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
 	if r.failureCount.Add(-1) >= 0 {
-		return playlist.Description{}, cluster.ErrNoQuorum
+		return timeline.Description{}, cluster.ErrNoQuorum
 	}
 	return r.Router.DescribeChannel(ctx, id)
 }
 
-func requireContinuousTimestamps(t *testing.T, saved []playlist.Source) {
+func requireContinuousTimestamps(t *testing.T, saved []timeline.Source) {
 	t.Helper()
 	for index, source := range saved[1:] {
 		previous := saved[index].Info
-		require.Equal(t, previous.StartTicks+mpegts.ConvertToTicks(previous.Duration), source.Info.StartTicks, "segment %d", index+1)
+		require.Equal(t, previous.StartTicks+media.ConvertToTicks(previous.Duration), source.Info.StartTicks, "segment %d", index+1)
 	}
 }
 
@@ -131,7 +133,7 @@ func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
 // awaitingRouter reports a later stream that sends to another server.
 type awaitingRouter struct{ ingest.Router }
 
-func (r awaitingRouter) DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+func (r awaitingRouter) DescribeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
 	description, err := r.Router.DescribeChannel(ctx, id)
 	description.AwaitedRevision = 1
 	return description, err

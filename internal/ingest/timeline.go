@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -26,16 +28,16 @@ func (s *Service) findPrevious(ctx context.Context, id channel.ID) (previous seg
 	return previous, exists, nil
 }
 
-func getPrevious(description playlist.Description) (previous segmenter.Previous, exists bool) {
+func getPrevious(description timeline.Description) (previous segmenter.Previous, exists bool) {
 	if len(description.Segments) == 0 {
 		return previous, false
 	}
 	return segmenter.Previous{
-		EndTicks: description.EndTicks, Audio: mpegts.FindAudioConfig(description.Format), IsVideoOnly: description.Live && description.Format.AudioCodec == "",
+		EndTicks: description.EndTicks, Audio: aac.FindAudioConfig(description.Format), IsVideoOnly: description.Live && description.Format.AudioCodec == "",
 	}, true
 }
 
-func (s *Service) describeChannel(ctx context.Context, id channel.ID) (playlist.Description, error) {
+func (s *Service) describeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	return s.options.Router.DescribeChannel(ctx, id)
@@ -43,21 +45,21 @@ func (s *Service) describeChannel(ctx context.Context, id channel.ID) (playlist.
 
 // findAudioToContinue returns the audio of the silence that source gets if it has no audio frames. For a
 // retry it is that of the saved segment, so that the repair yields the same bytes after a change of audio.
-func (s *Service) findAudioToContinue(ctx context.Context, id channel.ID, source playlist.Source) (mpegts.AudioConfig, error) {
+func (s *Service) findAudioToContinue(ctx context.Context, id channel.ID, source timeline.Source) (aac.AudioConfig, error) {
 	description, err := s.describeChannel(ctx, id)
 	if err != nil || len(description.Segments) == 0 {
-		return mpegts.AudioConfig{}, err
+		return aac.AudioConfig{}, err
 	}
 	if format, found := description.EarlierFormats[source.Index]; found && description.Broadcast == source.Broadcast {
-		return mpegts.FindAudioConfig(format), nil
+		return aac.FindAudioConfig(format), nil
 	}
-	return mpegts.FindAudioConfig(description.Format), nil
+	return aac.FindAudioConfig(description.Format), nil
 }
 
 // findListedGap returns gap if the previous segment lasts until its end, and otherwise zero. For a retry it
 // follows the saved segment, so that the repair yields the same bytes.
 func (s *Service) findListedGap(ctx context.Context, id channel.ID, u *upload, gap mpegts.LeadingGap) (mpegts.LeadingGap, error) {
-	const maxErrorTicks = mpegts.TicksPerSecond / 2
+	const maxErrorTicks = media.TicksPerSecond / 2
 	if gap.FrameCount == 0 || u.exactDuration > 0 || u.source.Index == 0 {
 		return mpegts.LeadingGap{}, nil
 	}
@@ -67,7 +69,7 @@ func (s *Service) findListedGap(ctx context.Context, id channel.ID, u *upload, g
 		_, isKnown = description.StartTicks[u.source.Index-1]
 		startTicks = description.EndTicks
 	}
-	errorTicks := mpegts.UnwrapTimestamp(startTicks-gap.EndTicks, 0)
+	errorTicks := media.UnwrapTimestamp(startTicks-gap.EndTicks, 0)
 	if !isKnown || description.Broadcast != u.source.Broadcast || max(errorTicks, -errorTicks) > maxErrorTicks {
 		return mpegts.LeadingGap{}, err
 	}
@@ -93,7 +95,7 @@ func (s *session) findPrevious() (previous segmenter.Previous, exists bool) {
 const maxShiftCount = 3
 
 // continueTimeline moves the session behind what a predecessor on another server has saved since findPrevious.
-func (s *session) continueTimeline(ctx context.Context, first *playlist.Source, data []byte) error {
+func (s *session) continueTimeline(ctx context.Context, first *timeline.Source, data []byte) error {
 	previous, exists, err := s.service.findPrevious(ctx, s.channel.ID)
 	if exists {
 		ticks := previous.EndTicks - first.Info.StartTicks
@@ -104,10 +106,10 @@ func (s *session) continueTimeline(ctx context.Context, first *playlist.Source, 
 }
 
 // shiftSource changes data in place, after which it has to be stored.
-func shiftSource(source *playlist.Source, data []byte, ticks int64) {
+func shiftSource(source *timeline.Source, data []byte, ticks int64) {
 	if ticks != 0 {
 		mpegts.ShiftTimestamps(data, ticks)
-		source.Info.StartTicks, source.Object = (source.Info.StartTicks+ticks)&mpegts.TimestampMask, object.Ref{}
+		source.Info.StartTicks, source.Object = (source.Info.StartTicks+ticks)&media.TimestampMask, object.Ref{}
 	}
 }
 

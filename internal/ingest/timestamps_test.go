@@ -241,7 +241,7 @@ func TestAudioTrackExistsBeforeAndAfterTheInputHasOne(t *testing.T) {
 	var leading mpegts.Stream // Its PMT declares no audio.
 	leading.Layout = mpegts.NewLayout(0, false)
 	frames = changeFrames("video", -1, 5.99, func(frame *sentFrame) {
-		leading.Video, frame.Data = append(leading.Video, frame.Frame), nil
+		leading.Video, frame.Data = append(leading.Video, frame.Sample), nil
 	})(dropAudio(-1, 6.1)(frames))
 	gainsAudio := slices.Concat(mpegts.Mux(nil, leading), muxSentFrames(frames))
 	for _, protocol := range []string{"mpegts", "rtmp", "srt", "http"} {

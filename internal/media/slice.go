@@ -8,22 +8,22 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-// PartCount is the number of nearly equal time intervals of a segment, of which slices consist.
-const PartCount = 8
+// SliceUnitCount is the number of nearly equal time intervals of a segment, of which slices consist.
+const SliceUnitCount = 8
 
 // Slice is the parts Start to End-1 of a segment. The zero value is the whole segment.
 type Slice struct{ Start, End int }
 
 // Normalize returns the slice with explicit bounds.
-func (s Slice) Normalize() Slice { return Slice{Start: s.Start, End: cmp.Or(s.End, PartCount)} }
+func (s Slice) Normalize() Slice { return Slice{Start: s.Start, End: cmp.Or(s.End, SliceUnitCount)} }
 
 // IsWhole reports whether the slice is the whole segment.
-func (s Slice) IsWhole() bool { return s.Normalize() == Slice{End: PartCount} }
+func (s Slice) IsWhole() bool { return s.Normalize() == Slice{End: SliceUnitCount} }
 
 // Validate checks the ranges of Start and End.
 func (s Slice) Validate() error {
-	if s != (Slice{}) && (s.Start < 0 || s.Start >= s.End || s.End > PartCount) {
-		return fmt.Errorf("slice has start %d and end %d, expected 0 <= start < end <= %d", s.Start, s.End, PartCount)
+	if s != (Slice{}) && (s.Start < 0 || s.Start >= s.End || s.End > SliceUnitCount) {
+		return fmt.Errorf("slice has start %d and end %d, expected 0 <= start < end <= %d", s.Start, s.End, SliceUnitCount)
 	}
 	return nil
 }
@@ -61,11 +61,11 @@ func (s *SegmentInfo) FindFrames(slice Slice) FrameRange {
 // findBoundary returns the first frame of a part: that of an even division, or the nearest keyframe
 // that is less than half a part away.
 func (s *SegmentInfo) findBoundary(part int) int {
-	even := s.FrameCount * part / PartCount
-	if part == 0 || part == PartCount {
+	even := s.FrameCount * part / SliceUnitCount
+	if part == 0 || part == SliceUnitCount {
 		return even
 	}
-	boundary, minDistance := even, s.FrameCount/PartCount/2
+	boundary, minDistance := even, s.FrameCount/SliceUnitCount/2
 	for _, entry := range s.Keyframes {
 		keyframe := int(entry)
 		if distance := max(keyframe-even, even-keyframe); keyframe > 0 && distance < minDistance {
@@ -75,12 +75,12 @@ func (s *SegmentInfo) findBoundary(part int) int {
 	return boundary
 }
 
-// IsBoundaryUsable reports whether a slice should start or end before a part, 0 to PartCount. Each
+// IsBoundaryUsable reports whether a slice should start or end before a part, 0 to SliceUnitCount. Each
 // slice starts with a keyframe in the rendition, so a short segment has fewer usable boundaries:
-// they are at least a 1/PartCount of TargetDuration apart, less a tolerance of a quarter.
+// they are at least a 1/SliceUnitCount of TargetDuration apart, less a tolerance of a quarter.
 func (s *SegmentInfo) IsBoundaryUsable(part int) bool {
 	stride := 1
-	for stride < PartCount && (s.Duration*time.Duration(stride) < TargetDuration*3/4 || s.FrameCount*stride < 2*PartCount) {
+	for stride < SliceUnitCount && (s.Duration*time.Duration(stride) < TargetDuration*3/4 || s.FrameCount*stride < 2*SliceUnitCount) {
 		stride *= 2
 	}
 	return part%stride == 0
@@ -113,13 +113,13 @@ func (s *SegmentInfo) ComputeDecodeShare(slice Slice) float64 {
 // Keyframes holds the ascending frame indexes of a segment's keyframes after frame 0, followed by
 // zeros. It is an array so that SegmentInfo stays comparable. An omitted keyframe is harmless: a
 // slice that starts after it only costs less than estimated.
-type Keyframes [PartCount - 1]uint16
+type Keyframes [SliceUnitCount - 1]uint16
 
 // SelectKeyframes returns the first keyframe in each part of a segment but the first.
 func SelectKeyframes(frameCount int, isKeyframe func(frameIndex int) bool) (keyframes Keyframes) {
 	count, previousInterval := 0, 0
 	for index := range frameCount {
-		if interval := index * PartCount / frameCount; interval > previousInterval && isKeyframe(index) {
+		if interval := index * SliceUnitCount / frameCount; interval > previousInterval && isKeyframe(index) {
 			keyframes[count] = uint16(index)
 			count, previousInterval = count+1, interval
 		}

@@ -17,7 +17,7 @@ func TestPartsCoverEveryOutputFrameOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		info := describeSegment(rapid.IntRange(1, 1200).Draw(t, "frameCount"), rapid.IntRange(1, 300).Draw(t, "keyframeInterval"))
 		output, end := Output{FrameDivisor: rapid.IntRange(1, 8).Draw(t, "divisor")}, 0
-		for part := range PartCount {
+		for part := range SliceUnitCount {
 			frames := output.SelectFrames(info.FindFrames(Slice{Start: part, End: part + 1}))
 			require.Equal(t, end, frames.Start)
 			require.GreaterOrEqual(t, frames.Count(), 0)
@@ -44,7 +44,7 @@ func TestSliceDecodesFromPreviousKeyframe(t *testing.T) {
 func TestShortSegmentsHaveFewerBoundaries(t *testing.T) {
 	for frameCount, expected := range map[int][]int{240: {0, 1, 2, 3, 4, 5, 6, 7, 8}, 120: {0, 2, 4, 6, 8}, 60: {0, 4, 8}, 20: {0, 8}} {
 		var boundaries []int
-		for part := range PartCount + 1 {
+		for part := range SliceUnitCount + 1 {
 			if describeSegment(frameCount, 120).IsBoundaryUsable(part) {
 				boundaries = append(boundaries, part)
 			}

@@ -8,14 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/cluster/routing"
-	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
@@ -25,6 +23,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/shard/routing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -136,7 +136,7 @@ func (s *server) buildScheduling() (err error) {
 func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{
 		ShardCount: s.config.ShardCount, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
-		Settings: playlist.Settings{
+		Settings: timeline.Settings{
 			Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow, ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
 		},
 		Store: s.metadata, Membership: s.membership, Registry: s.registry, Dispatcher: s.dispatcher, Admission: s.admission,

@@ -19,8 +19,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/cluster/routing"
-	"github.com/pocket-arena/sparecast/internal/cluster/shard"
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
@@ -33,6 +31,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/shard/routing"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 

@@ -6,16 +6,16 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
-	"github.com/pocket-arena/sparecast/internal/cluster/shard"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
+	"github.com/pocket-arena/sparecast/internal/shard"
 )
 
 // serverReport is what one server contributes to the cluster's status.
@@ -100,9 +100,9 @@ func (s *server) convertOutcomes(outcomes []shard.Outcomes) []admin.RenditionSta
 			counts = outcomes[index]
 		}
 		renditions[index] = admin.RenditionStatus{
-			Name: s.config.Ladder[index].Name, Published: int64(counts[playlist.NoGap]), Shed: int64(counts[playlist.GapShed]),
-			Missed: int64(counts[playlist.GapDeadline]), InputErrors: int64(counts[playlist.GapInput]),
-			NotApplicable: int64(counts[playlist.GapNotApplicable]),
+			Name: s.config.Ladder[index].Name, Published: int64(counts[timeline.NoGap]), Shed: int64(counts[timeline.GapShed]),
+			Missed: int64(counts[timeline.GapDeadline]), InputErrors: int64(counts[timeline.GapInput]),
+			NotApplicable: int64(counts[timeline.GapNotApplicable]),
 		}
 	}
 	return renditions

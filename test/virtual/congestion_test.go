@@ -14,8 +14,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/push"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
-	"github.com/pocket-arena/sparecast/internal/tools/publisher"
 )
 
 func TestMembersWithSlowDisksElectALeader(t *testing.T) {
@@ -33,13 +33,13 @@ func TestMembersWithSlowDisksElectALeader(t *testing.T) {
 	})
 }
 
-var opaqueSegment = publisher.Segment{Data: []byte("segment"), OpaqueSource: "1080p60", Duration: 2 * time.Second}
+var opaqueSegment = push.Segment{Data: []byte("segment"), OpaqueSource: "1080p60", Duration: 2 * time.Second}
 
 // startPublisher returns a publisher of broadcast "a" that has saved one segment on the given server.
-func startPublisher(t *testing.T, c *Cluster, name string, serverIndex int) (p *publisher.Publisher, streamKey string) {
+func startPublisher(t *testing.T, c *Cluster, name string, serverIndex int) (p *push.Publisher, streamKey string) {
 	created, err := c.Admin.PutChannel(t.Context(), name, registry.ChannelUpdate{})
 	require.NoError(t, err)
-	p, err = publisher.New(publisher.Options{
+	p, err = push.New(push.Options{
 		Servers: c.ListURLs(), FirstServerIndex: serverIndex, Channel: name, Broadcast: "a", StreamKey: created.StreamKey, HTTPClient: c.HTTPClient,
 	})
 	require.NoError(t, err)
@@ -50,7 +50,7 @@ func startPublisher(t *testing.T, c *Cluster, name string, serverIndex int) (p *
 
 // startCongestion congests the second and third server, with writes so even that every sample shows it.
 func startCongestion(t *testing.T, c *Cluster) {
-	publishers := make([]*publisher.Publisher, 80)
+	publishers := make([]*push.Publisher, 80)
 	for index := range publishers {
 		publishers[index], _ = startPublisher(t, c, "load-"+strconv.Itoa(index), 1+index%2)
 	}

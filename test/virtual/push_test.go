@@ -11,12 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/publisher"
+	"github.com/pocket-arena/sparecast/internal/push"
 )
 
 // runPush publishes a single GOP of 30 frames per second to the channel news, as `sparecast push` does.
@@ -25,7 +27,7 @@ func runPush(ctx context.Context, c *Cluster, client *http.Client, streamKey str
 	for index := range frameCount {
 		input.Video = append(input.Video, mpegtstest.NewVideoFrame(index*3000, index*3000, index == 0, 100))
 	}
-	broadcast, err := publisher.New(publisher.Options{Servers: []string{c.Servers[0].URL}, Channel: "news", StreamKey: streamKey, HTTPClient: client})
+	broadcast, err := push.New(push.Options{Servers: []string{c.Servers[0].URL}, Channel: "news", StreamKey: streamKey, HTTPClient: client})
 	if err != nil {
 		return err
 	}
@@ -195,7 +197,7 @@ func TestTimestampsContinueInATakeoverByPush(t *testing.T) {
 		startTicks := fetchStartTicks(t, c)
 		require.Len(t, startTicks, 4)
 		for index, ticks := range startTicks {
-			require.Equal(t, startTicks[0]+int64(index)*4*mpegts.TicksPerSecond, ticks)
+			require.Equal(t, startTicks[0]+int64(index)*4*media.TicksPerSecond, ticks)
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -311,7 +313,7 @@ func TestSilentStreamOutlastsASuccessorThatEndsWithoutASegment(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(600 * time.Millisecond)
 		other := startStream(c, c.Servers[1], "news", streamKey, 0)
-		var frames []mpegts.Frame
+		var frames []media.Sample
 		for index := range int64(5) {
 			frames = append(frames, mpegtstest.NewVideoFrame(index*3000, index*3000, false, 2000))
 		}

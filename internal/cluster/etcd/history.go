@@ -3,7 +3,7 @@ package etcd
 // A recovery from a log that lacks commits sets the revision back, and its successors repeat revisions.
 // What a running process has derived from the lost commits is then wrong, and its watches would skip the
 // new ones. Every recovery therefore appends a record to the log, and every call is conditional on the
-// newest record that its process knows. See journal/bug-revisions-after-recovery.md.
+// newest record that its process knows. See journal/bugs/revisions-after-recovery.md.
 
 import (
 	"cmp"

@@ -10,7 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-// See journal/bug-old-disk-defeats-proof.md.
+// See journal/bugs/old-disk-defeats-proof.md.
 func TestOldDiskBetweenTwoSeparatedVotersLosesNoCommit(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "the recovery has dropped a confirmed commit", func(t *testing.T) {

@@ -3,15 +3,16 @@ package origin
 import (
 	"net/http"
 
-	"github.com/pocket-arena/sparecast/internal/cluster/shard"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
+	"github.com/pocket-arena/sparecast/internal/shard"
 )
 
 // Chromium's native HLS player queues a live playlist's last three entries, and downloads all of them
 // to fill its buffer. Each of these is a fatal error for it (see journal/players.md):
 //
-//   - Playback starts with the queue empty, and a reload has no new entry. So it begins with playlist.ViewStart.
-//   - It switches to a variant that lacks an entry which it has queued. So it continues with playlist.ViewAligned.
+//   - Playback starts with the queue empty, and a reload has no new entry. So it begins with timeline.ViewStart.
+//   - It switches to a variant that lacks an entry which it has queued. So it continues with timeline.ViewAligned.
 
 // chromiumAcceptEncoding is sent by that player's playlist loader; a script cannot set the header.
 // A cache that replaces it gets the ordinary playlists.
@@ -24,8 +25,8 @@ var (
 	revalidationRule = []string{"private, no-cache"}
 )
 
-func isForChromium(r *http.Request, view playlist.View) bool {
-	return view == playlist.ViewFilled && r.Header.Get("Accept-Encoding") == chromiumAcceptEncoding
+func isForChromium(r *http.Request, view timeline.View) bool {
+	return view == timeline.ViewFilled && r.Header.Get("Accept-Encoding") == chromiumAcceptEncoding
 }
 
 // serveChromiumMedia serves a filled playlist that the player was given directly. Every request but
@@ -34,11 +35,11 @@ func isForChromium(r *http.Request, view playlist.View) bool {
 func (o *Origin) serveChromiumMedia(w http.ResponseWriter, r *http.Request, query shard.Query) error {
 	if r.Header.Get("If-None-Match") != "" {
 		w.Header()["Cache-Control"], w.Header()["Vary"] = revalidationRule, playlistVary
-		w.Header().Set("Location", playlist.ViewAligned.GetFileName())
+		w.Header().Set("Location", hls.GetFileName(timeline.ViewAligned))
 		w.WriteHeader(http.StatusTemporaryRedirect)
 		return nil
 	}
-	query.View = playlist.ViewStart
+	query.View = timeline.ViewStart
 	text, err := o.readPlaylist(r, query, -1)
 	if err == nil {
 		setPlaylistTag(w, text)

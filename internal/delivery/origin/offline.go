@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/cluster/shard"
+	"github.com/pocket-arena/sparecast/internal/shard"
 )
 
 // offlineChannels remembers the channels whose owner last answered that they are offline. It is a

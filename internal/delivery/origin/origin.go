@@ -13,13 +13,13 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/cluster/shard"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -90,8 +90,8 @@ type Origin struct {
 
 // New returns an origin.
 func New(options Options) (*Origin, error) {
-	if options.Ladder.FindIndex(playlist.SegmentDirectory) >= 0 {
-		return nil, fmt.Errorf("ladder name %q is reserved for segment URIs", playlist.SegmentDirectory)
+	if options.Ladder.FindIndex(hls.SegmentDirectory) >= 0 {
+		return nil, fmt.Errorf("ladder name %q is reserved for segment URIs", hls.SegmentDirectory)
 	}
 	if min(options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes) < 1 {
 		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d and MaxSegmentBytes %d must be positive", options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes)
@@ -116,7 +116,7 @@ func (o *Origin) RegisterRoutes(router httpapi.Router) {
 	router.HandleFunc("GET /hls/{channel}/master.m3u8", o.forChannel(o.serveMultivariant(o.options.MasterListsGaps)))
 	router.HandleFunc("GET /hls/{channel}/master-gaps.m3u8", o.forChannel(o.serveMultivariant(true)))
 	router.HandleFunc("GET /hls/{channel}/{rendition}/{playlist}", o.forChannel(o.serveMedia))
-	router.HandleFunc("GET /hls/{channel}/"+playlist.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))
+	router.HandleFunc("GET /hls/{channel}/"+hls.SegmentDirectory+"/{segment}", o.forChannel(o.serveSegment))
 	o.LimitRoutes(router).HandleFunc("OPTIONS /hls/", servePreflight)
 }
 

@@ -7,9 +7,10 @@ import (
 	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/cluster/shard"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -20,14 +21,14 @@ var (
 )
 
 func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
-	view := playlist.ViewFilled
+	view := timeline.ViewFilled
 	if listsGaps {
-		view = playlist.ViewGaps
+		view = timeline.ViewGaps
 	}
 	return func(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-		query := shard.Query{Channel: target.ID, Rendition: playlist.MultivariantIndex, View: view}
+		query := shard.Query{Channel: target.ID, Rendition: timeline.MultivariantIndex, View: view}
 		if isForChromium(r, view) {
-			query.View = playlist.ViewAligned
+			query.View = timeline.ViewAligned
 		}
 		return o.servePlaylist(w, r, query, -1)
 	}
@@ -57,7 +58,7 @@ func (o *Origin) servePlaylist(w http.ResponseWriter, r *http.Request, query sha
 		// The nginx edge only waits here, and then updates its cache once for each ETag.
 		setPlaylistTag(w, text)
 		w.WriteHeader(http.StatusNotModified)
-	case query.View > playlist.ViewFilled:
+	case query.View > timeline.ViewFilled:
 		o.writePlaylist(w, text, privateRule)
 	default:
 		o.writePlaylist(w, text, shortLivedRule)
@@ -72,14 +73,14 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 	}
 	defer func() { o.offline.recordAnswer(query.Channel, err) }()
 	if o.options.Format.GetVersion() < 2 {
-		query.View = min(query.View, playlist.ViewFilled) // The owner may know no other view.
+		query.View = min(query.View, timeline.ViewFilled) // The owner may know no other view.
 	}
 	if minSequence < 0 {
 		if text, err := o.options.Playlists.ReadPlaylist(r.Context(), query); err != nil || len(text) > 0 {
 			return text, err
 		}
 		// The multivariant playlist is ready first. A single wait could exceed the limit of a blocking reload.
-		first := shard.Query{Channel: query.Channel, Rendition: playlist.MultivariantIndex}
+		first := shard.Query{Channel: query.Channel, Rendition: timeline.MultivariantIndex}
 		if _, err := o.options.Playlists.WaitForPlaylist(r.Context(), first, 0); err != nil {
 			return nil, err
 		}
@@ -93,15 +94,15 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 }
 
 func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error) {
-	query := shard.Query{Channel: id, Rendition: playlist.SourceIndex}
+	query := shard.Query{Channel: id, Rendition: timeline.SourceIndex}
 	if name := r.PathValue("rendition"); name != media.SourceName {
 		if query.Rendition = o.options.Ladder.FindIndex(name); query.Rendition < 0 {
 			return query, fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
 		}
 	}
 	name := r.PathValue("playlist")
-	for query.View = range playlist.ViewCount {
-		if name == query.View.GetFileName() {
+	for query.View = range timeline.ViewCount {
+		if name == hls.GetFileName(query.View) {
 			return query, nil
 		}
 	}

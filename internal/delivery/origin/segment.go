@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
@@ -90,9 +91,9 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 // parseSegmentName returns the references of a segment's preroll, if it has any, and then its own.
 func parseSegmentName(name string, id channel.ID) (refs []object.Ref, isValid bool) {
 	tokens, hasSuffix := strings.CutSuffix(name, ".ts")
-	for token := range strings.SplitSeq(tokens, playlist.PrerollSeparator) {
+	for token := range strings.SplitSeq(tokens, hls.PrerollSeparator) {
 		ref, err := object.ParseToken(token)
-		if err != nil || ref.Channel != id || ref.Size < 0 || ref.Size > media.MaxSegmentSize || len(refs) > playlist.MaxListedPreroll {
+		if err != nil || ref.Channel != id || ref.Size < 0 || ref.Size > media.MaxSegmentSize || len(refs) > timeline.MaxListedPreroll {
 			return nil, false
 		}
 		refs = append(refs, ref)

@@ -129,8 +129,8 @@ func ValidateParts(description Description, parts [][]byte, readSlice func(part 
 		}
 		end = description.Slice.End
 	}
-	if end != media.PartCount {
-		return fmt.Errorf("last slice has end %d, expected %d", end, media.PartCount)
+	if end != media.SliceUnitCount {
+		return fmt.Errorf("last slice has end %d, expected %d", end, media.SliceUnitCount)
 	}
 	return nil
 }

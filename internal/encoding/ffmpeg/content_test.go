@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -21,7 +23,7 @@ func insertCaptions(t *testing.T, segment []byte, listPairCounts func(rank int) 
 	t.Helper()
 	stream, err := mpegts.Demux(segment)
 	require.NoError(t, err)
-	ranks := mpegts.RankByPTS(stream.Video)
+	ranks := h264.RankByPTS(stream.Video)
 	for rank := range ranks {
 		var units []byte
 		for _, pairCount := range listPairCounts(rank) {

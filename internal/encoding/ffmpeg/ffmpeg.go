@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -79,7 +81,7 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	}
 	frames := request.Info.FindFrames(request.Slice)
 	videos, err := e.encodeVideos(ctx, request, source, frames)
-	if err != nil && ctx.Err() == nil && !errors.Is(err, errInterrupted) && new(mpegts.PictureParser).Parse(source.frames[0].Data).StartsRefresh() {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errInterrupted) && new(h264.PictureParser).Parse(source.frames[0].Data).StartsRefresh() {
 		// After lost frames, the decoder may never count the refresh as complete. FFmpeg then fails because it gets no picture.
 		lenient := *e
 		lenient.options.InputArguments = slices.Concat(strings.Fields(showAllArguments), e.options.InputArguments)
@@ -103,8 +105,8 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 }
 
 // encodeVideos returns each output's frames, with FFmpeg's timestamps.
-func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, source *track, frames media.FrameRange) ([][]mpegts.Frame, error) {
-	videos := make([][]mpegts.Frame, len(request.Outputs))
+func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, source *track, frames media.FrameRange) ([][]media.Sample, error) {
+	videos := make([][]media.Sample, len(request.Outputs))
 	if frames.Count() == 0 {
 		return videos, nil
 	}

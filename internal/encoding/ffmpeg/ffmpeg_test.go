@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
@@ -67,7 +69,7 @@ func (e *Encoder) encodeOutput(ctx context.Context, request encoder.Request) ([]
 func encodeInSlices(t *testing.T, request encoder.Request, boundaries ...int) (results [][]byte) {
 	t.Helper()
 	parts, source := make([][][]byte, len(request.Outputs)), request.Source
-	for index, end := range append(boundaries, media.PartCount) {
+	for index, end := range append(boundaries, media.SliceUnitCount) {
 		request.Slice, request.Threads = media.Slice{Start: request.Slice.End, End: end}, 1+index%2
 		request.Source = SelectInput(request.Info, source, request.Slice)
 		outputs, err := []*Encoder{newEncoder(t), newOtherEncoder(t)}[index%2].Encode(t.Context(), request)
@@ -90,13 +92,13 @@ func cutStream(t testing.TB, data []byte, frameCount int) (segments [][]byte) {
 	stream, err := mpegts.Demux(data)
 	require.NoError(t, err)
 	var parameterSets []byte
-	for unitType, unit := range mpegts.IterateHeaders(stream.Video[0].Data) {
+	for unitType, unit := range h264.IterateHeaders(stream.Video[0].Data) {
 		if unitType == 7 || unitType == 8 {
 			parameterSets = slices.Concat(parameterSets, []byte{0, 0, 0, 1}, unit)
 		}
 	}
 	for video, audio := stream.Video, stream.Audio; len(video) > 0; {
-		ranks, count := mpegts.RankByPTS(video), min(frameCount, len(video))
+		ranks, count := h264.RankByPTS(video), min(frameCount, len(video))
 		for slices.Max(ranks[:count]) >= count {
 			count++
 		}
@@ -204,7 +206,7 @@ func requireSameTransport(t *testing.T, description encoder.Description, sourceD
 		timestamps = append(timestamps, frame.PTS)
 	}
 	slices.Sort(timestamps)
-	ranks, divisor := mpegts.RankByPTS(rendition.Video), description.Output.FrameDivisor
+	ranks, divisor := h264.RankByPTS(rendition.Video), description.Output.FrameDivisor
 	for index, rank := range ranks {
 		frame, sourceDTS := rendition.Video[index], source.Video[index*divisor].DTS
 		require.LessOrEqual(t, frame.DTS, frame.PTS)
@@ -235,7 +237,7 @@ func TestBFramesFollowTheLeadOfTheSourceDTS(t *testing.T) {
 		rendition, err := mpegts.Demux(result)
 		require.NoError(t, err)
 		depth := 0
-		for index, rank := range mpegts.RankByPTS(rendition.Video) {
+		for index, rank := range h264.RankByPTS(rendition.Video) {
 			depth = max(depth, index-rank)
 		}
 		require.Equal(t, expectedDepth, depth)
@@ -323,10 +325,10 @@ func TestValidateRefusesOtherResults(t *testing.T) {
 	}
 }
 
-func damageFrames(frames []mpegts.Frame) {
+func damageFrames(frames []media.Sample) {
 	for _, frame := range frames {
-		for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
-			if mpegts.IsSlice(unitType) {
+		for unitType, unit := range h264.IterateHeaders(frame.Data) {
+			if h264.IsSlice(unitType) {
 				copy(unit[1:], bytes.Repeat([]byte{0x01}, len(unit)))
 			}
 		}

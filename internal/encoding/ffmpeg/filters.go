@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // minCascadeRatio is how much wider an output must be than one that is scaled from it. With a smaller
@@ -25,7 +24,7 @@ const (
 // The added tick keeps the last frame even if the stream declares no frame duration.
 func (t *timeline) buildSelectionFilters() string {
 	return fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d)+lt(pts,prev_selected_pts))',setpts=PTS-%[1]d+1,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass,tpad=stop=%[4]d:stop_mode=clone,trim=end_frame=%[4]d",
-		t.startTicks, mpegts.TicksPerSecond, t.stepTicks, t.frames.Count())
+		t.startTicks, media.TicksPerSecond, t.stepTicks, t.frames.Count())
 }
 
 // filterNode is a stream of pictures in the graph.

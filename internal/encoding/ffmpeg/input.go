@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -88,7 +88,7 @@ func findFrameOffsets(data []byte, firstFrame int, keyframes media.Keyframes) (o
 
 func startsWithParameterSets(packet []byte) bool {
 	for unitType := range iterateUnits(packet) {
-		if unitType == h264.NALUTypePPS {
+		if unitType == h264syntax.NALUTypePPS {
 			return true
 		}
 	}

@@ -20,7 +20,7 @@ func TestSlicesNeedOnlyTheirGOPs(t *testing.T) {
 		media.Output{Width: 32, Height: 18, FrameDivisor: 40, Bitrate: 200_000}, media.Output{Width: 64, Height: 36, FrameDivisor: 2, Bitrate: 200_000})
 
 	var inputs [][]byte
-	for part := 0; part < media.PartCount; part += 2 {
+	for part := 0; part < media.SliceUnitCount; part += 2 {
 		inputs = append(inputs, SelectInput(request.Info, source, media.Slice{Start: part, End: part + 2}))
 		require.Equal(t, inputs[part/2], SelectInput(request.Info, source, media.Slice{Start: part + 1, End: part + 2}))
 	}

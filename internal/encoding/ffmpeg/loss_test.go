@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -43,13 +45,13 @@ func TestIntactFramesAroundALossAreDecoded(t *testing.T) {
 	stream, err := mpegts.Demux(runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=96x64:r=30,scroll=h=0.05 -t 3 -c:v libx264 -threads 1 -preset veryfast "+
 		"-sc_threshold 0 -g 60 -bf 3 -b_strategy 0 -x264-params open-gop=1:slices=3 -f mpegts -"))
 	require.NoError(t, err)
-	require.False(t, mpegts.UnwrapOrderCounts(stream.Video, 30), "a stream without a loss is unchanged")
-	encodeThumbnails := func(video []mpegts.Frame) map[int64][]byte {
+	require.False(t, h264.UnwrapOrderCounts(stream.Video, 30), "a stream without a loss is unchanged")
+	encodeThumbnails := func(video []media.Sample) map[int64][]byte {
 		segment := mpegts.Mux(nil, mpegts.Stream{Layout: stream.Layout, Video: video})
 		results, err := newEncoder(t).Encode(t.Context(), buildRequest(t, [][]byte{segment}, 0, media.Output{Width: 96, Height: 64, FrameDivisor: 1, Bitrate: 400_000}))
 		require.NoError(t, err)
 		data, thumbnails := runFFmpeg(t, results[0], "-f mpegts -i - -vf scale=32:20:flags=area,setpts=N/TB -fps_mode passthrough -f rawvideo -"), map[int64][]byte{}
-		for index, rank := range mpegts.RankByPTS(video) {
+		for index, rank := range h264.RankByPTS(video) {
 			thumbnails[video[index].PTS] = data[rank*thumbnailSize:][:thumbnailSize]
 		}
 		return thumbnails

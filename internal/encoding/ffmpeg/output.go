@@ -12,7 +12,7 @@ import (
 type outputCollector struct {
 	demuxer       *mpegts.Demuxer
 	size          int
-	frames, audio []mpegts.Frame
+	frames, audio []media.Sample
 	expectedCount int
 	// reportProgress receives the share of the expected frames that have arrived. It may be nil.
 	reportProgress func(fraction float64)
@@ -31,8 +31,8 @@ func (c *outputCollector) Write(data []byte) (int, error) {
 	return c.demuxer.Write(data)
 }
 
-// WriteVideo implements mpegts.FrameWriter.
-func (c *outputCollector) WriteVideo(frame mpegts.Frame) error {
+// WriteVideo implements media.SampleWriter.
+func (c *outputCollector) WriteVideo(frame media.Sample) error {
 	frame.Data = bytes.Clone(frame.Data)
 	if c.frames = append(c.frames, frame); c.reportProgress != nil {
 		c.reportProgress(min(1, float64(len(c.frames))/float64(c.expectedCount)))
@@ -40,15 +40,15 @@ func (c *outputCollector) WriteVideo(frame mpegts.Frame) error {
 	return nil
 }
 
-// WriteAudio implements mpegts.FrameWriter.
-func (c *outputCollector) WriteAudio(frame mpegts.Frame) error {
+// WriteAudio implements media.SampleWriter.
+func (c *outputCollector) WriteAudio(frame media.Sample) error {
 	frame.Data = bytes.Clone(frame.Data)
 	c.audio = append(c.audio, frame)
 	return nil
 }
 
 // finishOutput returns the encoded frames once the process has exited.
-func (c *outputCollector) finishOutput() ([]mpegts.Frame, error) {
+func (c *outputCollector) finishOutput() ([]media.Sample, error) {
 	if err := c.demuxer.Flush(); err != nil {
 		return nil, fmt.Errorf("output: %w", err)
 	}

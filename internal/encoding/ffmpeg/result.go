@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -90,9 +92,9 @@ func appendPart(joined *mpegts.Stream, part []byte) error {
 		return err
 	}
 	reference := joined.Video[0].DTS
-	for _, frames := range [][]mpegts.Frame{collector.frames, collector.audio} {
+	for _, frames := range [][]media.Sample{collector.frames, collector.audio} {
 		for index, frame := range frames {
-			frames[index].PTS, frames[index].DTS = mpegts.UnwrapTimestamp(frame.PTS, reference), mpegts.UnwrapTimestamp(frame.DTS, reference)
+			frames[index].PTS, frames[index].DTS = media.UnwrapTimestamp(frame.PTS, reference), media.UnwrapTimestamp(frame.DTS, reference)
 		}
 	}
 	joined.Video, joined.Audio = append(joined.Video, collector.frames...), append(joined.Audio, collector.audio...)
@@ -117,11 +119,11 @@ func Validate(description encoder.Description, result []byte) error {
 		return fmt.Errorf("result: %w", err)
 	}
 	info, expectedCount := inspection.Info, frames.Count()
-	isFirst, startOffset := frames.Start == 0, (info.StartTicks-source.StartTicks)&mpegts.TimestampMask
+	isFirst, startOffset := frames.Start == 0, (info.StartTicks-source.StartTicks)&media.TimestampMask
 	switch expectedCodec := output.FormatVideoCodec(source.FrameRate); {
 	case info.Width != output.Width || info.Height != output.Height:
 		return fmt.Errorf("result has size %dx%d, expected %dx%d", info.Width, info.Height, output.Width, output.Height)
-	case isFirst != (startOffset == 0) || startOffset > mpegts.ConvertToTicks(source.Duration):
+	case isFirst != (startOffset == 0) || startOffset > media.ConvertToTicks(source.Duration):
 		return fmt.Errorf("result starts at DTS %d with frame %d, and the source at %d", info.StartTicks, frames.Start, source.StartTicks)
 	case info.FrameCount != expectedCount:
 		return fmt.Errorf("result has %d frames, expected %d", info.FrameCount, expectedCount)
@@ -138,5 +140,5 @@ func Validate(description encoder.Description, result []byte) error {
 // isDecodableAs compares two names of the form avc1.PPCCLL (profile, constraints and level in
 // hexadecimal). advertised has High profile.
 func isDecodableAs(actual, advertised string) bool {
-	return mpegts.HasPlayableProfile(actual) && actual[9:] <= advertised[9:]
+	return h264.HasPlayableProfile(actual) && actual[9:] <= advertised[9:]
 }

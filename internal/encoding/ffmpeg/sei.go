@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // SEI payload types (ITU-T H.264, annex D).
@@ -32,14 +33,14 @@ func isColorMetadata(payloadType int, _ []byte) bool {
 
 // removeOrientation returns a frame's bytes without display orientation messages, which browsers ignore. Wherever one
 // comes or goes, FFmpeg rebuilds its filters, even with -reinit_filter 0, and they lose count of the frames.
-func removeOrientation(frame mpegts.Frame) []byte {
+func removeOrientation(frame media.Sample) []byte {
 	if selectMessages(frame, func(payloadType int, _ []byte) bool { return payloadType == seiDisplayOrientation }) == nil {
 		return frame.Data
 	}
 	var data []byte
 	for unitType, unit := range iterateUnits(frame.Data) {
-		if unitType == h264.NALUTypeSEI {
-			data = append(data, selectMessages(mpegts.Frame{Data: unit}, func(payloadType int, _ []byte) bool { return payloadType != seiDisplayOrientation })...)
+		if unitType == h264syntax.NALUTypeSEI {
+			data = append(data, selectMessages(media.Sample{Data: unit}, func(payloadType int, _ []byte) bool { return payloadType != seiDisplayOrientation })...)
 		} else {
 			data = appendUnit(data, unit)
 		}
@@ -68,12 +69,12 @@ func (t *track) extractSEI(frames media.FrameRange) sourceSEI {
 // FFmpeg would lose the captions of dropped frames and repeat those of repeated ones. Here each
 // message goes to the first frame at or after its time that is not reordered. So captions have the
 // same order in the bytes as on the screen, and are at most a run of B-frames late.
-func (s *sourceSEI) apply(frames []mpegts.Frame, output media.Output) {
+func (s *sourceSEI) apply(frames []media.Sample, output media.Output) {
 	countOutputFrames := func(sourceCount int) int {
 		return output.SelectFrames(media.FrameRange{Start: s.frames.Start, End: s.frames.Start + sourceCount}).Count()
 	}
 	nextRank, takenCount := 0, 0
-	for index, rank := range mpegts.RankByPTS(frames) {
+	for index, rank := range h264.RankByPTS(frames) {
 		var units []byte
 		if frames[index].IsKeyframe {
 			units = s.color
@@ -90,12 +91,12 @@ func (s *sourceSEI) apply(frames []mpegts.Frame, output media.Output) {
 }
 
 // selectMessages returns an Annex B unit for each selected SEI message of a frame's fields.
-func selectMessages(frame mpegts.Frame, isSelected func(payloadType int, payload []byte) bool) (units []byte) {
+func selectMessages(frame media.Sample, isSelected func(payloadType int, payload []byte) bool) (units []byte) {
 	for unitType, unit := range iterateUnits(frame.Data) {
-		if unitType != h264.NALUTypeSEI {
+		if unitType != h264syntax.NALUTypeSEI {
 			continue
 		}
-		for messages := h264.EmulationPreventionRemove(unit[1:]); len(messages) > 2; {
+		for messages := h264syntax.EmulationPreventionRemove(unit[1:]); len(messages) > 2; {
 			payloadType, rest := readSEINumber(messages)
 			size, rest := readSEINumber(rest)
 			if size > len(rest) {
@@ -121,7 +122,7 @@ func readSEINumber(data []byte) (value int, rest []byte) {
 
 // appendSEIUnit adds the unit's header, emulation prevention bytes and trailing bits.
 func appendSEIUnit(buffer, message []byte) []byte {
-	buffer = appendUnit(buffer, []byte{byte(h264.NALUTypeSEI)})
+	buffer = appendUnit(buffer, []byte{byte(h264syntax.NALUTypeSEI)})
 	for _, value := range message {
 		if value <= 3 && bytes.HasSuffix(buffer, []byte{0, 0}) {
 			buffer = append(buffer, 3)

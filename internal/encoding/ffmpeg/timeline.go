@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -25,16 +27,16 @@ type track struct {
 	format    media.Format
 	// frames is the preroll, then stream.Video, in decode order. ranks holds their indexes in
 	// presentation order, which are negative in the preroll.
-	frames []mpegts.Frame
+	frames []media.Sample
 	ranks  []int
 	// recoveryIndex is that of mpegts.CollectPreroll.
 	recoveryIndex int
 	// recoversInPreroll is set if the preroll starts at a recovery point, and suffices for every frame of the segment.
 	recoversInPreroll bool
-	// unwrappedFrames is frames after mpegts.UnwrapOrderCounts, or nil if that changes none.
-	unwrappedFrames []mpegts.Frame
+	// unwrappedFrames is frames after h264.UnwrapOrderCounts, or nil if that changes none.
+	unwrappedFrames []media.Sample
 	// presented is stream.Video in presentation order.
-	presented []mpegts.Frame
+	presented []media.Sample
 	// stepTicks is the mean frame duration, so that rate control sees the true segment duration.
 	stepTicks int64
 }
@@ -48,45 +50,45 @@ func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte
 	if len(stream.Video) != frames.Count() {
 		return nil, fmt.Errorf("input has %d frames, expected %d", len(stream.Video), frames.Count())
 	}
-	t := &track{stream: stream, firstRank: frames.Start, presented: make([]mpegts.Frame, frames.Count())}
-	if t.format, err = mpegts.ParseFormat(stream.Video[0].Data); err != nil {
+	t := &track{stream: stream, firstRank: frames.Start, presented: make([]media.Sample, frames.Count())}
+	if t.format, err = h264.ParseFormat(stream.Video[0].Data); err != nil {
 		return nil, err
 	}
-	t.stepTicks = max(1, mpegts.ConvertToTicks(info.Duration)/int64(info.FrameCount))
+	t.stepTicks = max(1, media.ConvertToTicks(info.Duration)/int64(info.FrameCount))
 	t.format.FrameRate, t.format.Interlaced = info.FrameRate, t.format.Interlaced || info.Interlaced
 	if t.frames, t.recoveryIndex, err = mpegts.CollectPreroll(preroll, stream.Video); err != nil {
 		return nil, err
 	}
 	prerollCount := len(t.frames)
-	for _, rank := range mpegts.RankByPTS(t.frames) {
+	for _, rank := range h264.RankByPTS(t.frames) {
 		t.ranks = append(t.ranks, rank-prerollCount)
 	}
-	for index, rank := range mpegts.RankByPTS(stream.Video) {
+	for index, rank := range h264.RankByPTS(stream.Video) {
 		t.ranks, t.presented[rank] = append(t.ranks, t.firstRank+rank), stream.Video[index]
 	}
 	t.recoversInPreroll = isRecoveredBefore(t.frames, t.presented[0].PTS)
 	t.frames = append(t.frames, stream.Video...)
-	if unwrapped := slices.Clone(t.frames); mpegts.UnwrapOrderCounts(unwrapped, info.FrameRate) {
+	if unwrapped := slices.Clone(t.frames); h264.UnwrapOrderCounts(unwrapped, info.FrameRate) {
 		t.unwrappedFrames = unwrapped
 	}
 	return t, nil
 }
 
 // isRecoveredBefore reports whether preroll starts at a recovery point that precedes pts, and completes its recovery.
-func isRecoveredBefore(preroll []mpegts.Frame, pts int64) bool {
+func isRecoveredBefore(preroll []media.Sample, pts int64) bool {
 	if len(preroll) == 0 || preroll[0].IsKeyframe || preroll[0].PTS > pts {
 		return false
 	}
-	var parser mpegts.PictureParser
-	pictures := make([]mpegts.Picture, len(preroll))
+	var parser h264.PictureParser
+	pictures := make([]h264.Picture, len(preroll))
 	for index, frame := range preroll {
 		pictures[index] = parser.Parse(frame.Data)
 	}
-	return mpegts.IsRecovered(pictures)
+	return h264.IsRecovered(pictures)
 }
 
 // listPresented returns a range of the segment's frames.
-func (t *track) listPresented(frames media.FrameRange) []mpegts.Frame {
+func (t *track) listPresented(frames media.FrameRange) []media.Sample {
 	return t.presented[frames.Start-t.firstRank : frames.End-t.firstRank]
 }
 
@@ -106,7 +108,7 @@ func (t *track) findKeyframe(rank int) (keyframe int) {
 type timeline struct {
 	format media.Format
 	frames media.FrameRange
-	input  []mpegts.Frame
+	input  []media.Sample
 	// prerollCount is the number of input frames that are presented before the range.
 	prerollCount int
 	stepTicks    int64
@@ -132,7 +134,7 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 			frame = t.unwrappedFrames[start+index]
 		}
 		// The deinterlacer compares each frame with its neighbors.
-		if isUsed := rank >= frames.Start && (t.format.Interlaced || isNeeded(rank)); !isUsed && mpegts.IsDisposable(frame) {
+		if isUsed := rank >= frames.Start && (t.format.Interlaced || isNeeded(rank)); !isUsed && h264.IsDisposable(frame) {
 			continue
 		}
 		if index == 0 && findSPS(frame) == nil {
@@ -146,8 +148,8 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 		frame.DTS, frame.PTS = 0, int64(rankOffset+rank)*line.stepTicks
 		if rank < 0 {
 			// A cut inside a run of B-frames leaves frames in the preroll that are presented between the segment's.
-			pts := mpegts.UnwrapTimestamp(t.frames[start+index].PTS, t.presented[0].PTS)
-			if count, _ := slices.BinarySearchFunc(t.presented, pts, func(own mpegts.Frame, pts int64) int { return cmp.Compare(own.PTS, pts) }); count > 0 {
+			pts := media.UnwrapTimestamp(t.frames[start+index].PTS, t.presented[0].PTS)
+			if count, _ := slices.BinarySearchFunc(t.presented, pts, func(own media.Sample, pts int64) int { return cmp.Compare(own.PTS, pts) }); count > 0 {
 				frame.PTS = int64(rankOffset+t.firstRank+count)*line.stepTicks + int64(rank)
 			}
 		}
@@ -173,7 +175,7 @@ func (t *track) selectTimestamps(frames media.FrameRange, output media.Output) (
 		pts, dts := t.presented[index].PTS, video[index].DTS
 		selected.pts, selected.dts = append(selected.pts, pts), append(selected.dts, dts)
 		if output.IsFieldRate {
-			step := min(t.stepTicks, int64(mpegts.TicksPerSecond/t.format.FrameRate))
+			step := min(t.stepTicks, int64(media.TicksPerSecond/t.format.FrameRate))
 			nextPTS, nextDTS := pts+step, dts+step
 			if index+1 < len(video) {
 				nextPTS, nextDTS = t.presented[index+1].PTS, video[index+1].DTS
@@ -198,13 +200,13 @@ func (s timestamps) findReorderDepth() int {
 }
 
 // apply replaces FFmpeg's timestamps.
-func (s timestamps) apply(frames []mpegts.Frame) error {
-	for index, rank := range mpegts.RankByPTS(frames) {
+func (s timestamps) apply(frames []media.Sample) error {
+	for index, rank := range h264.RankByPTS(frames) {
 		frames[index].PTS, frames[index].DTS = s.pts[rank], s.dts[index]
 		if rank < index && frames[index].PTS < frames[index].DTS {
 			return errors.New("output has more B-frames than the source's timestamps allow; do not set -bf")
 		}
 	}
-	mpegts.LimitDTSSteps(frames)
+	h264.LimitDTSSteps(frames)
 	return nil
 }

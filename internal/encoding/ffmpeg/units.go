@@ -5,9 +5,10 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 const (
@@ -17,10 +18,10 @@ const (
 )
 
 // iterateUnits yields the type and bytes of every NAL unit of an Annex B access unit.
-func iterateUnits(accessUnit []byte) iter.Seq2[h264.NALUType, []byte] {
-	return func(yield func(h264.NALUType, []byte) bool) {
+func iterateUnits(accessUnit []byte) iter.Seq2[h264syntax.NALUType, []byte] {
+	return func(yield func(h264syntax.NALUType, []byte) bool) {
 		for unit := range bytes.SplitSeq(accessUnit, []byte(startCode[1:])) {
-			if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && !yield(h264.NALUType(unit[0]&0x1f), unit) {
+			if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && !yield(h264syntax.NALUType(unit[0]&0x1f), unit) {
 				return
 			}
 		}
@@ -29,9 +30,9 @@ func iterateUnits(accessUnit []byte) iter.Seq2[h264.NALUType, []byte] {
 
 func appendUnit(buffer, unit []byte) []byte { return append(append(buffer, startCode...), unit...) }
 
-func findSPS(frame mpegts.Frame) []byte {
-	for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
-		if unitType == h264.NALUTypeSPS {
+func findSPS(frame media.Sample) []byte {
+	for unitType, unit := range h264.IterateHeaders(frame.Data) {
+		if unitType == h264syntax.NALUTypeSPS {
 			return unit
 		}
 	}
@@ -39,10 +40,10 @@ func findSPS(frame mpegts.Frame) []byte {
 }
 
 // collectParameterSets returns every SPS and PPS of frames in Annex B format, in order.
-func collectParameterSets(frames []mpegts.Frame) (units []byte) {
+func collectParameterSets(frames []media.Sample) (units []byte) {
 	for _, frame := range frames {
-		for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
-			if unitType == h264.NALUTypeSPS || unitType == h264.NALUTypePPS {
+		for unitType, unit := range h264.IterateHeaders(frame.Data) {
+			if unitType == h264syntax.NALUTypeSPS || unitType == h264syntax.NALUTypePPS {
 				units = appendUnit(units, unit)
 			}
 		}
@@ -58,7 +59,7 @@ func insertUnits(accessUnit, units []byte) []byte {
 func readDelimiter(accessUnit []byte) []byte {
 	const delimiterSize = 2
 	index := bytes.Index(accessUnit, []byte(startCode[1:])) + len(startCode) - 1
-	if index+delimiterSize <= len(accessUnit) && h264.NALUType(accessUnit[index]&0x1f) == h264.NALUTypeAccessUnitDelimiter {
+	if index+delimiterSize <= len(accessUnit) && h264syntax.NALUType(accessUnit[index]&0x1f) == h264syntax.NALUTypeAccessUnitDelimiter {
 		return accessUnit[:index+delimiterSize]
 	}
 	return nil
@@ -69,7 +70,7 @@ func readDelimiter(accessUnit []byte) []byte {
 func trimTrailingUnits(accessUnit []byte) []byte {
 	for {
 		index := bytes.LastIndex(accessUnit, []byte(startCode[1:]))
-		if header := index + len(startCode) - 1; index < 0 || header < len(accessUnit) && mpegts.IsSlice(h264.NALUType(accessUnit[header]&0x1f)) {
+		if header := index + len(startCode) - 1; index < 0 || header < len(accessUnit) && h264.IsSlice(h264syntax.NALUType(accessUnit[header]&0x1f)) {
 			return accessUnit
 		}
 		accessUnit = accessUnit[:index]
@@ -79,11 +80,11 @@ func trimTrailingUnits(accessUnit []byte) []byte {
 // replaceSEI returns a copy of an access unit that has the Annex B units of sei instead of its own SEI.
 func replaceSEI(accessUnit, sei []byte) []byte {
 	result := make([]byte, 0, len(accessUnit)+len(sei)+len(startCode))
-	for unitType, unit := range mpegts.IterateHeaders(accessUnit) {
-		if mpegts.IsSlice(unitType) {
+	for unitType, unit := range h264.IterateHeaders(accessUnit) {
+		if h264.IsSlice(unitType) {
 			result = append(result, sei...)
 		}
-		if unitType != h264.NALUTypeSEI {
+		if unitType != h264syntax.NALUTypeSEI {
 			result = appendUnit(result, unit)
 		}
 	}
@@ -91,9 +92,9 @@ func replaceSEI(accessUnit, sei []byte) []byte {
 }
 
 // measurePictureSize returns the bytes of a frame's slices, without the filler of a constant bitrate.
-func measurePictureSize(frame mpegts.Frame) (size int) {
+func measurePictureSize(frame media.Sample) (size int) {
 	for unitType, unit := range iterateUnits(frame.Data) {
-		if mpegts.IsSlice(unitType) {
+		if h264.IsSlice(unitType) {
 			size += len(unit)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // journal/bundled-encoding.md has the measurements behind each value.
@@ -72,7 +71,7 @@ func (t *track) measureContent(info media.SegmentInfo, frames media.FrameRange) 
 	}
 	return contentHints{
 		motionBitrate:   motionBitrate,
-		keyframeSeconds: keyframeShare * mpegts.ConvertToDuration(t.stepTicks*int64(frames.Count())).Seconds(),
+		keyframeSeconds: keyframeShare * media.ConvertToDuration(t.stepTicks*int64(frames.Count())).Seconds(),
 		keyframeShare:   keyframeShare,
 		bFrameShare:     float64(bFrameCount) / float64(len(t.stream.Video)),
 	}

@@ -75,11 +75,11 @@ func TestJoinedBytesDoNotDependOnDivision(t *testing.T) {
 	require.NoError(t, err)
 	for _, sourceSize := range []int{1, 30_000, 3_000_000} {
 		whole := describeRendition(0, sourceSize)
-		for count := 2; count <= media.PartCount; count++ {
+		for count := 2; count <= media.SliceUnitCount; count++ {
 			var parts, saltedParts [][]byte
 			for index := range count {
 				request := encoder.NewRequest(whole)
-				request.Slice, request.Threads = media.Slice{Start: index * media.PartCount / count, End: (index + 1) * media.PartCount / count}, 1+index%3
+				request.Slice, request.Threads = media.Slice{Start: index * media.SliceUnitCount / count, End: (index + 1) * media.SliceUnitCount / count}, 1+index%3
 				results, err := e.Encode(t.Context(), request)
 				require.NoError(t, err)
 				require.Error(t, Validate(whole, results[0]))

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
 )
 
 // maxAlternativeCount bounds alignment.alternatives in a stream whose frames are never evenly spaced.
@@ -174,7 +174,7 @@ func (a *audioTrack) alignFrame(clock *videoClock, isFinal bool) bool {
 func (a *audioTrack) startAlignment(clock *videoClock) {
 	low, high := findSkewRange(a.getRun(), clock)
 	// This is the peak of tracks that are sent in the order of their timestamps.
-	nominal := mpegts.GetAudioTicks(a.frames[a.mappedCount].Data) - clock.frameTicks/2
+	nominal := aac.GetAudioTicks(a.frames[a.mappedCount].Data) - clock.frameTicks/2
 	a.alignment = alignment{meter: a.meter, usual: skewRange{low: min(low, 0), high: max(high, 0), latest: nominal}}
 	switch startsWithVideo := a.frames[a.mappedCount].PTS+clock.offset <= clock.firstPTS+maxAudioWait; {
 	case startsWithVideo && low-clock.gapTicks > maxAudioWait:
@@ -304,7 +304,7 @@ func (a *audioTrack) getRun() []queuedFrame {
 func findSkewRange(frames []queuedFrame, clock *videoClock) (low, high int64) {
 	low, high = math.MaxInt64, math.MinInt64
 	for _, frame := range frames {
-		skew := frame.PTS + mpegts.GetAudioTicks(frame.Data) + clock.offset - frame.arrivalTime - 2*clock.frameTicks
+		skew := frame.PTS + aac.GetAudioTicks(frame.Data) + clock.offset - frame.arrivalTime - 2*clock.frameTicks
 		low, high = min(low, skew), max(high, skew)
 	}
 	return low, high

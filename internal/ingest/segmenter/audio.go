@@ -3,7 +3,8 @@ package segmenter
 import (
 	"slices"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // Durations in ticks.
@@ -42,13 +43,13 @@ type audioTrack struct {
 	hasTaken bool
 }
 
-func (a *audioTrack) push(frame mpegts.Frame, now int64) {
+func (a *audioTrack) push(frame media.Sample, now int64) {
 	frame.PTS += a.burstShift
-	ticks, step := mpegts.GetAudioTicks(frame.Data), frame.PTS-a.inputEnd
+	ticks, step := aac.GetAudioTicks(frame.Data), frame.PTS-a.inputEnd
 	if !a.hasFrames {
 		step = 0
 	}
-	a.frameQueue.push(queuedFrame{Frame: mpegts.Frame{PTS: frame.PTS}, arrivalTime: now, arrivalStep: now - a.arrivalTime, step: step}, nil, frame.Data)
+	a.frameQueue.push(queuedFrame{Sample: media.Sample{PTS: frame.PTS}, arrivalTime: now, arrivalStep: now - a.arrivalTime, step: step}, nil, frame.Data)
 	a.spreadBurst(a.frames[a.mappedCount:], ticks)
 	frame.PTS = a.frames[len(a.frames)-1].PTS
 	if !a.hasFrames || a.frames[len(a.frames)-1].hasStep() || now-a.arrivalTime > maxAudioWait {
@@ -83,7 +84,7 @@ func (a *audioTrack) mapFrames(clock *videoClock, endPTS int64, isFinal bool) {
 func (a *audioTrack) mapFrame(previousOffset int64) {
 	frame := &a.frames[a.mappedCount]
 	frame.PTS += a.offset
-	ticks := mpegts.GetAudioTicks(frame.Data)
+	ticks := aac.GetAudioTicks(frame.Data)
 	if !a.isMapped {
 		a.isMapped, a.mappedPTS = true, frame.PTS-1
 	} else if frame.PTS <= a.mappedPTS && frame.step <= -ticks && !frame.hasStep() && a.offset == previousOffset && a.mappedPTS-frame.PTS < maxJitter {
@@ -137,11 +138,11 @@ func (a *audioTrack) hasDropoutInPause(clock *videoClock, endTime int64) bool {
 			return false
 		}
 		if frame.PTS+a.offset < clock.getTime()+maxFrameGap {
-			playedTicks += mpegts.GetAudioTicks(frame.Data)
+			playedTicks += aac.GetAudioTicks(frame.Data)
 		}
 	}
 	// A jump of the video also leaves audio that ends early in the gap. Above MaxKeyframeInterval, that is the likelier cause.
-	hasStopped := mpegts.ConvertToDuration(endTime-clock.getTime()) <= MaxKeyframeInterval &&
+	hasStopped := media.ConvertToDuration(endTime-clock.getTime()) <= MaxKeyframeInterval &&
 		!a.continuesUntil(clock, (clock.getTime()+endTime)/2)
 	return (hasStopped || a.hasPendingStep()) && playedTicks > max(0, a.usual.high)+clock.keyframeDelay+2*maxEvenStep
 }
@@ -161,7 +162,7 @@ func (a *audioTrack) shortenPauseWithDropout(endPTS, shift int64) {
 // shortenPause keeps the audio up to endPTS, where the video's offset is about to change by shift. The frames
 // of the omitted time then overlap earlier ones, and are dropped.
 func (a *audioTrack) shortenPause(clock *videoClock, endPTS, shift int64) {
-	a.mapFrames(clock, endPTS-mpegts.GetAudioTicks(a.frames[a.mappedCount].Data), true)
+	a.mapFrames(clock, endPTS-aac.GetAudioTicks(a.frames[a.mappedCount].Data), true)
 	a.offset += shift
 }
 
@@ -200,21 +201,21 @@ func (a *audioTrack) isComplete(c cut, now int64) bool {
 
 // findConfig returns the configuration for a segment that starts at pts: the one in use just after
 // that, or else the first before endPTS. It is zero if there is no such frame.
-func (a *audioTrack) findConfig(pts, endPTS int64) (config mpegts.AudioConfig) {
+func (a *audioTrack) findConfig(pts, endPTS int64) (config aac.AudioConfig) {
 	const tolerance = second / 4
 	for _, frame := range a.frames[:a.mappedCount] {
-		if frame.PTS >= endPTS || (frame.PTS > pts+tolerance && config != mpegts.AudioConfig{}) {
+		if frame.PTS >= endPTS || (frame.PTS > pts+tolerance && config != aac.AudioConfig{}) {
 			break
 		}
-		config = mpegts.GetAudioConfig(frame.Data)
+		config = aac.GetAudioConfig(frame.Data)
 	}
 	return config
 }
 
 // findFirstConfig returns the configuration of the oldest queued frame, or zero.
-func (a *audioTrack) findFirstConfig() (config mpegts.AudioConfig) {
+func (a *audioTrack) findFirstConfig() (config aac.AudioConfig) {
 	if len(a.frames) > 0 {
-		config = mpegts.GetAudioConfig(a.frames[0].Data)
+		config = aac.GetAudioConfig(a.frames[0].Data)
 	}
 	return config
 }
@@ -222,7 +223,7 @@ func (a *audioTrack) findFirstConfig() (config mpegts.AudioConfig) {
 func (a *audioTrack) discard(count int) {
 	if count > 0 {
 		last := a.frames[count-1]
-		a.takenEnd, a.hasTaken = last.PTS+mpegts.GetAudioTicks(last.Data), true
+		a.takenEnd, a.hasTaken = last.PTS+aac.GetAudioTicks(last.Data), true
 	}
 	a.frameQueue.discard(count)
 	a.mappedCount -= count

@@ -3,7 +3,8 @@ package segmenter
 import (
 	"slices"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // Durations in ticks.
@@ -30,7 +31,7 @@ type videoClock struct {
 	firstPTS   int64
 	offset     int64 // Added to an unwrapped input timestamp.
 	// latest holds the highest DTS on the timeline, ascending. A DTS among them is an inversion.
-	latest        [mpegts.UsualReorderDepth + 1]int64
+	latest        [h264.UsualReorderDepth + 1]int64
 	frameTicks    int64 // The latest ordinary step.
 	keyframeDelay int64 // PTS minus DTS of the latest keyframe, up to a few frames.
 	previousStep  int64 // On the timeline.
@@ -57,8 +58,8 @@ func (c *videoClock) getTime() int64 { return c.latest[len(c.latest)-1] }
 // getInputTime returns getTime on the input's clock.
 func (c *videoClock) getInputTime() int64 { return c.getTime() - c.offset }
 
-func (c *videoClock) start(frame mpegts.Frame, dts int64) {
-	c.hasStarted, c.firstPTS = true, dts+min(mpegts.UnwrapTimestamp(frame.PTS-dts, 0), maxFinalDelay)
+func (c *videoClock) start(frame media.Sample, dts int64) {
+	c.hasStarted, c.firstPTS = true, dts+min(media.UnwrapTimestamp(frame.PTS-dts, 0), maxFinalDelay)
 	for index := range c.latest {
 		c.latest[index] = dts
 	}
@@ -66,10 +67,10 @@ func (c *videoClock) start(frame mpegts.Frame, dts int64) {
 
 // advance returns a frame's timestamps on the timeline, and how they follow the previous ones.
 // isReordered says that the picture is presented before an earlier one. A pause lasts pauseTicks.
-func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, pauseTicks int64, audio *audioTrack) (pts, dts int64, result videoStep) {
+func (c *videoClock) advance(frame media.Sample, isIDR, isReordered bool, pauseTicks int64, audio *audioTrack) (pts, dts int64, result videoStep) {
 	now := c.getTime()
-	dts = mpegts.UnwrapTimestamp(frame.DTS+c.offset, now)
-	pts = mpegts.UnwrapTimestamp(frame.PTS+c.offset, dts)
+	dts = media.UnwrapTimestamp(frame.DTS+c.offset, now)
+	pts = media.UnwrapTimestamp(frame.PTS+c.offset, dts)
 	// An encoder with B-frames derives each DTS from an earlier PTS, so a backward jump in its input
 	// reaches the DTS a few frames late. Those frames get a DTS on the timeline of their PTS.
 	if dts-pts > maxFrameGap || pts-dts > maxFrameGap && dts < now-maxJitter {
@@ -106,7 +107,7 @@ func (c *videoClock) advance(frame mpegts.Frame, isIDR, isReordered bool, pauseT
 		c.gapTicks, c.gapEnd = max(0, step), dts
 	}
 	if isIDR {
-		c.keyframeDelay = min(max(0, pts-dts), mpegts.UsualReorderDepth*c.frameTicks)
+		c.keyframeDelay = min(max(0, pts-dts), h264.UsualReorderDepth*c.frameTicks)
 	}
 	c.previousStep, c.shorterStep = dts-now, min(dts-now, c.previousStep)
 	c.record(dts)
@@ -118,7 +119,7 @@ func (c *videoClock) record(dts int64) {
 		return
 	}
 	// No later frame falls between the two lowest, so their step is that of the presentation order.
-	if step := min(dts, c.latest[1]) - c.latest[0]; step >= second/mpegts.MaxFrameRate && step <= second/10 {
+	if step := min(dts, c.latest[1]) - c.latest[0]; step >= second/media.MaxFrameRate && step <= second/10 {
 		c.frameTicks = step
 	}
 	c.latest[0] = dts

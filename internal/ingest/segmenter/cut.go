@@ -4,13 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 var (
-	targetTicks     = mpegts.ConvertToTicks(media.TargetDuration)
-	maxSegmentTicks = mpegts.ConvertToTicks(media.MaxSegmentDuration)
+	targetTicks     = media.ConvertToTicks(media.TargetDuration)
+	maxSegmentTicks = media.ConvertToTicks(media.MaxSegmentDuration)
 	// minKeyframeCutTicks is the duration from which a keyframe ends a segment at once.
 	minKeyframeCutTicks = targetTicks - second/10
 )
@@ -74,7 +75,7 @@ func chooseForcedCut(frames []queuedFrame) int {
 	if recoveryIndex > 0 {
 		return recoveryIndex
 	}
-	ranks, depth := mpegts.RankFrames(splitFrames(frames))
+	ranks, depth := h264.RankFrames(splitFrames(frames))
 	bestIndex, bestCost, maxEarlierRank := 1, int64(math.MaxInt64), ranks[0]
 	for index := 1; index < lastIndex; index++ {
 		cost := getDistance(frames[index].DTS-frames[0].DTS, targetTicks)

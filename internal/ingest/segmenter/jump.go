@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
 )
 
 // An encoder with B-frames derives each DTS from an earlier PTS. So a forward jump in its input shows in
@@ -44,14 +44,14 @@ func (s *Segmenter) markJump(frame *queuedFrame) {
 
 // canMarkJump reports whether picture may get the discontinuity of a jump. A job gets no preroll across a
 // discontinuity, so one at an intra refresh would freeze the renditions until that refresh is complete.
-func canMarkJump(picture mpegts.Picture) bool {
+func canMarkJump(picture h264.Picture) bool {
 	return picture.IsRandomAccess() && !picture.StartsRefresh()
 }
 
 // mayPrecedeJump reports whether a PTS of the oldest cut segment, or that at its end, awaits the DTS that confirm it.
 func (s *Segmenter) mayPrecedeJump() bool {
 	frames, count := s.video.frames, s.cuts[0].frameCount
-	return len(frames)-count <= 2*mpegts.UsualReorderDepth && findHighestPTS(frames[:count+1])-s.clock.getTime() > maxSilentGap
+	return len(frames)-count <= 2*h264.UsualReorderDepth && findHighestPTS(frames[:count+1])-s.clock.getTime() > maxSilentGap
 }
 
 // clearWildPTS replaces each PTS that the DTS have not approached, and raises each that would precede its DTS in

@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -26,12 +29,12 @@ type outputState struct {
 	index      int64
 	startTicks int64
 	format     media.Format
-	order      mpegts.OrderRestorer
+	order      h264.OrderRestorer
 	dtsExcess  int64
 	preroll    prerollTracker
 
 	// audioConfig is the latest one that was output or inherited.
-	audioConfig mpegts.AudioConfig
+	audioConfig aac.AudioConfig
 	isVideoOnly bool // See Previous.IsVideoOnly.
 	// lastAudioPTS and audioEnd are those of the latest output frame.
 	lastAudioPTS, audioEnd int64
@@ -77,7 +80,7 @@ func hasVideoGap(frames []queuedFrame) bool {
 // isAwaitingFirstAudio reports whether a declared audio track of unknown configuration may have stalled with the
 // video. Silence in a guessed configuration would displace its frames up to the next keyframe.
 func (s *Segmenter) isAwaitingFirstAudio() bool {
-	return s.audioTrackCount > 0 && !s.audio.hasFrames && s.declaredAudio == mpegts.AudioConfig{} && s.output.index == 0 &&
+	return s.audioTrackCount > 0 && !s.audio.hasFrames && s.declaredAudio == aac.AudioConfig{} && s.output.index == 0 &&
 		s.clock.gapTicks > maxSilentGap && s.clock.getTime()-s.clock.gapEnd < maxAudioWait && len(s.cuts) <= 2
 }
 
@@ -114,9 +117,9 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 	video, pictures := splitFrames(s.video.frames[:c.frameCount])
 	output.order.RestoreOrder(video, pictures)
 	// The last segment's audio ends with its pictures, whose PTS may just have changed.
-	highestPTS := slices.MaxFunc(video, func(a, b mpegts.Frame) int { return cmp.Compare(a.PTS, b.PTS) }).PTS
+	highestPTS := slices.MaxFunc(video, func(a, b media.Sample) int { return cmp.Compare(a.PTS, b.PTS) }).PTS
 	c.endPTS = min(c.endPTS, c.endDTS+max(0, highestPTS-video[len(video)-1].DTS)+maxAudioCutDelay+maxJitter)
-	output.dtsExcess = min(max(output.dtsExcess, mpegts.MeasureDTSExcess(video)), maxDTSExcess)
+	output.dtsExcess = min(max(output.dtsExcess, h264.MeasureDTSExcess(video)), maxDTSExcess)
 	dtsOffset, durationTicks := output.startTicks-first.DTS, c.endDTS-first.DTS
 	ptsOffset, startPTS := dtsOffset+output.dtsExcess+minDTSLead, int64(math.MaxInt64)
 	if !first.picture.IsRandomAccess() {
@@ -129,19 +132,19 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 		frame.PTS = max(frame.PTS+ptsOffset, frame.DTS)
 		startPTS, info.VideoSize = min(startPTS, frame.PTS), info.VideoSize+len(frame.Data)
 	}
-	info.FrameRate = chooseFrameRate(mpegts.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, info.FrameRate), durationTicks)
+	info.FrameRate = chooseFrameRate(media.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, info.FrameRate), durationTicks)
 	if c.frameCount < len(s.video.frames) { // The step to the next segment's first frame is limited too.
-		nextPTS := max(c.endPTS, highestPTS+int64(mpegts.TicksPerSecond/info.FrameRate))
-		video = append(video, mpegts.Frame{DTS: c.endDTS + dtsOffset, PTS: nextPTS + ptsOffset})
+		nextPTS := max(c.endPTS, highestPTS+int64(media.TicksPerSecond/info.FrameRate))
+		video = append(video, media.Sample{DTS: c.endDTS + dtsOffset, PTS: nextPTS + ptsOffset})
 	}
-	mpegts.LimitDTSSteps(video)
+	h264.LimitDTSSteps(video)
 	video = video[:c.frameCount]
-	info.Duration, info.StartTicks, info.EndsInGOP = mpegts.ConvertToDuration(durationTicks), output.startTicks&mpegts.TimestampMask, c.endsInGOP
+	info.Duration, info.StartTicks, info.EndsInGOP = media.ConvertToDuration(durationTicks), output.startTicks&media.TimestampMask, c.endsInGOP
 	// The format changes only where a discontinuity is possible.
 	if !first.picture.IsRandomAccess() {
 		info.Interlaced = output.format.Interlaced
 	} else if !output.isVideoOnly || s.audioTrackCount > 0 {
-		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, mpegts.DefaultAudioConfig)
+		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, aac.DefaultAudioConfig)
 	}
 	output.audioConfig.Describe(&info.Format)
 	audio, droppedCount := s.takeAudio(min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, ptsOffset)
@@ -149,9 +152,9 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 	segment := Segment{
 		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
 		Info: info, Discontinuity: output.index > 0 && (first.followsJump && !first.keepsReferences || !isSameFormat(info.Format, output.format)),
-		KeyframeInterval: min(MaxKeyframeInterval, mpegts.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
+		KeyframeInterval: min(MaxKeyframeInterval, media.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
 		PrerollDuration:  output.preroll.addSegment(pictures, info.Duration),
-		Silence:          mpegts.ConvertToDuration(audio.SilenceTicks),
+		Silence:          media.ConvertToDuration(audio.SilenceTicks),
 		AudioTrackCount:  s.audioTrackCount, DroppedAudioFrameCount: droppedCount, FollowsShortenedPause: s.hasShortenedPause,
 	}
 	output.index++
@@ -173,9 +176,9 @@ func (s *Segmenter) countAudioBefore(pts int64) int {
 
 // takeAudio returns a segment's audio track, and the number of frames that overlapped earlier ones.
 // startPTS and endPTS are output timestamps, which exceed the timeline's by ptsOffset.
-func (s *Segmenter) takeAudio(startPTS, endPTS, ptsOffset int64) (audio mpegts.FilledAudio, droppedCount int) {
+func (s *Segmenter) takeAudio(startPTS, endPTS, ptsOffset int64) (audio aac.FilledAudio, droppedCount int) {
 	output, minPTS := &s.output, int64(math.MinInt64)
-	if output.audioConfig == (mpegts.AudioConfig{}) {
+	if output.audioConfig == (aac.AudioConfig{}) {
 		return audio, 0
 	}
 	startsTrack := output.format.AudioCodec == ""
@@ -186,15 +189,15 @@ func (s *Segmenter) takeAudio(startPTS, endPTS, ptsOffset int64) (audio mpegts.F
 		output.audioEnd = startPTS
 	}
 	queued := s.audio.frames[:s.countAudioBefore(endPTS-ptsOffset)]
-	frames := make([]mpegts.Frame, 0, len(queued))
+	frames := make([]media.Sample, 0, len(queued))
 	for _, frame := range queued {
 		if pts := frame.PTS + ptsOffset; frame.PTS >= minPTS && pts > output.lastAudioPTS {
-			frames, output.lastAudioPTS = append(frames, mpegts.Frame{PTS: pts, DTS: pts, Data: frame.Data}), pts
+			frames, output.lastAudioPTS = append(frames, media.Sample{PTS: pts, DTS: pts, Data: frame.Data}), pts
 		} else if minPTS == math.MinInt64 {
 			droppedCount++
 		}
 	}
-	audio = mpegts.FillAudio(frames, output.audioConfig, output.audioEnd, endPTS)
+	audio = aac.FillAudio(frames, output.audioConfig, output.audioEnd, endPTS)
 	output.lastAudioPTS, output.audioEnd = audio.Frames[len(audio.Frames)-1].PTS, audio.EndPTS
 	return audio, droppedCount
 }
@@ -205,7 +208,7 @@ func chooseFrameRate(measured, expected float64, durationTicks int64) float64 {
 	if durationTicks < 2*second && math.Abs(measured-expected) < expected/10 {
 		return expected
 	}
-	return cmp.Or(measured, expected, mpegts.DefaultFrameRate)
+	return cmp.Or(measured, expected, media.DefaultFrameRate)
 }
 
 func isSameFormat(a, b media.Format) bool {

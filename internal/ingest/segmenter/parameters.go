@@ -4,17 +4,18 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 const maxParameterSetSize = 1024
 
 var (
 	startCode           = []byte{0, 0, 0, 1}
-	accessUnitDelimiter = []byte{0, 0, 0, 1, byte(h264.NALUTypeAccessUnitDelimiter), 0xf0}
+	accessUnitDelimiter = []byte{0, 0, 0, 1, byte(h264syntax.NALUTypeAccessUnitDelimiter), 0xf0}
 )
 
 // activeParameters is an immutable snapshot of the parameter sets.
@@ -33,7 +34,7 @@ type parameterSets struct {
 	active   *activeParameters // nil before the first keyframe.
 	revision int               // Of the parser's parameter sets when active was built.
 
-	parser              mpegts.PictureParser
+	parser              h264.PictureParser
 	headers, otherUnits []byte // Reused memory.
 }
 
@@ -43,21 +44,21 @@ type accessUnit struct {
 	// a change, the other NAL units that precede the first slice, and that slice's start code.
 	headers []byte
 	slices  []byte // nil if the input held no picture.
-	picture mpegts.Picture
+	picture h264.Picture
 }
 
 func (p *parameterSets) readAccessUnit(data []byte) (accessUnit, error) {
 	result := accessUnit{picture: p.parser.Parse(data)}
 	p.otherUnits = p.otherUnits[:0]
-	for unitType, unit := range mpegts.IterateHeaders(data) {
+	for unitType, unit := range h264.IterateHeaders(data) {
 		switch {
-		case mpegts.IsSlice(unitType):
+		case h264.IsSlice(unitType):
 			result.slices = unit
-		case unitType == h264.NALUTypeSPS || unitType == h264.NALUTypePPS:
+		case unitType == h264syntax.NALUTypeSPS || unitType == h264syntax.NALUTypePPS:
 			if len(unit) > maxParameterSetSize {
 				return accessUnit{}, fmt.Errorf("H.264 %v has %d bytes; the limit is %d", unitType, len(unit), maxParameterSetSize)
 			}
-		case unitType != h264.NALUTypeAccessUnitDelimiter && unitType != h264.NALUTypeFillerData:
+		case unitType != h264syntax.NALUTypeAccessUnitDelimiter && unitType != h264syntax.NALUTypeFillerData:
 			p.otherUnits = append(append(p.otherUnits, startCode...), unit...)
 		}
 	}
@@ -66,7 +67,7 @@ func (p *parameterSets) readAccessUnit(data []byte) (accessUnit, error) {
 	}
 	sets := &p.parser.Parameters
 	if !sets.IsComplete() {
-		result.picture = mpegts.Picture{} // Decoding cannot start here.
+		result.picture = h264.Picture{} // Decoding cannot start here.
 	}
 	if p.headers = p.headers[:0]; !result.picture.ExtendsFrame() {
 		p.headers = append(p.headers, accessUnitDelimiter...)

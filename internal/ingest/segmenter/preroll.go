@@ -3,6 +3,8 @@ package segmenter
 import (
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -12,22 +14,22 @@ type prerollTracker struct {
 	// duration is the time since the latest segment whose first picture is an IDR picture or starts a complete refresh.
 	duration time.Duration
 	// refresh holds the pictures of an incomplete refresh, whose segments last refreshDuration.
-	refresh         []mpegts.Picture
+	refresh         []h264.Picture
 	refreshDuration time.Duration
 }
 
 // addSegment returns Segment.PrerollDuration.
-func (p *prerollTracker) addSegment(pictures []mpegts.Picture, duration time.Duration) (prerollDuration time.Duration) {
+func (p *prerollTracker) addSegment(pictures []h264.Picture, duration time.Duration) (prerollDuration time.Duration) {
 	if !pictures[0].IsIDR {
 		prerollDuration = p.duration
 	}
 	p.duration += duration
-	if mpegts.IsRecovered(pictures) || len(p.refresh) > mpegts.MaxFrameCount {
+	if h264.IsRecovered(pictures) || len(p.refresh) > mpegts.MaxFrameCount {
 		p.refresh, p.refreshDuration = nil, 0
 	}
 	if len(p.refresh) > 0 || pictures[0].IsRandomAccess() {
 		p.refresh, p.refreshDuration = append(p.refresh, pictures...), p.refreshDuration+duration
-		if mpegts.IsRecovered(p.refresh) {
+		if h264.IsRecovered(p.refresh) {
 			*p = prerollTracker{duration: p.refreshDuration}
 		}
 	}

@@ -3,15 +3,17 @@ package segmenter
 import (
 	"slices"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // queuedFrame is a frame that no segment has taken yet.
 type queuedFrame struct {
-	mpegts.Frame
+	media.Sample
 
 	// Video only.
-	picture     mpegts.Picture
+	picture     h264.Picture
 	parameters  *activeParameters
 	followsJump bool // It is the first frame since a jump that canMarkJump accepts.
 	// keepsReferences is set with followsJump at a recovery point whose leading pictures can still be decoded.
@@ -29,13 +31,13 @@ func (f queuedFrame) hasStep() bool { return getDistance(f.step, 0) > maxJitter 
 
 // overlapsPrevious reports whether an audio frame starts before the middle of the previous one.
 func (f queuedFrame) overlapsPrevious() bool {
-	return f.step < 0 && f.step < -mpegts.GetAudioTicks(f.Data)/2
+	return f.step < 0 && f.step < -aac.GetAudioTicks(f.Data)/2
 }
 
-func splitFrames(queued []queuedFrame) (frames []mpegts.Frame, pictures []mpegts.Picture) {
-	frames, pictures = make([]mpegts.Frame, len(queued)), make([]mpegts.Picture, len(queued))
+func splitFrames(queued []queuedFrame) (frames []media.Sample, pictures []h264.Picture) {
+	frames, pictures = make([]media.Sample, len(queued)), make([]h264.Picture, len(queued))
 	for index, frame := range queued {
-		frames[index], pictures[index] = frame.Frame, frame.picture
+		frames[index], pictures[index] = frame.Sample, frame.picture
 	}
 	return frames, pictures
 }

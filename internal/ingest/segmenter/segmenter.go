@@ -17,6 +17,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -27,7 +30,7 @@ const MaxKeyframeInterval = 15 * time.Second
 
 // Durations in ticks.
 const (
-	second = mpegts.TicksPerSecond
+	second = media.TicksPerSecond
 	// firstStartTicks leaves room for the PCR and for audio that precedes the first video frame.
 	firstStartTicks = 10 * second
 	// maxAudioBeforeVideo covers a camera that starts late, and an encoder that delays dozens of frames at a low frame rate.
@@ -58,7 +61,7 @@ type Segment struct {
 type Previous struct {
 	EndTicks int64 // A 33-bit DTS.
 	// Audio is continued with silence if the new broadcast has none, because players stall otherwise.
-	Audio mpegts.AudioConfig
+	Audio aac.AudioConfig
 	// IsVideoOnly means that live playlists have no audio track. A broadcast without audio then adds none.
 	IsVideoOnly bool
 }
@@ -91,17 +94,17 @@ type Segmenter struct {
 	hasJumped         bool // Since the latest keyframe or recovery point.
 	mayLackReferences bool // Encoded frames may be missing at one of those jumps.
 	hasShortenedPause bool
-	isFrameQueued     bool           // The latest frame was not dropped.
-	lastPresented     mpegts.Picture // The last so far in presentation order.
+	isFrameQueued     bool         // The latest frame was not dropped.
+	lastPresented     h264.Picture // The last so far in presentation order.
 	// startPicture is the recovery point at which the stream began, until a frame follows it in
 	// presentation order. Those that precede it refer to pictures that were never sent.
-	startPicture                   *mpegts.Picture
+	startPicture                   *h264.Picture
 	keyframeTime, previousGOPTicks int64
 	gopPauseTicks                  int64 // The pauses since keyframeTime, which has moved forward by this much.
 	// inheritedPauseTicks is gopPauseTicks of the GOP before an intra refresh, because one preroll may span both.
 	inheritedPauseTicks int64
 
-	declaredAudio   mpegts.AudioConfig
+	declaredAudio   aac.AudioConfig
 	audioTrackCount int
 
 	output outputState
@@ -117,19 +120,19 @@ func New(options Options) (*Segmenter, error) {
 	}
 	return &Segmenter{
 		options: options,
-		clock:   videoClock{frameTicks: second / mpegts.DefaultFrameRate},
+		clock:   videoClock{frameTicks: second / media.DefaultFrameRate},
 		output:  outputState{startTicks: firstStartTicks},
 	}, nil
 }
 
 // DeclareAudio implements mpegts.TrackListener. Silence before the first audio frame gets config.
-func (s *Segmenter) DeclareAudio(config mpegts.AudioConfig, trackCount int) {
+func (s *Segmenter) DeclareAudio(config aac.AudioConfig, trackCount int) {
 	s.declaredAudio, s.audioTrackCount = config, trackCount
 }
 
 // WriteVideo takes an access unit, some of its slices, or parameter sets alone. It ignores frame.IsKeyframe. Frames before
 // the first IDR picture or recovery point that has parameter sets are dropped.
-func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
+func (s *Segmenter) WriteVideo(frame media.Sample) error {
 	unit, err := s.parameters.readAccessUnit(frame.Data)
 	if err != nil || unit.slices == nil {
 		return err
@@ -145,7 +148,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 		return nil
 	}
 	if !s.clock.hasStarted {
-		s.keyframeTime = mpegts.UnwrapTimestamp(frame.DTS, s.audio.inputPTS)
+		s.keyframeTime = media.UnwrapTimestamp(frame.DTS, s.audio.inputPTS)
 		s.clock.start(frame, s.keyframeTime)
 		s.audio.dateEarlyFrames(s.keyframeTime)
 	}
@@ -170,13 +173,13 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 		return err
 	}
 	if s.isFrameQueued = s.isDecodable(picture); s.isFrameQueued {
-		queued := queuedFrame{Frame: mpegts.Frame{PTS: pts, DTS: dts, IsKeyframe: picture.IsIDR}, picture: picture, parameters: s.parameters.active}
+		queued := queuedFrame{Sample: media.Sample{PTS: pts, DTS: dts, IsKeyframe: picture.IsIDR}, picture: picture, parameters: s.parameters.active}
 		if s.hasJumped && canMarkJump(picture) {
 			s.markJump(&queued)
 		}
 		s.video.push(queued, unit.headers, unit.slices)
 		open := s.getOpenFrames()
-		mpegts.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
+		h264.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
 		s.planCuts()
 	} else if open := s.getOpenFrames(); len(open) > 0 {
 		open[0].DTS = s.clock.getTime() // The recovery point's dropped leading pictures take no time.
@@ -184,7 +187,7 @@ func (s *Segmenter) WriteVideo(frame mpegts.Frame) error {
 	return s.emitReadySegments(false)
 }
 
-func (s *Segmenter) isDecodable(picture mpegts.Picture) bool {
+func (s *Segmenter) isDecodable(picture h264.Picture) bool {
 	if len(s.getOpenFrames()) == 0 {
 		if start := picture; start.IsRecoveryPoint {
 			s.startPicture = &start
@@ -199,9 +202,9 @@ func (s *Segmenter) isDecodable(picture mpegts.Picture) bool {
 }
 
 // checkKeyframeInterval bounds the frames that a job must decode before its segment.
-func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
+func (s *Segmenter) checkKeyframeInterval(picture h264.Picture) error {
 	now := s.clock.getTime()
-	if interval := mpegts.ConvertToDuration(now - s.keyframeTime); interval > MaxKeyframeInterval {
+	if interval := media.ConvertToDuration(now - s.keyframeTime); interval > MaxKeyframeInterval {
 		if !s.parameters.parser.Parameters.HasSPS() {
 			return fmt.Errorf("%v of H.264 video held no SPS; repeat the headers at each keyframe (FFmpeg: -bsf:v dump_extra)", MaxKeyframeInterval)
 		}
@@ -217,8 +220,8 @@ func (s *Segmenter) checkKeyframeInterval(picture mpegts.Picture) error {
 }
 
 // WriteAudio takes one ADTS frame.
-func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
-	if mpegts.GetAudioTicks(frame.Data) == 0 {
+func (s *Segmenter) WriteAudio(frame media.Sample) error {
+	if aac.GetAudioTicks(frame.Data) == 0 {
 		return nil
 	}
 	if err := s.checkQueueLimits(len(frame.Data)); err != nil {
@@ -229,12 +232,12 @@ func (s *Segmenter) WriteAudio(frame mpegts.Frame) error {
 	if s.clock.hasStarted {
 		reference = s.clock.getInputTime()
 	}
-	frame.PTS = mpegts.UnwrapTimestamp(frame.PTS, reference)
+	frame.PTS = media.UnwrapTimestamp(frame.PTS, reference)
 	s.audio.push(frame, s.clock.getTime())
 	if !s.clock.hasStarted && s.audio.ticksSinceVideo > maxAudioBeforeVideo {
-		return fmt.Errorf("no video frame in %v of audio: %w", mpegts.ConvertToDuration(maxAudioBeforeVideo), &mpegts.NoVideoError{AudioCodec: "AAC"})
+		return fmt.Errorf("no video frame in %v of audio: %w", media.ConvertToDuration(maxAudioBeforeVideo), &media.NoVideoError{AudioCodec: "AAC"})
 	}
-	if s.clock.hasStarted && mpegts.ConvertToDuration(s.audio.ticksSinceVideo) > MaxKeyframeInterval {
+	if s.clock.hasStarted && media.ConvertToDuration(s.audio.ticksSinceVideo) > MaxKeyframeInterval {
 		return fmt.Errorf("video stopped for more than %v while audio continued", MaxKeyframeInterval)
 	}
 	return s.emitReadySegments(false)
@@ -255,9 +258,9 @@ func (s *Segmenter) Flush() error {
 	case s.clock.hasStarted:
 		return errors.New("stream ended before its first keyframe with an SPS and a PPS")
 	case len(s.audio.frames) > 0:
-		return &mpegts.NoVideoError{AudioCodec: "AAC"}
+		return &media.NoVideoError{AudioCodec: "AAC"}
 	}
-	return &mpegts.NoVideoError{}
+	return &media.NoVideoError{}
 }
 
 func (s *Segmenter) getOpenFrames() []queuedFrame { return s.video.frames[s.openIndex:] }
@@ -269,7 +272,7 @@ func (s *Segmenter) checkQueueLimits(addedSize int) error {
 	case len(s.video.data)+len(s.audio.data)+addedSize > media.MaxSegmentSize:
 		return errSegmentTooLarge
 	case len(s.getOpenFrames()) >= mpegts.MaxFrameCount:
-		return fmt.Errorf("segment has more than %d video frames; the frame rate limit is %d", mpegts.MaxFrameCount, mpegts.MaxFrameRate)
+		return fmt.Errorf("segment has more than %d video frames; the frame rate limit is %d", mpegts.MaxFrameCount, media.MaxFrameRate)
 	case len(s.audio.frames) >= maxAudioFrameCount:
 		return fmt.Errorf("segment has more than %d audio frames", maxAudioFrameCount)
 	}

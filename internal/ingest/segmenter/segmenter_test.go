@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	second     = mpegts.TicksPerSecond
+	second     = media.TicksPerSecond
 	frameTicks = second / 30
 )
 
@@ -46,11 +48,11 @@ func newCheckedSegmenter(t *testing.T) *checkedSegmenter {
 		require.NoError(t, err)
 		if info.Dependent {
 			require.True(t, info.Recovers || !segment.Discontinuity && len(checked.segments) > 0)
-			require.False(t, slices.ContainsFunc(stream.Video, func(frame mpegts.Frame) bool { return frame.IsKeyframe }))
+			require.False(t, slices.ContainsFunc(stream.Video, func(frame media.Sample) bool { return frame.IsKeyframe }))
 		}
 		if len(checked.segments) > 0 {
 			previous := checked.segments[len(checked.segments)-1].Info
-			require.Equal(t, (previous.StartTicks+mpegts.ConvertToTicks(previous.Duration))&mpegts.TimestampMask, info.StartTicks)
+			require.Equal(t, (previous.StartTicks+media.ConvertToTicks(previous.Duration))&media.TimestampMask, info.StartTicks)
 		}
 		checked.segments, checked.streams = append(checked.segments, segment), append(checked.streams, stream)
 		return nil
@@ -83,15 +85,15 @@ func TestRandomStreamsLoseNothingAndCutWhereOrdersAgree(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 40 {
 		type input struct {
-			mpegts.Frame
+			media.Sample
 			arrival int64
 			isAudio bool
 		}
 		var inputs []input
-		start, skew, frameCount := mpegts.TimestampMask-random.Int64N(40*second), random.Int64N(3*second/2)-3*second/4, int64(0)
+		start, skew, frameCount := media.TimestampMask-random.Int64N(40*second), random.Int64N(3*second/2)-3*second/4, int64(0)
 		addVideo := func(displayIndex int64, isKeyframe bool) {
 			dts := start + frameCount*frameTicks
-			inputs = append(inputs, input{Frame: mpegtstest.NewVideoFrame(start+(displayIndex+1)*frameTicks, dts, isKeyframe, 20), arrival: dts})
+			inputs = append(inputs, input{Sample: mpegtstest.NewVideoFrame(start+(displayIndex+1)*frameTicks, dts, isKeyframe, 20), arrival: dts})
 			frameCount++
 		}
 		for frameCount < 900 {
@@ -111,11 +113,11 @@ func TestRandomStreamsLoseNothingAndCutWhereOrdersAgree(t *testing.T) {
 
 		checked := newCheckedSegmenter(t)
 		for _, frame := range inputs {
-			frame.PTS, frame.DTS = frame.PTS&mpegts.TimestampMask, frame.DTS&mpegts.TimestampMask
+			frame.PTS, frame.DTS = frame.PTS&media.TimestampMask, frame.DTS&media.TimestampMask
 			if frame.isAudio {
-				require.NoError(t, checked.WriteAudio(frame.Frame))
+				require.NoError(t, checked.WriteAudio(frame.Sample))
 			} else {
-				require.NoError(t, checked.WriteVideo(frame.Frame))
+				require.NoError(t, checked.WriteVideo(frame.Sample))
 			}
 		}
 		require.NoError(t, checked.Flush())
@@ -124,7 +126,7 @@ func TestRandomStreamsLoseNothingAndCutWhereOrdersAgree(t *testing.T) {
 		var data [][]byte
 		for index, stream := range checked.streams {
 			require.False(t, checked.segments[index].Discontinuity)
-			comparePTS := func(a, b mpegts.Frame) int { return cmp.Compare(a.PTS, b.PTS) }
+			comparePTS := func(a, b media.Sample) int { return cmp.Compare(a.PTS, b.PTS) }
 			firstPTS := slices.MinFunc(stream.Video, comparePTS).PTS
 			require.Greater(t, firstPTS, maxEarlierPTS)
 			maxEarlierPTS = slices.MaxFunc(stream.Video, comparePTS).PTS
@@ -185,7 +187,7 @@ func TestNegativeCompositionTimesKeepThePresentationOrder(t *testing.T) {
 
 func TestOutputClockPasses33Bits(t *testing.T) {
 	checked := newCheckedSegmenter(t)
-	for ticks := int64(0); ticks < mpegts.TimestampMask+60*second; ticks += 4 * second {
+	for ticks := int64(0); ticks < media.TimestampMask+60*second; ticks += 4 * second {
 		require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(ticks, ticks, true, 1)))
 	}
 	last := checked.segments[len(checked.segments)-1]
@@ -207,7 +209,7 @@ func TestLimits(t *testing.T) {
 		"keyframe interval is at least 15.03 s": func(c *checkedSegmenter) error { return c.writeVideo(0, 500, 500) },
 		"video held no SPS": func(c *checkedSegmenter) error {
 			return repeat(func(index int64) error {
-				return c.WriteVideo(mpegts.Frame{PTS: index * frameTicks, DTS: index * frameTicks, Data: []byte{0, 0, 1, 0x65, 0x88}})
+				return c.WriteVideo(media.Sample{PTS: index * frameTicks, DTS: index * frameTicks, Data: []byte{0, 0, 1, 0x65, 0x88}})
 			})
 		},
 		"more than 1200 video frames": func(c *checkedSegmenter) error {
@@ -261,11 +263,11 @@ func runTimestampScript(t *testing.T, script []byte) {
 }
 
 // writeAccessUnits lets the demuxer divide a frame that may hold a second access unit, because WriteVideo takes one.
-func writeAccessUnits(checked *checkedSegmenter, frame mpegts.Frame) error {
-	for unitType, unit := range mpegts.IterateHeaders(frame.Data) {
-		if mpegts.IsSlice(unitType) && bytes.Contains(unit, []byte{0, 0, 1}) {
+func writeAccessUnits(checked *checkedSegmenter, frame media.Sample) error {
+	for unitType, unit := range h264.IterateHeaders(frame.Data) {
+		if h264.IsSlice(unitType) && bytes.Contains(unit, []byte{0, 0, 1}) {
 			demuxer := mpegts.NewDemuxer(checked)
-			if _, err := demuxer.Write(mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: []mpegts.Frame{frame}})); err != nil {
+			if _, err := demuxer.Write(mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: []media.Sample{frame}})); err != nil {
 				return err
 			}
 			return demuxer.Flush()
@@ -281,7 +283,7 @@ func FuzzAccessUnits(f *testing.F) {
 		checked := newCheckedSegmenter(t)
 		for index, data := range [][]byte{first, later, later, first} {
 			ticks := int64(index) * 3 * second
-			if writeAccessUnits(checked, mpegts.Frame{PTS: ticks, DTS: ticks, Data: data}) != nil {
+			if writeAccessUnits(checked, media.Sample{PTS: ticks, DTS: ticks, Data: data}) != nil {
 				break
 			}
 		}

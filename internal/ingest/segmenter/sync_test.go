@@ -7,10 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
@@ -74,7 +75,7 @@ func publishModel(t *testing.T, frames []modelFrame) (audio, video []outputFrame
 		require.NoError(t, write(input))
 	}
 	require.NoError(t, checked.Flush())
-	appendFrames := func(output []outputFrame, track []mpegts.Frame) []outputFrame {
+	appendFrames := func(output []outputFrame, track []media.Sample) []outputFrame {
 		for _, frame := range track {
 			if data := frame.Data[len(frame.Data)-8:]; len(frame.Data) > 20 { // Silence is shorter.
 				var captureTime int64

@@ -7,14 +7,15 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
 // newValidVideo returns frames in decode order with x264's timestamps. Still periods have up to maxStep between frames.
-func newValidVideo(random *rand.Rand, maxStep int64) (video []mpegts.Frame) {
+func newValidVideo(random *rand.Rand, maxStep int64) (video []media.Sample) {
 	step, bFrameCount := second/[]int64{1, 2, 5, 10, 30, 60}[random.IntN(6)], random.IntN(4)
 	var times []int64
 	for time, stillCount := int64(0), 0; time < modelTicks; stillCount-- {
@@ -57,7 +58,7 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 11))
 			video := newValidVideo(random, random.Int64N(2)*39*second/10)
 			type input struct {
-				mpegts.Frame
+				media.Sample
 				sendTime int64
 				isAudio  bool
 			}
@@ -81,9 +82,9 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 			checked := newCheckedSegmenter(t)
 			for _, frame := range inputs {
 				if frame.isAudio {
-					require.NoError(t, checked.WriteAudio(frame.Frame))
+					require.NoError(t, checked.WriteAudio(frame.Sample))
 				} else {
-					require.NoError(t, checked.WriteVideo(frame.Frame))
+					require.NoError(t, checked.WriteVideo(frame.Sample))
 				}
 			}
 			require.NoError(t, checked.Flush())

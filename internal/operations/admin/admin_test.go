@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/admin/admintest"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -177,7 +177,7 @@ func TestChannelDetailSurvivesAnUnreachableOwner(t *testing.T) {
 	client := newClient(t, server.URL)
 	created, err := server.Registry.PutChannel(t.Context(), "a", registry.ChannelUpdate{})
 	require.NoError(t, err)
-	server.Description = playlist.Description{Segments: []playlist.SegmentDescription{{Sequence: 7}}}
+	server.Description = timeline.Description{Segments: []timeline.SegmentDescription{{Sequence: 7}}}
 	server.Registry.RecordDisconnect(created.Channel.ID, "codec is HEVC")
 	var detail admin.ChannelDetail
 	testenv.WaitUntil(t, 10*time.Second, "the disconnect is stored", func() bool {
@@ -193,7 +193,7 @@ func TestChannelDetailSurvivesAnUnreachableOwner(t *testing.T) {
 		require.Equal(t, expected, detail.SilenceSeconds)
 	}
 
-	server.Description, server.DescriptionErr = playlist.Description{}, errors.New("no owner")
+	server.Description, server.DescriptionErr = timeline.Description{}, errors.New("no owner")
 	detail, err = client.GetChannel(t.Context(), "a")
 	require.NoError(t, err)
 	require.Equal(t, "no owner", detail.SegmentsError)

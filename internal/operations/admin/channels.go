@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
@@ -32,7 +32,7 @@ type ChannelDetail struct {
 	Channel
 	registry.PublisherStatus
 	Broadcast string                        `json:"broadcast,omitempty"`
-	Segments  []playlist.SegmentDescription `json:"segments"` // Oldest first.
+	Segments  []timeline.SegmentDescription `json:"segments"` // Oldest first.
 	// SegmentsError says why Segments is empty if the channel's owner did not answer.
 	SegmentsError string `json:"segments_error,omitempty"`
 	// SilenceSeconds is the time since the last segment of a live channel whose next one is overdue, and otherwise 0.
@@ -105,7 +105,7 @@ func (h *Handler) getChannel(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	detail := ChannelDetail{Channel: h.convertChannel(found, ""), Segments: []playlist.SegmentDescription{}}
+	detail := ChannelDetail{Channel: h.convertChannel(found, ""), Segments: []timeline.SegmentDescription{}}
 	if detail.PublisherStatus, err = h.registry.ReadPublisherStatus(r.Context(), found.ID); err != nil {
 		return 0, nil, err
 	}

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -40,7 +40,7 @@ var errBodyTimeout = errors.New("request body arrived too slowly")
 
 // Describer asks a channel's owner for its recent segments.
 type Describer interface {
-	DescribeChannel(ctx context.Context, id channel.ID) (playlist.Description, error)
+	DescribeChannel(ctx context.Context, id channel.ID) (timeline.Description, error)
 }
 
 // Options configures a Handler.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
 )
@@ -26,7 +26,7 @@ type ChannelHistory struct {
 
 // OutcomeRun is consecutive segments with the same outcome in one rendition or the source.
 type OutcomeRun struct {
-	playlist.EntryDescription
+	timeline.EntryDescription
 	FirstSequence int64     `json:"first_sequence"`
 	Count         int       `json:"count"`
 	FirstTime     time.Time `json:"first_time"`
@@ -52,13 +52,13 @@ func (h *Handler) getChannelHistory(r *http.Request) (int, any, error) {
 	return http.StatusOK, history, nil
 }
 
-func describeOutcome(ladder media.Ladder, entry outcomes.Entry) playlist.EntryDescription {
+func describeOutcome(ladder media.Ladder, entry outcomes.Entry) timeline.EntryDescription {
 	name := ladder.GetName(entry.Rendition)
 	switch entry.Gap {
-	case playlist.NoGap:
-		return playlist.EntryDescription{Name: name, State: "published"}
-	case playlist.GapNotApplicable:
-		return playlist.EntryDescription{Name: name, State: "not_applicable", Fallback: media.SourceName}
+	case timeline.NoGap:
+		return timeline.EntryDescription{Name: name, State: "published"}
+	case timeline.GapNotApplicable:
+		return timeline.EntryDescription{Name: name, State: "not_applicable", Fallback: media.SourceName}
 	}
-	return playlist.EntryDescription{Name: name, State: "gap", Reason: entry.Gap.String(), Fallback: ladder.GetName(entry.Fallback)}
+	return timeline.EntryDescription{Name: name, State: "gap", Reason: entry.Gap.String(), Fallback: ladder.GetName(entry.Fallback)}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -31,8 +31,8 @@ const (
 // Entry is the outcome of one segment in one playlist.
 type Entry struct {
 	Sequence  int64
-	Rendition int // A ladder index or playlist.SourceIndex, as is Fallback.
-	Gap       playlist.GapReason
+	Rendition int // A ladder index or timeline.SourceIndex, as is Fallback.
+	Gap       timeline.GapReason
 	Fallback  int // Only for a gap.
 }
 
@@ -50,7 +50,7 @@ type run struct {
 	count                   uint32
 	firstSecond, lastSecond uint32
 	rendition, fallback     int8
-	gap                     playlist.GapReason
+	gap                     timeline.GapReason
 }
 
 type channelLog struct {
@@ -73,11 +73,11 @@ func computeAge(second uint32, now time.Duration) time.Duration {
 }
 
 // AddRecord adds the entry that a committed record lists, if any.
-func (l *Log) AddRecord(record *playlist.Record, now time.Duration) {
+func (l *Log) AddRecord(record *timeline.Record, now time.Duration) {
 	switch record.Kind {
-	case playlist.KindSource:
-		l.addEntry(record.Channel, Entry{Sequence: record.Sequence, Rendition: playlist.SourceIndex}, now)
-	case playlist.KindEntry:
+	case timeline.KindSource:
+		l.addEntry(record.Channel, Entry{Sequence: record.Sequence, Rendition: timeline.SourceIndex}, now)
+	case timeline.KindEntry:
 		l.addEntry(record.Channel, Entry{record.Sequence, record.Rendition, record.GetGapReason(), record.GetFallback()}, now)
 	}
 }
@@ -94,7 +94,7 @@ func (l *Log) addEntry(id channel.ID, entry Entry, now time.Duration) {
 	}
 	c.lastSecond = toSecond(now)
 	maxInterval := maxEntryInterval
-	if entry.Rendition == playlist.SourceIndex {
+	if entry.Rendition == timeline.SourceIndex {
 		maxInterval = MaxSourceInterval
 	}
 	current := &c.open[entry.Rendition+1]

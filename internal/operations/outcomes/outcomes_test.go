@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
@@ -20,19 +20,19 @@ func TestRunEndsAtAnotherOutcomeASilenceOrAnotherOwner(t *testing.T) {
 		second time.Duration
 		entry  Entry
 	}{
-		{0, Entry{Sequence: 0, Rendition: playlist.SourceIndex}}, {4, Entry{Sequence: 1, Rendition: playlist.SourceIndex}},
-		{24, Entry{Sequence: 2, Rendition: playlist.SourceIndex}},
-		{2, Entry{Sequence: 0}}, {6, Entry{Sequence: 1, Gap: playlist.GapDeadline, Fallback: 1}}, {10, Entry{Sequence: 2}}, {18, Entry{Sequence: 4}},
+		{0, Entry{Sequence: 0, Rendition: timeline.SourceIndex}}, {4, Entry{Sequence: 1, Rendition: timeline.SourceIndex}},
+		{24, Entry{Sequence: 2, Rendition: timeline.SourceIndex}},
+		{2, Entry{Sequence: 0}}, {6, Entry{Sequence: 1, Gap: timeline.GapDeadline, Fallback: 1}}, {10, Entry{Sequence: 2}}, {18, Entry{Sequence: 4}},
 	} {
 		log.addEntry(1, step.entry, step.second*time.Second)
 	}
 	runs := log.ListRuns(1, 30*time.Second)
 	Sort(runs)
 	require.Equal(t, []Run{
-		{Entry{Sequence: 0, Rendition: playlist.SourceIndex}, 2, 30 * time.Second, 26 * time.Second},
+		{Entry{Sequence: 0, Rendition: timeline.SourceIndex}, 2, 30 * time.Second, 26 * time.Second},
 		{Entry{Sequence: 0}, 1, 28 * time.Second, 28 * time.Second},
-		{Entry{Sequence: 1, Gap: playlist.GapDeadline, Fallback: 1}, 1, 24 * time.Second, 24 * time.Second},
-		{Entry{Sequence: 2, Rendition: playlist.SourceIndex}, 1, 6 * time.Second, 6 * time.Second},
+		{Entry{Sequence: 1, Gap: timeline.GapDeadline, Fallback: 1}, 1, 24 * time.Second, 24 * time.Second},
+		{Entry{Sequence: 2, Rendition: timeline.SourceIndex}, 1, 6 * time.Second, 6 * time.Second},
 		{Entry{Sequence: 2}, 1, 20 * time.Second, 20 * time.Second},
 		{Entry{Sequence: 4}, 1, 12 * time.Second, 12 * time.Second},
 	}, runs)
@@ -44,10 +44,10 @@ func TestRunEndsAtAnotherOutcomeASilenceOrAnotherOwner(t *testing.T) {
 // addSegments adds Retention of a channel whose alternatingCount highest renditions change with every segment.
 func addSegments(log *Log, id channel.ID, alternatingCount int) {
 	for sequence := range segmentCount {
-		for rendition := playlist.SourceIndex; rendition < 4; rendition++ {
+		for rendition := timeline.SourceIndex; rendition < 4; rendition++ {
 			entry := Entry{Sequence: sequence, Rendition: rendition}
 			if rendition >= 4-alternatingCount {
-				entry.Gap = playlist.GapReason(sequence % 2)
+				entry.Gap = timeline.GapReason(sequence % 2)
 			}
 			log.addEntry(id, entry, time.Duration(sequence)*media.TargetDuration)
 		}

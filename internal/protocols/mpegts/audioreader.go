@@ -1,17 +1,22 @@
 package mpegts
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
 
 // audioReader divides an AAC track into ADTS frames, which may span PES packets.
 type audioReader struct {
 	pes  pesReader
-	emit func(Frame) error
+	emit func(media.Sample) error
 
-	header     pesHeader // Of data.
-	data       []byte    // The payload of the current PES packet.
-	tail       Frame     // A frame that continues in the next PES packet.
-	nextPTS    int64     // The end of the latest frame.
-	hasStarted bool      // nextPTS is known.
+	header     pesHeader    // Of data.
+	data       []byte       // The payload of the current PES packet.
+	tail       media.Sample // A frame that continues in the next PES packet.
+	nextPTS    int64        // The end of the latest frame.
+	hasStarted bool         // nextPTS is known.
 
 	// contiguousSize is how much of data precedes the first gap in the continuity counter. Some muxers
 	// count wrongly, so hasLoss is set only if the PES packet also differs from its declared length.
@@ -60,43 +65,43 @@ func (r *audioReader) splitPacket() error {
 	}
 	if tail := &r.tail; len(tail.Data) > 0 {
 		tailSize := len(tail.Data)
-		tail.Data = append(tail.Data, data[:min(len(data), maxADTSFrameSize)]...)
-		header, isValid := parseADTSHeader(tail.Data)
-		if len(tail.Data) < max(ADTSHeaderSize, header.frameSize) {
+		tail.Data = append(tail.Data, data[:min(len(data), aac.MaxADTSFrameSize)]...)
+		header, isValid := aac.ParseADTSHeader(tail.Data)
+		if len(tail.Data) < max(aac.ADTSHeaderSize, header.FrameSize) {
 			return nil
 		}
 		frame := *tail
 		tail.Data = tail.Data[:0]
-		if _, isRestarted := parseADTSHeader(data); isValid && !isRestarted {
-			frame.Data, data = frame.Data[:header.frameSize], data[header.frameSize-tailSize:]
-			r.nextPTS = (frame.PTS + header.convertSamples(header.sampleCount)) & TimestampMask
+		if _, isRestarted := aac.ParseADTSHeader(data); isValid && !isRestarted {
+			frame.Data, data = frame.Data[:header.FrameSize], data[header.FrameSize-tailSize:]
+			r.nextPTS = (frame.PTS + header.ConvertSamples(header.SampleCount)) & media.TimestampMask
 			if err := r.emit(frame); err != nil {
 				return err
 			}
 		}
 	}
-	if data = skipPartialADTSFrame(data); r.header.hasTimestamps && len(data) > 0 {
+	if data = aac.SkipPartialADTSFrame(data); r.header.hasTimestamps && len(data) > 0 {
 		r.nextPTS, r.hasStarted = r.header.pts, true
 	}
 	for firstPTS, sampleCount := r.nextPTS, 0; len(data) > 0; {
-		header, isValid := parseADTSHeader(data)
-		if len(data) < max(ADTSHeaderSize, header.frameSize) {
+		header, isValid := aac.ParseADTSHeader(data)
+		if len(data) < max(aac.ADTSHeaderSize, header.FrameSize) {
 			if !hasLoss {
-				r.tail = Frame{PTS: r.nextPTS, DTS: r.nextPTS, Data: append(r.tail.Data, data...)}
+				r.tail = media.Sample{PTS: r.nextPTS, DTS: r.nextPTS, Data: append(r.tail.Data, data...)}
 			}
 			return nil
 		}
 		if !isValid {
 			return nil // The rest of this PES packet was damaged in transit.
 		}
-		if header.config.channelConfig == 0 {
-			return errChannelLayout
+		if header.Config.HasCustomLayout() {
+			return aac.ErrChannelLayout
 		}
-		if err := r.emit(Frame{PTS: r.nextPTS, DTS: r.nextPTS, Data: data[:header.frameSize]}); err != nil {
+		if err := r.emit(media.Sample{PTS: r.nextPTS, DTS: r.nextPTS, Data: data[:header.FrameSize]}); err != nil {
 			return err
 		}
-		data, sampleCount = data[header.frameSize:], sampleCount+header.sampleCount
-		r.nextPTS = (firstPTS + header.convertSamples(sampleCount)) & TimestampMask
+		data, sampleCount = data[header.FrameSize:], sampleCount+header.SampleCount
+		r.nextPTS = (firstPTS + header.ConvertSamples(sampleCount)) & media.TimestampMask
 	}
 	return nil
 }

@@ -4,17 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// frameCollector is the FrameWriter that reads one whole segment.
+// frameCollector is the SampleWriter that reads one whole segment.
 type frameCollector struct {
 	// keepsOnlyHeaders keeps only the start of the first video frame, and the header of each audio frame.
 	keepsOnlyHeaders bool
 
 	demuxer   *Demuxer
-	parser    PictureParser
+	parser    h264.PictureParser
 	stream    Stream
-	pictures  []Picture // One for each video frame.
+	pictures  []h264.Picture // One for each video frame.
 	storage   []byte
 	reference int64 // The first frame's DTS.
 
@@ -39,14 +43,14 @@ func (c *frameCollector) collect(data []byte) error {
 	return nil
 }
 
-func (c *frameCollector) WriteVideo(frame Frame) error {
+func (c *frameCollector) WriteVideo(frame media.Sample) error {
 	picture := c.parser.Parse(frame.Data)
 	c.videoSize += len(frame.Data)
 	c.hasIrregularPTS = c.hasIrregularPTS || picture.IsContinuation || picture.IsSecondField != c.demuxer.video.clock.isEstimating()
 	switch {
 	case picture.ExtendsFrame():
 		if last := &c.stream.Video[len(c.stream.Video)-1]; !c.keepsOnlyHeaders {
-			last.Data = slices.Concat(last.Data, TrimDelimiter(frame.Data))
+			last.Data = slices.Concat(last.Data, h264.TrimDelimiter(frame.Data))
 		}
 		return nil
 	case len(c.stream.Video) == MaxFrameCount:
@@ -60,22 +64,22 @@ func (c *frameCollector) WriteVideo(frame Frame) error {
 	return nil
 }
 
-func (c *frameCollector) WriteAudio(frame Frame) error {
+func (c *frameCollector) WriteAudio(frame media.Sample) error {
 	if len(c.stream.Audio) == maxAudioFrameCount {
 		return fmt.Errorf("segment has more than %d audio frames", maxAudioFrameCount)
 	}
 	if c.keepsOnlyHeaders {
-		frame.Data = frame.Data[:ADTSHeaderSize]
+		frame.Data = frame.Data[:aac.ADTSHeaderSize]
 	}
 	c.stream.Audio, c.videoCounts = append(c.stream.Audio, c.copyFrame(frame)), append(c.videoCounts, len(c.stream.Video))
 	return nil
 }
 
-func (c *frameCollector) copyFrame(frame Frame) Frame {
+func (c *frameCollector) copyFrame(frame media.Sample) media.Sample {
 	if len(c.stream.Video)+len(c.stream.Audio) == 0 {
 		c.reference = frame.DTS
 	}
-	frame.PTS, frame.DTS = UnwrapTimestamp(frame.PTS, c.reference), UnwrapTimestamp(frame.DTS, c.reference)
+	frame.PTS, frame.DTS = media.UnwrapTimestamp(frame.PTS, c.reference), media.UnwrapTimestamp(frame.DTS, c.reference)
 	c.storage = append(c.storage, frame.Data...)
 	frame.Data = slices.Clip(c.storage[len(c.storage)-len(frame.Data):])
 	return frame

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -23,7 +26,7 @@ func buildPacket(pid PID, counter byte, isStart bool, payload []byte) []byte {
 }
 
 func buildAudioFrame(value byte) []byte {
-	frame, _ := DefaultAudioConfig.AppendFrame(nil, bytes.Repeat([]byte{value}, 20))
+	frame, _ := aac.DefaultAudioConfig.AppendFrame(nil, bytes.Repeat([]byte{value}, 20))
 	return frame
 }
 
@@ -31,8 +34,8 @@ func buildTestStream() Stream {
 	picture := append([]byte{0, 0, 1, 0x65, 0x88}, bytes.Repeat([]byte{7}, 1000)...)
 	return Stream{
 		Layout: testLayout,
-		Video:  []Frame{{PTS: 12_000, DTS: 9000, Data: picture, IsKeyframe: true}, {PTS: 15_000, DTS: 12_000, Data: picture, IsKeyframe: true}},
-		Audio:  []Frame{{PTS: 9000, DTS: 9000, Data: buildAudioFrame(1)}, {PTS: 10_920, DTS: 10_920, Data: buildAudioFrame(2)}},
+		Video:  []media.Sample{{PTS: 12_000, DTS: 9000, Data: picture, IsKeyframe: true}, {PTS: 15_000, DTS: 12_000, Data: picture, IsKeyframe: true}},
+		Audio:  []media.Sample{{PTS: 9000, DTS: 9000, Data: buildAudioFrame(1)}, {PTS: 10_920, DTS: 10_920, Data: buildAudioFrame(2)}},
 	}
 }
 
@@ -58,13 +61,13 @@ func TestDuplicatePacketsAreDropped(t *testing.T) {
 }
 
 func TestPESHeaderMaySpanPackets(t *testing.T) {
-	frame := Frame{PTS: 12_000, DTS: 9000, Data: []byte{0, 0, 1, 0x65, 7}, IsKeyframe: true}
+	frame := media.Sample{PTS: 12_000, DTS: 9000, Data: []byte{0, 0, 1, 0x65, 7}, IsKeyframe: true}
 	pes := append(appendPESHeader(nil, videoStreamID, &frame, len(frame.Data)), frame.Data...)
 	for split := 1; split < len(pes); split++ {
 		stream, err := Demux(slices.Concat(
 			Mux(nil, Stream{Layout: testLayout}), buildPacket(testLayout.Video, 0, true, pes[:split]), buildPacket(testLayout.Video, 1, false, pes[split:])))
 		require.NoError(t, err)
-		require.Equal(t, []Frame{frame}, stream.Video)
+		require.Equal(t, []media.Sample{frame}, stream.Video)
 	}
 }
 
@@ -96,7 +99,7 @@ func TestAudioStartsInsideAFrame(t *testing.T) {
 	expected := buildTestStream()
 	// The end of an earlier frame, which happens to contain a header, precedes both frames.
 	data := slices.Concat([]byte{9}, buildAudioFrame(9)[:12], expected.Audio[0].Data, expected.Audio[1].Data)
-	stream, err := Demux(Mux(nil, Stream{Layout: testLayout, Video: expected.Video, Audio: []Frame{{PTS: 9000, DTS: 9000, Data: data}}}))
+	stream, err := Demux(Mux(nil, Stream{Layout: testLayout, Video: expected.Video, Audio: []media.Sample{{PTS: 9000, DTS: 9000, Data: data}}}))
 	require.NoError(t, err)
 	require.Equal(t, expected.Audio, stream.Audio)
 }

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // maxSizeBeforePMT is how many bytes may precede the first PMT.
@@ -20,7 +23,7 @@ var (
 // the first program's first H.264 and first AAC track. It tolerates lost packets and stray bytes, as
 // decoders do. A field picture is a frame of its own here; PictureParser finds the pairs.
 type Demuxer struct {
-	writer FrameWriter
+	writer media.SampleWriter
 	layout Layout
 
 	pat, pmt sectionReader
@@ -40,12 +43,12 @@ type Demuxer struct {
 }
 
 // NewDemuxer returns a Demuxer that passes frames to writer.
-func NewDemuxer(writer FrameWriter) *Demuxer {
+func NewDemuxer(writer media.SampleWriter) *Demuxer {
 	demuxer := &Demuxer{writer: writer, layout: Layout{PCRDelay: NewLayout(0, false).PCRDelay}}
 	demuxer.pat = sectionReader{tableID: tableIDPAT, emit: demuxer.readPAT}
 	demuxer.pmt = sectionReader{tableID: tableIDPMT, emit: demuxer.readPMT}
-	demuxer.video.emit = func(frame Frame) error { return writer.WriteVideo(frame) }
-	demuxer.audio.emit = func(frame Frame) error { return writer.WriteAudio(frame) }
+	demuxer.video.emit = func(frame media.Sample) error { return writer.WriteVideo(frame) }
+	demuxer.audio.emit = func(frame media.Sample) error { return writer.WriteAudio(frame) }
 	return demuxer
 }
 
@@ -159,7 +162,7 @@ func (d *Demuxer) readPMT(section []byte) (err error) {
 	}
 	d.layout.Video.Number, d.layout.Audio.Number, d.audioTrackCount, err = parsePMT(section)
 	if listener, isListener := d.writer.(TrackListener); isListener && err == nil {
-		listener.DeclareAudio(AudioConfig{}, d.audioTrackCount)
+		listener.DeclareAudio(aac.AudioConfig{}, d.audioTrackCount)
 	}
 	return err
 }
@@ -170,7 +173,7 @@ func (d *Demuxer) readPCR(adaptation []byte) {
 		return
 	}
 	pcr := int64(binary.BigEndian.Uint32(adaptation[1:]))<<1 | int64(adaptation[5]>>7)
-	if delay := UnwrapTimestamp(d.video.pes.header.dts-pcr, 0); delay >= 0 && delay <= 10*TicksPerSecond {
+	if delay := media.UnwrapTimestamp(d.video.pes.header.dts-pcr, 0); delay >= 0 && delay <= 10*media.TicksPerSecond {
 		d.layout.PCRDelay, d.hasPCR = delay, true
 	}
 }

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	reference "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/stretchr/testify/require"
 
@@ -25,12 +27,12 @@ func encodeSegment(t *testing.T, options string) []byte {
 }
 
 // readWithLibrary returns the frames that mediacommon finds, with audio stripped of its ADTS headers.
-func readWithLibrary(t testing.TB, data []byte) (video []mpegts.Frame, audio [][]byte) {
+func readWithLibrary(t testing.TB, data []byte) (video []media.Sample, audio [][]byte) {
 	reader := &reference.Reader{R: bytes.NewReader(data)}
 	require.NoError(t, reader.Initialize())
 	reader.OnDecodeError(func(err error) { t.Error(err) })
 	reader.OnDataH264(reader.Tracks()[0], func(pts, dts int64, units [][]byte) error {
-		video = append(video, mpegts.Frame{PTS: pts, DTS: dts, Data: units[len(units)-1], IsKeyframe: h264.IsRandomAccess(units)})
+		video = append(video, media.Sample{PTS: pts, DTS: dts, Data: units[len(units)-1], IsKeyframe: h264syntax.IsRandomAccess(units)})
 		return nil
 	})
 	reader.OnDataMPEG4Audio(reader.Tracks()[1], func(_ int64, units [][]byte) error {
@@ -64,7 +66,7 @@ func TestDemuxAndMuxAgreeWithOtherImplementations(t *testing.T) {
 			require.Equal(t, video[index], frame)
 		}
 		for index, frame := range stream.Audio {
-			require.Equal(t, audio[index], frame.Data[mpegts.ADTSHeaderSize:])
+			require.Equal(t, audio[index], frame.Data[aac.ADTSHeaderSize:])
 		}
 	}
 	require.Equal(t, 120, mpegtstest.CountDecodedFrames(t, remuxed))
@@ -76,7 +78,7 @@ func TestDemuxAndMuxAgreeWithOtherImplementations(t *testing.T) {
 func TestProbeDescribesSegment(t *testing.T) {
 	inspection, err := mpegts.Inspect(encodeSegment(t, "-output_ts_offset 95440"), 0) // It passes 2^33 ticks.
 	require.NoError(t, err)
-	require.InDelta(t, 95441.4*mpegts.TicksPerSecond, inspection.Info.StartTicks, 10_000)
+	require.InDelta(t, 95441.4*media.TicksPerSecond, inspection.Info.StartTicks, 10_000)
 	require.InDelta(t, 75_000, inspection.Info.VideoSize, 25_000)
 	inspection.Info.StartTicks, inspection.Info.VideoSize = 0, 0
 	require.Equal(t, mpegts.Inspection{
@@ -118,7 +120,7 @@ func TestRandomStreamsSurviveMuxAndAnySplit(t *testing.T) {
 	}
 	for range 300 {
 		stream := mpegts.Stream{Layout: mpegts.Layout{ProgramNumber: 3, PAT: newPID(0), PMT: newPID(32), Video: newPID(8190), Audio: newPID(33), PCRDelay: random.Int64N(90_000)}}
-		start := random.Int64N(mpegts.TimestampMask - 1e6)
+		start := random.Int64N(media.TimestampMask - 1e6)
 		for index := range int64(2 + random.IntN(20)) {
 			dts := start + 3000*index
 			stream.Video = append(stream.Video, mpegtstest.NewVideoFrame(dts+3000*random.Int64N(3), dts, index == 0, random.IntN(1<<random.IntN(18))))
@@ -159,21 +161,21 @@ func TestAudioFrameMaySpanPESPackets(t *testing.T) {
 	first, second := mpegtstest.NewAudioFrame(t, 9000, 50), mpegtstest.NewAudioFrame(t, 90_000, 50)
 	for split := 1; split < len(first.Data); split++ {
 		stream, err := mpegts.Demux(mpegts.Mux(nil, mpegts.Stream{
-			Layout: mpegts.NewLayout(0, true), Video: []mpegts.Frame{mpegtstest.NewVideoFrame(9000, 9000, true, 10)},
-			Audio: []mpegts.Frame{
+			Layout: mpegts.NewLayout(0, true), Video: []media.Sample{mpegtstest.NewVideoFrame(9000, 9000, true, 10)},
+			Audio: []media.Sample{
 				{PTS: first.PTS, DTS: first.PTS, Data: first.Data[:split]},
 				{PTS: second.PTS, DTS: second.PTS, Data: slices.Concat(first.Data[split:], second.Data)},
 			},
 		}))
 		require.NoError(t, err)
-		require.Equal(t, []mpegts.Frame{first, second}, stream.Audio)
+		require.Equal(t, []media.Sample{first, second}, stream.Audio)
 	}
 }
 
 func FuzzProbeAndRemux(f *testing.F) {
 	f.Add(mpegts.Mux(nil, mpegts.Stream{
-		Layout: mpegts.NewLayout(0, true), Audio: []mpegts.Frame{mpegtstest.NewAudioFrame(f, 9000, 9), mpegtstest.NewAudioFrame(f, 10_920, 9)},
-		Video: []mpegts.Frame{mpegtstest.NewVideoFrame(12_000, 9000, true, 9), mpegtstest.NewVideoFrame(15_000, 12_000, false, 9)},
+		Layout: mpegts.NewLayout(0, true), Audio: []media.Sample{mpegtstest.NewAudioFrame(f, 9000, 9), mpegtstest.NewAudioFrame(f, 10_920, 9)},
+		Video: []media.Sample{mpegtstest.NewVideoFrame(12_000, 9000, true, 9), mpegtstest.NewVideoFrame(15_000, 12_000, false, 9)},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		info, err := mpegts.Probe(data)

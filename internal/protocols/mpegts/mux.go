@@ -3,6 +3,9 @@ package mpegts
 import (
 	"bytes"
 	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
@@ -14,7 +17,7 @@ const (
 	// Audio frames share a PES packet to save stuffing: up to maxAudioGroupCount of them, as long as
 	// each is within maxAudioDrift ticks of the time that its position implies.
 	maxAudioGroupCount = 6
-	maxAudioDrift      = TicksPerSecond / 500
+	maxAudioDrift      = media.TicksPerSecond / 500
 )
 
 var stuffing = bytes.Repeat([]byte{0xff}, PacketSize)
@@ -70,7 +73,7 @@ func appendTableRepeats(buffer []byte, pid PID, section []byte) []byte {
 type trackMuxer struct {
 	pid          PID // FirstCounter advances with each packet.
 	streamID     byte
-	frames       []Frame // Not written yet.
+	frames       []media.Sample // Not written yet.
 	pcrDelay     int64
 	paddingCount int // Packets still to add.
 }
@@ -88,14 +91,14 @@ func (m *trackMuxer) planPadding() int {
 
 // measurePES returns how many leading frames form the next PES packet, their size, and the least
 // number of transport packets that hold it.
-func (m *trackMuxer) measurePES(frames []Frame) (frameCount, payloadSize, packetCount int) {
+func (m *trackMuxer) measurePES(frames []media.Sample) (frameCount, payloadSize, packetCount int) {
 	frameCount, payloadSize = 1, len(frames[0].Data)
 	overhead := getPESHeaderSize(&frames[0])
 	if m.streamID == videoStreamID {
 		overhead += pcrFieldSize
-	} else if header, isValid := parseADTSHeader(frames[0].Data); isValid {
+	} else if header, isValid := aac.ParseADTSHeader(frames[0].Data); isValid {
 		for ; frameCount < min(len(frames), maxAudioGroupCount); frameCount++ {
-			drift := frames[frameCount].PTS - frames[0].PTS - header.convertSamples(frameCount*header.sampleCount)
+			drift := frames[frameCount].PTS - frames[0].PTS - header.ConvertSamples(frameCount*header.SampleCount)
 			if max(drift, -drift) > maxAudioDrift {
 				break
 			}
@@ -144,7 +147,7 @@ func (m *trackMuxer) appendPES(buffer []byte) []byte {
 }
 
 // appendPCR appends the flags and the PCR of an adaptation field.
-func (m *trackMuxer) appendPCR(buffer []byte, frame *Frame) []byte {
+func (m *trackMuxer) appendPCR(buffer []byte, frame *media.Sample) []byte {
 	flags, pcr := byte(pcrFlag), frame.DTS-m.pcrDelay
 	if frame.IsKeyframe {
 		flags |= randomAccessFlag

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
@@ -36,11 +39,11 @@ func (r *pesReader) readPayload(payload []byte, isStart bool) (data []byte, foll
 		if !isStart {
 			payload = append(r.partial, payload...)
 		}
-		if len(payload) < pesFixedHeaderSize || bytes.HasPrefix(payload, shortStartCode) && len(payload) < pesFixedHeaderSize+int(payload[8]) {
+		if len(payload) < pesFixedHeaderSize || bytes.HasPrefix(payload, h264.ShortStartCode) && len(payload) < pesFixedHeaderSize+int(payload[8]) {
 			r.partial = bytes.Clone(payload)
 			return nil, false, nil
 		}
-		r.partial, r.isOpen = nil, bytes.HasPrefix(payload, shortStartCode)
+		r.partial, r.isOpen = nil, bytes.HasPrefix(payload, h264.ShortStartCode)
 		if r.isOpen {
 			payload, r.hasStarted = r.readHeader(payload), true
 		} else if !r.hasStarted {
@@ -91,7 +94,7 @@ func appendTimestamp(buffer []byte, prefix byte, ticks int64) []byte {
 	return append(buffer, prefix<<4|byte(ticks>>29)&0x0e|1, byte(ticks>>22), byte(ticks>>14)|1, byte(ticks>>7), byte(ticks<<1)|1)
 }
 
-func getPESHeaderSize(frame *Frame) int {
+func getPESHeaderSize(frame *media.Sample) int {
 	if frame.PTS == frame.DTS {
 		return pesFixedHeaderSize + timestampSize
 	}
@@ -99,7 +102,7 @@ func getPESHeaderSize(frame *Frame) int {
 }
 
 // appendPESHeader declares the length only if it fits in 16 bits, which audio always does.
-func appendPESHeader(buffer []byte, streamID byte, frame *Frame, payloadSize int) []byte {
+func appendPESHeader(buffer []byte, streamID byte, frame *media.Sample, payloadSize int) []byte {
 	const markerAndAlignmentFlags = 0x84
 	length := getPESHeaderSize(frame) - pesLengthOffset + payloadSize
 	if length > 0xffff {

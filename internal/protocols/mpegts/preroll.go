@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -17,12 +17,12 @@ import (
 //
 // If video holds leading pictures of that recovery point, frames starts at the previous one, provided that segments
 // has it. recoveryIndex is then the index of the later one, and otherwise 0.
-func CollectPreroll(segments [][]byte, video []Frame) (frames []Frame, recoveryIndex int, err error) {
-	first, startPTS := video[0], slices.MinFunc(video, comparePTS).PTS
-	if new(PictureParser).Parse(first.Data).IsRecoveryPoint && len(segments) == 0 || first.IsKeyframe {
+func CollectPreroll(segments [][]byte, video []media.Sample) (frames []media.Sample, recoveryIndex int, err error) {
+	first, startPTS := video[0], slices.MinFunc(video, media.ComparePTS).PTS
+	if new(h264.PictureParser).Parse(first.Data).IsRecoveryPoint && len(segments) == 0 || first.IsKeyframe {
 		return nil, 0, nil
 	}
-	var pictures []Picture
+	var pictures []h264.Picture
 	for index, data := range segments {
 		collector := frameCollector{storage: make([]byte, 0, len(data))}
 		if err := collector.collect(data); err != nil {
@@ -32,8 +32,8 @@ func CollectPreroll(segments [][]byte, video []Frame) (frames []Frame, recoveryI
 	}
 	latestIndex := -1
 	for index, picture := range slices.Backward(pictures) {
-		frames[index].PTS = UnwrapTimestamp(frames[index].PTS, first.DTS)
-		if picture.IsRandomAccess() && (index == 0 || IsRecovered(pictures[index:])) && hasParameterSet(frames[index]) {
+		frames[index].PTS = media.UnwrapTimestamp(frames[index].PTS, first.DTS)
+		if picture.IsRandomAccess() && (index == 0 || h264.IsRecovered(pictures[index:])) && h264.HasParameterSet(frames[index]) {
 			latestIndex = max(latestIndex, index)
 			if index < latestIndex || picture.IsIDR || frames[index].PTS <= startPTS {
 				return frames[index:], latestIndex - index, nil
@@ -44,25 +44,6 @@ func CollectPreroll(segments [][]byte, video []Frame) (frames []Frame, recoveryI
 		return nil, 0, errors.New("neither the source's first frame nor its preroll has a keyframe")
 	}
 	return frames[latestIndex:], 0, nil
-}
-
-func hasParameterSet(frame Frame) bool {
-	for unitType := range IterateHeaders(frame.Data) {
-		if unitType == h264.NALUTypeSPS || unitType == h264.NALUTypePPS {
-			return true
-		}
-	}
-	return false
-}
-
-// IsDisposable reports whether other frames decode the same without this one.
-func IsDisposable(frame Frame) bool {
-	for unitType, unit := range IterateHeaders(frame.Data) {
-		if IsSlice(unitType) {
-			return unit[0]&referenceMask == 0 && !hasParameterSet(frame)
-		}
-	}
-	return false
 }
 
 // JoinPreroll makes a segment that starts inside a GOP self-contained, without transcoding. The
@@ -82,26 +63,26 @@ func JoinPreroll(preroll [][]byte, segment []byte) ([]byte, error) {
 	if len(frames) == 0 {
 		return nil, errors.New("segment starts with a keyframe and needs no preroll")
 	}
-	if distance := first.DTS - UnwrapTimestamp(frames[len(frames)-1].DTS, first.DTS); distance <= 0 || ConvertToDuration(distance) > media.MaxSegmentDuration {
+	if distance := first.DTS - media.UnwrapTimestamp(frames[len(frames)-1].DTS, first.DTS); distance <= 0 || media.ConvertToDuration(distance) > media.MaxSegmentDuration {
 		return nil, fmt.Errorf("preroll ends %d ticks before the segment, so it does not belong to it", distance)
 	}
-	frames = slices.DeleteFunc(frames[recoveryIndex:], IsDisposable) // Every version must serve the same bytes.
+	frames = slices.DeleteFunc(frames[recoveryIndex:], h264.IsDisposable) // Every version must serve the same bytes.
 
-	frameRate := cmp.Or(EstimateFrameRate(stream.Video), DefaultFrameRate)
-	frameTicks := int64(TicksPerSecond / frameRate)
+	frameRate := cmp.Or(media.EstimateFrameRate(stream.Video), media.DefaultFrameRate)
+	frameTicks := int64(media.TicksPerSecond / frameRate)
 	// The preroll's keyframe and the segment's first frame each last minTicks. After a frame that lasts less
 	// than half of the usual step, Chromium starts a new coded frame group and drops audio or video.
 	minTicks, stepTicks := frameTicks*9/16, max(1, frameTicks/4/int64(max(1, len(frames))))
-	firstPTS := slices.MinFunc(stream.Video, comparePTS).PTS
+	firstPTS := slices.MinFunc(stream.Video, media.ComparePTS).PTS
 	prerollCount := len(frames)
 	getOffset := func(position int) int64 {
 		return int64(min(position, 1)+min(max(position-prerollCount, 0), 1))*minTicks + int64(min(position, prerollCount+1))*stepTicks
 	}
-	for index, rank := range RankByPTS(frames) {
+	for index, rank := range h264.RankByPTS(frames) {
 		frames[index].DTS = first.DTS + getOffset(index)
 		frames[index].PTS = max(frames[index].DTS, firstPTS+getOffset(rank))
 	}
-	for index, rank := range RankByPTS(stream.Video) {
+	for index, rank := range h264.RankByPTS(stream.Video) {
 		frame := stream.Video[index]
 		frame.DTS = max(frame.DTS, first.DTS+getOffset(prerollCount+index)+int64(index))
 		frame.PTS = max(frame.PTS, frame.DTS, firstPTS+getOffset(prerollCount+rank))

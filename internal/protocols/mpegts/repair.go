@@ -8,13 +8,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
+
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // In a segment that another muxer has cut, audio may be offset from the video, and shorter, by these many ticks.
 const (
-	maxAudioOffset    = 2 * TicksPerSecond
-	maxAudioShortfall = TicksPerSecond / 2
+	maxAudioOffset    = 2 * media.TicksPerSecond
+	maxAudioShortfall = media.TicksPerSecond / 2
 )
 
 // ErrIrregular means that a segment can be played only after Repair.
@@ -30,7 +34,7 @@ func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error)
 		return Inspection{}, err
 	}
 	inspection, gap := Inspection{AudioTrackCount: collector.demuxer.audioTrackCount}, findLeadingGap(collector.stream.Video)
-	hasChanged, err := collector.repair(AudioConfig{}, exactDuration)
+	hasChanged, err := collector.repair(aac.AudioConfig{}, exactDuration)
 	if err == nil && hasChanged {
 		err = ErrIrregular
 	} else if err == nil {
@@ -43,7 +47,7 @@ func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error)
 // Repair returns a segment as InspectUpload accepts it. previousAudio is the configuration of the
 // channel's previous segment, or zero; a segment without audio gets silence in it. listedGap is its
 // LeadingGap if the previous segment's duration includes that, and otherwise zero.
-func Repair(data []byte, previousAudio AudioConfig, listedGap LeadingGap, exactDuration time.Duration) ([]byte, error) {
+func Repair(data []byte, previousAudio aac.AudioConfig, listedGap LeadingGap, exactDuration time.Duration) ([]byte, error) {
 	collector := frameCollector{storage: make([]byte, 0, len(data))}
 	if err := collector.collect(data); err != nil {
 		return nil, err
@@ -62,22 +66,22 @@ func Repair(data []byte, previousAudio AudioConfig, listedGap LeadingGap, exactD
 // the next segment's first frame at them, in a PES packet that has no timestamps left for that frame.
 func moveTrailingSEI(accessUnit []byte) []byte {
 	var leading, middle, trailing, trailingSEI [][]byte
-	for unit := range bytes.SplitSeq(accessUnit, shortStartCode) {
+	for unit := range bytes.SplitSeq(accessUnit, h264.ShortStartCode) {
 		switch {
-		case len(unit) > 0 && IsSlice(h264.NALUType(unit[0]&0x1f)):
+		case len(unit) > 0 && h264.IsSlice(h264syntax.NALUType(unit[0]&0x1f)):
 			middle, trailing, trailingSEI = append(append(append(middle, trailing...), trailingSEI...), unit), nil, nil
 		case middle == nil:
 			leading = append(leading, unit)
-		case len(unit) > 0 && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI:
+		case len(unit) > 0 && h264syntax.NALUType(unit[0]&0x1f) == h264syntax.NALUTypeSEI:
 			trailingSEI = append(trailingSEI, unit)
 		default:
 			trailing = append(trailing, unit)
 		}
 	}
-	return bytes.Join(slices.Concat(leading, trailingSEI, middle, trailing), shortStartCode)
+	return bytes.Join(slices.Concat(leading, trailingSEI, middle, trailing), h264.ShortStartCode)
 }
 
-func (c *frameCollector) repair(previousAudio AudioConfig, exactDuration time.Duration) (hasChanged bool, err error) {
+func (c *frameCollector) repair(previousAudio aac.AudioConfig, exactDuration time.Duration) (hasChanged bool, err error) {
 	if c.demuxer.video.startsInsideFrame {
 		return false, errors.New("segment starts inside a video frame; cut segments at a frame's first byte, or send a continuous stream")
 	}
@@ -96,47 +100,47 @@ func (c *frameCollector) repairVideo() (hasChanged bool, err error) {
 		if dts > previous {
 			continue
 		}
-		if dts < video[max(0, index-1-UsualReorderDepth)].DTS-TicksPerSecond/10 {
+		if dts < video[max(0, index-1-h264.UsualReorderDepth)].DTS-media.TicksPerSecond/10 {
 			return false, newBackwardDTSError(previous, dts)
 		}
-		SortLastDTS(index+1, func(index int) *int64 { return &video[index].DTS })
+		h264.SortLastDTS(index+1, func(index int) *int64 { return &video[index].DTS })
 		hasChanged = true
 	}
-	hasChanged = new(OrderRestorer).RestoreOrder(video, c.pictures) || hasChanged
-	if excess := MeasureDTSExcess(video); excess > 0 {
+	hasChanged = new(h264.OrderRestorer).RestoreOrder(video, c.pictures) || hasChanged
+	if excess := h264.MeasureDTSExcess(video); excess > 0 {
 		// The declared depth gives every segment of the stream the same shift.
-		excess = max(excess, int64(c.pictures[0].reorderDepth)*estimateFrameTicks(video))
+		excess = max(excess, int64(c.pictures[0].ReorderDepth)*h264.EstimateFrameTicks(video))
 		for index := range video {
 			video[index].DTS -= excess
 		}
 		hasChanged = true
 	}
-	if first, last := video[0].DTS, video[len(video)-1].DTS; ConvertToDuration(last-first) > time.Minute {
+	if first, last := video[0].DTS, video[len(video)-1].DTS; media.ConvertToDuration(last-first) > time.Minute {
 		return false, fmt.Errorf("video DTS jumps from %d to %d inside the segment; start a new segment at a jump, or send a continuous stream", first, last)
 	}
 	return hasChanged, nil
 }
 
-func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Duration) (hasChanged bool, err error) {
+func (c *frameCollector) repairAudio(config aac.AudioConfig, exactDuration time.Duration) (hasChanged bool, err error) {
 	stream := &c.stream
 	audio, video := stream.Audio, stream.Video
 	startDTS, lastDTS := video[0].DTS, video[len(video)-1].DTS
-	endDTS := startDTS + ConvertToTicks(exactDuration)
+	endDTS := startDTS + media.ConvertToTicks(exactDuration)
 	if endDTS <= lastDTS { // exactDuration is absent, or inspect will refuse it.
-		endDTS = startDTS + c.estimateDuration(estimateFrameTicks(video))
+		endDTS = startDTS + c.estimateDuration(h264.EstimateFrameTicks(video))
 	}
-	startPTS := slices.MinFunc(video, comparePTS).PTS
+	startPTS := slices.MinFunc(video, media.ComparePTS).PTS
 	endPTS := startPTS + endDTS - startDTS
 	// Muxers cut audio by the video's DTS or PTS. With B-frames, these are seconds apart at a low frame rate or at dropped frames.
-	latestPTS := max(endDTS, slices.MaxFunc(video, comparePTS).PTS+endDTS-lastDTS)
+	latestPTS := max(endDTS, slices.MaxFunc(video, media.ComparePTS).PTS+endDTS-lastDTS)
 	if len(audio) == 0 {
 		if stream.Layout.Audio.Number == 0 {
-			if config == (AudioConfig{}) {
+			if config == (aac.AudioConfig{}) {
 				return false, nil
 			}
 			stream.Layout.Audio.Number = stream.Layout.findFreePID()
 		}
-		stream.Audio = FillAudio(nil, cmp.Or(config, DefaultAudioConfig), startPTS, endPTS).Frames
+		stream.Audio = aac.FillAudio(nil, cmp.Or(config, aac.DefaultAudioConfig), startPTS, endPTS).Frames
 		return true, nil
 	}
 	for index := range audio {
@@ -145,10 +149,10 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 		}
 		if index > 0 && audio[index].PTS <= audio[index-1].PTS {
 			// Later segments cannot follow a correction.
-			if earlier := audio[max(0, index-2)].PTS; audio[index].PTS < earlier-2*MaxAudioGap {
+			if earlier := audio[max(0, index-2)].PTS; audio[index].PTS < earlier-2*aac.MaxAudioGap {
 				return false, fmt.Errorf("audio PTS goes backward from %d to %d inside the segment; give both tracks the same clock, or send a continuous stream", earlier, audio[index].PTS)
 			}
-			SortLastDTS(index+1, func(index int) *int64 { return &audio[index].PTS })
+			h264.SortLastDTS(index+1, func(index int) *int64 { return &audio[index].PTS })
 			hasChanged = true
 		}
 	}
@@ -161,11 +165,11 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 	// A track that lasts as long as the video is only offset from it, and the neighbors cover the rest.
 	// They also cover what follows the end of the DTS.
 	first, last := audio[0].PTS, audio[len(audio)-1].PTS
-	if last-first > endDTS-startDTS-maxAudioShortfall || first <= startPTS+MaxAudioGap && last > endDTS-MaxAudioGap-GetAudioTicks(audio[0].Data) {
+	if last-first > endDTS-startDTS-maxAudioShortfall || first <= startPTS+aac.MaxAudioGap && last > endDTS-aac.MaxAudioGap-aac.GetAudioTicks(audio[0].Data) {
 		startPTS, endPTS = first, last
 	}
 	// The segment gets the configuration that most of it has.
-	filled := FillAudio(audio, GetAudioConfig(audio[len(audio)/2].Data), startPTS, endPTS)
+	filled := aac.FillAudio(audio, aac.GetAudioConfig(audio[len(audio)/2].Data), startPTS, endPTS)
 	stream.Audio = filled.Frames
 	return hasChanged || filled.SilenceTicks > 0 || len(filled.Frames) != len(audio), nil
 }
@@ -173,11 +177,11 @@ func (c *frameCollector) repairAudio(config AudioConfig, exactDuration time.Dura
 // checkForwardJump refuses a gap in the audio that no loss of frames explains: the audio has all the
 // samples for videoTicks, and it resumes ahead of the video that is interleaved with it.
 func (c *frameCollector) checkForwardJump(videoTicks int64) error {
-	const minJump, tolerance = TicksPerSecond, TicksPerSecond / 4
+	const minJump, tolerance = media.TicksPerSecond, media.TicksPerSecond / 4
 	audio, video := c.stream.Audio, c.stream.Video
-	sampleTicks, jumpIndex := GetAudioTicks(audio[0].Data), 0
+	sampleTicks, jumpIndex := aac.GetAudioTicks(audio[0].Data), 0
 	for index := 1; index < len(audio); index++ {
-		if sampleTicks += GetAudioTicks(audio[index].Data); audio[index].PTS-audio[index-1].PTS > minJump {
+		if sampleTicks += aac.GetAudioTicks(audio[index].Data); audio[index].PTS-audio[index-1].PTS > minJump {
 			jumpIndex = index
 		}
 	}
@@ -196,8 +200,6 @@ func (l Layout) findFreePID() uint16 {
 	}
 	return number
 }
-
-func comparePTS(a, b Frame) int { return cmp.Compare(a.PTS, b.PTS) }
 
 func newBackwardDTSError(previous, dts int64) error {
 	return fmt.Errorf("video DTS goes backward from %d to %d inside the segment; start a new segment at a jump, or send a continuous stream", previous, dts)

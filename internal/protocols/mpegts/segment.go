@@ -7,16 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
-	// MaxFrameRate is the highest accepted frame rate.
-	MaxFrameRate = 240
 	// MaxFrameCount is the largest number of video frames in a segment.
-	MaxFrameCount = MaxFrameRate * 5
-	// DefaultFrameRate applies where neither timestamps nor the SPS give one.
-	DefaultFrameRate = 30
+	MaxFrameCount = media.MaxFrameRate * 5
 
 	maxAudioFrameCount = 4096
 	// maxHeadersSize is how much Inspect keeps of the first frame, whose first slice must start in it.
@@ -62,15 +61,15 @@ func Inspect(data []byte, exactDuration time.Duration) (Inspection, error) {
 func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error) {
 	stream := c.stream
 	first, last := stream.Video[0], stream.Video[len(stream.Video)-1]
-	format, err := ParseFormat(first.Data)
+	format, err := h264.ParseFormat(first.Data)
 	if err != nil {
 		return Inspection{}, err
 	}
-	format.FrameRate = cmp.Or(EstimateFrameRate(stream.Video), format.FrameRate, DefaultFrameRate)
+	format.FrameRate = cmp.Or(media.EstimateFrameRate(stream.Video), format.FrameRate, media.DefaultFrameRate)
 	if len(stream.Audio) > 0 {
-		GetAudioConfig(stream.Audio[0].Data).Describe(&format)
+		aac.GetAudioConfig(stream.Audio[0].Data).Describe(&format)
 	} else if stream.Layout.Audio.Number != 0 {
-		format.AudioCodec = DefaultAudioCodec
+		format.AudioCodec = aac.DefaultAudioCodec
 	}
 
 	longestInterval, keyframeDTS := int64(0), first.DTS
@@ -82,8 +81,8 @@ func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error
 			longestInterval, keyframeDTS = max(longestInterval, frame.DTS-keyframeDTS), frame.DTS
 		}
 	}
-	span := ConvertToDuration(last.DTS - first.DTS)
-	duration := cmp.Or(exactDuration, ConvertToDuration(c.estimateDuration(int64(math.Round(TicksPerSecond/format.FrameRate)))))
+	span := media.ConvertToDuration(last.DTS - first.DTS)
+	duration := cmp.Or(exactDuration, media.ConvertToDuration(c.estimateDuration(int64(math.Round(media.TicksPerSecond/format.FrameRate)))))
 	if duration <= span {
 		return Inspection{}, fmt.Errorf("duration %v is not above the %v between the first and last frame", duration, span)
 	}
@@ -92,41 +91,41 @@ func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error
 			duration.Round(time.Millisecond), media.MaxSegmentDuration)
 	}
 	info := DescribePictures(format, c.pictures)
-	info.Duration, info.StartTicks, info.VideoSize = duration, first.DTS&TimestampMask, c.videoSize
+	info.Duration, info.StartTicks, info.VideoSize = duration, first.DTS&media.TimestampMask, c.videoSize
 	return Inspection{
 		Info: info, AudioTrackCount: c.demuxer.audioTrackCount,
-		KeyframeInterval: max(ConvertToDuration(longestInterval), duration-ConvertToDuration(keyframeDTS-first.DTS)),
+		KeyframeInterval: max(media.ConvertToDuration(longestInterval), duration-media.ConvertToDuration(keyframeDTS-first.DTS)),
 	}, nil
 }
 
 // estimateDuration returns the ticks of a segment whose last frame lasts frameTicks. If the audio has far
 // more samples than that, the video ends in a gap, and the segment lasts as long as they do.
 func (c *frameCollector) estimateDuration(frameTicks int64) int64 {
-	const maxAudioExcess = TicksPerSecond // Muxers group and delay audio.
+	const maxAudioExcess = media.TicksPerSecond // Muxers group and delay audio.
 	video := c.stream.Video
 	videoTicks, sampleTicks := video[len(video)-1].DTS-video[0].DTS+frameTicks, int64(0)
 	for _, frame := range c.stream.Audio {
-		sampleTicks += GetAudioTicks(frame.Data)
+		sampleTicks += aac.GetAudioTicks(frame.Data)
 	}
 	maxEndOffset := int64(maxAudioExcess)
-	if mayReorderFrames(c.pictures) { // The DTS may put the gap into the next segment, so count it only to avoid a refusal.
+	if h264.MayReorderFrames(c.pictures) { // The DTS may put the gap into the next segment, so count it only to avoid a refusal.
 		maxEndOffset = maxAudioOffset
 	}
-	if sampleTicks <= videoTicks+maxAudioExcess || c.stream.Audio[len(c.stream.Audio)-1].PTS <= slices.MaxFunc(video, comparePTS).PTS+frameTicks+maxEndOffset {
+	if sampleTicks <= videoTicks+maxAudioExcess || c.stream.Audio[len(c.stream.Audio)-1].PTS <= slices.MaxFunc(video, media.ComparePTS).PTS+frameTicks+maxEndOffset {
 		return videoTicks
 	}
-	return max(videoTicks, min(sampleTicks, ConvertToTicks(media.MaxSegmentDuration)))
+	return max(videoTicks, min(sampleTicks, media.ConvertToTicks(media.MaxSegmentDuration)))
 }
 
 // DescribePictures returns the fields of a segment's description that its pictures determine, given
 // the format of its SPS.
-func DescribePictures(format media.Format, pictures []Picture) media.SegmentInfo {
+func DescribePictures(format media.Format, pictures []h264.Picture) media.SegmentInfo {
 	// Soft telecine also has a field order, but not in every frame.
-	format.Interlaced = format.Interlaced || !slices.ContainsFunc(pictures, func(picture Picture) bool { return !picture.HasFieldOrder })
+	format.Interlaced = format.Interlaced || !slices.ContainsFunc(pictures, func(picture h264.Picture) bool { return !picture.HasFieldOrder })
 	first := pictures[0]
 	return media.SegmentInfo{
 		Format: format, FrameCount: len(pictures),
-		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && IsRecovered(pictures),
+		Dependent: !first.IsIDR, Recovers: first.IsRecoveryPoint && h264.IsRecovered(pictures),
 		Keyframes: media.SelectKeyframes(len(pictures), func(index int) bool { return pictures[index].IsIDR }),
 	}
 }

@@ -3,6 +3,8 @@ package mpegts
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 // ShiftTimestamps adds ticks to every PCR, PTS and DTS of segment, in place. Mux must have written segment.
@@ -16,7 +18,7 @@ func ShiftTimestamps(segment []byte, ticks int64) {
 			if payload[0] > 0 && payload[1]&pcrFlag != 0 {
 				// The field's first 8 bytes are its length, its flags, the PCR's 33 bits, and 15 more bits.
 				const pcrOffset = 15
-				const pcrMask = TimestampMask << pcrOffset
+				const pcrMask = media.TimestampMask << pcrOffset
 				field := binary.BigEndian.Uint64(payload)
 				binary.BigEndian.PutUint64(payload, field&^pcrMask|(field+uint64(ticks)<<pcrOffset)&pcrMask)
 			}

@@ -5,8 +5,8 @@
 package mpegts
 
 import (
-	"fmt"
-	"time"
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
@@ -14,10 +14,6 @@ const (
 	PacketSize = 188
 	// SyncByte starts every transport packet.
 	SyncByte = 0x47
-	// TicksPerSecond is the rate of the clock of all timestamps.
-	TicksPerSecond = 90_000
-	// TimestampMask reduces a timestamp to the 33 bits that a stream carries.
-	TimestampMask = 1<<33 - 1
 	// MaxFrameSize is the largest video access unit in bytes.
 	MaxFrameSize = 8 << 20
 
@@ -26,25 +22,12 @@ const (
 	patPID         = 0
 )
 
-// Frame is an H.264 access unit in Annex B format, or one AAC frame with its ADTS header.
-type Frame struct {
-	PTS, DTS   int64 // Ticks. They are equal for audio.
-	Data       []byte
-	IsKeyframe bool // Set for an IDR access unit.
-}
-
-// FrameWriter receives the frames of each track in decode order. It must not retain Frame.Data.
-type FrameWriter interface {
-	WriteVideo(Frame) error
-	WriteAudio(Frame) error
-}
-
-// TrackListener is a FrameWriter that is told what a stream declares, which may be long before the
+// TrackListener is a SampleWriter that is told what a stream declares, which may be long before the
 // first frame of a track.
 type TrackListener interface {
-	FrameWriter
+	media.SampleWriter
 	// DeclareAudio gives the number of audio tracks. config is the first one's, or zero if it is unknown.
-	DeclareAudio(config AudioConfig, trackCount int)
+	DeclareAudio(config aac.AudioConfig, trackCount int)
 }
 
 // PID is a packet identifier with the range of its continuity counter in one segment.
@@ -73,7 +56,7 @@ func NewLayout(index int64, hasAudio bool) Layout {
 		PAT:           PID{Number: patPID, FirstCounter: first, NextCounter: next},
 		PMT:           PID{Number: 0x1000, FirstCounter: first, NextCounter: next},
 		Video:         PID{Number: 0x100},
-		PCRDelay:      TicksPerSecond / 10,
+		PCRDelay:      media.TicksPerSecond / 10,
 	}
 	if hasAudio {
 		layout.Audio.Number = 0x101
@@ -85,45 +68,5 @@ func NewLayout(index int64, hasAudio bool) Layout {
 // segment, Demux the source, replace Video and call Mux.
 type Stream struct {
 	Layout       Layout
-	Video, Audio []Frame
+	Video, Audio []media.Sample
 }
-
-// UnsupportedCodecError refuses a stream because of one of its tracks.
-type UnsupportedCodecError struct {
-	Codec   string
-	IsAudio bool
-	Remedy  string // Replaces the advice to change the codec.
-}
-
-func (e *UnsupportedCodecError) Error() string {
-	if e.Remedy != "" {
-		return fmt.Sprintf("%s is not supported; %s", e.Codec, e.Remedy)
-	}
-	if e.IsAudio {
-		return fmt.Sprintf("audio codec %s is not supported; send AAC (FFmpeg: -c:a aac)", e.Codec)
-	}
-	return fmt.Sprintf("video codec %s is not supported; send H.264 (FFmpeg: -c:v libx264 -pix_fmt yuv420p)", e.Codec)
-}
-
-// NoVideoError refuses a stream without a video track.
-type NoVideoError struct {
-	AudioCodec string // Empty if there is no audio either.
-}
-
-func (e *NoVideoError) Error() string {
-	if e.AudioCodec == "" {
-		return "stream has no H.264 video"
-	}
-	return fmt.Sprintf("audio only (%s) is not supported; add an H.264 video track", e.AudioCodec)
-}
-
-// UnwrapTimestamp returns the value nearest to reference that equals timestamp in its low 33 bits.
-func UnwrapTimestamp(timestamp, reference int64) int64 {
-	return reference + (timestamp-reference)<<31>>31
-}
-
-// ConvertToDuration converts ticks, rounding to the nearest nanosecond.
-func ConvertToDuration(ticks int64) time.Duration { return time.Duration((ticks*100_000 + 4) / 9) }
-
-// ConvertToTicks converts a duration, rounding to the nearest tick.
-func ConvertToTicks(duration time.Duration) int64 { return (int64(duration)*9 + 50_000) / 100_000 }

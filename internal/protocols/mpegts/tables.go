@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/media"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 )
 
 var (
-	unsupportedStreamTypes = map[byte]UnsupportedCodecError{
+	unsupportedStreamTypes = map[byte]media.UnsupportedCodecError{
 		0x01: {Codec: "MPEG-1 video"},
 		0x02: {Codec: "MPEG-2 video"},
 		0x10: {Codec: "MPEG-4 Part 2"},
@@ -36,14 +38,14 @@ var (
 		0x87: {Codec: "E-AC-3", IsAudio: true},
 	}
 	// unsupportedRegistrations is keyed by the registration descriptor of a private stream.
-	unsupportedRegistrations = map[string]UnsupportedCodecError{
+	unsupportedRegistrations = map[string]media.UnsupportedCodecError{
 		"\x05\x04AV01": {Codec: "AV1"},
 		"\x05\x04Opus": {Codec: "Opus", IsAudio: true},
 		"\x05\x04AC-3": {Codec: "AC-3", IsAudio: true},
 		"\x05\x04EAC3": {Codec: "E-AC-3", IsAudio: true},
 	}
 	// unsupportedDescriptorTags is keyed by the descriptor with which DVB marks a private stream.
-	unsupportedDescriptorTags = map[byte]UnsupportedCodecError{
+	unsupportedDescriptorTags = map[byte]media.UnsupportedCodecError{
 		0x6a: {Codec: "AC-3", IsAudio: true},
 		0x7a: {Codec: "E-AC-3", IsAudio: true},
 		0x7b: {Codec: "DTS", IsAudio: true},
@@ -63,7 +65,7 @@ func parsePAT(section []byte) (programNumber, pmtPID uint16, err error) {
 // parsePMT returns the first H.264 and the first AAC track, and the number of audio tracks. Another
 // codec is an error only if it would be the program's sole video or sole audio.
 func parsePMT(section []byte) (videoPID, audioPID uint16, audioCount int, err error) {
-	var otherVideo, otherAudio UnsupportedCodecError
+	var otherVideo, otherAudio media.UnsupportedCodecError
 	_, entries := cutDescriptors(section[sectionHeaderSize:len(section)-crcSize], 2)
 	for len(entries) >= 5 {
 		streamType, pid := entries[0], binary.BigEndian.Uint16(entries[1:])&pidMask
@@ -82,9 +84,9 @@ func parsePMT(section []byte) (videoPID, audioPID uint16, audioCount int, err er
 	}
 	if videoPID == 0 && otherVideo.Codec == "" {
 		if audioPID != 0 {
-			return 0, 0, 0, &NoVideoError{AudioCodec: "AAC"}
+			return 0, 0, 0, &media.NoVideoError{AudioCodec: "AAC"}
 		}
-		return 0, 0, 0, &NoVideoError{AudioCodec: otherAudio.Codec}
+		return 0, 0, 0, &media.NoVideoError{AudioCodec: otherAudio.Codec}
 	}
 	isAudioUnsupported := audioPID == 0 && otherAudio.Codec != ""
 	switch {
@@ -109,7 +111,7 @@ func cutDescriptors(data []byte, offset int) (descriptors, rest []byte) {
 }
 
 // identifyUnsupportedCodec returns the zero value for a track that is neither audio nor video.
-func identifyUnsupportedCodec(streamType byte, descriptors []byte) UnsupportedCodecError {
+func identifyUnsupportedCodec(streamType byte, descriptors []byte) media.UnsupportedCodecError {
 	if streamType != streamTypePrivate {
 		return unsupportedStreamTypes[streamType]
 	}
@@ -120,7 +122,7 @@ func identifyUnsupportedCodec(streamType byte, descriptors []byte) UnsupportedCo
 		}
 		descriptors = descriptors[size:]
 	}
-	return UnsupportedCodecError{}
+	return media.UnsupportedCodecError{}
 }
 
 func buildPAT(layout Layout) []byte {

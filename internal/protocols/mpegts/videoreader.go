@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
+
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 const (
@@ -19,7 +22,7 @@ const (
 // not be those of the PES packets, and not every access unit has timestamps.
 type videoReader struct {
 	pes  pesReader
-	emit func(Frame) error
+	emit func(media.Sample) error
 
 	data        []byte // From the start of the current access unit.
 	scannedSize int
@@ -70,7 +73,7 @@ func (r *videoReader) readPayload(payload []byte, isStart bool) error {
 func (r *videoReader) scan() error {
 	const prefixSize = 5 // A start code, the NAL unit header and the first bit of a slice header.
 	for {
-		index := bytes.Index(r.data[r.scannedSize:], shortStartCode)
+		index := bytes.Index(r.data[r.scannedSize:], h264.ShortStartCode)
 		if index < 0 || r.scannedSize+index+prefixSize > len(r.data) {
 			r.scannedSize = max(r.scannedSize, len(r.data)-prefixSize)
 			if len(r.data) > MaxFrameSize {
@@ -79,8 +82,8 @@ func (r *videoReader) scan() error {
 			return nil
 		}
 		offset := r.scannedSize + index
-		r.scannedSize = offset + len(shortStartCode)
-		unitType, startsPicture := h264.NALUType(r.data[offset+3]&0x1f), StartsPicture(r.data[offset+3:])
+		r.scannedSize = offset + len(h264.ShortStartCode)
+		unitType, startsPicture := h264syntax.NALUType(r.data[offset+3]&0x1f), h264.StartsPicture(r.data[offset+3:])
 		if offset > 0 && r.data[offset-1] == 0 {
 			offset-- // zero_byte
 		}
@@ -90,27 +93,27 @@ func (r *videoReader) scan() error {
 	}
 }
 
-func (r *videoReader) readUnit(offset int, unitType h264.NALUType, startsPicture bool) (err error) {
+func (r *videoReader) readUnit(offset int, unitType h264syntax.NALUType, startsPicture bool) (err error) {
 	switch {
 	case !r.hasUnit:
 		r.hasUnit, r.startsInsideFrame = true, len(bytes.Trim(r.data[:offset], "\x00")) > 0
 		r.discard(offset)
 	case !r.hasSlice:
 		// The units that trailed the previous frame may include a delimiter.
-		if unitType == h264.NALUTypeAccessUnitDelimiter && r.findPacketAt(offset) >= 0 {
+		if unitType == h264syntax.NALUTypeAccessUnitDelimiter && r.findPacketAt(offset) >= 0 {
 			r.delimiterOffset = offset
 		}
-	case startsPicture || unitType == h264.NALUTypeAccessUnitDelimiter:
+	case startsPicture || unitType == h264syntax.NALUTypeAccessUnitDelimiter:
 		size := cmp.Or(r.nextOffset, offset)
-		if err = r.emitFrame(size); unitType == h264.NALUTypeAccessUnitDelimiter {
+		if err = r.emitFrame(size); unitType == h264syntax.NALUTypeAccessUnitDelimiter {
 			r.delimiterOffset = offset - size
 		}
-	case IsSlice(unitType):
+	case h264.IsSlice(unitType):
 		r.nextOffset = 0
-	case unitType >= h264.NALUTypeSEI && unitType <= h264.NALUTypePPS:
+	case unitType >= h264syntax.NALUTypeSEI && unitType <= h264syntax.NALUTypePPS:
 		r.nextOffset = cmp.Or(r.nextOffset, offset)
 	}
-	r.hasSlice = r.hasSlice || IsSlice(unitType)
+	r.hasSlice = r.hasSlice || h264.IsSlice(unitType)
 	return err
 }
 
@@ -123,7 +126,7 @@ func (r *videoReader) findPacketAt(offset int) int {
 
 // emitFrame emits the first size bytes. It drops a frame that precedes the track's first timestamps.
 func (r *videoReader) emitFrame(size int) (err error) {
-	frame := Frame{Data: r.data[:size], IsKeyframe: IsKeyframe(r.data[:size])}
+	frame := media.Sample{Data: r.data[:size], IsKeyframe: h264.IsKeyframe(r.data[:size])}
 	// At offset 1, the zero byte before the start code was the previous packet's padding.
 	index := slices.IndexFunc(r.packets, func(packet packetStart) bool { return packet.hasTimestamps && packet.offset <= 1 })
 	// A PES packet that starts at the delimiter has the frame's timestamps, whichever packet held the earlier units.
@@ -162,8 +165,8 @@ func (r *videoReader) flush() error {
 		return err
 	}
 	if r.nextOffset > 0 {
-		for unitType := range IterateHeaders(r.data[r.nextOffset:]) {
-			r.endsWithSEI = r.endsWithSEI || unitType == h264.NALUTypeSEI
+		for unitType := range h264.IterateHeaders(r.data[r.nextOffset:]) {
+			r.endsWithSEI = r.endsWithSEI || unitType == h264syntax.NALUTypeSEI
 		}
 	}
 	return r.emitFrame(len(r.data))
@@ -181,13 +184,13 @@ type videoClock struct {
 // isEstimating reports whether the latest frame had no timestamps.
 func (c *videoClock) isEstimating() bool { return c.frameCount > 0 }
 
-func (c *videoClock) record(frame Frame) {
-	if step := UnwrapTimestamp(frame.DTS-c.dts, 0) / (c.frameCount + 1); c.hasStarted && step > 0 && step <= TicksPerSecond/10 {
+func (c *videoClock) record(frame media.Sample) {
+	if step := media.UnwrapTimestamp(frame.DTS-c.dts, 0) / (c.frameCount + 1); c.hasStarted && step > 0 && step <= media.TicksPerSecond/10 {
 		c.frameTicks = step
 	}
 	if c.frameTicks == 0 {
-		if format, err := ParseFormat(frame.Data); err == nil && format.FrameRate > 0 {
-			c.frameTicks = int64(TicksPerSecond / format.FrameRate)
+		if format, err := h264.ParseFormat(frame.Data); err == nil && format.FrameRate > 0 {
+			c.frameTicks = int64(media.TicksPerSecond / format.FrameRate)
 		}
 	}
 	if frame.IsKeyframe {
@@ -196,12 +199,12 @@ func (c *videoClock) record(frame Frame) {
 	c.hasStarted, c.dts, c.frameCount = true, frame.DTS, 0
 }
 
-func (c *videoClock) extrapolate(frame *Frame) bool {
+func (c *videoClock) extrapolate(frame *media.Sample) bool {
 	if !c.hasStarted {
 		return false
 	}
 	c.frameCount++
-	dts := c.dts + c.frameCount*cmp.Or(c.frameTicks, TicksPerSecond/DefaultFrameRate)
-	frame.PTS, frame.DTS = (dts+c.keyframeDelay)&TimestampMask, dts&TimestampMask
+	dts := c.dts + c.frameCount*cmp.Or(c.frameTicks, media.TicksPerSecond/media.DefaultFrameRate)
+	frame.PTS, frame.DTS = (dts+c.keyframeDelay)&media.TimestampMask, dts&media.TimestampMask
 	return true
 }

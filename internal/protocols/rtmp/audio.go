@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -21,19 +24,19 @@ func (r *tagReader) readAudio(m message) (err error) {
 			return err
 		}
 	} else if codec != audioCodecAAC {
-		return &mpegts.UnsupportedCodecError{Codec: getAudioCodecName(codec), IsAudio: true}
+		return &media.UnsupportedCodecError{Codec: getAudioCodecName(codec), IsAudio: true}
 	}
 	switch {
 	case len(payload) == 0:
 		return nil
 	case packetType == packetSequenceStart:
-		if r.audioConfig, err = mpegts.ParseAudioConfig(payload); err == nil {
+		if r.audioConfig, err = aac.ParseAudioConfig(payload); err == nil {
 			r.declareAudio(1)
 		}
 		return err
 	case packetType != packetCodedFrames:
 		return nil
-	case r.audioConfig == mpegts.AudioConfig{}: // The frame precedes the sequence header.
+	case r.audioConfig == aac.AudioConfig{}: // The frame precedes the sequence header.
 		r.declareAudio(1)
 		return nil
 	}
@@ -41,7 +44,7 @@ func (r *tagReader) readAudio(m message) (err error) {
 		return err
 	}
 	pts := r.unwrapTime(m.timestamp)
-	return r.writer.WriteAudio(mpegts.Frame{PTS: pts, DTS: pts, Data: r.buffer})
+	return r.writer.WriteAudio(media.Sample{PTS: pts, DTS: pts, Data: r.buffer})
 }
 
 // selectAudioTrack returns the packet of track 0 in a multitrack message, or no payload. OBS sends its

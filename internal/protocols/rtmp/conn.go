@@ -11,6 +11,8 @@ import (
 	"io"
 	"strings"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/handshake"
 
@@ -136,7 +138,7 @@ func (c *Conn) Refuse(reason error) error {
 
 // ReadFrames passes the media to writer. It returns nil only if the client ended the stream with a
 // command; a closed connection is an error.
-func (c *Conn) ReadFrames(writer mpegts.FrameWriter) error {
+func (c *Conn) ReadFrames(writer media.SampleWriter) error {
 	tags := tagReader{writer: writer}
 	for {
 		m, err := c.readMessage()

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
@@ -69,11 +71,11 @@ func TestLegacyAndEnhancedTagsGiveTheSameFrames(t *testing.T) {
 		))
 		require.NoError(t, err)
 		require.Equal(t, "key", conn.StreamKey)
-		require.Equal(t, []mpegts.Frame{
+		require.Equal(t, []media.Sample{
 			{Data: []byte("\x00\x00\x00\x01\x67\x64\x00\x00\x00\x01\x68\xef")},
 			{PTS: -180, Data: []byte("\x00\x00\x00\x01\x65\x88"), IsKeyframe: true},
 		}, frames.Video)
-		require.Equal(t, []mpegts.Frame{mpegtstest.NewAudioFrame(t, 0, 2)}, frames.Audio)
+		require.Equal(t, []media.Sample{mpegtstest.NewAudioFrame(t, 0, 2)}, frames.Audio)
 	}
 }
 
@@ -94,7 +96,7 @@ func TestOnlyAudioTrack0IsRead(t *testing.T) {
 		encodeMessage(typeAudio, "\x95\x21Opus\x01\x00\x00\x01\x07mp4a\x00\x00\x00\x02\x00\x00"),
 	))
 	require.NoError(t, err)
-	require.Equal(t, slices.Repeat([]mpegts.Frame{mpegtstest.NewAudioFrame(t, 0, 2)}, 3), frames.Audio)
+	require.Equal(t, slices.Repeat([]media.Sample{mpegtstest.NewAudioFrame(t, 0, 2)}, 3), frames.Audio)
 	require.Equal(t, 2, frames.AudioTrackCount)
 }
 
@@ -188,7 +190,7 @@ func FuzzSession(f *testing.F) {
 			require.True(t, len(frame.Data) == 0 || bytes.HasPrefix(frame.Data, startCode))
 		}
 		for _, frame := range frames.Audio {
-			require.Greater(t, len(frame.Data), mpegts.ADTSHeaderSize)
+			require.Greater(t, len(frame.Data), aac.ADTSHeaderSize)
 		}
 	})
 }

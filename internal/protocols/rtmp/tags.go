@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -29,7 +32,7 @@ const (
 	packetAudioMultitrack    = 5
 	packetModifier           = 7 // ModEx.
 	enhancedHeaderSize       = 5
-	ticksPerMillisecond      = mpegts.TicksPerSecond / 1000
+	ticksPerMillisecond      = media.TicksPerSecond / 1000
 	compositionTimeFieldSize = 3
 )
 
@@ -50,9 +53,9 @@ var (
 
 // tagReader turns the bodies of audio and video messages into frames.
 type tagReader struct {
-	writer          mpegts.FrameWriter
-	lengthSize      int                // Of a NAL unit's length prefix; 0 before the sequence header.
-	audioConfig     mpegts.AudioConfig // Zero before the sequence header.
+	writer          media.SampleWriter
+	lengthSize      int             // Of a NAL unit's length prefix; 0 before the sequence header.
+	audioConfig     aac.AudioConfig // Zero before the sequence header.
 	audioTrackCount int
 	time            int64  // Unwrapped milliseconds of the latest frame.
 	buffer          []byte // Reused memory.
@@ -116,7 +119,7 @@ func (r *tagReader) readVideo(m message) error {
 		}
 		hasCompositionTime = packetType == packetCodedFrames
 	} else if codec != videoCodecH264 {
-		return &mpegts.UnsupportedCodecError{Codec: cmp.Or(videoCodecNames[codec], fmt.Sprint("with FLV ID ", codec))}
+		return &media.UnsupportedCodecError{Codec: cmp.Or(videoCodecNames[codec], fmt.Sprint("with FLV ID ", codec))}
 	}
 	var compositionTime int64
 	if hasCompositionTime {
@@ -145,7 +148,7 @@ func (r *tagReader) dropEarlyFrame(timestamp uint32) error {
 	if !r.hasDroppedVideo {
 		r.hasDroppedVideo, r.firstDropTicks = true, ticks
 	}
-	if mpegts.ConvertToDuration(ticks-r.firstDropTicks) > headerTimeout {
+	if media.ConvertToDuration(ticks-r.firstDropTicks) > headerTimeout {
 		return fmt.Errorf("%v of H.264 frames arrived without an AVC sequence header; restart the encoder", headerTimeout)
 	}
 	return nil
@@ -170,7 +173,7 @@ func checkFourCC(fourCC []byte, expected string) error {
 	if string(fourCC) == expected {
 		return nil
 	}
-	return &mpegts.UnsupportedCodecError{Codec: cmp.Or(fourCCNames[string(fourCC)], fmt.Sprintf("%+q", fourCC)), IsAudio: expected == "mp4a"}
+	return &media.UnsupportedCodecError{Codec: cmp.Or(fourCCNames[string(fourCC)], fmt.Sprintf("%+q", fourCC)), IsAudio: expected == "mp4a"}
 }
 
 // skipModifier returns what follows the size and data of a ModEx field, which starts with the next
@@ -211,7 +214,7 @@ func (r *tagReader) readVideoConfiguration(record []byte) error {
 			}
 		}
 	}
-	return r.writer.WriteVideo(mpegts.Frame{Data: r.buffer})
+	return r.writer.WriteVideo(media.Sample{Data: r.buffer})
 }
 
 // appendNALUnit appends the first length-prefixed NAL unit of data to the buffer in Annex B format.
@@ -243,11 +246,11 @@ func (r *tagReader) readMetadata(body []byte) error {
 		videoCodec, hasVideoCodec := properties.Get("videocodecid")
 		_, hasWidth := properties.Get("width")
 		if hasAudio && !hasVideoCodec && !hasWidth {
-			return &mpegts.NoVideoError{AudioCodec: getAudioCodecName(byte(audioCodec))}
+			return &media.NoVideoError{AudioCodec: getAudioCodecName(byte(audioCodec))}
 		}
 		if videoCodec == float64(videoCodecH263) && audioCodec == audioCodecMP3 {
-			return fmt.Errorf("%w; %w", &mpegts.UnsupportedCodecError{Codec: videoCodecNames[videoCodecH263]},
-				&mpegts.UnsupportedCodecError{Codec: audioCodecNames[audioCodecMP3], IsAudio: true})
+			return fmt.Errorf("%w; %w", &media.UnsupportedCodecError{Codec: videoCodecNames[videoCodecH263]},
+				&media.UnsupportedCodecError{Codec: audioCodecNames[audioCodecMP3], IsAudio: true})
 		}
 		if audioCodec == audioCodecAAC {
 			r.declareAudio(1)

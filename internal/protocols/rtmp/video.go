@@ -3,9 +3,10 @@ package rtmp
 import (
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/media"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	h264syntax "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // maxPendingSEISize bounds the bytes that each message without a picture copies again.
@@ -16,7 +17,7 @@ const maxPendingSEISize = 16 << 10
 func (r *tagReader) writePictures(payload []byte, pts, dts int64) (err error) {
 	writePicture := func(size int) error {
 		data := r.buffer[:size]
-		return r.writer.WriteVideo(mpegts.Frame{PTS: pts, DTS: dts, Data: data, IsKeyframe: mpegts.IsKeyframe(data)})
+		return r.writer.WriteVideo(media.Sample{PTS: pts, DTS: dts, Data: data, IsKeyframe: h264.IsKeyframe(data)})
 	}
 	r.buffer, r.pendingSEI = append(r.buffer[:0], r.pendingSEI...), r.pendingSEI[:0]
 	slicesEnd := 0
@@ -25,10 +26,10 @@ func (r *tagReader) writePictures(payload []byte, pts, dts int64) (err error) {
 		if payload, err = r.appendNALUnit(payload, r.lengthSize); err != nil {
 			return err
 		}
-		if len(r.buffer) < start+2 || !mpegts.IsSlice(h264.NALUType(r.buffer[start]&0x1f)) {
+		if len(r.buffer) < start+2 || !h264.IsSlice(h264syntax.NALUType(r.buffer[start]&0x1f)) {
 			continue
 		}
-		if slicesEnd > 0 && mpegts.StartsPicture(r.buffer[start:]) {
+		if slicesEnd > 0 && h264.StartsPicture(r.buffer[start:]) {
 			if err := writePicture(slicesEnd); err != nil {
 				return err
 			}
@@ -37,8 +38,8 @@ func (r *tagReader) writePictures(payload []byte, pts, dts int64) (err error) {
 		slicesEnd = len(r.buffer)
 	}
 	if slicesEnd == 0 {
-		for unitType, unit := range mpegts.IterateHeaders(r.buffer) {
-			if unitType == h264.NALUTypeSEI && len(r.pendingSEI)+len(unit) <= maxPendingSEISize {
+		for unitType, unit := range h264.IterateHeaders(r.buffer) {
+			if unitType == h264syntax.NALUTypeSEI && len(r.pendingSEI)+len(unit) <= maxPendingSEISize {
 				r.pendingSEI = append(append(r.pendingSEI, startCode...), unit...)
 			}
 		}

@@ -48,7 +48,7 @@ func signGrant(t *testing.T, secret []byte, grant *workerproto.Grant) string {
 }
 
 func signCapability(t *testing.T, secret []byte, granted job.Job, workerName string) string {
-	return signGrant(t, secret, buildGrant(workerName, media.Slice{End: media.PartCount}, granted))
+	return signGrant(t, secret, buildGrant(workerName, media.Slice{End: media.SliceUnitCount}, granted))
 }
 
 func buildJoinHeader(name, versions string) http.Header {

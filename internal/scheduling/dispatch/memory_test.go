@@ -44,7 +44,7 @@ func TestEmptyUploadsLeaveTheBuffersToSourcesAndOtherWorkers(t *testing.T) {
 	c := startCluster(t, func(o *dispatch.Options) { o.BufferBytes = bufferBytes })
 	server := c.servers[0]
 	for range 8 {
-		server.startStalledUpload(t, c.createJobs(c.servers[1], 1)[0], media.Slice{End: media.PartCount}, declaredSize, 0)
+		server.startStalledUpload(t, c.createJobs(c.servers[1], 1)[0], media.Slice{End: media.SliceUnitCount}, declaredSize, 0)
 	}
 	require.Less(t, server.node.GetStatus().MemoryBytes, int64(bufferBytes/4))
 	c.startWorker("healthy", &testWorker{})

@@ -26,7 +26,7 @@ func TestLowestRenditionDoesNotWaitForTheRestOfItsBundle(t *testing.T) {
 				status, text := server.uploadSlice(t, jobs, media.Slice{End: start}, 0)
 				require.Equal(t, http.StatusOK, status, text)
 			}
-			grant := buildGrant("one", media.Slice{Start: start, End: media.PartCount}, jobs...)
+			grant := buildGrant("one", media.Slice{Start: start, End: media.SliceUnitCount}, jobs...)
 			results := synthetic.GenerateAll(grant.BuildRequest(), 0)
 			body, bodyWriter := io.Pipe()
 			defer bodyWriter.Close()

@@ -121,7 +121,7 @@ func TestWorkerSendsItsSliceAgainAfterTheLossOfItsServer(t *testing.T) {
 	for _, added := range jobs {
 		successor.AddJob(added)
 	}
-	successor.uploadSlice(t, jobs, media.Slice{Start: first.End, End: media.PartCount}, 0)
+	successor.uploadSlice(t, jobs, media.Slice{Start: first.End, End: media.SliceUnitCount}, 0)
 	lost.changeView(func(v *cluster.View) { v.HasQuorum = false })
 	for _, added := range jobs {
 		c.requireResult(added, "one")

@@ -66,7 +66,7 @@ type Bundle struct {
 
 // NewBundle returns the bundle that is one whole job.
 func NewBundle(id ID) Bundle {
-	return Bundle{SegmentID: id.GetSegment(), Renditions: NewRenditionSet(id.Rendition), Slice: media.Slice{End: media.PartCount}}
+	return Bundle{SegmentID: id.GetSegment(), Renditions: NewRenditionSet(id.Rendition), Slice: media.Slice{End: media.SliceUnitCount}}
 }
 
 // CodeFields implements wire.Message.

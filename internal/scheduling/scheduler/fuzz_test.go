@@ -29,7 +29,7 @@ func FuzzWorkerMessages(f *testing.F) {
 			id, index, value := WorkerID(1+program[1]%4), int(program[2]), int(program[3])
 			bundle := job.Bundle{
 				SegmentID: job.SegmentID{Channel: s.lastChannel}, Renditions: job.RenditionSet(max(1, value)),
-				Slice: media.Slice{Start: index % media.PartCount, End: media.PartCount},
+				Slice: media.Slice{Start: index % media.SliceUnitCount, End: media.SliceUnitCount},
 			}
 			if w := s.workersByID[id]; w != nil && len(w.attempts) > 0 && index < 200 {
 				bundle = w.attempts[index%len(w.attempts)].Bundle

@@ -114,7 +114,7 @@ func (m *costModel) estimateUsefulWork(g *segment, renditions job.RenditionSet, 
 	for rendition := range renditions.All() {
 		work += m.costs.estimateJobWork(g.info, rendition, g.tasks[rendition].Output)
 	}
-	return work * float64(slice.End-slice.Start) / media.PartCount
+	return work * float64(slice.End-slice.Start) / media.SliceUnitCount
 }
 
 // learnCosts compares two consecutive encodes of one worker, whose speed cancels out.

@@ -9,7 +9,7 @@ import (
 )
 
 // maxLostAttemptCount bounds the work that one job can consume without a result.
-const maxLostAttemptCount = 2 * media.PartCount
+const maxLostAttemptCount = 2 * media.SliceUnitCount
 
 // task is the scheduler's state of one open job.
 type task struct {

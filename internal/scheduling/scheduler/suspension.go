@@ -184,9 +184,9 @@ func (s *Scheduler) startProbes() {
 func (s *Scheduler) computeProbeTimeout(g *segment, probe media.Slice, w *worker) time.Duration {
 	poolSeconds := float64(s.slotCount) * max(g.info.Duration, time.Second).Seconds()
 	var wholeSeconds float64 // Of the whole segment on one slot.
-	for partCount := probe.End; partCount <= media.PartCount; partCount *= 2 {
+	for partCount := probe.End; partCount <= media.SliceUnitCount; partCount *= 2 {
 		var totalShare, maxShare float64
-		for start := 0; start < media.PartCount; start += partCount {
+		for start := 0; start < media.SliceUnitCount; start += partCount {
 			share := g.info.ComputeDecodeShare(media.Slice{Start: start, End: start + partCount})
 			totalShare, maxShare = totalShare+share, max(maxShare, share)
 		}

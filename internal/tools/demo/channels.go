@@ -17,8 +17,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/push"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
-	"github.com/pocket-arena/sparecast/internal/tools/publisher"
 )
 
 const (
@@ -46,12 +46,12 @@ func publishChannel(ctx context.Context, cluster *localcluster.Cluster, options 
 	delay := media.TargetDuration * time.Duration(index) / time.Duration(options.ChannelCount)
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for attempt := 0; monotonic.Sleep(ctx, delay); attempt, delay = attempt+1, retryDelay {
-		publishing := publisher.Options{Servers: cluster.GetURLs(), FirstServerIndex: index + attempt, Channel: channel.Name, StreamKey: channel.StreamKey, HTTPClient: cluster.HTTPClient}
+		publishing := push.Options{Servers: cluster.GetURLs(), FirstServerIndex: index + attempt, Channel: channel.Name, StreamKey: channel.StreamKey, HTTPClient: cluster.HTTPClient}
 		publish := publishSyntheticSource
 		if options.Encoder == encoder.KindFFmpeg {
 			publish = publishTestVideo
 		}
-		broadcast, err := publisher.New(publishing)
+		broadcast, err := push.New(publishing)
 		if err == nil {
 			err = publish(ctx, broadcast)
 		}
@@ -61,12 +61,12 @@ func publishChannel(ctx context.Context, cluster *localcluster.Cluster, options 
 	}
 }
 
-func publishSyntheticSource(ctx context.Context, broadcast *publisher.Publisher) error {
-	return broadcast.Run(ctx, &publisher.SyntheticSource{Source: "1080p60", SegmentSize: segmentSize, Seed: uint64(time.Now().UnixNano())})
+func publishSyntheticSource(ctx context.Context, broadcast *push.Publisher) error {
+	return broadcast.Run(ctx, &push.SyntheticSource{Source: "1080p60", SegmentSize: segmentSize, Seed: uint64(time.Now().UnixNano())})
 }
 
 // publishTestVideo publishes FFmpeg's test pattern. The pipe paces FFmpeg, and ends it if this process dies.
-func publishTestVideo(ctx context.Context, broadcast *publisher.Publisher) error {
+func publishTestVideo(ctx context.Context, broadcast *push.Publisher) error {
 	size := "1920x1080"
 	if runtime.GOMAXPROCS(0) < 4 {
 		size = "960x540" // 1080p would need more CPU than the machine has.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -21,9 +21,9 @@ type simulatedChannel struct {
 	*scenario.Channel
 	sim *simulation
 	id  channel.ID
-	log *playlist.Channel
+	log *timeline.Channel
 
-	uploads      []playlist.Source // Stored, and waiting for their commit.
+	uploads      []timeline.Source // Stored, and waiting for their commit.
 	isCommitting bool
 	batchAt      time.Duration // The earliest scheduled batch.
 	// outcomes holds the segments that have unlisted entries, oldest first.
@@ -33,13 +33,13 @@ type simulatedChannel struct {
 func (s *simulation) scheduleChannel(spec *scenario.Channel) {
 	c := &simulatedChannel{Channel: spec, sim: s, id: channel.ID(s.barrier.random.Uint64() | 1<<8), batchAt: scenario.Never}
 	c.home = c.getOwner().partition
-	c.log = playlist.NewChannel(&s.playlistSettings, c.id)
+	c.log = timeline.NewChannel(&s.playlistSettings, c.id)
 	s.channels, s.channelsByID[c.id] = append(s.channels, c), c
 	info := spec.GetSegmentInfo()
 	ref := object.Ref{Key: object.Key{Channel: c.id}, Size: int(spec.Bitrate * info.Duration.Seconds() / 8)}
 	for index, broadcast := range spec.Broadcasts {
 		uploads := slices.Collect(s.plan.ListUploads(spec, index))
-		c.scheduleUploads(playlist.Source{Broadcast: strconv.Itoa(index), Object: ref, Info: info}, uploads)
+		c.scheduleUploads(timeline.Source{Broadcast: strconv.Itoa(index), Object: ref, Info: info}, uploads)
 		if broadcast.Exit == scenario.ExitNotice && broadcast.End < s.plan.Duration {
 			c.scheduleEvent(broadcast.End, func() { c.getOwner().tracker.RemoveChannel(c.id) })
 		}
@@ -47,7 +47,7 @@ func (s *simulation) scheduleChannel(spec *scenario.Channel) {
 }
 
 // scheduleUploads schedules each upload when its predecessor has arrived.
-func (c *simulatedChannel) scheduleUploads(source playlist.Source, uploads []scenario.Upload) {
+func (c *simulatedChannel) scheduleUploads(source timeline.Source, uploads []scenario.Upload) {
 	if len(uploads) == 0 {
 		return
 	}
@@ -83,7 +83,7 @@ func (c *simulatedChannel) runBatch() {
 	if c.isCommitting || !owner.isRunning {
 		return // The end of the commit, or the takeover, requests the next batch.
 	}
-	var records []playlist.Record
+	var records []timeline.Record
 	if len(c.uploads) > 0 {
 		source := c.uploads[0]
 		_, proposed, err := c.log.ProposeSource(source, c.home.now, func(outputs []media.Output) job.Selection {
@@ -107,7 +107,7 @@ func (c *simulatedChannel) runBatch() {
 		c.isCommitting = false
 		for index := range records {
 			// The revision doubles as the instant of the commit, for a successor.
-			c.applyRecord(&records[index], playlist.Commit{Revision: int64(sentAt), SentAt: sentAt, ConfirmedAt: c.home.now})
+			c.applyRecord(&records[index], timeline.Commit{Revision: int64(sentAt), SentAt: sentAt, ConfirmedAt: c.home.now})
 		}
 		c.requestNextBatch()
 	})
@@ -121,14 +121,14 @@ func (c *simulatedChannel) requestNextBatch() {
 	}
 }
 
-func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.Commit) {
+func (c *simulatedChannel) applyRecord(record *timeline.Record, commit timeline.Commit) {
 	s := c.sim
 	if err := c.log.Apply(record, commit); err != nil {
 		c.home.deferToBarrier(func() { s.recordError(fmt.Errorf("apply a record of channel %s: %w", c.Name, err)) })
 		return
 	}
 	switch record.Kind {
-	case playlist.KindSource:
+	case timeline.KindSource:
 		outcome := history.SegmentOutcome{
 			Channel: c.Name, Sequence: record.Sequence, Duration: media.TargetDuration,
 			UploadedAt: commit.SentAt, SavedAt: c.home.now, ListedAt: c.home.now, Entries: make([]history.EntryOutcome, len(c.Outputs)),
@@ -139,13 +139,13 @@ func (c *simulatedChannel) applyRecord(record *playlist.Record, commit playlist.
 		c.outcomes = append(c.outcomes, outcome)
 		c.home.statistics.segmentCount++
 		c.addJobs(c.log.GetJobs(record.Sequence))
-	case playlist.KindEntry:
+	case timeline.KindEntry:
 		c.getOwner().usePolicy().CloseJob(c.home.now, record.GetJobID())
 		if record.Rendition < len(c.Outputs) {
 			c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition].State = stateByGapReason[record.GetGapReason()]
 		}
 		c.recordListings()
-	case playlist.KindDue:
+	case timeline.KindDue:
 		c.recordListings()
 	}
 }
@@ -157,15 +157,15 @@ func (c *simulatedChannel) addJobs(jobs []job.Job) {
 }
 
 var stateByGapReason = [...]history.State{
-	playlist.NoGap: history.Published, playlist.GapDeadline: history.Missed, playlist.GapShed: history.Shed, playlist.GapInput: history.Input,
-	playlist.GapNotApplicable: history.Input,
+	timeline.NoGap: history.Published, timeline.GapDeadline: history.Missed, timeline.GapShed: history.Shed, timeline.GapInput: history.Input,
+	timeline.GapNotApplicable: history.Input,
 }
 
 // recordListings dates the entries that have become visible, and reports the complete segments.
 func (c *simulatedChannel) recordListings() {
 	completeCount := len(c.outcomes)
 	for rendition := range c.Outputs {
-		nextSequence := c.log.GetPosition(rendition, playlist.ViewGaps).NextSequence
+		nextSequence := c.log.GetPosition(rendition, timeline.ViewGaps).NextSequence
 		for index, outcome := range c.outcomes {
 			if entry := &outcome.Entries[rendition]; outcome.Sequence >= nextSequence {
 				completeCount = min(completeCount, index)

@@ -10,7 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
@@ -40,7 +40,7 @@ type Options struct {
 // Parameters are the model's and the policies' adjustable values.
 type Parameters struct {
 	Model     Model            `yaml:"model"`
-	Playlist  playlist.Timing  `yaml:"playlist"`
+	Playlist  timeline.Timing  `yaml:"playlist"`
 	Scheduler scheduler.Tuning `yaml:"scheduler"`
 	Shedding  shedding.Tuning  `yaml:"shedding"`
 	Baseline  BaselineTuning   `yaml:"baseline"`
@@ -84,7 +84,7 @@ func NewDefaultParameters() *Parameters {
 			MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond,
 			CommitInterval: 100 * time.Millisecond, CommitTime: 15 * time.Millisecond, ServerSlowdown: 1, LieFactor: 10,
 		},
-		Playlist:  playlist.NewDefaultTiming(),
+		Playlist:  timeline.NewDefaultTiming(),
 		Scheduler: scheduler.NewDefaultTuning(),
 		Shedding:  shedding.NewDefaultTuning(),
 		Baseline:  BaselineTuning{VisibilityTimeout: 30 * time.Second, MaxBacklog: time.Second},

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
@@ -32,7 +32,7 @@ type simulation struct {
 	// costFactors scale the pixels of each rendition to encode work.
 	costFactors []float64
 
-	playlistSettings playlist.Settings
+	playlistSettings timeline.Settings
 	channels         []*simulatedChannel
 	channelsByID     map[channel.ID]*simulatedChannel
 	servers          []*server
@@ -92,7 +92,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	}
 	s := &simulation{
 		barrier: newPartition(plan.Seed, 0), Options: options, plan: plan, model: options.Parameters.Model,
-		playlistSettings: playlist.Settings{Ladder: plan.Ladder, ReconnectWindow: time.Minute, Timing: options.Parameters.Playlist},
+		playlistSettings: timeline.Settings{Ladder: plan.Ladder, ReconnectWindow: time.Minute, Timing: options.Parameters.Playlist},
 		channelsByID:     map[channel.ID]*simulatedChannel{},
 	}
 	s.costFactors = computeCostFactors(plan.Ladder, s.model.EncodeCosts)

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/delivery/playlist"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
@@ -29,14 +29,14 @@ type Server struct {
 	Registry *registry.Registry
 	Store    *kvtest.Client
 	// Description and DescriptionErr are the answer of every channel's owner.
-	Description    playlist.Description
+	Description    timeline.Description
 	DescriptionErr error
 	// Runs are the history of every channel.
 	Runs []outcomes.Run
 }
 
 // DescribeChannel implements admin.Describer.
-func (s *Server) DescribeChannel(context.Context, channel.ID) (playlist.Description, error) {
+func (s *Server) DescribeChannel(context.Context, channel.ID) (timeline.Description, error) {
 	return s.Description, s.DescriptionErr
 }
 

@@ -5,9 +5,9 @@ import (
 	"math/bits"
 	"slices"
 
-	bitstream "github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/pocket-arena/sparecast/internal/media"
 
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	bitstream "github.com/bluenviron/mediacommon/v2/pkg/bits"
 )
 
 // unitWriter builds an H.264 NAL unit whose content needs no emulation prevention.
@@ -38,7 +38,7 @@ func GetFieldLuma(index int) byte { return byte(32 + index%48*4) }
 
 // NewFieldPictures returns 160x96 video at 50 fields a second, with each field coded as a picture of its
 // own (PAFF), which x264 cannot do. The macroblocks are raw samples; every 25th frame is an IDR picture.
-func NewFieldPictures(fieldCount int) (fields []mpegts.Frame) {
+func NewFieldPictures(fieldCount int) (fields []media.Sample) {
 	const width, fieldHeight, gopLength, sliceTypeI, macroblockTypePCM = 10, 3, 50, 7, 25
 	sps := new(unitWriter).writeBits(77<<16|30, 24).writeGolomb(0, 0, 0, 4, 1).writeBits(0, 1).writeGolomb(width-1, fieldHeight-1).writeBits(0b00100, 5).finish(0x67)
 	pps := new(unitWriter).writeGolomb(0, 0).writeBits(0, 2).writeGolomb(0, 0, 0).writeBits(0, 3).writeGolomb(0, 0, 0).writeBits(0, 3).finish(0x68)
@@ -57,8 +57,8 @@ func NewFieldPictures(fieldCount int) (fields []mpegts.Frame) {
 			offset := (slice.writeGolomb(macroblockTypePCM).position + 7) / 8
 			slice.position = 8 * (offset + copy(slice.data[offset:], samples))
 		}
-		ticks := int64(mpegts.TicksPerSecond + index*mpegts.TicksPerSecond/50)
-		fields = append(fields, mpegts.Frame{PTS: ticks, DTS: ticks, Data: append(data, slice.finish(header)...), IsKeyframe: order == 0})
+		ticks := int64(media.TicksPerSecond + index*media.TicksPerSecond/50)
+		fields = append(fields, media.Sample{PTS: ticks, DTS: ticks, Data: append(data, slice.finish(header)...), IsKeyframe: order == 0})
 	}
 	return fields
 }

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
@@ -22,27 +25,27 @@ const (
 
 // NewVideoFrame returns an access unit with valid headers and size bytes that no decoder accepts.
 // Its slice type is invalid, so that only its PTS gives it a presentation order.
-func NewVideoFrame(pts, dts int64, isKeyframe bool, size int) mpegts.Frame {
+func NewVideoFrame(pts, dts int64, isKeyframe bool, size int) media.Sample {
 	headers := "\x00\x00\x00\x01\x09\xf0\x00\x00\x00\x01\x41\x8b"
 	if isKeyframe {
 		headers = "\x00\x00\x00\x01\x09\xf0" + SPS + PPS + "\x00\x00\x00\x01\x65\x8b"
 	}
-	return mpegts.Frame{PTS: pts, DTS: dts, IsKeyframe: isKeyframe, Data: append([]byte(headers), bytes.Repeat([]byte{byte(dts) | 0x80}, size)...)}
+	return media.Sample{PTS: pts, DTS: dts, IsKeyframe: isKeyframe, Data: append([]byte(headers), bytes.Repeat([]byte{byte(dts) | 0x80}, size)...)}
 }
 
 // AudioFrameTicks is the duration of a frame from NewAudioFrame.
 const AudioFrameTicks = 1920
 
 // NewAudioFrame returns an ADTS frame, 48 kHz stereo, with size bytes that no decoder accepts.
-func NewAudioFrame(t testing.TB, pts int64, size int) mpegts.Frame {
-	data, err := mpegts.DefaultAudioConfig.AppendFrame(nil, bytes.Repeat([]byte{byte(pts / AudioFrameTicks)}, size))
+func NewAudioFrame(t testing.TB, pts int64, size int) media.Sample {
+	data, err := aac.DefaultAudioConfig.AppendFrame(nil, bytes.Repeat([]byte{byte(pts / AudioFrameTicks)}, size))
 	require.NoError(t, err)
-	return mpegts.Frame{PTS: pts, DTS: pts, Data: data}
+	return media.Sample{PTS: pts, DTS: pts, Data: data}
 }
 
 // NewSegment returns a 4 s segment of such frames at 60 fps, with a keyframe every 2 s.
 func NewSegment(t testing.TB, index int64, frameSize int) []byte {
-	const frameTicks, segmentTicks = mpegts.TicksPerSecond / 60, 4 * mpegts.TicksPerSecond
+	const frameTicks, segmentTicks = media.TicksPerSecond / 60, 4 * media.TicksPerSecond
 	stream, start := mpegts.Stream{Layout: mpegts.NewLayout(index, true)}, (index+1)*segmentTicks
 	for dts := start; dts < start+segmentTicks; dts += frameTicks {
 		stream.Video = append(stream.Video, NewVideoFrame(dts, dts, dts%(segmentTicks/2) == 0, frameSize))
@@ -91,24 +94,24 @@ func RequireContinuousCounters(t testing.TB, segments ...[]byte) {
 	}
 }
 
-// Recorder is an mpegts.FrameWriter that keeps copies of the frames.
+// Recorder is an media.SampleWriter that keeps copies of the frames.
 type Recorder struct {
-	Video, Audio    []mpegts.Frame
+	Video, Audio    []media.Sample
 	AudioTrackCount int
 }
 
 // DeclareAudio implements mpegts.TrackListener.
-func (r *Recorder) DeclareAudio(_ mpegts.AudioConfig, trackCount int) { r.AudioTrackCount = trackCount }
+func (r *Recorder) DeclareAudio(_ aac.AudioConfig, trackCount int) { r.AudioTrackCount = trackCount }
 
-// WriteVideo implements mpegts.FrameWriter.
-func (r *Recorder) WriteVideo(frame mpegts.Frame) error {
+// WriteVideo implements media.SampleWriter.
+func (r *Recorder) WriteVideo(frame media.Sample) error {
 	frame.Data = bytes.Clone(frame.Data)
 	r.Video = append(r.Video, frame)
 	return nil
 }
 
-// WriteAudio implements mpegts.FrameWriter.
-func (r *Recorder) WriteAudio(frame mpegts.Frame) error {
+// WriteAudio implements media.SampleWriter.
+func (r *Recorder) WriteAudio(frame media.Sample) error {
 	frame.Data = bytes.Clone(frame.Data)
 	r.Audio = append(r.Audio, frame)
 	return nil

@@ -11,10 +11,10 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/push"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
-	"github.com/pocket-arena/sparecast/internal/tools/publisher"
 )
 
 // minSegmentSize keeps the segments of a run distinct at any payload scale.
@@ -27,8 +27,8 @@ var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type segmentSender struct {
 	options        *Options
 	channel        Channel
-	publisher      *publisher.Publisher
-	source         publisher.SyntheticSource
+	publisher      *push.Publisher
+	source         push.SyntheticSource
 	abandonSegment context.CancelCauseFunc
 	upload         history.Upload // The fields that all attempts of the current segment share.
 	// failedStarts holds the failed attempts of index 0 until it is known whether that segment is dropped.
@@ -40,7 +40,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 	s := &segmentSender{
 		options: options,
 		channel: channel,
-		source: publisher.SyntheticSource{
+		source: push.SyntheticSource{
 			Source:      planned.Source,
 			SegmentSize: max(minSegmentSize, int(planned.Bitrate/8*media.TargetDuration.Seconds()*options.PayloadScale)),
 			Seed:        xxh3.HashString(channel.Name + "/" + broadcast),
@@ -51,7 +51,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 		s.upload.Pixels = append(s.upload.Pixels, planned.CountWork(rendition))
 	}
 	var err error
-	s.publisher, err = publisher.New(publisher.Options{
+	s.publisher, err = push.New(push.Options{
 		Servers: options.Servers, FirstServerIndex: planned.Index,
 		Channel: channel.Name, StreamKey: channel.StreamKey, Broadcast: broadcast, OnAttempt: s.recordAttempt,
 		// A transport with its own dialer uses HTTP/1.1.
@@ -85,7 +85,7 @@ func (s *segmentSender) sendSegment(ctx context.Context) error {
 
 func (s *segmentSender) endBroadcast(ctx context.Context) error { return s.publisher.End(ctx) }
 
-func (s *segmentSender) recordAttempt(attempt publisher.Attempt) {
+func (s *segmentSender) recordAttempt(attempt push.Attempt) {
 	if attempt.Method != http.MethodPut {
 		return
 	}
@@ -112,7 +112,7 @@ func (s *segmentSender) recordFailedStarts() {
 }
 
 // CompleteUpload adds the times and the outcome of an attempt to the description of its segment.
-func CompleteUpload(upload history.Upload, attempt publisher.Attempt, clock *runclock.Clock) history.Upload {
+func CompleteUpload(upload history.Upload, attempt push.Attempt, clock *runclock.Clock) history.Upload {
 	upload.Server, upload.Status, upload.Sequence = attempt.Server, attempt.Status, attempt.Sequence
 	upload.Start, upload.BodyEnd, upload.End = clock.Convert(attempt.StartTime), clock.Convert(attempt.UploadEndTime), clock.Convert(attempt.EndTime)
 	if attempt.Err != nil && upload.IsAcknowledged() { // The response was cut off before the sequence number.

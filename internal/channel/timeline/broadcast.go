@@ -1,0 +1,241 @@
+package timeline
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+const (
+	ticksPerSecond = 90_000
+	tickModulus    = 1 << 33
+	// maxTimestampError is the largest difference from the expected start that is not a discontinuity.
+	maxTimestampError = ticksPerSecond / 2
+	// maxPrerollDuration bounds what a job decodes before a Dependent segment. It is the segmenter's keyframe
+	// interval of 15 s plus 4 s of pauses, and is below minWindowDuration, so the window holds it.
+	maxPrerollDuration = 19 * time.Second
+	// maxFirstSegmentDelay bounds the extension of a reconnect window: the wait for a keyframe, and one segment.
+	maxFirstSegmentDelay = 5 * media.TargetDuration
+
+	// AnnouncementInterval is the period of AwaitPublisher.
+	AnnouncementInterval = timing.Failure
+)
+
+// SelectFunc decides on the jobs of a new segment.
+type SelectFunc func(outputs []media.Output) job.Selection
+
+// ProposeSource decides on an uploaded segment. For a new segment it calls selectJobs and returns
+// records, and the receipt is valid once they are committed; a retry gets a receipt only.
+// At most one call of ProposeSource or ProposeClose may precede each call of Propose.
+func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs SelectFunc) (Receipt, []Record, error) {
+	var expectedIndex int64
+	isCurrent := source.Broadcast == c.broadcast.name
+	if isCurrent {
+		expectedIndex = c.broadcast.nextIndex
+	}
+	switch {
+	case c.isClosed(source.Broadcast):
+		return Receipt{}, nil, fmt.Errorf("broadcast %q: %w", source.Broadcast, ErrBroadcastClosed)
+	case source.Index > expectedIndex:
+		return Receipt{}, nil, &IndexConflictError{Index: source.Index, ExpectedIndex: expectedIndex}
+	case source.Index < expectedIndex:
+		receipt, err := c.findReceipt(&source)
+		return receipt, nil, err
+	case !isCurrent && source.Object.Revision < c.broadcast.firstRevision:
+		// This upload began before the current broadcast did, so it must not replace that.
+		return Receipt{}, nil, fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
+	case !isCurrent && source.getArrivalRevision() < c.broadcast.firstRevision:
+		return Receipt{}, nil, fmt.Errorf("broadcast %q arrived later: %w", c.broadcast.name, ErrBroadcastClosed)
+	case source.MustContinue && !c.IsOffline() && hasTimestampJump(&c.broadcast.lastInfo, &source.Info):
+		return Receipt{}, nil, ErrTimelineAdvanced
+	case source.NeedsPreroll && c.hasEndTag():
+		return Receipt{}, nil, ErrPrerollExpired
+	}
+	isAhead, err := c.checkRate(&source, now)
+	if err != nil {
+		return Receipt{}, nil, err
+	}
+
+	source.Info.LimitToVersion(c.settings.Format.GetVersion())
+	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
+	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
+	record := &sourceRecord{Source: source}
+	record.MustContinue, record.NeedsPreroll, record.PrerollDuration = false, false, 0
+	if c.settings.Format.GetVersion() < 3 {
+		record.ArrivalRevision = 0
+	}
+	if c.settings.Format.GetVersion() >= 2 {
+		record.resultTimeout, record.date = c.computeResultTimeout(&source, now), c.computeDate(&source)
+	}
+	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
+		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
+	}
+	if outputs := c.fitLadder(&source.Info); len(outputs) > 0 {
+		selection := selectJobs(outputs)
+		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
+		if c.settings.Format.GetVersion() >= 2 {
+			c.extendTiming(record, selection.Extension)
+			record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
+		}
+	}
+	var records []Record
+	if startsWindow && !c.IsOffline() {
+		records = append(records, Record{Kind: KindTrim, Channel: c.id, Sequence: sequence})
+	}
+	c.hasRequestRecord, c.wakeAt = true, 0
+	return Receipt{Sequence: sequence, IsAhead: isAhead}, append(records, Record{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}), nil
+}
+
+// computeDate returns the date of the next segment. Only a window's first segment reads the wall clock:
+// Media3 derives every segment's position from the first date, so dates must add up across a reconnect.
+func (c *Channel) computeDate(source *Source) int64 {
+	if c.hasEndTag() && c.settings.GetDate != nil {
+		return c.settings.GetDate().Add(-source.Info.Duration).UnixNano()
+	}
+	if previous := c.findSegment(c.GetNextSequence() - 1); previous != nil && previous.date != 0 {
+		return previous.date + int64(previous.Info.Duration)
+	}
+	return 0
+}
+
+// fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent
+// segments, so a rendition of the source's own size stands in for it.
+func (c *Channel) fitLadder(info *media.SegmentInfo) []media.Output {
+	if info.Dependent || info.EndsInGOP || c.hasDependentSegment() {
+		return c.settings.Ladder.FitUpToSource(info.Format)
+	}
+	return c.settings.Ladder.Fit(info.Format)
+}
+
+func (c *Channel) findReceipt(source *Source) (Receipt, error) {
+	saved := c.findSegment(c.GetNextSequence() - (c.broadcast.nextIndex - source.Index))
+	switch {
+	case saved == nil:
+		return Receipt{}, fmt.Errorf("index %d: %w", source.Index, ErrIndexExpired)
+	case saved.Object.Checksum != source.Object.Checksum || saved.Object.Size != source.Object.Size:
+		return Receipt{}, &IndexConflictError{Index: source.Index, ExpectedIndex: c.broadcast.nextIndex}
+	}
+	return Receipt{Sequence: saved.sequence, IsDuplicate: saved.Object.Key != source.Object.Key}, nil
+}
+
+// PrepareClose reports whether ProposeClose may follow. Otherwise the next Propose announces the named
+// broadcast, which would end without events although its playlists are served.
+func (c *Channel) PrepareClose(name string) (isReady bool) {
+	if name != c.broadcast.name || c.isEnded || c.isAnnounced {
+		return true
+	}
+	c.isClosing, c.wakeAt = true, 0
+	return false
+}
+
+// ProposeClose ends the named broadcast for good. Ending the current broadcast again has no effect.
+func (c *Channel) ProposeClose(name string) ([]Record, error) {
+	switch {
+	case name != c.broadcast.name:
+		return nil, fmt.Errorf("broadcast %q is not the channel's current one: %w", name, ErrBroadcastClosed)
+	case c.isClosed(name):
+		return nil, nil
+	}
+	c.hasRequestRecord, c.wakeAt = true, 0
+	return []Record{{Kind: KindClose, Channel: c.id}}, nil
+}
+
+// proposeLifecycle announces a playable channel and ends a silent broadcast.
+func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record {
+	if c.isEnded {
+		return records
+	}
+	windowEnd := c.activeAt + c.settings.ReconnectWindow
+	if now >= windowEnd {
+		windowEnd = c.findDisconnectInstant() + c.settings.ReconnectWindow
+	}
+	if c.hasReached(max(windowEnd, min(c.awaitedUntil, windowEnd+maxFirstSegmentDelay)), now) {
+		if !c.isAnnounced { // It would end without events although its playlists are served.
+			return append(records, Record{Kind: KindAnnounce, Channel: c.id})
+		}
+		return append(records, Record{Kind: KindTimeout, Channel: c.id})
+	}
+	if count := c.countCompleteSegments(); !c.isAnnounced && (c.isClosing || count > 0 && c.segments[count-1].Broadcast == c.broadcast.name) {
+		return append(records, Record{Kind: KindAnnounce, Channel: c.id})
+	}
+	return records
+}
+
+// findDisconnectInstant returns the start of the reconnect window. A server saves a stream's last frames at its
+// disconnect, unless it fails itself: the publisher may then have been connected until the next segment was due.
+func (c *Channel) findDisconnectInstant() time.Duration {
+	instant := c.activeAt
+	if c.settings.ListFailureInstants != nil {
+		for _, failedAt := range c.settings.ListFailureInstants() {
+			if failedAt <= c.activeAt+media.MaxSegmentDuration+timing.Failure {
+				instant = max(instant, failedAt)
+			}
+		}
+	}
+	return instant
+}
+
+// AwaitPublisher extends the reconnect window for a publisher that is connected and has no segment yet.
+// It must be repeated every AnnouncementInterval, which also informs a new owner.
+// isSending is false before the publisher's first frame, and after its connection has failed.
+func (c *Channel) AwaitPublisher(arrivalRevision int64, isSending bool, now time.Duration) {
+	if c.awaitedRevision = c.GetAwaitedRevision(now); isSending {
+		c.awaitedRevision = max(c.awaitedRevision, arrivalRevision)
+	} else if c.awaitedRevision == arrivalRevision {
+		c.awaitedRevision = 0
+	}
+	c.awaitedUntil = now + AnnouncementInterval + timing.Failover
+}
+
+// GetAwaitedRevision returns the arrival revision of the latest awaited publisher that sends frames, or 0.
+func (c *Channel) GetAwaitedRevision(now time.Duration) int64 {
+	if now >= c.awaitedUntil {
+		return 0
+	}
+	return c.awaitedRevision
+}
+
+// EndOutage must follow a period in which the channel could not be served. Publishers get a new
+// reconnect window, and viewers get time to reload before the publishers' backlog slides the window.
+func (c *Channel) EndOutage(now time.Duration) {
+	c.activeAt, c.trimmableAt, c.wakeAt = now, now+reloadGrace, 0
+}
+
+func (c *Channel) isClosed(name string) bool {
+	return slices.Contains(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))
+}
+
+func (c *Channel) closeBroadcast() {
+	if name := c.broadcast.name; name != "" && !c.isClosed(name) {
+		c.closedBroadcasts = append(c.closedBroadcasts, object.ComputeChecksum([]byte(name)))
+		c.limitClosedBroadcasts(maxClosedBroadcasts)
+	}
+}
+
+func (c *Channel) limitClosedBroadcasts(count int) {
+	c.closedBroadcasts = c.closedBroadcasts[max(0, len(c.closedBroadcasts)-count):]
+}
+
+func hasNewFormat(previous, next *media.SegmentInfo) bool {
+	format := next.Format
+	format.FrameRate = previous.FrameRate
+	return format != previous.Format || previous.Opaque != next.Opaque
+}
+
+func getEndTicks(info *media.SegmentInfo) int64 {
+	return (info.StartTicks + int64((info.Duration*ticksPerSecond+time.Second/2)/time.Second)) % tickModulus
+}
+
+func isDiscontinuous(previous, next *media.SegmentInfo) bool {
+	return hasNewFormat(previous, next) || hasTimestampJump(previous, next)
+}
+
+func hasTimestampJump(previous, next *media.SegmentInfo) bool {
+	distance := (next.StartTicks - getEndTicks(previous)) & (tickModulus - 1)
+	return !next.Opaque && min(distance, tickModulus-distance) > maxTimestampError
+}

@@ -1,0 +1,228 @@
+// Package timeline is the state machine behind one channel's playlists.
+//
+// A channel changes in two steps. The Propose methods decide and return records; the caller commits
+// them to the shard's log and then passes them to Apply. Only applied records are visible, and a
+// successor that applies the same records has the same playlists. The caller must apply all
+// proposed records, or discard the Channel, before it proposes again.
+//
+// Instants are offsets on the owner's monotonic clock and are never stored.
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// SourceIndex stands for the source where a ladder index is expected.
+const SourceIndex = -1
+
+// Bounds on the names that a channel remembers for refusing delayed uploads. At the highest segment
+// rate, maxClosedBroadcasts broadcasts take minutes, which is longer than any request lasts.
+const (
+	maxClosedBroadcasts        = 1024
+	maxClosedBroadcastsOffline = 32
+)
+
+// Settings are shared by all channels.
+type Settings struct {
+	Ladder media.Ladder
+	// ReconnectWindow is how long a silent broadcast stays live.
+	ReconnectWindow time.Duration
+	// ListFailureInstants, if set, returns when servers have failed.
+	ListFailureInstants func() []time.Duration
+	// Timing is NewDefaultTiming if it is zero.
+	Timing Timing
+	// GetDate reads the wall clock for EXT-X-PROGRAM-DATE-TIME, and for nothing else. If it is nil, segments have no date.
+	GetDate func() time.Time
+	// Format says which fields a commit stores. A record must leave the others zero, or a successor would replay a different log.
+	Format *wire.Format
+}
+
+// Channel is the log of one channel: a window of source segments, each with one entry per rendition.
+type Channel struct {
+	settings *Settings
+	id       channel.ID
+
+	// Committed state; see CodeFields.
+	firstSequence         int64 // Sequence number of segments[0], or of the next segment.
+	discontinuitySequence int64 // Discontinuities that have left the window.
+	segments              []*segment
+	broadcast             broadcast
+	closedBroadcasts      []uint64 // Hashes of names, oldest first.
+	isEnded               bool
+	isAnnounced           bool // EventStarted was emitted, and EventEnded has not followed.
+	// nextDueSequence is the first segment whose entries are not listed, even if they are committed.
+	nextDueSequence int64
+	// isHeld is set from heldSequence, a broadcast's first segment, until KindRelease. See IsReady.
+	isHeld       bool
+	heldSequence int64
+	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
+	endedRevision int64
+
+	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
+	activeAt time.Duration
+	wakeAt   time.Duration
+	// mediaClock is when a real-time publisher would have sent the newest segment.
+	mediaClock time.Duration
+	// initialLead is how far mediaClock was ahead at the start of the broadcast.
+	initialLead time.Duration
+	// awaitedUntil is when the last call of AwaitPublisher expires.
+	awaitedUntil time.Duration
+	// awaitedRevision is the highest arrival revision of the publishers that are awaited until then.
+	awaitedRevision int64
+	// trimmableAt is the end of the reloadGrace.
+	trimmableAt time.Duration
+	// isClosing is set from PrepareClose until the broadcast ends.
+	isClosing bool
+	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
+	hasRequestRecord bool
+	pacing           alignedPacing
+	listingVersion   uint64 // See GetListingVersion.
+}
+
+// broadcast is the newest broadcast of a channel.
+type broadcast struct {
+	name          string
+	nextIndex     int64
+	firstRevision int64             // The arrival revision of the segment with index 0.
+	lastInfo      media.SegmentInfo // Of the newest segment.
+	peakBitrates  []int             // By ladder index + 1, since the last change of format.
+}
+
+type segment struct {
+	sourceRecord
+	sequence      int64
+	savedRevision int64
+	entries       []entry // By ladder index.
+
+	// savedAt is when the owner listed the source. A successor's value is no later.
+	savedAt time.Duration
+	// savedAtError is by how much a successor's savedAt may be too early.
+	savedAtError time.Duration
+	// minResultTimeout postpones the deadline after a failover. It is not stored.
+	minResultTimeout time.Duration
+	// isSourceReleased is set once this owner has reached sourceHold after savedAt. It is not stored.
+	isSourceReleased bool
+	// alignedAt is when ViewAligned lists the segment, or 0 if it does so once that is complete. It is not stored.
+	alignedAt time.Duration
+}
+
+// NewChannel returns a channel without history.
+func NewChannel(settings *Settings, id channel.ID) *Channel {
+	c := &Channel{settings: settings, id: id, isEnded: true, wakeAt: never}
+	c.broadcast.peakBitrates = make([]int, len(settings.Ladder)+1)
+	return c
+}
+
+// CodeFields codes the committed state, for snapshots. Call Recover after decoding.
+func (c *Channel) CodeFields(codec *wire.Codec) {
+	wire.Int(codec, &c.firstSequence)
+	wire.Int(codec, &c.discontinuitySequence)
+	wire.Bytes(codec, &c.broadcast.name)
+	wire.Int(codec, &c.broadcast.nextIndex)
+	wire.Int(codec, &c.broadcast.firstRevision)
+	c.broadcast.lastInfo.CodeFields(codec)
+	wire.Slice(codec, &c.broadcast.peakBitrates, func(rate *int, codec *wire.Codec) { wire.Int(codec, rate) })
+	wire.Slice(codec, &c.closedBroadcasts, func(hash *uint64, codec *wire.Codec) { wire.Fixed(codec, hash) })
+	wire.Bool(codec, &c.isEnded)
+	wire.Bool(codec, &c.isAnnounced)
+	wire.Slice(codec, &c.segments, func(s **segment, codec *wire.Codec) {
+		if codec.IsDecoding() {
+			*s = new(segment)
+		}
+		(*s).codeFields(codec)
+	})
+	if codec.Version() >= 2 {
+		wire.Int(codec, &c.nextDueSequence)
+		wire.Bool(codec, &c.isHeld)
+		wire.Int(codec, &c.heldSequence)
+	} else if codec.IsDecoding() {
+		c.nextDueSequence = c.GetNextSequence()
+	}
+	if codec.Version() >= 3 {
+		wire.Int(codec, &c.endedRevision)
+	}
+	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.settings.Ladder) {
+		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.settings.Ladder))
+	}
+}
+
+func (s *segment) codeFields(codec *wire.Codec) {
+	s.sourceRecord.codeFields(codec)
+	wire.Int(codec, &s.sequence)
+	wire.Int(codec, &s.savedRevision)
+	wire.Slice(codec, &s.entries, func(e *entry, codec *wire.Codec) {
+		isCommitted := e.state == committed
+		if wire.Bool(codec, &isCommitted); isCommitted {
+			e.state = committed
+			e.codeFields(codec)
+		}
+	})
+}
+
+// GetBroadcast returns the name of the newest broadcast.
+func (c *Channel) GetBroadcast() string { return c.broadcast.name }
+
+// IsLive reports whether a broadcast has started and not ended.
+func (c *Channel) IsLive() bool { return !c.isEnded }
+
+// IsAnnounced reports whether the channel is between its started and ended events.
+func (c *Channel) IsAnnounced() bool { return c.isAnnounced }
+
+// GetNextSequence returns the sequence number of the next source segment.
+func (c *Channel) GetNextSequence() int64 { return c.firstSequence + int64(len(c.segments)) }
+
+// FindOldestRevision returns the lowest Key.Revision among the objects that the channel lists or is
+// about to list, or limit if that is lower.
+func (c *Channel) FindOldestRevision(limit int64) int64 {
+	for _, s := range c.segments {
+		limit = min(limit, s.Object.Revision)
+		for index := range s.entries {
+			if e := &s.entries[index]; e.hasResult() {
+				limit = min(limit, e.object.Revision)
+			}
+		}
+	}
+	return limit
+}
+
+func (c *Channel) findSegment(sequence int64) *segment {
+	if sequence < c.firstSequence || sequence >= c.GetNextSequence() {
+		return nil
+	}
+	return c.segments[sequence-c.firstSequence]
+}
+
+// countCommittedEntries returns how many segments have a committed entry in a rendition.
+func (c *Channel) countCommittedEntries(rendition int) int {
+	count := len(c.segments)
+	for count > 0 && c.segments[count-1].entries[rendition].state != committed {
+		count--
+	}
+	return count
+}
+
+// countCompleteSegments returns how many segments are listed in every playlist.
+func (c *Channel) countCompleteSegments() int {
+	count := int(c.nextDueSequence - c.firstSequence)
+	for count > 0 && slices.ContainsFunc(c.segments[count-1].entries, func(e entry) bool { return e.state != committed }) {
+		count--
+	}
+	return count
+}
+
+// getObject returns the object that a playlist lists for the segment: for a gap, its fallback.
+func (s *segment) getObject(rendition int) *object.Ref {
+	if rendition != SourceIndex && s.entries[rendition].gap != NoGap {
+		rendition = s.entries[rendition].fallback
+	}
+	if rendition == SourceIndex {
+		return &s.Object
+	}
+	return &s.entries[rendition].object
+}

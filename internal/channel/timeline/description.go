@@ -1,0 +1,84 @@
+package timeline
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// Description is the operator's view of a channel's window.
+type Description struct {
+	Live      bool                 `json:"live"`
+	Broadcast string               `json:"broadcast,omitempty"`
+	Segments  []SegmentDescription `json:"segments"` // Oldest first.
+	// EndTicks is the 33-bit DTS at which the newest segment ends. It is valid if there are Segments.
+	EndTicks int64 `json:"end_ticks"`
+	// Format is that of the newest segment.
+	Format media.Format `json:"format"`
+	// EarlierFormats holds, by index, the formats of the segments of Broadcast that differ from Format.
+	EarlierFormats map[int64]media.Format `json:"earlier_formats,omitempty"`
+	// StartTicks holds, by index, the first DTS of the segments of Broadcast.
+	StartTicks map[int64]int64 `json:"start_ticks,omitempty"`
+	// FirstRevision is the arrival revision of Broadcast.
+	FirstRevision int64 `json:"first_revision,omitempty"`
+	// Silence is the result of GetSilence, which the owner adds.
+	Silence time.Duration `json:"silence,omitempty"`
+	// AwaitedRevision is the result of GetAwaitedRevision, which the owner adds.
+	AwaitedRevision int64 `json:"awaited_revision,omitempty"`
+}
+
+// SegmentDescription is one source segment with its renditions.
+type SegmentDescription struct {
+	Sequence        int64              `json:"sequence"`
+	DurationSeconds float64            `json:"duration_seconds"`
+	Size            int                `json:"size"`
+	Discontinuity   bool               `json:"discontinuity,omitempty"`
+	Renditions      []EntryDescription `json:"renditions"` // Lowest first.
+}
+
+// EntryDescription is the outcome of one rendition of one segment.
+type EntryDescription struct {
+	Name     string `json:"name"`
+	State    string `json:"state"`              // pending, published, gap or not_applicable.
+	Reason   string `json:"reason,omitempty"`   // For a gap: deadline, shed or input.
+	Fallback string `json:"fallback,omitempty"` // The rendition that stands in.
+	Pool     string `json:"pool,omitempty"`
+	Worker   string `json:"worker,omitempty"`
+}
+
+// GetSilence returns the time since a live channel's last source was saved, or since commits resumed.
+func (c *Channel) GetSilence(now time.Duration) time.Duration { return now - c.activeAt }
+
+// Describe returns the committed state of the window.
+func (c *Channel) Describe() Description {
+	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
+	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
+	description.EarlierFormats, description.FirstRevision = map[int64]media.Format{}, c.broadcast.firstRevision
+	description.StartTicks = map[int64]int64{}
+	for index, s := range c.segments {
+		if s.Broadcast == description.Broadcast {
+			description.StartTicks[s.Index] = s.Info.StartTicks
+		}
+		if s.Broadcast == description.Broadcast && s.Info.Format != description.Format {
+			description.EarlierFormats[s.Index] = s.Info.Format
+		}
+		entries := make([]EntryDescription, len(s.entries))
+		for rendition, e := range s.entries {
+			d := EntryDescription{Name: c.settings.Ladder.GetName(rendition), State: "pending"}
+			switch {
+			case rendition >= s.outputCount:
+				d.State, d.Fallback = "not_applicable", media.SourceName
+			case e.state == committed && e.gap == NoGap:
+				d.State, d.Pool, d.Worker = "published", e.pool, e.worker
+			case e.state == committed:
+				d.State, d.Reason, d.Fallback = "gap", e.gap.String(), c.settings.Ladder.GetName(e.fallback)
+			}
+			entries[rendition] = d
+		}
+		description.Segments[index] = SegmentDescription{
+			Sequence: s.sequence, DurationSeconds: s.Info.Duration.Seconds(), Size: s.Object.Size,
+			Discontinuity: s.Discontinuity, Renditions: entries,
+		}
+	}
+	return description
+}

@@ -1,0 +1,39 @@
+package timeline
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// ListedEntry is what a media playlist says about one segment.
+type ListedEntry struct {
+	Duration      time.Duration
+	Discontinuity bool
+	Date          int64 // Unix nanoseconds, or 0.
+	Gap           GapReason
+	Object        *object.Ref   // For a gap, its fallback.
+	Preroll       []*object.Ref // Must be joined with Object, oldest first.
+}
+
+// GetListingVersion returns a number that changes whenever a media playlist may have.
+func (c *Channel) GetListingVersion() uint64 { return c.listingVersion }
+
+// GetDiscontinuitySequence returns the number of discontinuities that have left the window.
+func (c *Channel) GetDiscontinuitySequence() int64 { return c.discontinuitySequence }
+
+// GetListedEntry returns the entry of a rendition, or of SourceIndex. sequence must be within its Position.
+func (c *Channel) GetListedEntry(sequence int64, rendition int) ListedEntry {
+	s := c.findSegment(sequence)
+	listed := ListedEntry{Duration: s.Info.Duration, Discontinuity: s.Discontinuity, Date: s.date, Object: s.getObject(rendition)}
+	if rendition == SourceIndex {
+		return listed
+	}
+	listed.Gap = s.entries[rendition].gap
+	if listed.Object == &s.Object {
+		for _, earlier := range c.findListedPreroll(s) {
+			listed.Preroll = append(listed.Preroll, &earlier.Object)
+		}
+	}
+	return listed
+}

@@ -1,0 +1,86 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// MaxListedPreroll is the most preroll tokens in a URI.
+const MaxListedPreroll = 7
+
+// findPreroll returns the segments of the window that must be decoded before s, oldest first.
+func (c *Channel) findPreroll(s *segment) []*segment {
+	end := int(s.sequence - c.firstSequence)
+	start := end
+	// The frames of s need earlier ones even if it starts at a recovery point.
+	for needsEarlier := s.Info.Dependent; start > 0 && needsEarlier && c.segments[start].continuesGOP(c.segments[start-1]); {
+		start--
+		needsEarlier = !c.segments[start].Info.IsDecodingStart()
+	}
+	return c.segments[start:end]
+}
+
+// findJobPreroll returns the last maxPrerollDuration of findPreroll, after the GOP that leading pictures may need. If that omits
+// segments of findPreroll, s was accepted for its PrerollDuration, so the others hold a complete refresh, which the worker finds.
+func (c *Channel) findJobPreroll(s *segment) []*segment {
+	preroll := c.findPreroll(s)
+	if mayHoldLeadingPictures(s, preroll) {
+		preroll = slices.Concat(c.findPreroll(preroll[0]), preroll)
+	}
+	for sumDurations(preroll) > maxPrerollDuration {
+		preroll = preroll[1:]
+	}
+	return preroll
+}
+
+// mayHoldLeadingPictures reports whether s may start among the B-frames that are presented before the recovery point
+// of its preroll. Those refer to the previous GOP.
+func mayHoldLeadingPictures(s *segment, preroll []*segment) bool {
+	const maxConsecutiveBFrames = 16
+	frameCount := 0
+	for _, earlier := range preroll {
+		frameCount += earlier.Info.FrameCount
+	}
+	return len(preroll) > 0 && !s.Info.Recovers && frameCount <= maxConsecutiveBFrames
+}
+
+// continuesGOP reports whether s may refer to frames of previous. It does across a discontinuity
+// inside a GOP, unless the timestamps jump: only the audio can have changed there.
+func (s *Source) continuesGOP(previous *segment) bool {
+	return !s.Discontinuity || s.Index > 0 && !s.Info.IsDecodingStart() && !hasTimestampJump(&previous.Info, &s.Info)
+}
+
+// findListedPreroll returns the preroll of s if it is complete and fits into a URI, or else nil.
+// The window never starts between such a preroll and s, so the URI of an entry never changes.
+// A segment that starts at a recovery point has none, or the window could not start anywhere.
+func (c *Channel) findListedPreroll(s *segment) []*segment {
+	preroll := c.findPreroll(s)
+	if s.Info.Recovers || len(preroll) == 0 || len(preroll) > MaxListedPreroll || !preroll[0].Info.IsDecodingStart() {
+		return nil
+	}
+	return preroll
+}
+
+// hasDependentSegment reports whether a listed segment of the newest broadcast starts or ends inside a GOP.
+func (c *Channel) hasDependentSegment() bool {
+	return slices.ContainsFunc(c.segments, func(s *segment) bool {
+		return (s.Info.Dependent || s.Info.EndsInGOP) && s.Broadcast == c.broadcast.name
+	})
+}
+
+// measurePreroll returns the duration of what must be decoded before source, as the next segment.
+func (c *Channel) measurePreroll(source *Source) (duration time.Duration) {
+	previous := c.findSegment(c.GetNextSequence() - 1)
+	if previous == nil || !source.Info.Dependent || !source.continuesGOP(previous) {
+		return 0
+	}
+	if previous.Info.IsDecodingStart() {
+		return previous.Info.Duration
+	}
+	for _, s := range c.findPreroll(previous) {
+		duration += s.Info.Duration
+	}
+	duration += previous.Info.Duration
+	return min(duration, cmp.Or(source.PrerollDuration, duration))
+}

@@ -1,0 +1,227 @@
+package timeline
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// RecordKind says what a record changes. The values are stored.
+type RecordKind uint8
+
+// Record kinds.
+const (
+	KindSource   RecordKind = 1 // Appends a source segment.
+	KindEntry    RecordKind = 2 // Commits a result or a gap in one rendition.
+	KindTrim     RecordKind = 3 // Removes the segments before Sequence from every playlist.
+	KindAnnounce RecordKind = 4 // The channel has become playable.
+	KindTimeout  RecordKind = 5 // The reconnect window has passed; the broadcast may still resume.
+	KindClose    RecordKind = 6 // The publisher has ended the broadcast.
+	KindDelete   RecordKind = 7 // The channel is deleted. Its holder discards it instead of calling Apply.
+	KindDue      RecordKind = 8 // Lists the committed and future entries of the segments before Sequence.
+	KindRelease  RecordKind = 9 // Players may have the playlists that were held; see IsReady.
+)
+
+// Record is one decision in a shard's log.
+type Record struct {
+	Kind         RecordKind
+	Channel      channel.ID
+	Sequence     int64 // For KindSource, KindEntry, KindTrim and KindDue.
+	Rendition    int   // For KindEntry.
+	source       *sourceRecord
+	decision     *decision
+	isApplicable bool // For KindEntry; not stored.
+}
+
+// sourceRecord is a source segment with the decisions made when it was saved. Storing them makes
+// the shed order of each segment survive a change of owner.
+type sourceRecord struct {
+	Source
+	outputCount   int // The renditions below this index apply to the source's format.
+	selectedCount int // The renditions below this index have a job; the other outputs are shed.
+	// isEconomy and isProtected are those of the job.Selection.
+	isEconomy, isProtected bool
+	// resultTimeout is the time from the save to the deadline. It is 0 in version 1, which has neither
+	// KindDue nor KindRelease: such a segment's entries are listed at once.
+	resultTimeout time.Duration
+	// extension is job.Selection.Extension, by which the segment is listed later. It is negative in the first
+	// segment after one of version 1.
+	extension time.Duration
+	date      int64 // Of the segment's start, in Unix nanoseconds, or 0.
+}
+
+// CodeFields implements wire.Message.
+func (r *Record) CodeFields(codec *wire.Codec) {
+	wire.Int(codec, &r.Kind)
+	wire.Fixed(codec, &r.Channel)
+	wire.Int(codec, &r.Sequence)
+	switch r.Kind {
+	case KindSource:
+		if codec.IsDecoding() {
+			r.source = new(sourceRecord)
+		}
+		r.source.codeFields(codec)
+	case KindEntry:
+		if codec.IsDecoding() {
+			r.decision = new(decision)
+		}
+		wire.Int(codec, &r.Rendition)
+		r.decision.codeFields(codec)
+	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease:
+	default:
+		codec.Fail("record kind %d is unknown", r.Kind)
+	}
+}
+
+func (s *sourceRecord) codeFields(codec *wire.Codec) {
+	wire.Bytes(codec, &s.Broadcast)
+	wire.Int(codec, &s.Index)
+	s.Object.CodeFields(codec)
+	s.Info.CodeFields(codec)
+	wire.Bool(codec, &s.Discontinuity)
+	wire.Int(codec, &s.outputCount)
+	wire.Int(codec, &s.selectedCount)
+	if codec.Version() >= 2 {
+		wire.Bool(codec, &s.isEconomy)
+		wire.Bool(codec, &s.isProtected)
+		wire.Int(codec, &s.resultTimeout)
+		wire.Int(codec, &s.date)
+		wire.Int(codec, &s.extension)
+	}
+	if codec.Version() >= 3 && s.Index == 0 {
+		wire.Int(codec, &s.ArrivalRevision)
+	}
+}
+
+// GetJobID returns the entry that a KindEntry record decides.
+func (r *Record) GetJobID() job.ID {
+	return job.ID{Channel: r.Channel, Sequence: r.Sequence, Rendition: r.Rendition}
+}
+
+// GetGapReason returns the outcome of a KindEntry record that Propose has returned.
+func (r *Record) GetGapReason() GapReason {
+	if !r.isApplicable {
+		return GapNotApplicable
+	}
+	return r.decision.gap
+}
+
+// GetFallback returns the ladder index, or SourceIndex, that stands in for the gap of a KindEntry record.
+func (r *Record) GetFallback() int { return r.decision.fallback }
+
+// Commit says when a record was committed.
+type Commit struct {
+	Revision int64
+	// SentAt is no later than the commit, and ConfirmedAt no earlier. Both are ignored before Recover.
+	SentAt, ConfirmedAt time.Duration
+}
+
+// Apply makes a committed record visible. It fails only if the record does not continue the
+// channel's log, which means that the log is corrupt. After a KindSource record, GetJobs returns new jobs.
+func (c *Channel) Apply(record *Record, commit Commit) error {
+	switch record.Kind {
+	case KindSource:
+		if record.Sequence != c.GetNextSequence() {
+			return fmt.Errorf("channel %s: source has sequence %d, expected %d", c.id, record.Sequence, c.GetNextSequence())
+		}
+		c.applySource(record.source, commit)
+	case KindEntry:
+		if record.Rendition < 0 || record.Rendition >= len(c.settings.Ladder) || c.findSegment(record.Sequence) == nil ||
+			record.Sequence != c.firstSequence+int64(c.countCommittedEntries(record.Rendition)) {
+			return fmt.Errorf("entry %s is not the next one of its playlist", record.GetJobID())
+		}
+		s := c.findSegment(record.Sequence)
+		s.entries[record.Rendition] = entry{decision: *record.decision, state: committed, listedAt: commit.ConfirmedAt}
+		if record.decision.gap == NoGap {
+			c.recordBitrate(record.Rendition, s)
+		}
+	case KindTrim:
+		for len(c.segments) > 0 && c.firstSequence < record.Sequence {
+			if c.segments[0].Discontinuity {
+				c.discontinuitySequence++
+			}
+			c.segments[0] = nil
+			c.segments, c.firstSequence = c.segments[1:], c.firstSequence+1
+		}
+		if c.IsOffline() {
+			c.limitClosedBroadcasts(maxClosedBroadcastsOffline)
+		}
+	case KindDue:
+		if record.Sequence < c.nextDueSequence || record.Sequence > c.GetNextSequence() {
+			return fmt.Errorf("channel %s: due sequence is %d, expected %d to %d", c.id, record.Sequence, c.nextDueSequence, c.GetNextSequence())
+		}
+		c.applyDue(record.Sequence, commit)
+	case KindRelease:
+		c.isHeld = false
+	case KindAnnounce:
+		c.isAnnounced = true
+	case KindClose:
+		c.closeBroadcast()
+		fallthrough
+	case KindTimeout:
+		c.isEnded, c.isAnnounced, c.isClosing, c.activeAt = true, false, false, commit.ConfirmedAt
+		c.endedRevision = commit.Revision
+	}
+	c.scheduleAlignedEntries(commit.ConfirmedAt)
+	c.listingVersion, c.wakeAt = c.listingVersion+1, 0
+	return nil
+}
+
+func (c *Channel) applyDue(nextSequence int64, commit Commit) {
+	for sequence := max(c.nextDueSequence, c.firstSequence); sequence < nextSequence; sequence++ {
+		entries := c.findSegment(sequence).entries
+		for rendition := range entries {
+			entries[rendition].listedAt = commit.ConfirmedAt
+		}
+	}
+	c.nextDueSequence = nextSequence
+}
+
+func (c *Channel) applySource(source *sourceRecord, commit Commit) {
+	if source.Broadcast != c.broadcast.name {
+		c.closeBroadcast()
+		c.broadcast.name, c.broadcast.firstRevision = source.Broadcast, source.getArrivalRevision()
+	}
+	if source.Index == 0 || hasNewFormat(&c.broadcast.lastInfo, &source.Info) {
+		clear(c.broadcast.peakBitrates)
+	}
+	c.broadcast.nextIndex, c.broadcast.lastInfo = source.Index+1, source.Info
+	c.isEnded, c.activeAt = false, commit.ConfirmedAt
+	c.advanceMediaClock(&source.Source, commit.SentAt)
+
+	s := &segment{
+		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
+		savedAt: commit.ConfirmedAt, entries: make([]entry, len(c.settings.Ladder)),
+	}
+	switch {
+	case source.resultTimeout == 0:
+		c.nextDueSequence = s.sequence + 1
+	case c.IsOffline() || (source.Index == 0 && !c.isHeld):
+		c.isHeld, c.heldSequence = true, s.sequence
+	}
+	c.segments = append(c.segments, s)
+	c.recordBitrate(SourceIndex, s)
+}
+
+// recordBitrate tracks the peak segment bit rate, which RFC 8216, 4.1 measures over runs of segments
+// that last at least half of the target duration. last ends such a run.
+func (c *Channel) recordBitrate(rendition int, last *segment) {
+	const minRunDuration = media.TargetDuration / 2
+	var size int
+	var duration time.Duration
+	for s := last; s != nil && duration < minRunDuration; s = c.findSegment(s.sequence - 1) {
+		if rendition != SourceIndex && s.entries[rendition].gap != NoGap {
+			break
+		}
+		size, duration = size+s.getObject(rendition).Size, duration+s.Info.Duration
+		if s.Discontinuity {
+			break
+		}
+	}
+	peak := &c.broadcast.peakBitrates[rendition+1]
+	*peak = max(*peak, int(float64(size)*8/max(duration, minRunDuration).Seconds()))
+}

@@ -1,0 +1,71 @@
+package timeline
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// Reasons for refusing a source segment.
+var (
+	ErrBroadcastClosed = errors.New("broadcast has ended or was replaced")
+	ErrIndexExpired    = errors.New("index has left the playlist window")
+	ErrRateExceeded    = errors.New("segments arrive too fast")
+	ErrKeyframeOverdue = errors.New("no segment has started with an IDR keyframe")
+	// ErrStaleObject means that the upload began too long ago. Storing the bytes again resolves it.
+	ErrStaleObject = errors.New("upload is too old to be committed")
+	// ErrTimelineAdvanced refuses a source with MustContinue.
+	ErrTimelineAdvanced = errors.New("first segment does not continue the channel's timestamps")
+	// ErrPrerollExpired refuses a source with NeedsPreroll.
+	ErrPrerollExpired = errors.New("playlists have ended since the segment's keyframe; continue with a segment that starts with a keyframe")
+)
+
+// IndexConflictError refuses a skipped index, or different bytes for a saved index.
+type IndexConflictError struct {
+	Index, ExpectedIndex int64
+}
+
+func (e *IndexConflictError) Error() string {
+	if e.Index < e.ExpectedIndex {
+		return fmt.Sprintf("index %d is already saved with different bytes; expected index %d", e.Index, e.ExpectedIndex)
+	}
+	return fmt.Sprintf("index %d skips a segment; expected index %d", e.Index, e.ExpectedIndex)
+}
+
+// Source is a source segment whose bytes are durable on two servers. Object.Channel is its channel.
+//
+// It follows a discontinuity if it starts a broadcast, if its format differs from the previous
+// segment's in anything but the frame rate, if its timestamps do not continue the previous
+// segment's, or if Discontinuity is set.
+type Source struct {
+	Broadcast     string
+	Index         int64 // Counts from 0 in each broadcast.
+	Object        object.Ref
+	Info          media.SegmentInfo
+	Discontinuity bool
+	// ArrivalRevision is set for index 0 if Object.Revision is later than the broadcast's arrival.
+	ArrivalRevision int64 `json:",omitempty"`
+	// MustContinue is set for index 0 if its sender can shift timestamps that do not continue the playlists. It is not stored.
+	MustContinue bool `json:",omitempty"`
+	// NeedsPreroll is set if the segment cannot be decoded without earlier ones, which its sender can repeat. It is not stored.
+	NeedsPreroll bool `json:",omitempty"`
+	// PrerollDuration, if positive, is that of the earlier segments that decoding needs. It is less than their Info
+	// implies if an intra refresh spans several of them. It is not stored.
+	PrerollDuration time.Duration `json:",omitempty"`
+}
+
+// getArrivalRevision orders the broadcast that the source starts.
+func (s *Source) getArrivalRevision() int64 { return cmp.Or(s.ArrivalRevision, s.Object.Revision) }
+
+// Receipt confirms that a source segment is saved.
+type Receipt struct {
+	Sequence int64
+	// IsDuplicate is set if an earlier upload, with another object key, saved the same bytes.
+	IsDuplicate bool
+	// IsAhead is set if the channel sends faster than real time, and is or will be paced.
+	IsAhead bool `json:",omitempty"`
+}

@@ -1,0 +1,159 @@
+package timeline
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// View is one rendering of a log. The values are sent between servers.
+type View uint8
+
+// Views.
+const (
+	// ViewGaps marks a gap with EXT-X-GAP and with the private tag.
+	ViewGaps View = iota
+	// ViewFilled has only the private tag, so players fetch the fallback.
+	ViewFilled
+	// ViewAligned is ViewFilled up to the newest segment that every playlist lists, without dates and blocking reload.
+	// It lists a backlog in steps; see scheduleAlignedEntries.
+	ViewAligned
+	// ViewStart is ViewAligned without its last entry, until the playlist ends.
+	ViewStart
+	// ViewCount is the number of views.
+	ViewCount
+)
+
+// MultivariantIndex stands for the multivariant playlist where a ladder index is expected.
+const MultivariantIndex = SourceIndex - 1
+
+const (
+	// startEntryCount and startDuration are how far behind the end of a playlist players start.
+	startEntryCount = 3
+	startDuration   = startEntryCount * media.TargetDuration
+	// maxStartHold is how long after its first save a real-time source has reached startDuration, with its jitter.
+	maxStartHold = startDuration - media.TargetDuration + media.TargetDuration/16
+	// maxEntryHold applies while only the last of startEntryCount entries is missing. It allows for the longest segments.
+	maxEntryHold = maxStartHold + (startEntryCount-1)*(media.MaxSegmentDuration-media.TargetDuration)
+	// minLongAbsence can empty the buffer of a player that started startDuration behind, and needs 1 s to load a segment.
+	minLongAbsence = startDuration - media.TargetDuration - time.Second
+	// sourceHold lets a player switch from the source to a late rendition, and leaves 1 s of the promised 8 s.
+	sourceHold = 7 * time.Second
+)
+
+// Position says how far a media playlist has advanced.
+type Position struct {
+	FirstSequence, NextSequence int64
+	IsEnded                     bool // The playlist has EXT-X-ENDLIST.
+}
+
+// IsOffline reports whether the channel has no playlists.
+func (c *Channel) IsOffline() bool { return len(c.segments) == 0 }
+
+// GetPosition returns the position of the playlist of a rendition, or of SourceIndex.
+func (c *Channel) GetPosition(rendition int, view View) Position {
+	position := Position{FirstSequence: c.firstSequence, NextSequence: c.GetNextSequence(), IsEnded: c.hasEndTag()}
+	switch {
+	case position.IsEnded:
+	case view == ViewStart:
+		position.NextSequence = c.firstSequence + int64(max(0, c.countAlignedSegments()-1))
+	case view == ViewAligned:
+		position.NextSequence = c.firstSequence + int64(c.countAlignedSegments())
+	case rendition != SourceIndex:
+		position.NextSequence = min(c.firstSequence+int64(c.countCommittedEntries(rendition)), c.nextDueSequence)
+	}
+	return position
+}
+
+// hasEndTag reports whether the playlists have ended. They end together, after the last entry of the
+// slowest, and never get another entry.
+func (c *Channel) hasEndTag() bool { return c.isEnded && c.countCompleteSegments() == len(c.segments) }
+
+// IsChangedBy reports whether an applied record may have advanced, ended or removed the playlist of a
+// rendition or of SourceIndex, in ViewGaps and ViewFilled.
+func (c *Channel) IsChangedBy(record *Record, rendition int) bool {
+	switch record.Kind {
+	case KindSource:
+		return rendition == SourceIndex
+	case KindEntry:
+		return (rendition == record.Rendition && record.Sequence < c.nextDueSequence) || c.isEnded
+	case KindDue:
+		return rendition != SourceIndex || c.isEnded
+	}
+	return record.Kind == KindDelete || c.isEnded
+}
+
+// IsReady reports whether a player may have the playlist of a rendition, of SourceIndex or of
+// MultivariantIndex. Otherwise its request should wait; any record can end that.
+//
+// A player never gains buffer except by stalling. One that is given a broadcast's first entry at once
+// stalls at the first missed deadline, and at its first switch from the source to a rendition.
+func (c *Channel) IsReady(rendition int, view View) bool {
+	isStarting := c.isHeld && c.heldSequence == c.firstSequence
+	switch {
+	case c.hasEndTag():
+		return true
+	case rendition == MultivariantIndex:
+		return !isStarting
+	case view == ViewGaps:
+		return true
+	}
+	position := c.GetPosition(rendition, view)
+	entryCount := position.NextSequence - position.FirstSequence
+	followsRenditions := rendition != SourceIndex || view > ViewFilled
+	isHeld := isStarting || (c.isHeld && position.NextSequence > c.heldSequence && (followsRenditions || c.isSourceHeld()))
+	hasStartBuffer := entryCount >= startEntryCount || position.NextSequence == c.GetNextSequence() // The source may have stopped.
+	// Chromium polls once per target duration, so missing a late entry would cost it a whole one. The next due segment also ends this wait.
+	isEntryLate := view > ViewFilled && c.firstSequence+int64(c.countCompleteSegments())+1 == c.nextDueSequence &&
+		c.countAlignedSegments() == c.countCompleteSegments()
+	return !isHeld && hasStartBuffer && !isEntryLate
+}
+
+// isSourceHeld reports whether the hold after a reconnect includes the source. After a short absence
+// its viewers still have a buffer, and a hold would make their blocking reloads time out.
+func (c *Channel) isSourceHeld() bool {
+	held := c.findSegment(c.heldSequence)
+	return held != nil && !held.isSourceReleased && c.followsLongAbsence(held)
+}
+
+func (c *Channel) followsLongAbsence(s *segment) bool {
+	previous := c.findSegment(s.sequence - 1)
+	return previous != nil && s.savedAt-s.Info.Duration-(previous.savedAt+previous.savedAtError) >= minLongAbsence
+}
+
+// proposeRelease ends the hold of a broadcast's first segment. A new window is held until
+// it has startDuration. After a reconnect, the hold lasts until the deadline. After a long absence it is
+// a player's whole buffer, so it lasts one segment longer: a player that polls can see a gap that much later.
+func (c *Channel) proposeRelease(records []Record, now time.Duration) []Record {
+	if !c.isHeld {
+		return records
+	}
+	if held := c.findSegment(c.heldSequence); held != nil {
+		if c.isSourceHeld() && c.hasReached(held.savedAt+sourceHold, now) {
+			held.isSourceReleased = true
+			if len(records) == 0 || records[len(records)-1].Channel != c.id { // Only a record wakes the waiting requests.
+				records = append(records, Record{Kind: KindDue, Channel: c.id, Sequence: c.nextDueSequence})
+			}
+		}
+		releaseAt, maxHeldDuration := c.getDeadline(held), startDuration
+		if c.followsLongAbsence(held) {
+			releaseAt, maxHeldDuration = releaseAt+media.MaxSegmentDuration, startDuration+media.TargetDuration
+		} else if c.heldSequence == c.firstSequence {
+			releaseAt = held.savedAt + maxStartHold
+			if len(c.segments) == startEntryCount-1 {
+				releaseAt = held.savedAt + maxEntryHold
+			}
+		}
+		if sumDurations(c.segments[c.heldSequence-c.firstSequence:]) < maxHeldDuration && !c.hasReached(releaseAt, now) {
+			return records
+		}
+	}
+	return append(records, Record{Kind: KindRelease, Channel: c.id})
+}
+
+func sumDurations(segments []*segment) (sum time.Duration) {
+	for _, s := range segments {
+		sum += s.Info.Duration
+	}
+	return sum
+}

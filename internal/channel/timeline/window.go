@@ -1,0 +1,78 @@
+package timeline
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+const (
+	// A live playlist keeps at least minWindowLength entries and minWindowDuration of media.
+	minWindowLength   = 6
+	minWindowDuration = 5 * media.TargetDuration
+	// minListingDuration keeps the segments of a burst in the window until every client has reloaded.
+	minListingDuration = 6 * media.TargetDuration
+	// reloadGrace is how long the window's start stays after an outage, in which no client could reload.
+	reloadGrace = 3 * media.TargetDuration
+	// maxSavedAtError covers a failure that delays the heartbeat before a save, or the save's listing until the takeover.
+	maxSavedAtError = timing.Failover
+	// maxWindowLength bounds the state of a channel, and thereby its segment rate.
+	maxWindowLength = 128
+	// maxGraceLength is what the highest rate reaches in one reloadGrace. Further outages do not lengthen the window.
+	maxGraceLength = int(maxWindowLength * (minListingDuration + reloadGrace) / minListingDuration)
+	// endedListingDuration is how long playlists remain after their broadcast has ended.
+	endedListingDuration = 15 * time.Second
+
+	// RemovalGrace is how long a segment must stay readable after it has left the window: its own
+	// duration plus that of the longest playlist that listed it (RFC 8216, 6.2.2). In real time, that
+	// holds the segment, minWindowLength successors and two that wait for their results.
+	RemovalGrace = (1 + 1 + minWindowLength + 2) * media.MaxSegmentDuration
+)
+
+// proposeTrim slides the window, or empties it some time after the broadcast has ended. The start
+// of the window is committed, so it never moves backward with a change of owner.
+func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
+	complete := c.segments[:c.countCompleteSegments()]
+	removalCount := max(countExpiredSegments(complete, now), c.countOutdatedSegments(complete, now))
+	if !c.hasReached(c.trimmableAt, now) {
+		removalCount = min(removalCount, max(0, len(c.segments)-maxGraceLength))
+	}
+	if removalCount = c.limitRemovalCount(removalCount, now); removalCount > 0 {
+		removalCount -= len(c.findListedPreroll(complete[removalCount]))
+	}
+	if c.hasEndTag() && !c.hasRequestRecord && len(complete) > 0 {
+		removalCount = 0
+		if c.hasReached(c.activeAt+endedListingDuration, now) { // An outage also restarts this period.
+			removalCount = len(complete)
+		}
+	}
+	if removalCount == 0 {
+		return records
+	}
+	return append(records, Record{Kind: KindTrim, Channel: c.id, Sequence: c.firstSequence + int64(removalCount)})
+}
+
+// countOutdatedSegments bounds the age of the window of a publisher that is slower than real time,
+// since the oldest listed object keeps those of the whole shard on disk. A real-time publisher stays
+// below the bound even if it is silent for the ReconnectWindow. The newest segment always remains.
+func (c *Channel) countOutdatedSegments(segments []*segment, now time.Duration) (count int) {
+	maxAge := c.settings.ReconnectWindow + 2*minListingDuration
+	for count < len(segments)-1 && now >= max(segments[count].savedAt, c.trimmableAt)+maxAge {
+		count++
+	}
+	return count
+}
+
+func countExpiredSegments(segments []*segment, now time.Duration) int {
+	remainingDuration := sumDurations(segments)
+	for index, s := range segments {
+		remainingDuration -= s.Info.Duration
+		remainingCount := len(segments) - index - 1
+		if now < s.savedAt+s.savedAtError+minListingDuration || remainingCount < minWindowLength ||
+			(remainingDuration < minWindowDuration && remainingCount < maxWindowLength/2) {
+			return index
+		}
+	}
+	return 0
+}

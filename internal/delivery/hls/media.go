@@ -1,0 +1,60 @@
+// Package hls writes a channel's timeline as HLS playlists, and defines their URLs.
+package hls
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+var mediaHeader = fmt.Sprintf("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%.0f\n", media.TargetDuration.Seconds())
+
+// RenderMedia returns the playlist of a rendition, or of timeline.SourceIndex.
+func RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte {
+	position := c.GetPosition(rendition, view)
+	text := append(make([]byte, 0, 192+(position.NextSequence-position.FirstSequence)*148), mediaHeader...)
+	if view <= timeline.ViewFilled {
+		// With HOLD-BACK, Media3 would adjust its speed to the dates, which lag after a reconnect.
+		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
+	}
+	text = strconv.AppendInt(append(text, "#EXT-X-MEDIA-SEQUENCE:"...), position.FirstSequence, 10)
+	text = strconv.AppendInt(append(text, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...), c.GetDiscontinuitySequence(), 10)
+	text = append(text, '\n')
+	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {
+		text = appendEntry(text, c.GetListedEntry(sequence, rendition), view)
+	}
+	if position.IsEnded {
+		text = append(text, "#EXT-X-ENDLIST\n"...)
+	}
+	return text
+}
+
+func appendEntry(text []byte, entry timeline.ListedEntry, view timeline.View) []byte {
+	if entry.Discontinuity {
+		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	// Chromium continues with the entry whose date is within 1 s of its buffer's end. It would repeat a shorter last entry, and fail.
+	if entry.Date != 0 && view <= timeline.ViewFilled {
+		text = time.Unix(0, entry.Date).UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
+	}
+	if entry.Gap != timeline.NoGap {
+		if view == timeline.ViewGaps {
+			text = append(text, "#EXT-X-GAP\n"...)
+		}
+		text = append(append(text, "#EXT-X-SPARECAST-GAP:REASON="...), entry.Gap.String()...)
+		text = append(text, '\n')
+	}
+	decimalCount := 3
+	if entry.Duration%time.Millisecond != 0 {
+		decimalCount = 6 // Players add up the durations, and with them the rounding errors.
+	}
+	text = strconv.AppendFloat(append(text, "#EXTINF:"...), entry.Duration.Seconds(), 'f', decimalCount, 64)
+	text = append(text, ",\n../"+SegmentDirectory+"/"...)
+	for _, earlier := range entry.Preroll {
+		text = append(earlier.AppendToken(text), PrerollSeparator...)
+	}
+	return append(entry.Object.AppendToken(text), ".ts\n"...)
+}

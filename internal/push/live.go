@@ -1,0 +1,87 @@
+package push
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+// stopTimeout bounds the uploads of RunLive after its context has ended.
+const stopTimeout = attemptTimeout
+
+// maxQueuedSegments bounds the memory of RunLive during an outage.
+const maxQueuedSegments = 30
+
+// RunLive is Run for MPEG-TS that cannot be read again, such as a pipe. When ctx ends, it stops
+// reading and uploads the frames that it has read. It fails unless they are saved within stopTimeout.
+//
+// Reading does not wait for requests, because a live input loses frames while its pipe is full.
+func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
+	uploadContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(stopTimeout, func() { cancel(fmt.Errorf("not saved within %v of the stop", stopTimeout)) })
+	})()
+	readContext, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	var tasks sync.WaitGroup
+	timeline := p.newTimelinePrefetch(uploadContext, &tasks)
+	source, err := NewStreamSource(cancellableReader{readContext, reader, timeline.startOnce}, nil, timeline.findPrevious)
+	if err != nil {
+		return err
+	}
+	queue := make(chan Segment, maxQueuedSegments)
+	var readErr error // Set before queue is closed.
+	tasks.Go(func() {
+		defer close(queue)
+		for paced := newPacedSource(readContext, source); readErr == nil; {
+			var segment Segment
+			if segment, readErr = paced.ReadSegment(); readErr == nil {
+				queue <- segment
+			}
+		}
+	})
+	err = p.publishAll(uploadContext, func() (Segment, error) {
+		if segment, isOpen := <-queue; isOpen {
+			<-timeline.done
+			return segment, nil
+		}
+		return Segment{}, readErr
+	})
+	stopReading()
+	cancel(nil)
+	for range queue { // Discards what a failure has left, so that the reader can end.
+	}
+	tasks.Wait()
+	return p.endAfter(ctx, err)
+}
+
+// cancellableReader returns ErrStopped when ctx ends, even from a read of a blocking pipe or terminal, which Close
+// does not interrupt. The abandoned read may still write to its buffer, which must not be used again.
+type cancellableReader struct {
+	ctx    context.Context
+	reader io.Reader
+	onRead func()
+}
+
+func (r cancellableReader) Read(buffer []byte) (int, error) {
+	if r.ctx.Err() != nil {
+		return 0, ErrStopped
+	}
+	var count int
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		count, err = r.reader.Read(buffer)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		r.onRead()
+		return count, err
+	case <-r.ctx.Done():
+		return 0, ErrStopped
+	}
+}

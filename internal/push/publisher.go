@@ -1,0 +1,307 @@
+// Package push uploads the numbered segments of one broadcast, in order, and retries each on
+// any server until it is acknowledged.
+package push
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+)
+
+const (
+	// progressTimeout is how long an attempt may send and receive nothing before another server is
+	// tried in parallel.
+	progressTimeout = time.Second
+	// For minHedgePeriod from the first attempt, or twice the previous segment's latency, such an
+	// attempt is marked as a hedge. A congested server refuses it, because it would be no faster.
+	minHedgePeriod = 6 * time.Second
+	// attemptTimeout ends an attempt that has made no progress, so that its server can be tried again.
+	attemptTimeout = 10 * time.Second
+	minRetryDelay  = 25 * time.Millisecond
+	maxRetryDelay  = 400 * time.Millisecond
+	// maxImmediateAttempts keeps an outage of a large cluster from costing each server a handshake per publisher.
+	maxImmediateAttempts = 3
+	// overloadRetryDelay keeps a refused broadcast from sending more than an admitted one.
+	overloadRetryDelay = 4 * time.Second
+)
+
+// Options configures a Publisher.
+type Options struct {
+	Servers []string // Base URLs.
+	// FirstServerIndex, modulo the server count, selects the server that is used until it fails.
+	// After that it is the one that last acknowledged.
+	FirstServerIndex int
+	Channel          string
+	StreamKey        string
+	// Broadcast defaults to a random name.
+	Broadcast string
+	// HTTPClient defaults to http.DefaultClient. With an ExpectContinueTimeout, a refused hedge sends no body.
+	HTTPClient *http.Client
+	// OnAttempt, if set, receives every finished or canceled request, on the goroutine that called
+	// Publish or End and before that call returns.
+	OnAttempt func(Attempt)
+}
+
+// Segment is the content of one upload.
+type Segment struct {
+	Data []byte
+	// OpaqueSource, such as 1080p60, marks Data as opaque bytes. It is empty for MPEG-TS.
+	OpaqueSource string
+	// Duration is required for an opaque segment. For MPEG-TS, 0 lets the server estimate it.
+	Duration time.Duration
+	// Discontinuity marks a break that the format and the timestamps do not show.
+	Discontinuity bool
+	// KeyframeInterval, if positive, is shown in the channel's status, and locates the keyframes of an opaque segment.
+	KeyframeInterval time.Duration
+	// EndsInGOP announces that the next segment does not start with an IDR picture.
+	EndsInGOP bool
+	// NeedsPreroll is set if Data cannot be decoded without the previous segment.
+	NeedsPreroll bool
+	// PrerollDuration, if positive, is that of the earlier segments that must be decoded before Data.
+	PrerollDuration time.Duration
+	// AudioTrackCount is the number of audio tracks in the input from which Data was cut.
+	AudioTrackCount int
+	// FollowsShortenedPause is set once the audio during a long pause of the input's video has been cut.
+	FollowsShortenedPause bool
+
+	// mustContinue is set for a first segment that continues the channel's timestamps at startTicks.
+	mustContinue bool
+	startTicks   int64
+}
+
+// encodeQuery returns "" or a query with its question mark.
+func (s Segment) encodeQuery() string {
+	query := url.Values{}
+	setSeconds := func(name string, value time.Duration) {
+		if value > 0 {
+			query.Set(name, strconv.FormatFloat(value.Seconds(), 'f', -1, 64))
+		}
+	}
+	if s.OpaqueSource != "" {
+		query.Set("source", s.OpaqueSource)
+		setSeconds("duration", s.Duration)
+	} else {
+		setSeconds("exact_duration", s.Duration)
+	}
+	setSeconds("keyframe_interval", s.KeyframeInterval)
+	setSeconds("preroll_duration", s.PrerollDuration)
+	if s.Discontinuity {
+		query.Set("discontinuity", "true")
+	}
+	if s.EndsInGOP {
+		query.Set("ends_in_gop", "true")
+	}
+	if s.NeedsPreroll {
+		query.Set("needs_preroll", "true")
+	}
+	if s.mustContinue {
+		query.Set("must_continue", "true")
+	}
+	if s.FollowsShortenedPause {
+		query.Set("shortened_pause", "true")
+	}
+	if s.AudioTrackCount > 1 {
+		query.Set("extra_audio", "true")
+	}
+	return strings.TrimSuffix("?"+query.Encode(), "?")
+}
+
+// Publisher is one broadcast. It is not safe for concurrent use.
+type Publisher struct {
+	options     Options
+	nextIndex   int64
+	serverIndex int
+	latency     time.Duration // Of the attempt that was last answered.
+	// startRevision is the value of httpapi.StartRevisionHeader, or empty.
+	startRevision string
+	endTicks      *int64    // Of the latest timeline.
+	timelineTime  time.Time // When FetchTimeline returned.
+	trial         trial     // The latest.
+}
+
+// New returns a Publisher whose first segment has index 0. It sends nothing.
+func New(options Options) (*Publisher, error) {
+	if options.Broadcast == "" {
+		options.Broadcast = strings.ToLower(rand.Text())
+	}
+	options.HTTPClient = httpapi.DisableRedirects(options.HTTPClient)
+	if err := errors.Join(channel.ValidateName("channel", options.Channel), channel.ValidateName("broadcast", options.Broadcast)); err != nil {
+		return nil, err
+	}
+	if options.StreamKey == "" {
+		return nil, errors.New("stream key is empty")
+	}
+	if err := httpapi.ValidateServers(options.Servers); err != nil {
+		return nil, err
+	}
+	if options.FirstServerIndex < 0 {
+		return nil, fmt.Errorf("first server index is %d, expected at least 0", options.FirstServerIndex)
+	}
+	options.Servers = orderServers(options.Servers, options.FirstServerIndex)
+	if len(options.Servers) == 1 { // It may be a load balancer, where a parallel attempt reaches another server.
+		options.Servers = slices.Repeat(options.Servers, maxImmediateAttempts)
+	}
+	return &Publisher{options: options}, nil
+}
+
+// orderServers returns the servers in the order of the attempts. The quotient of firstIndex selects the
+// second one, so that the publishers of a failed server spread over all others.
+func orderServers(servers []string, firstIndex int) []string {
+	index, quotient := firstIndex%len(servers), firstIndex/len(servers)
+	others := slices.Concat(servers[index+1:], servers[:index])
+	offset := quotient % max(1, len(others))
+	return slices.Concat(servers[index:index+1], others[offset:], others[:offset])
+}
+
+// GetNextIndex returns the index under which Publish sends the next segment.
+func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
+
+// Publish uploads the next segment and returns its sequence number once it is saved. It fails only
+// with a *RefusedError or because ctx has ended; the index then stays the same. segment.Data may be
+// reused when Publish returns.
+func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int64, err error) {
+	segment.mustContinue = segment.mustContinue && p.nextIndex == 0 // It may be repeated as a preroll.
+	upload := request{
+		method:      http.MethodPut,
+		path:        p.getBroadcastPath() + "/" + strconv.FormatInt(p.nextIndex, 10) + segment.encodeQuery(),
+		contentType: "video/mp2t",
+		body:        segment.Data,
+	}
+	if segment.OpaqueSource != "" {
+		upload.contentType = "application/octet-stream"
+	}
+	if p.nextIndex == 0 {
+		upload.startRevision = p.startRevision
+	}
+	attempt, err := p.sendUntilAnswered(ctx, upload)
+	if err != nil {
+		return 0, fmt.Errorf("publish segment %d of channel %q: %w", p.nextIndex, p.options.Channel, err)
+	}
+	p.nextIndex++
+	return attempt.Sequence, nil
+}
+
+// End ends the broadcast, with the same retries as Publish.
+func (p *Publisher) End(ctx context.Context) error {
+	if _, err := p.sendUntilAnswered(ctx, request{method: http.MethodDelete, path: p.getBroadcastPath()}); err != nil {
+		return fmt.Errorf("end broadcast %q of channel %q: %w", p.options.Broadcast, p.options.Channel, err)
+	}
+	return nil
+}
+
+func (p *Publisher) getBroadcastPath() string {
+	return "/v1/ingest/" + p.options.Channel + "/" + p.options.Broadcast
+}
+
+// getProgressTimeout allows a single URL its usual latency. It may be a nearby proxy whose buffers hide
+// the progress on a narrow uplink, which parallel uploads would saturate.
+func (p *Publisher) getProgressTimeout() time.Duration {
+	if p.options.Servers[0] == p.options.Servers[1] {
+		return max(progressTimeout, 2*p.latency)
+	}
+	return progressTimeout
+}
+
+// sendUntilAnswered returns the first attempt that a server accepted or refused for good.
+//
+// A stalled attempt is hedged, not canceled: if every acknowledgement took longer than
+// progressTimeout, canceling would never let one arrive. A server has at most one attempt at a time.
+func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attempt, error) {
+	ctx, cancel := context.WithCancel(parent)
+	serverCount := len(p.options.Servers)
+	results := make(chan Attempt, serverCount)
+	running := make(map[int]*bodyReader, 1) // By server index.
+	receive := func(attempt Attempt) {
+		delete(running, attempt.serverIndex)
+		if p.options.OnAttempt != nil {
+			p.options.OnAttempt(attempt)
+		}
+	}
+	defer func() {
+		cancel()
+		for len(running) > 0 {
+			receive(<-results)
+		}
+	}()
+
+	hedgePeriodEnd := time.Now().Add(max(minHedgePeriod, 2*p.latency))
+	var lastFailure error
+	attemptCount, nextServer, retryDelay := 0, p.serverIndex, minRetryDelay
+	var newest *bodyReader // Of the latest attempt, while it runs.
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-parent.Done():
+			if lastFailure != nil {
+				return Attempt{}, fmt.Errorf("%w; last failure: %w", context.Cause(parent), lastFailure)
+			}
+			return Attempt{}, context.Cause(parent)
+		case <-timer.C:
+			p.trial.finishIfDue()
+			delay, hasProgress := progressTimeout, false
+			if newest != nil {
+				if remaining := p.getProgressTimeout() - newest.getIdleTime(); remaining > 0 {
+					delay, hasProgress = min(delay, remaining), true
+				}
+			}
+			timer.Reset(delay)
+			if len(running) == serverCount || hasProgress && !p.trial.isDue(newest) {
+				continue
+			}
+			for running[nextServer] != nil {
+				nextServer = (nextServer + 1) % serverCount
+			}
+			body := newBodyReader(r.body)
+			attemptContext, cancelAttempt := context.WithCancel(ctx)
+			if running[nextServer] = body; hasProgress {
+				p.trial = trial{body: body, original: newest, startSize: newest.getDeliveredSize(), startTime: time.Now(), cancel: cancelAttempt}
+			} else {
+				newest = body
+			}
+			attempt := Attempt{
+				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, Number: attemptCount,
+				Server: p.options.Servers[nextServer], serverIndex: nextServer,
+				isHedge: hasProgress || len(running) > 1 && len(r.body) > 0 && time.Now().Before(hedgePeriodEnd),
+			}
+			go func() {
+				defer cancelAttempt()
+				results <- p.sendAttempt(attemptContext, r, body, attempt)
+			}()
+			attemptCount++
+			nextServer = (nextServer + 1) % serverCount
+		case attempt := <-results:
+			isNewest := running[attempt.serverIndex] == newest
+			receive(attempt)
+			if _, isRefused := errors.AsType[*RefusedError](attempt.Err); isRefused || attempt.Err == nil {
+				p.serverIndex, p.latency = attempt.serverIndex, attempt.EndTime.Sub(attempt.StartTime)
+				return attempt, attempt.Err
+			}
+			if parent.Err() == nil {
+				lastFailure = attempt.Err
+			}
+			if isNewest {
+				newest = nil
+				switch {
+				case errors.Is(attempt.Err, channel.ErrOverloaded):
+					timer.Reset(overloadRetryDelay)
+				case attemptCount < min(serverCount, maxImmediateAttempts):
+					timer.Reset(0)
+				default:
+					timer.Reset(retryDelay)
+					retryDelay = min(2*retryDelay, maxRetryDelay)
+				}
+			}
+		}
+	}
+}

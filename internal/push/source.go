@@ -1,0 +1,194 @@
+package push
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/bits"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// endTimeout bounds the request that ends the broadcast after the context of Run has ended.
+const endTimeout = 3 * time.Second
+
+// maxClockDrift is the share by which a live input may be faster than real time, as 30 fps that are dated as 29.97.
+const maxClockDrift = 0.002
+
+// maxRepeatedDuration bounds the segments that are kept for publishLast. Only a series of intra refreshes
+// that each span segments reaches it.
+const maxRepeatedDuration = time.Minute
+
+// Source yields the segments of a broadcast, each with its Duration, and then io.EOF. A segment's
+// Data is valid until the next call.
+type Source interface {
+	ReadSegment() (Segment, error)
+}
+
+// Run publishes source in real time, the first segment at once, and ends the broadcast when source
+// is exhausted or ctx ends. After a delay it catches up with back-to-back uploads.
+func (p *Publisher) Run(ctx context.Context, source Source) error {
+	err := p.publishAll(ctx, newPacedSource(ctx, source).ReadSegment)
+	if ctx.Err() != nil && p.nextIndex > 0 && errors.Is(err, context.Cause(ctx)) {
+		err = nil
+	}
+	return p.endAfter(ctx, err)
+}
+
+// endAfter ends the broadcast, if one has begun and err is no refusal, and returns both errors.
+func (p *Publisher) endAfter(ctx context.Context, err error) error {
+	if _, isRefused := errors.AsType[*RefusedError](err); isRefused || p.nextIndex == 0 {
+		return err
+	}
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
+		defer cancel()
+	}
+	return errors.Join(err, p.End(ctx))
+}
+
+// pacedSource yields copies of a source's segments in real time, and without delay once ctx has ended.
+type pacedSource struct {
+	ctx        context.Context
+	source     Source
+	dueTime    time.Time
+	hasSegment bool
+}
+
+func newPacedSource(ctx context.Context, source Source) *pacedSource {
+	return &pacedSource{ctx: ctx, source: source, dueTime: time.Now()}
+}
+
+func (s *pacedSource) ReadSegment() (Segment, error) {
+	startTime := time.Now()
+	segment, err := s.source.ReadSegment()
+	if err != nil {
+		return segment, err
+	}
+	if s.hasSegment {
+		s.dueTime = s.dueTime.Add(segment.Duration)
+	}
+	// A live input paces itself, and must not be blocked when its clock has gained on this one.
+	if isLive := time.Since(startTime).Seconds() >= segment.Duration.Seconds()*(1-maxClockDrift); isLive && s.dueTime.After(startTime) {
+		s.dueTime = startTime
+	}
+	monotonic.Sleep(s.ctx, time.Until(s.dueTime))
+	s.hasSegment, segment.Data = true, slices.Clone(segment.Data)
+	return segment, nil
+}
+
+// publishAll uploads the segments of readSegment, whose Data must stay valid.
+func (p *Publisher) publishAll(ctx context.Context, readSegment func() (Segment, error)) error {
+	var gop []Segment
+	var gopDuration time.Duration
+	var shiftTicks int64
+	for {
+		segment, err := readSegment()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !segment.NeedsPreroll || gopDuration > maxRepeatedDuration:
+			gop, gopDuration = nil, 0
+		}
+		gopDuration += segment.Duration
+		if shiftTicks != 0 {
+			mpegts.ShiftTimestamps(segment.Data, shiftTicks)
+		}
+		if gop = append(gop, segment); segment.mustContinue {
+			shiftTicks, err = p.publishFirst(ctx, segment)
+		} else {
+			err = p.publishLast(ctx, gop)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// isSavedWithOtherBytes reports whether err says that the latest saved index is the one that Publish has sent.
+func (p *Publisher) isSavedWithOtherBytes(err error) bool {
+	refusal, isRefused := errors.AsType[*RefusedError](err)
+	return isRefused && refusal.Status == http.StatusConflict && refusal.ExpectedIndex == p.nextIndex+1
+}
+
+// saveSegment is Publish, but also succeeds if a receipt was lost, and the segment has since left the playlists.
+func (p *Publisher) saveSegment(ctx context.Context, segment Segment) error {
+	_, err := p.Publish(ctx, segment)
+	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && strings.HasSuffix(refusal.Message, timeline.ErrIndexExpired.Error()) {
+		p.nextIndex++
+		return nil
+	}
+	return err
+}
+
+// publishLast uploads the last segment of gop. If the playlists have ended since the others were saved, it
+// repeats them first, under new indexes, so that the new playlists can be decoded.
+func (p *Publisher) publishLast(ctx context.Context, gop []Segment) error {
+	refusedIndex := int64(-1)
+	for remaining := gop[len(gop)-1:]; len(remaining) > 0; {
+		err := p.saveSegment(ctx, remaining[0])
+		switch refusal, isRefused := errors.AsType[*RefusedError](err); {
+		case isRefused && refusal.Status == http.StatusPreconditionFailed && len(remaining) < len(gop):
+			remaining, refusedIndex = gop, p.nextIndex
+		case p.nextIndex == refusedIndex && p.isSavedWithOtherBytes(err):
+			// A server of an earlier release ignores needs_preroll, and has saved another attempt of the refused upload.
+			p.nextIndex++
+		case err != nil:
+			return err
+		default:
+			remaining = remaining[1:]
+		}
+	}
+	return nil
+}
+
+// SyntheticSource is an endless Source of opaque 4-second segments. Their bytes are a function of
+// Seed and the segment's index, and do not compress.
+type SyntheticSource struct {
+	Source      string // Such as 1080p60.
+	SegmentSize int    // Bytes.
+	Seed        uint64
+
+	nextIndex int64
+	buffer    []byte
+}
+
+// ReadSegment implements Source.
+func (s *SyntheticSource) ReadSegment() (Segment, error) {
+	segment := s.GenerateSegment(s.buffer, s.nextIndex)
+	s.buffer = segment.Data
+	s.nextIndex++
+	return segment, nil
+}
+
+// GenerateSegment returns the segment at index. It overwrites buffer if that is large enough.
+func (s *SyntheticSource) GenerateSegment(buffer []byte, index int64) Segment {
+	const wordSize = 8
+	paddedSize := (s.SegmentSize + wordSize - 1) &^ (wordSize - 1)
+	buffer = slices.Grow(buffer[:0], paddedSize)[:paddedSize]
+	state := mixBits(mixBits(s.Seed) + uint64(index))
+	for offset := 0; offset < paddedSize; offset += wordSize {
+		state += 0xa0761d6478bd642f
+		binary.LittleEndian.PutUint64(buffer[offset:], mixBits(state))
+	}
+	return Segment{Data: buffer[:s.SegmentSize], OpaqueSource: s.Source, Duration: media.TargetDuration}
+}
+
+// mixBits folds a 128-bit product, so that every input bit affects every output bit.
+func mixBits(value uint64) uint64 {
+	high, low := bits.Mul64(value^0x2d358dccaa6c78a5, value^0xe7037ed1a0b428db)
+	return high ^ low
+}

@@ -1,0 +1,93 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+// ErrStopped from the reader of a StreamSource ends the stream like io.EOF, but possibly inside a frame.
+var ErrStopped = errors.New("reading was stopped")
+
+// StreamSource is a Source that cuts MPEG-TS as a server would.
+type StreamSource struct {
+	reader     io.Reader
+	rewind     func() error
+	segmenter  *segmenter.Segmenter
+	demuxer    *mpegts.Demuxer
+	buffer     []byte
+	ready      []Segment
+	hasSegment bool
+	endError   error // io.EOF or a failure, returned once ready is empty.
+}
+
+// NewStreamSource returns a source that reads reader to its end. If rewind is not nil, it is called
+// there and reading starts again, after a discontinuity. The timestamps continue those in the
+// channel's playlists, which the source asks for with ctx before its first segment.
+func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewind func() error) (*StreamSource, error) {
+	return NewStreamSource(reader, rewind, func() (segmenter.Previous, bool) { return p.FetchTimeline(ctx) })
+}
+
+// NewStreamSource is Publisher.NewStreamSource without a channel. findPrevious may be nil.
+func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() (segmenter.Previous, bool)) (*StreamSource, error) {
+	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
+	var err error
+	source.segmenter, err = segmenter.New(segmenter.Options{
+		FindPrevious: findPrevious,
+		OnSegment: func(segment segmenter.Segment) error {
+			source.ready = append(source.ready, Segment{
+				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
+				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, FollowsShortenedPause: segment.FollowsShortenedPause,
+				NeedsPreroll: !segment.Info.IsDecodingStart(), PrerollDuration: segment.PrerollDuration, mustContinue: findPrevious != nil && !source.hasSegment, startTicks: segment.Info.StartTicks,
+			})
+			source.hasSegment = true
+			return nil
+		},
+	})
+	source.demuxer = mpegts.NewDemuxer(source.segmenter)
+	return source, err
+}
+
+// ReadSegment implements Source.
+func (s *StreamSource) ReadSegment() (Segment, error) {
+	for len(s.ready) == 0 && s.endError == nil {
+		if s.endError = s.readMore(); s.endError != nil && s.hasSegment {
+			_ = s.segmenter.Flush() // The frames before a failure are published, and endError is the cause to report.
+		}
+	}
+	if len(s.ready) == 0 {
+		return Segment{}, s.endError
+	}
+	segment := s.ready[0]
+	s.ready = s.ready[1:]
+	return segment, nil
+}
+
+func (s *StreamSource) readMore() error {
+	count, readErr := s.reader.Read(s.buffer)
+	if _, err := s.demuxer.Write(s.buffer[:count]); err != nil {
+		return err
+	}
+	if !errors.Is(readErr, io.EOF) && !errors.Is(readErr, ErrStopped) {
+		return readErr
+	}
+	flush := s.demuxer.Flush
+	if errors.Is(readErr, ErrStopped) {
+		flush = s.demuxer.FlushCompleteFrames
+	}
+	// A recording that was interrupted ends inside a packet; its complete frames are still usable.
+	if err := flush(); err != nil && !errors.Is(err, mpegts.ErrTruncated) {
+		return err
+	}
+	if err := s.segmenter.Flush(); err != nil {
+		return err
+	}
+	if s.rewind == nil {
+		return io.EOF
+	}
+	s.demuxer = mpegts.NewDemuxer(s.segmenter)
+	return s.rewind()
+}

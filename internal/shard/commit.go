@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+const (
+	commitRetryDelay = timing.Tick / 2
+	// outageDuration is the length of a commit or a pause above which publishers cannot be blamed for their silence.
+	outageDuration = 2 * timing.Failure
+)
+
+func (m *Manager) runCommits(ctx context.Context) {
+	var slow slowCommits
+	var recent recentCommits
+	previousSentAt := m.options.Now()
+	monotonic.Repeat(ctx, m.options.CommitInterval, func() {
+		sentAt := m.options.Now()
+		// An outage also affects the shards without a proposal. Without a quorum, clients are refused even if commits succeed.
+		if view, _ := m.options.Membership.GetView(); sentAt-previousSentAt > outageDuration || !view.HasQuorum {
+			for _, s := range m.listShards() {
+				s.endOutage(sentAt)
+			}
+		}
+		previousSentAt = sentAt
+		if leadTime := slow.computeLeadTime(sentAt); leadTime > 0 {
+			for _, s := range m.listShards() {
+				s.closeEntriesEarly(sentAt, leadTime, recent.computeAppendLeadTime(leadTime))
+			}
+		}
+		var proposals []*proposal
+		allowsSnapshot := true // One part per transaction keeps its size, and so everyone's latency, bounded.
+		for _, s := range m.listShards() {
+			if p, isSnapshot := m.propose(s, sentAt, allowsSnapshot); p != nil {
+				proposals, allowsSnapshot = append(proposals, p), allowsSnapshot && !isSnapshot
+			}
+		}
+		if len(proposals) > 0 {
+			m.commit(ctx, proposals, sentAt)
+			slow.addCommit(sentAt, m.options.Now())
+			recent.addCommit(m.options.Now() - sentAt)
+		}
+	})
+}
+
+// commit repeats the same transactions until it knows their outcome. That is safe because each
+// compares the head that it rewrites, so at most one submission is ever applied. A shard whose
+// transaction the store refuses is released and loaded again, and the others continue.
+func (m *Manager) commit(ctx context.Context, proposals []*proposal, sentAt time.Duration) {
+	transactions := make([]kv.Transaction, len(proposals))
+	for index, p := range proposals {
+		transactions[index] = p.transaction
+	}
+	results, revision, err := m.options.Store.Commit(ctx, transactions...)
+	for attempt := 1; errors.Is(err, kv.ErrUnavailable) && ctx.Err() == nil; attempt++ {
+		if attempt == 1 {
+			m.options.Logger.Warn("commit failed; retrying", "error", err)
+		}
+		time.Sleep(commitRetryDelay)
+		results, revision, err = m.options.Store.Commit(ctx, transactions...)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return
+	case err != nil && len(proposals) > 1: // The store refuses the request itself, so no submission was applied.
+		m.commit(ctx, proposals[:len(proposals)/2], sentAt)
+		m.commit(ctx, proposals[len(proposals)/2:], sentAt)
+		return
+	case err != nil:
+		m.recordOutcome(proposals[0].shard.index, fmt.Errorf("commit: %w", err))
+		m.release(proposals[0].shard, "commit was refused")
+		return
+	}
+	confirmedAt := m.options.Now()
+	m.metrics.commitSeconds.Observe((confirmedAt - sentAt).Seconds())
+
+	for index, p := range proposals {
+		commit := timeline.Commit{Revision: revision, SentAt: sentAt, ConfirmedAt: confirmedAt}
+		if result := results[index]; !result.Succeeded {
+			owner, head := result.Actual[0], result.Actual[1]
+			if owner.Revision != p.shard.epoch {
+				m.release(p.shard, "commit was fenced")
+				continue
+			}
+			// Only this owner writes the head in this epoch, so an earlier submission was applied.
+			commit.Revision = head.Revision
+		}
+		if err := m.applyProposal(p, commit); err != nil {
+			m.recordOutcome(p.shard.index, fmt.Errorf("apply a committed record: %w", err))
+			m.release(p.shard, "committed record is invalid")
+		}
+	}
+}
+
+func (m *Manager) applyProposal(p *proposal, commit timeline.Commit) error {
+	s := p.shard
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isReleased {
+		return nil
+	}
+	s.headRevision, s.commitSentAt = commit.Revision, commit.SentAt
+	s.signalCommit()
+	for index := range p.records {
+		record := &p.records[index]
+		if err := s.applyRecord(record, commit); err != nil {
+			return err
+		}
+		m.metrics.countRecord(record)
+		if m.options.OnRecord != nil {
+			m.options.OnRecord(record, commit.ConfirmedAt)
+		}
+		switch record.Kind {
+		case timeline.KindSource:
+			s.addJobs(m.options.Dispatcher, s.channels[record.Channel].log.GetJobs(record.Sequence))
+		case timeline.KindEntry:
+			s.closeJob(m.options.Dispatcher, record.GetJobID(), commit.ConfirmedAt)
+		case timeline.KindClose, timeline.KindTimeout:
+			m.options.Dispatcher.RemoveChannel(record.Channel)
+		case timeline.KindDelete:
+			m.options.Dispatcher.RemoveChannel(record.Channel)
+			for id := range s.openJobs {
+				if id.Channel == record.Channel {
+					delete(s.openJobs, id)
+					m.options.Dispatcher.CloseJob(id)
+				}
+			}
+		}
+	}
+	for _, r := range p.requests {
+		close(r.done)
+	}
+	return nil
+}
+
+func (s *shard) endOutage(now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, state := range s.channels {
+		state.log.EndOutage(now)
+	}
+}

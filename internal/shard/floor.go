@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+const floorPublicationInterval = 2 * timing.Failure
+
+// PublishFloors tells the local store, until ctx ends, below which Key.Revision it may delete
+// each shard's objects. A published floor never exceeds the shard's committed floor, which is what keeps
+// listed objects. The local clock only delays it: by the time that HLS grants a segment after it
+// has left the playlist, and until objects have reached the age retention.
+func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, publish func(floors []int64)) {
+	type observation struct {
+		at     time.Duration
+		floors []int64
+	}
+	var observations []observation
+	for m.loadHistory(ctx) != nil {
+		if !monotonic.Sleep(ctx, timing.Poll) {
+			return
+		}
+	}
+	update := func() {
+		if floors, revision, err := m.readFloors(ctx); err == nil {
+			now := m.options.Now()
+			observations = append(observations, observation{now, floors})
+			m.history.addCheckpoint(checkpoint{now, revision, slices.Min(floors)}, retention)
+			m.saveHistory(ctx)
+		} else if ctx.Err() == nil {
+			m.options.Logger.Warn("reading the shards' floors failed", "error", err)
+		}
+		graceStart := m.options.Now() - timeline.RemovalGrace
+		for len(observations) > 1 && observations[1].at <= graceStart {
+			observations = observations[1:]
+		}
+		// The history stands in until this process has observed the floors for long enough.
+		deletionFloors := slices.Repeat([]int64{m.history.findCheckpoint(graceStart).minFloor}, len(m.shards))
+		if len(observations) > 0 && observations[0].at <= graceStart {
+			copy(deletionFloors, observations[0].floors)
+		}
+		limit := m.getRevisionAt(retention)
+		for index := range deletionFloors {
+			deletionFloors[index] = min(deletionFloors[index], limit)
+		}
+		publish(deletionFloors)
+	}
+	update()
+	monotonic.Repeat(ctx, floorPublicationInterval, update)
+}
+
+// getRevisionAt returns a revision that was committed at least age ago, or 0.
+func (m *Manager) getRevisionAt(age time.Duration) int64 {
+	return max(m.options.Membership.GetRevisionAt(age), m.history.findCheckpoint(m.options.Now()-age).revision)
+}
+
+// loadHistory fails only if the store does.
+func (m *Manager) loadHistory(ctx context.Context) error {
+	entry, _, err := m.options.Store.Get(ctx, historyKey)
+	if err != nil || entry.Revision == 0 {
+		return err
+	}
+	var stored history
+	if err := wire.Decode(entry.Value, wire.LatestVersion, datedHistory{&stored, m.options.Now()}); err != nil {
+		m.options.Logger.Error("ignoring the stored history of the floors", "key", historyKey, "error", err)
+		return nil
+	}
+	m.history.mutex.Lock()
+	defer m.history.mutex.Unlock()
+	m.history.checkpoints = stored.checkpoints
+	return nil
+}
+
+// saveHistory needs no condition: however late a write is applied, its ages are lower bounds.
+func (m *Manager) saveHistory(ctx context.Context) {
+	view, _ := m.options.Membership.GetView()
+	if controller, _ := view.FindController(); controller.ID != view.Self || m.GetFormatVersion() < 3 {
+		return
+	}
+	value := wire.Append(nil, m.GetFormatVersion(), datedHistory{&m.history, m.options.Now()})
+	if _, _, err := m.options.Store.Commit(ctx, kv.Transaction{Puts: []kv.Entry{{Key: historyKey, Value: value}}}); err != nil && ctx.Err() == nil {
+		m.options.Logger.Warn("saving the history of the floors failed", "error", err)
+	}
+}
+
+func (m *Manager) readFloors(ctx context.Context) (floors []int64, revision int64, err error) {
+	entries, revision, err := m.options.Store.List(ctx, headPrefix)
+	if err != nil {
+		return nil, 0, err
+	}
+	floors = make([]int64, len(m.shards))
+	for _, entry := range entries {
+		var head headRecord
+		index, err := decodeEntry(entry, headPrefix, len(floors), &head)
+		if err != nil {
+			return nil, 0, err
+		}
+		floors[index] = head.floor
+	}
+	return floors, revision, nil
+}

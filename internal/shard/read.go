@@ -1,0 +1,242 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+)
+
+const (
+	// minConfirmationInterval bounds the load that viewers put on the store, whatever their number.
+	minConfirmationInterval = 10 * time.Millisecond
+	// clusterConfirmationInterval does the same for all servers together.
+	clusterConfirmationInterval = time.Millisecond
+	confirmationTimeout         = 2 * timing.Failure
+	// maxConfirmationWait keeps a request from waiting for two reads of a slow store.
+	maxConfirmationWait = timing.Poll
+	// maxSequenceLead is how far past its last entry a client may ask a playlist to advance.
+	maxSequenceLead = 2
+)
+
+// Reasons for not returning a playlist.
+var (
+	ErrOffline          = errors.New("channel is offline")
+	ErrSequenceTooLarge = errors.New("_HLS_msn is more than two segments ahead of the playlist")
+)
+
+var errConfirmedByCommit = errors.New("a commit has confirmed the epoch")
+
+// Query selects a playlist.
+type Query struct {
+	Channel   channel.ID
+	Rendition int // A ladder index, timeline.SourceIndex or timeline.MultivariantIndex.
+	View      timeline.View
+}
+
+// CodeFields implements wire.Message.
+func (q *Query) CodeFields(c *wire.Codec) {
+	wire.Fixed(c, &q.Channel)
+	wire.Int(c, &q.Rendition)
+	wire.Int(c, &q.View)
+}
+
+// Confirmation proves which epochs were current at some instant after Confirm was called.
+// Whatever an owner has applied in such an epoch includes everything that any client had seen before.
+type Confirmation struct {
+	manager *Manager
+	epochs  []int64
+}
+
+// Confirm reads the epochs from the store. Concurrent calls share one read.
+func (m *Manager) Confirm(ctx context.Context) (Confirmation, error) {
+	epochs, err := m.confirmations.Do(ctx, struct{}{})
+	return Confirmation{m, epochs}, err
+}
+
+// versionedEpochs are immutable, and were read at or after version of ownerVersionKey.
+type versionedEpochs struct {
+	epochs  []int64
+	version int64
+}
+
+// readEpochs may run concurrently. If it replaces a newer cache entry, the next call lists the owners again.
+func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
+	view, _ := m.options.Membership.GetView()
+	m.confirmations.SetMinInterval(max(minConfirmationInterval, time.Duration(len(view.Servers))*clusterConfirmationInterval))
+	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+	defer cancel()
+	version, _, err := m.options.Store.Get(ctx, ownerVersionKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotOwner, err)
+	}
+	cached := m.cachedEpochs.Load()
+	if cached == nil || version.Revision != cached.version {
+		entries, _, err := m.options.Store.List(ctx, ownerPrefix)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotOwner, err)
+		}
+		epochs := make([]int64, len(m.shards))
+		for _, entry := range entries {
+			index, err := decodeEntry(entry, ownerPrefix, len(epochs), new(ownerRecord))
+			if err != nil {
+				return nil, err
+			}
+			epochs[index] = entry.Revision
+		}
+		cached = &versionedEpochs{epochs, version.Revision}
+		m.cachedEpochs.Store(cached)
+	}
+	return [][]int64{cached.epochs}, nil
+}
+
+// lockShard returns the channel's shard, locked, if its epoch is the confirmed one.
+func (c Confirmation) lockShard(id channel.ID) (*shard, error) {
+	s, err := c.manager.lockShard(id)
+	if err == nil && s.epoch != c.epochs[s.index] {
+		s.mutex.Unlock()
+		return nil, ErrNotOwner
+	}
+	return s, err
+}
+
+// ReadPlaylist returns a playlist, which the caller must not modify. If minSequence is not negative,
+// it waits until the playlist is ready, and a media playlist also lists that entry or a later one, or has
+// ended. Otherwise a playlist that is not ready has no text.
+func (c Confirmation) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
+	text, _, err := c.manager.waitForPlaylist(ctx, query, minSequence, c.lockShard)
+	return text, err
+}
+
+// ReadPlaylist is Confirm followed by Confirmation.ReadPlaylist. A request that has to wait usually
+// needs no read of the store: the commit that ends the wait has compared the epoch. Otherwise the
+// shard's next commit competes with the read, so that a slow read does not delay a listing.
+func (m *Manager) ReadPlaylist(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
+	if minSequence < 0 {
+		return m.readAfterConfirm(ctx, query, minSequence)
+	}
+	arrivedAt := m.options.Now()
+	text, s, err := m.waitForPlaylist(ctx, query, minSequence, m.lockShard)
+	if s == nil || s.getCommitSignal(arrivedAt) == nil {
+		return text, err
+	}
+	readCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if s.waitForCommit(readCtx, arrivedAt) == nil {
+			cancel(errConfirmedByCommit)
+		}
+	}()
+	if confirmedText, readErr := m.readAfterConfirm(readCtx, query, minSequence); !errors.Is(readErr, errConfirmedByCommit) {
+		return confirmedText, readErr
+	}
+	return text, err
+}
+
+func (m *Manager) readAfterConfirm(ctx context.Context, query Query, minSequence int64) ([]byte, error) {
+	confirmation, err := m.Confirm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return confirmation.ReadPlaylist(ctx, query, minSequence)
+}
+
+// waitForCommit returns nil once the shard has applied a transaction that was sent after instant.
+func (s *shard) waitForCommit(ctx context.Context, instant time.Duration) error {
+	for signal := s.getCommitSignal(instant); signal != nil; signal = s.getCommitSignal(instant) {
+		if err := s.wait(ctx, signal); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getCommitSignal returns nil if the shard has applied a transaction that was sent after instant, and
+// otherwise a channel that the next one closes.
+func (s *shard) getCommitSignal(instant time.Duration) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.commitSentAt > instant {
+		return nil
+	}
+	if s.committed == nil {
+		s.committed = make(chan struct{})
+	}
+	return s.committed
+}
+
+func (s *shard) signalCommit() {
+	if s.committed != nil {
+		close(s.committed)
+		s.committed = nil
+	}
+}
+
+// waitForPlaylist also returns the shard whose state decided the result, or nil.
+func (m *Manager) waitForPlaylist(
+	ctx context.Context, query Query, minSequence int64, lockShard func(channel.ID) (*shard, error),
+) ([]byte, *shard, error) {
+	if query.Rendition < timeline.MultivariantIndex || query.Rendition >= len(m.options.Settings.Ladder) || query.View >= timeline.ViewCount {
+		return nil, nil, fmt.Errorf("query %+v is out of range", query)
+	}
+	for {
+		s, err := lockShard(query.Channel)
+		if err != nil {
+			return nil, nil, err
+		}
+		text, changed, err := s.channels[query.Channel].readPlaylist(query, minSequence, m.options.Now())
+		s.mutex.Unlock()
+		if changed == nil {
+			return text, s, err
+		}
+		if err := s.wait(ctx, changed); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// readPlaylist returns the playlist, or a channel to wait on before trying again.
+func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Duration) ([]byte, <-chan struct{}, error) {
+	if c == nil || c.log.IsOffline() {
+		return nil, nil, ErrOffline
+	}
+	switch isReady := c.log.IsReady(query.Rendition, query.View); {
+	case !isReady && minSequence < 0:
+		return nil, nil, nil
+	case !isReady:
+		return nil, c.getChanged(anyPlaylist), nil
+	case query.Rendition == timeline.MultivariantIndex:
+		return hls.RenderMultivariant(c.log, query.View), nil, nil
+	}
+	position := c.log.GetPosition(query.Rendition, query.View)
+	switch {
+	case position.IsEnded || minSequence < 0 || query.View > timeline.ViewFilled || max(minSequence, position.FirstSequence) < position.NextSequence:
+		c.log.RecordRead(query.View, now)
+		return c.playlists.RenderMedia(c.log, query.Rendition, query.View), nil, nil
+	case minSequence >= position.NextSequence+maxSequenceLead:
+		return nil, nil, ErrSequenceTooLarge
+	}
+	return nil, c.getChanged(query.Rendition), nil
+}
+
+// DescribeChannel returns the channel's window.
+func (c Confirmation) DescribeChannel(id channel.ID) (timeline.Description, error) {
+	s, err := c.lockShard(id)
+	if err != nil {
+		return timeline.Description{}, err
+	}
+	defer s.mutex.Unlock()
+	if state := s.channels[id]; state != nil {
+		description := state.log.Describe()
+		description.Silence = state.log.GetSilence(c.manager.options.Now())
+		description.AwaitedRevision = state.log.GetAwaitedRevision(c.manager.options.Now())
+		return description, nil
+	}
+	return timeline.Description{Segments: []timeline.SegmentDescription{}}, nil
+}

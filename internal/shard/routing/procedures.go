@@ -1,0 +1,152 @@
+package routing
+
+import (
+	"context"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/shard"
+)
+
+type empty = struct{}
+
+type endRequest struct {
+	Channel   channel.ID
+	Broadcast string
+}
+
+type announcement struct {
+	Channel         channel.ID
+	ArrivalRevision int64
+	IsSending       bool
+}
+
+func getJobChannel(id job.ID) channel.ID { return id.Channel }
+
+var (
+	appendSource = procedure[timeline.Source, timeline.Receipt]{
+		"append-source", failoverTimeout,
+		func(source timeline.Source) channel.ID { return source.Object.Channel },
+		func(ctx context.Context, m *shard.Manager, source timeline.Source) (timeline.Receipt, error) {
+			return m.AppendSource(ctx, source)
+		},
+	}
+	admitBroadcast = procedure[admission.Request, empty]{
+		"admit-broadcast", failoverTimeout,
+		func(request admission.Request) channel.ID { return request.Channel },
+		func(_ context.Context, m *shard.Manager, request admission.Request) (empty, error) {
+			return empty{}, m.AdmitBroadcast(request)
+		},
+	}
+	announcePublisher = procedure[announcement, empty]{
+		"announce-publisher", failoverTimeout,
+		func(request announcement) channel.ID { return request.Channel },
+		func(_ context.Context, m *shard.Manager, request announcement) (empty, error) {
+			return empty{}, m.AnnouncePublisher(request.Channel, request.ArrivalRevision, request.IsSending)
+		},
+	}
+	endBroadcast = procedure[endRequest, empty]{
+		"end-broadcast", failoverTimeout,
+		func(request endRequest) channel.ID { return request.Channel },
+		func(ctx context.Context, m *shard.Manager, request endRequest) (empty, error) {
+			return empty{}, m.EndBroadcast(ctx, request.Channel, request.Broadcast)
+		},
+	}
+	checkJob = procedure[job.ID, empty]{
+		"check-job", failoverTimeout, getJobChannel,
+		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.CheckJob(id) },
+	}
+	rejectInput = procedure[job.ID, empty]{
+		"reject-input", failoverTimeout, getJobChannel,
+		func(_ context.Context, m *shard.Manager, id job.ID) (empty, error) { return empty{}, m.RejectInput(id) },
+	}
+	// A result may wait for the entry before it until it is due, which is less than a segment duration.
+	acceptResult = procedure[job.Result, empty]{
+		"accept-result", failoverTimeout + media.MaxSegmentDuration,
+		func(result job.Result) channel.ID { return result.ID.Channel },
+		func(ctx context.Context, m *shard.Manager, result job.Result) (empty, error) {
+			return empty{}, m.AcceptResult(ctx, result)
+		},
+	}
+	describeChannel = procedure[channel.ID, timeline.Description]{
+		"describe-channel", failoverTimeout,
+		func(id channel.ID) channel.ID { return id },
+		func(ctx context.Context, m *shard.Manager, id channel.ID) (timeline.Description, error) {
+			confirmation, err := m.Confirm(ctx)
+			if err != nil {
+				return timeline.Description{}, err
+			}
+			return confirmation.DescribeChannel(id)
+		},
+	}
+)
+
+// RegisterPeerRoutes serves the requests that other servers route to this one.
+func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
+	procedures := peer.Procedures{}
+	appendSource.register(procedures, r.manager)
+	admitBroadcast.register(procedures, r.manager)
+	announcePublisher.register(procedures, r.manager)
+	endBroadcast.register(procedures, r.manager)
+	checkJob.register(procedures, r.manager)
+	rejectInput.register(procedures, r.manager)
+	acceptResult.register(procedures, r.manager)
+	describeChannel.register(procedures, r.manager)
+	waitForPlaylist.register(procedures, r.manager)
+	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
+	router.HandleFunc("POST "+readPlaylistsPath, r.serveReadBatch)
+}
+
+// AppendSource saves a stored segment. Errors other than those of package playlist and
+// channel.ErrGone leave the outcome unknown; a retry is safe.
+func (r *Router) AppendSource(ctx context.Context, source timeline.Source) (timeline.Receipt, error) {
+	return appendSource.call(ctx, r, source)
+}
+
+// AdmitBroadcast returns an error that wraps channel.ErrOverloaded if a broadcast may not start.
+func (r *Router) AdmitBroadcast(ctx context.Context, request admission.Request) error {
+	_, err := admitBroadcast.call(ctx, r, request)
+	return err
+}
+
+// AnnouncePublisher postpones the timeout of a channel's live broadcast. Owners of a format version below 3 lack the procedure.
+func (r *Router) AnnouncePublisher(ctx context.Context, id channel.ID, arrivalRevision int64, isSending bool) (err error) {
+	if r.manager.GetFormatVersion() >= 3 {
+		_, err = announcePublisher.call(ctx, r, announcement{id, arrivalRevision, isSending})
+	}
+	return err
+}
+
+// EndBroadcast ends a channel's current broadcast.
+func (r *Router) EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error {
+	_, err := endBroadcast.call(ctx, r, endRequest{id, broadcast})
+	return err
+}
+
+// CheckJob returns an error that wraps job.ErrClosed if a result would be refused.
+func (r *Router) CheckJob(ctx context.Context, id job.ID) error {
+	_, err := checkJob.call(ctx, r, id)
+	return err
+}
+
+// RejectInput turns a job that no encoder can process into a gap.
+func (r *Router) RejectInput(ctx context.Context, id job.ID) error {
+	_, err := rejectInput.call(ctx, r, id)
+	return err
+}
+
+// AcceptResult returns nil once the result is committed, or an error that wraps job.ErrClosed if it never will be.
+func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
+	_, err := acceptResult.call(ctx, r, result)
+	return err
+}
+
+// DescribeChannel returns a channel's recent segments.
+func (r *Router) DescribeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
+	return describeChannel.call(ctx, r, id)
+}

@@ -1,20 +1,0 @@
-# A failure can add to the source's hold after a long absence (open)
-
-- **Found by** an independent test of [the hold](bug-no-reserve-after-reconnect.md), by a model. Release 0.3.0 does not have it.
-- **Symptom.** After a broadcaster's absence of 7 s or more, with one server paused, `source/filled.m3u8` served the first new segment up to 12.3 s after its upload through a proxy.
-  In virtual time it takes 8.2 s if the upload goes to the paused server, 10.1 s if a reload with HAProxy's timeout does, and at most 7.7 s if only the owner changes.
-- **Promise.** `index.m3u8` stays within 8 s, and the guarantees name only that playlist, as in 0.3.0. But players read `filled.m3u8`, which in 0.3.0 kept the 8 s after a reconnect. For them promise 1 is narrower.
-  Renditions resume after 10 s instead of 5.5 s. That narrows a promise of 0.3.0; their deadline and `index.m3u8` are unchanged.
-- **Cause.** The hold of 7 s counts from the save. It leaves 1 s, but a retried upload costs more, and HAProxy up to 5 s.
-- **Why both cannot hold.** A viewer with an empty buffer plays a segment once it is served, so its reserve equals the hold. A switch to a rendition with a gap needs the deadline of 5.5 s plus a download. A hold that leaves room for HAProxy's timeout is below 3 s.
-- **Tried.** Shorter holds in the player case `long-reconnect`, on three cores of a busy machine. The limit for later stalls is 0.5 s.
-
-  | Hold | Players choose their variant | Shaka resumes on the source, and then switches to a rendition |
-  | --- | --- | --- |
-  | 2.8 s | Shaka stalled for 2.6 s (one run). | Not run |
-  | 5.5 s, enough for a retried upload | No stall (two runs) | 4 of 4 viewers stalled for 0.8 to 1.1 s (one run). |
-  | 7 s, kept | No stall (three runs) | None of 4 stalled (one run). |
-
-  In a first pair of runs for the last column, only hls.js switched. Nobody stalled with 5.5 s. With 7 s all five viewers stalled for 0.3 to 1.0 s, also those on the source; the machine's load was about 50, and the cause was not traced.
-  A [shorter timeout in HAProxy](bug-balancer-paused-server.md) had caused regressions, and 2 s would still exceed the limit.
-- **Tests.** `TestHeldSourceIsTimelyAfterAFailedUpload` and `TestHeldSourceIsTimelyBehindABalancer` are expected to fail. `TestSourceAfterALongAbsenceIsServedWithin8SecondsOfItsUpload` has the cases that pass.
