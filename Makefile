@@ -75,8 +75,8 @@ test-damage: CASES = 200
 test-damage:
 	go test ./test/faults -count 1 -v -timeout 3h -faults short -run TestRandomDamage -fault-seed $(SEED) -damage-cases $(CASES)
 
-# Upgrades a cluster under load from releases 0.3.0 and 0.2.3, which it builds from the git history.
-RELEASE_COMMITS = abf0b7b 90693ca
+# Upgrades a cluster under load from releases 0.3.1 and 0.3.0, which it builds from the git history.
+RELEASE_COMMITS = 5d09251 abf0b7b
 RELEASE_BINARIES = $(addprefix $(CURDIR)/bin/,$(RELEASE_COMMITS))
 test-upgrade: $(RELEASE_BINARIES)
 	status=0; for binary in $^; do \

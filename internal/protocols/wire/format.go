@@ -3,7 +3,7 @@ package wire
 import "sync/atomic"
 
 // LatestVersion is the highest format version that this release reads and writes.
-const LatestVersion = 3
+const LatestVersion = 4
 
 // Format holds the cluster's format version: the one in which a server writes to the metadata store and
 // sends to other servers. It only rises, and only once every server can read the higher version.
