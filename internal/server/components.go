@@ -71,7 +71,7 @@ func (s *server) buildMetadata() (err error) {
 		return err
 	}
 	s.membership, err = membership.New(membership.Options{
-		Store: s.metadata, Name: s.config.Name, Zone: s.config.Zone, Logger: s.logger,
+		Store: s.metadata, Name: s.config.Name, Zone: s.config.Zone, BootID: s.environment.BootID, Logger: s.logger,
 		PeerURL: s.config.Advertise.PeerURL, PublicURL: s.config.Advertise.PublicURL, History: s.config.Retention + 2*timing.Housekeeping,
 		Format: &s.format,
 	})

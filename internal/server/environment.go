@@ -25,6 +25,7 @@ type Environment struct {
 	ReplaceFile   func(path string, data []byte) error // Atomic.
 	OpenMetadata  func(etcd.Options) (Metadata, error)
 	Machine       Machine
+	BootID        uint64 // See cluster.Server.
 }
 
 // Metadata is the part of *etcd.Store that a server uses.
@@ -54,7 +55,7 @@ func openEnvironment() (Environment, error) {
 	}
 	return Environment{
 		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
-		ReadFile: os.ReadFile, ReplaceFile: replaceFile,
+		ReadFile: os.ReadFile, ReplaceFile: replaceFile, BootID: host.ReadBootID(),
 		OpenMetadata: func(options etcd.Options) (Metadata, error) {
 			store, err := etcd.New(options)
 			if err != nil {

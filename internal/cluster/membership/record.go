@@ -44,6 +44,9 @@ func (r *record) CodeFields(c *wire.Codec) {
 		return
 	}
 	wire.Slice(c, &r.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
+	if c.Version() >= 4 {
+		wire.Fixed(c, &r.server.BootID)
+	}
 }
 
 func (r *record) accusesItself() bool { return slices.Contains(r.accused, r.server.ID) }

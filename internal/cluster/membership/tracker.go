@@ -36,6 +36,7 @@ var (
 type Options struct {
 	Store                          kv.Store
 	Name, Zone, PeerURL, PublicURL string
+	BootID                         uint64 // See cluster.Server.
 	// History is how far back the revision clock reaches. It must cover the retention. Default: 10 minutes.
 	History time.Duration
 	Format  *wire.Format // Of the records that this server writes.
@@ -75,7 +76,7 @@ func New(options Options) (*Tracker, error) {
 	if options.Store == nil || options.Name == "" || options.History < 0 {
 		return nil, fmt.Errorf("membership requires a Store, a Name (%q) and a non-negative History (%v)", options.Name, options.History)
 	}
-	server := cluster.Server{Name: options.Name, Zone: options.Zone, PeerURL: options.PeerURL, PublicURL: options.PublicURL}
+	server := cluster.Server{Name: options.Name, Zone: options.Zone, PeerURL: options.PeerURL, PublicURL: options.PublicURL, BootID: options.BootID}
 	return &Tracker{
 		clock:     clock{history: cmp.Or(options.History, 10*timing.Housekeeping)},
 		store:     options.Store,
