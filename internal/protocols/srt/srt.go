@@ -38,7 +38,7 @@ type Listener struct {
 func Listen(address string) (*Listener, error) {
 	hook := &shutdownHook{Logger: gosrt.NewLogger(nil)}
 	config := gosrt.DefaultConfig()
-	config.Logger, config.ReceiverLatency = hook, minLatency
+	config.Logger, config.ReceiverLatency, config.ListenerControl = hook, minLatency, disableAddressReuse
 	config.UDPReceiveBufferSize, config.PeerIdleTimeout = receiveBufferSize, 2*maxLatency
 	config.FC, config.ReceiverBufferSize = maxHeldPackets, maxHeldPackets*config.MSS
 	if port, isUnspecified := strings.CutPrefix(address, "0.0.0.0:"); isUnspecified {
