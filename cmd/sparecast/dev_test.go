@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -78,4 +79,15 @@ func TestDevPublishesRestartsAndLeavesNoChildren(t *testing.T) {
 	testenv.WaitUntil(t, timeout, "the children die with dev", func() bool {
 		return testenv.HasExited(manifest.Servers[0].PID) && testenv.HasExited(manifest.Servers[1].PID) && testenv.HasExited(manifest.Servers[2].PID) && testenv.HasExited(manifest.Workers[0].PID)
 	})
+}
+
+func TestDevStopsItsChildrenOnSIGHUP(t *testing.T) {
+	// A child inherits an ignored signal, as under nohup, but not a handler.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	defer signal.Reset(syscall.SIGHUP)
+	dev, manifest := startDev(t, t.TempDir(), 0)
+	require.NoError(t, dev.Process.Signal(syscall.SIGHUP))
+	require.NoError(t, dev.Wait())
+	require.True(t, testenv.HasExited(manifest.Servers[0].PID))
+	require.True(t, testenv.HasExited(manifest.Workers[0].PID))
 }

@@ -18,7 +18,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster with demo channels",
-		Long: "Starts each server and worker as its own process on loopback, and stops them on SIGINT or SIGTERM.\n" +
+		Long: "Starts each server and worker as its own process on loopback, and stops them on SIGINT, SIGTERM or SIGHUP.\n" +
 			"It does not restart a process that died; cluster.json in --data-dir has the command of each.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -17,7 +17,7 @@ func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run a server, or drain or remove one",
-		Long:  "Runs a server until SIGINT or SIGTERM, and then hands its shards and workers over to the others.",
+		Long:  "Runs a server until SIGINT or SIGTERM, and then hands its shards and workers over to the others.\nSIGHUP reloads tls.public_certificate.",
 		Args:  cobra.NoArgs,
 	}
 	loadConfig := addConfigFlags(command)

@@ -48,7 +48,7 @@ func newWorkerCommand() *cobra.Command {
 		Short: "Lend this machine's cores to a cluster",
 		Long: "Encodes the jobs that the cluster assigns. The worker keeps no state and only dials out.\n" +
 			"It reads the join token from --join-token-file or " + joinTokenVariable + ", and honours HTTPS_PROXY.\n" +
-			"On SIGTERM or SIGINT it finishes the jobs that fit into --grace-period and returns the others.",
+			"On SIGTERM, SIGINT or SIGHUP it finishes the jobs that fit into --grace-period and returns the others.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			logger, flush := asynclog.Start(command.ErrOrStderr(), func(output io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(output, nil)) })
@@ -108,7 +108,10 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 		})
 	}
 	go logTotalsOnSignal(ctx, role, options.Logger)
-	defer context.AfterFunc(ctx, func() { role.Preempt(settings.gracePeriod) })()
+	defer context.AfterFunc(ctx, func() {
+		options.Logger.Info("stopping the worker", "reason", context.Cause(ctx))
+		role.Preempt(settings.gracePeriod)
+	})()
 	return role.Run(context.WithoutCancel(ctx))
 }
 

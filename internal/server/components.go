@@ -43,7 +43,7 @@ func (s *server) loadCredentials() (err error) {
 	if s.secrets, err = s.config.ReadSecrets(); err != nil {
 		return err
 	}
-	if s.tls, err = loadTLS(s.config.TLS); err != nil {
+	if err = s.tls.loadFiles(s.config.TLS); err != nil {
 		return err
 	}
 	s.credentials = peer.NewCredentials(s.secrets.ClusterSecret, s.tls.peer).WithDialer(s.environment.DialContext)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
@@ -25,7 +27,8 @@ type Environment struct {
 	ReplaceFile   func(path string, data []byte) error // Atomic.
 	OpenMetadata  func(etcd.Options) (Metadata, error)
 	Machine       Machine
-	BootID        uint64 // See cluster.Server.
+	BootID        uint64           // See cluster.Server.
+	ReloadSignals <-chan os.Signal // Optional; receives SIGHUP.
 }
 
 // Metadata is the part of *etcd.Store that a server uses.
@@ -53,9 +56,11 @@ func openEnvironment() (Environment, error) {
 	if err != nil {
 		return Environment{}, err
 	}
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
 	return Environment{
 		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
-		ReadFile: os.ReadFile, ReplaceFile: replaceFile, BootID: host.ReadBootID(),
+		ReadFile: os.ReadFile, ReplaceFile: replaceFile, BootID: host.ReadBootID(), ReloadSignals: reloadSignals,
 		OpenMetadata: func(options etcd.Options) (Metadata, error) {
 			store, err := etcd.New(options)
 			if err != nil {

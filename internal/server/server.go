@@ -122,6 +122,7 @@ func (e Environment) runOnce(ctx context.Context, configuration config.Config, l
 	if err := s.listen(); err != nil {
 		return err
 	}
+	s.runTask(s.reloadPublicCertificate)
 	runCtx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()

@@ -1,12 +1,12 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/pki"
@@ -27,33 +27,66 @@ var errCertificateExpired = errors.New("tls.certificate has expired; renew it an
 type tlsConfigs struct {
 	peer   *tls.Config // Mutual; also used for dialling.
 	public *tls.Config
+
+	publicCertificate atomic.Pointer[tls.Certificate] // Nil without tls.public_certificate.
 }
 
-func loadTLS(files config.TLS) (configs tlsConfigs, err error) {
+func (c *tlsConfigs) loadFiles(files config.TLS) (err error) {
+	var clusterCertificate *tls.Certificate
 	if files.IsEnabled() {
-		if configs.peer, err = pki.LoadMutualConfig(files.CA, files.Certificate, files.Key); err != nil {
-			return configs, err
+		if c.peer, err = pki.LoadMutualConfig(files.CA, files.Certificate, files.Key); err != nil {
+			return err
+		}
+		clusterCertificate = &c.peer.Certificates[0]
+	}
+	if files.IsEnabled() || files.PublicCertificate != "" {
+		c.public = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return pki.SelectCertificate(hello, clusterCertificate, c.publicCertificate.Load()), nil
+		}}
+	}
+	return c.loadPublicCertificate(files)
+}
+
+// loadPublicCertificate keeps the previous certificate after an error.
+func (c *tlsConfigs) loadPublicCertificate(files config.TLS) error {
+	if files.PublicCertificate == "" {
+		return nil
+	}
+	certificate, err := tls.LoadX509KeyPair(files.PublicCertificate, files.PublicKey)
+	if err != nil {
+		return fmt.Errorf("load tls.public_certificate %s and tls.public_key %s: %w", files.PublicCertificate, files.PublicKey, err)
+	}
+	c.publicCertificate.Store(&certificate)
+	return nil
+}
+
+// reloadPublicCertificate handles each SIGHUP until ctx ends.
+func (s *server) reloadPublicCertificate(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.environment.ReloadSignals:
+		}
+		if err := s.tls.loadPublicCertificate(s.config.TLS); err != nil {
+			s.logger.Error("received SIGHUP; the previous certificate stays in use", "error", err)
+		} else if certificate := s.tls.publicCertificate.Load(); certificate != nil {
+			s.logger.Info("received SIGHUP and reloaded tls.public_certificate; other changes need a restart", "expiry", certificate.Leaf.NotAfter)
+		} else {
+			s.logger.Info("received SIGHUP, which reloads only tls.public_certificate; other changes need a restart")
 		}
 	}
-	if path := cmp.Or(files.PublicCertificate, files.Certificate); path != "" {
-		certificate, err := tls.LoadX509KeyPair(path, cmp.Or(files.PublicKey, files.Key))
-		if err != nil {
-			return configs, fmt.Errorf("load certificate %s: %w", path, err)
-		}
-		configs.public = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
-	}
-	return configs, nil
 }
 
 // getPeerCertificateExpiry returns the zero time without TLS.
-func (c tlsConfigs) getPeerCertificateExpiry() time.Time {
+func (c *tlsConfigs) getPeerCertificateExpiry() time.Time {
 	if c.peer == nil {
 		return time.Time{}
 	}
 	return c.peer.Certificates[0].Leaf.NotAfter
 }
 
-func (c tlsConfigs) hasPeerCertificateExpired() bool {
+func (c *tlsConfigs) hasPeerCertificateExpired() bool {
 	return c.peer != nil && c.peer.Time().After(c.getPeerCertificateExpiry())
 }
 

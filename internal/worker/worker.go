@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/cluster/pki"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -63,7 +64,7 @@ func New(options Options) (*Worker, error) {
 		options:       options,
 		instance:      rand.Uint64(),
 		logger:        options.Logger,
-		controlClient: &http.Client{Transport: controlTransport},
+		controlClient: &http.Client{Transport: pki.WebSocketTransport{Transport: controlTransport}},
 		dataClient:    &http.Client{Transport: options.newTransport()},
 		heartbeatDue:  make(chan struct{}, 1),
 		stopDue:       make(chan struct{}, 1),

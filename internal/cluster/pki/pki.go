@@ -22,6 +22,9 @@ const (
 	backdating = 24 * time.Hour
 )
 
+// authorityNamePrefix starts the common name of every authority that CreateAuthority returns.
+const authorityNamePrefix = "Sparecast CA "
+
 // KeyPair is a certificate and its private key, as PEM.
 type KeyPair struct {
 	Certificate, Key []byte
@@ -30,7 +33,7 @@ type KeyPair struct {
 // CreateAuthority returns a self-signed certificate authority.
 func CreateAuthority(clusterID string) (KeyPair, error) {
 	return createKeyPair(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Sparecast CA " + clusterID},
+		Subject:               pkix.Name{CommonName: authorityNamePrefix + clusterID},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,

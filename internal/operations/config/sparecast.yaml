@@ -111,7 +111,7 @@ tls:
   ca: ""
   certificate: ""
   key: ""
-  # Optional: presented on the public listeners instead, for example from a public CA.
+  # Optional, from a public CA, as OBS requires. Clients get it for the names that it holds (SNI). SIGHUP reloads it.
   public_certificate: ""
   public_key: ""
 
