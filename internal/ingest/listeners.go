@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/streamid"
 )
 
 const (
@@ -62,18 +65,39 @@ func (s *Service) recoverPanic(err *error) {
 	}
 }
 
-// openSessionByKey is openSession for the protocols that name no channel. It records a refusal.
-func (s *Service) openSessionByKey(ctx context.Context, protocol, streamKey string) (*session, error) {
-	lookupContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+// streamRequest is an authenticated request to publish over RTMP or SRT.
+type streamRequest struct {
+	publisher publisher
+	options   streamid.Options
+	protocol  string
+}
+
+// authenticateStream finds the channel whose stream key is in fields (see streamid.Parse). The first candidate
+// that the registry knows decides, also if its channel is disabled. It records a refusal.
+func (s *Service) authenticateStream(ctx context.Context, protocol string, fields ...string) (streamRequest, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	var opened *session
-	arrivalRevision := s.options.GetArrivalRevision()
-	target, err := s.options.Registry.FindChannelByKey(lookupContext, streamKey)
-	if err == nil {
-		opened, err = s.openSession(ctx, publisher{channel: target, streamKey: streamKey, arrivalRevision: arrivalRevision}, protocol)
+	id, parseErr := streamid.Parse(fields...)
+	p, err := publisher{arrivalRevision: s.options.GetArrivalRevision()}, channel.ErrInvalidKey
+	for _, p.streamKey = range id.Candidates {
+		if p.channel, err = s.options.Registry.FindChannelByKey(ctx, p.streamKey); !errors.Is(err, channel.ErrInvalidKey) {
+			break
+		}
 	}
+	if errors.Is(parseErr, streamid.ErrPlayback) {
+		err = &statusError{http.StatusMethodNotAllowed, parseErr}
+	}
+	if err = cmp.Or(err, newInputError(parseErr)); err != nil {
+		s.recordRefusal(p.channel, protocol, err)
+	}
+	return streamRequest{publisher: p, options: id.Options, protocol: protocol}, err
+}
+
+// openStreamSession is openSession for RTMP and SRT. It records a refusal.
+func (s *Service) openStreamSession(ctx context.Context, request streamRequest) (*session, error) {
+	opened, err := s.openSession(ctx, request.publisher, request.protocol)
 	if err != nil {
-		s.recordRefusal(target, protocol, err)
+		s.recordRefusal(request.publisher.channel, request.protocol, err)
 	}
 	return opened, err
 }

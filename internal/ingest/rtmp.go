@@ -41,20 +41,32 @@ func (s *Service) serveRTMPConn(ctx context.Context, transport net.Conn, endHand
 		s.options.Logger.Debug("RTMP handshake failed", "address", transport.RemoteAddr(), "error", err)
 		return
 	}
-	session, err := s.openSessionByKey(ctx, protocol, conn.StreamKey)
-	if err == nil {
+	request, err := s.authenticateStream(ctx, protocol, conn.StreamName, conn.App, conn.URL)
+	interrupt := func() { _ = transport.SetDeadline(time.Now()) }
+	switch {
+	case err != nil:
+	case request.options.IsBandwidthTest:
+		_ = transport.SetDeadline(time.Time{})
+		err = s.runBandwidthTest(ctx, request, func(writer io.Writer) error {
+			if err := conn.Start(); err != nil {
+				return err
+			}
+			return conn.CopyMedia(writer)
+		}, interrupt)
+	default:
+		var session *session
+		if session, err = s.openStreamSession(ctx, request); err != nil {
+			break
+		}
 		endHandshake()
 		_ = transport.SetDeadline(time.Time{})
-		err = session.run(
-			func(writer media.SampleWriter) error {
-				if err := conn.Start(); err != nil {
-					return err
-				}
-				socket.BatchReads(transport)
-				return conn.ReadFrames(writer)
-			},
-			func() { _ = transport.SetDeadline(time.Now()) },
-		)
+		err = session.run(func(writer media.SampleWriter) error {
+			if err := conn.Start(); err != nil {
+				return err
+			}
+			socket.BatchReads(transport)
+			return conn.ReadFrames(writer)
+		}, interrupt)
 	}
 	if err == nil { // The command that ends the stream need not be the client's last.
 		_ = transport.SetDeadline(time.Now().Add(closeTimeout))

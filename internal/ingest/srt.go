@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -16,7 +17,16 @@ func (s *Service) ServeSRT(ctx context.Context, listener *srt.Listener) error {
 }
 
 func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, endHandshake func()) {
-	session, err := s.openSessionByKey(ctx, protocolSRT, request.StreamKey)
+	stream, err := s.authenticateStream(ctx, protocolSRT, request.StreamID)
+	if err != nil {
+		request.Reject(getHTTPStatus(err))
+		return
+	}
+	if stream.options.IsBandwidthTest {
+		s.serveSRTBandwidthTest(ctx, request, stream)
+		return
+	}
+	session, err := s.openStreamSession(ctx, stream)
 	if err != nil {
 		request.Reject(getHTTPStatus(err))
 		return
@@ -40,4 +50,18 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 		}
 		conn.Close()
 	})
+}
+
+func (s *Service) serveSRTBandwidthTest(ctx context.Context, request *srt.Request, stream streamRequest) {
+	conn, err := request.Accept()
+	if err != nil {
+		s.options.Logger.Debug("SRT handshake failed", "channel", stream.publisher.channel.Name, "error", err)
+		return
+	}
+	defer conn.Close()
+	// SRT cannot carry a reason after the handshake; the test has logged it.
+	_ = s.runBandwidthTest(ctx, stream, func(writer io.Writer) error {
+		_, err := io.Copy(writer, conn)
+		return err
+	}, func() { conn.Close() })
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/media"
 
@@ -35,8 +34,9 @@ const (
 
 // Conn is a connection whose client has asked to publish.
 type Conn struct {
-	// StreamKey is the stream name of the publish command, without a query.
-	StreamKey string
+	// StreamName is that of the publish command. App and URL are the app and tcUrl of the connect command.
+	// Any of them may hold the stream key.
+	StreamName, App, URL string
 
 	writer io.Writer
 	chunks chunkReader
@@ -87,6 +87,10 @@ func (c *Conn) awaitPublish() error {
 		switch request.name {
 		case "connect":
 			err = c.acceptConnect(request)
+		case "releaseStream":
+			err = c.writeResult(request)
+		case "FCPublish": // Some hardware encoders wait for onFCPublish. The stream name is omitted, because they log it.
+			err = errors.Join(c.writeCommand(0, "onFCPublish", float64(0), nil, newStatus("status", "NetStream.Publish.Start", "ready")), c.writeResult(request))
 		case "createStream":
 			err = c.writeCommand(0, "_result", request.transactionID, nil, float64(publishStreamID))
 		case "play":
@@ -96,8 +100,7 @@ func (c *Conn) awaitPublish() error {
 			if len(request.arguments) < 2 {
 				return errors.New("RTMP publish command has no stream name")
 			}
-			name, _ := request.arguments[1].(string)
-			c.StreamKey, _, _ = strings.Cut(name, "?")
+			c.StreamName, _ = request.arguments[1].(string)
 			return nil
 		}
 		if err != nil {
@@ -109,6 +112,11 @@ func (c *Conn) awaitPublish() error {
 
 func (c *Conn) acceptConnect(request command) error {
 	const dynamicLimit = 2
+	if len(request.arguments) > 0 {
+		properties := getProperties(request.arguments[0])
+		c.App, _ = properties.GetString("app")
+		c.URL, _ = properties.GetString("tcUrl")
+	}
 	window := binary.BigEndian.AppendUint32(nil, windowSize)
 	return errors.Join(
 		c.writeControl(typeWindowAckSize, window),
@@ -140,16 +148,31 @@ func (c *Conn) Refuse(reason error) error {
 // command; a closed connection is an error.
 func (c *Conn) ReadFrames(writer media.SampleWriter) error {
 	tags := tagReader{writer: writer}
+	return c.readMedia(func(m message) error {
+		if m.messageType == typeAggregate {
+			return tags.readAggregate(m)
+		}
+		return tags.readTag(m)
+	})
+}
+
+// CopyMedia is ReadFrames for a caller that needs no frames. It writes the body of each media message unparsed.
+func (c *Conn) CopyMedia(writer io.Writer) error {
+	return c.readMedia(func(m message) error {
+		_, err := writer.Write(m.body)
+		return err
+	})
+}
+
+func (c *Conn) readMedia(handle func(message) error) error {
 	for {
 		m, err := c.readMessage()
 		if err != nil {
 			return err
 		}
 		switch m.messageType {
-		case typeVideo, typeAudio, typeDataAMF0:
-			err = tags.readTag(m)
-		case typeAggregate:
-			err = tags.readAggregate(m)
+		case typeVideo, typeAudio, typeDataAMF0, typeAggregate:
+			err = handle(m)
 		default:
 			var request command
 			request, err = parseCommand(m)
@@ -212,6 +235,23 @@ func parseValues(body []byte) amf0.Data {
 		return nil
 	}
 	return values
+}
+
+// getProperties returns the entries of an object or ECMA array, and none for another value.
+func getProperties(value any) amf0.Object {
+	if array, isArray := value.(amf0.ECMAArray); isArray {
+		return amf0.Object(array)
+	}
+	properties, _ := value.(amf0.Object)
+	return properties
+}
+
+// writeResult answers a command without a value, unless its transaction ID is 0, which asks for no answer.
+func (c *Conn) writeResult(request command) error {
+	if request.transactionID == 0 {
+		return nil
+	}
+	return c.writeCommand(0, "_result", request.transactionID, nil, nil)
 }
 
 func newStatus(level, code, description string) amf0.Object {

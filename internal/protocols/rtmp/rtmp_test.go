@@ -70,7 +70,7 @@ func TestLegacyAndEnhancedTagsGiveTheSameFrames(t *testing.T) {
 			encodeMessage(typeAudio, headers[2]+"\x11\x90"), encodeMessage(typeAudio, headers[3]+"\x00\x00"),
 		))
 		require.NoError(t, err)
-		require.Equal(t, "key", conn.StreamKey)
+		require.Equal(t, []string{"key?bandwidthtest=true", "live"}, []string{conn.StreamName, conn.App})
 		require.Equal(t, []media.Sample{
 			{Data: []byte("\x00\x00\x00\x01\x67\x64\x00\x00\x00\x01\x68\xef")},
 			{PTS: -180, Data: []byte("\x00\x00\x00\x01\x65\x88"), IsKeyframe: true},
@@ -216,4 +216,20 @@ func TestStartSendsStreamBegin(t *testing.T) {
 	first, err := client.readMessage()
 	require.NoError(t, err)
 	require.Equal(t, message{messageType: typeUserControl, body: []byte{0, 0, 0, 0, 0, publishStreamID}}, first)
+}
+
+func TestFCPublishAndReleaseStreamAreAnswered(t *testing.T) {
+	conn, output := newTestConn(slices.Concat(
+		encodeCommand(t, "releaseStream", 2.0, nil, "key"), encodeCommand(t, "FCPublish", 3.0, nil, "key"), encodeCommand(t, "FCPublish", 0.0, nil, "key")))
+	require.ErrorIs(t, conn.awaitPublish(), io.EOF)
+	client, _ := newTestConn(output.Bytes())
+	for _, expected := range []command{{name: "_result", transactionID: 2}, {name: "onFCPublish"}, {name: "_result", transactionID: 3}, {name: "onFCPublish"}} {
+		m, err := client.readMessage()
+		require.NoError(t, err)
+		answer, err := parseCommand(m)
+		require.NoError(t, err)
+		require.Equal(t, expected, command{name: answer.name, transactionID: answer.transactionID})
+	}
+	_, err := client.readMessage()
+	require.ErrorIs(t, err, io.EOF)
 }

@@ -8,9 +8,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
-
-	"github.com/bluenviron/gortmplib/pkg/amf0"
-
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -238,10 +235,7 @@ func (r *tagReader) appendNALUnit(data []byte, lengthSize int) (rest []byte, err
 // codecs of FFmpeg's FLV defaults, where the first tag would reveal only one. Metadata is optional.
 func (r *tagReader) readMetadata(body []byte) error {
 	for _, value := range parseValues(body) {
-		properties, _ := value.(amf0.Object)
-		if array, isArray := value.(amf0.ECMAArray); isArray {
-			properties = amf0.Object(array)
-		}
+		properties := getProperties(value)
 		audioCodec, hasAudio := properties.GetFloat64("audiocodecid")
 		videoCodec, hasVideoCodec := properties.Get("videocodecid")
 		_, hasWidth := properties.Get("width")

@@ -60,8 +60,8 @@ func (l *Listener) Close() error {
 	return nil
 }
 
-// Accept returns the next caller that wants to publish, or net.ErrClosed. It rejects callers that
-// ask to play, that set a passphrase, or whose handshake is older than stream IDs.
+// Accept returns the next caller, or net.ErrClosed. It rejects callers that
+// set a passphrase, or whose handshake is older than stream IDs.
 func (l *Listener) Accept() (*Request, error) {
 	for {
 		request, err := l.listener.Accept2()
@@ -70,39 +70,20 @@ func (l *Listener) Accept() (*Request, error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("accept SRT caller: %w", err)
 		}
-		switch streamKey, isPublisher := parseStreamID(request.StreamId()); {
+		switch {
 		case request.Version() < 5:
 			request.Reject(packet.REJ_VERSION)
 		case request.IsEncrypted():
 			request.Reject(packet.REJ_UNSECURE)
-		case !isPublisher:
-			request.Reject(packet.REJX_BAD_MODE)
 		default:
-			return &Request{StreamKey: streamKey, request: request, hook: l.hook}, nil
+			return &Request{StreamID: request.StreamId(), request: request, hook: l.hook}, nil
 		}
 	}
-}
-
-// parseStreamID accepts KEY, live/KEY, and the access control syntax #!::r=KEY,m=publish.
-func parseStreamID(streamID string) (streamKey string, isPublisher bool) {
-	streamKey, isPublisher = streamID, true
-	if fields, isStructured := strings.CutPrefix(streamID, "#!::"); isStructured {
-		streamKey = ""
-		for field := range strings.SplitSeq(fields, ",") {
-			switch name, value, _ := strings.Cut(field, "="); name {
-			case "r":
-				streamKey = value
-			case "m":
-				isPublisher = value == "publish"
-			}
-		}
-	}
-	return strings.TrimPrefix(streamKey, "live/"), isPublisher
 }
 
 // Request is a caller that waits for Accept or Reject.
 type Request struct {
-	StreamKey string
+	StreamID string
 	// OnCleanEnd, if set before Accept, is called when the caller ends its stream, before Read reaches that end.
 	OnCleanEnd func()
 

@@ -14,16 +14,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-func TestParseStreamID(t *testing.T) {
-	for _, streamID := range []string{"key", "live/key", "#!::r=key", "#!::u=name,m=publish,r=live/key"} {
-		streamKey, isPublisher := parseStreamID(streamID)
-		require.Equal(t, "key", streamKey)
-		require.True(t, isPublisher)
-	}
-	_, isPublisher := parseStreamID("#!::r=key,m=request")
-	require.False(t, isPublisher)
-}
-
 // dialListener returns the outcome of a handshake that answer decides.
 func dialListener(t *testing.T, answer func(*Request)) (gosrt.Conn, error) {
 	listener, err := Listen("127.0.0.1:0")
