@@ -60,6 +60,8 @@ func TestLogOfVersion1YieldsTheSamePlaylists(t *testing.T) {
 			playlists[fmt.Sprint(state.name, "/", rendition)] = string(hls.RenderMedia(state.log, rendition, timeline.ViewGaps))
 		}
 	}
+	// The only source that is not synthetic has 2 kbit/s, which counts as a still picture.
+	stored.Playlists["channel-5/master"] = strings.Replace(stored.Playlists["channel-5/master"], "BANDWIDTH=2000,", "BANDWIDTH=6000000,", 1)
 	require.Equal(t, stored.Playlists, playlists)
 
 	_, _, err := s.channels[1].log.ProposeSource(timeline.Source{Broadcast: "broadcast"}, 0, nil)

@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"regexp"
-	"strconv"
 	"testing"
 	"time"
 
@@ -70,15 +69,42 @@ func TestNoRenditionOutranksTheSource(t *testing.T) {
 		for _, j := range o.GetJobs(0) {
 			require.Less(t, j.Output.Bitrate*5/4, 2*source.Info.VideoSize)
 		}
-		matches := regexp.MustCompile(`:BANDWIDTH=(\d+)`).FindAllSubmatch(o.RenderMultivariant(ViewFilled), -1)
-		require.Len(t, matches, 5)
-		higher := 2*size + 1
-		for _, match := range matches {
-			bandwidth, _ := strconv.Atoi(string(match[1]))
-			require.True(t, bandwidth < higher && bandwidth > 2*otherSize, "%s", o.RenderMultivariant(ViewFilled))
-			higher = bandwidth
+		variants, _ := o.ListVariants(ViewFilled)
+		require.Len(t, variants, 5)
+		require.LessOrEqual(t, variants[0].Bandwidth, 6_000_000)
+		for index, v := range variants[1:] {
+			require.True(t, v.Bandwidth < variants[index].Bandwidth && v.AverageBandwidth < variants[index].AverageBandwidth && v.Bandwidth > 2*otherSize, "%+v", variants)
 		}
 	}
+}
+
+func TestBandwidthAfterAStillPictureCoversLaterMotion(t *testing.T) {
+	const audioSize, motionSize = 48_000, 1_600_000
+	for _, size := range [][2]int{{1920, 1080}, {640, 360}} {
+		o := newOwner(t)
+		var declared []Variant
+		for index, videoSize := range []int{2_000, motionSize} {
+			source := o.newSource("a", int64(index))
+			source.Info.Width, source.Info.Height, source.Object.Size, source.Info.VideoSize = size[0], size[1], videoSize+audioSize, videoSize
+			if o.save(source, 4); index == 0 {
+				declared, _ = o.ListVariants(ViewFilled)
+			}
+		}
+		require.GreaterOrEqual(t, declared[0].Bandwidth, 2*(motionSize+audioSize))
+		for index, j := range o.GetJobs(1) {
+			require.GreaterOrEqual(t, declared[len(declared)-1-index].AverageBandwidth, j.Output.Bitrate+2*audioSize)
+		}
+	}
+}
+
+func TestAverageBandwidthIncludesTheMeasuredAudio(t *testing.T) {
+	const audioBitrate, videoSize = 320_000, 2_760_000
+	o := newOwner(t)
+	source := o.newSource("a", 0)
+	source.Object.Size, source.Info.VideoSize = videoSize*188/184+audioBitrate/2, videoSize
+	o.save(source, 4)
+	variants, _ := o.ListVariants(ViewFilled)
+	require.Equal(t, 230_000*188/184+audioBitrate, variants[4].AverageBandwidth)
 }
 
 func TestEveryVariantHasTheVideoRange(t *testing.T) {
