@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -46,13 +45,14 @@ func TestRefusedCommitStopsOnlyItsOwnShard(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), failureDelay/2)
 		defer cancel()
+		refusal := make(chan error, 1)
 		go func() { // In the same transaction as the other shard's segment.
 			_, err := owner.AppendSource(ctx, c.newSource(ids[0], 0))
-			assert.ErrorIs(t, err, ErrNotOwner)
+			refusal <- err
 		}()
 		_, err := owner.AppendSource(ctx, c.newSource(ids[1], 0))
 		require.NoError(t, err)
-		synctest.Wait()
+		require.ErrorIs(t, <-refusal, ErrNotOwner)
 		require.Equal(t, map[int]string{refusedIndex: "commit: request is too large"}, owner.ListFailures())
 
 		isRefusing.Store(false)
