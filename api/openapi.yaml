@@ -296,7 +296,8 @@ paths:
         description: >-
           All list a fallback for each gap. Only `index.m3u8` marks it with `EXT-X-GAP`. The last two are for Chromium's
           native player: `aligned.m3u8` ends at the same entry in every rendition, and `start.m3u8` one entry earlier. They ignore `_HLS_msn`.
-        schema: {type: string, enum: [index.m3u8, filled.m3u8, aligned.m3u8, start.m3u8]}
+          With the prefix `bN-`, as in `master.m3u8`, the playlist is that of one broadcast. Without it, it follows the newest.
+        schema: {type: string, pattern: '^(b[1-9][0-9]*-)?(index|filled|aligned|start)\.m3u8$'}
     get:
       operationId: getMediaPlaylist
       tags: [playback]

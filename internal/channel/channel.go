@@ -55,6 +55,8 @@ type Channel struct {
 	// Protected channels are shed only after every other channel has lost all but its lowest rendition.
 	Protected bool
 	Disabled  bool
+	// BanEndRevision is the revision at which the latest ban was lifted, or 0. Older objects stay hidden.
+	BanEndRevision int64
 }
 
 // InputStatus is what ingest last observed about a channel's publisher.

@@ -125,14 +125,9 @@ func (m *Manager) applyProposal(p *proposal, commit timeline.Commit) error {
 			s.closeJob(m.options.Dispatcher, record.GetJobID(), commit.ConfirmedAt)
 		case timeline.KindClose, timeline.KindTimeout:
 			m.options.Dispatcher.RemoveChannel(record.Channel)
-		case timeline.KindDelete:
+		case timeline.KindDelete, timeline.KindWithdraw:
 			m.options.Dispatcher.RemoveChannel(record.Channel)
-			for id := range s.openJobs {
-				if id.Channel == record.Channel {
-					delete(s.openJobs, id)
-					m.options.Dispatcher.CloseJob(id)
-				}
-			}
+			s.closeChannelJobs(m.options.Dispatcher, record.Channel)
 		}
 	}
 	for _, r := range p.requests {

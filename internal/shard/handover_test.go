@@ -142,7 +142,7 @@ func TestViewersRequestWaitsForTheStartBuffer(t *testing.T) {
 		require.Empty(t, text)
 		text, err = owner.readPlaylist(t.Context(), query, 0)
 		require.NoError(t, err)
-		require.Contains(t, text, "source/filled.m3u8")
+		require.Regexp(t, `source/b\d+-filled\.m3u8`, text)
 		require.WithinDuration(t, savedAt.Add(8250*time.Millisecond), time.Now(), 100*time.Millisecond)
 	})
 }

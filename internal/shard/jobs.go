@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
@@ -60,6 +61,19 @@ func (s *shard) closeJob(dispatcher Dispatcher, id job.ID, now time.Duration) {
 		}
 		return true
 	})
+}
+
+// closeChannelJobs ends the dispatched and waiting jobs of a channel.
+func (s *shard) closeChannelJobs(dispatcher Dispatcher, id channel.ID) {
+	for jobID := range s.openJobs {
+		if jobID.Channel == id {
+			delete(s.openJobs, jobID)
+			dispatcher.CloseJob(jobID)
+		}
+	}
+	if state := s.channels[id]; state != nil {
+		clear(state.jobQueues[:])
+	}
 }
 
 func (s *shard) getJobQueue(id job.ID) *jobQueue {

@@ -106,12 +106,12 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		switch {
 		case state.isDeleted:
 			r.err = channel.ErrGone
-		case r.source == nil && !state.log.PrepareClose(r.closedBroadcast):
+		case state.log.PrepareWithdrawal(r.channel.BanEndRevision), r.source == nil && !state.log.PrepareClose(r.closedBroadcast):
 			hasRecord[state.id] = true // The channel's later requests stay behind this one.
 			return false
 		case r.source == nil:
 			records, r.err = state.log.ProposeClose(r.closedBroadcast)
-		case r.source.Object.Revision < s.head.floor:
+		case r.source.Object.Revision < max(s.head.floor, r.channel.BanEndRevision):
 			r.err = timeline.ErrStaleObject
 		default:
 			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, func(outputs []media.Output) job.Selection {

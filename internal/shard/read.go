@@ -28,6 +28,7 @@ const (
 // Reasons for not returning a playlist.
 var (
 	ErrOffline          = errors.New("channel is offline")
+	ErrWindowExpired    = errors.New("broadcast has ended; load master.m3u8 for the current one")
 	ErrSequenceTooLarge = errors.New("_HLS_msn is more than two segments ahead of the playlist")
 )
 
@@ -38,6 +39,10 @@ type Query struct {
 	Channel   channel.ID
 	Rendition int // A ladder index, timeline.SourceIndex or timeline.MultivariantIndex.
 	View      timeline.View
+	// Window is 0 for the newest one. It is sent from format version 4, as is BanEndRevision.
+	Window timeline.WindowID
+	// BanEndRevision is that of the channel. The owner may not know it yet.
+	BanEndRevision int64
 }
 
 // CodeFields implements wire.Message.
@@ -45,6 +50,10 @@ func (q *Query) CodeFields(c *wire.Codec) {
 	wire.Fixed(c, &q.Channel)
 	wire.Int(c, &q.Rendition)
 	wire.Int(c, &q.View)
+	if c.Version() >= 4 {
+		wire.Int(c, &q.Window)
+		wire.Int(c, &q.BanEndRevision)
+	}
 }
 
 // Confirmation proves which epochs were current at some instant after Confirm was called.
@@ -182,7 +191,8 @@ func (s *shard) signalCommit() {
 func (m *Manager) waitForPlaylist(
 	ctx context.Context, query Query, minSequence int64, lockShard func(channel.ID) (*shard, error),
 ) ([]byte, *shard, error) {
-	if query.Rendition < timeline.MultivariantIndex || query.Rendition >= len(m.options.Settings.Ladder) || query.View >= timeline.ViewCount {
+	if query.Rendition < timeline.MultivariantIndex || query.Rendition >= len(m.options.Settings.Ladder) || query.View >= timeline.ViewCount ||
+		query.Rendition == timeline.MultivariantIndex && query.Window != 0 {
 		return nil, nil, fmt.Errorf("query %+v is out of range", query)
 	}
 	for {
@@ -203,8 +213,14 @@ func (m *Manager) waitForPlaylist(
 
 // readPlaylist returns the playlist, or a channel to wait on before trying again.
 func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Duration) ([]byte, <-chan struct{}, error) {
-	if c == nil || c.log.IsOffline() {
+	if c == nil || c.log.IsOffline() || c.log.HasObjectBelow(query.BanEndRevision) {
 		return nil, nil, ErrOffline
+	}
+	switch window := c.log.FindWindow(query.Window); {
+	case window == nil || window.HasObjectBelow(query.BanEndRevision):
+		return nil, nil, ErrWindowExpired
+	case window != c.log:
+		return hls.RenderMedia(window, query.Rendition, query.View), nil, nil
 	}
 	switch isReady := c.log.IsReady(query.Rendition, query.View); {
 	case !isReady && minSequence < 0:

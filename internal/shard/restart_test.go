@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"path"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // checkRestart starts a broadcast restartDelay after the last entry of an ended one was listed.
@@ -21,6 +23,7 @@ func checkRestart(t *testing.T, restartDelay time.Duration, hasHandover bool) {
 		listedAt, owner := time.Now().Add(listingDelay), c.getServer(c.findOwner())
 		require.NoError(t, owner.EndBroadcast(t.Context(), 1, "broadcast"))
 		time.Sleep(listingDelay)
+		ended := Query{Channel: 1, Rendition: 0, View: timeline.ViewFilled, Window: c.readWindowID()}
 		owner.SetDraining(hasHandover)
 		time.Sleep(time.Until(listedAt.Add(restartDelay)))
 
@@ -30,19 +33,42 @@ func checkRestart(t *testing.T, restartDelay time.Duration, hasHandover bool) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, receipt.Sequence)
 		require.Len(t, c.describeFirstChannel().Segments, 1, "the ended window is removed")
-		require.InDelta(t, max(restartDelay, media.MaxSegmentDuration).Seconds(), time.Since(listedAt).Seconds(), 0.3, "seconds for which the last entry was listed")
+		require.InDelta(t, restartDelay.Seconds(), time.Since(listedAt).Seconds(), 0.3, "the next broadcast does not wait")
+		newest, err := c.getServer(c.findOwner()).readPlaylist(t.Context(), Query{Channel: 1, Rendition: timeline.SourceIndex}, -1)
+		require.NoError(t, err)
+		require.Regexp(t, `(?s)MEDIA-SEQUENCE:1\n.*\.ts\n$`, newest)
+
+		for crashCount := 0; time.Since(listedAt) < 2*media.MaxSegmentDuration; time.Sleep(time.Second) {
+			text, err := c.getServer(c.findOwner()).readPlaylist(t.Context(), ended, 1)
+			require.NoError(t, err)
+			require.Regexp(t, `(?s)MEDIA-SEQUENCE:0\n.*\.ts\n#EXT-X-ENDLIST\n$`, text)
+			if crashCount++; crashCount == 1 {
+				index := c.findOwner()
+				c.getServer(index).stop()
+				c.startServer(index)
+				time.Sleep(2 * time.Second)
+			}
+		}
+		time.Sleep(15 * time.Second)
+		require.Greater(t, c.readWindowID(), ended.Window)
+		_, err = c.getServer(c.findOwner()).readPlaylist(t.Context(), ended, -1)
+		require.ErrorIs(t, err, ErrWindowExpired)
 	})
 }
 
-func TestNextBroadcastReplacesAnEndedWindowAtOnceAfterAReload(t *testing.T) {
-	checkRestart(t, 5*time.Second, false)
+// readWindowID returns the window that the multivariant playlist of channel 1 names.
+func (c *testCluster) readWindowID() timeline.WindowID {
+	text, err := c.getServer(c.findOwner()).readPlaylist(c.t.Context(), Query{Channel: 1, Rendition: timeline.MultivariantIndex}, 0)
+	require.NoError(c.t, err)
+	window, _, isValid := hls.ParseFileName(path.Base(strings.TrimSpace(text)))
+	require.True(c.t, isValid && window != 0, text)
+	return window
 }
 
 func TestNextBroadcastLeavesTheLastEntryListedForAReload(t *testing.T) {
-	knownbug.ExpectFailure(t, "seconds for which the last entry was listed", func(t *testing.T) {
-		t.Run("at once", func(t *testing.T) { checkRestart(t, 200*time.Millisecond, false) })
-		t.Run("after a handover", func(t *testing.T) { checkRestart(t, 1500*time.Millisecond, true) })
-	})
+	t.Run("at once", func(t *testing.T) { checkRestart(t, 200*time.Millisecond, false) })
+	t.Run("after a handover", func(t *testing.T) { checkRestart(t, 1500*time.Millisecond, true) })
+	t.Run("after a reload", func(t *testing.T) { checkRestart(t, 5*time.Second, false) })
 }
 
 func TestBroadcastThatEndsBeforeItsFirstListingHasBothEvents(t *testing.T) {

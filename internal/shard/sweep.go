@@ -10,7 +10,7 @@ import (
 
 const sweepInterval = timing.Failure
 
-// runSweeps ends the broadcasts of disabled channels and removes deleted channels from the logs.
+// runSweeps ends the broadcasts of disabled channels, withdraws their windows after the ban, and removes deleted channels from the logs.
 func (m *Manager) runSweeps(ctx context.Context) {
 	monotonic.Repeat(ctx, sweepInterval, func() {
 		for _, s := range m.listShards() {
@@ -32,7 +32,7 @@ func (m *Manager) sweepShard(s *shard) (missing []channel.ID) {
 		settings, isKnown := m.options.Registry.GetChannel(id)
 		if !isKnown {
 			missing = append(missing, id)
-		} else if settings.Disabled && state.log.IsLive() && len(s.requests) < maxWaitingRequests {
+		} else if !state.log.PrepareWithdrawal(settings.BanEndRevision) && settings.Disabled && state.log.IsLive() && len(s.requests) < maxWaitingRequests {
 			s.requests = append(s.requests, &request{channel: settings, closedBroadcast: state.log.GetBroadcast(), done: make(chan struct{})})
 		}
 	}

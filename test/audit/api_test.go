@@ -136,9 +136,9 @@ func TestAPIPlayback(t *testing.T) {
 	assert.Equal(t, []any{404, "max-age=1", "*"}, []any{offline.status, offline.header.Get("Cache-Control"), offline.header.Get("Access-Control-Allow-Origin")})
 
 	require.Equal(t, http.StatusCreated, c.putSegment(1, key, "a/b/0", "0123456789").status)
-	for path, expected := range map[string]string{"master.m3u8": "source/filled.m3u8", "master-gaps.m3u8": "source/index.m3u8", "source/filled.m3u8": "#EXTINF:4"} {
+	for path, expected := range map[string]string{"master.m3u8": `source/b\d+-filled\.m3u8`, "master-gaps.m3u8": `source/b\d+-index\.m3u8`, "source/filled.m3u8": "#EXTINF:4"} {
 		result := c.sendTo(2, request{url: "/hls/a/" + path})
-		assert.Contains(t, string(result.body), expected)
+		assert.Regexp(t, expected, string(result.body))
 		assert.Equal(t, []string{"max-age=1", "*"}, []string{result.header.Get("Cache-Control"), result.header.Get("Access-Control-Allow-Origin")}, path)
 	}
 	segment := "/hls/a/segments/" + c.getSourcePlaylist(t, 0).Entries[0].Segment

@@ -56,10 +56,10 @@ func TestAPINativePlayer(t *testing.T) {
 	}
 
 	master := string(getFile("master.m3u8", nativeHeaders).body)
-	assert.Regexp(t, `BANDWIDTH=1,.*\n160p30/start.m3u8\n`, master)
+	assert.Regexp(t, `BANDWIDTH=1,.*\n160p30/b\d+-start.m3u8\n`, master)
 	assert.NotContains(t, master, "filled.m3u8")
 	for _, name := range renditions {
-		assert.Contains(t, master, name+"/aligned.m3u8")
+		assert.Regexp(t, name+`/b\d+-aligned.m3u8`, master)
 		assert.Equal(t, savedCount, countEntries(getFile(name+"/aligned.m3u8", nativeHeaders)), name)
 		assert.Equal(t, savedCount-1, countEntries(getFile(name+"/start.m3u8", nativeHeaders)), name)
 	}
@@ -73,7 +73,7 @@ func TestAPINativePlayer(t *testing.T) {
 	for _, encoding := range []string{"gzip", "identity", "gzip, deflate, br, zstd", "identity;q=1, *;q=0"} {
 		headers := map[string]string{"Accept-Encoding": encoding, "If-None-Match": first.header.Get("ETag")}
 		assert.Equal(t, savedCount, countEntries(getFile("source/filled.m3u8", headers)), encoding)
-		assert.Contains(t, string(getFile("master.m3u8", headers).body), "source/filled.m3u8", encoding)
+		assert.Regexp(t, `source/b\d+-filled.m3u8`, string(getFile("master.m3u8", headers).body), encoding)
 	}
 	assert.Equal(t, savedCount, countEntries(getFile("source/index.m3u8", nativeHeaders)))
 

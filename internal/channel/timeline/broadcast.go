@@ -84,8 +84,8 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		}
 	}
 	var records []Record
-	if startsWindow && !c.IsOffline() {
-		records = append(records, Record{Kind: KindTrim, Channel: c.id, Sequence: sequence})
+	if startsWindow {
+		records = c.proposeWindow(&source)
 	}
 	c.hasRequestRecord, c.wakeAt = true, 0
 	return Receipt{Sequence: sequence, IsAhead: isAhead}, append(records, Record{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}), nil

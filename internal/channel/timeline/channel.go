@@ -63,6 +63,8 @@ type Channel struct {
 	heldSequence int64
 	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
 	endedRevision int64
+	windowID      WindowID
+	endedWindows  []*Channel // Oldest first; see ended.go.
 
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
@@ -79,6 +81,8 @@ type Channel struct {
 	trimmableAt time.Duration
 	// isClosing is set from PrepareClose until the broadcast ends.
 	isClosing bool
+	// isWithdrawing is set from PrepareWithdrawal until KindWithdraw.
+	isWithdrawing bool
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
 	hasRequestRecord bool
 	pacing           alignedPacing
@@ -147,6 +151,9 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 	if codec.Version() >= 3 {
 		wire.Int(codec, &c.endedRevision)
 	}
+	if codec.Version() >= 4 {
+		c.codeWindows(codec)
+	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.settings.Ladder) {
 		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.settings.Ladder))
 	}
@@ -180,6 +187,9 @@ func (c *Channel) GetNextSequence() int64 { return c.firstSequence + int64(len(c
 // FindOldestRevision returns the lowest Key.Revision among the objects that the channel lists or is
 // about to list, or limit if that is lower.
 func (c *Channel) FindOldestRevision(limit int64) int64 {
+	for _, ended := range c.endedWindows {
+		limit = ended.FindOldestRevision(limit)
+	}
 	for _, s := range c.segments {
 		limit = min(limit, s.Object.Revision)
 		for index := range s.entries {

@@ -42,7 +42,7 @@ func requireFFmpegFindsAllVariants(t *testing.T, undecidedCount int64) {
 		if rendition != SourceIndex {
 			directory = "/" + testSettings.Ladder[rendition].Name + "/"
 		}
-		serveText(directory+"filled.m3u8", text)
+		serveText(directory+fmt.Sprintf("b%d-filled.m3u8", o.GetWindowID()), text)
 		for index, uri := range regexp.MustCompile(`(?m)^[^#\n].*$`).FindAllString(string(text), -1) {
 			mux.HandleFunc(path.Join(directory, uri), func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, fmt.Sprintf(pattern, index)) })
 		}

@@ -215,9 +215,9 @@ func TestRendering(t *testing.T) {
 	require.Equal(t, expected, string(o.RenderMedia(3, ViewGaps)))
 	require.Equal(t, strings.Replace(expected, "#EXT-X-GAP\n", "", 1), string(o.RenderMedia(3, ViewFilled)))
 	require.Contains(t, string(o.RenderMultivariant(ViewGaps)), `#EXT-X-STREAM-INF:BANDWIDTH=6000000,RESOLUTION=1920x1080,FRAME-RATE=60.000,CODECS="avc1.64002a,mp4a.40.2",AVERAGE-BANDWIDTH=6000000
-source/index.m3u8
+source/b1-index.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=4540000,RESOLUTION=1280x720,FRAME-RATE=60.000,CODECS="avc1.640020,mp4a.40.2",AVERAGE-BANDWIDTH=3592000
-720p60/index.m3u8
+720p60/b1-index.m3u8
 `)
 	o.advance(endedListingDuration)
 	require.True(t, o.IsOffline())
@@ -259,7 +259,7 @@ func TestSourceWithDependentSegmentsGetsARenditionOfItsOwnSize(t *testing.T) {
 		require.Len(t, o.GetJobs(int64(index)), expectedJobCount)
 	}
 	master := string(o.RenderMultivariant(ViewFilled))
-	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\",NAME=\"720p30\",AVERAGE-BANDWIDTH=3592000\n720p60/filled.m3u8")
+	require.Contains(t, master, "RESOLUTION=1280x720,FRAME-RATE=30.000,CODECS=\"avc1.64001f,mp4a.40.2\",NAME=\"720p30\",AVERAGE-BANDWIDTH=3592000\n720p60/b1-filled.m3u8")
 	require.NotContains(t, master, "source/")
 }
 
@@ -267,8 +267,10 @@ func TestWindowCountsFromTheEndOfASlowCommit(t *testing.T) {
 	o := newOwner(t)
 	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output) job.Selection { return job.Selection{Count: 1} })
 	require.NoError(t, err)
-	require.NoError(t, o.Apply(&records[0], Commit{SentAt: o.now - 25*time.Second, ConfirmedAt: o.now}))
-	require.NoError(t, o.follower.Apply(&records[0], Commit{}))
+	for _, record := range records {
+		require.NoError(t, o.Apply(&record, Commit{SentAt: o.now - 25*time.Second, ConfirmedAt: o.now}))
+		require.NoError(t, o.follower.Apply(&record, Commit{}))
+	}
 	for index := range int64(8) {
 		o.save(o.newSource("a", 1+index), 1)
 	}

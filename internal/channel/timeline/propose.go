@@ -21,7 +21,10 @@ func (c *Channel) Propose(records []Record, now time.Duration) []Record {
 		return records
 	}
 	c.wakeAt = never
-	records = c.proposeTrim(records, now)
+	if c.isWithdrawing {
+		return c.proposeWithdrawal(records)
+	}
+	records = c.proposeTrim(c.proposeWindowDrops(records, now), now)
 	incomplete := c.segments[c.countCompleteSegments():]
 	c.decideGaps(incomplete, now)
 	records = c.proposeEntries(records, incomplete)

@@ -24,13 +24,17 @@ const (
 	KindDelete   RecordKind = 7 // The channel is deleted. Its holder discards it instead of calling Apply.
 	KindDue      RecordKind = 8 // Lists the committed and future entries of the segments before Sequence.
 	KindRelease  RecordKind = 9 // Players may have the playlists that were held; see IsReady.
+
+	KindOpenWindow RecordKind = 10 // The next source is the first of the window whose ID is Sequence.
+	KindDropWindow RecordKind = 11 // Removes the ended window whose ID is Sequence.
+	KindWithdraw   RecordKind = 12 // Removes all windows after a ban, with their open jobs.
 )
 
 // Record is one decision in a shard's log.
 type Record struct {
 	Kind         RecordKind
 	Channel      channel.ID
-	Sequence     int64 // For KindSource, KindEntry, KindTrim and KindDue.
+	Sequence     int64 // For KindSource, KindEntry, KindTrim and KindDue; a WindowID for KindOpenWindow and KindDropWindow.
 	Rendition    int   // For KindEntry.
 	source       *sourceRecord
 	decision     *decision
@@ -71,7 +75,7 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 		}
 		wire.Int(codec, &r.Rendition)
 		r.decision.codeFields(codec)
-	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease:
+	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindOpenWindow, KindDropWindow, KindWithdraw:
 	default:
 		codec.Fail("record kind %d is unknown", r.Kind)
 	}
@@ -140,16 +144,13 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 			c.recordBitrate(record.Rendition, s)
 		}
 	case KindTrim:
-		for len(c.segments) > 0 && c.firstSequence < record.Sequence {
-			if c.segments[0].Discontinuity {
-				c.discontinuitySequence++
-			}
-			c.segments[0] = nil
-			c.segments, c.firstSequence = c.segments[1:], c.firstSequence+1
-		}
-		if c.IsOffline() {
-			c.limitClosedBroadcasts(maxClosedBroadcastsOffline)
-		}
+		c.applyTrim(record.Sequence)
+	case KindOpenWindow:
+		c.applyOpenWindow(WindowID(record.Sequence))
+	case KindDropWindow:
+		c.applyDropWindow(WindowID(record.Sequence))
+	case KindWithdraw:
+		c.applyWithdrawal()
 	case KindDue:
 		if record.Sequence < c.nextDueSequence || record.Sequence > c.GetNextSequence() {
 			return fmt.Errorf("channel %s: due sequence is %d, expected %d to %d", c.id, record.Sequence, c.nextDueSequence, c.GetNextSequence())
@@ -169,6 +170,19 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 	c.scheduleAlignedEntries(commit.ConfirmedAt)
 	c.listingVersion, c.wakeAt = c.listingVersion+1, 0
 	return nil
+}
+
+func (c *Channel) applyTrim(firstSequence int64) {
+	for len(c.segments) > 0 && c.firstSequence < firstSequence {
+		if c.segments[0].Discontinuity {
+			c.discontinuitySequence++
+		}
+		c.segments[0] = nil
+		c.segments, c.firstSequence = c.segments[1:], c.firstSequence+1
+	}
+	if c.IsOffline() {
+		c.limitClosedBroadcasts(maxClosedBroadcastsOffline)
+	}
 }
 
 func (c *Channel) applyDue(nextSequence int64, commit Commit) {

@@ -73,6 +73,8 @@ func (c *Channel) hasEndTag() bool { return c.isEnded && c.countCompleteSegments
 // rendition or of SourceIndex, in ViewGaps and ViewFilled.
 func (c *Channel) IsChangedBy(record *Record, rendition int) bool {
 	switch record.Kind {
+	case KindWithdraw:
+		return true
 	case KindSource:
 		return rendition == SourceIndex
 	case KindEntry:

@@ -200,9 +200,9 @@ func TestAlignedViewsEndWithTheSlowestRendition(t *testing.T) {
 		require.Equal(t, strings.Join(entries[:4], ""), string(o.RenderMedia(rendition, ViewAligned)))
 		require.Equal(t, strings.Join(entries[:3], ""), string(o.RenderMedia(rendition, ViewStart)))
 	}
-	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/aligned\.m3u8\n){4}`+
-		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/aligned\.m3u8\n`+
-		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/start\.m3u8\n$`, string(o.RenderMultivariant(ViewAligned)))
+	require.Regexp(t, `^#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n(#EXT-X-STREAM-INF:BANDWIDTH=\d{3,},.*\n\w+/b1-aligned\.m3u8\n){4}`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=2,RESOLUTION=284x160,.*\n160p30/b1-aligned\.m3u8\n`+
+		`#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=284x160,.*\n160p30/b1-start\.m3u8\n$`, string(o.RenderMultivariant(ViewAligned)))
 }
 
 func TestAlignedViewsWaitForALateEntry(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 )
 
-// RenderMultivariant returns the multivariant playlist over a view.
+// RenderMultivariant returns the multivariant playlist over a view of the newest window.
 func RenderMultivariant(c *timeline.Channel, view timeline.View) []byte {
 	variants, isIndependent := c.ListVariants(view)
 	text := []byte("#EXTM3U\n#EXT-X-VERSION:3\n")
@@ -19,17 +19,17 @@ func RenderMultivariant(c *timeline.Channel, view timeline.View) []byte {
 		lowest.Bandwidth, lowest.AverageBandwidth = 2, 2
 	}
 	for _, v := range variants {
-		text = appendVariant(text, v, view)
+		text = appendVariant(text, v, FormatFileName(c.GetWindowID(), view))
 	}
 	if view == timeline.ViewAligned {
 		start := variants[len(variants)-1]
 		start.Bandwidth, start.AverageBandwidth = 1, 1
-		text = appendVariant(text, start, timeline.ViewStart)
+		text = appendVariant(text, start, FormatFileName(c.GetWindowID(), timeline.ViewStart))
 	}
 	return text
 }
 
-func appendVariant(text []byte, v timeline.Variant, view timeline.View) []byte {
+func appendVariant(text []byte, v timeline.Variant, fileName string) []byte {
 	format := &v.Format
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%d,FRAME-RATE=%.3f", v.Bandwidth, format.Width, format.Height, format.FrameRate)
 	if format.VideoCodec != "" && format.AudioCodec != "" {
@@ -43,5 +43,5 @@ func appendVariant(text []byte, v timeline.Variant, view timeline.View) []byte {
 	if v.Label != v.Name {
 		text = fmt.Appendf(text, `,NAME="%s"`, v.Label) // Not in RFC 8216; hls.js reads it.
 	}
-	return fmt.Appendf(text, ",AVERAGE-BANDWIDTH=%d\n%s/%s\n", v.AverageBandwidth, v.Name, GetFileName(view))
+	return fmt.Appendf(text, ",AVERAGE-BANDWIDTH=%d\n%s/%s\n", v.AverageBandwidth, v.Name, fileName)
 }

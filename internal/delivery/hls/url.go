@@ -1,16 +1,45 @@
 package hls
 
-import "github.com/pocket-arena/sparecast/internal/channel/timeline"
+import (
+	"slices"
+	"strconv"
+	"strings"
 
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+)
+
+// The URLs under /hls/CHANNEL/ are master.m3u8, RENDITION/[bWINDOW-]VIEW.m3u8 and segments/OBJECT[~OBJECT...].ts.
+// Every URI in a playlist is relative, and no rendition's name has a tilde. journal/url-scheme.md shows where
+// playback tokens, holders and parts go.
 const (
 	// SegmentDirectory is the path element between a channel's name and an object token in a segment URI.
 	SegmentDirectory = "segments"
 	// PrerollSeparator follows each preroll token in the URI of a dependent source segment that
 	// stands in for a rendition. The origin joins the objects into one self-contained segment.
 	PrerollSeparator = "~"
+
+	windowPrefix, windowSuffix = "b", "-"
 )
 
-// GetFileName returns the last path element of a media playlist in a view.
-func GetFileName(view timeline.View) string {
-	return [...]string{"index.m3u8", "filled.m3u8", "aligned.m3u8", "start.m3u8"}[view]
+var viewFileNames = [timeline.ViewCount]string{"index.m3u8", "filled.m3u8", "aligned.m3u8", "start.m3u8"}
+
+// FormatFileName returns the last path element of a media playlist. With window 0, it follows the newest window.
+func FormatFileName(window timeline.WindowID, view timeline.View) string {
+	if window == 0 {
+		return viewFileNames[view]
+	}
+	return windowPrefix + strconv.FormatInt(int64(window), 10) + windowSuffix + viewFileNames[view]
+}
+
+// ParseFileName is the inverse of FormatFileName. It accepts one spelling only, so that caches hold a playlist once.
+func ParseFileName(name string) (window timeline.WindowID, view timeline.View, isValid bool) {
+	prefix, viewName, hasWindow := strings.Cut(name, windowSuffix)
+	if hasWindow {
+		id, _ := strconv.ParseUint(strings.TrimPrefix(prefix, windowPrefix), 10, 63) // The comparison below detects an error.
+		window = timeline.WindowID(id)
+	} else {
+		viewName = name
+	}
+	index := slices.Index(viewFileNames[:], viewName)
+	return window, timeline.View(index), index >= 0 && FormatFileName(window, timeline.View(index)) == name
 }

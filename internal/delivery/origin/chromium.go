@@ -35,7 +35,7 @@ func isForChromium(r *http.Request, view timeline.View) bool {
 func (o *Origin) serveChromiumMedia(w http.ResponseWriter, r *http.Request, query shard.Query) error {
 	if r.Header.Get("If-None-Match") != "" {
 		w.Header()["Cache-Control"], w.Header()["Vary"] = revalidationRule, playlistVary
-		w.Header().Set("Location", hls.GetFileName(timeline.ViewAligned))
+		w.Header().Set("Location", hls.FormatFileName(query.Window, timeline.ViewAligned))
 		w.WriteHeader(http.StatusTemporaryRedirect)
 		return nil
 	}

@@ -203,7 +203,7 @@ func (o *Origin) writeError(w http.ResponseWriter, err error) {
 	case errors.Is(err, shard.ErrOffline):
 		w.Header()["Cache-Control"] = shortLivedRule
 		status = http.StatusNotFound
-	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound):
+	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound), errors.Is(err, shard.ErrWindowExpired):
 		status = http.StatusNotFound
 	case errors.Is(err, channel.ErrGone):
 		status = http.StatusGone

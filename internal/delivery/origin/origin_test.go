@@ -24,8 +24,9 @@ import (
 
 // backend answers each playlist request with a description of what was asked.
 type backend struct {
-	view     cluster.View
-	isBanned bool
+	view           cluster.View
+	isBanned       bool
+	banEndRevision int64
 }
 
 func (b *backend) GetView() (*cluster.View, <-chan struct{}) { return &b.view, nil }
@@ -38,7 +39,7 @@ func (b *backend) FindChannel(_ context.Context, name string) (channel.Channel, 
 	case id == 0:
 		return channel.Channel{}, channel.ErrNotFound
 	}
-	return channel.Channel{ID: id, Name: name}, nil
+	return channel.Channel{ID: id, Name: name, BanEndRevision: b.banEndRevision}, nil
 }
 
 func (b *backend) IsLive(id channel.ID) bool { return id != 2 }
@@ -47,6 +48,8 @@ func (b *backend) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, er
 	switch {
 	case query.Channel == 2:
 		return nil, shard.ErrOffline
+	case query.Window == 16:
+		return nil, shard.ErrWindowExpired
 	case query.Rendition == 3:
 		return nil, nil
 	}
@@ -102,6 +105,8 @@ func TestResponses(t *testing.T) {
 		{"live/source/index.m3u8", "200", "max-age=1", "#EXTINF -1 0"},
 		{"live/360p30/filled.m3u8?token=x", "200", "max-age=1", "#EXTINF 1 1"},
 		{"live/360p30/index.m3u8?_HLS_msn=7", "200", "max-age=1", "waited for 7"},
+		{"live/360p30/b17-filled.m3u8", "200", "max-age=1", "#EXTINF 1 1"},
+		{"live/360p30/b16-filled.m3u8", "404", "no-store", "load master.m3u8"},
 		{"live/source/aligned.m3u8", "200", "private, max-age=1", "#EXTINF -1 2"},
 		{"live/source/start.m3u8", "200", "private, max-age=1", "#EXTINF -1 3"},
 		{"live/720p60/filled.m3u8", "200", "max-age=1", "waited for 0"},
@@ -144,6 +149,8 @@ func TestSegmentRangesAndValidators(t *testing.T) {
 	require.Equal(t, http.StatusNotModified, get(path, "If-None-Match", get(path).Header().Get("ETag")).Code)
 	b.isBanned = true
 	require.Equal(t, http.StatusGone, get(path).Code)
+	b.isBanned, b.banEndRevision = false, 1
+	require.Equal(t, http.StatusGone, get(path).Code, "the ban has ended")
 	b.view.HasQuorum = false
 	require.Equal(t, http.StatusServiceUnavailable, get(path).Code)
 }

@@ -26,7 +26,7 @@ func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
 		view = timeline.ViewGaps
 	}
 	return func(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-		query := shard.Query{Channel: target.ID, Rendition: timeline.MultivariantIndex, View: view}
+		query := shard.Query{Channel: target.ID, Rendition: timeline.MultivariantIndex, View: view, BanEndRevision: target.BanEndRevision}
 		if isForChromium(r, view) {
 			query.View = timeline.ViewAligned
 		}
@@ -35,7 +35,7 @@ func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
 }
 
 func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-	query, err := o.parseQuery(r, target.ID)
+	query, err := o.parseQuery(r, target)
 	if err != nil {
 		return err
 	}
@@ -72,9 +72,6 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 		return nil, err
 	}
 	defer func() { o.offline.recordAnswer(query.Channel, err) }()
-	if o.options.Format.GetVersion() < 2 {
-		query.View = min(query.View, timeline.ViewFilled) // The owner may know no other view.
-	}
 	if minSequence < 0 {
 		if text, err := o.options.Playlists.ReadPlaylist(r.Context(), query); err != nil || len(text) > 0 {
 			return text, err
@@ -93,20 +90,22 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 	return text, err
 }
 
-func (o *Origin) parseQuery(r *http.Request, id channel.ID) (shard.Query, error) {
-	query := shard.Query{Channel: id, Rendition: timeline.SourceIndex}
+func (o *Origin) parseQuery(r *http.Request, target channel.Channel) (shard.Query, error) {
+	query := shard.Query{Channel: target.ID, Rendition: timeline.SourceIndex, BanEndRevision: target.BanEndRevision}
 	if name := r.PathValue("rendition"); name != media.SourceName {
 		if query.Rendition = o.options.Ladder.FindIndex(name); query.Rendition < 0 {
 			return query, fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
 		}
 	}
 	name := r.PathValue("playlist")
-	for query.View = range timeline.ViewCount {
-		if name == hls.GetFileName(query.View) {
-			return query, nil
-		}
+	var isValid bool
+	switch query.Window, query.View, isValid = hls.ParseFileName(name); {
+	case !isValid:
+		return query, fmt.Errorf("%w: playlist %.64q, expected index.m3u8 or filled.m3u8", errNotFound, name)
+	case query.Window != 0 && o.options.Format.GetVersion() < 4:
+		return query, fmt.Errorf("playlist %q needs format version 4, which this server does not write yet", name)
 	}
-	return query, fmt.Errorf("%w: playlist %.64q, expected index.m3u8 or filled.m3u8", errNotFound, name)
+	return query, nil
 }
 
 // parseMinSequence returns the _HLS_msn parameter of a blocking reload, or -1.

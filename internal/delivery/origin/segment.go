@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,6 +42,9 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	refs, isValid := parseSegmentName(r.PathValue("segment"), target.ID)
 	if !isValid {
 		return fmt.Errorf("%w: channel %q has no segment %.80q", errNotFound, target.Name, r.PathValue("segment"))
+	}
+	if slices.ContainsFunc(refs, func(ref object.Ref) bool { return ref.Revision < target.BanEndRevision }) {
+		return fmt.Errorf("segment precedes a ban: %w", channel.ErrGone)
 	}
 	// Anyone can write a URI, so its sizes count against the limits only once they are verified.
 	for _, ref := range refs {

@@ -19,6 +19,7 @@ var sentinels = []error{
 	channel.ErrOverloaded,
 	timeline.ErrTimelineAdvanced,
 	timeline.ErrPrerollExpired,
+	shard.ErrWindowExpired,
 }
 
 // failure is an error on the wire.

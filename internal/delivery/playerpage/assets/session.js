@@ -100,7 +100,7 @@ export class Session {
     };
     return class extends Hls.DefaultConfig.loader {
       load(context, config, callbacks) {
-        context.url = context.url.replace('/filled.m3u8', '/index.m3u8'); // It is never held: the page chooses its own buffer.
+        context.url = context.url.replace(/filled\.m3u8(?=\?|$)/, 'index.m3u8'); // It is never held: the page chooses its own buffer.
         super.load(context, config, {
           ...callbacks,
           onSuccess: (response, ...rest) => (editResponse(response, context), callbacks.onSuccess(response, ...rest)),

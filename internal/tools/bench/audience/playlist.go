@@ -58,7 +58,7 @@ func parseMediaPlaylist(text string) mediaPlaylist {
 }
 
 // variantPattern captures the bandwidth, the rendition and the view of a variant.
-var variantPattern = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n([^/\n]+)/(filled|index)\.m3u8$`)
+var variantPattern = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n([^/\n]+)/(?:b\d+-)?(filled|index)\.m3u8$`)
 
 type variant struct {
 	bandwidth float64
