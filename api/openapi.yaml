@@ -110,6 +110,20 @@ paths:
                   from: {type: string, format: date-time}
                   to: {type: string, format: date-time}
                   renditions: {type: array, items: {type: string}, description: Lowest first.}
+                  segments_error: {type: string, description: "Present if the channel's owner did not answer. `unrecorded` may then lack the newest segments."}
+                  unrecorded:
+                    type: array
+                    description: Segments whose outcomes no server knows, oldest first. An element for the source stands for all playlists.
+                    items:
+                      type: object
+                      required: [name, first_sequence, count, after, before, description]
+                      properties:
+                        name: {type: string}
+                        first_sequence: {type: integer}
+                        count: {type: integer}
+                        after: {type: string, format: date-time}
+                        before: {type: string, format: date-time}
+                        description: {type: string}
                   missing_servers: {type: array, items: {type: string}, description: The periods in which these owned the channel are absent.}
                   runs:
                     type: array
@@ -707,7 +721,9 @@ components:
           properties:
             time: {type: string, format: date-time}
             reason: {type: string}
+            broadcast: {type: string, description: Absent if none of the publisher's segments was saved.}
         broadcast: {type: string}
+        end_reason: {type: string, description: "Why `broadcast` has ended, for an operator. Absent while the channel is live."}
         segments: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/Segment"}}
         segments_error: {type: string, description: Present if the channel's owner did not answer.}
         silence_seconds: {type: integer, description: Time since the last segment of a live channel; present only above 8 s.}
@@ -907,7 +923,8 @@ components:
         url: {type: string}
         live: {type: boolean}
         draining: {type: boolean}
-        slow: {type: boolean, description: "The server drains because its links are slow or lossy. Absent if false."}
+        state: {type: string, description: "The most severe condition, for an operator, such as `live`, `down` or `no quorum`."}
+        slow: {type: boolean, description: "The server drains because its links are slow or lossy, or because it has no quorum. Absent if false."}
         etcd_role: {type: string, enum: [leader, follower, learner, lagging, client], description: "A learner does not vote yet. A lagging member votes, but has not confirmed within the last second that it replicates."}
         shards: {type: array, description: The indices of the shards that the server owns., items: {type: integer}}
         shard_count: {type: integer}

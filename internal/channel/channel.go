@@ -73,6 +73,8 @@ type InputStatus struct {
 type Disconnect struct {
 	Time   time.Time `json:"time"`
 	Reason string    `json:"reason"`
+	// Broadcast names the publisher's segments. It is empty if none of them was saved.
+	Broadcast string `json:"broadcast,omitempty"`
 }
 
 // ErrOverloaded refuses a new broadcast. It may be tried again later.

@@ -41,28 +41,48 @@ func printChannelList(w io.Writer, page admin.ChannelPage) {
 }
 
 func printChannel(w io.Writer, channel admin.Channel) {
+	printChannelWithState(w, channel, describeChannelState(channel))
+}
+
+func printChannelWithState(w io.Writer, channel admin.Channel, state string) {
 	fmt.Fprintf(w, "Channel\t%s\nState\t%s\nViewers\t%d\nPriority\t%d\nProtected\t%t\n",
-		channel.Name, describeChannelState(channel), channel.Viewers, channel.Priority, channel.Protected)
+		channel.Name, state, channel.Viewers, channel.Priority, channel.Protected)
 	if channel.StreamKey != "" {
 		fmt.Fprintf(w, "Stream key\t%s (shown only now)\n", channel.StreamKey)
 	}
 }
 
 func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {
-	printChannel(w, detail.Channel)
+	state, inputLabel, warningLabel := describeChannelState(detail.Channel), "Input", "Warning"
+	switch {
+	case !detail.Live:
+		inputLabel, warningLabel = "Last input", "Last warning"
+	case detail.SegmentsError != "":
+		state = "unknown"
+	case detail.SilenceSeconds > 0:
+		state = "live, no input"
+	}
+	printChannelWithState(w, detail.Channel, state)
+	if detail.EndReason != "" {
+		fmt.Fprintf(w, "Ended\t%s\n", escapeText(detail.EndReason))
+	}
 	if detail.SilenceSeconds > 0 {
 		fmt.Fprintf(w, "Warning\tno segment has arrived for %d s; the broadcast ends unless the publisher returns\n", detail.SilenceSeconds)
 	}
 	if input := detail.Input; input != nil {
-		fmt.Fprintf(w, "Input\t%s to %s: %s %dx%d, %.4g fps, audio %s, %.2f Mbit/s, keyframe interval %.3g s\n",
-			input.Protocol, input.Server, input.VideoCodec, input.Width, input.Height, input.FrameRate,
+		fmt.Fprintf(w, "%s\t%s to %s: %s %dx%d, %.4g fps, audio %s, %.2f Mbit/s, keyframe interval %.3g s\n",
+			inputLabel, input.Protocol, input.Server, input.VideoCodec, input.Width, input.Height, input.FrameRate,
 			cmp.Or(input.AudioCodec, "none"), float64(input.Bitrate)/1e6, input.KeyframeIntervalSeconds)
 		for _, warning := range input.Warnings {
-			fmt.Fprintf(w, "Warning\t%s\n", escapeText(warning))
+			fmt.Fprintf(w, "%s\t%s\n", warningLabel, escapeText(warning))
 		}
 	}
 	if disconnect := detail.LastDisconnect; disconnect != nil {
-		fmt.Fprintf(w, "Last disconnect\t%s: %s\n", disconnect.Time.Format(time.RFC3339), escapeText(disconnect.Reason))
+		var remark string
+		if disconnect.Broadcast != "" && detail.Broadcast != "" && disconnect.Broadcast != detail.Broadcast {
+			remark = ", of an earlier broadcast"
+		}
+		fmt.Fprintf(w, "Last disconnect\t%s%s: %s\n", disconnect.Time.Format(time.RFC3339), remark, escapeText(disconnect.Reason))
 	}
 	if detail.SegmentsError != "" {
 		fmt.Fprintf(w, "Segments\tunavailable: %s\n", escapeText(detail.SegmentsError))
@@ -84,6 +104,12 @@ func printChannelHistory(w io.Writer, history admin.ChannelHistory) {
 	for _, run := range history.Runs {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%s\n", run.FirstTime.Format(time.RFC3339), run.LastTime.Format(time.RFC3339),
 			run.FirstSequence, run.Count, run.Name, describeEntry(run.EntryDescription))
+	}
+	for _, run := range history.Unrecorded {
+		fmt.Fprintf(w, "\n%s to %s, %s: %s\n", run.After.Format(time.RFC3339), run.Before.Format(time.RFC3339), run.Name, run.Description)
+	}
+	if history.SegmentsError != "" {
+		fmt.Fprintln(w, "\nThe newest segments may be missing: the channel's shard has no owner that answers.")
 	}
 	if len(history.MissingServers) > 0 {
 		fmt.Fprintf(w, "\nPeriods may be missing: no answer from %s.\n", strings.Join(history.MissingServers, ", "))

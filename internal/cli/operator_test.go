@@ -129,7 +129,8 @@ func TestChannelHistory(t *testing.T) {
 		{Entry: outcomes.Entry{Sequence: 1, Rendition: timeline.SourceIndex}, Count: 13, FirstAge: time.Minute},
 	}
 	requireSuccess(t, "channel create news")
-	require.Regexp(t, `Z +1 +13 +source +published\n.*Z +9 +5 +720p60 +gap \(shed; plays 480p30\)\n$`, requireSuccess(t, "channel history news"))
+	require.Regexp(t, `Z +1 +13 +source +published\n.*Z +9 +5 +720p60 +gap \(shed; plays 480p30\)\n\n.*Z, source: No record of the segments before no. 1: .*\n$`,
+		requireSuccess(t, "channel history news"))
 }
 
 func TestConnectionSettings(t *testing.T) {

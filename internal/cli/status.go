@@ -90,23 +90,9 @@ func describeWorkers(status admin.Status) string {
 }
 
 func describeServerState(server admin.ServerStatus, status admin.Status) string {
-	switch {
-	case server.Name == status.Server && !status.HasQuorum:
-		return "no quorum"
-	case !server.Live:
-		return "down"
-	case server.Error != "":
-		return "unreachable"
-	case server.DiskFailing:
-		return "disk failing"
-	case server.DiskFull:
-		return "disk full"
-	case server.Slow:
-		return "slow"
-	case server.Draining:
-		return "draining"
-	case server.Name == status.Controller:
+	state := status.DescribeServerState(server)
+	if state == "live" && server.Name == status.Controller {
 		return "live, controller"
 	}
-	return "live"
+	return state
 }

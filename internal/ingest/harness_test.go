@@ -96,7 +96,7 @@ func (b *backend) RecordInput(_ channel.ID, status channel.InputStatus) {
 	b.update(func(state *backendState) { state.status = status })
 }
 
-func (b *backend) RecordDisconnect(_ channel.ID, reason string) {
+func (b *backend) RecordDisconnect(_ channel.ID, _, reason string) {
 	b.update(func(state *backendState) { state.disconnects = append(state.disconnects, reason) })
 }
 

@@ -46,7 +46,7 @@ type Registry interface {
 	AuthenticatePublisher(ctx context.Context, channelName, streamKey string) (channel.Channel, error)
 	FindChannelByKey(ctx context.Context, streamKey string) (channel.Channel, error)
 	RecordInput(channel.ID, channel.InputStatus)
-	RecordDisconnect(id channel.ID, reason string)
+	RecordDisconnect(id channel.ID, broadcast, reason string)
 }
 
 // ObjectWriter makes bytes durable on two servers.
@@ -186,6 +186,6 @@ func (s *Service) recordRefusal(target channel.Channel, protocol string, err err
 	}
 	s.options.Logger.Log(context.Background(), level, "publisher refused", "channel", target.Name, "protocol", protocol, "error", err)
 	if target.ID != 0 && !isRoutine && (hasType[*statusError](err) || status != http.StatusServiceUnavailable) {
-		s.options.Registry.RecordDisconnect(target.ID, err.Error())
+		s.options.Registry.RecordDisconnect(target.ID, "", err.Error())
 	}
 }

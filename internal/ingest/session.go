@@ -158,12 +158,20 @@ func (s *session) finishStream(err error, group *sync.WaitGroup, logger *slog.Lo
 	if err != nil {
 		s.service.metrics.countRefusal(s.protocol, getHTTPStatus(err))
 		logger.Warn("publisher disconnected", "segment_count", s.savedCount.Load(), "error", err)
-		s.service.options.Registry.RecordDisconnect(s.channel.ID, err.Error())
+		s.recordDisconnect(err.Error())
 		return err
 	}
 	logger.Info(reasonCleanEnd, "segment_count", s.savedCount.Load())
-	s.service.options.Registry.RecordDisconnect(s.channel.ID, reasonCleanEnd)
+	s.recordDisconnect(reasonCleanEnd)
 	return nil
+}
+
+func (s *session) recordDisconnect(reason string) {
+	var broadcast string
+	if s.savedCount.Load() > 0 {
+		broadcast = s.broadcast
+	}
+	s.service.options.Registry.RecordDisconnect(s.channel.ID, broadcast, reason)
 }
 
 // readStream reads to the end of the stream, and returns nil if that is clean.

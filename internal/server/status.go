@@ -82,7 +82,8 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		}
 		status.Pools = append(status.Pools, poolStatus)
 	}
-	for _, server := range status.Servers {
+	for serverIndex, server := range status.Servers {
+		status.Servers[serverIndex].State = status.DescribeServerState(server)
 		for index, counts := range server.Renditions {
 			status.Renditions[index].Add(counts)
 		}

@@ -11,6 +11,8 @@ type Description struct {
 	Live      bool                 `json:"live"`
 	Broadcast string               `json:"broadcast,omitempty"`
 	Segments  []SegmentDescription `json:"segments"` // Oldest first.
+	// NextSequence follows the newest segment, also once that has left the window.
+	NextSequence int64 `json:"next_sequence,omitempty"`
 	// EndTicks is the 33-bit DTS at which the newest segment ends. It is valid if there are Segments.
 	EndTicks int64 `json:"end_ticks"`
 	// Format is that of the newest segment.
@@ -54,7 +56,7 @@ func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
 	description.EarlierFormats, description.FirstRevision = map[int64]media.Format{}, c.broadcast.firstRevision
-	description.StartTicks = map[int64]int64{}
+	description.StartTicks, description.NextSequence = map[int64]int64{}, c.firstSequence+int64(len(c.segments))
 	for index, s := range c.segments {
 		if s.Broadcast == description.Broadcast {
 			description.StartTicks[s.Index] = s.Info.StartTicks

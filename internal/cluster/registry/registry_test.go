@@ -162,7 +162,7 @@ func TestDeletedChannelIsGoneUntilItsTombstoneExpires(t *testing.T) {
 		require.True(t, isDeleted)
 
 		require.NoError(t, a.DeleteChannel(ctx, "news"))
-		a.RecordDisconnect(second.Channel.ID, "deleted")
+		a.RecordDisconnect(second.Channel.ID, "", "deleted")
 		a.flushStatuses(ctx)
 		a.deleteExpiredTombstones(ctx)
 		synctest.Wait() // A deletion reaches another server's successful lookups only through its watch.
@@ -317,7 +317,7 @@ func TestStatusIsDeduplicatedRateLimitedAndRetried(t *testing.T) {
 		a.client.SetPartitioned(true)
 		a.RecordInput(1, channel.InputStatus{Protocol: "srt"})
 		for id := range channel.ID(3 * maxFlushKeyCount) {
-			a.RecordDisconnect(id+1, "timeout")
+			a.RecordDisconnect(id+1, "", "timeout")
 		}
 		time.Sleep(10 * time.Second)
 		a.client.SetPartitioned(false)

@@ -79,14 +79,14 @@ func (previous *recordedInput) isOutdated(b channel.InputStatus, now time.Time) 
 		(hasDrifted && now.Sub(previous.queuedAt) >= inputRefreshInterval)
 }
 
-// RecordDisconnect stores, in the background, why a publisher was disconnected or refused.
-func (r *Registry) RecordDisconnect(id channel.ID, reason string) {
+// RecordDisconnect stores, in the background, why a publisher was disconnected or refused. broadcast is channel.Disconnect.Broadcast.
+func (r *Registry) RecordDisconnect(id channel.ID, broadcast, reason string) {
 	if id == 0 {
 		return
 	}
 	r.statuses.mutex.Lock()
 	defer r.statuses.mutex.Unlock()
-	r.statuses.enqueueLocked(getDisconnectKey(id), channel.Disconnect{Time: time.Now().UTC(), Reason: fmt.Sprintf("%.300s", reason)})
+	r.statuses.enqueueLocked(getDisconnectKey(id), channel.Disconnect{Time: time.Now().UTC(), Reason: fmt.Sprintf("%.300s", reason), Broadcast: broadcast})
 }
 
 func (s *statusRecorder) takeBatch(maxCount int) map[string]any {

@@ -178,7 +178,7 @@ func TestChannelDetailSurvivesAnUnreachableOwner(t *testing.T) {
 	created, err := server.Registry.PutChannel(t.Context(), "a", registry.ChannelUpdate{})
 	require.NoError(t, err)
 	server.Description = timeline.Description{Segments: []timeline.SegmentDescription{{Sequence: 7}}}
-	server.Registry.RecordDisconnect(created.Channel.ID, "codec is HEVC")
+	server.Registry.RecordDisconnect(created.Channel.ID, "", "codec is HEVC")
 	var detail admin.ChannelDetail
 	testenv.WaitUntil(t, 10*time.Second, "the disconnect is stored", func() bool {
 		detail, err = client.GetChannel(t.Context(), "a")

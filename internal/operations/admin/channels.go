@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"net/http"
 	"time"
 
@@ -9,10 +8,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
-	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
-
-const describeTimeout = 2 * timing.Failure
 
 // Channel is a channel's settings and whether it is playable.
 type Channel struct {
@@ -35,6 +31,8 @@ type ChannelDetail struct {
 	Segments  []timeline.SegmentDescription `json:"segments"` // Oldest first.
 	// SegmentsError says why Segments is empty if the channel's owner did not answer.
 	SegmentsError string `json:"segments_error,omitempty"`
+	// EndReason says why Broadcast has ended. It is empty while the channel is live.
+	EndReason string `json:"end_reason,omitempty"`
 	// SilenceSeconds is the time since the last segment of a live channel whose next one is overdue, and otherwise 0.
 	SilenceSeconds int `json:"silence_seconds,omitempty"`
 }
@@ -109,13 +107,14 @@ func (h *Handler) getChannel(r *http.Request) (int, any, error) {
 	if detail.PublisherStatus, err = h.registry.ReadPublisherStatus(r.Context(), found.ID); err != nil {
 		return 0, nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), describeTimeout)
-	defer cancel()
-	description, err := h.describer.DescribeChannel(ctx, found.ID)
+	description, err := h.describeChannel(r.Context(), found.ID)
 	if err != nil {
 		detail.SegmentsError = err.Error()
 	}
 	detail.Broadcast, detail.Segments = description.Broadcast, append(detail.Segments, description.Segments...)
+	if !detail.Live && !description.Live && description.Broadcast != "" {
+		detail.EndReason = explainEnd(description.Broadcast, detail.PublisherStatus)
+	}
 	if description.Live && description.Silence > outcomes.MaxSourceInterval {
 		detail.SilenceSeconds = int(description.Silence / time.Second)
 	}

@@ -2,14 +2,21 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
+
+const describeTimeout = 2 * timing.Failure
 
 // RunCollector returns the runs of a channel from all servers, and the names of the servers that did not answer.
 type RunCollector func(ctx context.Context, id channel.ID) (runs []outcomes.Run, missingServers []string)
@@ -20,6 +27,10 @@ type ChannelHistory struct {
 	To         time.Time    `json:"to"`
 	Renditions []string     `json:"renditions"` // Lowest first.
 	Runs       []OutcomeRun `json:"runs"`       // Oldest first. One may start before From.
+	// Unrecorded lists the segments whose outcomes no server knows, oldest first. They may have had gaps.
+	Unrecorded []UnrecordedRun `json:"unrecorded,omitempty"`
+	// SegmentsError is set if the channel's owner did not answer. Unrecorded may then lack the newest segments.
+	SegmentsError string `json:"segments_error,omitempty"`
 	// MissingServers did not answer, so the periods in which they owned the channel are absent.
 	MissingServers []string `json:"missing_servers,omitempty"`
 }
@@ -33,11 +44,40 @@ type OutcomeRun struct {
 	LastTime      time.Time `json:"last_time"`
 }
 
+// UnrecordedRun is consecutive segments of one playlist without a known outcome. That of the source stands for all playlists.
+type UnrecordedRun struct {
+	Name          string    `json:"name"`
+	FirstSequence int64     `json:"first_sequence"`
+	Count         int64     `json:"count"`
+	After         time.Time `json:"after"` // The adjacent records, or the limits of the history.
+	Before        time.Time `json:"before"`
+	Description   string    `json:"description"`
+}
+
+func (h *Handler) describeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	return h.describer.DescribeChannel(ctx, id)
+}
+
+// explainEnd returns why broadcast has ended. The last disconnect may be that of another publisher.
+func explainEnd(broadcast string, status registry.PublisherStatus) string {
+	switch {
+	case status.LastDisconnect != nil && status.LastDisconnect.Broadcast == broadcast:
+		return status.LastDisconnect.Reason
+	case status.Input != nil && status.Input.Protocol == "http":
+		return "the publisher of numbered segments ended the broadcast, or no further segment was saved"
+	}
+	return "no reason is on record; the publisher's server may have failed"
+}
+
 func (h *Handler) getChannelHistory(r *http.Request) (int, any, error) {
 	found, err := h.registry.ReadChannel(r.Context(), r.PathValue("channel"))
 	if err != nil {
 		return 0, nil, err
 	}
+	// The owner answers first, so that each entry that it describes is in a run, unless that is lost.
+	description, describeErr := h.describeChannel(r.Context(), found.ID)
 	now := time.Now().UTC()
 	subtractAge := func(age time.Duration) time.Time { return now.Add(-age).Round(time.Second) }
 	runs, missingServers := h.collectRuns(r.Context(), found.ID)
@@ -49,7 +89,23 @@ func (h *Handler) getChannelHistory(r *http.Request) (int, any, error) {
 	for _, run := range runs {
 		history.Runs = append(history.Runs, OutcomeRun{describeOutcome(h.ladder, run.Entry), run.Sequence, run.Count, subtractAge(run.FirstAge), subtractAge(run.LastAge)})
 	}
+	if describeErr != nil {
+		history.SegmentsError = describeErr.Error()
+	}
+	for _, hole := range outcomes.FindHoles(runs, description) {
+		history.Unrecorded = append(history.Unrecorded, UnrecordedRun{
+			h.ladder.GetName(hole.Rendition), hole.Sequence, hole.Count, subtractAge(hole.MaxAge), subtractAge(hole.MinAge), describeHole(hole),
+		})
+	}
 	return http.StatusOK, history, nil
+}
+
+func describeHole(hole outcomes.Hole) string {
+	const cause = "their server has stopped or restarted, or has dropped its oldest records"
+	if hole.MaxAge == outcomes.Retention {
+		return fmt.Sprintf("No record of the segments before no. %d: they are over %.0f minutes old, or %s.", hole.Sequence+hole.Count, outcomes.Retention.Minutes(), cause)
+	}
+	return fmt.Sprintf("No record of %s from no. %d: %s.", english.Plural(int(hole.Count), "segment", ""), hole.Sequence, cause)
 }
 
 func describeOutcome(ladder media.Ladder, entry outcomes.Entry) timeline.EntryDescription {

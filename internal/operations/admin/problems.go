@@ -101,11 +101,13 @@ func (s ServerStatus) isDown() bool { return !s.Live || s.Error != "" }
 func (d *diagnosis) checkServers() {
 	var downNames []string
 	var objectCount int
+	// Without a quorum or a peer, a server cannot distinguish a fault of its own links from the others' failure.
+	isCutOff := !d.HasQuorum || d.hasNoPeer()
 	for _, server := range d.Servers {
 		if server.isDown() && server.Name != d.Server {
 			downNames = append(downNames, server.Name)
 		}
-		if server.Slow && server.Live {
+		if server.Slow && server.Live && !isCutOff {
 			d.addProblem(SeverityWarning, "Server slow", "The links of %s are slow or lossy, or its peer URL is wrong, so the others have its work.", server.Name)
 		}
 		if server.DiskFailing {
@@ -118,7 +120,11 @@ func (d *diagnosis) checkServers() {
 	}
 	if len(downNames) > 0 {
 		slices.SortFunc(downNames, CompareNames)
-		d.addProblem(SeverityCritical, english.Plural(len(downNames), "server", "")+" down", "No heartbeat or no answer from %s.", joinNames(downNames))
+		text := "No heartbeat or no answer from " + joinNames(downNames)
+		if isCutOff {
+			text = fmt.Sprintf("The cause can also be the network: %s gets no answer from %s", d.Server, joinNames(downNames))
+		}
+		d.addProblem(SeverityCritical, english.Plural(len(downNames), "server", "")+" down", "%s.", text)
 	}
 	if d.HasQuorum && len(d.Servers) == 1 {
 		d.addProblem(SeverityCritical, "Only one server", "No segment can be saved, because each needs two copies. Start another server.")

@@ -29,6 +29,12 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 			s.HasQuorum, s.Servers[1].Error, s.Servers[2].Live, s.Metadata.Members[2].State = false, "refused", false, "unreachable"
 			s.Metadata.Problem = `member "s1" is running`
 		},
+		`^critical No quorum: [^|]*\|critical 2 servers down: .*network: s1 gets no answer from s2 and s3\.$`: func(s *Status) {
+			s.HasQuorum, s.Servers[0].Slow, s.Servers[1].Error, s.Servers[2].Error = false, true, "refused", "refused"
+		},
+		`^critical 2 servers down: [^|]*$`: func(s *Status) { // The loss of the quorum shows later.
+			s.Servers[0].Slow, s.Servers[1].Error, s.Servers[2].Error = true, "refused", "refused"
+		},
 		`^critical Operator needed: .*recover.*s3 may hold`:                  func(s *Status) { s.Metadata.NeedsOperator, s.Metadata.Problem = true, "s3 may hold commits" },
 		`^warning Member learner: .* s2 does not count`:                      func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLearner },
 		`^warning Member lagging: .* s2 does not count`:                      func(s *Status) { s.Metadata.Members[0].Role, s.Metadata.Members[1].Role = EtcdLeader, EtcdLagging },
@@ -60,6 +66,20 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 		}
 		require.NotEmpty(t, text, pattern)
 		require.Regexp(t, pattern, text[1:])
+	}
+}
+
+func TestDescribeServerState(t *testing.T) {
+	for expected, change := range map[string]func(s *Status){
+		"live":          func(s *Status) { s.Servers[1].Live = false },
+		"slow":          func(s *Status) { s.Servers[0].Slow, s.Servers[0].Live = true, false },
+		"no peer":       func(s *Status) { s.Servers[0].Slow, s.Servers[1].Live, s.Servers[2].Error = true, false, "refused" },
+		"no quorum":     func(s *Status) { s.Servers[0].Slow, s.HasQuorum = true, false },
+		"shards failed": func(s *Status) { s.Servers[0].FailedShards = map[int]string{3: "checksum"} },
+	} {
+		status := newHealthyStatus()
+		change(&status)
+		require.Equal(t, expected, status.DescribeServerState(status.Servers[0]))
 	}
 }
 

@@ -79,6 +79,7 @@ type ServerStatus struct {
 	Name        string `json:"name"`
 	Zone        string `json:"zone,omitempty"`
 	URL         string `json:"url"`
+	State       string `json:"state"` // The result of Status.DescribeServerState.
 	Live        bool   `json:"live"`
 	Draining    bool   `json:"draining"`
 	Slow        bool   `json:"slow,omitempty"` // Implies Draining.
@@ -153,6 +154,36 @@ func (s Status) CountWorkers() (workerCount int) {
 		workerCount += server.WorkerCount
 	}
 	return workerCount
+}
+
+// DescribeServerState names the most severe condition of server, for an operator.
+func (s Status) DescribeServerState(server ServerStatus) string {
+	switch {
+	case server.Name == s.Server && !s.HasQuorum:
+		return "no quorum"
+	case server.Name == s.Server && s.hasNoPeer():
+		return "no peer"
+	case !server.Live && server.Name != s.Server:
+		return "down"
+	case server.Error != "":
+		return "unreachable"
+	case server.DiskFailing:
+		return "disk failing"
+	case len(server.FailedShards) > 0:
+		return "shards failed"
+	case server.DiskFull:
+		return "disk full"
+	case server.Slow:
+		return "slow"
+	case server.Draining:
+		return "draining"
+	}
+	return "live"
+}
+
+// hasNoPeer reports whether the answering server knows other servers, and none of them answers.
+func (s Status) hasNoPeer() bool {
+	return len(s.Servers) > 1 && !slices.ContainsFunc(s.Servers, func(other ServerStatus) bool { return other.Name != s.Server && !other.isDown() })
 }
 
 // DescribeLoad relates the demand to the capacity, for an operator.

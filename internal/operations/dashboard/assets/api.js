@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{name: string, published: number, shed: number, missed: number, input_errors: number, not_applicable: number}} RenditionCounts
- * @typedef {{name: string, zone?: string, live: boolean, draining: boolean, slow?: boolean, etcd_role?: string, shard_count: number,
+ * @typedef {{name: string, zone?: string, state: string, live: boolean, draining: boolean, slow?: boolean, etcd_role?: string, shard_count: number,
  *   worker_count: number, publisher_count: number, under_replicated: number, disk_failing: boolean, disk_full?: boolean,
  *   failed_shards?: Record<string, string>, error?: string}} Server
  * @typedef {{name: string, disabled: boolean, worker_count: number, slot_count: number, capacity: number}} Pool
@@ -23,10 +23,11 @@
  * @typedef {{sequence: number, renditions: Entry[]}} Segment
  * @typedef {{protocol?: string, server?: string, width: number, height: number, frame_rate: number, video_codec: string,
  *   audio_codec?: string, bitrate: number, keyframe_interval_seconds: number, warnings?: string[]}} Input
- * @typedef {Channel & {input?: Input, last_disconnect?: {time: string, reason: string}, broadcast?: string,
+ * @typedef {Channel & {input?: Input, last_disconnect?: {time: string, reason: string, broadcast?: string}, broadcast?: string, end_reason?: string,
  *   segments: Segment[], segments_error?: string, silence_seconds?: number}} ChannelDetail
  * @typedef {Entry & {first_sequence: number, count: number, first_time: string, last_time: string}} Run
- * @typedef {{from: string, to: string, renditions: string[], runs: Run[], missing_servers?: string[]}} ChannelHistory
+ * @typedef {{from: string, to: string, renditions: string[], runs: Run[], missing_servers?: string[], segments_error?: string,
+ *   unrecorded?: {name: string, after: string, before: string, description: string}[]}} ChannelHistory
  */
 
 const TOKEN_KEY = "sparecast-admin-token";

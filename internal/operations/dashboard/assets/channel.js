@@ -17,6 +17,21 @@ export function createChannelState({ disabled, live, silence_seconds: silenceSec
   return createElement(`span.state.${color}`, {}, label);
 }
 
+/** @param {string} time */
+const formatDate = (time) => new Date(time).toLocaleString("en-US", { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" });
+
+/**
+ * Explains why a channel is offline: the end of its last broadcast, and a publisher that saved no segment.
+ * @type {(channel: ChannelDetail) => Notice[]}
+ */
+function diagnoseOfflineChannel({ broadcast, end_reason: endReason, last_disconnect: disconnect }) {
+  const endDate = disconnect?.broadcast && disconnect.broadcast === broadcast ? ` ${formatDate(disconnect.time)}` : "";
+  return [
+    endReason ? [{ color: "inactive", title: `Ended${endDate}:`, text: endReason }] : [],
+    disconnect && !disconnect.broadcast ? [{ color: "inactive", title: `Last disconnect ${formatDate(disconnect.time)}:`, text: disconnect.reason }] : [],
+  ].flat();
+}
+
 /**
  * Lists what is wrong with the channel now.
  * @type {(channel: ChannelDetail) => Notice[]}
@@ -27,7 +42,7 @@ export function diagnoseChannel(channel) {
     channel.silence_seconds ? [{ color: "missed", title: "Publisher silent:", text: `no segment for ${channel.silence_seconds} s. The broadcast ends unless it returns.` }] : [],
     channel.segments_error ? [{ color: "missed", title: "Segments unknown:", text: "the channel's shard has no owner that answers." }] : diagnoseGaps(channel),
     warnings.map((text) => ({ color: "input", title: "Input warning:", text })),
-    !channel.live && channel.last_disconnect ? [{ color: "inactive", title: "Last disconnect:", text: channel.last_disconnect.reason }] : [],
+    channel.live ? [] : diagnoseOfflineChannel(channel),
   ].flat();
 }
 
@@ -68,6 +83,7 @@ const createPropertyList = (properties) => createElement("dl", {},
 /** @type {(channel: ChannelDetail, history: ChannelHistory) => Child[]} */
 export function createChannelDetail(channel, history) {
   const { input, segments, last_disconnect: disconnect } = channel;
+  const isOfEarlierBroadcast = disconnect?.broadcast && channel.broadcast && disconnect.broadcast !== channel.broadcast;
   return [
     createElement("div", {}, ...diagnoseChannel(channel).map(createNotice)),
     createPropertyList([
@@ -75,12 +91,12 @@ export function createChannelDetail(channel, history) {
       ["Viewers", formatCount(channel.viewers)],
       ["Priority", `${channel.priority}${channel.protected ? ", protected" : ""}`],
       ["Broadcast", channel.broadcast],
-      ["Last disconnect", disconnect && `${new Date(disconnect.time).toLocaleString()}: ${disconnect.reason}`],
+      ["Last disconnect", disconnect && `${formatDate(disconnect.time)}${isOfEarlierBroadcast ? ", of an earlier broadcast" : ""}: ${disconnect.reason}`],
     ]),
     createElement("h3", {}, channel.live ? "Input" : "Last input"),
     input ? createPropertyList(listInputProperties(input)) : createElement("p.muted", {}, "Nothing has been received."),
     createElement("h3", {}, "Recent segments"),
-    segments.length > 0 ? createSegmentGrid(segments, true) : createElement("p.muted", {}, "None."),
+    segments.length > 0 ? createSegmentGrid(segments, true) : createElement("p.muted", {}, channel.segments_error ? "Unknown." : "None."),
     createElement("h3", {}, "Last 15 minutes"),
     ...createHistory(history),
   ];

@@ -41,7 +41,7 @@ function createFigures(status, timeline) {
     ["Workers", formatCount(countWorkers(status)), `${formatQuantity(slotCount, "slot")}; ${formatCount(status.verification.verified_workers)} with verified pictures`],
     ["Capacity", formatWork(status.capacity), status.demand > 0 ? `${formatCount(Math.floor((100 * status.capacity) / status.demand))}% of the demand` : "no demand"],
     ["Demand", formatWork(status.demand), "full ladder, weighted by cost"],
-    ["Missed deadlines", formatShare(recent.missedShare), `${formatQuantity(recent.missed, "segment")} in the last minute`],
+    ["Missed deadlines", formatShare(recent.missedShare), `${formatQuantity(recent.missed, "segment")} ${recent.period}`],
     ["Servers", `${servers.filter(({ name, live, error }) => name === status.server || (live && !error)).length} of ${servers.length}`, status.has_quorum ? "with quorum" : "no quorum"],
   ].map(([title, value, note]) =>
     createElement("div.card", {}, createElement("span.muted", {}, title), createElement("strong", {}, value), createElement("small", {}, note)));
@@ -98,11 +98,11 @@ function createLadder({ renditions, channels, cut_line: line }) {
 function createRenditionChart(timeline, name, index) {
   /** @param {Sample} sample */
   const getCounts = (sample) => sample.renditions[index];
-  const { published, total, notApplicable } = countRecentEntries(timeline, name);
+  const { published, total, notApplicable, period } = countRecentEntries(timeline, name);
   return createElement("div", {},
     createElement("div.caption", {},
       createElement("strong", {}, name),
-      createElement("small", {}, total > 0 ? `${formatShare(published / total)} published in the last minute` : notApplicable > 0 && "not applicable: no source is larger")),
+      createElement("small", {}, total > 0 ? `${formatShare(published / total)} published ${period}` : notApplicable > 0 && "not applicable: no source is larger")),
     createChart(timeline, {
       label: `Outcomes of ${name} over time`,
       unit: `segments per ${timeline.interval_seconds} s`,
@@ -119,12 +119,10 @@ function createRenditionChart(timeline, name, index) {
     }));
 }
 
-/** @type {(server: Server, status: Status) => Element} */
-function createServerState({ name, live, error, disk_failing: isDiskFailing, disk_full: isDiskFull, slow, draining, failed_shards: failedShards }, status) {
-  const [color, label] = name === status.server && !status.has_quorum ? ["missed", "No quorum"] : !live ? ["missed", "Down"]
-    : error ? ["missed", "Unreachable"] : isDiskFailing ? ["missed", "Disk failing"] : failedShards ? ["missed", "Shards failed"]
-    : isDiskFull ? ["missed", "Disk full"] : slow ? ["missed", "Slow"] : draining ? ["shed", "Draining"] : ["published", "Up"];
-  return createElement(`span.state.${color}`, { title: error ?? "" }, label);
+/** @param {Server} server */
+function createServerState({ state, error }) {
+  const color = state === "live" ? "published" : state === "draining" ? "shed" : "missed";
+  return createElement(`span.state.${color}`, { title: error ?? "" }, state === "live" ? "Up" : state[0].toUpperCase() + state.slice(1));
 }
 
 /** @param {Status} status */
@@ -133,7 +131,7 @@ function createServerTable(status) {
   const describeRoles = ({ name, zone }) => [zone, name === status.controller && "controller"].filter(Boolean).join(" · ");
   return createTable([
     { title: "Name", createCell: (server) => [server.name, createElement("small", {}, describeRoles(server))] },
-    { title: "State", createCell: (server) => createServerState(server, status) },
+    { title: "State", createCell: createServerState },
     { title: "Shards", isNumber: true, createCell: (server) => formatCount(server.shard_count) },
     { title: "Workers", isNumber: true, createCell: (server) => formatCount(server.worker_count) },
   ], status.servers.toSorted((a, b) => a.name.localeCompare(b.name, "en-US", { numeric: true })), "No server is known yet.");

@@ -11,7 +11,7 @@ import { formatList, formatQuantity, formatShare } from "./format.js";
 const MISSED_SHARE_THRESHOLD = 0.01;
 
 /**
- * Sums the entries of the last minute.
+ * Sums the entries of the last minute, or of the shorter period since the server's start.
  * @param {Timeline} timeline
  * @param {string} [rendition] All renditions if omitted.
  */
@@ -21,7 +21,9 @@ export function countRecentEntries({ samples }, rendition) {
   /** @param {Exclude<keyof RenditionCounts, "name">} outcome */
   const sumOutcome = (outcome) => counts.reduce((sum, count) => sum + count[outcome], 0);
   const [published, shed, missed, inputErrors] = [sumOutcome("published"), sumOutcome("shed"), sumOutcome("missed"), sumOutcome("input_errors")];
-  return { published, missed, inputErrors, notApplicable: sumOutcome("not_applicable"), total: published + shed + missed + inputErrors, missedShare: missed / Math.max(1, published + missed + inputErrors) };
+  const recordedSeconds = samples[0]?.age_seconds ?? 0;
+  const period = recordedSeconds < 60 ? `in the last ${Math.round(recordedSeconds)} s` : "in the last minute";
+  return { period, published, missed, inputErrors, notApplicable: sumOutcome("not_applicable"), total: published + shed + missed + inputErrors, missedShare: missed / Math.max(1, published + missed + inputErrors) };
 }
 
 /** @param {Status} status */
@@ -38,12 +40,12 @@ const SEVERITY_COLORS = { critical: "missed", warning: "shed", info: "inactive" 
  */
 export function diagnoseCluster(status, timeline) {
   const notices = status.problems.map(({ severity, title, text }) => ({ color: SEVERITY_COLORS[severity], title: `${title}.`, text }));
-  const { missed, missedShare, inputErrors } = countRecentEntries(timeline);
+  const { missed, missedShare, inputErrors, period } = countRecentEntries(timeline);
   if (missedShare > MISSED_SHARE_THRESHOLD) {
-    notices.push({ color: "missed", title: "Deadlines missed.", text: `${formatQuantity(missed, "gap")} (${formatShare(missedShare)} of the jobs) in the last minute, because no worker delivered in time.` });
+    notices.push({ color: "missed", title: "Deadlines missed.", text: `${formatQuantity(missed, "gap")} (${formatShare(missedShare)} of the jobs) ${period}, because no worker delivered in time.` });
   }
   if (inputErrors > 0) {
-    notices.push({ color: "input", title: "Undecodable input.", text: `${formatQuantity(inputErrors, "gap")} in the last minute, because no encoder could process the source. The channel list marks them as "failed".` });
+    notices.push({ color: "input", title: "Undecodable input.", text: `${formatQuantity(inputErrors, "gap")} ${period}, because no encoder could process the source. The channel list marks them as "failed".` });
   }
   const { faults = [], remarks = [] } = Object.groupBy(notices, ({ color }) => (color === SEVERITY_COLORS.info ? "remarks" : "faults"));
   const text = status.channels.live > 0 ? describeCutLine(status) : "No channel is live.";

@@ -23,24 +23,22 @@ function describeRun(run) {
 }
 
 /**
- * Lists the gaps, and the breaks between the source's runs, newest first.
- * @type {(runs: Run[]) => Period[]}
+ * Lists the gaps, the breaks between the source's runs, and what is not on record, newest first.
+ * @type {(history: ChannelHistory) => Period[]}
  */
-function listProblemPeriods(runs) {
+function listProblemPeriods({ runs, unrecorded = [] }) {
   const gaps = runs.filter(({ state }) => state === "gap")
     .map((run) => ({ start: run.first_time, end: run.last_time, name: run.name, color: getOutcome(run).color, text: describeRun(run) }));
   const sources = runs.filter(({ name }) => name === SOURCE_NAME);
   const breaks = sources.slice(1).flatMap((run, index) => {
     const previous = sources[index];
     const period = { start: previous.last_time, end: run.first_time, name: SOURCE_NAME };
-    const unknownCount = run.first_sequence - previous.first_sequence - previous.count;
+    const isAdjacent = run.first_sequence === previous.first_sequence + previous.count;
     const durationMs = Date.parse(period.end) - Date.parse(period.start);
-    if (unknownCount > 0) {
-      return [{ ...period, color: "inactive", text: `No record of ${formatQuantity(unknownCount, "segment")}: their server has stopped, or dropped its oldest records.` }];
-    }
-    return durationMs > 2 * SEGMENT_DURATION_MS ? [{ ...period, color: "missed", text: `No segment was saved for ${durationMs / 1000} s.` }] : [];
+    return isAdjacent && durationMs > 2 * SEGMENT_DURATION_MS ? [{ ...period, color: "missed", text: `No segment was saved for ${durationMs / 1000} s.` }] : [];
   });
-  return [...gaps, ...breaks].sort((a, b) => Date.parse(b.end) - Date.parse(a.end));
+  const holes = unrecorded.map(({ after, before, name, description }) => ({ start: after, end: before, name, color: "inactive", text: description }));
+  return [...gaps, ...breaks, ...holes].sort((a, b) => Date.parse(b.end) - Date.parse(a.end));
 }
 
 /** @type {(history: ChannelHistory, names: string[]) => Element} */
@@ -62,7 +60,7 @@ function createTracks({ from, to, runs }, names) {
 
 /** @type {(history: ChannelHistory) => Child[]} */
 export function createHistory(history) {
-  const { runs, missing_servers: missingServers } = history;
+  const { runs, missing_servers: missingServers, segments_error: segmentsError } = history;
   return [
     missingServers && createNotice({ color: "shed", title: "May be incomplete.", text: `No answer from ${formatList(missingServers)}.` }),
     runs.length > 0 && createTracks(history, [SOURCE_NAME, ...history.renditions.toReversed()]),
@@ -70,6 +68,7 @@ export function createHistory(history) {
       { title: "Time", createCell: ({ start, end }) => formatPeriod(start, end) },
       { title: "Playlist", createCell: ({ name, color }) => createElement(`span.state.${color}`, {}, name) },
       { title: "What happened", createCell: ({ text }) => text },
-    ], listProblemPeriods(runs), runs.length > 0 ? "No gap and no interruption." : "No segment is on record.")),
+    ], listProblemPeriods(history), runs.length === 0 ? "No segment is on record."
+      : segmentsError ? `No gap and no interruption until ${formatTime(new Date(runs.map((run) => run.last_time).sort().at(-1) ?? ""))}. Later segments are unknown.` : "No gap and no interruption.")),
   ];
 }

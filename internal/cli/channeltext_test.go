@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+)
+
+func TestChannelDetailSeparatesThePastFromThePresent(t *testing.T) {
+	for pattern, change := range map[string]func(*admin.ChannelDetail){
+		`State\tlive\n.*\nInput\t.*\nWarning\tlong GOP\n.*Z, of an earlier broadcast: clean end`: func(*admin.ChannelDetail) {},
+		`State\toffline\n.*\nEnded\tunknown\nLast input\t.*\nLast warning\tlong GOP`:             func(d *admin.ChannelDetail) { d.Live, d.EndReason = false, "unknown" },
+		`State\tunknown\n.*Z: clean end`: func(d *admin.ChannelDetail) { d.Broadcast, d.SegmentsError = "", "no owner" },
+		`State\tlive, no input\n`:        func(d *admin.ChannelDetail) { d.SilenceSeconds = 12 },
+	} {
+		detail := admin.ChannelDetail{Channel: admin.Channel{Live: true}, Broadcast: "second"}
+		detail.Input = &channel.InputStatus{Warnings: []string{"long GOP"}}
+		detail.LastDisconnect = &channel.Disconnect{Broadcast: "first", Reason: "clean end"}
+		change(&detail)
+		var text strings.Builder
+		printChannelDetail(&text, detail)
+		require.Regexp(t, "(?s)"+pattern, text.String())
+	}
+}

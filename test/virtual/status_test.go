@@ -1,0 +1,70 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+)
+
+func TestStatusDoesNotBlameTheSurvivorOfTwoCrashes(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		survivor := c.Servers[0]
+		c.Servers[1].Kill()
+		c.Servers[2].Kill()
+		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(pollInterval) {
+			status := c.GetStatus()
+			require.Contains(t, []string{"no peer", "no quorum"}, status.Servers[0].State)
+			for _, problem := range status.Problems {
+				require.NotEqual(t, "Server slow", problem.Title)
+			}
+		}
+		_, metrics := c.FetchURL(survivor.URL+"/metrics", time.Second)
+		require.Contains(t, metrics, "\nsparecast_server_slow 0\n")
+	})
+}
+
+func TestCrashLeavesNoEarlierReasonAndMarksLostHistory(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		waitForEnd := func() (detail admin.ChannelDetail) {
+			c.WaitUntil("the broadcast has ended", func() bool {
+				detail, _ = c.Admin.GetChannel(t.Context(), "news") // A failed request leaves EndReason empty.
+				return detail.EndReason != ""
+			})
+			time.Sleep(time.Second) // The disconnect is stored in the background.
+			detail, err := c.Admin.GetChannel(t.Context(), "news")
+			require.NoError(t, err)
+			return detail
+		}
+		getUnrecorded := func() []admin.UnrecordedRun {
+			history, err := c.Admin.GetChannelHistory(t.Context(), "news")
+			require.NoError(t, err)
+			require.Empty(t, history.SegmentsError)
+			return history.Unrecorded
+		}
+		first := startStream(c, c.Servers[0], "news", streamKey, 2)
+		time.Sleep(9 * time.Second)
+		require.NoError(t, first.writer.Close())
+		require.Equal(t, "publisher ended the broadcast", waitForEnd().EndReason)
+
+		startStream(c, c.Servers[0], "news", streamKey, 3)
+		for end := time.Now().Add(13 * time.Second); time.Now().Before(end); time.Sleep(pollInterval) {
+			require.Empty(t, getUnrecorded())
+		}
+		for _, s := range c.Servers {
+			s.Kill()
+			s.Start()
+			c.WaitUntilRepaired()
+		}
+		require.Contains(t, waitForEnd().EndReason, "no reason is on record")
+		unrecorded := getUnrecorded()
+		require.Len(t, unrecorded, 1)
+		require.Equal(t, "source", unrecorded[0].Name)
+		require.EqualValues(t, 4, unrecorded[0].Count)
+	})
+}
