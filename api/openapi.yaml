@@ -15,7 +15,7 @@ security:
 tags:
   - {name: channels, description: The channels and their stream keys.}
   - {name: ingest, description: Publishing over HTTP. RTMP and SRT have their own listeners.}
-  - {name: playback, description: "HLS and a player. The routes under /hls/ are also on the viewer listener, and allow any origin."}
+  - {name: playback, description: "HLS and a player. The routes under /hls/ are also on the viewer listener, and allow any origin. If the cluster has an origin secret, they need it in `Sparecast-Origin-Secret`, or on the main listener an admin token."}
   - {name: access, description: Tokens and worker pools.}
   - {name: cluster, description: "Status, servers and backups."}
   - {name: workers, description: The routes that `sparecast worker` uses.}
@@ -637,6 +637,7 @@ paths:
       operationId: getMetrics
       tags: [monitoring]
       summary: Get this server's Prometheus metrics
+      description: If the cluster has an origin secret, the bearer token must be that secret or an admin token.
       security: []
       responses:
         "200": {description: The metrics., content: {text/plain: {}}}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/pki"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
@@ -108,6 +109,11 @@ func (f *benchFlags) runBench(ctx context.Context, output io.Writer) error {
 func (f *benchFlags) runAndReport(ctx context.Context, binary string, output io.Writer) (err error) {
 	if f.options.TLSConfig, err = pki.LoadClientConfig(f.access.caFile); err != nil {
 		return err
+	}
+	if f.access.adminTokenFile != "" {
+		if f.options.AdminToken, err = config.ReadSecret(f.access.adminTokenFile); err != nil {
+			return fmt.Errorf("--admin-token-file: %w", err)
+		}
 	}
 	if f.options.ListenAddress == "" {
 		if _, err := f.access.buildPartOptions(); err != nil {

@@ -122,3 +122,37 @@ func TestRenewedServerKeepsItsZone(t *testing.T) {
 		require.Equal(t, step.expectedZone, c.Zone, step)
 	}
 }
+
+func TestEveryServerGetsTheOriginSecret(t *testing.T) {
+	for name, test := range map[string]struct {
+		fileName        string
+		isOperatorsFile bool
+	}{
+		"generated":    {fileName: "origin.secret"},
+		"given":        {fileName: "origin.secret", isOperatorsFile: true},
+		"another name": {fileName: "./secrets/cdn", isOperatorsFile: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			path := filepath.Join("sparecast-cluster", test.fileName)
+			if test.isOperatorsFile {
+				require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+				require.NoError(t, os.WriteFile(path, []byte("the-secret-of-the-operator"), 0o600))
+			}
+			requireSuccess(t, "init --encoder ffmpeg --server a=a.invalid --set secrets.origin_secret_file="+test.fileName)
+			requireSuccess(t, "init --add --server b=b.invalid")
+			expected, err := config.ReadSecret(path)
+			require.NoError(t, err)
+			require.Equal(t, test.isOperatorsFile, expected == "the-secret-of-the-operator")
+			for _, server := range []string{"a", "b"} {
+				c, err := config.Load(filepath.Join("sparecast-cluster", server, "sparecast.yaml"), os.Getenv, nil)
+				require.NoError(t, err)
+				secrets, err := c.ReadSecrets()
+				require.NoError(t, err)
+				require.Equal(t, expected, secrets.OriginSecret)
+			}
+			require.NoError(t, os.Remove(path))
+			require.Contains(t, requireSuccess(t, "init --add --server c=c.invalid"), "Copy that file")
+		})
+	}
+}

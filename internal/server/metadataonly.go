@@ -19,13 +19,13 @@ var errMetadataOnly = errors.New("this server has metadata_only, and serves only
 func (s *server) newMetadataOnlyHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.registerProbes(mux)
-	mux.Handle("GET /metrics", newMetricsHandler(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+	mux.Handle("GET /metrics", s.guardMetrics(newMetricsHandler(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		families, err := s.metrics.Gather()
 		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
 			name, isOwn := strings.CutPrefix(family.GetName(), "sparecast_")
 			return isOwn && name != "has_quorum" && !strings.HasPrefix(name, "metadata_")
 		}), err
-	})))
+	}))))
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteError(w, http.StatusServiceUnavailable, errMetadataOnly)
 	})

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,15 +15,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
-
-const (
-	// originSecretHeader carries the secret that a CDN presents to the viewer listener.
-	originSecretHeader = "Sparecast-Origin-Secret"
-	// publicHeader is added by a load balancer to the requests that anyone can send.
-	publicHeader = "Sparecast-Public"
-)
-
-var errOriginSecret = fmt.Errorf("header %s is missing or wrong", originSecretHeader)
 
 func (s *server) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -61,22 +51,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}
 	mux := newMux()
 	s.registerPublicRoutes(mux)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		isPublic, path := r.Header[publicHeader] != nil, r.URL.Path // The mux only redirects other spellings of a path.
-		switch {
-		case isPublic && path == "/metrics":
-			httpapi.WriteError(w, http.StatusNotFound, errors.New("metrics are not public"))
-		case isPublic && (strings.HasPrefix(path, "/hls/") || strings.HasPrefix(path, "/watch/")) && s.lacksOriginSecret(r):
-			httpapi.WriteError(w, http.StatusForbidden, errOriginSecret)
-		default:
-			mux.ServeHTTP(w, r)
-		}
-	})
-}
-
-func (s *server) lacksOriginSecret(r *http.Request) bool {
-	secret := s.secrets.OriginSecret
-	return secret != "" && subtle.ConstantTimeCompare([]byte(r.Header.Get(originSecretHeader)), []byte(secret)) != 1
+	return mux
 }
 
 // workerRouter makes the requests of its routes wait for a core.
@@ -94,8 +69,7 @@ func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWrite
 
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
-	s.origin.RegisterRoutes(router)
-	playerpage.RegisterRoutes(s.origin.LimitRoutes(router))
+	s.registerPlaybackRoutes(playbackRouter{router, s})
 	s.ingest.RegisterRoutes(router)
 	s.dispatcher.RegisterRoutes(workerRouter{router, s.pacer})
 	s.admin.RegisterRoutes(router)
@@ -106,7 +80,12 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireCurrentAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireCurrentAdmin(s.serveRemoval))
 	router.HandleFunc("POST /v1/metadata/recover", s.requireOperator(s.serveRecovery))
-	router.HandleFunc("GET /metrics", newMetricsHandler(s.metrics).ServeHTTP)
+	router.HandleFunc("GET /metrics", s.guardMetrics(newMetricsHandler(s.metrics)))
+}
+
+func (s *server) registerPlaybackRoutes(router httpapi.Router) {
+	s.origin.RegisterRoutes(router)
+	playerpage.RegisterRoutes(s.origin.LimitRoutes(router))
 }
 
 // newViewerHandler serves only what a CDN may see. The probes need no secret.
@@ -114,14 +93,13 @@ func (s *server) newViewerHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.registerProbes(mux)
 	viewers := newMux()
-	s.origin.RegisterRoutes(viewers)
-	playerpage.RegisterRoutes(s.origin.LimitRoutes(viewers))
+	s.registerPlaybackRoutes(viewers)
 	requiresTLS := s.secrets.OriginSecret != "" && s.config.TLS.IsEnabled() && !s.config.AllowPlaintext
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case requiresTLS && isPlaintextFromNetwork(r):
 			httpapi.WriteError(w, http.StatusForbidden, fmt.Errorf("header %s must not cross a network in plaintext; use https://, or set allow_plaintext", originSecretHeader))
-		case s.lacksOriginSecret(r):
+		case !s.acceptsOriginSecret(r.Header.Get(originSecretHeader)):
 			httpapi.WriteError(w, http.StatusForbidden, errOriginSecret)
 		default:
 			viewers.ServeHTTP(w, r)

@@ -42,6 +42,7 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 }
 
 func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
+	s.setPlaybackCookie(w, r)
 	httpapi.WriteJSON(w, http.StatusOK, s.collectStatus(r.Context()))
 }
 

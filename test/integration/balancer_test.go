@@ -96,7 +96,7 @@ func forbidDirectAccess(t *testing.T) func(*config.Config) {
 func TestBalancerMovesWorkersAndHidesMetrics(t *testing.T) {
 	t.Parallel()
 	const workerCount, channelCount = 6, 12
-	c := startCluster(t, localcluster.Options{}, forbidDirectAccess(t))
+	c := startCluster(t, localcluster.Options{}, forbidDirectAccess(t), configureOriginSecret(t))
 	b := c.startBalancer()
 	for _, path := range []string{"/metrics", "/metrics?name=up", "/%6detrics", "//metrics", "/v1/../metrics"} {
 		require.Equal(t, http.StatusNotFound, c.fetchURL(b.url+path).status, path)
@@ -165,7 +165,7 @@ func TestBalancerRebalancesADividedPool(t *testing.T) {
 
 func TestViewerListenerServesOnlyPlayback(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Options{})
+	c := startCluster(t, localcluster.Options{}, configureOriginSecret(t))
 	server, streamKey := c.GetServers()[0], c.createChannel("finals")
 	c.uploadSegment(server.URL, "finals", streamKey, 0)
 	segmentPath := c.waitForSegments(server.URL, "finals", 1)[0]

@@ -49,10 +49,8 @@ func startCluster(t *testing.T, options localcluster.Options, configure ...func(
 	t.Helper()
 	c := &testCluster{t: t, directory: cmp.Or(options.Directory, t.TempDir())}
 	options.Binary, options.Directory = cmp.Or(options.Binary, binaryPath), c.directory
-	originSecretFile := c.writeFile("origin.secret", originSecret) // Once, since a server reads it while the next is configured.
 	options.ConfigureServer = func(_ int, configuration *config.Config) {
 		configuration.Ladder = smallLadder
-		configuration.Secrets.OriginSecretFile = originSecretFile
 		for _, apply := range configure {
 			apply(configuration)
 		}
@@ -67,6 +65,12 @@ func startCluster(t *testing.T, options localcluster.Options, configure ...func(
 		c.stopAtCleanup(server.Process)
 	}
 	return c
+}
+
+// configureOriginSecret returns an argument for startCluster.
+func configureOriginSecret(t *testing.T) func(*config.Config) {
+	path := (&testCluster{t: t, directory: t.TempDir()}).writeFile("origin.secret", originSecret)
+	return func(configuration *config.Config) { configuration.Secrets.OriginSecretFile = path }
 }
 
 func (c *testCluster) stopAtCleanup(process *localcluster.Process) {
@@ -197,7 +201,7 @@ func (c *testCluster) waitForSegments(baseURL, channel string, minCount int) (pa
 	playlistURL := &url.URL{Path: getPlaylistPath(channel, media.SourceName)}
 	c.waitUntil(fmt.Sprintf("channel %s lists %d segments", channel, minCount), func() bool {
 		paths = nil
-		for line := range strings.FieldsSeq(c.fetchURL(baseURL + playlistURL.Path).body) {
+		for line := range strings.FieldsSeq(c.fetchURL(baseURL+playlistURL.Path, originSecretHeader, originSecret).body) {
 			if strings.HasSuffix(line, ".ts") {
 				paths = append(paths, playlistURL.ResolveReference(&url.URL{Path: line}).Path)
 			}

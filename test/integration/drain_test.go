@@ -15,7 +15,7 @@ func TestDrainKeepsPublisherUntilTimeout(t *testing.T) {
 	t.Parallel()
 	const drainTimeout = 10 * time.Second
 	c := startCluster(t, localcluster.Options{}, func(configuration *config.Config) {
-		configuration.DrainTimeout, configuration.Secrets.OriginSecretFile = drainTimeout, "" // Viewers use the public port.
+		configuration.DrainTimeout = drainTimeout
 	})
 	b, streamKey := c.startBalancer(), c.createChannel("finals")
 	publisher := c.publishRTMP(b.rtmpURL, streamKey)

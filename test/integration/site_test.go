@@ -51,7 +51,7 @@ func TestSiteLifecycle(t *testing.T) {
 	const workerCount = 3
 	options := localcluster.Options{TLS: true, Encoder: encoder.KindFFmpeg}
 	site := startReceiver(t)
-	c := startCluster(t, options, site.configureServer, forbidDirectAccess(t), func(configuration *config.Config) {
+	c := startCluster(t, options, site.configureServer, forbidDirectAccess(t), configureOriginSecret(t), func(configuration *config.Config) {
 		configuration.DrainTimeout = time.Hour
 	})
 	b, edgeURL := c.startBalancer(), c.startEdge()
@@ -64,7 +64,7 @@ func TestSiteLifecycle(t *testing.T) {
 	require.Equal(t, http.StatusOK, c.fetchURL(b.url+"/hls/finals/master.m3u8", originSecretHeader, originSecret).status, "the event means playable")
 	require.Equal(t, []string{"finals"}, c.listLiveChannels())
 	owner := c.findServer("owns the channel", func(server *localcluster.Server) bool {
-		return strings.Contains(c.fetchURL(server.URL+"/metrics").body, "\nsparecast_live_channels 1\n")
+		return strings.Contains(c.fetchURL(server.URL+"/metrics", "Authorization", "Bearer "+originSecret).body, "\nsparecast_live_channels 1\n")
 	})
 	// This request outlasts every timeout of the load balancer.
 	httpPublisher := c.publishHTTP(b.url, "lobby", c.createChannel("lobby"))

@@ -4,8 +4,7 @@ import {createServer} from 'node:http';
 import {connect} from 'node:net';
 import {text as readText} from 'node:stream/consumers';
 import test from 'node:test';
-import {originSecret} from './harness/cluster.js';
-import {startEdge} from './harness/edge.js';
+import {originSecret, startEdge} from './harness/edge.js';
 import {getTime, sleepSeconds, waitUntil} from './harness/processes.js';
 import {createCaseDirectory} from './harness/source.js';
 

@@ -126,7 +126,7 @@ secrets:
   # starts with it; once revoked with 'sparecast token', it stays revoked.
   admin_token_file: ""
   join_token_file: ""
-  # If set, requests to listen.viewer must carry this secret.
+  # If set, video and /metrics need this secret, or on listen.http an admin token. 'sparecast init' writes origin.secret.
   origin_secret_file: ""
   # Signs webhooks. Required with webhook.url.
   webhook_secret_file: ""

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -27,15 +28,32 @@ type clusterFiles struct {
 	files    map[string][]byte
 }
 
-// listSharedFiles returns the files that every server's directory gets a copy of. A file that the
-// template names by any other path is left to the operator.
+// listSharedFiles returns the files that the template names within a server's directory, and that are equal on all servers.
 func listSharedFiles(template config.Config) []string {
 	secrets := template.Secrets
-	return slices.DeleteFunc(
-		[]string{template.TLS.CA, secrets.ClusterSecretFile, secrets.AdminTokenFile, secrets.JoinTokenFile, secrets.WebhookSecretFile},
-		func(name string) bool {
-			return !slices.Contains([]string{caCertificateName, clusterSecretName, adminTokenName, joinTokenName, webhookSecretName}, name)
-		})
+	return slices.DeleteFunc([]string{
+		template.TLS.CA, template.TLS.PublicCertificate, template.TLS.PublicKey,
+		secrets.ClusterSecretFile, secrets.AdminTokenFile, secrets.JoinTokenFile, secrets.WebhookSecretFile, secrets.OriginSecretFile,
+	}, func(name string) bool { return !filepath.IsLocal(name) || name == certificateName || name == keyName })
+}
+
+// readSharedFiles adds the shared files that c lacks from directory. It returns the names of those that are left to the operator.
+func (c clusterFiles) readSharedFiles(directory string) (missingNames []string, err error) {
+	for _, name := range listSharedFiles(c.template) {
+		if c.files[filepath.Clean(name)] != nil {
+			continue
+		}
+		data, err := os.ReadFile(filepath.Join(directory, name))
+		switch {
+		case err == nil:
+			c.files[filepath.Clean(name)] = data
+		case errors.Is(err, fs.ErrNotExist) && !slices.Contains([]string{clusterSecretName, adminTokenName, joinTokenName, webhookSecretName}, name):
+			missingNames = append(missingNames, name)
+		default:
+			return nil, err
+		}
+	}
+	return missingNames, nil
 }
 
 func createTemplate(options Options, servers []serverLocation) (config.Config, error) {
@@ -84,6 +102,10 @@ func createClusterFiles(options Options, servers []serverLocation) (c clusterFil
 		clusterSecretName: []byte(rand.Text() + "\n"),
 		webhookSecretName: []byte(rand.Text() + "\n"),
 	}
+	// It is written even while the template does not name it, because the shipped Prometheus configuration reads it.
+	if _, err := os.Lstat(filepath.Join(options.Directory, originSecretName)); err != nil {
+		c.files[originSecretName] = []byte(rand.Text() + "\n")
+	}
 	if c.template.TLS.IsEnabled() {
 		authority, err := pki.CreateAuthority(c.template.ClusterID)
 		if err != nil {
@@ -106,12 +128,11 @@ func loadClusterFiles(directory string) (c clusterFiles, err error) {
 	if c.template, err = config.ReadFile(filepath.Join(directory, templateName)); err != nil {
 		return c, fmt.Errorf("--add needs the --output-dir of an earlier init: %w", err)
 	}
-	names := listSharedFiles(c.template)
-	if c.template.TLS.IsEnabled() {
-		names = append(names, caKeyName)
-	}
 	c.files = map[string][]byte{}
-	for _, name := range names {
+	if !c.template.TLS.IsEnabled() {
+		return c, nil
+	}
+	for _, name := range []string{caCertificateName, caKeyName} {
 		if c.files[name], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
 			return c, err
 		}
@@ -141,7 +162,9 @@ func (c clusterFiles) createServerFiles(server serverLocation, options Options) 
 	}
 	files = map[string][]byte{}
 	for _, name := range listSharedFiles(c.template) {
-		files[name] = c.files[name]
+		if name = filepath.Clean(name); c.files[name] != nil {
+			files[name] = c.files[name]
+		}
 	}
 	if c.template.TLS.IsEnabled() {
 		authority := pki.KeyPair{Certificate: c.files[caCertificateName], Key: c.files[caKeyName]}

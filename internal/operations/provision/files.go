@@ -24,6 +24,7 @@ const (
 	joinTokenName     = "join.token"
 	clusterSecretName = "cluster.secret"
 	webhookSecretName = "webhook.secret"
+	originSecretName  = "origin.secret"
 )
 
 // createFiles writes nothing if one of the files exists.

@@ -48,6 +48,10 @@ func WriteCluster(output io.Writer, options Options) error {
 	if err != nil {
 		return err
 	}
+	missingNames, err := cluster.readSharedFiles(options.Directory)
+	if err != nil {
+		return err
+	}
 	for _, server := range servers {
 		serverFiles, err := cluster.createServerFiles(server, options)
 		if err != nil {
@@ -64,6 +68,9 @@ func WriteCluster(output io.Writer, options Options) error {
 		return err
 	}
 	printNextSteps(output, options, cluster.template, servers)
+	for _, name := range missingNames {
+		fmt.Fprintf(output, "\nWarning: %s names %s, which %s does not hold. Copy that file into each server's directory.\n", templateName, name, options.Directory)
+	}
 	return nil
 }
 

@@ -76,8 +76,9 @@ func (l *Load) selectViewerSample() float64 {
 // Options configures Run.
 type Options struct {
 	Load
-	Cluster   Cluster
-	TLSConfig *tls.Config // For the servers' metrics.
+	Cluster    Cluster
+	TLSConfig  *tls.Config // For the servers' metrics.
+	AdminToken string      // For the servers' metrics.
 	// IsClusterShared gives channels and workers a random name prefix, and deletes the channels afterwards.
 	IsClusterShared bool
 

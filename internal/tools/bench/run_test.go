@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cli"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
@@ -66,7 +67,12 @@ func TestRunOnARunningClusterWithTLS(t *testing.T) {
 	t.Parallel()
 	binary, err := os.Executable()
 	require.NoError(t, err)
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binary, Directory: t.TempDir(), TLS: true})
+	secretPath := filepath.Join(t.TempDir(), "origin.secret")
+	require.NoError(t, os.WriteFile(secretPath, []byte("origin-secret-of-the-test"), 0o600))
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
+		Binary: binary, Directory: t.TempDir(), TLS: true,
+		ConfigureServer: func(_ int, c *config.Config) { c.Secrets.OriginSecretFile = secretPath },
+	})
 	require.NoError(t, err)
 	defer cluster.Close()
 	var servers, killCases []string

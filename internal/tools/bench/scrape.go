@@ -25,11 +25,12 @@ func readProcess(processID int) (map[string]float64, bool) {
 	}, err == nil
 }
 
-func scrapeMetrics(ctx context.Context, client *http.Client, serverURL string) (map[string]float64, error) {
+func scrapeMetrics(ctx context.Context, client *http.Client, serverURL, adminToken string) (map[string]float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, serverURL+"/metrics", nil)
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Authorization", "Bearer "+adminToken)
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err

@@ -77,7 +77,7 @@ func (r *run) measureUsage(ctx context.Context) {
 			var cpu, writes counter
 			for at := time.Duration(0); at <= r.options.Plan.Duration && r.clock.SleepUntil(ctx, at); at += time.Second {
 				process, hasProcess := readProcess(r.options.Cluster.GetProcessID(index))
-				metrics, err := scrapeMetrics(ctx, client, server.URL)
+				metrics, err := scrapeMetrics(ctx, client, server.URL, r.options.AdminToken)
 				if !hasProcess {
 					process = metrics
 				}

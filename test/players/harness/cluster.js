@@ -1,12 +1,11 @@
 // A cluster of real processes with one channel, driven through the commands and the HTTP API.
-import {existsSync, readFileSync, rmSync, writeFileSync} from 'node:fs';
+import {existsSync, readFileSync, rmSync} from 'node:fs';
 import {join} from 'node:path';
 import {fileURLToPath} from 'node:url';
 import {killProcess, listChildren, sendSignal, startProcess, waitUntil} from './processes.js';
 
 export const repositoryDirectory = fileURLToPath(new URL('../../..', import.meta.url));
 const binary = process.env.SPARECAST_BINARY ?? join(repositoryDirectory, 'bin/sparecast');
-export const originSecret = 'secret-of-the-test-edge';
 const channelName = 'arena';
 
 export class Cluster {
@@ -25,11 +24,9 @@ export class Cluster {
   }
 
   async start(devArguments) {
-    const secretPath = join(this.directory, 'origin.secret');
-    writeFileSync(secretPath, originSecret);
     const manifestPath = join(this.dataDirectory, 'cluster.json');
     this.dev = this.startChild('dev', [binary, 'dev', '--encoder', 'ffmpeg', '--channels', '0', '--base-port', '0', '--data-dir', this.dataDirectory,
-      '--set', `secrets.origin_secret_file=${secretPath}`, ...devArguments]);
+      ...devArguments]);
     await waitUntil('the cluster is ready', 90, () => {
       if (this.dev.exitCode !== null) throw new Error(`sparecast dev has exited; see ${this.directory}/dev.log`);
       return existsSync(manifestPath);

@@ -2,8 +2,10 @@
 import {mkdtempSync, readFileSync, rmSync, writeFileSync} from 'node:fs';
 import {tmpdir, userInfo} from 'node:os';
 import {join} from 'node:path';
-import {originSecret, repositoryDirectory} from './cluster.js';
+import {repositoryDirectory} from './cluster.js';
 import {findFreeAddress, killProcess, startProcess, waitUntil} from './processes.js';
+
+export const originSecret = 'secret-of-the-test-edge';
 
 /** Starts an edge before three origins. */
 export async function startEdge(originURLs, logDirectory) {

@@ -26,11 +26,12 @@ func CountChannelsPerConnection(serverCount int) int { return 40 * max(1, server
 
 // Options configures an Audience.
 type Options struct {
-	Servers   []string // Base URLs.
-	TLSConfig *tls.Config
-	Dial      link.DialFunc // Optional.
-	Clock     *runclock.Clock
-	Recorder  history.Recorder
+	Servers    []string // Base URLs.
+	AdminToken string   // A cluster with an origin secret requires it.
+	TLSConfig  *tls.Config
+	Dial       link.DialFunc // Optional.
+	Clock      *runclock.Clock
+	Recorder   history.Recorder
 }
 
 // Audience holds the connections that all observers and viewers of a process share.
@@ -54,7 +55,7 @@ func New(options Options) (*Audience, error) {
 	}
 	a := &Audience{options: options}
 	for _, url := range options.Servers {
-		a.servers = append(a.servers, newServer(url))
+		a.servers = append(a.servers, newServer(url, options.AdminToken))
 	}
 	a.transfers = a.newTransport(max(8, MaxTransferConnections/len(a.servers)), false)
 	return a, nil

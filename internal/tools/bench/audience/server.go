@@ -24,6 +24,7 @@ const (
 
 type server struct {
 	url     string
+	header  http.Header // Of every request; read-only.
 	isReady atomic.Bool
 	// successTime is the monotonic time of the latest response with status 200.
 	successTime atomic.Int64
@@ -68,8 +69,8 @@ type generation struct {
 	cancel context.CancelFunc
 }
 
-func newServer(url string) *server {
-	s := &server{url: url}
+func newServer(url, adminToken string) *server {
+	s := &server{url: url, header: http.Header{"Authorization": {"Bearer " + adminToken}}}
 	s.isReady.Store(true)
 	s.abandonRequests()
 	return s
@@ -160,6 +161,7 @@ func (r request) send(ctx context.Context, readBody func(io.Reader) error) (stat
 	if err != nil {
 		return 0
 	}
+	httpRequest.Header = r.server.header
 	response, err := r.transport.RoundTrip(httpRequest)
 	if err != nil {
 		return 0

@@ -23,7 +23,7 @@ func (p *Part) prepareLoad() (err error) {
 		return err
 	}
 	p.audience, err = audience.New(audience.Options{
-		Servers: options.Servers, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock, Recorder: p.recorder,
+		Servers: options.Servers, AdminToken: options.AdminToken, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock, Recorder: p.recorder,
 	})
 	if err != nil {
 		return err
