@@ -70,6 +70,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringSliceVar(&settings.ffmpeg.InputArguments, "ffmpeg-input-args", nil, "comma-separated arguments before -i")
 	flags.StringSliceVar(&settings.ffmpeg.OutputArguments, "ffmpeg-output-args", nil, "comma-separated output arguments, which override the built-in ones")
 	flags.StringVar(&settings.ffmpeg.Filter, "ffmpeg-filter", "", "video filters after scaling, such as format=nv12,hwupload")
+	addSandboxFlags(flags, &settings.ffmpeg.Sandbox)
 	// Gains steady capacity on a loaded machine. Off because that machine's own work pays for it; see journal/guest-worker.md.
 	flags.BoolVar(&settings.isDedicated, "dedicated", false, "encode at normal CPU priority, and keep all slots when the machine is busy")
 	_ = command.MarkFlagRequired("server") // Fails only for an undefined flag.
@@ -92,7 +93,9 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 	}
 	budget := host.PlanBudget(machine.GetCores(), machine.ReadMemoryLimit(), settings.slots)
 	options.Slots, options.Logger = budget.Slots, logger.With("worker", options.Name)
-	options.NewEncoder = func(cluster encoder.Settings) (encoder.Encoder, error) { return settings.newEncoder(ctx, cluster) }
+	options.NewEncoder = func(cluster encoder.Settings) (encoder.Encoder, error) {
+		return settings.newEncoder(ctx, cluster, options.Logger)
+	}
 	role, err := worker.New(options)
 	if err != nil {
 		return err
@@ -152,13 +155,17 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	f.ffmpeg.KeepsPriority = f.isDedicated
 	// This path still names the running binary after an upgrade has replaced its file.
 	f.idleProcess.Command = []string{"/proc/self/exe", "worker", idleCommandName}
-	return options, nil
+	return options, f.ffmpeg.Sandbox.Validate()
 }
 
-func (f *workerFlags) newEncoder(ctx context.Context, settings encoder.Settings) (encoder.Encoder, error) {
+func (f *workerFlags) newEncoder(ctx context.Context, settings encoder.Settings, logger *slog.Logger) (encoder.Encoder, error) {
 	switch {
 	case settings.Kind == encoder.KindFFmpeg:
-		return ffmpeg.NewFromSettings(ctx, settings, f.ffmpeg)
+		if err := f.checkSandbox(logger); err != nil {
+			return nil, err
+		}
+		created, err := ffmpeg.NewFromSettings(ctx, settings, f.ffmpeg)
+		return created, adviseOnSandbox(err)
 	case f.isDedicated:
 		return synthetic.NewFromSettings(settings)
 	}

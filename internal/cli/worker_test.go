@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
 	"github.com/pocket-arena/sparecast/internal/worker"
 )
 
@@ -41,4 +43,19 @@ func TestWorkerFlagErrors(t *testing.T) {
 	settings.allowPlaintext, settings.caFile = true, os.DevNull
 	_, err = settings.buildOptions()
 	require.ErrorContains(t, err, os.DevNull)
+}
+
+func TestWorkerRefusesATokenFileThatFFmpegCouldRead(t *testing.T) {
+	if err := sandbox.CheckKernel(); err != nil {
+		t.Skip(err)
+	}
+	logger, settings := slog.New(slog.DiscardHandler), workerFlags{joinTokenFile: filepath.Join(t.TempDir(), "token")}
+	require.NoError(t, os.WriteFile(settings.joinTokenFile, []byte("a-join-token-that-is-in-a-file\n"), 0o600))
+	require.NoError(t, settings.checkSandbox(logger))
+	settings.ffmpeg.Sandbox.ReadablePaths = []string{filepath.Dir(settings.joinTokenFile)}
+	require.ErrorContains(t, settings.checkSandbox(logger), "could read --join-token-file")
+
+	settings.servers, settings.ffmpeg.Sandbox.Mode = []string{"http://127.0.0.1:1"}, "disabled"
+	_, err := settings.buildOptions()
+	require.ErrorContains(t, err, `sandbox mode is "disabled"`)
 }

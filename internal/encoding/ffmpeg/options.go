@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
 )
 
 // Defaults of Options.
@@ -50,6 +54,8 @@ type Options struct {
 	InputArguments, OutputArguments []string
 	// Filter is appended to the video filters, for example format=nv12,hwupload.
 	Filter string
+	// Sandbox is what the program may access besides what its other options imply.
+	Sandbox sandbox.Policy
 	// KeepsPriority runs FFmpeg at the worker's CPU priority. By default it gets only idle cycles.
 	KeepsPriority bool
 	// Timeout limits one process. It is far above a job's deadline, at which the server cancels the job.
@@ -65,7 +71,26 @@ func (o *Options) applyDefaults() error {
 	if o.Timeout < 0 {
 		return fmt.Errorf("timeout is %v, expected a positive duration", o.Timeout)
 	}
-	return o.Validate()
+	return cmp.Or(o.Validate(), o.Sandbox.Validate())
+}
+
+var (
+	hardwareArgumentPattern = regexp.MustCompile(`hwaccel|hwupload|hwmap|_device|opencl`)
+	argumentPathPattern     = regexp.MustCompile(`(?:^|[\n=:'])(/[^\n=:',;]+)`)
+)
+
+// BuildPolicy returns Sandbox, with the hardware that the codec or the arguments need, and with the
+// files that the arguments name by absolute paths, such as a filter's lookup table.
+func (o *Options) BuildPolicy() sandbox.Policy {
+	policy, arguments := o.Sandbox, strings.Join(slices.Concat(o.InputArguments, o.OutputArguments, []string{o.Filter}), "\n")
+	isSoftwareCodec := strings.HasPrefix(cmp.Or(o.Codec, DefaultCodec), "lib")
+	policy.AllowsHardware = policy.AllowsHardware || !isSoftwareCodec || hardwareArgumentPattern.MatchString(arguments)
+	for _, match := range argumentPathPattern.FindAllStringSubmatch(arguments, -1) {
+		if info, err := os.Stat(match[1]); err == nil && info.Mode().IsRegular() {
+			policy.ReadablePaths = append(slices.Clip(policy.ReadablePaths), match[1])
+		}
+	}
+	return policy
 }
 
 // NewFromSettings is New with the ClusterOptions that a server sent. It returns promptly once ctx is cancelled.

@@ -8,9 +8,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -39,8 +36,7 @@ func runProcess(ctx context.Context, options *Options, arguments []string, input
 	defer cancel()
 	log := &logTail{}
 	command := exec.CommandContext(ctx, options.Program, arguments...)
-	command.Stdin, command.Stderr = input, log
-	command.Env, command.SysProcAttr, command.WaitDelay = buildEnvironment(), newProcessAttributes(), pipeCloseTimeout
+	command.Stdin, command.Stderr, command.WaitDelay = input, log, pipeCloseTimeout
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 
 	exit := make(chan error, 1)
@@ -48,7 +44,7 @@ func runProcess(ctx context.Context, options *Options, arguments []string, input
 		var copiers errgroup.Group
 		err := connectOutputs(ctx, command, outputs, &copiers)
 		if err == nil {
-			err = superviseProcess(command, options.KeepsPriority)
+			err = superviseProcess(command, options)
 		}
 		for _, writeEnd := range command.ExtraFiles {
 			_ = writeEnd.Close() // Nothing was written through it.
@@ -88,20 +84,18 @@ func connectOutputs(ctx context.Context, command *exec.Cmd, outputs []io.Writer,
 	return nil
 }
 
-func superviseProcess(command *exec.Cmd, keepsPriority bool) error {
-	// The kernel kills the child when the thread that started it ends, so no other goroutine may have it.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := command.Start(); err != nil {
+func superviseProcess(command *exec.Cmd, options *Options) error {
+	wait, err := options.BuildPolicy().Start(command)
+	if err != nil {
 		return fmt.Errorf("%w: %w", errInterrupted, err)
 	}
-	if !keepsPriority {
+	if !options.KeepsPriority {
 		if err := host.LowerPriority(command.Process.Pid); err != nil && !errors.Is(err, syscall.ESRCH) {
-			_, _ = command.Cancel(), command.Wait() // Their errors follow from err.
+			_, _ = command.Cancel(), wait() // Their errors follow from err.
 			return fmt.Errorf("%w: lower its CPU priority: %w", errInterrupted, err)
 		}
 	}
-	err := command.Wait()
+	err = wait()
 	if command.ProcessState != nil && wasTerminated(command.ProcessState.Sys().(syscall.WaitStatus)) {
 		return fmt.Errorf("%w: %w", errInterrupted, err)
 	}
@@ -112,14 +106,6 @@ func superviseProcess(command *exec.Cmd, keepsPriority bool) error {
 func wasTerminated(status syscall.WaitStatus) bool {
 	const exitStatusAfterSignal = 255 // FFmpeg handles SIGTERM and SIGINT.
 	return status.Signal() == syscall.SIGKILL || status.Signal() == syscall.SIGTERM || status.ExitStatus() == exitStatusAfterSignal
-}
-
-// buildEnvironment withholds the worker's secrets, and FFREPORT, with which FFmpeg writes files.
-// The rest stays, because hardware drivers are configured through the environment.
-func buildEnvironment() []string {
-	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
-		return strings.HasPrefix(variable, "SPARECAST_") || strings.HasPrefix(variable, "FFREPORT=")
-	})
 }
 
 // logTail keeps the last maxLogSize bytes.

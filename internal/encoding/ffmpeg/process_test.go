@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,13 +18,15 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // replaceProgram returns an encoder whose installation has turned into a shell script, and a request.
 func replaceProgram(t *testing.T, options Options, script string) (*Encoder, encoder.Request) {
 	t.Helper()
-	options.Program = filepath.Join(t.TempDir(), "ffmpeg")
+	directory := t.TempDir()
+	options.Program, options.Sandbox.WritablePaths = filepath.Join(directory, "ffmpeg"), []string{filepath.Dir(directory)} // All of the test's directories.
 	require.NoError(t, os.WriteFile(options.Program, []byte("#!/bin/sh\n"+script), 0o700))
 	require.NoError(t, options.applyDefaults())
 	return &Encoder{options: options, scaler: standardScaler}, buildRequest(t, [][]byte{sample}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000})
@@ -76,4 +79,25 @@ func TestCancellationKillsProcess(t *testing.T) {
 	testenv.WaitUntil(t, 30*time.Second, "Encode has returned and the process is gone", func() bool {
 		return isCancelled.Load() && syscall.Kill(pid, 0) != nil
 	})
+}
+
+func TestProgramReachesOnlyTheFilesThatItsArgumentsName(t *testing.T) {
+	t.Setenv("DUMMY_SECRET", "secret")
+	directory := t.TempDir()
+	secretPath, tablePath := filepath.Join(directory, "secret"), filepath.Join(directory, "table.cube")
+	require.NoError(t, errors.Join(os.WriteFile(secretPath, []byte("secret"), 0o600), os.WriteFile(tablePath, []byte("table"), 0o600)))
+	e, request := replaceProgram(t, Options{KeepsPriority: true, Filter: "lut3d=file=" + tablePath + ":interp=nearest"},
+		`echo "found:$DUMMY_SECRET$(cat `+secretPath+` `+tablePath+` 2>/dev/null);" >&2; exit 1`)
+	e.options.Sandbox = sandbox.Policy{}
+	_, err := e.encodeOutput(t.Context(), request)
+	require.ErrorContains(t, err, "found:table;")
+}
+
+func TestOnlyHardwareOptionsGrantDevices(t *testing.T) {
+	for _, options := range []Options{{}, {Codec: "libopenh264"}, {Filter: "unsharp", OutputArguments: []string{"-tune", "film"}}} {
+		require.False(t, options.BuildPolicy().AllowsHardware, "%+v", options)
+	}
+	for _, options := range []Options{{Codec: "h264_nvenc"}, {InputArguments: []string{"-hwaccel", "vaapi"}}, {Filter: "format=nv12,hwupload"}} {
+		require.True(t, options.BuildPolicy().AllowsHardware, "%+v", options)
+	}
 }

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"regexp"
+
+	"github.com/spf13/pflag"
+
+	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
+)
+
+func addSandboxFlags(flags *pflag.FlagSet, policy *sandbox.Policy) {
+	flags.StringVar((*string)(&policy.Mode), "ffmpeg-sandbox", string(sandbox.ModeRequired),
+		"confinement of FFmpeg: required, best-effort (also run without Landlock or seccomp) or off")
+	flags.StringSliceVar(&policy.ReadablePaths, "ffmpeg-allow-read", nil, "further files or directories that FFmpeg may read and execute")
+	flags.StringSliceVar(&policy.WritablePaths, "ffmpeg-allow-write", nil, "files or directories that FFmpeg may write")
+	flags.StringSliceVar(&policy.Variables, "ffmpeg-allow-env", nil, "names of further environment variables that FFmpeg inherits")
+	flags.BoolVar(&policy.AllowsHardware, "ffmpeg-allow-hardware", false, "let FFmpeg use video devices (default: if its codec or arguments need them)")
+}
+
+// checkSandbox returns an error if FFmpeg would have more access than the flags state.
+func (f *workerFlags) checkSandbox(logger *slog.Logger) error {
+	policy, kernelErr := f.ffmpeg.BuildPolicy(), sandbox.CheckKernel()
+	switch {
+	case policy.Mode == sandbox.ModeOff:
+		logger.Warn("FFmpeg parses broadcasters' video with this user's access to files and the network", "ffmpeg-sandbox", policy.Mode)
+		return nil
+	case kernelErr != nil && policy.Mode == sandbox.ModeBestEffort:
+		logger.Warn("FFmpeg is only partly confined", "error", kernelErr)
+		return nil
+	case kernelErr != nil:
+		return fmt.Errorf("%w; enable it, or accept the risk with --ffmpeg-sandbox %s", kernelErr, sandbox.ModeBestEffort)
+	case f.joinTokenFile == "":
+		return nil
+	}
+	programPath, _ := exec.LookPath(f.ffmpeg.Program) // The self-test reports a missing program.
+	canRead, err := policy.CanRead(programPath, f.joinTokenFile)
+	if canRead {
+		return fmt.Errorf("FFmpeg could read --join-token-file %s; move it out of the directories of programs, libraries and --ffmpeg-allow-read", f.joinTokenFile)
+	}
+	return err
+}
+
+var deniedAccessPattern = regexp.MustCompile(`(?i)permission denied|not implemented|not permitted|shared librar|status 12[67]`)
+
+// adviseOnSandbox names the flags if the confinement may have caused a self-test's failure.
+func adviseOnSandbox(err error) error {
+	if err == nil || !deniedAccessPattern.MatchString(err.Error()) {
+		return err
+	}
+	return fmt.Errorf("%w; if FFmpeg needs more than its sandbox grants, see --ffmpeg-allow-read, --ffmpeg-allow-write and --ffmpeg-allow-env", err)
+}
