@@ -875,7 +875,7 @@ components:
           type: object
           required: [pool_too_small, verified_workers]
           properties:
-            pool_too_small: {type: boolean, description: "Fewer than three workers with distinct names have a slot for checks, so one with wrong pictures cannot be removed."}
+            pool_too_small: {type: boolean, description: "Some worker cannot get two votes, from other pools or other names of its own, so it would not be removed for wrong pictures."}
             verified_workers: {type: integer, description: Workers whose latest checked result was right.}
             quarantined: {type: array, items: {type: string}, description: "Workers that are refused for wrong pictures or invalid data, as pool/name."}
         format_version: {type: integer, description: The format version that the servers write. It rises once all of them have been upgraded.}

@@ -183,7 +183,7 @@ func getEtcdRole(status etcd.Status, name string) string {
 	return admin.EtcdClient
 }
 
-// countVerifiers is exact below verification.MinWorkerCount. Workers with the same name have one vote.
+// countVerifiers is exact below verification.MinWorkerCount.
 func countVerifiers(reports []serverReport) (count int) {
 	var names []string
 	for _, report := range reports {
@@ -191,8 +191,7 @@ func countVerifiers(reports []serverReport) (count int) {
 			count += report.WorkerCount
 		}
 	}
-	slices.Sort(names)
-	return count + len(slices.Compact(names))
+	return count + verification.CountVoters(names)
 }
 
 func describeVerification(load controller.Status, verifierCount int) admin.VerificationStatus {

@@ -21,9 +21,8 @@ import (
 const verifyMethod = peer.Method[verifyRequest, []verification.Verdict]("/peer/v2/dispatch/verify")
 
 type verifyRequest struct {
-	Grant    workerproto.Grant `json:"grant"`
-	Count    int               `json:"count"`
-	Excluded []string          `json:"excluded"`
+	verification.Round
+	Grant workerproto.Grant `json:"grant"`
 	// AllowsVerifiersOnTrial is set for a trial that the other workers have left undecided.
 	AllowsVerifiersOnTrial bool `json:"allows_verifiers_on_trial,omitempty"`
 }
@@ -77,8 +76,8 @@ func (d *Dispatcher) takeDueChecks() (checks []dueCheck, trials []*session) {
 }
 
 func (d *Dispatcher) runCheck(ctx context.Context, check dueCheck) verification.Outcome {
-	for count, excluded := check.StartRound(); count > 0; count, excluded = check.StartRound() {
-		request := verifyRequest{Grant: check.grant, Count: count, Excluded: excluded, AllowsVerifiersOnTrial: check.allowsVerifiersOnTrial}
+	for round := check.StartRound(); round.Count > 0; round = check.StartRound() {
+		request := verifyRequest{Round: round, Grant: check.grant, AllowsVerifiersOnTrial: check.allowsVerifiersOnTrial}
 		for _, verdict := range d.collectVerdicts(ctx, request) {
 			check.RecordVerdict(verdict)
 		}
@@ -145,7 +144,7 @@ func (d *Dispatcher) assignCheck(request verifyRequest) (verifiers []verifier) {
 	isUsable := func(id verification.WorkerID) bool {
 		return d.scheduler.CanAssignCheck(now, scheduler.WorkerID(id)) && (request.AllowsVerifiersOnTrial || !d.sessions[scheduler.WorkerID(id)].isOnTrial)
 	}
-	for _, id := range d.verification.SelectVerifiers(request.Count, request.Excluded, isUsable) {
+	for _, id := range d.verification.SelectVerifiers(now, request.Round, isUsable) {
 		v := verifier{session: d.sessions[scheduler.WorkerID(id)], finalState: make(chan workerproto.State, 1)}
 		verifiers, v.session.checks[grant.Bundle], grant.Holder = append(verifiers, v), v.finalState, v.session.identity
 		d.scheduler.AddCheck(now, v.session.id, grant.Bundle, encoder.CountCheckPixels(grant.Info))
@@ -178,17 +177,18 @@ func (s *session) endCheck(bundle job.Bundle, state workerproto.State) {
 	}
 }
 
-// ListVerifiers returns the distinct names of up to verification.MinWorkerCount workers that take checks.
+// ListVerifiers returns the distinct names of workers that take checks: up to verification.MinWorkerCount of each of as many pools.
 func (d *Dispatcher) ListVerifiers() []string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now, names := monotonic.Now(), []string{}
+	now, names, countsByPool := monotonic.Now(), []string{}, map[string]int{}
 	for id, s := range d.sessions {
-		if len(names) == verification.MinWorkerCount {
-			break
+		count := countsByPool[s.identity.Pool]
+		if count == verification.MinWorkerCount || count == 0 && len(countsByPool) == verification.MinWorkerCount {
+			continue
 		}
 		if name := formatWorkerName(s.identity); d.scheduler.IsVerifier(now, id) && !slices.Contains(names, name) {
-			names = append(names, name)
+			names, countsByPool[s.identity.Pool] = append(names, name), count+1
 		}
 	}
 	return names

@@ -1,18 +1,9 @@
 package verification
 
 import (
+	"maps"
 	"slices"
 	"time"
-)
-
-const (
-	// minAgreeingCount verifiers must find a result wrong before its worker is removed.
-	minAgreeingCount = 2
-	// Wrong workers are verifiers too. If 5% of them accuse falsely, two would agree in one check of
-	// 400, which is 25 times a minute among 5,000 workers. So panelSize more verifiers are asked, and the
-	// accusers must be minMajority times as many as the others: one check in 700,000 then ends wrongly.
-	panelSize   = 5
-	minMajority = 4
 )
 
 // Verdict is one verifier's finding.
@@ -39,26 +30,35 @@ type Check struct {
 	// Seed selects the frames. It is not negative.
 	Seed int64
 
-	startedAt              time.Duration
-	suspect                WorkerID
-	participants           []string // The suspect and the verifiers so far.
-	approvedNames          []string // The workers whose approver is the suspect.
-	approver               string   // The latest verifier that found the result right.
-	roundCount             int
-	rightCount, wrongCount int
+	startedAt      time.Duration
+	suspect        WorkerID
+	pool           string   // The suspect's.
+	lastPool       string   // As in Round, for the first verdict.
+	participants   []string // The suspect and the verifiers so far.
+	approvedNames  []string // The workers whose approver is the suspect.
+	approver       string   // The latest verifier that found the result right.
+	roundCount     int
+	verdictsByPool map[string]tally
+	isAccused      bool // A verdict says that the result is wrong.
 }
 
-// StartRound returns how many verifiers to ask next, or 0 at the end, and the names that may not be among them.
-func (c *Check) StartRound() (count int, excluded []string) {
+// StartRound returns the verifiers to ask next. Their Count is 0 at the end.
+func (c *Check) StartRound() Round {
+	round := Round{Excluded: slices.Clone(c.participants), SuspectPool: c.pool, LastPool: c.pool}
+	otherPools, _ := c.countVotes()
 	switch c.roundCount++; {
 	case c.roundCount == 1:
-		return 1, slices.Concat(c.participants, c.approvedNames) // Two wrong workers would approve each other.
+		round.Count, round.LastPool = 1, c.lastPool
+		round.Excluded = append(round.Excluded, c.approvedNames...) // Two wrong workers would approve each other.
 	case c.roundCount == 2 && len(c.participants) == 1 && len(c.approvedNames) > 0:
-		count, c.roundCount, c.approvedNames = 1, 1, nil // There is no other verifier.
-	case c.roundCount == 2 && c.wrongCount > 0:
-		count = panelSize
+		round.Count, c.roundCount, c.approvedNames = 1, 1, nil // There is no other verifier.
+	case c.roundCount == 2 && c.isAccused:
+		round.Count = panelSize
+	case c.roundCount == 3 && otherPools == tally{wrongCount: 1} && c.getOutcome() != OutcomeWrong:
+		// One server's workers have filled the panel. Other servers may have pools that have not voted.
+		round.Count, round.ExcludedPools = panelSize, slices.Sorted(maps.Keys(c.verdictsByPool))
 	}
-	return count, slices.Clone(c.participants)
+	return round
 }
 
 // RecordVerdict ignores a verdict of the suspect, and a second one under the same name.
@@ -67,21 +67,10 @@ func (c *Check) RecordVerdict(verdict Verdict) {
 		return
 	}
 	c.participants = append(c.participants, verdict.Verifier)
+	pool := getPool(verdict.Verifier)
 	if verdict.IsWrong {
-		c.wrongCount++
+		c.verdictsByPool[pool], c.isAccused = c.verdictsByPool[pool].add(tally{wrongCount: 1}), true
 	} else if verdict.IsRight {
-		c.rightCount, c.approver = c.rightCount+1, verdict.Verifier
+		c.verdictsByPool[pool], c.approver = c.verdictsByPool[pool].add(tally{rightCount: 1}), verdict.Verifier
 	}
-}
-
-func (c *Check) getOutcome() Outcome {
-	switch {
-	case c.wrongCount >= max(minAgreeingCount, minMajority*c.rightCount):
-		return OutcomeWrong
-	case c.rightCount > c.wrongCount:
-		return OutcomeRight
-	case c.wrongCount > 0:
-		return OutcomeDisputed
-	}
-	return OutcomeInconclusive
 }

@@ -36,7 +36,7 @@ type WorkerID uint64
 
 type worker struct {
 	id   WorkerID
-	name string // The same across servers and connections.
+	name string // POOL/NAME, the same across servers and connections.
 	// isVerified is set while the latest verdict on the worker says that its pictures are right.
 	isVerified bool
 	approver   string // The verifier of the latest check that ended with OutcomeRight.
@@ -44,14 +44,16 @@ type worker struct {
 	retryDelay time.Duration
 	dueAt      time.Duration
 	listIndex  int
+	// nextForeignCheckAt is when it may next give the first verdict on another pool's worker.
+	nextForeignCheckAt time.Duration
 }
 
 // Policy holds the state of one server's workers. It is not safe for concurrent use.
 type Policy struct {
-	random      *rand.Rand
-	workersByID map[WorkerID]*worker
-	workers     []*worker
-	detached    detachedWorkers
+	random        *rand.Rand
+	workersByID   map[WorkerID]*worker
+	workersByPool map[string]workerList
+	detached      detachedWorkers
 
 	tokens     float64 // Checks that may start now.
 	refilledAt time.Duration
@@ -61,39 +63,53 @@ type Policy struct {
 
 // New returns a policy without workers. Workers must not be able to predict random.
 func New(random *rand.Rand) *Policy {
-	return &Policy{random: random, workersByID: make(map[WorkerID]*worker), detached: detachedWorkers{dueTimes: make(map[string]time.Duration)}, tokens: minBurst}
+	return &Policy{
+		random: random, workersByID: make(map[WorkerID]*worker), workersByPool: make(map[string]workerList),
+		detached: detachedWorkers{dueTimes: make(map[string]time.Duration)}, tokens: minBurst,
+	}
 }
 
 // AddWorker attaches a worker, whose first result is due for a check.
 func (p *Policy) AddWorker(id WorkerID, name string) {
-	w := &worker{id: id, name: name, listIndex: len(p.workers)}
-	p.workersByID[id], p.workers = w, append(p.workers, w)
+	pool := getPool(name)
+	w := &worker{id: id, name: name, listIndex: len(p.workersByPool[pool])}
+	p.workersByID[id], p.workersByPool[pool] = w, append(p.workersByPool[pool], w)
 }
 
 // RemoveWorker detaches a worker. Those that it has approved are due for a check, because it may have been wrong.
 func (p *Policy) RemoveWorker(id WorkerID) {
-	w, last := p.workersByID[id], len(p.workers)-1
+	w := p.workersByID[id]
 	if w == nil {
 		return
 	}
 	delete(p.workersByID, id)
-	p.swapWorkers(w.listIndex, last)
-	p.workers = slices.Delete(p.workers, last, last+1)
-	for _, other := range p.workers {
+	pool := getPool(w.name)
+	workers := p.workersByPool[pool]
+	last := len(workers) - 1
+	workers.swap(w.listIndex, last)
+	if p.workersByPool[pool] = slices.Delete(workers, last, last+1); last == 0 {
+		delete(p.workersByPool, pool)
+	}
+	for other := range p.iterateWorkers {
 		if other.approver == w.name {
 			other.approver, other.dueAt = "", 0
 		}
 	}
 }
 
-func (p *Policy) swapWorkers(i, j int) {
-	p.workers[i], p.workers[j] = p.workers[j], p.workers[i]
-	p.workers[i].listIndex, p.workers[j].listIndex = i, j
+func (p *Policy) iterateWorkers(yield func(*worker) bool) {
+	for _, workers := range p.workersByPool {
+		for _, w := range workers {
+			if !yield(w) {
+				return
+			}
+		}
+	}
 }
 
 // CountVerified returns the number of workers whose latest verdict is good.
 func (p *Policy) CountVerified() (count int) {
-	for _, w := range p.workers {
+	for w := range p.iterateWorkers {
 		if w.isVerified {
 			count++
 		}
@@ -109,8 +125,12 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 		return nil
 	}
 	w.hasCheck = true
-	check := &Check{Seed: p.random.Int64(), startedAt: now, suspect: id, participants: []string{w.name}}
-	for _, other := range p.workers {
+	check := p.StartTrialCheck(w.name)
+	check.startedAt, check.suspect = now, id
+	if w.approver != "" {
+		check.lastPool = getPool(w.approver) // So no pool alone keeps a wrong worker, whether its own or another's.
+	}
+	for other := range p.iterateWorkers {
 		if other.approver == w.name {
 			check.approvedNames = append(check.approvedNames, other.name)
 		}
@@ -120,7 +140,7 @@ func (p *Policy) StartCheck(now time.Duration, id WorkerID) *Check {
 
 // takeToken reports whether the rate limit allows another check, and counts it.
 func (p *Policy) takeToken(now time.Duration, isVerified bool) bool {
-	rate := peakRateFactor * float64(max(len(p.workers), minBurst)) / Interval.Seconds()
+	rate := peakRateFactor * float64(max(len(p.workersByID), minBurst)) / Interval.Seconds()
 	burst := max(minBurst, rate)
 	p.tokens, p.refilledAt = min(burst, p.tokens+rate*(now-p.refilledAt).Seconds()), now
 	// Workers that are new or accused go first: the others leave them half of the burst.
@@ -143,23 +163,8 @@ func (p *Policy) drawInterval(now time.Duration) time.Duration {
 // StartTrialCheck is StartCheck for the unpublished result of a worker on trial. It has no rate limit,
 // and leaves the worker's first published result due for a check.
 func (p *Policy) StartTrialCheck(name string) *Check {
-	return &Check{Seed: p.random.Int64(), participants: []string{name}}
-}
-
-// SelectVerifiers returns up to count workers, with distinct names that are not excluded, for which
-// isUsable holds. It takes unverified ones only if too few others are usable, as in a new cluster.
-// Each is drawn independently: workers that joined together tend to be wrong together.
-func (p *Policy) SelectVerifiers(count int, excluded []string, isUsable func(WorkerID) bool) (selected []WorkerID) {
-	excluded = slices.Clip(excluded)
-	for _, isVerified := range []bool{true, false} {
-		for index := 0; index < len(p.workers) && len(selected) < count; index++ {
-			p.swapWorkers(index, index+p.random.IntN(len(p.workers)-index))
-			if w := p.workers[index]; w.isVerified == isVerified && !slices.Contains(excluded, w.name) && isUsable(w.id) {
-				selected, excluded = append(selected, w.id), append(excluded, w.name)
-			}
-		}
-	}
-	return selected
+	pool := getPool(name)
+	return &Check{Seed: p.random.Int64(), pool: pool, lastPool: pool, participants: []string{name}, verdictsByPool: map[string]tally{}}
 }
 
 // FinishCheck returns the outcome of a check. After OutcomeWrong the caller removes the worker.

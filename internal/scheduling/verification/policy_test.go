@@ -12,16 +12,18 @@ import (
 // pool is workers that each publish a result every 2 s. A wrong worker also inverts its verdicts.
 type pool struct {
 	*Policy
-	now        time.Duration
-	count      int
-	isWrong    map[WorkerID]bool
-	removedAt  map[WorkerID]time.Duration
-	checkTimes map[WorkerID][]time.Duration
+	now           time.Duration
+	count         int
+	isWrong       map[WorkerID]bool
+	removedAt     map[WorkerID]time.Duration
+	checkTimes    map[WorkerID][]time.Duration
+	verdictCounts map[WorkerID]int
 }
 
 func newPool(workerCount int) *pool {
 	p := &pool{
 		Policy: New(rand.New(rand.NewPCG(1, 2))), isWrong: map[WorkerID]bool{}, removedAt: map[WorkerID]time.Duration{}, checkTimes: map[WorkerID][]time.Duration{},
+		verdictCounts: map[WorkerID]int{},
 	}
 	p.addWorkers(workerCount)
 	return p
@@ -50,10 +52,11 @@ func (p *pool) publishResult(id WorkerID) {
 		return
 	}
 	p.checkTimes[id] = append(p.checkTimes[id], p.now)
-	for count, excluded := check.StartRound(); count > 0; count, excluded = check.StartRound() {
-		for _, verifier := range p.SelectVerifiers(count, excluded, func(WorkerID) bool { return true }) {
+	for round := check.StartRound(); round.Count > 0; round = check.StartRound() {
+		for _, verifier := range p.SelectVerifiers(p.now, round, func(WorkerID) bool { return true }) {
 			isWrong := p.isWrong[id] != p.isWrong[verifier]
-			check.RecordVerdict(Verdict{Verifier: fmt.Sprint(verifier), IsRight: !isWrong, IsWrong: isWrong})
+			p.verdictCounts[verifier]++
+			check.RecordVerdict(Verdict{Verifier: p.workersByID[verifier].name, IsRight: !isWrong, IsWrong: isWrong})
 		}
 	}
 	if p.FinishCheck(p.now, check) == OutcomeWrong {
@@ -136,7 +139,7 @@ func TestOneNameHasOneVerdict(t *testing.T) {
 	for id := WorkerID(2); id <= 5; id++ {
 		p.AddWorker(id, "twin")
 	}
-	require.Len(t, p.SelectVerifiers(5, []string{"1"}, func(WorkerID) bool { return true }), 1)
+	require.Len(t, p.SelectVerifiers(0, Round{Count: 5, Excluded: []string{"1"}}, func(WorkerID) bool { return true }), 1)
 	check := p.StartCheck(0, 1)
 	require.Nil(t, p.StartCheck(0, 1), "a check is running")
 	for _, name := range []string{"1", "twin", "twin"} {
