@@ -32,12 +32,20 @@ type ADTSHeader struct {
 
 // ParseADTSHeader reads the header at the start of data.
 func ParseADTSHeader(data []byte) (header ADTSHeader, isValid bool) {
+	if header, isValid = parseADTSFields(data); header.FrameSize <= ADTSHeaderSize {
+		return ADTSHeader{}, false
+	}
+	return header, isValid
+}
+
+// parseADTSFields is ParseADTSHeader without the check of FrameSize.
+func parseADTSFields(data []byte) (header ADTSHeader, isValid bool) {
 	if len(data) < ADTSHeaderSize || data[0] != 0xff || data[1]&0xf6 != 0xf0 {
 		return ADTSHeader{}, false
 	}
 	rateIndex := int(data[2] >> 2 & 0x0f)
 	frameSize := int(data[3]&3)<<11 | int(data[4])<<3 | int(data[5]>>5)
-	if rateIndex >= len(sampleRates) || frameSize <= ADTSHeaderSize {
+	if rateIndex >= len(sampleRates) {
 		return ADTSHeader{}, false
 	}
 	config := AudioConfig{objectType: data[2]>>6 + 1, rateIndex: byte(rateIndex), channelConfig: data[2]&1<<2 | data[3]>>6}
@@ -101,7 +109,11 @@ func GetAudioConfig(frame []byte) AudioConfig {
 // ParseAudioConfig reads an AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1).
 func ParseAudioConfig(audioSpecificConfig []byte) (AudioConfig, error) {
 	if len(audioSpecificConfig) >= 2 && audioSpecificConfig[0]>>3 == objectTypeLC && audioSpecificConfig[1]>>3&0x0f == 0 {
-		return AudioConfig{}, ErrChannelLayout
+		channelConfig := findChannelConfig(audioSpecificConfig[2:])
+		if channelConfig == 0 {
+			return AudioConfig{}, ErrChannelLayout
+		}
+		audioSpecificConfig = []byte{audioSpecificConfig[0], audioSpecificConfig[1] | channelConfig<<3}
 	}
 	var config mpeg4audio.AudioSpecificConfig
 	err := config.Unmarshal(audioSpecificConfig)

@@ -4,11 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+const (
+	// audioHeaderTimeout is the duration of raw frames from which their configuration is inferred.
+	audioHeaderTimeout = time.Second
+	// undeclaredVideoTimeout is the duration of audio after which metadata without video counts as true.
+	undeclaredVideoTimeout = 4 * time.Second
 )
 
 func (r *tagReader) readAudio(m message) (err error) {
@@ -29,39 +37,111 @@ func (r *tagReader) readAudio(m message) (err error) {
 	switch {
 	case len(payload) == 0:
 		return nil
-	case packetType == packetSequenceStart:
-		if r.audioConfig, err = aac.ParseAudioConfig(payload); err == nil {
-			r.declareAudio(1)
+	case packetType == packetSequenceStart && !aac.HasADTSHeader(payload):
+		config, err := aac.ParseAudioConfig(payload)
+		if err != nil {
+			return err
 		}
-		return err
-	case packetType != packetCodedFrames:
+		return r.setAudioConfig(config)
+	case packetType != packetSequenceStart && packetType != packetCodedFrames:
 		return nil
-	case r.audioConfig == aac.AudioConfig{}: // The frame precedes the sequence header.
-		r.declareAudio(1)
-		return nil
-	}
-	if r.buffer, err = r.audioConfig.AppendFrame(r.buffer[:0], payload); err != nil {
-		return err
 	}
 	pts := r.unwrapTime(m.timestamp)
+	if aac.HasADTSHeader(payload) {
+		return r.readADTSFrames(payload, pts)
+	}
+	if r.audioConfig != (aac.AudioConfig{}) {
+		return r.writeRawAudio(payload, pts)
+	}
+	r.declareAudio(1)
+	if r.earlyAudio.add(media.Sample{PTS: pts, DTS: pts, Data: payload}) < audioHeaderTimeout {
+		return nil
+	}
+	return r.writeEarlyAudio()
+}
+
+// readADTSFrames reads a payload that has kept its ADTS headers. They override the sequence header.
+func (r *tagReader) readADTSFrames(payload []byte, pts int64) error {
+	sampleCount := 0
+	for len(payload) > 0 {
+		var frame aac.ADTSFrame
+		frame, payload = aac.CutADTSFrame(payload, r.audioConfig)
+		if frame.Config.HasCustomLayout() {
+			return aac.ErrChannelLayout
+		}
+		if err := r.setAudioConfig(frame.Config); err != nil {
+			return err
+		}
+		if len(frame.Blocks) == 0 {
+			continue
+		}
+		var err error
+		if r.buffer, err = frame.AppendTo(r.buffer[:0]); err != nil {
+			return err
+		}
+		if err := r.writeAudio(pts + frame.ConvertSamples(sampleCount)); err != nil {
+			return err
+		}
+		sampleCount += frame.SampleCount
+	}
+	return nil
+}
+
+// setAudioConfig also passes on the frames that have waited for it.
+func (r *tagReader) setAudioConfig(config aac.AudioConfig) error {
+	if config == r.audioConfig {
+		return nil
+	}
+	r.audioConfig = config
+	r.declareAudio(1)
+	for _, sample := range r.earlyAudio.removeAll() {
+		if err := r.writeRawAudio(sample.Data, sample.PTS); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeEarlyAudio stops waiting for the sequence header.
+func (r *tagReader) writeEarlyAudio() error {
+	if len(r.earlyAudio.samples) == 0 {
+		return nil
+	}
+	return r.setAudioConfig(aac.InferAudioConfig(r.earlyAudio.samples))
+}
+
+func (r *tagReader) writeRawAudio(rawFrame []byte, pts int64) (err error) {
+	if r.buffer, err = r.audioConfig.AppendFrame(r.buffer[:0], rawFrame); err != nil {
+		return err
+	}
+	return r.writeAudio(pts)
+}
+
+// writeAudio passes on the ADTS frame in the buffer.
+func (r *tagReader) writeAudio(pts int64) error {
+	if r.audioOnlyError != nil && !r.hasVideo {
+		if r.audioTicks += aac.GetAudioTicks(r.buffer); media.ConvertToDuration(r.audioTicks) > undeclaredVideoTimeout {
+			return r.audioOnlyError
+		}
+	}
 	return r.writer.WriteAudio(media.Sample{PTS: pts, DTS: pts, Data: r.buffer})
 }
 
 // selectAudioTrack returns the packet of track 0 in a multitrack message, or no payload. OBS sends its
 // VOD track like this.
 func (r *tagReader) selectAudioTrack(body []byte) (packetType byte, payload []byte, err error) {
-	const oneTrack, manyCodecs, fourCCSize, sizeFieldSize = 0, 2, 4, 3
+	const sizeFieldSize = 3
 	errTruncated := errors.New("multitrack RTMP audio message ends inside a track")
 	if len(body) == 0 {
 		return 0, nil, errTruncated
 	}
 	var fourCC []byte
 	for trackType, rest := body[0]>>4, body[1:]; len(rest) > fourCCSize; {
-		if fourCC == nil || trackType == manyCodecs {
+		if fourCC == nil || trackType == multitrackManyCodecs {
 			fourCC, rest = rest[:fourCCSize], rest[fourCCSize:]
 		}
 		trackID, data := rest[0], rest[1:]
-		if rest = nil; trackType != oneTrack {
+		if rest = nil; trackType != multitrackOneTrack {
 			if len(data) < sizeFieldSize || len(data) < sizeFieldSize+int(parseUint24(data)) {
 				return 0, nil, errTruncated
 			}

@@ -148,12 +148,16 @@ func (c *Conn) Refuse(reason error) error {
 // command; a closed connection is an error.
 func (c *Conn) ReadFrames(writer media.SampleWriter) error {
 	tags := tagReader{writer: writer}
-	return c.readMedia(func(m message) error {
+	err := c.readMedia(func(m message) error {
 		if m.messageType == typeAggregate {
 			return tags.readAggregate(m)
 		}
 		return tags.readTag(m)
 	})
+	if err != nil {
+		return err
+	}
+	return tags.writeEarlyAudio()
 }
 
 // CopyMedia is ReadFrames for a caller that needs no frames. It writes the body of each media message unparsed.

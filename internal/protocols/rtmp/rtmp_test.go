@@ -63,6 +63,7 @@ func TestLegacyAndEnhancedTagsGiveTheSameFrames(t *testing.T) {
 	for _, headers := range [][4]string{
 		{"\x17\x00\x00\x00\x00", "\x17\x01\xff\xff\xfe", "\xaf\x00", "\xaf\x01"},
 		{"\x90avc1", "\x91avc1\xff\xff\xfe", "\x90mp4a", "\x91mp4a"},
+		{"\x96\x00avc1\x00", "\x96\x01avc1\x00\xff\xff\xfe", "\x90mp4a", "\x91mp4a"},                                 // Track 0 of a multitrack stream.
 		{"\x90avc1", "\x97\x02\x00\x01\xf4\x01avc1\xff\xff\xfe", "\x90mp4a", "\x97\xff\x00\x02\x00\x01\xf4\x01mp4a"}, // With ModEx.
 	} {
 		conn, frames, err := readSession(encodeSession(t,
@@ -79,13 +80,14 @@ func TestLegacyAndEnhancedTagsGiveTheSameFrames(t *testing.T) {
 	}
 }
 
-func TestFramesBeforeTheSequenceHeaderAreDropped(t *testing.T) {
+func TestFramesBeforeTheSequenceHeaderFollowIt(t *testing.T) {
 	video, audio := encodeMessage(typeVideo, "\x17\x01\x00\x00\x00"+idrUnit), encodeMessage(typeAudio, "\xaf\x01\x00\x00")
 	_, frames, err := readSession(encodeSession(t,
 		video, audio, encodeMessage(typeVideo, "\x17\x00\x00\x00\x00"+avcRecord), video, audio, encodeMessage(typeAudio, "\xaf\x00\x11\x90"), audio))
 	require.NoError(t, err)
-	require.Len(t, frames.Video, 2, "the parameter sets and one frame")
-	require.Len(t, frames.Audio, 1)
+	require.Len(t, frames.Video, 3, "the parameter sets and both frames")
+	require.Equal(t, []bool{false, true, true}, []bool{frames.Video[0].IsKeyframe, frames.Video[1].IsKeyframe, frames.Video[2].IsKeyframe})
+	require.Equal(t, slices.Repeat([]media.Sample{mpegtstest.NewAudioFrame(t, 0, 2)}, 3), frames.Audio)
 }
 
 func TestOnlyAudioTrack0IsRead(t *testing.T) {
@@ -108,6 +110,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		`video codec "\x1b[2J"`:              encodeMessage(typeVideo, "\x90\x1b[2J"),
 		"audio codec Opus":                   encodeMessage(typeAudio, "\x90Opus"),
 		"multitrack":                         encodeMessage(typeVideo, "\x96\x00avc1"),
+		"multitrack video":                   encodeMessage(typeVideo, "\x96\x00avc1\x01"+avcRecord),
 		"channel configuration 0":            encodeMessage(typeAudio, "\xaf\x00\x11\x80\x04\xc8"),
 		"ends inside a track":                encodeMessage(typeAudio, "\x95\x11mp4a\x00\x00\x00\x09\x00"),
 		"declares 2 bytes":                   encodeMessage(typeVideo, "\x17\x00\x00\x00\x00"+avcRecord[:9]),
@@ -183,6 +186,10 @@ func FuzzSession(f *testing.F) {
 		encodeMessage(typeVideo, "\x17\x00\x00\x00\x00"+avcRecord), encodeMessage(typeVideo, "\x91avc1\x00\x00\x01"+idrUnit),
 		encodeMessage(typeAudio, "\xaf\x00\x11\x90"), encodeMessage(typeAudio, "\xaf\x01\x00"), encodeMessage(typeSetChunkSize, "\x00\x00\x10\x00"),
 		encodeMessage(typeDataAMF0, "\x08\x00\x00\x00\x01\x00\x05width\x05\x00\x00\x09"),
+	))
+	f.Add(encodeSession(f,
+		encodeMessage(typeVideo, "\x17\x01\x00\x00\x00\x00\x00\x01\x67\x64\x00\x00\x01\x65\x88"), encodeMessage(typeAudio, "\xaf\x01\x21\x00"),
+		encodeMessage(typeAudio, "\xaf\x01\xff\xf0\x4c\x80\x01\x5f\xfc\x00\x00\x21\xff\xf1\x4c\x80\x01\x1f\xfc\x21"),
 	))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, frames, _ := readSession(input)

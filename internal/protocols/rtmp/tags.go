@@ -1,14 +1,15 @@
 package rtmp
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -24,10 +25,14 @@ const (
 
 	packetSequenceStart      = 0
 	packetCodedFrames        = 1
+	packetSequenceEnd        = 2
 	packetCodedFramesX       = 3 // Enhanced video without a composition time.
 	packetVideoMultitrack    = 6
 	packetAudioMultitrack    = 5
 	packetModifier           = 7 // ModEx.
+	multitrackOneTrack       = 0
+	multitrackManyCodecs     = 2
+	fourCCSize               = 4
 	enhancedHeaderSize       = 5
 	ticksPerMillisecond      = media.TicksPerSecond / 1000
 	compositionTimeFieldSize = 3
@@ -50,16 +55,50 @@ var (
 
 // tagReader turns the bodies of audio and video messages into frames.
 type tagReader struct {
-	writer          media.SampleWriter
-	lengthSize      int             // Of a NAL unit's length prefix; 0 before the sequence header.
-	audioConfig     aac.AudioConfig // Zero before the sequence header.
-	audioTrackCount int
-	time            int64  // Unwrapped milliseconds of the latest frame.
-	buffer          []byte // Reused memory.
-	pendingSEI      []byte // Annex B units that had messages of their own, and belong to the next picture.
+	writer media.SampleWriter
+	time   int64  // Unwrapped milliseconds of the latest frame.
+	buffer []byte // Reused memory.
 
-	hasDroppedVideo bool
-	firstDropTicks  int64
+	framing        unitFraming
+	hasSPS         bool         // A sequence header or a frame has brought one.
+	earlyVideo     earlySamples // Before hasSPS.
+	pendingSEI     []byte       // Annex B units that had messages of their own, and belong to the next picture.
+	hasVideo       bool         // A video message has arrived.
+	audioOnlyError error        // Set by metadata that describes no video.
+
+	audioConfig     aac.AudioConfig // Zero until a sequence header, an ADTS header or earlyAudio gives it.
+	earlyAudio      earlySamples    // Before audioConfig.
+	audioTrackCount int
+	audioTicks      int64 // The duration of the frames while audioOnlyError may be true.
+}
+
+// earlySamples holds the payloads that precede their track's sequence header.
+type earlySamples struct {
+	samples    []media.Sample
+	size       int
+	hasStarted bool
+	firstDTS   int64
+}
+
+// add copies sample, and returns the time since the first one. At mpegts.MaxFrameSize bytes, it drops the earlier ones.
+func (e *earlySamples) add(sample media.Sample) time.Duration {
+	const sampleOverhead = 64
+	if !e.hasStarted {
+		e.hasStarted, e.firstDTS = true, sample.DTS
+	}
+	if e.size += sampleOverhead + len(sample.Data); e.size > mpegts.MaxFrameSize {
+		e.samples, e.size = nil, sampleOverhead+len(sample.Data)
+	}
+	sample.Data = bytes.Clone(sample.Data)
+	e.samples = append(e.samples, sample)
+	return media.ConvertToDuration(sample.DTS - e.firstDTS)
+}
+
+// removeAll returns the samples.
+func (e *earlySamples) removeAll() []media.Sample {
+	samples := e.samples
+	*e = earlySamples{}
+	return samples
 }
 
 // unwrapTime returns a timestamp in ticks. Encoders wrap at 2^32 ms, at 2^31 ms (FFmpeg) or, lacking
@@ -102,55 +141,6 @@ func (r *tagReader) readAggregate(m message) error {
 	return nil
 }
 
-func (r *tagReader) readVideo(m message) error {
-	body := m.body
-	if len(body) < 2 || body[0]>>4&7 == videoFrameCommand {
-		return nil
-	}
-	codec, packetType, payload := body[0]&0x0f, body[1], body[2:]
-	hasCompositionTime := true
-	if body[0]&videoEnhancedFlag != 0 {
-		var err error
-		if packetType, payload, err = parseEnhancedHeader(body, "avc1", packetVideoMultitrack); err != nil {
-			return err
-		}
-		hasCompositionTime = packetType == packetCodedFrames
-	} else if codec != videoCodecH264 {
-		return &media.UnsupportedCodecError{Codec: cmp.Or(videoCodecNames[codec], fmt.Sprint("with FLV ID ", codec))}
-	}
-	var compositionTime int64
-	if hasCompositionTime {
-		if len(payload) < compositionTimeFieldSize {
-			return fmt.Errorf("RTMP video message has only %d bytes", len(body))
-		}
-		compositionTime, payload = int64(parseUint24(payload))<<40>>40, payload[compositionTimeFieldSize:]
-	}
-	switch packetType {
-	case packetSequenceStart:
-		return r.readVideoConfiguration(payload)
-	case packetCodedFrames, packetCodedFramesX:
-		if r.lengthSize == 0 {
-			return r.dropEarlyFrame(m.timestamp)
-		}
-		dts := r.unwrapTime(m.timestamp)
-		return r.writePictures(payload, dts+compositionTime*ticksPerMillisecond, dts)
-	}
-	return nil
-}
-
-// dropEarlyFrame drops a video frame that precedes the sequence header, as one from a relay's cache may.
-func (r *tagReader) dropEarlyFrame(timestamp uint32) error {
-	const headerTimeout = timing.Session
-	ticks := r.unwrapTime(timestamp)
-	if !r.hasDroppedVideo {
-		r.hasDroppedVideo, r.firstDropTicks = true, ticks
-	}
-	if media.ConvertToDuration(ticks-r.firstDropTicks) > headerTimeout {
-		return fmt.Errorf("%v of H.264 frames arrived without an AVC sequence header; restart the encoder", headerTimeout)
-	}
-	return nil
-}
-
 func parseEnhancedHeader(body []byte, expectedFourCC string, multitrackType byte) (packetType byte, payload []byte, err error) {
 	for body[0]&0x0f == packetModifier {
 		if body = skipModifier(body[1:]); len(body) == 0 {
@@ -186,52 +176,7 @@ func skipModifier(field []byte) []byte {
 	return field[min(len(field), 1+int(field[0])+1):]
 }
 
-// readVideoConfiguration passes on the parameter sets of an AVCDecoderConfigurationRecord
-// (ISO/IEC 14496-15, 5.3.3.1) as an access unit without a picture.
-func (r *tagReader) readVideoConfiguration(record []byte) error {
-	const lengthSizeOffset = 4
-	if len(record) == 0 {
-		return nil // FFmpeg sends an empty record first if it copies a stream with in-band parameter sets.
-	}
-	if len(record) <= lengthSizeOffset {
-		return fmt.Errorf("AVC sequence header has only %d bytes", len(record))
-	}
-	r.lengthSize, r.buffer = int(record[lengthSizeOffset]&3)+1, r.buffer[:0]
-	rest := record[lengthSizeOffset+1:]
-	for _, countMask := range []byte{0x1f, 0xff} { // The SPS list, then the PPS list.
-		if len(rest) == 0 {
-			return fmt.Errorf("AVC sequence header of %d bytes is truncated", len(record))
-		}
-		count := rest[0] & countMask
-		rest = rest[1:]
-		for range count {
-			var err error
-			if rest, err = r.appendNALUnit(rest, 2); err != nil {
-				return err
-			}
-		}
-	}
-	return r.writer.WriteVideo(media.Sample{Data: r.buffer})
-}
-
-// appendNALUnit appends the first length-prefixed NAL unit of data to the buffer in Annex B format.
-func (r *tagReader) appendNALUnit(data []byte, lengthSize int) (rest []byte, err error) {
-	var field [4]byte
-	data = data[copy(field[len(field)-lengthSize:], data):]
-	length := binary.BigEndian.Uint32(field[:])
-	if uint64(length) > uint64(len(data)) {
-		return nil, fmt.Errorf("H.264 NAL unit declares %d bytes, but its RTMP message has %d left", length, len(data))
-	}
-	if len(r.buffer)+int(length) > mpegts.MaxFrameSize {
-		return nil, fmt.Errorf("frame has more than %d bytes", mpegts.MaxFrameSize)
-	}
-	if length > 0 {
-		r.buffer = append(append(r.buffer, startCode...), data[:length]...)
-	}
-	return data[length:], nil
-}
-
-// readMetadata refuses a stream whose onMetaData describes audio and no video. It also names both
+// readMetadata notes an onMetaData that describes audio and no video. It also names both
 // codecs of FFmpeg's FLV defaults, where the first tag would reveal only one. Metadata is optional.
 func (r *tagReader) readMetadata(body []byte) error {
 	for _, value := range parseValues(body) {
@@ -240,7 +185,7 @@ func (r *tagReader) readMetadata(body []byte) error {
 		videoCodec, hasVideoCodec := properties.Get("videocodecid")
 		_, hasWidth := properties.Get("width")
 		if hasAudio && !hasVideoCodec && !hasWidth {
-			return &media.NoVideoError{AudioCodec: getAudioCodecName(byte(audioCodec))}
+			r.audioOnlyError = &media.NoVideoError{AudioCodec: getAudioCodecName(byte(audioCodec))}
 		}
 		if videoCodec == float64(videoCodecH263) && audioCodec == audioCodecMP3 {
 			return fmt.Errorf("%w; %w", &media.UnsupportedCodecError{Codec: videoCodecNames[videoCodecH263]},
