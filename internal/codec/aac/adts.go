@@ -108,7 +108,7 @@ func GetAudioConfig(frame []byte) AudioConfig {
 
 // ParseAudioConfig reads an AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1).
 func ParseAudioConfig(audioSpecificConfig []byte) (AudioConfig, error) {
-	if len(audioSpecificConfig) >= 2 && audioSpecificConfig[0]>>3 == objectTypeLC && audioSpecificConfig[1]>>3&0x0f == 0 {
+	if len(audioSpecificConfig) >= 2 && audioSpecificConfig[0]>>3 == objectTypeLC && !hasExplicitRate(audioSpecificConfig) && audioSpecificConfig[1]>>3&0x0f == 0 {
 		channelConfig := findChannelConfig(audioSpecificConfig[2:])
 		if channelConfig == 0 {
 			return AudioConfig{}, ErrChannelLayout
@@ -125,6 +125,11 @@ func ParseAudioConfig(audioSpecificConfig []byte) (AudioConfig, error) {
 		}
 	}
 	return AudioConfig{objectType: objectTypeLC, rateIndex: byte(rateIndex), channelConfig: config.ChannelConfig}, nil
+}
+
+// hasExplicitRate reports whether the sample rate's index is 15, after which 24 bits state the rate.
+func hasExplicitRate(audioSpecificConfig []byte) bool {
+	return audioSpecificConfig[0]&7<<1|audioSpecificConfig[1]>>7 == 15
 }
 
 // FindAudioConfig returns the configuration that continues the audio of a format, or zero if it has none.
