@@ -24,8 +24,11 @@ const (
 
 // Demux returns the frames of a complete segment, copied out of data, with the two fields of a frame
 // joined. Timestamps are unwrapped around the first frame's DTS, so they may be negative or exceed 33 bits.
-func Demux(data []byte) (Stream, error) {
-	collector := frameCollector{storage: make([]byte, 0, len(data))}
+func Demux(data []byte) (Stream, error) { return DemuxInto(make([]byte, 0, len(data)), data) }
+
+// DemuxInto is Demux that copies the frames into the capacity of storage, of which len(data) bytes are enough.
+func DemuxInto(storage, data []byte) (Stream, error) {
+	collector := frameCollector{storage: storage[:0]}
 	if err := collector.collect(data); err != nil {
 		return Stream{}, err
 	}
