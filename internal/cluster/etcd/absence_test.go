@@ -43,33 +43,19 @@ func TestSurvivorsRestartBesideADeadMember(t *testing.T) {
 
 func TestPlannedStopFirstDemotesADeadMember(t *testing.T) {
 	t.Parallel()
-	c := startProcessCluster(t, 3)
-	c.kill((c.waitUntilRecovered() + 1) % 3)
-	dead := 0
-	for c.processes[dead] != nil {
-		dead++
+	for name, offsets := range map[string]struct{ dead, stopping int }{ // From the leader's index.
+		"leader is dead": {dead: 0, stopping: 1}, "leader stops": {dead: 1, stopping: 0}, "two followers": {dead: 1, stopping: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startProcessCluster(t, 3)
+			leader := c.waitUntilRecovered()
+			c.kill((leader + offsets.dead) % 3)
+			c.terminate((leader + offsets.stopping) % 3)
+			c.start((leader + offsets.stopping) % 3)
+			c.waitForProgress()
+		})
 	}
-	c.terminate((dead + 1) % 3)
-	c.start((dead + 1) % 3)
-	c.waitForProgress()
-}
-
-func TestMemberDiesDuringAPlannedRestart(t *testing.T) {
-	t.Parallel()
-	c := startProcessCluster(t, 3)
-	c.terminate(0)
-	c.waitForProgress()
-	c.kill(2)
-	c.start(0)
-	c.waitForProgress()
-}
-
-func TestFourOfFiveMembersResumeAfterAPowerLoss(t *testing.T) {
-	t.Parallel()
-	c := startProcessCluster(t, 5)
-	c.kill(c.listAll()...)
-	c.start(0, 1, 2, 3)
-	c.waitForProgress()
 }
 
 func TestOperatorResumesWithoutProof(t *testing.T) {

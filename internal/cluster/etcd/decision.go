@@ -135,28 +135,13 @@ func (rs reports) selectFirstMember(names []string) (*report, error) {
 	return rs[names[0]], nil
 }
 
-// isContinuous reports whether the log of r is known to hold all that the identities in voters have acknowledged.
-func (rs reports) isContinuous(r *report, voters configuration) bool {
-	unconfirmed := maps.Clone(voters)
-	maps.DeleteFunc(unconfirmed, func(id memberID, _ bool) bool { return !id.belongsTo(r.Name) })
-	count := len(unconfirmed)
-	for _, witness := range rs {
-		for _, final := range witness.FinalLogs {
-			if final.Last.compare(r.Last) <= 0 {
-				delete(unconfirmed, final.ID)
-			}
-		}
-	}
-	return r.IsContinuous || (count > 0 && len(unconfirmed) == 0)
-}
-
 // provesCompleteness reports whether the log of source, the newest, holds every commit.
 //
 // The first commit that it lacks would have needed a majority of the voters that it lists. Each of
 // those would be a suspect now: unreachable, or with a disk that has lost the entry. An old disk
-// cannot be recognized, so one of the members that have restarted is a suspect too, unless it announced its stop.
+// cannot be recognized, so one of the members that have restarted is a suspect too.
 func (rs reports) provesCompleteness(source *report, names []string) bool {
-	var suspectCount, witnessCount int
+	var unreachableCount, suspectCount, witnessCount int
 	var hasRestarted, hasVoterRestarted bool
 	unconfigured := maps.Clone(source.Settled)
 	for _, name := range names {
@@ -165,23 +150,27 @@ func (rs reports) provesCompleteness(source *report, names []string) bool {
 		delete(unconfigured, id)
 		switch {
 		case r == nil && id != 0 && !isVoter: // A commit has taken its vote away.
-		case r == nil || r.Last.Index == 0 || r.IsUnreadable || r.Last.compare(source.Last) > 0:
+		case r == nil:
+			unreachableCount++
+		case r.Last.Index == 0 || r.IsUnreadable || r.Last.compare(source.Last) > 0:
 			suspectCount++
 		case isVoter:
 			witnessCount++
-			hasVoterRestarted = hasVoterRestarted || !rs.isContinuous(r, configuration{id: true})
+			hasVoterRestarted = hasVoterRestarted || !r.IsContinuous
 		case id == 0: // It may or may not have a vote.
-			hasRestarted = hasRestarted || !rs.isContinuous(r, source.Unsettled)
+			hasRestarted = hasRestarted || !r.IsContinuous
 		}
 	}
-	if suspectCount += unconfigured.countVoters(); hasRestarted || hasVoterRestarted {
+	unreachableCount += unconfigured.countVoters()
+	if suspectCount += unreachableCount; hasRestarted || hasVoterRestarted {
 		suspectCount++
 	}
 	if hasVoterRestarted {
 		witnessCount--
 	}
-	// Half of four or more voters may be a majority of those that preceded a promotion.
-	return suspectCount < witnessCount || (suspectCount == 1 && witnessCount == 1)
+	// Every commit of two voters is on both. But an unreachable one may have resumed with a member that has no vote,
+	// whose disk may be old. Half of four or more voters may be a majority of those that preceded a promotion.
+	return suspectCount < witnessCount || (suspectCount == 1 && witnessCount == 1 && unreachableCount == 0)
 }
 
 // canElectLeader reports whether, for some running member, a majority of the voters that it knows

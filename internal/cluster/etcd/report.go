@@ -58,9 +58,8 @@ type report struct {
 	HasFailed    bool     `json:"has_failed,omitempty"`    // Its last run ended in a local error.
 	// IsContinuous says that this process ran the member as a voter, and knows that the disk has not gone back since.
 	IsContinuous bool          `json:"is_continuous,omitempty"`
-	Settled      configuration `json:"settled,omitempty"`    // See raftLog.
-	Unsettled    configuration `json:"unsettled,omitzero"`   // See raftLog. Nil from a release before 0.3.1.
-	FinalLogs    []finalLog    `json:"final_logs,omitempty"` // Its own, and those that others have announced.
+	Settled      configuration `json:"settled,omitempty"`  // See raftLog.
+	Unsettled    configuration `json:"unsettled,omitzero"` // See raftLog. Nil from a release before 0.3.1.
 
 	// Set in StateRunning.
 	ID            memberID              `json:"id,omitempty"`

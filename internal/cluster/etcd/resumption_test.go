@@ -47,13 +47,15 @@ type linkFilter struct{ pairs atomic.Pointer[[][2]int] }
 func (f *linkFilter) cut(pairs ...[2]int) { f.pairs.Store(&pairs) }
 
 func (f *linkFilter) apply(specs []serverSpec, from int) func(*Options) {
-	return filterRequests(func(request *http.Request) error {
-		to := slices.IndexFunc(specs, func(spec serverSpec) bool { return spec.ListenAddress == request.URL.Host })
-		if pairs := f.pairs.Load(); pairs != nil && (slices.Contains(*pairs, [2]int{from, to}) || slices.Contains(*pairs, [2]int{to, from})) {
-			return context.DeadlineExceeded
-		}
-		return nil
-	})
+	return filterRequests(func(request *http.Request) error { return f.check(specs, from, request) })
+}
+
+func (f *linkFilter) check(specs []serverSpec, from int, request *http.Request) error {
+	to := slices.IndexFunc(specs, func(spec serverSpec) bool { return spec.ListenAddress == request.URL.Host })
+	if pairs := f.pairs.Load(); pairs != nil && (slices.Contains(*pairs, [2]int{from, to}) || slices.Contains(*pairs, [2]int{to, from})) {
+		return context.DeadlineExceeded
+	}
+	return nil
 }
 
 func TestSuccessorOfADeadMemberIsAdded(t *testing.T) {
@@ -102,7 +104,9 @@ func TestMemberDiesBeforeAStoppingOneHasGivenUpItsVote(t *testing.T) {
 	stopping.Load().stop()
 	require.Nil(t, c.processes[2])
 	c.start(0)
-	c.waitForProgress()
+	c.waitForOperatorRequest()
+	c.start(2)
+	c.waitUntilRecovered()
 }
 
 // A crash just after a recovery leaves the log in this state.

@@ -16,8 +16,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-// Member c dies at each step of a's planned restart, while b keeps running.
-func TestEveryStepOfAPlannedRestartHasProof(t *testing.T) {
+// Member c dies at each step of a's planned restart, while b keeps running. Member a may have resumed with c since.
+func TestNoStepOfAPlannedRestartHasProof(t *testing.T) {
 	names := []string{"a", "b", "c"}
 	before, placeholder, after := newMemberID("a"), newMemberID("a"), newMemberID("a")
 	voters := configuration{before: true, newMemberID("b"): true, newMemberID("c"): true}
@@ -35,26 +35,14 @@ func TestEveryStepOfAPlannedRestartHasProof(t *testing.T) {
 			for index, step := range steps[:count] {
 				log.settleRole(&raftpb.ConfChange{Type: step.kind.Enum(), NodeId: new(uint64(step.id))}, index < count-1 || isLastCommitted)
 			}
-			selectSource := func(finalLogs ...finalLog) error {
-				_, err := reports{
-					"a": {Name: "a", State: StateStopped, MemberNames: names, Last: last},
-					"b": {
-						Name: "b", State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 10}, IsContinuous: true,
-						Settled: log.settled, Unsettled: log.unsettled, FinalLogs: finalLogs,
-					},
-				}.selectRecoverySource(names)
-				return err
-			}
-			current, other := before, after
-			if count == len(steps) {
-				current, other = after, before
-			}
-			require.NoError(t, selectSource(finalLog{ID: current, Last: last}), "%d steps", count)
-			if mayVote := count < 2 || (count == 2 && !isLastCommitted) || count == len(steps); mayVote {
-				require.ErrorIs(t, selectSource(), errNoProof, "%d steps and a crash", count)
-				require.ErrorIs(t, selectSource(finalLog{ID: other, Last: last}), errNoProof, "%d steps and the stop of another identity", count)
-				require.ErrorIs(t, selectSource(finalLog{ID: current, Last: position{Term: 1, Index: 11}}), errNoProof, "%d steps and an old disk", count)
-			}
+			_, err := reports{
+				"a": {Name: "a", State: StateStopped, MemberNames: names, Last: last},
+				"b": {
+					Name: "b", State: StateStopped, MemberNames: names, Last: position{Term: 1, Index: 10}, IsContinuous: true,
+					Settled: log.settled, Unsettled: log.unsettled,
+				},
+			}.selectRecoverySource(names)
+			require.ErrorIs(t, err, errNoProof, "%d steps", count)
 		}
 	}
 }

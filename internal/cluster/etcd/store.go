@@ -90,12 +90,6 @@ func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
 	forwardReportsMethod.Handle(router, func(ctx context.Context, _ struct{}) (reports, error) {
 		return s.poller.fetchReports(ctx, reportTimeout/2), nil
 	})
-	announceStopMethod.Handle(router, func(_ context.Context, log finalLog) (struct{}, error) {
-		if _, isMember := s.options.findMember(log.Name); isMember {
-			s.supervisor.finalLogs.store(log)
-		}
-		return struct{}{}, nil
-	})
 	acceptLossMethod.Handle(router, func(_ context.Context, stopID uint64) (struct{}, error) {
 		s.supervisor.acceptedStopID.Store(stopID)
 		return struct{}{}, nil
@@ -106,16 +100,23 @@ func (s *Store) RegisterPeerRoutes(router httpapi.Router) {
 // Start returns once the group has a leader, which may take until all members have started. This
 // server's member catches up in the background. ctx limits only the wait; call Close in any case.
 func (s *Store) Start(ctx context.Context) error {
+	pollCtx := s.ctx
 	if s.supervisor != nil {
 		s.tasks.Go(func() { s.supervisor.probeDisk(s.ctx) })
 		if err := s.checkMemberSetup(); err != nil {
 			return err
 		}
-		s.tasks.Go(func() { s.supervisor.run(s.ctx) })
+		// The polls outlast Close for as long as the member runs, because waitForDemotions depends on them.
+		var stopPolls context.CancelFunc
+		pollCtx, stopPolls = context.WithCancel(context.WithoutCancel(s.ctx))
+		s.tasks.Go(func() {
+			defer stopPolls()
+			s.supervisor.run(s.ctx)
+		})
 	}
 	for _, member := range s.options.Members {
 		if member.Name != s.options.Name {
-			s.tasks.Go(func() { s.poller.pollMember(s.ctx, member, s.IsReady) })
+			s.tasks.Go(func() { s.poller.pollMember(pollCtx, member, s.IsReady) })
 		}
 	}
 	logTicker := time.NewTicker(waitLogInterval)

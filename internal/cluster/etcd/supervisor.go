@@ -47,15 +47,11 @@ type supervisor struct {
 	instance    atomic.Pointer[instance]
 	syncLatency atomic.Int64
 	probeStart  atomic.Pointer[time.Time] // Nil between two probes of the disk.
-	finalLogs   finalLogs
 
 	acceptedStopID atomic.Uint64 // The stop during which an operator has accepted the loss of commits.
 	damageCount    atomic.Int64
 
 	knownIndex uint64 // The commit index at which this process last ran a voter, or 0.
-	// The identity that this process ran last, in any role, and its commit index.
-	lastID    memberID
-	lastIndex uint64
 }
 
 func (s *supervisor) publishReport(r report) {
@@ -74,9 +70,6 @@ func (s *supervisor) getReport() *report {
 		r.AppliedIndex = i.server.AppliedIndex()
 		r.CommitLatency = time.Duration(s.syncLatency.Load())
 	}
-	if r.State == StateStopped {
-		r.FinalLogs = s.finalLogs.list()
-	}
 	return &r
 }
 
@@ -94,7 +87,7 @@ func (s *supervisor) run(ctx context.Context) {
 		i, err := s.waitAndStart(ctx, restartDelay)
 		if err == nil {
 			if err = s.supervise(ctx, i); ctx.Err() != nil {
-				s.recordPlannedStop()
+				s.giveUpVote()
 			}
 			if i.isCaughtUp() {
 				restartDelay = 0
@@ -122,9 +115,6 @@ func (s *supervisor) waitAndStart(ctx context.Context, restartDelay time.Duratio
 	log, unreadable := s.disk.findNewestLog()
 	if unreadable != nil {
 		s.reportDamage(unreadable)
-	}
-	if final, isFinal := s.findFinalLog(&log); isFinal {
-		s.finalLogs.store(final)
 	}
 	s.publishReport(report{
 		State: StateStopped, StopID: rand.Uint64(), Term: log.term, Last: log.last, Settled: log.settled, Unsettled: log.unsettled,
@@ -232,8 +222,8 @@ func (s *supervisor) supervise(ctx context.Context, i *instance) error {
 		s.publishReport(report{State: StateStarting})
 		s.instance.Store(nil)
 		i.close()
-		if s.lastID, s.lastIndex = i.id, i.server.CommittedIndex(); i.isCaughtUp() {
-			s.knownIndex = s.lastIndex
+		if i.isCaughtUp() {
+			s.knownIndex = i.server.CommittedIndex()
 		}
 	}()
 	names := s.options.listMemberNames()
