@@ -1,7 +1,7 @@
 package replica
 
 // Every retry of a refused write is a new object. While the other disks are full, these would fill the last
-// writable one, and prolong the outage. So that server gets its copy only after another has confirmed one.
+// writable host, and prolong the outage. So that host gets its copy only after another has confirmed one.
 
 import (
 	"slices"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
 
@@ -19,21 +20,18 @@ func isFullError(err error) bool {
 	return err != nil && (strings.Contains(err.Error(), store.ErrFull.Error()) || strings.Contains(err.Error(), syscall.ENOSPC.Error()))
 }
 
-// findOnlyWritable returns the live server that is not known to be full, or nil unless there is exactly one.
-func (s *targetSet) findOnlyWritable() (only *target) {
+// listLastWritable returns the live servers that are not known to be full if they share one host, and otherwise nil.
+func (s *targetSet) listLastWritable() (writable []*target) {
+	var spread redundancy.Spread
 	for _, t := range s.ordered {
-		if t.Live && !t.isFull.Load() {
-			if only != nil {
+		if t.Live && !t.state.isFull.Load() {
+			if spread = spread.Add(t.location); spread.GetLevel() >= redundancy.TwoHosts {
 				return nil
 			}
-			only = t
+			writable = append(writable, t)
 		}
 	}
-	return only
-}
-
-func (w *replication) isPostponed(t *target) bool {
-	return w.onlyWritable != nil && t.ID == w.onlyWritable.ID && len(w.durable) == 0
+	return writable
 }
 
 // recordRefusal takes the failures of a write that has run out of servers. Each publisher writes once per TargetDuration.

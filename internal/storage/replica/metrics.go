@@ -19,7 +19,7 @@ var metrics = []metric{
 	newMetric("hedges_total", "Additional requests sent because of a slow server.", prometheus.CounterValue, func(s Status) int64 { return s.Hedges }),
 	newMetric("repairs_total", "Copies restored by this server.", prometheus.CounterValue, func(s Status) int64 { return s.Repairs }),
 	newMetric("objects", "Objects on this server's disk.", prometheus.GaugeValue, func(s Status) int64 { return int64(s.Objects) }),
-	newMetric("under_replicated_objects", "Local objects known to lack two copies on eligible servers.", prometheus.GaugeValue, func(s Status) int64 { return int64(s.UnderReplicated) }),
+	newMetric("under_replicated_objects", "Local objects known to lack two copies on eligible servers in different hosts and zones.", prometheus.GaugeValue, func(s Status) int64 { return int64(s.UnderReplicated) }),
 	newMetric("disk_failing", "1 while this server's disk hangs, or writes to it fail persistently.", prometheus.GaugeValue, func(s Status) int64 {
 		if s.Failing {
 			return 1

@@ -9,13 +9,19 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
 )
 
 // newTargetSet returns one live server per zone label. The first is the local one.
 func newTargetSet(zones ...string) *targetSet {
 	set, r := &targetSet{}, &Replica{options: Options{Health: health.New(health.Options{})}}
+	var servers []cluster.Server
 	for index, zone := range zones {
-		t := &target{Server: cluster.Server{ID: cluster.ComputeServerID(string(rune('a' + index))), Zone: zone, Live: true}, replica: r}
+		name := string(rune('a' + index))
+		servers = append(servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, Zone: zone, Live: true})
+	}
+	for index, location := range redundancy.Locate(servers) {
+		t := &target{Server: servers[index], replica: r, location: location}
 		if index > 0 {
 			t.client = &peerClient{}
 		}
@@ -28,10 +34,9 @@ func TestSelectTargetOrder(t *testing.T) {
 	set := newTargetSet("east", "east", "west", "west")
 	local := set.ordered[:1]
 	selectSecond := func(preferredIndex int) *target {
-		selected := set.selectTarget(object.Ref{}, set.ordered[preferredIndex].ID, local, local)
-		return selected
+		return set.selectTarget(selection{spread: measureSpread(local...), goal: redundancy.Full, preferred: set.ordered[preferredIndex].ID})
 	}
-	first := set.selectTarget(object.Ref{}, set.ordered[2].ID, nil, nil)
+	first := set.selectTarget(selection{goal: redundancy.Full, preferred: set.ordered[2].ID})
 	require.Same(t, set.ordered[0], first)
 	require.Same(t, set.ordered[2], selectSecond(2))
 	require.Same(t, set.ordered[3], selectSecond(3))
@@ -39,15 +44,17 @@ func TestSelectTargetOrder(t *testing.T) {
 	set.ordered[2].reportLate()
 	require.Same(t, set.ordered[3], selectSecond(2))
 	set.ordered[3].Draining = true
+	require.Same(t, set.ordered[2], selectSecond(1), "a suspect server in another zone comes before one in the same zone")
+	set.ordered[2].Live = false
 	require.Same(t, set.ordered[1], selectSecond(2))
 	set.ordered[1].Live = false
-	require.Same(t, set.ordered[2], selectSecond(1))
+	require.Nil(t, selectSecond(1))
 }
 
 func TestSelectTargetSpreadsCopiesEvenly(t *testing.T) {
 	set, random, counts := newTargetSet(make([]string, 11)...), rand.New(rand.NewPCG(1, 0)), map[*target]int{}
 	for range 20_000 {
-		selected := set.selectTarget(object.Ref{Key: object.Key{Nonce: random.Uint64()}}, 0, set.ordered[:1], nil)
+		selected := set.selectTarget(selection{ref: object.Ref{Key: object.Key{Nonce: random.Uint64()}}, excluded: set.ordered[:1]})
 		counts[selected]++
 	}
 	for _, peer := range set.ordered[1:] {

@@ -182,6 +182,8 @@ type fetch struct {
 	cancels  []func()
 	failures []error
 	deadline time.Duration
+	// transferTime is the longest that any of the servers asked so far should need.
+	transferTime time.Duration
 }
 
 // fetchObject asks the holders, and then the servers that may have a repaired copy. The result is
@@ -208,7 +210,7 @@ func (r *Replica) fetchObject(ref object.Ref, class streamClass, shared *sharedF
 		content = r.askServers(f, set)
 	}
 	if len(f.pending) > 0 || content != nil { // The quick denials of an invented ref must not lower the mean.
-		r.readHedging[class].addLatency(ref.Size, monotonic.Now()-start)
+		r.readHedging[class].addLatency(monotonic.Now() - start - f.transferTime)
 	}
 	if content != nil {
 		return content, nil
@@ -277,10 +279,10 @@ func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buf
 			r.hedgeCount.Add(int64(len(batch)))
 		}
 		for _, t := range batch {
-			f.pending = append(f.pending, t)
+			f.pending, f.transferTime = append(f.pending, t), max(f.transferTime, t.estimateTransferTime(f.ref.Size))
 			f.cancels = append(f.cancels, t.startGet(f.ref, f.class, func(content *buffer.Buffer, err error) { f.outcomes <- getOutcome{t, content, err} }))
 		}
-		content, answered := f.waitForHedge(r.readHedging[f.class].getDelay(f.ref.Size))
+		content, answered := f.waitForHedge(r.readHedging[f.class].getDelay() + f.transferTime)
 		if content != nil {
 			return content
 		} else if len(batch) == 1 && !slices.Contains(answered, batch[0]) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 )
 
@@ -36,7 +38,7 @@ const (
 	repairBurst = 4 << 20
 )
 
-// repairer restores two copies of the objects that this server has. Every holder does so on its
+// repairer raises the objects that this server has to redundancy.Full. Every holder does so on its
 // own, without coordination, because a put is idempotent.
 type repairer struct {
 	replica      *Replica
@@ -116,26 +118,35 @@ func (p *repairer) run() {
 
 func haveSameProcesses(a, b *cluster.View) bool {
 	return a.HasQuorum == b.HasQuorum && slices.EqualFunc(a.Servers, b.Servers, func(a, b cluster.Server) bool {
-		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.IsEligible() == b.IsEligible() && a.Slow == b.Slow
+		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.BootID == b.BootID && a.IsEligible() == b.IsEligible() && a.Slow == b.Slow
 	})
+}
+
+// repairRun is the state of repair for one set of eligible processes.
+type repairRun struct {
+	*repairer
+	// blocked holds the objects on two hosts of the only zone with eligible servers. Only another view lets them rise.
+	blocked map[object.Key]struct{}
+	// refusing holds the servers whose latest repair has failed.
+	refusing []*target
 }
 
 // runPasses examines all local objects, and does so again after the writes that were in progress at
 // the change of view have ended. Otherwise it only retries failures and handles reported losses.
 func (p *repairer) runPasses(ctx context.Context, isDiskFailing bool) {
 	local, recheckAt := p.replica.store, monotonic.Now()+writeTimeout
-	refs := local.ListObjects()
+	run, refs := repairRun{repairer: p, blocked: map[object.Key]struct{}{}}, local.ListObjects()
 	// Whoever waits for a count of 0 before removing a server must not see the one of the previous view.
 	p.deficitCount.Store(int64(len(refs)))
 	p.countsFailingDisk.Store(isDiskFailing)
 	for isRechecked := false; ; {
-		refs = p.runPass(ctx, append(refs, p.takeLosses()...))
+		refs = run.runPass(ctx, append(refs, p.takeLosses()...))
 		var retry <-chan time.Time
 		lossReported := p.lossReported
-		if len(refs) > 0 {
-			lossReported = nil // A loss per write would repeat the survey of refs without pause.
+		if len(refs)+len(run.blocked) > 0 {
+			lossReported = nil // A loss per write would repeat the pass without pause.
 		}
-		if len(refs) > 0 || !isRechecked {
+		if lossReported == nil || !isRechecked {
 			retry = time.After(repairRetryInterval)
 		}
 		select {
@@ -145,38 +156,36 @@ func (p *repairer) runPasses(ctx context.Context, isDiskFailing bool) {
 		case <-retry:
 		}
 		if !isRechecked && monotonic.Now() > recheckAt {
-			refs, isRechecked = local.ListObjects(), true
+			refs, isRechecked = append(refs, local.ListObjects()...), true
 		}
 	}
 }
 
-// runPass repairs refs, newest first, and returns those that still lack a copy.
-func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []object.Ref) {
+// runPass repairs refs, newest first, and returns those that need another attempt.
+func (p *repairRun) runPass(ctx context.Context, refs []object.Ref) (remaining []object.Ref) {
 	set := p.replica.getTargets()
-	var failingTargets []*target
+	var excluded []*target
 	// A server that is cut off would find every object lacking, and copy them all on its return.
 	// A slow one leaves its link to the other holders' reads; they repair what it has.
 	if self := set.targets[set.view.Self]; !set.view.HasQuorum || self == nil || self.Slow {
 		return refs
 	} else if p.countsFailingDisk.Load() {
-		failingTargets = []*target{self}
+		excluded = []*target{self}
 	}
-	refs = slices.DeleteFunc(refs, func(ref object.Ref) bool { return p.replica.store.IsExpired(ref.Key) })
-	deficits := findDeficits(ctx, set, refs)
+	deficits := p.listDeficits(ctx, set, refs)
 	if ctx.Err() != nil {
 		return refs
 	}
-	slices.SortFunc(deficits, func(a, b placement) int {
-		return cmp.Or(cmp.Compare(b.ref.Revision, a.ref.Revision), cmp.Compare(a.ref.Nonce, b.ref.Nonce))
-	})
-	// refs has an object once for each time that it was written or reported.
-	deficits = slices.CompactFunc(deficits, func(a, b placement) bool { return a.ref.Key == b.ref.Key })
-	p.deficitCount.Store(int64(len(deficits)))
 	var lastErr error
 	for round := range slices.Chunk(deficits, repairRoundSize) {
 		deficitsByTarget := map[*target][]placement{}
 		for _, deficit := range round {
-			if t := set.selectTarget(deficit.ref, 0, slices.Concat(deficit.holders, failingTargets), deficit.holders); t == nil || deficit.isUncertain {
+			// A copy in the same zone is better than none while the other zone refuses.
+			t := set.selectTarget(deficit.newSelection(slices.Concat(excluded, p.refusing)))
+			if t == nil {
+				t = set.selectTarget(deficit.newSelection(excluded))
+			}
+			if t == nil || deficit.isUncertain {
 				remaining = append(remaining, deficit.ref)
 			} else {
 				deficitsByTarget[t] = append(deficitsByTarget[t], deficit)
@@ -193,8 +202,33 @@ func (p *repairer) runPass(ctx context.Context, refs []object.Ref) (remaining []
 	return remaining
 }
 
-// copyObjects returns the objects that still lack a copy. It starts no copy after the first failure of t.
-func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *target) (remaining []object.Ref, err error) {
+// listDeficits returns the objects among refs that repair may be able to raise, newest first. It updates blocked and deficitCount.
+func (p *repairRun) listDeficits(ctx context.Context, set *targetSet, refs []object.Ref) []placement {
+	maps.DeleteFunc(p.blocked, func(key object.Key, _ struct{}) bool { return p.replica.store.IsExpired(key) })
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref object.Ref) bool { return p.replica.store.IsExpired(ref.Key) })
+	deficits := findDeficits(ctx, set, refs)
+	if ctx.Err() != nil {
+		return nil
+	}
+	slices.SortStableFunc(deficits, func(a, b placement) int {
+		return cmp.Or(cmp.Compare(b.ref.Revision, a.ref.Revision), cmp.Compare(a.ref.Nonce, b.ref.Nonce))
+	})
+	// refs has an object once for each time that it was written or reported.
+	deficits = slices.CompactFunc(deficits, func(a, b placement) bool { return a.ref.Key == b.ref.Key })
+	deficits = slices.DeleteFunc(deficits, func(deficit placement) bool {
+		isBlocked := deficit.getLevel() == redundancy.TwoHosts && set.maxLevel == redundancy.TwoHosts
+		delete(p.blocked, deficit.ref.Key)
+		if isBlocked && !set.view.GetSelf().Draining { // The drain of a zone's last server must be able to end.
+			p.blocked[deficit.ref.Key] = struct{}{}
+		}
+		return isBlocked
+	})
+	p.deficitCount.Store(int64(len(deficits) + len(p.blocked)))
+	return deficits
+}
+
+// copyObjects returns the objects that are still below redundancy.Full. It starts no copy after the first failure of t.
+func (p *repairRun) copyObjects(ctx context.Context, deficits []placement, t *target) (remaining []object.Ref, err error) {
 	group, startCtx := errgroup.WithContext(ctx)
 	window, outcomes := semaphore.NewWeighted(repairWindow), slices.Repeat([]error{context.Canceled}, len(deficits))
 	for index, deficit := range deficits {
@@ -212,10 +246,17 @@ func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *tar
 			return outcomes[index]
 		})
 	}
-	err = group.Wait()
+	p.refusing = slices.DeleteFunc(p.refusing, func(other *target) bool { return other.ID == t.ID })
+	if err = group.Wait(); err != nil {
+		p.refusing = append(p.refusing, t)
+	}
 	for index, deficit := range deficits {
+		if outcomes[index] == nil {
+			deficit.holders = append(deficit.holders, t)
+			deficit.ref.Holders = selectHolders(deficit.holders) // The next survey must find this copy.
+		}
 		// ErrNotFound means expired, or lost everywhere; either way nothing can be done.
-		if errors.Is(outcomes[index], ErrNotFound) || outcomes[index] == nil && len(deficit.holders)+1 >= copyCount {
+		if errors.Is(outcomes[index], ErrNotFound) || deficit.getLevel() == redundancy.Full {
 			p.deficitCount.Add(-1)
 		} else {
 			remaining, err = append(remaining, deficit.ref), cmp.Or(err, outcomes[index])

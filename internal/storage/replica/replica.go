@@ -1,4 +1,4 @@
-// Package replica keeps every object on two servers. It confirms a write only when two disks have
+// Package replica keeps every object on two hosts. It confirms a write only when two disks have
 // it, reads from whichever copy answers, and restores lost copies.
 package replica
 
@@ -57,7 +57,7 @@ type Options struct {
 // Status is a snapshot of the replica's counters.
 type Status struct {
 	store.Status
-	// UnderReplicated counts the local objects that are not confirmed to have two copies on eligible
+	// UnderReplicated counts the local objects that are not confirmed to be at redundancy.Full on eligible
 	// servers, or whose local copy waits for its verification.
 	UnderReplicated int
 	// LacksSpace is set while this server's writes fail because too many of the cluster's disks are full.

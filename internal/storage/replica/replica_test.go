@@ -184,16 +184,15 @@ func TestWriteAvoidsFaultyServerAndReturnsToIt(t *testing.T) {
 }
 
 func TestOneCopyIsNeverConfirmed(t *testing.T) {
-	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
-		c.Nodes[1].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
-		// The third server's address now leads to the writer itself.
-		view, _ := c.Nodes[0].GetView()
-		c.Nodes[2].UpdateServer(func(server *cluster.Server) { server.PeerURL = view.Servers[0].PeerURL })
-		_, err := c.Nodes[0].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1})
-		require.ErrorIs(t, err, replica.ErrUnavailable)
-		require.ErrorContains(t, err, "input/output error")
-		require.ErrorContains(t, err, "status 421")
-	})
+	c := replicatest.Start(t, 3) // On one host, where an equal address excludes no server.
+	c.Nodes[1].Disk.SetHook(func(vfstest.Operation) error { return syscall.EIO })
+	// The third server's address now leads to the writer itself.
+	view, _ := c.Nodes[0].GetView()
+	c.Nodes[2].UpdateServer(func(server *cluster.Server) { server.PeerURL = view.Servers[0].PeerURL })
+	_, err := c.Nodes[0].Write(t.Context(), replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1})
+	require.ErrorIs(t, err, replica.ErrUnavailable)
+	require.ErrorContains(t, err, "input/output error")
+	require.ErrorContains(t, err, "status 421")
 }
 
 func TestReadDistinguishesAbsentFromUnreachable(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
 )
 
 const (
@@ -29,13 +30,19 @@ type placement struct {
 	isUncertain bool
 }
 
+func (p placement) getLevel() redundancy.Level { return measureSpread(p.holders...).GetLevel() }
+
+func (p placement) newSelection(excluded []*target) selection {
+	return selection{ref: p.ref, spread: measureSpread(p.holders...), goal: redundancy.Full, excluded: excluded}
+}
+
 // survey asks servers which objects they have. It asks no server again that has failed to answer.
 type survey struct {
 	set    *targetSet
 	silent map[*target]bool
 }
 
-// findDeficits returns the refs that lack two copies on eligible servers, in their original order.
+// findDeficits returns the refs whose copies on eligible servers are below redundancy.Full, in their original order.
 // It asks the servers instead of trusting any record, so it is right after hedged writes, earlier
 // repairs and returns with an old disk. The number of questions per object is constant.
 func findDeficits(ctx context.Context, set *targetSet, refs []object.Ref) (deficits []placement) {
@@ -50,7 +57,7 @@ func findDeficits(ctx context.Context, set *targetSet, refs []object.Ref) (defic
 		}
 		for _, listTargets := range []func(placement) []*target{s.listStoredHolders, s.listCandidates} {
 			s.queryTargets(ctx, placements, listTargets)
-			placements = slices.DeleteFunc(placements, func(p placement) bool { return len(p.holders) >= copyCount })
+			placements = slices.DeleteFunc(placements, func(p placement) bool { return p.getLevel() == redundancy.Full })
 		}
 		for _, p := range placements {
 			p.isUncertain = slices.ContainsFunc(s.listStoredHolders(p), func(t *target) bool { return s.silent[t] })
@@ -75,7 +82,7 @@ func (s *survey) listCandidates(p placement) []*target {
 	asked := s.listStoredHolders(p)
 	holderCount := len(asked)
 	for range candidateCount {
-		if t := s.set.selectTarget(p.ref, 0, asked, p.holders); t != nil {
+		if t := s.set.selectTarget(p.newSelection(asked)); t != nil {
 			asked = append(asked, t)
 		}
 	}

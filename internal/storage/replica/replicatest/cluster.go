@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -118,6 +119,11 @@ func (n *Node) UpdateServer(update func(*cluster.Server)) {
 	}
 	close(c.changed)
 	c.changed = make(chan struct{})
+}
+
+// DelayPackets adds delay to the packets from n to other, in virtual time.
+func (n *Node) DelayPackets(other *Node, delay time.Duration) {
+	n.cluster.options.network.AddRules(nettest.Rule{From: n.host, To: other.host, Delay: delay})
 }
 
 // Start opens the node's Disk with an empty cache, and registers the node as live.

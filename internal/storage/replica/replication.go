@@ -1,0 +1,310 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
+)
+
+const (
+	// maxPutsPerWrite keeps a write that fails everywhere from sending a copy to every server. The last
+	// fallbackPutCount of them aim only at two hosts, so that one zone's refusals cannot use up all.
+	maxPutsPerWrite, fallbackPutCount = 8, 2
+	// writeTimeout bounds the time from the end of the body to the second durable copy.
+	writeTimeout = 2 * timing.Failover
+	// zoneTimeout is the part of it after which a server in another zone counts as unresponsive, although the
+	// view does not say so, as with a hung disk. It covers a new connection at the longest round trip.
+	zoneTimeout = 2 * timing.Failure
+)
+
+var errNoTarget = errors.New("no other server is live on another host")
+
+type putState int
+
+const (
+	putPostponed putState = iota // It starts after the first durable copy; see full.go.
+	putPending                   // The write relies on it until lateAt.
+	putLate                      // The write looks for a substitute, but may still wait for it; see isConfirmable.
+	putOptional                  // The write does not wait for it while two hosts have copies.
+	putDurable
+	putFailed
+)
+
+// put is one write's attempt to store a copy on one server.
+type put struct {
+	target  *target
+	state   putState
+	lateAt  time.Duration // A value of monotonic.Now.
+	latency time.Duration // Of a durable put, without its transfer time.
+	err     error         // Of a failed put.
+	cancel  func()        // Nil while it is postponed.
+}
+
+type putOutcome struct {
+	put     *put
+	err     error
+	latency time.Duration
+}
+
+// replication is the state of one write. It has at most one put for each server.
+type replication struct {
+	ref       object.Ref
+	content   *buffer.Buffer
+	preferred cluster.ServerID
+	level     priority.Level
+	class     streamClass
+
+	set        *targetSet
+	hedgeDelay time.Duration // Without the transfer time. It doubles with every round of hedges.
+	// lastWritable, if not empty, are the only servers with space, and are too few for a write.
+	lastWritable []*target
+	puts         []*put
+	outcomes     chan putOutcome // Has room for every put, so a late outcome never blocks.
+}
+
+// replicate runs w until it is confirmable, and records its latency.
+func (r *Replica) replicate(ctx context.Context, w *replication) error {
+	hedging, start := &r.writeHedging[w.class][w.level], monotonic.Now()
+	w.set, w.hedgeDelay, w.outcomes = r.getTargets(), hedging.getDelay(), make(chan putOutcome, maxPutsPerWrite)
+	w.lastWritable = w.set.listLastWritable()
+	r.replications.beginOperation()
+	err := r.runPuts(ctx, w, start)
+	var putLatency time.Duration
+	for _, p := range w.puts {
+		if putLatency = max(putLatency, p.latency); p.cancel != nil {
+			p.cancel()
+		}
+	}
+	if err == nil {
+		r.replications.endOperation()
+		hedging.addLatency(putLatency) // The write's own latency includes the hedge delay, which would then grow with every hedge.
+		return nil
+	}
+	r.replications.failOperation()
+	if latency := monotonic.Now() - start; latency > minHedgeDelay {
+		hedging.addLatency(latency - estimateTransferTime(w.ref.Size, 0))
+	}
+	return errors.Join(append(w.listFailures(), err)...)
+}
+
+// runPuts replaces each server that fails, is late or stops being eligible.
+func (r *Replica) runPuts(ctx context.Context, w *replication, start time.Duration) error {
+	w.addPuts()
+	w.addPreferredPut()
+	timer := time.NewTimer(writeTimeout)
+	defer timer.Stop()
+	for !w.isConfirmable() {
+		if w.measureSpread(putPostponed, putPending, putLate, putOptional, putDurable).GetLevel() < redundancy.TwoHosts {
+			r.recordRefusal(w.listFailures())
+			return errNoTarget
+		}
+		timer.Reset(w.getNextDeadline(start) - monotonic.Now())
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case outcome := <-w.outcomes:
+			w.recordOutcome(outcome)
+			w.addPuts()
+		case <-w.set.changed:
+			w.replaceTargets(r.getTargets())
+			r.hedgeCount.Add(w.addPuts())
+		case <-timer.C:
+			if len(w.outcomes) > 0 {
+				continue // It is this goroutine that was slow.
+			}
+			elapsed := monotonic.Now() - start
+			if elapsed >= writeTimeout {
+				return fmt.Errorf("timeout after %v", writeTimeout)
+			}
+			w.markLatePuts()
+			if elapsed >= zoneTimeout && w.measureSpread(putDurable).GetLevel() == redundancy.TwoHosts {
+				w.markOverdueServers()
+				return nil
+			}
+			r.hedgeCount.Add(w.addPuts())
+		}
+	}
+	return nil
+}
+
+func (w *replication) measureSpread(states ...putState) (spread redundancy.Spread) {
+	for _, p := range w.puts {
+		if slices.Contains(states, p.state) {
+			spread = spread.Add(p.target.location)
+		}
+	}
+	return spread
+}
+
+// isConfirmable reports whether two hosts have a copy, and no put that may still count would raise the level.
+func (w *replication) isConfirmable() bool {
+	level := w.measureSpread(putDurable).GetLevel()
+	return level >= redundancy.TwoHosts && level == w.measureSpread(putDurable, putPending, putLate).GetLevel()
+}
+
+func (w *replication) getNextDeadline(start time.Duration) time.Duration {
+	deadline := start + writeTimeout
+	if w.measureSpread(putDurable).GetLevel() == redundancy.TwoHosts {
+		deadline = start + zoneTimeout
+	}
+	for _, p := range w.puts {
+		if p.state == putPending {
+			deadline = min(deadline, p.lateAt)
+		}
+	}
+	return deadline
+}
+
+// addPuts adds servers while they raise the level that the write can expect, and returns their number.
+func (w *replication) addPuts() int64 {
+	firstIndex := len(w.puts)
+	for len(w.puts) < maxPutsPerWrite {
+		t := w.selectTarget()
+		if t == nil {
+			break
+		}
+		p := &put{target: t, state: putPostponed}
+		if t.state.isOverdue.Load() {
+			p.state = putOptional
+		}
+		w.puts = append(w.puts, p)
+	}
+	if firstIndex == len(w.puts) || firstIndex == 0 && w.measureSpread(putPostponed, putOptional).GetLevel() < redundancy.TwoHosts {
+		return 0 // A write that cannot succeed stores nothing.
+	}
+	w.ref.Holders = selectHolders(w.listTargets(putDurable, putPending, putPostponed)) // On the disks, they are only a hint for repair.
+	for _, p := range w.puts[firstIndex:] {
+		if !containsServer(w.lastWritable, p.target.ID) || !w.measureSpread(putDurable).IsEmpty() {
+			w.startPut(p)
+		}
+	}
+	return int64(len(w.puts) - firstIndex)
+}
+
+func (w *replication) selectTarget() *target {
+	request := selection{ref: w.ref, spread: w.measureSpread(putDurable, putPending, putPostponed), goal: redundancy.Full, preferred: w.preferred}
+	if request.spread.GetLevel() == redundancy.Full {
+		return nil
+	}
+	for _, p := range w.puts {
+		request.excluded = append(request.excluded, p.target)
+	}
+	if len(w.puts) >= maxPutsPerWrite-fallbackPutCount {
+		request.goal = redundancy.TwoHosts
+	}
+	t := w.set.selectTarget(request)
+	if t == nil && request.spread.GetLevel() < redundancy.TwoHosts {
+		t = w.set.selectDrainingTarget(request)
+	}
+	return t
+}
+
+// addPreferredPut sends a copy that the write does not rely on to a preferred server that it has avoided only for late requests. That
+// server needs the bytes in any case, and its read would start later, on a connection that takes seconds to get a share of a full link.
+func (w *replication) addPreferredPut() {
+	t := w.set.targets[w.preferred]
+	if t == nil || t.client == nil || !t.IsEligible() || len(w.lastWritable) > 0 || len(w.puts) != copyCount ||
+		slices.ContainsFunc(w.puts, func(p *put) bool { return measureSpread(t, p.target).GetLevel() < redundancy.Full }) ||
+		t.replica.options.Health.HasLateProbes(t.ID) {
+		return
+	}
+	w.puts = append(w.puts, &put{target: t, state: putOptional})
+	w.startPut(w.puts[len(w.puts)-1])
+}
+
+func (w *replication) startPut(p *put) {
+	outcomes, start := w.outcomes, monotonic.Now()
+	transferTime := p.target.estimateTransferTime(w.ref.Size)
+	if p.state == putPostponed {
+		p.state, p.lateAt = putPending, start+min(w.hedgeDelay+transferTime, writeTimeout/2)
+	}
+	p.cancel = p.target.startPut(w.ref, w.content, w.level, w.class, func(err error) {
+		outcomes <- putOutcome{p, err, monotonic.Now() - start - transferTime}
+	})
+}
+
+func (w *replication) recordOutcome(outcome putOutcome) {
+	p := outcome.put
+	if outcome.err != nil {
+		p.state, p.err = putFailed, p.target.describeError(outcome.err)
+		if !errors.Is(outcome.err, ErrNotFound) {
+			w.reportLate(p.target)
+		}
+		return
+	}
+	p.state, p.latency = putDurable, outcome.latency
+	for _, other := range w.puts {
+		if other.cancel == nil {
+			w.startPut(other)
+		}
+	}
+}
+
+// reportLate blames a server only for a put that no other level can have delayed.
+func (w *replication) reportLate(t *target) {
+	if w.level == priority.Highest {
+		t.reportLate()
+	}
+}
+
+func (w *replication) markLatePuts() {
+	now, hedgeDelay := monotonic.Now(), w.hedgeDelay
+	for _, p := range w.puts {
+		if p.state == putPending && now >= p.lateAt {
+			p.state, w.hedgeDelay = putLate, 2*hedgeDelay
+			w.reportLate(p.target)
+		}
+	}
+}
+
+// markOverdueServers spares later writes the wait for the servers that have kept this one below redundancy.Full.
+func (w *replication) markOverdueServers() {
+	durable := w.measureSpread(putDurable)
+	for _, t := range w.listTargets(putLate) {
+		if durable.Add(t.location).GetLevel() == redundancy.Full {
+			t.state.isOverdue.Store(true)
+		}
+	}
+}
+
+// replaceTargets applies a new view. The puts to servers that are no longer eligible still count if they complete.
+func (w *replication) replaceTargets(set *targetSet) {
+	w.set = set
+	for _, p := range w.puts {
+		current := set.targets[p.target.ID]
+		if current != nil {
+			p.target = current
+		}
+		if (current == nil || !current.IsEligible()) && p.state != putDurable && p.state != putFailed {
+			p.state = putOptional
+		}
+	}
+}
+
+func (w *replication) listTargets(states ...putState) (targets []*target) {
+	for _, p := range w.puts {
+		if slices.Contains(states, p.state) {
+			targets = append(targets, p.target)
+		}
+	}
+	return targets
+}
+
+func (w *replication) listFailures() (failures []error) {
+	for _, p := range w.puts {
+		if p.state == putFailed {
+			failures = append(failures, p.err)
+		}
+	}
+	return failures
+}
