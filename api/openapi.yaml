@@ -868,6 +868,8 @@ components:
                 required: [name, state, role]
                 properties:
                   name: {type: string}
+                  host: {type: string}
+                  zone: {type: string}
                   state: {type: string, enum: [unreachable, stopped, starting, running]}
                   role: {type: string, enum: [leader, follower, learner, lagging]}
                   error: {type: string}
@@ -920,6 +922,7 @@ components:
       required: [name, url, live, draining, shard_count, worker_count, publisher_count, under_replicated, disk_failing]
       properties:
         name: {type: string}
+        host: {type: string, description: Equal for servers that share a host.}
         zone: {type: string}
         url: {type: string}
         live: {type: boolean}
@@ -931,7 +934,7 @@ components:
         shard_count: {type: integer}
         worker_count: {type: integer}
         publisher_count: {type: integer, description: Connected continuous streams.}
-        under_replicated: {type: integer, description: Objects that lack two copies on servers that are not draining.}
+        under_replicated: {type: integer, description: "Objects that lack copies in two hosts and zones, on servers that are not draining."}
         disk_failing: {type: boolean}
         disk_full: {type: boolean}
         failed_shards: {type: object, additionalProperties: {type: string}, description: "By index, why the server cannot load or commit a shard that it owns."}

@@ -133,7 +133,7 @@ groups:
         expr: max by (job) (sparecast_metadata_needs_operator) == 1
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "The cluster waits for an unreachable etcd member, which may hold the last commits."}
+        annotations: {summary: "The cluster waits for an unreachable etcd member, which may hold the last commits. Start it, or run `sparecast server recover`."}
       - alert: SparecastMetadataDamaged
         expr: |
           increase(sparecast_metadata_damage_total[15m]) > 0

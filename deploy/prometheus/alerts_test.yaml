@@ -350,7 +350,7 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {job: sparecast-bad, severity: critical}
-            exp_annotations: {summary: "The cluster waits for an unreachable etcd member, which may hold the last commits."}
+            exp_annotations: {summary: "The cluster waits for an unreachable etcd member, which may hold the last commits. Start it, or run `sparecast server recover`."}
 
   - interval: 1m
     input_series:

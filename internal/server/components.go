@@ -55,7 +55,7 @@ func (s *server) loadCredentials() (err error) {
 
 func (s *server) buildMetadata() (err error) {
 	options := etcd.Options{
-		Name: s.config.Name, ClusterID: s.config.ClusterID, Directory: filepath.Join(s.config.DataDirectory, "metadata"),
+		Name: s.config.Name, Zone: s.config.Zone, ClusterID: s.config.ClusterID, Directory: filepath.Join(s.config.DataDirectory, "metadata"),
 		PeerListenAddress: s.config.Listen.EtcdPeer, ClientListenAddress: s.config.Listen.EtcdClient,
 		PeerClient: s.peerClient, IsSlow: s.health.IsSlow, OnCommitsLost: s.abort, Format: &s.format, Logger: s.logger, Registerer: s.metrics,
 	}

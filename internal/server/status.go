@@ -89,6 +89,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 			status.Renditions[index].Add(counts)
 		}
 	}
+	s.describeLayout(&status, view)
 	status.Problems = status.Diagnose()
 	return status
 }
@@ -151,7 +152,7 @@ func (s *server) describeMetadata() admin.MetadataStatus {
 			status.Members[index].IsReplicating = true // Otherwise it would lose its vote.
 		}
 		described.Members = append(described.Members, admin.MemberStatus{
-			Name: member.Name, State: string(member.State), Role: getEtcdRole(status, member.Name), Error: member.Error,
+			Name: member.Name, Zone: member.Zone, State: string(member.State), Role: getEtcdRole(status, member.Name), Error: member.Error,
 		})
 	}
 	return described

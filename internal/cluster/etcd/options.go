@@ -35,6 +35,7 @@ type TLSFiles struct {
 // Options configures a Store.
 type Options struct {
 	Name      string   // This server runs a member if Members has this name; otherwise it is only a client.
+	Zone      string   // Only reported, in MemberStatus.
 	ClusterID string   // Unique to the cluster. A member refuses the data and the peers of any other cluster.
 	Members   []Member // The same on every server.
 

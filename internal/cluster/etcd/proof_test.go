@@ -32,6 +32,8 @@ func TestDocumentedRecoveries(t *testing.T) {
 		{name: "empty disk beside a restarted member", memberCount: 3, injectFaults: func(p *processCluster) { demoteC(p); p.kill(a, b); p.wipeDisk(a) }, needsOperator: true},
 		{name: "death during a planned restart", memberCount: 3, injectFaults: killCDuringRestartOfA, needsOperator: true},
 		{name: "two crashes together", memberCount: 3, injectFaults: func(p *processCluster) { p.kill(a, c) }, needsOperator: true},
+		{name: "power loss", memberCount: 3, injectFaults: func(p *processCluster) { p.kill(p.listAll()...) }, needsOperator: true},
+		{name: "empty disk beside a running member", memberCount: 5, injectFaults: func(p *processCluster) { demoteC(p); p.kill(a); p.wipeDisk(a); p.waitForProgress() }},
 		{name: "two restarts after the demotion", memberCount: 5, injectFaults: func(p *processCluster) { demoteC(p); p.kill(a, b) }},
 		{name: "empty disk beside a restarted member", memberCount: 5, injectFaults: func(p *processCluster) { demoteC(p); p.kill(a, b); p.wipeDisk(a) }, needsOperator: true},
 		{name: "death during a planned restart", memberCount: 5, injectFaults: func(p *processCluster) { killCDuringRestartOfA(p); p.waitForProgress() }},

@@ -42,6 +42,7 @@ const (
 // report is what a member tells the other servers about itself. It is immutable once published.
 type report struct {
 	Name        string   `json:"name"`
+	Zone        string   `json:"zone,omitempty"`
 	ClusterID   uint64   `json:"cluster_id"`
 	MemberNames []string `json:"member_names"`
 	State       State    `json:"state"`

@@ -23,6 +23,7 @@ type Status struct {
 // MemberStatus describes one configured member.
 type MemberStatus struct {
 	Name          string `json:"name"`
+	Zone          string `json:"zone,omitempty"` // Empty while it is unreachable.
 	State         State  `json:"state"`
 	IsVoter       bool   `json:"is_voter"`       // According to the leader, or else to the newest log.
 	IsLearner     bool   `json:"is_learner"`     // Likewise. Both are false if no reachable member knows.
@@ -72,7 +73,7 @@ func (s *Store) GetStatus() Status {
 		member := MemberStatus{Name: name, State: StateUnreachable, IsVoter: members[members.findID(name)]}
 		member.IsLearner = members.findID(name) != 0 && !member.IsVoter
 		if r := latest[name]; r != nil {
-			member.State, member.IsReplicating, member.DatabaseSize = r.State, r.isReplicating(), r.DatabaseSize
+			member.Zone, member.State, member.IsReplicating, member.DatabaseSize = r.Zone, r.State, r.isReplicating(), r.DatabaseSize
 			if r.HasFailed || r.IsUnreadable || r.IsDamaged {
 				member.Error = "disk is failing or damaged; see this server's log"
 			}

@@ -55,7 +55,7 @@ type supervisor struct {
 }
 
 func (s *supervisor) publishReport(r report) {
-	r.Name, r.ClusterID, r.MemberNames = s.options.Name, s.disk.clusterID, s.options.listMemberNames()
+	r.Name, r.Zone, r.ClusterID, r.MemberNames = s.options.Name, s.options.Zone, s.disk.clusterID, s.options.listMemberNames()
 	s.published.Store(&r)
 }
 

@@ -40,6 +40,7 @@ func (s Status) Diagnose() []Problem {
 	d.checkMetadata()
 	d.checkServers()
 	if s.HasQuorum && !s.IsStarting { // Otherwise these figures are outdated or absent.
+		d.checkLayout()
 		d.checkShards()
 		d.checkCapacity()
 		d.checkVerification()
@@ -72,7 +73,7 @@ func (d *diagnosis) checkMetadata() {
 	// While a member runs, the group elects a leader or recovers by itself, and Problem only says so.
 	isWaiting := d.Metadata.Problem != "" && !slices.ContainsFunc(d.Metadata.Members, func(member MemberStatus) bool { return member.State == "running" })
 	if d.Metadata.NeedsOperator {
-		d.addProblem(SeverityCritical, "Operator needed", "Start the unreachable etcd members, or see `sparecast server recover --help`: %s.", d.Metadata.Problem)
+		d.addProblem(SeverityCritical, "Operator needed", "Start the unreachable etcd members, or run `sparecast server recover`: %s.", d.Metadata.Problem)
 	} else if isWaiting {
 		d.addProblem(SeverityWarning, "Metadata store waits", "It has no leader: %s.", d.Metadata.Problem)
 	}
@@ -130,7 +131,7 @@ func (d *diagnosis) checkServers() {
 		d.addProblem(SeverityCritical, "Only one server", "No segment can be saved, because each needs two copies. Start another server.")
 	}
 	if objectCount > 0 {
-		d.addProblem(SeverityWarning, "Copies missing or unverified", "Two verified copies are lacking for %s. Stop no further server until repair has ended.",
+		d.addProblem(SeverityWarning, "Copies missing or unverified", "Verified copies on two hosts, and in two zones if there are several, are lacking for %s. Stop no further server until repair has ended.",
 			english.Plural(objectCount, "stored segment", ""))
 	}
 }

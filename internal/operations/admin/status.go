@@ -69,6 +69,8 @@ type MetadataStatus struct {
 // MemberStatus describes one configured etcd member.
 type MemberStatus struct {
 	Name  string `json:"name"`
+	Host  string `json:"host,omitempty"`
+	Zone  string `json:"zone,omitempty"`
 	State string `json:"state"` // unreachable, stopped, starting or running.
 	Role  string `json:"role"`  // As ServerStatus.EtcdRole.
 	Error string `json:"error,omitempty"`
@@ -77,6 +79,7 @@ type MemberStatus struct {
 // ServerStatus describes one registered server.
 type ServerStatus struct {
 	Name        string `json:"name"`
+	Host        string `json:"host,omitempty"` // Equal for servers that share one.
 	Zone        string `json:"zone,omitempty"`
 	URL         string `json:"url"`
 	State       string `json:"state"` // The result of Status.DescribeServerState.
@@ -89,7 +92,7 @@ type ServerStatus struct {
 	WorkerCount int    `json:"worker_count"`
 	// PublisherCount counts the connected streams (RTMP, SRT and continuous MPEG-TS).
 	PublisherCount int `json:"publisher_count"`
-	// UnderReplicated counts the server's objects that lack two copies on servers that are not draining.
+	// UnderReplicated counts the server's objects that lack copies in two hosts and zones, on servers that are not draining.
 	UnderReplicated int  `json:"under_replicated"`
 	DiskFailing     bool `json:"disk_failing"`
 	DiskFull        bool `json:"disk_full,omitempty"`

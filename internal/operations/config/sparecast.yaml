@@ -7,7 +7,7 @@ version: 1
 
 # Unique name of this server. Required.
 name: ""
-# Failure domain, such as a rack. The two copies of a segment go to different zones.
+# Failure domain, such as a rack. The two copies of a segment go to different zones. Set it on all servers or none.
 zone: ""
 # If true, this server runs only its etcd member, and clients must not be sent to it.
 metadata_only: false

@@ -64,14 +64,11 @@ func createTemplate(options Options, servers []serverLocation) (config.Config, e
 	if t.AllowPlaintext = options.AllowPlaintext; !t.AllowPlaintext {
 		t.TLS = config.TLS{CA: caCertificateName, Certificate: certificateName, Key: keyName}
 	}
-	memberCount := cmp.Or(options.MemberCount, config.GetDefaultMemberCount(len(servers)))
-	if memberCount < 1 || memberCount > len(servers) {
-		return t, fmt.Errorf("--members is %d, expected 1 to the server count %d", memberCount, len(servers))
+	members, err := selectMembers(options, servers)
+	if err != nil {
+		return t, err
 	}
-	if memberCount%2 == 0 { // A server accepts an even count, which a change of the members passes through.
-		return t, fmt.Errorf("members has %d entries, which tolerate no more failures than %d; pass an odd --members", memberCount, memberCount-1)
-	}
-	for _, s := range servers[:memberCount] {
+	for _, s := range members {
 		t.Members = append(t.Members, config.Member{
 			Name: s.name, PeerURL: s.getURL(t, config.PeerPortOffset), EtcdClientURL: s.getURL(t, config.EtcdClientPortOffset), EtcdPeerURL: s.getURL(t, config.EtcdPeerPortOffset),
 		})

@@ -23,7 +23,7 @@ type Options struct {
 	IsAddition bool
 
 	Encoder        string
-	MemberCount    int      // 0 selects config.GetDefaultMemberCount.
+	MemberCount    int      // 0 leaves it to selectMembers.
 	ShardCount     int      // 0 selects it from the number of servers.
 	Overrides      []string // See config.Config.Set.
 	AllowPlaintext bool
@@ -92,7 +92,5 @@ func printNextSteps(w io.Writer, options Options, template config.Config, server
 	fmt.Fprintf(w, "3. Copy %s to each borrowed machine, and start a worker:\n     sparecast worker --server %s --join-token-file %s %s\n",
 		workerFiles, strings.Join(listPublicURLs(template, servers), ","), joinTokenName, securityFlag)
 	fmt.Fprintf(w, "4. Create a channel, and publish to rtmp://%s/live/STREAM_KEY:\n     sparecast channel create NAME\n", servers[0].GetAddress(config.RTMPPortOffset))
-	if len(template.Members) < 3 {
-		fmt.Fprintln(w, "\nWarning: this cluster has one etcd member, and stops when that server fails. Use three servers or more.")
-	}
+	warnAboutMembers(w, options, template, servers)
 }

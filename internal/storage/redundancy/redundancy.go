@@ -100,10 +100,7 @@ func MeasureLevel(servers []cluster.Server, isSelected func(cluster.Server) bool
 func IdentifyHosts(servers []cluster.Server) []string {
 	hosts, firstIndexes := make([]string, len(servers)), map[uint64]int{} // The latter by boot ID.
 	for index, server := range servers {
-		hosts[index] = server.PeerURL
-		if parsed, err := url.Parse(server.PeerURL); err == nil {
-			hosts[index] = NormalizeHost(parsed.Hostname())
-		}
+		hosts[index] = ParseHost(server.PeerURL)
 		if _, isKnown := firstIndexes[server.BootID]; !isKnown && server.BootID != 0 {
 			firstIndexes[server.BootID] = index
 		}
@@ -125,6 +122,15 @@ func replaceAll(hosts []string, oldHost, newHost string) {
 			hosts[index] = newHost
 		}
 	}
+}
+
+// ParseHost returns the normalized host of a URL, or the whole text if it is invalid.
+func ParseHost(peerURL string) string {
+	parsed, err := url.Parse(peerURL)
+	if err != nil {
+		return peerURL
+	}
+	return NormalizeHost(parsed.Hostname())
 }
 
 // NormalizeHost returns the same text for all spellings of a host name or an IP address.
