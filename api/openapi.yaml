@@ -709,6 +709,7 @@ components:
         disabled: {type: boolean}
         live: {type: boolean}
         stream_key: {type: string, description: Only in the response to the request that set it.}
+        srt_passphrase: {type: string, description: "Comes with stream_key, and changes with it. The credential of encrypted SRT, whose stream ID is the channel's name."}
     ChannelDetail:
       allOf: [{$ref: "#/components/schemas/Channel"}]
       type: object

@@ -57,7 +57,12 @@ type Channel struct {
 	Disabled  bool
 	// BanEndRevision is the revision at which the latest ban was lifted, or 0. Older objects stay hidden.
 	BanEndRevision int64
+	// KeyHash is the hexadecimal SHA-256 of the stream key.
+	KeyHash string
 }
+
+// GetKeyID identifies the stream key in calls between servers.
+func (c *Channel) GetKeyID() string { return c.KeyHash[:min(len(c.KeyHash), 16)] }
 
 // InputStatus is what ingest last observed about a channel's publisher.
 type InputStatus struct {

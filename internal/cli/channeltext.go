@@ -50,6 +50,9 @@ func printChannelWithState(w io.Writer, channel admin.Channel, state string) {
 	if channel.StreamKey != "" {
 		fmt.Fprintf(w, "Stream key\t%s (shown only now)\n", channel.StreamKey)
 	}
+	if channel.SRTPassphrase != "" {
+		fmt.Fprintf(w, "SRT passphrase\t%s (shown only now)\n", channel.SRTPassphrase)
+	}
 }
 
 func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {

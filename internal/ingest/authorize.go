@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -11,14 +10,16 @@ import (
 
 // reauthenticate checks that the publisher's stream key still belongs to the same enabled channel.
 func (s *Service) reauthenticate(ctx context.Context, p publisher) error {
-	current, err := s.options.Registry.AuthenticatePublisher(ctx, p.channel.Name, p.streamKey)
+	current, err := s.options.Registry.FindChannel(ctx, p.channel.Name)
 	switch {
-	case errors.Is(err, channel.ErrInvalidKey):
-		return fmt.Errorf("stream key was changed: %w", err)
-	case err == nil && current.ID != p.channel.ID:
+	case err != nil:
+		return err
+	case current.KeyHash != p.channel.KeyHash:
+		return fmt.Errorf("stream key was changed: %w", channel.ErrInvalidKey)
+	case current.ID != p.channel.ID:
 		return fmt.Errorf("channel was created again: %w", channel.ErrGone)
 	}
-	return err
+	return nil
 }
 
 // appendSource commits a stored segment. Its bytes may have arrived long after the publisher's

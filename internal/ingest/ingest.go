@@ -44,6 +44,7 @@ const (
 // Registry authenticates publishers and shows their status. Its Record methods do not block.
 type Registry interface {
 	AuthenticatePublisher(ctx context.Context, channelName, streamKey string) (channel.Channel, error)
+	FindChannel(ctx context.Context, name string) (channel.Channel, error)
 	FindChannelByKey(ctx context.Context, streamKey string) (channel.Channel, error)
 	RecordInput(channel.ID, channel.InputStatus)
 	RecordDisconnect(id channel.ID, broadcast, reason string)
@@ -84,6 +85,8 @@ type Options struct {
 	RefusesHedges func(context.Context, SegmentID) bool
 	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.
 	WaitForCore func(isStart bool)
+	// DerivePassphrase, if set, returns the passphrase of a channel's encrypted SRT callers.
+	DerivePassphrase func(channel.Channel) string
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.

@@ -17,7 +17,7 @@ func (s *Service) ServeSRT(ctx context.Context, listener *srt.Listener) error {
 }
 
 func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, endHandshake func()) {
-	stream, err := s.authenticateStream(ctx, protocolSRT, request.StreamID)
+	stream, err := s.authenticateSRTCaller(ctx, request)
 	if err != nil {
 		request.Reject(getHTTPStatus(err))
 		return

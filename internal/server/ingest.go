@@ -25,7 +25,8 @@ const (
 func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
-		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
+		DerivePassphrase: s.deriveSRTPassphrase,
+		AllowOpaque:      s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
 		GetArrivalRevision: s.getArrivalRevision, IsInterruptedSince: s.registry.IsInterruptedSince, RefusesHedges: s.newHedgeFilter(),
 		WaitForCore: s.waitForCore,
@@ -87,13 +88,17 @@ func (s *server) serveRTMP(name, address string, tlsConfig *tls.Config) error {
 	return nil
 }
 
-func (s *server) serveSRT(address string) error {
+func (s *server) deriveSRTPassphrase(target channel.Channel) string {
+	return srt.DerivePassphrase(s.secrets.ClusterSecret, target.KeyHash)
+}
+
+func (s *server) serveSRT(name, address string, listen func(string) (*srt.Listener, error)) error {
 	if address == "" {
 		return nil
 	}
-	listener, err := srt.Listen(address)
+	listener, err := listen(address)
 	if err != nil {
-		return fmt.Errorf("listen.srt: %w", err)
+		return fmt.Errorf("listen.%s: %w", name, err)
 	}
 	s.runFallibleTask(func(ctx context.Context) error { return s.ingest.ServeSRT(ctx, listener) })
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
 
 const (
@@ -44,7 +45,8 @@ func (s *server) listen() error {
 		s.serveHTTP("viewer", addresses.Viewer, publicTLS, maxClientStreams, s.markViewers(setDeadlines(limitHeader(streams.limitStreams(s.newViewerHandler()))))),
 		s.serveRTMP("rtmp", addresses.RTMP, nil),
 		s.serveRTMP("rtmps", addresses.RTMPS, s.tls.public),
-		s.serveSRT(addresses.SRT),
+		s.serveSRT("srt", addresses.SRT, srt.Listen),
+		s.serveSRT("encrypted_srt", addresses.EncryptedSRT, srt.ListenEncrypted),
 	)
 }
 

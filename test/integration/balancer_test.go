@@ -28,22 +28,23 @@ type balancer struct {
 // startBalancer runs the shipped HAProxy configuration, and makes c.Admin and c.runCommand use it.
 func (c *testCluster) startBalancer() balancer {
 	httpAddress, rtmpAddress, viewerAddress := c.reserveAddress(), c.reserveAddress(), c.reserveAddress()
-	configuration, certificatePath := c.GetServers()[0].Config, ""
+	configuration, certificatePath, rtmpScheme := c.GetServers()[0].Config, "", "rtmp"
 	if files := configuration.TLS; files.IsEnabled() {
+		rtmpScheme = "rtmps"
 		certificatePath = c.writeFile("balancer.pem", c.readFile(files.Certificate)+c.readFile(files.Key))
 	}
 	command := []string{
 		"env", "LB_USER=", "LB_CERTIFICATE=" + certificatePath, "LB_CLUSTER_CA=" + c.CAFile,
-		"LB_HTTP_BIND=" + httpAddress, "LB_RTMP_BIND=" + rtmpAddress, "LB_VIEWER_BIND=" + viewerAddress,
+		"LB_HTTP_BIND=" + httpAddress, "LB_" + strings.ToUpper(rtmpScheme) + "_BIND=" + rtmpAddress, "LB_VIEWER_BIND=" + viewerAddress,
 	}
 	for index, server := range c.GetServers() {
 		listen := server.Config.Listen
-		for name, value := range map[string]string{"NAME": server.Name, "HTTP": listen.HTTP, "RTMP": listen.RTMP, "VIEWER": listen.Viewer} {
+		for name, value := range map[string]string{"NAME": server.Name, "HTTP": listen.HTTP, "RTMP": listen.RTMP, "RTMPS": listen.RTMPS, "VIEWER": listen.Viewer} {
 			command = append(command, fmt.Sprintf("LB_%s_%d=%s", name, index+1, value))
 		}
 	}
 	command = append(command, testenv.RequireProgram(c.t, "haproxy"), "-dW", "-n", "1000", "-f", "../../deploy/haproxy/haproxy.cfg")
-	b := balancer{c.startProcess("haproxy", command...), configuration.TLS.GetScheme() + "://" + httpAddress, "rtmp://" + rtmpAddress, configuration.TLS.GetScheme() + "://" + viewerAddress}
+	b := balancer{c.startProcess("haproxy", command...), configuration.TLS.GetScheme() + "://" + httpAddress, rtmpScheme + "://" + rtmpAddress, configuration.TLS.GetScheme() + "://" + viewerAddress}
 	c.waitUntil("HAProxy forwards requests", func() bool { return c.fetchURL(b.url+"/readyz").status == http.StatusOK })
 
 	clientFile, err := config.Client{Servers: []string{b.url}, AdminTokenFile: configuration.Secrets.AdminTokenFile, CAFile: c.CAFile}.Render()

@@ -59,6 +59,9 @@ func (c *testCluster) countAcceptedStreams() (count int) {
 func (c *testCluster) publishRTMP(baseURL, streamKey string) *localcluster.Process {
 	c.t.Helper()
 	readLog := func(publisher *localcluster.Process) string { return c.readFile(publisher.LogPath) }
+	if strings.HasPrefix(baseURL, "rtmps:") {
+		return c.startPublisher(readLog, "-f", "flv", "-tls_verify", "1", "-ca_file", c.CAFile, baseURL+"/live/"+streamKey)
+	}
 	return c.startPublisher(readLog, "-f", "flv", baseURL+"/live/"+streamKey)
 }
 

@@ -153,7 +153,7 @@ func TestRestoreOverwritesMovedKeysBesideViewerUpdates(t *testing.T) {
 		for index := range channelCount {
 			found, err := a.FindChannelByKey(t.Context(), fmt.Sprint((index+1)%channelCount))
 			require.NoError(t, err)
-			require.Equal(t, channel.Channel{ID: found.ID, Name: fmt.Sprint(index), Viewers: 7}, found)
+			require.Equal(t, channel.Channel{ID: found.ID, Name: fmt.Sprint(index), Viewers: 7, KeyHash: found.KeyHash}, found)
 		}
 	})
 }

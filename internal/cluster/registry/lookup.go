@@ -36,7 +36,7 @@ type ChannelSettings struct {
 func (c *channelRecord) exists() bool { return c != nil && c.DeletedAt.IsZero() }
 
 func (c *channelRecord) toChannel() channel.Channel {
-	return channel.Channel{ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled}
+	return channel.Channel{ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled, KeyHash: c.KeyHash}
 }
 
 // toEnabledChannel also returns a disabled channel with its error, so that a refusal can be recorded.

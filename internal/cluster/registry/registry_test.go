@@ -211,7 +211,7 @@ func TestConcurrentWritesAreSerializable(t *testing.T) {
 			group.Wait()
 			actual, err := a.ReadChannel(t.Context(), name)
 			require.NoError(t, err)
-			require.Equal(t, channel.Channel{ID: actual.ID, Name: name, Viewers: 7, Priority: 8, Disabled: true}, actual)
+			require.Equal(t, channel.Channel{ID: actual.ID, Name: name, Viewers: 7, Priority: 8, Disabled: true, KeyHash: actual.KeyHash}, actual)
 			require.Equal(t, [2]int64{1, 1}, [2]int64{creationCount.Load(), keyOwnerCount.Load()})
 		}
 		time.Sleep(time.Second) // Lets the late duplicates arrive.

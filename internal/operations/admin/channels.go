@@ -19,8 +19,9 @@ type Channel struct {
 	Protected bool   `json:"protected"`
 	Disabled  bool   `json:"disabled"`
 	Live      bool   `json:"live"`
-	// StreamKey is present only in the response to the request that set it.
-	StreamKey string `json:"stream_key,omitempty"`
+	// StreamKey and SRTPassphrase are present only in the response to the request that set the key.
+	StreamKey     string `json:"stream_key,omitempty"`
+	SRTPassphrase string `json:"srt_passphrase,omitempty"`
 }
 
 // ChannelDetail is the response of GET /v1/channels/{channel}.
@@ -51,7 +52,11 @@ type ViewerUpdateResult struct {
 func (h *Handler) isLive(c channel.Channel) bool { return !c.Disabled && h.registry.IsLive(c.ID) }
 
 func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
-	return Channel{c.Name, c.ID.String(), c.Viewers, c.Priority, c.Protected, c.Disabled, h.isLive(c), streamKey}
+	var passphrase string
+	if streamKey != "" && h.derivePassphrase != nil {
+		passphrase = h.derivePassphrase(c)
+	}
+	return Channel{c.Name, c.ID.String(), c.Viewers, c.Priority, c.Protected, c.Disabled, h.isLive(c), streamKey, passphrase}
 }
 
 func (h *Handler) putChannel(r *http.Request) (int, any, error) {

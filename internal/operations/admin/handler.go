@@ -50,6 +50,8 @@ type Options struct {
 	CollectRuns RunCollector
 	Ladder      media.Ladder
 	Logger      *slog.Logger
+	// DerivePassphrase, if set, returns a channel's SRT passphrase.
+	DerivePassphrase func(channel.Channel) string
 }
 
 // Handler serves the admin routes that the registry backs.
@@ -59,6 +61,8 @@ type Handler struct {
 	collectRuns RunCollector
 	ladder      media.Ladder
 	logger      *slog.Logger
+
+	derivePassphrase func(channel.Channel) string
 }
 
 // NewHandler validates options.
@@ -66,7 +70,7 @@ func NewHandler(options Options) (*Handler, error) {
 	if options.Registry == nil || options.Describer == nil || options.CollectRuns == nil || options.Logger == nil {
 		return nil, errors.New("admin options Registry, Describer, CollectRuns and Logger are required")
 	}
-	return &Handler{options.Registry, options.Describer, options.CollectRuns, options.Ladder, options.Logger}, nil
+	return &Handler{options.Registry, options.Describer, options.CollectRuns, options.Ladder, options.Logger, options.DerivePassphrase}, nil
 }
 
 // route returns the status and the JSON body of a success.

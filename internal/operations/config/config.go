@@ -68,16 +68,17 @@ type Member struct {
 	EtcdPeerURL   string `yaml:"etcd_peer_url"`
 }
 
-// Listen holds HOST:PORT addresses. Viewer, RTMP, RTMPS and SRT may be empty.
+// Listen holds HOST:PORT addresses. Viewer, RTMP, RTMPS, SRT and EncryptedSRT may be empty.
 type Listen struct {
-	HTTP       string `yaml:"http"`
-	Viewer     string `yaml:"viewer"`
-	RTMP       string `yaml:"rtmp"`
-	RTMPS      string `yaml:"rtmps"`
-	SRT        string `yaml:"srt"`
-	Peer       string `yaml:"peer"`
-	EtcdClient string `yaml:"etcd_client"`
-	EtcdPeer   string `yaml:"etcd_peer"`
+	HTTP         string `yaml:"http"`
+	Viewer       string `yaml:"viewer"`
+	RTMP         string `yaml:"rtmp"`
+	RTMPS        string `yaml:"rtmps"`
+	SRT          string `yaml:"srt"`
+	EncryptedSRT string `yaml:"encrypted_srt"`
+	Peer         string `yaml:"peer"`
+	EtcdClient   string `yaml:"etcd_client"`
+	EtcdPeer     string `yaml:"etcd_peer"`
 }
 
 // Advertise holds the server's base URLs. Load fills in both.

@@ -28,6 +28,12 @@ type PortRange struct {
 	BasePort int
 }
 
+// RemovePlaintextIngest leaves the listeners for publishers that expose no stream key.
+func (l *Listen) RemovePlaintextIngest() { l.RTMP, l.SRT, l.EncryptedSRT = "", "", l.SRT }
+
+// HasPlaintextIngest reports whether a listener accepts a stream key without encryption.
+func (l Listen) HasPlaintextIngest() bool { return l.RTMP != "" || l.SRT != "" }
+
 // GetAddress returns the HOST:PORT at an offset.
 func (r PortRange) GetAddress(offset int) string {
 	return net.JoinHostPort(r.Host, strconv.Itoa(r.BasePort+offset))

@@ -60,17 +60,20 @@ master_lists_gaps: false
 # etcd_client_url and etcd_peer_url.
 members: []
 
-# Addresses as HOST:PORT. An empty viewer, rtmp, rtmps or srt address disables that listener.
+# Addresses as HOST:PORT. An empty viewer, rtmp, rtmps, srt or encrypted_srt address disables that listener.
 listen:
   # Ingest, HLS, admin API, workers, metrics and dashboard.
   http: 127.0.0.1:8100
   # Only HLS and the watch page, for a CDN or an edge cache.
   viewer: ""
+  # Exposes stream keys to the network.
   rtmp: 127.0.0.1:8101
   # Needs a certificate.
   rtmps: ""
-  # UDP.
+  # UDP. Accepts callers with a passphrase, and plain ones, which expose their stream keys.
   srt: 127.0.0.1:8102
+  # UDP. Accepts only callers with a passphrase.
+  encrypted_srt: ""
   # Traffic between servers.
   peer: 127.0.0.1:8103
   # Used only by members.

@@ -88,6 +88,7 @@ func (c Config) validateListeners(v *validator) {
 		{"http", c.Listen.HTTP, true}, {"peer", c.Listen.Peer, true},
 		{"etcd_client", c.Listen.EtcdClient, isMember}, {"etcd_peer", c.Listen.EtcdPeer, isMember},
 		{"viewer", c.Listen.Viewer, false}, {"rtmp", c.Listen.RTMP, false}, {"rtmps", c.Listen.RTMPS, false}, {"srt", c.Listen.SRT, false},
+		{"encrypted_srt", c.Listen.EncryptedSRT, false},
 	} {
 		if listener.address == "" && !listener.carriesCredentials {
 			continue
@@ -99,6 +100,8 @@ func (c Config) validateListeners(v *validator) {
 			c.requireProtectedHost(v, "listen."+listener.key, listener.address, host)
 		}
 	}
+	v.require(c.Listen.SRT == "" || c.Listen.SRT != c.Listen.EncryptedSRT,
+		"listen.srt and listen.encrypted_srt are both %q; clear listen.encrypted_srt, because listen.srt accepts encrypted callers too", c.Listen.SRT)
 	if c.Advertise.PublicURL != "" {
 		validateBaseURL(v, "advertise.public_url", c.Advertise.PublicURL)
 	}

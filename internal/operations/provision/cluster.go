@@ -64,6 +64,9 @@ func createTemplate(options Options, servers []serverLocation) (config.Config, e
 	if t.AllowPlaintext = options.AllowPlaintext; !t.AllowPlaintext {
 		t.TLS = config.TLS{CA: caCertificateName, Certificate: certificateName, Key: keyName}
 	}
+	if !options.AllowPlaintext && !options.AllowPlaintextIngest {
+		t.Listen.RemovePlaintextIngest() // Added servers follow the template.
+	}
 	members, err := selectMembers(options, servers)
 	if err != nil {
 		return t, err
@@ -84,7 +87,7 @@ func createTemplate(options Options, servers []serverLocation) (config.Config, e
 	return t, nil
 }
 
-var perServerKeyPattern = regexp.MustCompile(`^(name|zone|data_directory|advertise\..*|listen\.(http|rtmps?|srt|peer|etcd_.*))$`)
+var perServerKeyPattern = regexp.MustCompile(`^(name|zone|data_directory|advertise\..*|listen\.(http|rtmps?|(encrypted_)?srt|peer|etcd_.*))$`)
 
 func createClusterFiles(options Options, servers []serverLocation) (c clusterFiles, err error) {
 	if options.Encoder == "" {
@@ -147,6 +150,9 @@ func (c clusterFiles) buildServerConfig(server serverLocation, options Options) 
 	configuration.Name, configuration.Zone = server.name, options.Zones[server.name]
 	configuration.DataDirectory = path.Join(cmp.Or(options.DataDirectory, DefaultDataDirectory), server.name)
 	configuration.Listen = listener.BuildListen(c.template.TLS.IsEnabled())
+	if !c.template.Listen.HasPlaintextIngest() {
+		configuration.Listen.RemovePlaintextIngest()
+	}
 	configuration.Listen.Viewer = c.template.Listen.Viewer
 	configuration.Advertise = config.Advertise{PublicURL: server.getURL(c.template, config.HTTPPortOffset), PeerURL: server.getURL(c.template, config.PeerPortOffset)}
 	return configuration

@@ -27,6 +27,8 @@ type Options struct {
 	ShardCount     int      // 0 selects it from the number of servers.
 	Overrides      []string // See config.Config.Set.
 	AllowPlaintext bool
+	// AllowPlaintextIngest opens RTMP and plain SRT in a cluster with TLS. AllowPlaintext implies it.
+	AllowPlaintextIngest bool
 }
 
 // WriteCluster writes the files, and tells the operator on output what to do with them. It replaces
@@ -91,6 +93,19 @@ func printNextSteps(w io.Writer, options Options, template config.Config, server
 	}
 	fmt.Fprintf(w, "3. Copy %s to each borrowed machine, and start a worker:\n     sparecast worker --server %s --join-token-file %s %s\n",
 		workerFiles, strings.Join(listPublicURLs(template, servers), ","), joinTokenName, securityFlag)
-	fmt.Fprintf(w, "4. Create a channel, and publish to rtmp://%s/live/STREAM_KEY:\n     sparecast channel create NAME\n", servers[0].GetAddress(config.RTMPPortOffset))
+	printPublishingStep(w, template, servers[0])
 	warnAboutMembers(w, options, template, servers)
+}
+
+func printPublishingStep(w io.Writer, template config.Config, server serverLocation) {
+	output := fmt.Sprintf("-f flv rtmp://%s", server.GetAddress(config.RTMPPortOffset))
+	if template.TLS.IsEnabled() {
+		output = fmt.Sprintf("-f flv -tls_verify 1 -ca_file %s rtmps://%s", caCertificateName, server.GetAddress(config.RTMPSPortOffset))
+	}
+	fmt.Fprintf(w, "4. Create a channel, and publish with its stream key:\n     sparecast channel create NAME\n"+
+		"     ffmpeg -re -i FILE -c:v libx264 -preset veryfast -pix_fmt yuv420p -g 60 -c:a aac -ac 2 %s/live/STREAM_KEY\n", output)
+	if template.TLS.IsEnabled() {
+		fmt.Fprintf(w, "   OBS trusts only a public authority. Set tls.public_certificate, or give it this server and no stream key:\n"+
+			"     srt://%s?streamid=NAME&passphrase=SRT_PASSPHRASE\n", server.GetAddress(config.SRTPortOffset))
+	}
 }

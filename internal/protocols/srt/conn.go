@@ -149,7 +149,7 @@ type shutdownHook struct {
 	accepting sync.RWMutex
 }
 
-func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() string) {
+func (h *shutdownHook) Print(topic string, socketID uint32, skip int, getMessage func() string) {
 	const answerTopic = "control:recv:ACKACK:dump"
 	switch topic {
 	case answerTopic, "control:recv:keepalive:dump":
@@ -169,5 +169,7 @@ func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() stri
 			}
 			conn.ReleasePackets(context.Background())
 		}
+	default:
+		h.Logger.Print(topic, socketID, skip, getMessage)
 	}
 }

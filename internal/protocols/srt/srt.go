@@ -1,12 +1,13 @@
-// Package srt accepts SRT callers that publish MPEG-TS, with the stream key in the stream ID.
+// Package srt accepts SRT callers that publish MPEG-TS. A plain caller has the stream key in its stream ID. That is never
+// encrypted, so an encrypted caller has the channel's name there, and its passphrase is the credential.
 package srt
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
@@ -30,25 +31,39 @@ const (
 
 // Listener accepts SRT callers on one UDP socket.
 type Listener struct {
-	listener gosrt.Listener
-	hook     *shutdownHook
+	listener  gosrt.Listener
+	hook      *shutdownHook
+	requests  chan *Request // Closed after acceptErr is set.
+	acceptErr error
+	closed    chan struct{}
+	closeOnce sync.Once
 }
 
-// Listen listens on a UDP address whose host is empty or an IP address.
-func Listen(address string) (*Listener, error) {
-	hook := &shutdownHook{Logger: gosrt.NewLogger(nil)}
+// Listen listens for plain and encrypted callers on a UDP address whose host is empty or an IP address.
+func Listen(address string) (*Listener, error) { return listen(address, false) }
+
+// ListenEncrypted is Listen, but refuses plain callers.
+func ListenEncrypted(address string) (*Listener, error) { return listen(address, true) }
+
+func listen(address string, requiresEncryption bool) (*Listener, error) {
+	l := &Listener{requests: make(chan *Request), closed: make(chan struct{})}
+	l.hook = &shutdownHook{Logger: &refusalHook{Logger: gosrt.NewLogger(nil), onRefusal: l.queueRequest}}
 	config := gosrt.DefaultConfig()
-	config.Logger, config.ReceiverLatency, config.ListenerControl = hook, minLatency, disableAddressReuse
+	config.Logger, config.ReceiverLatency, config.ListenerControl = l.hook, minLatency, disableAddressReuse
 	config.UDPReceiveBufferSize, config.PeerIdleTimeout = receiveBufferSize, 2*maxLatency
 	config.FC, config.ReceiverBufferSize = maxHeldPackets, maxHeldPackets*config.MSS
 	if port, isUnspecified := strings.CutPrefix(address, "0.0.0.0:"); isUnspecified {
 		address = ":" + port // gosrt would listen on IPv4 only, unlike the TCP listeners.
 	}
-	listener, err := gosrt.Listen("srt", address, config)
-	if err != nil {
+	var err error
+	if l.listener, err = gosrt.Listen("srt", address, config); err != nil {
 		return nil, fmt.Errorf("listen for SRT on %q: %w", address, err)
 	}
-	return &Listener{listener: listener, hook: hook}, nil
+	go func() {
+		defer close(l.requests)
+		l.acceptErr = l.receiveRequests(requiresEncryption)
+	}()
+	return l, nil
 }
 
 // Addr returns the local address.
@@ -56,34 +71,51 @@ func (l *Listener) Addr() net.Addr { return l.listener.Addr() }
 
 // Close closes the socket and every connection on it.
 func (l *Listener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
 	l.listener.Close()
 	return nil
 }
 
-// Accept returns the next caller, or net.ErrClosed. It rejects callers that
-// set a passphrase, or whose handshake is older than stream IDs.
+// Accept returns the next caller, or an error that wraps net.ErrClosed.
 func (l *Listener) Accept() (*Request, error) {
+	if request, isOpen := <-l.requests; isOpen {
+		return request, nil
+	}
+	return nil, fmt.Errorf("accept SRT caller: %w: %w", net.ErrClosed, l.acceptErr)
+}
+
+// receiveRequests returns once the socket is closed or has failed.
+func (l *Listener) receiveRequests(requiresEncryption bool) error {
 	for {
 		request, err := l.listener.Accept2()
-		if errors.Is(err, gosrt.ErrListenerClosed) {
-			return nil, net.ErrClosed
-		} else if err != nil {
-			return nil, fmt.Errorf("accept SRT caller: %w", err)
-		}
 		switch {
-		case request.Version() < 5:
+		case err != nil:
+			return err
+		case request.Version() < 5: // It has no stream ID.
 			request.Reject(packet.REJ_VERSION)
-		case request.IsEncrypted():
+		case requiresEncryption && !request.IsEncrypted():
 			request.Reject(packet.REJ_UNSECURE)
+			l.queueRequest(&Request{StreamID: request.StreamId(), Refusal: errUnencrypted})
 		default:
-			return &Request{StreamID: request.StreamId(), request: request, hook: l.hook}, nil
+			l.queueRequest(&Request{StreamID: request.StreamId(), IsEncrypted: request.IsEncrypted(), request: request, hook: l.hook})
 		}
 	}
 }
 
-// Request is a caller that waits for Accept or Reject.
+func (l *Listener) queueRequest(request *Request) {
+	select {
+	case l.requests <- request:
+	case <-l.closed:
+	}
+}
+
+// Request is a caller that waits for Accept or Reject, or one that the listener has refused.
 type Request struct {
 	StreamID string
+	// Refusal is set if the handshake is refused already. SRT carries only a code, so this is the reason to show elsewhere.
+	Refusal error
+	// IsEncrypted is set if Accept needs a successful TryPassphrase first.
+	IsEncrypted bool
 	// OnCleanEnd, if set before Accept, is called when the caller ends its stream, before Read reaches that end.
 	OnCleanEnd func()
 
@@ -91,12 +123,22 @@ type Request struct {
 	hook    *shutdownHook
 }
 
+// TryPassphrase reports whether passphrase decrypts the caller's session key.
+func (r *Request) TryPassphrase(passphrase string) bool {
+	return r.request.SetPassphrase(passphrase) == nil
+}
+
 // Reject refuses the caller. SRT's access control codes are REJX_FALLBACK plus an HTTP status, but 410 has none.
 func (r *Request) Reject(httpStatus int) {
-	if httpStatus == http.StatusGone {
-		httpStatus = http.StatusNotFound
+	switch {
+	case r.Refusal != nil:
+	case httpStatus == http.StatusUnauthorized && r.IsEncrypted:
+		r.request.Reject(packet.REJ_BADSECRET)
+	case httpStatus == http.StatusGone:
+		r.request.Reject(packet.REJX_NOTFOUND)
+	default:
+		r.request.Reject(packet.REJX_FALLBACK + packet.RejectionReason(httpStatus))
 	}
-	r.request.Reject(packet.REJX_FALLBACK + packet.RejectionReason(httpStatus))
 }
 
 // Accept completes the handshake.
