@@ -6,6 +6,7 @@ info:
   description: |
     Any server accepts any request. An error is JSON with an `error` field. Status 503 means that the
     request may be retried, on any server. A request body with an unknown field is refused.
+    Channels, pools and drains have a version, served as `ETag`, which every accepted write raises, except one of only viewer counts.
   license: {name: MIT, identifier: MIT}
 servers:
   - url: http://127.0.0.1:8100
@@ -55,7 +56,11 @@ paths:
       operationId: putChannel
       tags: [channels]
       summary: Create or update a channel
+      description: Lifting a ban, changing the key and creating a deleted channel again need a precondition (428).
       parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: Answers 412 if the channel exists., schema: {type: string, enum: ["*"]}}
+        - {$ref: "#/components/parameters/requestID"}
         - name: must_exist
           in: query
           description: Answers 404 instead of creating the channel.
@@ -80,15 +85,21 @@ paths:
       operationId: getChannel
       tags: [channels]
       summary: Get a channel with its input status and recent segments
+      parameters:
+        - {name: settings_only, in: query, description: "Omits the input status and segments, so the channel's owner is not asked.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The channel.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/ChannelDetail"}}}
+        "404": {$ref: "#/components/responses/Error", description: "The channel does not exist. The response has an `ETag`, for `If-Match` of its creation."}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteChannel
       tags: [channels]
       summary: Delete a channel
+      description: A channel that was created again after a deletion needs a precondition (428).
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/requestID"}]
       responses:
         "204": {description: The channel is deleted.}
         default: {$ref: "#/components/responses/Error"}
@@ -147,6 +158,8 @@ paths:
       operationId: rotateStreamKey
       tags: [channels]
       summary: Replace the stream key with a generated one
+      description: Needs a precondition (428).
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       responses:
         "200": {$ref: "#/components/responses/Channel"}
         default: {$ref: "#/components/responses/Error"}
@@ -450,17 +463,24 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}:
     parameters: [{name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}]
+    get:
+      operationId: getPool
+      tags: [access]
+      summary: Get a pool
+      responses:
+        "200": {$ref: "#/components/responses/Pool"}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putPool
       tags: [access]
       summary: Disable or enable a pool
+      description: Enabling a disabled pool needs a precondition (428).
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/requestID"}]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [disabled], properties: {disabled: {type: boolean}}}}}
       responses:
-        "200":
-          description: The pool.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
+        "200": {$ref: "#/components/responses/Pool"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -492,10 +512,18 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/servers/{name}/drain:
     parameters: [{$ref: "#/components/parameters/server"}]
+    get:
+      operationId: getDrain
+      tags: [cluster]
+      summary: Get whether a running server drains
+      responses:
+        "200": {$ref: "#/components/responses/DrainState"}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: drainServer
       tags: [cluster]
       summary: Move a server's shards and workers to the others
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/requestID"}]
       responses:
         "200": {$ref: "#/components/responses/DrainState"}
         "409": {$ref: "#/components/responses/Error", description: "The server is not running, fewer than two with a writable disk would remain, or its stop would end etcd's quorum."}
@@ -504,6 +532,7 @@ paths:
       operationId: resumeServer
       tags: [cluster]
       summary: End a server's drain
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/requestID"}]
       responses:
         "200": {$ref: "#/components/responses/DrainState"}
         default: {$ref: "#/components/responses/Error"}
@@ -544,7 +573,7 @@ paths:
       operationId: restoreBackup
       tags: [cluster]
       summary: Add the content of a backup
-      description: Creates the missing channels also in a cluster that is in use, as `sparecast restore --revive` does.
+      description: Creates the missing channels also in a cluster that is in use, but by default none that was deleted.
       parameters:
         - name: on_conflict
           in: query
@@ -552,8 +581,8 @@ paths:
           schema: {type: string, enum: [fail, skip, overwrite], default: fail}
         - name: skip_deleted
           in: query
-          description: Skips a channel that was deleted within the last day, also during the restore, instead of creating it.
-          schema: {type: boolean, default: false}
+          description: Skips a channel that was deleted within the last day. If the cluster and the backup are both older, a missing channel is a conflict. `false` creates them all, with their old keys.
+          schema: {type: boolean, default: true}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
@@ -671,19 +700,34 @@ components:
     channel: {name: channel, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     broadcast: {name: broadcast, in: path, required: true, description: Chosen by the publisher., schema: {$ref: "#/components/schemas/Name"}}
     server: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    ifMatch: {name: If-Match, in: header, description: "Answers 412 unless it lists the current `ETag`. `*` requires only existence, and lets the write apply late.", schema: {type: string}}
+    requestID:
+      name: Sparecast-Request-Id
+      in: header
+      description: Random, and the same in all attempts of one write. While that write is the latest, its retry succeeds and changes nothing.
+      schema: {type: string, maxLength: 64}
+
+  headers:
+    ETag: {description: The version., schema: {type: string}}
 
   responses:
     Error:
-      description: "400: invalid request. 401: wrong token or key. 404: no such resource. 409: conflict. 503: retry on any server."
+      description: "400: invalid request. 401: wrong token or key. 404: no such resource. 409: conflict. 412: the precondition failed. 428: a precondition is required. 503: retry on any server."
       content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
     Channel:
       description: The channel; status 201 if it was created.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Channel"}}}
+    Pool:
+      description: The pool.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
     Playlist:
       description: The playlist, which may be cached for 1 s.
       content: {application/vnd.apple.mpegurl: {}}
     DrainState:
-      description: The server's new state.
+      description: The server's state.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content: {application/json: {schema: {type: object, required: [draining], properties: {draining: {type: boolean}}}}}
     Probe:
       description: The check passed.

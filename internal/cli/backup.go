@@ -71,7 +71,7 @@ func newRestoreCommand() *cobra.Command {
 			err = refuseRevival(ctx, client, backup, command.ErrOrStderr())
 		}
 		if err == nil {
-			result, err = client.RestoreBackup(ctx, backup, registry.RestoreOptions{OnConflict: registry.ConflictPolicy(*policy), SkipsDeleted: !*revivesChannels})
+			result, err = client.RestoreBackup(ctx, backup, registry.RestoreOptions{OnConflict: registry.ConflictPolicy(*policy), RevivesDeleted: *revivesChannels})
 		}
 		if httpapi.GetErrorStatus(err) == http.StatusUnauthorized {
 			err = fmt.Errorf("%w; until its restore, a cluster with empty disks accepts only the token in its servers' secrets.admin_token_file: "+

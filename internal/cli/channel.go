@@ -75,26 +75,12 @@ func newChannelSwitchCommand(verb, summary string, isDisabled bool) *cobra.Comma
 		}, printChannel)
 }
 
-// createChannel sends no stream key, so that losing a race cannot replace another creator's key.
 func createChannel(ctx context.Context, client *admin.Client, name string, update registry.ChannelUpdate) (admin.Channel, error) {
-	errExists := fmt.Errorf("channel %q exists; 'sparecast channel rotate-key' gives it a new stream key", name)
-	if _, err := client.GetChannel(ctx, name); err == nil {
-		return admin.Channel{}, errExists
-	} else if httpapi.GetErrorStatus(err) != http.StatusNotFound {
-		return admin.Channel{}, err
-	}
-	created, err := client.PutChannel(ctx, name, update)
-	if err == nil && created.StreamKey == "" {
-		err = errExists
-	}
-	return created, err
+	return client.CreateChannel(ctx, name, update)
 }
 
-// updateChannel creates no channel for a mistyped or deleted name. It reads first, because a server of release 0.3.0 ignores MustExist.
+// updateChannel creates no channel for a mistyped or deleted name.
 func updateChannel(ctx context.Context, client *admin.Client, name string, update registry.ChannelUpdate) (admin.Channel, error) {
-	if _, err := client.GetChannel(ctx, name); err != nil {
-		return admin.Channel{}, err
-	}
 	update.MustExist = true
 	return client.PutChannel(ctx, name, update)
 }

@@ -59,7 +59,6 @@ func newAdminClient(settings config.Client, token string) (*admin.Client, error)
 	if err != nil {
 		return nil, err
 	}
-	transport.ExpectContinueTimeout = admin.ExpectContinueTimeout
 	return admin.NewClient(admin.ClientOptions{Servers: settings.Servers, Token: token, HTTPClient: &http.Client{Transport: transport}})
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 )
 
 // startDeletingProxy creates the channel news, and returns the URL of a proxy that deletes it before each write.
@@ -20,7 +22,8 @@ func startDeletingProxy(t *testing.T) string {
 	require.NoError(t, err)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet {
-			assert.NoError(t, server.Registry.DeleteChannel(r.Context(), "news"))
+			_, err := server.Registry.DeleteChannel(r.Context(), "news", registry.Precondition{})
+			assert.NoError(t, err)
 		}
 		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 	}))

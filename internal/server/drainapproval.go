@@ -1,50 +1,49 @@
 package server
 
-// Any server may receive a drain request, and the views lag. So one server at a time decides, on the
-// others' current states. It holds that lock only in memory, so its failure releases it.
+// Any server may receive a drain request. It decides on the servers' current reports and on the committed
+// drains, which include those that are not reported yet. Its commit is conditional on all of those.
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-const (
-	drainReportTimeout = timing.Failure / 2
-	// refusalDelay is how long a reason to refuse must last. A server that has just become ready may not be known as such.
-	refusalDelay = timing.Failure
-)
+const drainReportTimeout = timing.Failure / 2
 
-var errDrainRefused = errors.New("drain refused")
+var errDrainRefused = fmt.Errorf("%w: drain refused", registry.ErrConflict)
 
 // drainReport is a server's part in the drains.
 type drainReport struct {
 	IsDraining       bool
-	IsApproving      bool                  // It holds the lock, or asks for it.
-	IsDiskUnwritable bool                  // Its disk is failing or full.
-	Metadata         *admin.MetadataStatus // Nil from release 0.3.0.
+	IsDiskUnwritable bool // Its disk is failing or full.
+	Metadata         *admin.MetadataStatus
 
-	// Version identifies the last request that set IsDraining. It is the precondition of setDraining.
-	Version    string
-	VersionAge time.Duration
+	ProcessID      string // Empty from release 0.3.1.
+	AppliedVersion registry.Version
+}
+
+// isDrainingAfter returns the server's state once it has applied drain, which is its committed entry.
+func (r drainReport) isDrainingAfter(drain registry.Drain) bool {
+	if drain.ProcessID == r.ProcessID && drain.Version > r.AppliedVersion {
+		return drain.IsDraining || r.IsDraining && r.ProcessID == ""
+	}
+	return r.IsDraining
 }
 
 var getDrainReport = peer.Method[struct{}, drainReport]("/peer/v1/server/drain-report")
 
 func (s *server) buildDrainReport(context.Context, struct{}) (drainReport, error) {
 	report := s.drain.buildReport()
-	report.IsApproving, report.Metadata = s.drain.isApproving.Load(), new(s.describeMetadata())
+	report.Metadata = new(s.describeMetadata())
 	if !s.config.MetadataOnly && s.isStarted.Load() {
 		report.IsDiskUnwritable = s.replica.GetStatus().Unwritable
 	}
@@ -72,9 +71,15 @@ func (s *server) listRunningServers() map[string]string {
 // drainReports is keyed by server name.
 type drainReports map[string]drainReport
 
-func (r drainReports) listNames(isMatch func(drainReport) bool) (names []string) {
+// listDraining takes the committed state for a server that has not answered.
+func (r drainReports) listDraining(drains registry.Drains) (names []string) {
 	for name, report := range r {
-		if isMatch(report) {
+		if report.isDrainingAfter(drains[name]) {
+			names = append(names, name)
+		}
+	}
+	for name, drain := range drains {
+		if _, hasAnswered := r[name]; !hasAnswered && drain.IsDraining {
 			names = append(names, name)
 		}
 	}
@@ -101,44 +106,16 @@ func (s *server) fetchDrainReports(ctx context.Context) drainReports {
 	return reports
 }
 
-// startDrain drains the server name, unless the cluster could not continue without it and the other draining servers.
-func (s *server) startDrain(ctx context.Context, name, peerURL string) error {
-	for startTime := time.Now(); ; {
-		err := s.runWithDrainLock(ctx, func() error {
-			if err := s.checkDrain(ctx, name); err != nil {
-				return err
-			}
-			return s.sendDrainRequest(ctx, peerURL, true)
-		})
-		if !errors.Is(err, errDrainRefused) || time.Since(startTime) > refusalDelay || !monotonic.Sleep(ctx, timing.Heartbeat) {
-			return err
-		}
-	}
-}
-
-// runWithDrainLock announces its intent before it reads the others', so of two servers at least one sees
-// the other. The one with the higher name then withdraws.
-func (s *server) runWithDrainLock(ctx context.Context, run func() error) error {
-	s.drain.approvalMutex.Lock()
-	defer s.drain.approvalMutex.Unlock()
-	defer s.drain.isApproving.Store(false)
-	for {
-		s.drain.isApproving.Store(true)
-		others := s.fetchDrainReports(ctx).listNames(func(report drainReport) bool { return report.IsApproving })
-		if others = slices.DeleteFunc(others, func(name string) bool { return name == s.config.Name }); len(others) == 0 && ctx.Err() == nil {
-			return run()
-		}
-		s.drain.isApproving.Store(len(others) > 0 && s.config.Name < slices.Min(others))
-		if !monotonic.Sleep(ctx, timing.Tick+rand.N(timing.Poll)) {
-			return fmt.Errorf("wait for the drain requests at servers %q: %w", others, ctx.Err())
-		}
-	}
-}
-
-func (s *server) checkDrain(ctx context.Context, name string) error {
+// prepareDrainApproval returns the approve function of Registry.SetDrain for a drain of the server name.
+func (s *server) prepareDrainApproval(ctx context.Context, name string) func(registry.Drains) error {
 	reports := s.fetchDrainReports(ctx)
-	draining := reports.listNames(func(report drainReport) bool { return report.IsDraining })
 	view, _ := s.membership.GetView()
+	metadata := s.describeMetadata()
+	return func(drains registry.Drains) error { return checkDrain(name, view, metadata, reports, drains) }
+}
+
+func checkDrain(name string, view *cluster.View, metadata admin.MetadataStatus, reports drainReports, drains registry.Drains) error {
+	draining := reports.listDraining(drains)
 	remainingCount := 0
 	for _, server := range view.Servers {
 		if server.Draining && !server.Slow { // It may not have answered.
@@ -151,7 +128,7 @@ func (s *server) checkDrain(ctx context.Context, name string) error {
 	if _, storesSegments := view.FindServer(cluster.ComputeServerID(name)); storesSegments && remainingCount < 2 {
 		return fmt.Errorf("%w: draining server %q would leave fewer than two servers to store segments", errDrainRefused, name)
 	}
-	if err := checkQuorumAfterStop(s.describeMetadata(), reports, name, draining); err != nil {
+	if err := checkQuorumAfterStop(metadata, reports, name, draining); err != nil {
 		return fmt.Errorf("%w: %w; restore the other members first, or accept an interruption and restart it without a drain", errDrainRefused, err)
 	}
 	return nil

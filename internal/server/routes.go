@@ -36,12 +36,7 @@ func (s *server) newPeerHandler() http.Handler {
 	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
 	findLivePeerURL.Handle(mux, s.findLivePeerURL)
 	getDrainReport.Handle(mux, s.buildDrainReport)
-	setDraining.Handle(mux, func(ctx context.Context, isDraining bool) (struct{}, error) {
-		if s.hasBacklog() {
-			return struct{}{}, errors.New("server has just been paused or cut off, so the request may be outdated; send it again")
-		}
-		return s.setDraining(ctx, isDraining)
-	})
+	setDraining.Handle(mux, s.serveSetDraining)
 	return mux
 }
 
@@ -76,6 +71,7 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	dashboard.RegisterRoutes(router)
 	router.HandleFunc("GET /v1/status", s.requireOperator(s.serveStatus))
 	router.HandleFunc("GET /v1/status/history", s.requireOperator(s.serveHistory))
+	router.HandleFunc("GET /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))
 	router.HandleFunc("POST /v1/servers/{name}/drain", s.admin.RequireCurrentAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}/drain", s.admin.RequireCurrentAdmin(s.serveDrain))
 	router.HandleFunc("DELETE /v1/servers/{name}", s.admin.RequireCurrentAdmin(s.serveRemoval))

@@ -3,6 +3,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -113,6 +114,7 @@ func (e Environment) Run(ctx context.Context, configuration config.Config, logge
 
 func (e Environment) runOnce(ctx context.Context, configuration config.Config, logger *slog.Logger) error {
 	s := &server{environment: e, config: configuration, logger: logger.With("server", configuration.Name), startEnded: make(chan struct{})}
+	s.drain.processID = rand.Text()
 	s.neighbors.byServer = map[cluster.ServerID]neighborReport{}
 	s.lifetime, s.abort = context.WithCancelCause(context.Background())
 	defer s.close()
@@ -157,6 +159,7 @@ func (s *server) start(ctx context.Context) error {
 		return err
 	}
 	s.runTask(s.health.Run)
+	s.runTask(s.followDrains)
 	if s.config.MetadataOnly { // Without a registration it gets no work, and its routes answer 503.
 		s.runTask(s.upgradeFormat)
 		s.logger.Info("server started with only its etcd member")

@@ -98,7 +98,7 @@ func (s *server) drainAfterCertificateExpiry(ctx context.Context) {
 		if s.tls.hasPeerCertificateExpired() && len(view.ListEligible(view.Self)) >= minRemainingServerCount &&
 			isFirstExpiry(s.tls.getPeerCertificateExpiry(), s.listNeighborReports()) {
 			s.logger.Error("draining the server", "reason", errCertificateExpired)
-			_, _ = s.setDraining(ctx, true)
+			s.setDraining(true)
 			return
 		}
 	}

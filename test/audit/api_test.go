@@ -171,7 +171,9 @@ func TestAPIPlayback(t *testing.T) {
 		assertError(t, 410, c.sendTo(server, request{url: "/hls/a/master.m3u8"}), "playlist of a deleted channel")
 		assertError(t, 410, c.putSegment(server, key, "a/c/0", "x"), "upload to a deleted channel")
 	}
-	require.Equal(t, http.StatusCreated, c.putSegment(1, c.createChannel(t, "a"), "a/b/0", "0123456789").status)
+	assertError(t, 428, c.sendAdmin(0, http.MethodPut, "/v1/channels/a", ""), "unconditional creation of a deleted channel")
+	require.Equal(t, http.StatusCreated, c.sendConditionally(0, http.MethodPut, "a", "", `{"stream_key": "second-key"}`).status)
+	require.Equal(t, http.StatusCreated, c.putSegment(1, "second-key", "a/b/0", "0123456789").status)
 	assert.NotContains(t, segment, c.getSourcePlaylist(t, 2).Entries[0].Segment, "a recreated channel reuses no URI")
 	assert.Contains(t, []int{404, 410}, c.sendTo(1, request{url: segment}).status, "segment of the deleted predecessor")
 }
@@ -182,7 +184,7 @@ func TestAPINewCredentialsWorkEverywhereAtOnce(t *testing.T) {
 		name := fmt.Sprint("c", round)
 		require.Equal(t, http.StatusCreated, c.putSegment(1+round%2, c.createChannel(t, name), name+"/b/0", "x").status)
 		key := rand.Text()
-		require.Equal(t, http.StatusOK, c.sendAdmin(round%3, http.MethodPut, "/v1/channels/"+name, `{"stream_key": "`+key+`"}`).status)
+		require.Equal(t, http.StatusOK, c.sendConditionally(round%3, http.MethodPut, name, "", `{"stream_key": "`+key+`"}`).status)
 		require.Equal(t, http.StatusCreated, c.putSegment((round+1)%3, key, name+"/b/1", "y").status)
 		token, _ := c.createToken(t, `{"role": "admin"}`)
 		require.Equal(t, http.StatusOK, c.sendTo(1+round%2, request{url: "/v1/pools", token: token}).status)

@@ -101,3 +101,10 @@ func (c *testCluster) sendTo(server int, r request) response {
 func (c *testCluster) sendAdmin(server int, method, path, body string) response {
 	return c.sendTo(server, request{method: method, url: path, token: c.AdminToken, body: []byte(body)})
 }
+
+// sendConditionally is sendAdmin for the channel name, on condition of its present ETag.
+func (c *testCluster) sendConditionally(server int, method, name, suffix, body string) response {
+	path := "/v1/channels/" + name
+	headers := map[string]string{"If-Match": c.sendAdmin(server, http.MethodGet, path, "").header.Get("ETag")}
+	return c.sendTo(server, request{method: method, url: path + suffix, token: c.AdminToken, body: []byte(body), headers: headers})
+}

@@ -224,6 +224,7 @@ func (c *channelClients) moderate(ctx context.Context) {
 				continue
 			}
 			r := request{method: http.MethodPut, url: "/v1/channels/" + c.history.Name, token: c.cluster.AdminToken, body: fmt.Appendf(nil, `{"disabled": %t}`, isDisabled), timeout: time.Minute}
+			r.headers = map[string]string{"If-Match": "*"}
 			if e, _ := c.sendTo(c.cluster.client, server, r); e.Status == http.StatusOK {
 				break
 			}

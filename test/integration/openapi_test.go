@@ -166,7 +166,7 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	callRoute("PUT /v1/pools/{pool}", `{"disabled": true}`, http.StatusOK)
 	callRoute("POST /v1/restore", callRoute("GET /v1/backup", "", http.StatusOK), http.StatusOK)
 	for _, path := range []string{
-		"/v1/channels?sort=viewers", "/v1/tokens", "/v1/pools", "/v1/status", "/v1/status/history", "/healthz", "/readyz", "/metrics", "/",
+		"/v1/channels?sort=viewers", "/v1/tokens", "/v1/pools", "/v1/pools/{pool}", "/v1/servers/{name}/drain", "/v1/status", "/v1/status/history", "/healthz", "/readyz", "/metrics", "/",
 		"/watch/{channel}", "/hls/{channel}/master.m3u8", "/hls/{channel}/master-gaps.m3u8", "/hls/{channel}/{rendition}/{playlist}",
 	} {
 		callRoute("GET "+path, "", http.StatusOK)
@@ -175,7 +175,10 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	callRoute("POST /v1/servers/{name}/drain", "", http.StatusOK)
 	callRoute("DELETE /v1/servers/{name}/drain", "", http.StatusOK)
 	callRoute("DELETE /v1/servers/{name}", "", http.StatusConflict)
-	callRoute("POST /v1/channels/{channel}/rotate-key", "", http.StatusOK)
+	callRoute("POST /v1/channels/{channel}/rotate-key", "", http.StatusPreconditionRequired)
+	rotation := c.sendRequest(http.MethodPost, baseURL+"/v1/channels/match/rotate-key", "", "Authorization", "Bearer "+c.AdminToken, "If-Match", "*")
+	require.Equal(t, http.StatusOK, rotation.status, rotation.body)
+	document.requireResponse(t, http.MethodPost, "/v1/channels/{channel}/rotate-key", rotation)
 	callRoute("DELETE /v1/channels/{channel}", "", http.StatusNoContent)
 
 	for path := range document.Paths {

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,21 +12,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
-const (
-	maxMessageSize     = 64 << 20
-	preconditionHeader = "Sparecast-Precondition"
-)
-
-// ErrUnknownMethod means that the server has no such procedure, as one of an older version.
-var ErrUnknownMethod = errors.New("status 404")
-
-type preconditionKey struct{}
-
-// GetPrecondition returns to a handler the precondition of CallConditionally, or "" if there is none.
-func GetPrecondition(ctx context.Context) string {
-	precondition, _ := ctx.Value(preconditionKey{}).(string)
-	return precondition
-}
+const maxMessageSize = 64 << 20
 
 // Method is a remote procedure with JSON messages. Its value is the path, such as /peer/v1/report.
 // An error returned by the handler reaches the caller as text only; put outcomes that the caller
@@ -42,11 +27,7 @@ func (m Method[Request, Response]) Handle(router httpapi.Router, handle func(con
 			httpapi.WriteError(w, http.StatusBadRequest, err)
 			return
 		}
-		ctx := r.Context()
-		if precondition := r.Header.Get(preconditionHeader); precondition != "" {
-			ctx = context.WithValue(ctx, preconditionKey{}, precondition)
-		}
-		response, err := handle(ctx, request)
+		response, err := handle(r.Context(), request)
 		if err != nil {
 			httpapi.WriteError(w, http.StatusServiceUnavailable, err)
 			return
@@ -57,15 +38,10 @@ func (m Method[Request, Response]) Handle(router httpapi.Router, handle func(con
 
 // Call invokes the procedure on the server at peerURL.
 func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client, peerURL string, request Request) (Response, error) {
-	return m.CallConditionally(ctx, client, peerURL, request, "")
-}
-
-// CallConditionally is Call with a precondition for the handler to check. A server of an older version ignores it.
-func (m Method[Request, Response]) CallConditionally(ctx context.Context, client *http.Client, peerURL string, request Request, precondition string) (Response, error) {
 	var response Response
 	body, err := json.Marshal(request)
 	if err == nil {
-		body, err = postConditionally(ctx, client, peerURL+string(m), body, precondition)
+		body, err = Post(ctx, client, peerURL+string(m), body)
 	}
 	if err == nil {
 		err = json.Unmarshal(body, &response)
@@ -75,16 +51,9 @@ func (m Method[Request, Response]) CallConditionally(ctx context.Context, client
 
 // Post sends body to url and returns the body of a 200 response.
 func Post(ctx context.Context, client *http.Client, url string, body []byte) ([]byte, error) {
-	return postConditionally(ctx, client, url, body, "")
-}
-
-func postConditionally(ctx context.Context, client *http.Client, url string, body []byte, precondition string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
-	}
-	if precondition != "" {
-		request.Header.Set(preconditionHeader, precondition)
 	}
 	response, err := client.Do(request)
 	if err != nil {
@@ -92,9 +61,7 @@ func postConditionally(ctx context.Context, client *http.Client, url string, bod
 	}
 	defer response.Body.Close()
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxMessageSize))
-	if err == nil && response.StatusCode == http.StatusNotFound {
-		err = fmt.Errorf("POST %s: %w: %.200s", url, ErrUnknownMethod, bytes.TrimSpace(body))
-	} else if err == nil && response.StatusCode != http.StatusOK {
+	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("POST %s: status %d: %.200s", url, response.StatusCode, bytes.TrimSpace(body))
 	}
 	return body, err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -38,8 +37,9 @@ const (
 // RestoreOptions decides about the entries of a backup that the registry has changed since.
 type RestoreOptions struct {
 	OnConflict ConflictPolicy
-	// SkipsDeleted skips the channels that were deleted within tombstoneLifetime, also during the restore.
-	SkipsDeleted bool
+	// RevivesDeleted creates deleted channels again, with their old keys. Otherwise a channel that has a tombstone
+	// is skipped, and one whose tombstone may have expired is a conflict.
+	RevivesDeleted bool
 }
 
 // RestoreResult counts the channels, pools and tokens of a backup by what happened to them.
@@ -120,9 +120,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	for _, pool := range backup.Pools {
 		steps = append(steps, func(s *restoration) { s.restorePool(pool) })
 	}
-	channels := slices.Clone(backup.Channels)
-	slices.SortFunc(channels, func(a, b ChannelSettings) int { return compareFenceBuckets(a.Name, b.Name) })
-	for _, settings := range channels {
+	for _, settings := range backup.Channels {
 		plan.channelNames[settings.Name] = true
 		if err := r.checkProtectionIsStorable(settings.Name); settings.Protected && err != nil {
 			return RestoreResult{}, err
@@ -132,7 +130,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	var finalSteps []func(*restoration)
 	for _, record := range backup.Tokens {
 		step := func(s *restoration) { s.restoreToken(*record) }
-		if c := getCaller(ctx); c != nil && c.tokenHash == record.Hash {
+		if getCaller(ctx) == record.Hash {
 			finalSteps = append(finalSteps, step) // The backup may revoke the caller's token.
 		} else {
 			steps = append(steps, step)
@@ -142,13 +140,13 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	result := RestoreResult{}
 	if _, err := readCurrent(ctx, r, func() (RestoreResult, error) {
 		plan.isUnused = r.CountChannels().Total == 0
+		plan.mayLackTombstones = r.mirror.mayLackTombstonesSince(backup.CreatedAt)
 		return runRestoreSteps(newDraft(r.mirror), steps, plan, result)
 	}); err != nil {
 		return result, err
 	}
 	for chunk := range slices.Chunk(steps, maxBatchKeyCount/keysPerChannelWrite) {
-		// The restore may take seconds, and keeps the viewer counts, so their updates do not supersede it.
-		total, err := submitWrite(r, writeRequest{ctx: ctx, keyCount: keysPerChannelWrite * len(chunk)}, func(d *draft) (RestoreResult, error) {
+		total, err := commitWrite(ctx, r, keysPerChannelWrite*len(chunk), func(d *draft) (RestoreResult, error) {
 			return runRestoreSteps(d, chunk, plan, result)
 		})
 		if err != nil {
@@ -165,6 +163,15 @@ type restorePlan struct {
 	nonce        string
 	channelNames map[string]bool // Of the backup.
 	isUnused     bool            // The registry had no channel.
+	// mayLackTombstones says that an unknown channel may have been deleted since the backup.
+	mayLackTombstones bool
+}
+
+// mayLackTombstonesSince reports whether a channel may have been deleted after instant, and its tombstone
+// has expired. A cluster is no older than its tokens. A list of channels to import has the zero instant.
+func (m *mirror) mayLackTombstonesSince(instant time.Time) bool {
+	tokens := m.listTokens()
+	return !instant.IsZero() && time.Since(instant) > tombstoneLifetime && len(tokens) > 0 && time.Since(tokens[0].CreatedAt) > tombstoneLifetime
 }
 
 // getInterimKeyHash matches no stream key. A channel has it from the loss of its key to another until its own restoration.
@@ -173,22 +180,16 @@ func (p restorePlan) getInterimKeyHash(name string) string { return hashSecret(p
 type restoration struct {
 	*draft
 	restorePlan
-	isSuperseded bool
-	result       RestoreResult
-	conflicts    []string
+	result    RestoreResult
+	conflicts []string
 }
 
 // runRestoreSteps adds to counts. After a conflict the draft still holds the other steps' writes,
 // each of which is valid by itself.
 func runRestoreSteps(d *draft, steps []func(*restoration), plan restorePlan, counts RestoreResult) (RestoreResult, error) {
 	s := restoration{draft: d, restorePlan: plan, result: counts}
-	previous := maps.Clone(d.records)
 	for _, step := range steps {
 		step(&s)
-	}
-	if s.isSuperseded {
-		d.records = previous
-		return counts, errSuperseded
 	}
 	if len(s.conflicts) > 0 {
 		examples := strings.Join(s.conflicts[:min(len(s.conflicts), 5)], "; ")
@@ -197,21 +198,20 @@ func runRestoreSteps(d *draft, steps []func(*restoration), plan restorePlan, cou
 	return s.result, nil
 }
 
-// decideWrite counts one entry and reports whether to store it.
+// decideWrite counts one entry and reports whether to store it. An equal one is stored too, which raises its version.
 func (s *restoration) decideWrite(entry string, exists, isEqual bool) bool {
 	switch {
 	case !exists:
 		s.result.Created++
-		return true
 	case isEqual:
 		s.result.Unchanged++
 	case s.OnConflict == ConflictOverwrite:
 		s.result.Overwritten++
-		return true
 	default:
 		s.recordConflict(entry + " exists with other settings")
+		return false
 	}
-	return false
+	return true
 }
 
 func (s *restoration) recordConflict(description string) {
@@ -224,8 +224,12 @@ func (s *restoration) recordConflict(description string) {
 
 func (s *restoration) restoreChannel(settings ChannelSettings) {
 	existing := s.channels.getDrafted(s.draft, settings.Name)
-	if s.SkipsDeleted && existing != nil && !existing.exists() {
+	if !s.RevivesDeleted && existing != nil && !existing.exists() {
 		s.result.Skipped++
+		return
+	}
+	if !s.RevivesDeleted && existing == nil && s.mayLackTombstones {
+		s.recordConflict("channel " + settings.Name + " may have been deleted since the backup, and needs skip_deleted=false (--revive)")
 		return
 	}
 	if s.isKeyTaken(settings) && !s.releaseKey(settings.KeyHash) {
@@ -237,17 +241,11 @@ func (s *restoration) restoreChannel(settings ChannelSettings) {
 	}
 	if s.decideWrite("channel "+settings.Name, existing.exists(), existing.exists() && existing.ChannelSettings == settings) {
 		s.replaceChannel(existing, settings)
-	} else if existing.ChannelSettings == settings {
-		s.channelFences.addFence(s.draft, settings.Name)
 	}
 }
 
 func (s *restoration) replaceChannel(existing *channelRecord, settings ChannelSettings) {
-	if existing != nil && existing.KeyHash != s.getInterimKeyHash(settings.Name) && s.isSupersededAt(existing.settingsWrittenAt) {
-		s.isSuperseded = true
-	}
-	s.isSuperseded = s.isSuperseded || s.channelFences.hasLaterFence(s.draft, settings.Name)
-	s.putChannel(settings)
+	s.putChannel(settings, s.createStamp(existing.getStamp(), ""))
 }
 
 // releaseKey takes a stream key from its channel, if the restore will overwrite that channel.
@@ -265,12 +263,9 @@ func (s *restoration) releaseKey(keyHash string) bool {
 
 func (s *restoration) restorePool(pool Pool) {
 	existing := s.pools.getDrafted(s.draft, pool.Name)
-	isEqual := existing != nil && *existing == pool
-	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && (!s.isUnused || !s.isSeededPool(*existing)), isEqual) {
-		s.isSuperseded = s.isSuperseded || s.isSupersededAt(s.versions[s.pools.prefix+pool.Name].appliedAt) || s.poolFences.hasLaterFence(s.draft, pool.Name)
-		s.pools.putDrafted(s.draft, pool.Name, pool)
-	} else if isEqual {
-		s.poolFences.addFence(s.draft, pool.Name)
+	isEqual := existing != nil && existing.Pool == pool
+	if s.decideWrite("pool "+pool.Name, isEqual || existing != nil && (!s.isUnused || !s.isSeededPool(existing.Pool)), isEqual) {
+		s.putPool(pool, "")
 	}
 }
 
@@ -280,9 +275,9 @@ func (m *mirror) isSeededPool(pool Pool) bool {
 	if pool != (Pool{Name: DefaultPool}) {
 		return false
 	}
-	revision := m.versions[m.pools.prefix+pool.Name].revision
+	revision := m.revisions[m.pools.prefix+pool.Name]
 	for record := range m.tokens.iterate() {
-		if record.Description == seedDescription && m.versions[m.tokens.prefix+record.Hash].revision == revision {
+		if record.Description == seedDescription && m.revisions[m.tokens.prefix+record.Hash] == revision {
 			return true
 		}
 	}

@@ -3,6 +3,7 @@ package registry
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -45,15 +46,15 @@ func TestRestoreAppliesTheConflictPolicy(t *testing.T) {
 		a.putChannel(t, "watched", ChannelUpdate{})
 		oldKey := a.putChannel(t, "rotated", ChannelUpdate{}).StreamKey
 		backup := a.createBackup(t)
-		require.NoError(t, a.DeleteChannel(ctx, "deleted"))
+		require.NoError(t, getError(a.DeleteChannel(ctx, "deleted", anyPresent)))
 		a.putChannel(t, "watched", ChannelUpdate{Viewers: new(9)})
-		require.NoError(t, getError(a.RotateStreamKey(ctx, "rotated")))
+		require.NoError(t, getError(a.RotateStreamKey(ctx, "rotated", anyPresent)))
 		require.NoError(t, a.RevokeToken(ctx, ComputeTokenID(testJoinToken)))
 
 		revision := store.GetRevision()
 		require.ErrorContains(t, getError(a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictFail})), "channel rotated exists")
 		require.Equal(t, revision, store.GetRevision())
-		result, err := a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictSkip})
+		result, err := a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictSkip, RevivesDeleted: true})
 		require.NoError(t, err)
 		require.Equal(t, RestoreResult{Created: 1, Unchanged: 4, Skipped: 1}, result)
 		require.ErrorIs(t, getError(a.FindChannelByKey(ctx, oldKey)), channel.ErrInvalidKey)
@@ -61,9 +62,9 @@ func TestRestoreAppliesTheConflictPolicy(t *testing.T) {
 		require.NoError(t, getError(a.FindChannelByKey(ctx, oldKey)))
 		require.ErrorIs(t, getError(a.AuthenticateWorker(ctx, testJoinToken)), ErrInvalidToken)
 
-		require.NoError(t, a.DeleteChannel(ctx, "rotated"))
+		require.NoError(t, getError(a.DeleteChannel(ctx, "rotated", anyPresent)))
 		a.putChannel(t, "renamed", ChannelUpdate{StreamKey: &oldKey})
-		require.ErrorContains(t, getError(a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictOverwrite})), "belongs to another channel")
+		require.ErrorContains(t, getError(a.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictOverwrite, RevivesDeleted: true})), "belongs to another channel")
 	})
 }
 
@@ -101,7 +102,7 @@ func TestRestoreReplacesWhatAnEmptyClusterSeeded(t *testing.T) {
 			new(newToken(Token{Role: RoleJoin, Pool: "ci"}, testJoinToken)),
 		}}
 		for range 2 {
-			require.NoError(t, getError(a.Restore(a.receiveRequest(t), backup, options)))
+			require.NoError(t, getError(a.Restore(WithCaller(t.Context(), testAdminToken), backup, options)))
 		}
 		require.False(t, a.IsPoolEnabled(DefaultPool))
 		pool, err := a.AuthenticateWorker(ctx, testJoinToken)
@@ -110,9 +111,9 @@ func TestRestoreReplacesWhatAnEmptyClusterSeeded(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, a.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
 
-		for _, write := range []adminWrite{newPoolWrite(false), newChannelWrite(ChannelUpdate{})} {
+		for _, write := range []versionedWrite{newPoolWrite(false), newChannelWrite(ChannelUpdate{})} {
 			inUse := startServer(t, kvtest.NewStore())
-			require.NoError(t, write(ctx, inUse))
+			write.requireSuccess(t, inUse)
 			require.ErrorContains(t, getError(inUse.Restore(ctx, backup, options)), "pool default exists")
 		}
 	})
@@ -124,7 +125,7 @@ func TestRestoreRevokesItsCallerLast(t *testing.T) {
 		for index := range maxBatchKeyCount {
 			backup.Tokens = append(backup.Tokens, new(newToken(Token{Role: RoleAdmin}, fmt.Sprint(index))))
 		}
-		result, err := a.Restore(a.receiveRequest(t), backup, RestoreOptions{OnConflict: ConflictFail})
+		result, err := a.Restore(WithCaller(t.Context(), testAdminToken), backup, RestoreOptions{OnConflict: ConflictFail})
 		require.NoError(t, err)
 		require.Equal(t, RestoreResult{Created: maxBatchKeyCount, Overwritten: 1}, result)
 	})
@@ -144,7 +145,7 @@ func TestRestoreOverwritesMovedKeysBesideViewerUpdates(t *testing.T) {
 			}
 		}
 		require.NoError(t, getError(a.Restore(t.Context(), backups[0], RestoreOptions{OnConflict: ConflictFail})))
-		ctx := a.receiveRequest(t)
+		ctx := WithCaller(t.Context(), testAdminToken)
 		time.Sleep(time.Second)
 		require.NoError(t, getError(b.UpdateViewers(t.Context(), viewers)))
 		result, err := a.Restore(ctx, backups[1], RestoreOptions{OnConflict: ConflictOverwrite})
@@ -155,5 +156,26 @@ func TestRestoreOverwritesMovedKeysBesideViewerUpdates(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, channel.Channel{ID: found.ID, Name: fmt.Sprint(index), Viewers: 7, KeyHash: found.KeyHash}, found)
 		}
+	})
+}
+
+func TestRestoreRevivesNoDeletedChannelByDefault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, options := startServer(t, kvtest.NewStore()), RestoreOptions{OnConflict: ConflictOverwrite}
+		oldKey := a.putChannel(t, "news", ChannelUpdate{}).StreamKey
+		backup := a.createBackup(t)
+		deleteChannel.requireSuccess(t, a)
+		result, err := a.Restore(t.Context(), backup, options)
+		require.NoError(t, err)
+		require.Equal(t, 1, result.Skipped)
+
+		time.Sleep(tombstoneLifetime * 3 / 2)
+		require.ErrorContains(t, getError(a.Restore(t.Context(), backup, options)), "channel news may have been deleted")
+		require.ErrorIs(t, getError(a.FindChannelByKey(t.Context(), oldKey)), channel.ErrInvalidKey)
+		require.NoError(t, getError(startServer(t, kvtest.NewStore()).Restore(t.Context(), backup, options)), "into a new cluster")
+
+		options.RevivesDeleted = true
+		require.NoError(t, getError(a.Restore(t.Context(), backup, options)))
+		require.NoError(t, getError(a.FindChannelByKey(t.Context(), oldKey)))
 	})
 }

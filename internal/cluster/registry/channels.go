@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
-	mathrand "math/rand/v2"
 	"regexp"
 	"slices"
 	"time"
@@ -37,11 +36,19 @@ type ChannelUpdate struct {
 	StreamKey *string `json:"stream_key,omitempty"`
 	// MustExist refuses to create the channel.
 	MustExist bool `json:"-"`
+	// Precondition is required to create a deleted channel again, to lift a ban and to change the key.
+	Precondition Precondition `json:"-"`
+}
+
+// isViewerCountOnly reports whether the update leaves the version of an existing channel unchanged.
+func (u ChannelUpdate) isViewerCountOnly() bool {
+	return u.Viewers != nil && u.Priority == nil && u.Protected == nil && u.Disabled == nil && u.StreamKey == nil && !u.Precondition.isSet()
 }
 
 // PutResult is the outcome of PutChannel.
 type PutResult struct {
 	Channel   channel.Channel
+	Version   Version
 	IsCreated bool
 	StreamKey string // Set only if this call set the key.
 }
@@ -118,29 +125,36 @@ func (r *Registry) checkProtectionIsStorable(name string) error {
 }
 
 // RotateStreamKey replaces the stream key of an existing channel with a random one.
-func (r *Registry) RotateStreamKey(ctx context.Context, name string) (PutResult, error) {
-	return r.PutChannel(ctx, name, ChannelUpdate{StreamKey: new(NewStreamKey()), MustExist: true})
+func (r *Registry) RotateStreamKey(ctx context.Context, name string, precondition Precondition) (PutResult, error) {
+	return r.PutChannel(ctx, name, ChannelUpdate{StreamKey: new(NewStreamKey()), MustExist: true, Precondition: precondition})
 }
 
 // DeleteChannel replaces a channel with a tombstone. It succeeds again while the tombstone lasts, and renews it.
-func (r *Registry) DeleteChannel(ctx context.Context, name string) error {
-	_, err := writeChannel(ctx, r, name, func(d *draft) (any, error) {
-		record := d.channels.getDrafted(d, name)
-		if record == nil {
-			d.channelFences.addFence(d, name)
-			return nil, channel.ErrNotFound
+// A channel that was created again needs a precondition.
+func (r *Registry) DeleteChannel(ctx context.Context, name string, precondition Precondition) (Version, error) {
+	return writeChannel(ctx, r, name, func(d *draft) (Version, error) {
+		record, guardedAction := d.channels.getDrafted(d, name), ""
+		switch {
+		case record == nil:
+			return 0, channel.ErrNotFound
+		case !record.exists() && precondition.isRetryOf(record.versionStamp):
+			return record.Version, nil
+		case record.IsRecreated:
+			guardedAction = "delete the recreated"
 		}
-		if d.channelFences.hasLaterFence(d, name) {
-			return nil, errSuperseded
+		if err := precondition.check(describeChannel(name), record.Version, record.exists(), guardedAction); err != nil {
+			return 0, err
 		}
 		if record.exists() {
 			d.keyOwners.deleteDrafted(d, record.KeyHash)
 		}
-		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: ChannelSettings{Name: name}, DeletedAt: time.Now().UTC()})
-		return nil, nil
+		stamp := d.createStamp(record.versionStamp, precondition.RequestID)
+		d.channels.putDrafted(d, name, channelRecord{ID: record.ID, ChannelSettings: ChannelSettings{Name: name}, DeletedAt: time.Now().UTC(), versionStamp: stamp})
+		return stamp.Version, nil
 	})
-	return err
 }
+
+func describeChannel(name string) string { return fmt.Sprintf("channel %q", name) }
 
 // UpdateViewers sets the viewer counts of existing channels and returns the other names, sorted. All
 // counts are validated first, then committed in batches; after an error the call can be repeated.
@@ -157,25 +171,15 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 			unknownNames = append(unknownNames, name)
 		}
 	}
-	if c := getCaller(ctx); c != nil && c.arrivedAt.After(c.deadline) {
-		return nil, errSuperseded // A snapshot of the mirror hides a count that has changed and changed back.
-	}
-	slices.SortFunc(names, compareFenceBuckets)
 	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
-		// The update may take seconds, so only a write of the count itself supersedes it.
-		unknownInChunk, err := submitWrite(r, writeRequest{ctx: ctx, keyCount: len(chunk)}, func(d *draft) (unknown []string, _ error) {
+		unknownInChunk, err := commitWrite(ctx, r, len(chunk), func(d *draft) (unknown []string, _ error) {
 			for _, name := range chunk {
-				switch record := d.channels.getDrafted(d, name); {
-				case !record.exists():
+				if record := d.channels.getDrafted(d, name); !record.exists() {
 					unknown = append(unknown, name)
-				case record.Viewers == viewersByName[name]:
-					d.viewerFences.addFence(d, name)
-				case d.isSupersededAt(record.viewersChangedAt), d.viewerFences.hasLaterFence(d, name):
-					return nil, errSuperseded
-				default:
-					settings := record.ChannelSettings
-					settings.Viewers = viewersByName[name]
-					d.putChannel(settings)
+				} else if record.Viewers != viewersByName[name] {
+					updated := *record
+					updated.Viewers = viewersByName[name]
+					d.channels.putDrafted(d, name, updated)
 				}
 			}
 			return unknown, nil
@@ -187,75 +191,6 @@ func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]i
 	}
 	slices.Sort(unknownNames)
 	return unknownNames, nil
-}
-
-func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, error) {
-	previous := d.channels.getDrafted(d, name)
-	result := PutResult{IsCreated: !previous.exists()}
-	settings := ChannelSettings{Name: name}
-	if !result.IsCreated {
-		settings = previous.ChannelSettings
-	} else if update.StreamKey == nil {
-		update.StreamKey = new(NewStreamKey())
-	}
-	assignIfSet(&settings.Viewers, update.Viewers)
-	assignIfSet(&settings.Priority, update.Priority)
-	assignIfSet(&settings.Protected, update.Protected)
-	assignIfSet(&settings.Disabled, update.Disabled)
-	if update.StreamKey != nil {
-		result.StreamKey, settings.KeyHash = *update.StreamKey, hashSecret(*update.StreamKey)
-		if !streamKeyPattern.MatchString(result.StreamKey) {
-			return PutResult{}, fmt.Errorf("%w: stream_key must have 8 to 128 letters, digits, '_', '-', '.' or '~', and not start with '.' or '~'", ErrInvalidArgument)
-		}
-	}
-	if err := settings.validate(); err != nil {
-		return PutResult{}, err
-	}
-	if d.isKeyTaken(settings) {
-		return PutResult{}, fmt.Errorf("%w: stream_key belongs to another channel", ErrConflict)
-	}
-	hasNewCount := result.IsCreated || settings.Viewers != previous.Viewers
-	if d.channelFences.hasLaterFence(d, name) || hasNewCount && !result.IsCreated && d.viewerFences.hasLaterFence(d, name) {
-		return PutResult{}, errSuperseded
-	}
-	if update.Viewers != nil && !hasNewCount {
-		d.viewerFences.addFence(d, name)
-	}
-	result.Channel = d.putChannel(settings).toChannel()
-	return result, nil
-}
-
-func (d *draft) isKeyTaken(settings ChannelSettings) bool {
-	owner := d.keyOwners.getDrafted(d, settings.KeyHash)
-	return owner != nil && *owner != settings.Name
-}
-
-// putChannel stores valid settings whose key is not taken. A channel that does not exist gets a new ID.
-// Unchanged settings are stored too, which makes the commit of a delayed earlier write fail.
-func (d *draft) putChannel(settings ChannelSettings) *channelRecord {
-	previous := d.channels.getDrafted(d, settings.Name)
-	record := channelRecord{ID: channel.ID(max(1, mathrand.Uint64())), ChannelSettings: settings}
-	switch {
-	case previous.exists():
-		record.ID = previous.ID
-	case previous != nil:
-		d.deleteTombstone(previous)
-	}
-	if previous.exists() && previous.KeyHash != settings.KeyHash {
-		d.keyOwners.deleteDrafted(d, previous.KeyHash)
-	}
-	if !previous.exists() || previous.KeyHash != settings.KeyHash {
-		d.keyOwners.putDrafted(d, settings.KeyHash, settings.Name)
-	}
-	d.channels.putDrafted(d, settings.Name, record)
-	return &record
-}
-
-// deleteTombstone also deletes the status, which servers may still write shortly after DeleteChannel.
-func (d *draft) deleteTombstone(tombstone *channelRecord) {
-	for _, key := range []string{d.channels.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
-		d.records[key] = nil
-	}
 }
 
 // deleteExpiredTombstones runs on every server. A wrong clock only changes when 410 becomes 404.

@@ -3,7 +3,6 @@ package registry
 import (
 	"encoding/json"
 	"fmt"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 )
@@ -13,7 +12,6 @@ type draft struct {
 	*mirror
 	readRevisions map[string]int64 // By metadata key; 0 for an absent key.
 	records       map[string]any   // By metadata key; nil deletes the key.
-	deadline      time.Time        // Of the request that is being drafted; zero if it has no caller.
 }
 
 func newDraft(m *mirror) *draft {
@@ -27,7 +25,7 @@ func (t *table[Record]) getDrafted(d *draft, name string) *Record {
 		record, _ := value.(*Record)
 		return record
 	}
-	d.readRevisions[key] = d.versions[key].revision
+	d.readRevisions[key] = d.revisions[key]
 	return t.get(name)
 }
 

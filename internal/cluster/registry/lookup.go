@@ -17,10 +17,12 @@ type channelRecord struct {
 	ID channel.ID `json:"id"`
 	ChannelSettings
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
-
-	// When Viewers changed in the mirror, and when it applied the last write that changed more or nothing.
-	// The mirror's mutex guards both.
-	viewersChangedAt, settingsWrittenAt time.Time
+	// BanEndRevision is that of channel.Channel. A commit cannot contain its own revision, so a lift sets EndsBan.
+	BanEndRevision int64 `json:"ban_end_revision,omitempty"`
+	EndsBan        bool  `json:"ends_ban,omitempty"`
+	// IsRecreated says that the channel replaced a tombstone, so a delayed deletion may mean its predecessor.
+	IsRecreated bool `json:"is_recreated,omitempty"`
+	versionStamp
 }
 
 // ChannelSettings is what is stored about a channel, apart from its ID.
@@ -35,8 +37,32 @@ type ChannelSettings struct {
 
 func (c *channelRecord) exists() bool { return c != nil && c.DeletedAt.IsZero() }
 
+// hasSettings ignores the viewer count.
+func (c *channelRecord) hasSettings(settings ChannelSettings) bool {
+	settings.Viewers = c.Viewers
+	return c.ChannelSettings == settings
+}
+
+func (c *channelRecord) getStamp() versionStamp {
+	if c == nil {
+		return versionStamp{}
+	}
+	return c.versionStamp
+}
+
 func (c *channelRecord) toChannel() channel.Channel {
-	return channel.Channel{ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled, KeyHash: c.KeyHash}
+	return channel.Channel{
+		ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
+		KeyHash: c.KeyHash, BanEndRevision: c.BanEndRevision,
+	}
+}
+
+// setRevision completes a record that was committed at revision.
+func (c *channelRecord) setRevision(revision int64) {
+	c.versionStamp.setRevision(revision)
+	if c.EndsBan {
+		c.BanEndRevision, c.EndsBan = revision, false
+	}
 }
 
 // toEnabledChannel also returns a disabled channel with its error, so that a refusal can be recorded.
@@ -115,13 +141,21 @@ func (r *Registry) IsDeleted(ctx context.Context, id channel.ID) (bool, error) {
 	})
 }
 
-// ReadChannel returns the current settings of a channel, also a disabled one, or channel.ErrNotFound.
-func (r *Registry) ReadChannel(ctx context.Context, name string) (channel.Channel, error) {
-	return readCurrent(ctx, r, func() (channel.Channel, error) {
-		if record := r.mirror.channels.get(name); record.exists() {
-			return record.toChannel(), nil
+// VersionedChannel is a channel at one version.
+type VersionedChannel struct {
+	channel.Channel
+	Version Version
+}
+
+// ReadChannel returns the current settings of a channel, also a disabled one. With channel.ErrNotFound
+// it returns the version of the tombstone, or 0.
+func (r *Registry) ReadChannel(ctx context.Context, name string) (VersionedChannel, error) {
+	return readCurrent(ctx, r, func() (VersionedChannel, error) {
+		record := r.mirror.channels.get(name)
+		if !record.exists() {
+			return VersionedChannel{Version: record.getStamp().Version}, channel.ErrNotFound
 		}
-		return channel.Channel{}, channel.ErrNotFound
+		return VersionedChannel{record.toChannel(), record.Version}, nil
 	})
 }
 

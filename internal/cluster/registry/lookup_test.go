@@ -23,3 +23,20 @@ func TestPartitionedServerNamesTheChannelOnlyForItsKey(t *testing.T) {
 		}
 	})
 }
+
+func TestBanEndRevisionOutlastsLaterWrites(t *testing.T) {
+	runWithServers(t, func(t *testing.T, store *kvtest.Store, a, _ testServer) {
+		require.Zero(t, a.putChannel(t, "news", ChannelUpdate{Disabled: new(false)}).Channel.BanEndRevision)
+		for range 2 {
+			banned := a.putChannel(t, "news", ChannelUpdate{Disabled: new(true)})
+			a.putChannel(t, "news", ChannelUpdate{Disabled: new(false), Precondition: requireVersion(banned.Version)})
+			expected := store.GetRevision()
+			for _, update := range []ChannelUpdate{{Viewers: new(5)}, {Disabled: new(false)}, {Disabled: new(true)}} {
+				a.putChannel(t, "news", update)
+				found, err := startServer(t, store).ReadChannel(t.Context(), "news")
+				require.NoError(t, err)
+				require.Equal(t, expected, found.BanEndRevision)
+			}
+		}
+	})
+}

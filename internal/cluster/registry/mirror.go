@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 )
@@ -61,6 +60,9 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 				logger.Error("ignoring a malformed registry record", "prefix", t.prefix, "revision", entry.Revision, "error", err)
 				continue
 			}
+			if revised, hasRevision := any(record).(interface{ setRevision(int64) }); hasRevision && record != nil {
+				revised.setRevision(entry.Revision)
+			}
 		}
 		t.set(name, record)
 	}
@@ -73,12 +75,6 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 	}
 }
 
-// version identifies the last modification of a key.
-type version struct {
-	revision  int64
-	appliedAt time.Time // When it reached the mirror, which is after its commit.
-}
-
 // mirror is the local copy of settingsPrefix. Single records can be read at any time; a reader that
 // needs the state of one revision holds mutex.
 type mirror struct {
@@ -87,15 +83,14 @@ type mirror struct {
 	keyOwners    table[string] // Channel name by stream key hash.
 	receipts     table[string] // ID of the last commit by server name.
 	tokens       table[token]  // By hash.
-	pools        table[Pool]
+	pools        table[poolRecord]
+	drains       table[Drains]
 	logger       *slog.Logger
 
-	channelFences, viewerFences, poolFences fenceTable
-
 	mutex         sync.RWMutex
-	versions      map[string]version // By key; nil until the first snapshot.
-	changed       chan struct{}      // Closed and replaced after each change.
-	accessChanged chan struct{}      // Likewise, but only if a token or pool changed.
+	revisions     map[string]int64 // By key; nil until the first snapshot.
+	changed       chan struct{}    // Closed and replaced after each change.
+	accessChanged chan struct{}    // Likewise, but only if a token or pool changed.
 }
 
 func newMirror(logger *slog.Logger) *mirror {
@@ -103,10 +98,8 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
-	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *Pool) { broadcastSignal(&m.accessChanged) }
-	m.channelFences.initialize("channels")
-	m.viewerFences.initialize("viewers")
-	m.poolFences.initialize("pools")
+	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
+	m.drains.prefix = drainsPrefix
 	return m
 }
 
@@ -115,24 +108,7 @@ func broadcastSignal(signal *chan struct{}) {
 	*signal = make(chan struct{})
 }
 
-// setChangeTimes dates a record that has just replaced previous, which may be nil.
-func (c *channelRecord) setChangeTimes(previous *channelRecord) {
-	c.viewersChangedAt, c.settingsWrittenAt = time.Now(), time.Now()
-	if !c.exists() || !previous.exists() || previous.ID != c.ID {
-		return
-	}
-	settings := previous.ChannelSettings
-	if settings.Viewers == c.Viewers {
-		c.viewersChangedAt = previous.viewersChangedAt
-	} else if settings.Viewers = c.Viewers; settings == c.ChannelSettings {
-		c.settingsWrittenAt = previous.settingsWrittenAt
-	}
-}
-
 func (m *mirror) indexChannel(previous, current *channelRecord) {
-	if current != nil {
-		current.setChangeTimes(previous)
-	}
 	if current.exists() {
 		m.channelsByID.Store(current.ID, current)
 	}
@@ -149,21 +125,13 @@ func (m *mirror) apply(change kv.Change) {
 	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
-	for _, fences := range []*fenceTable{&m.channelFences, &m.viewerFences, &m.poolFences} {
-		fences.applyChange(change, m.versions, m.logger)
-	}
-	previous, now := m.versions, time.Now()
+	m.drains.apply(change, m.logger)
 	if change.IsSnapshot {
-		m.versions = map[string]version{}
+		m.revisions = map[string]int64{}
 	}
 	for _, entry := range change.Entries {
-		switch known := previous[entry.Key]; entry.Revision {
-		case 0:
-			delete(m.versions, entry.Key)
-		case known.revision:
-			m.versions[entry.Key] = known
-		default:
-			m.versions[entry.Key] = version{entry.Revision, now}
+		if m.revisions[entry.Key] = entry.Revision; entry.Revision == 0 {
+			delete(m.revisions, entry.Key)
 		}
 	}
 	broadcastSignal(&m.changed)
@@ -173,7 +141,7 @@ func (m *mirror) apply(change kv.Change) {
 func (m *mirror) waitForHead(ctx context.Context, revision int64) error {
 	for {
 		m.mutex.RLock()
-		isCurrent, changed := m.versions != nil && m.versions[headKey].revision >= revision, m.changed
+		isCurrent, changed := m.revisions != nil && m.revisions[headKey] >= revision, m.changed
 		m.mutex.RUnlock()
 		if isCurrent {
 			return nil

@@ -16,6 +16,21 @@ type Pool struct {
 	Disabled bool   `json:"disabled"`
 }
 
+type poolRecord struct {
+	Pool
+	versionStamp
+}
+
+// VersionedPool is a pool at one version.
+type VersionedPool struct {
+	Pool
+	Version Version
+}
+
+func newUnknownPoolError(name string) error {
+	return fmt.Errorf("pool %.80q %w; a pool is created with its first join token", name, ErrNotFound)
+}
+
 // IsPoolEnabled reports, from memory, whether the pool exists and may have workers.
 func (r *Registry) IsPoolEnabled(name string) bool {
 	pool := r.mirror.pools.get(name)
@@ -30,21 +45,46 @@ func (r *Registry) GetAccessChange() <-chan struct{} {
 	return r.mirror.accessChanged
 }
 
-// SetPoolDisabled disables or enables an existing pool.
-func (r *Registry) SetPoolDisabled(ctx context.Context, name string, isDisabled bool) (Pool, error) {
+// SetPoolDisabled disables or enables an existing pool. Enabling a disabled one needs a precondition.
+func (r *Registry) SetPoolDisabled(ctx context.Context, name string, isDisabled bool, precondition Precondition) (VersionedPool, error) {
 	if err := validateName("pool", name); err != nil {
-		return Pool{}, err
+		return VersionedPool{}, err
 	}
-	return commitWrite(ctx, r, 1, func(d *draft) (Pool, error) {
-		if d.pools.getDrafted(d, name) == nil {
-			return Pool{}, fmt.Errorf("pool %.80q %w; a pool is created with its first join token", name, ErrNotFound)
+	return commitWrite(ctx, r, 1, func(d *draft) (VersionedPool, error) {
+		previous, guardedAction := d.pools.getDrafted(d, name), ""
+		switch {
+		case previous == nil:
+			return VersionedPool{}, newUnknownPoolError(name)
+		case previous.Disabled == isDisabled && precondition.isRetryOf(previous.versionStamp):
+			return VersionedPool{previous.Pool, previous.Version}, nil
+		case previous.Disabled && !isDisabled:
+			guardedAction = "enable"
 		}
-		if d.poolFences.hasLaterFence(d, name) {
-			return Pool{}, errSuperseded
+		if err := precondition.check(fmt.Sprintf("pool %q", name), previous.Version, true, guardedAction); err != nil {
+			return VersionedPool{}, err
 		}
-		pool := Pool{Name: name, Disabled: isDisabled}
-		d.pools.putDrafted(d, name, pool)
-		return pool, nil
+		return d.putPool(Pool{Name: name, Disabled: isDisabled}, precondition.RequestID), nil
+	})
+}
+
+func (d *draft) putPool(pool Pool, requestID string) VersionedPool {
+	var stamp versionStamp
+	if previous := d.pools.getDrafted(d, pool.Name); previous != nil {
+		stamp = previous.versionStamp
+	}
+	stamp = d.createStamp(stamp, requestID)
+	d.pools.putDrafted(d, pool.Name, poolRecord{pool, stamp})
+	return VersionedPool{pool, stamp.Version}
+}
+
+// ReadPool returns the current settings of a pool.
+func (r *Registry) ReadPool(ctx context.Context, name string) (VersionedPool, error) {
+	return readCurrent(ctx, r, func() (VersionedPool, error) {
+		record := r.mirror.pools.get(name)
+		if record == nil {
+			return VersionedPool{}, newUnknownPoolError(name)
+		}
+		return VersionedPool{record.Pool, record.Version}, nil
 	})
 }
 
@@ -57,7 +97,7 @@ func (r *Registry) ListPools(ctx context.Context) ([]Pool, error) {
 func (r *Registry) GetPools() []Pool {
 	pools := []Pool{}
 	for pool := range r.mirror.pools.iterate() {
-		pools = append(pools, *pool)
+		pools = append(pools, pool.Pool)
 	}
 	slices.SortFunc(pools, func(a, b Pool) int { return strings.Compare(a.Name, b.Name) })
 	return pools

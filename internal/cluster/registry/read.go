@@ -63,7 +63,7 @@ func readCurrent[T any](ctx context.Context, r *Registry, read func() (T, error)
 	}
 	r.mirror.mutex.RLock()
 	defer r.mirror.mutex.RUnlock()
-	if c := getCaller(ctx); c != nil && !r.mirror.tokens.get(c.tokenHash).isValidFor(RoleAdmin) {
+	if caller := getCaller(ctx); caller != "" && !r.mirror.tokens.get(caller).isValidFor(RoleAdmin) {
 		return result, ErrInvalidToken
 	}
 	return read()

@@ -7,7 +7,7 @@
 //   - Every write also replaces one key, the head. One linearizable read of the head tells how far
 //     the mirror must advance to be current. A lookup is refused only after that, so a new channel,
 //     key or token works at once on every server.
-//   - A delayed admin request undoes no later one; see WithCaller.
+//   - A write with a Precondition undoes no later one, however long it is delayed.
 package registry
 
 import (

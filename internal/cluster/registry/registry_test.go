@@ -84,7 +84,7 @@ func TestLaggingServerAcceptsNewChannelsKeysAndTokens(t *testing.T) {
 		require.Equal(t, created.Channel, found)
 
 		startLag()
-		rotated, err := a.RotateStreamKey(ctx, "news")
+		rotated, err := a.RotateStreamKey(ctx, "news", anyPresent)
 		require.NoError(t, err)
 		require.NoError(t, getError(b.FindChannelByKey(ctx, rotated.StreamKey)))
 		require.ErrorIs(t, getError(b.FindChannelByKey(ctx, created.StreamKey)), channel.ErrInvalidKey)
@@ -112,9 +112,9 @@ func TestPartitionedServerAnswersHitsAndNeverRefusesMisses(t *testing.T) {
 		require.NoError(t, b.AuthenticateAdmin(t.Context(), testAdminToken))
 		require.ErrorIs(t, getError(b.FindChannel(t.Context(), "new")), kv.ErrUnavailable)
 		require.ErrorIs(t, getError(b.IsDeleted(t.Context(), 1)), kv.ErrUnavailable)
-		require.ErrorIs(t, b.DeleteChannel(t.Context(), "new"), kv.ErrUnavailable)
+		require.ErrorIs(t, getError(b.DeleteChannel(t.Context(), "new", anyPresent)), kv.ErrUnavailable)
 		b.client.SetPartitioned(false)
-		require.NoError(t, b.DeleteChannel(t.Context(), "new"))
+		require.NoError(t, getError(b.DeleteChannel(t.Context(), "new", anyPresent)))
 	})
 }
 
@@ -153,15 +153,15 @@ func TestDeletedChannelIsGoneUntilItsTombstoneExpires(t *testing.T) {
 		first := a.putChannel(t, "news", ChannelUpdate{Disabled: new(true)})
 		require.ErrorIs(t, getError(b.FindChannel(ctx, "news")), channel.ErrGone)
 		require.ErrorIs(t, getError(b.FindChannelByKey(ctx, first.StreamKey)), channel.ErrGone)
-		require.NoError(t, a.DeleteChannel(ctx, "news"))
-		second := a.putChannel(t, "news", ChannelUpdate{})
+		require.NoError(t, getError(a.DeleteChannel(ctx, "news", anyPresent)))
+		second := a.putChannel(t, "news", ChannelUpdate{Precondition: Precondition{RequiresAbsence: true}})
 		require.True(t, second.IsCreated)
 		require.NotEqual(t, first.Channel.ID, second.Channel.ID)
 		isDeleted, err := b.IsDeleted(ctx, first.Channel.ID)
 		require.NoError(t, err)
 		require.True(t, isDeleted)
 
-		require.NoError(t, a.DeleteChannel(ctx, "news"))
+		require.NoError(t, getError(a.DeleteChannel(ctx, "news", anyPresent)))
 		a.RecordDisconnect(second.Channel.ID, "", "deleted")
 		a.flushStatuses(ctx)
 		a.deleteExpiredTombstones(ctx)
@@ -211,7 +211,7 @@ func TestConcurrentWritesAreSerializable(t *testing.T) {
 			group.Wait()
 			actual, err := a.ReadChannel(t.Context(), name)
 			require.NoError(t, err)
-			require.Equal(t, channel.Channel{ID: actual.ID, Name: name, Viewers: 7, Priority: 8, Disabled: true, KeyHash: actual.KeyHash}, actual)
+			require.Equal(t, channel.Channel{ID: actual.ID, Name: name, Viewers: 7, Priority: 8, Disabled: true, KeyHash: actual.KeyHash}, actual.Channel)
 			require.Equal(t, [2]int64{1, 1}, [2]int64{creationCount.Load(), keyOwnerCount.Load()})
 		}
 		time.Sleep(time.Second) // Lets the late duplicates arrive.
@@ -284,7 +284,7 @@ func TestSnapshotReplacesTheMirror(t *testing.T) {
 	m.apply(kv.Change{IsSnapshot: true, Entries: []kv.Entry{newEntry("a", 1, "y"), newEntry("b", 2, "z")}})
 	require.Equal(t, "y", loadRecord[channelRecord](&m.channelsByID, channel.ID(1)).KeyHash)
 	require.Nil(t, m.channels.get("c"))
-	require.Len(t, m.versions, 2)
+	require.Len(t, m.revisions, 2)
 	require.Nil(t, loadRecord[channelRecord](&m.channelsByID, channel.ID(3)))
 }
 

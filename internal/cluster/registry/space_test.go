@@ -24,7 +24,7 @@ func TestFullStoreRefusesOnlyNewChannels(t *testing.T) {
 		require.ErrorContains(t, err, "metadata store is full")
 		_, err = a.PutChannel(t.Context(), "old", ChannelUpdate{Disabled: new(true)})
 		require.NoError(t, err)
-		require.NoError(t, a.DeleteChannel(t.Context(), "old"))
+		require.NoError(t, getError(a.DeleteChannel(t.Context(), "old", anyPresent)))
 
 		isFull = false
 		_, err = a.PutChannel(t.Context(), "new", ChannelUpdate{})

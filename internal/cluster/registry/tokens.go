@@ -93,7 +93,7 @@ func (r *Registry) CreateToken(ctx context.Context, properties Token) (created T
 func (d *draft) putToken(record token) {
 	d.tokens.putDrafted(d, record.Hash, record)
 	if record.Role == RoleJoin && d.pools.getDrafted(d, record.Pool) == nil {
-		d.pools.putDrafted(d, record.Pool, Pool{Name: record.Pool})
+		d.putPool(Pool{Name: record.Pool}, "")
 	}
 }
 

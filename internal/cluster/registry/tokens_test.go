@@ -43,13 +43,13 @@ func TestJoinTokenFollowsItsPoolAndExpires(t *testing.T) {
 		require.NoError(t, err)
 		synctest.Wait()
 		changed := b.GetAccessChange()
-		require.NoError(t, getError(a.SetPoolDisabled(ctx, "ci", true)))
+		require.NoError(t, getError(a.SetPoolDisabled(ctx, "ci", true, anyPresent)))
 		<-changed
 		require.False(t, b.IsPoolEnabled("ci"))
 		require.True(t, b.IsPoolEnabled(DefaultPool))
 		require.ErrorIs(t, getError(b.AuthenticateWorker(ctx, secret)), ErrPoolDisabled)
 
-		require.NoError(t, getError(a.SetPoolDisabled(ctx, "ci", false)))
+		require.NoError(t, getError(a.SetPoolDisabled(ctx, "ci", false, anyPresent)))
 		pool, err := b.AuthenticateWorker(ctx, secret)
 		require.NoError(t, err)
 		require.Equal(t, "ci", pool)

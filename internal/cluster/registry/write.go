@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -24,9 +22,6 @@ const (
 type writeRequest struct {
 	ctx      context.Context
 	keyCount int
-	// isFenced refuses the request if it replaces a record that has changed since its caller's deadline.
-	isFenced bool
-	deadline time.Time
 	mutate   func(*draft)
 	refusal  error // The result of draftRequest for the latest draft.
 	done     chan error
@@ -36,36 +31,11 @@ type writeRequest struct {
 // each conflict, and what it drafts is committed even if it returns an error. After an error that
 // wraps kv.ErrUnavailable, the write may or may not take effect.
 func commitWrite[T any](ctx context.Context, r *Registry, keyCount int, mutate func(*draft) (T, error)) (T, error) {
-	return submitWrite(r, writeRequest{ctx: ctx, keyCount: keyCount, isFenced: true}, mutate)
-}
-
-// submitWrite is commitWrite for a request that may leave the check of its deadline to mutate.
-func submitWrite[T any](r *Registry, request writeRequest, mutate func(*draft) (T, error)) (T, error) {
-	c := getCaller(request.ctx)
-	if c == nil {
-		return queueWrite(r, request, mutate)
-	}
-	if time.Since(c.arrivedAt) < closeTimeout {
-		request.deadline = c.connectionDeadline
-		result, err := queueWrite(r, request, mutate)
-		if !errors.Is(err, errSuperseded) {
-			return result, err
-		}
-		if err := c.waitForClose(request.ctx); err != nil {
-			return result, err
-		}
-	}
-	request.deadline = c.deadline
-	return queueWrite(r, request, mutate)
-}
-
-// queueWrite completes request with mutate, and waits for its commit.
-func queueWrite[T any](r *Registry, request writeRequest, mutate func(*draft) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(request.ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	var result, zero T
 	var mutateErr error
-	request.ctx, request.done = ctx, make(chan error, 1)
+	request := writeRequest{ctx: ctx, keyCount: keyCount, done: make(chan error, 1)}
 	request.mutate = func(d *draft) { result, mutateErr = mutate(d) }
 	select {
 	case r.writes <- &request:

@@ -42,6 +42,14 @@ func (h *Handler) listPools(r *http.Request) (int, any, error) {
 	return http.StatusOK, PoolList{pools}, err
 }
 
+func (h *Handler) getPool(r *http.Request) (int, any, error) {
+	pool, err := h.registry.ReadPool(r.Context(), r.PathValue("pool"))
+	if err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, versionedBody{pool.Version, pool.Pool}, nil
+}
+
 func (h *Handler) putPool(r *http.Request) (int, any, error) {
 	update, err := decodeBody[PoolUpdate](r, maxBodySize)
 	if err != nil {
@@ -50,11 +58,16 @@ func (h *Handler) putPool(r *http.Request) (int, any, error) {
 	if update.Disabled == nil {
 		return 0, nil, fmt.Errorf("%w: disabled is required", registry.ErrInvalidArgument)
 	}
-	pool, err := h.registry.SetPoolDisabled(r.Context(), r.PathValue("pool"), *update.Disabled)
-	if err == nil {
-		h.logChange(r, "pool updated", "pool", pool.Name, "disabled", pool.Disabled)
+	precondition, err := ParsePrecondition(r)
+	if err != nil {
+		return 0, nil, err
 	}
-	return http.StatusOK, pool, err
+	pool, err := h.registry.SetPoolDisabled(r.Context(), r.PathValue("pool"), *update.Disabled, precondition)
+	if err != nil {
+		return 0, nil, err
+	}
+	h.logChange(r, "pool updated", "pool", pool.Name, "disabled", pool.Disabled)
+	return http.StatusOK, versionedBody{pool.Version, pool.Pool}, nil
 }
 
 func (h *Handler) listTokens(r *http.Request) (int, any, error) {

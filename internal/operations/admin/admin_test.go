@@ -26,10 +26,15 @@ import (
 
 // sendRequest takes a request line such as "GET /v1/pools".
 func sendRequest(t *testing.T, server *admintest.Server, token, requestLine, body string) (int, string) {
+	status, _, data := sendWithHeader(t, server, http.Header{"Authorization": {"Bearer " + token}}, requestLine, body)
+	return status, data
+}
+
+func sendWithHeader(t *testing.T, server *admintest.Server, header http.Header, requestLine, body string) (status int, etag, responseBody string) {
 	method, path, _ := strings.Cut(requestLine, " ")
 	request, err := http.NewRequest(method, server.URL+path, strings.NewReader(body))
 	require.NoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header = header
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -38,7 +43,7 @@ func sendRequest(t *testing.T, server *admintest.Server, token, requestLine, bod
 	if len(data) > 0 {
 		require.Equal(t, "no-store", response.Header.Get("Cache-Control"), requestLine)
 	}
-	return response.StatusCode, string(data)
+	return response.StatusCode, response.Header.Get("ETag"), string(data)
 }
 
 func newClient(t *testing.T, servers ...string) *admin.Client {
@@ -83,7 +88,7 @@ func TestResponses(t *testing.T) {
 		{"POST /v1/restore", `{"version": 1, "channels": null}`, 400, `has null`},
 		{"POST /v1/restore?on-conflict=skip", `{"version": 1}`, 400, `unknown parameter`},
 		{"POST /v1/channels/a/rotate-key", `{"stream_key": "another-key"}`, 400, `unknown field`},
-		{"POST /v1/channels/a/rotate-key", `{}`, 200, `"stream_key":"live_`},
+		{"POST /v1/channels/a/rotate-key", `{}`, 428, `send its ETag in If-Match`},
 		{"DELETE /v1/channels/a", `{"dry_run": true}`, 400, `unknown field`},
 		{"DELETE /v1/channels/a?dry_run=true", ``, 400, `unknown parameter`},
 		{"PUT /v1/channels/c?must-exist=true", ``, 400, `unknown parameter`},

@@ -18,9 +18,11 @@ func (h *Handler) restoreBackup(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	options := registry.RestoreOptions{OnConflict: cmp.Or(registry.ConflictPolicy(r.URL.Query().Get("on_conflict")), registry.ConflictFail)}
-	if options.SkipsDeleted, err = parseFlag(r, "skip_deleted"); err != nil {
+	skipsDeleted, err := parseFlag(r, "skip_deleted")
+	if err != nil {
 		return 0, nil, err
 	}
+	options.RevivesDeleted = r.URL.Query().Has("skip_deleted") && !skipsDeleted
 	result, err := h.registry.Restore(r.Context(), backup, options)
 	if err == nil {
 		h.logChange(r, "backup restored", "created", result.Created, "overwritten", result.Overwritten, "skipped", result.Skipped)

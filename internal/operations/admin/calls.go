@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -12,11 +13,33 @@ import (
 
 func getChannelPath(name string) string { return "/v1/channels/" + url.PathEscape(name) }
 
-// PutChannel creates or updates a channel. If the response to the creating attempt is lost, the
-// retry returns no StreamKey; a caller that must have the key sets update.StreamKey.
+func getSettingsPath(name string) string { return getChannelPath(name) + "?settings_only=true" }
+
+// PutChannel creates or updates a channel. It ignores update.Precondition.
 func (c *Client) PutChannel(ctx context.Context, name string, update registry.ChannelUpdate) (Channel, error) {
+	return writeConditionally[Channel](ctx, c, getSettingsPath(name), func(exists bool) (conditionalWrite, error) {
+		return buildChannelWrite(name, update, exists), nil
+	})
+}
+
+// CreateChannel is PutChannel for a channel that must not exist.
+func (c *Client) CreateChannel(ctx context.Context, name string, update registry.ChannelUpdate) (Channel, error) {
+	return writeConditionally[Channel](ctx, c, getSettingsPath(name), func(exists bool) (conditionalWrite, error) {
+		if exists {
+			return conditionalWrite{}, fmt.Errorf("channel %q exists; 'sparecast channel rotate-key' gives it a new stream key", name)
+		}
+		return buildChannelWrite(name, update, false), nil
+	})
+}
+
+// buildChannelWrite chooses the key of a new channel itself, so that a lost response does not lose it.
+func buildChannelWrite(name string, update registry.ChannelUpdate, exists bool) conditionalWrite {
+	if !exists && update.StreamKey == nil {
+		update.StreamKey = new(registry.NewStreamKey())
+	}
 	path := getChannelPath(name) + "?must_exist=" + strconv.FormatBool(update.MustExist)
-	return callAPI[Channel](ctx, c, request{method: http.MethodPut, path: path, body: update})
+	isGuarded := update.StreamKey != nil || update.Disabled != nil && !*update.Disabled
+	return conditionalWrite{request{method: http.MethodPut, path: path, body: update}, isGuarded}
 }
 
 // GetChannel returns a channel with its input status and recent segments.
@@ -31,13 +54,15 @@ func (c *Client) GetChannelHistory(ctx context.Context, name string) (ChannelHis
 
 // DeleteChannel deletes a channel.
 func (c *Client) DeleteChannel(ctx context.Context, name string) error {
-	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: getChannelPath(name)})
+	_, err := writeConditionally[any](ctx, c, getSettingsPath(name), func(bool) (conditionalWrite, error) {
+		return conditionalWrite{request{method: http.MethodDelete, path: getChannelPath(name)}, true}, nil
+	})
 	return err
 }
 
 // RotateStreamKey replaces a channel's stream key.
 func (c *Client) RotateStreamKey(ctx context.Context, name string) (Channel, error) {
-	return callAPI[Channel](ctx, c, request{method: http.MethodPost, path: getChannelPath(name) + "/rotate-key"})
+	return c.PutChannel(ctx, name, registry.ChannelUpdate{StreamKey: new(registry.NewStreamKey()), MustExist: true})
 }
 
 // ListChannels returns one page of channels.
@@ -47,7 +72,7 @@ func (c *Client) ListChannels(ctx context.Context, query ChannelQuery) (ChannelP
 
 // UpdateViewers sets the viewer counts of many channels.
 func (c *Client) UpdateViewers(ctx context.Context, viewersByName map[string]int) (ViewerUpdateResult, error) {
-	return callAPI[ViewerUpdateResult](ctx, c, request{http.MethodPut, "/v1/viewers", ViewerUpdate{viewersByName}, bulkTimeout})
+	return callAPI[ViewerUpdateResult](ctx, c, request{method: http.MethodPut, path: "/v1/viewers", body: ViewerUpdate{viewersByName}, timeout: bulkTimeout})
 }
 
 // ListPools returns the worker pools.
@@ -57,7 +82,10 @@ func (c *Client) ListPools(ctx context.Context) (PoolList, error) {
 
 // SetPoolDisabled disables or enables a pool.
 func (c *Client) SetPoolDisabled(ctx context.Context, name string, isDisabled bool) (registry.Pool, error) {
-	return callAPI[registry.Pool](ctx, c, request{method: http.MethodPut, path: "/v1/pools/" + url.PathEscape(name), body: PoolUpdate{&isDisabled}})
+	path := "/v1/pools/" + url.PathEscape(name)
+	return writeConditionally[registry.Pool](ctx, c, path, func(bool) (conditionalWrite, error) {
+		return conditionalWrite{request{method: http.MethodPut, path: path, body: PoolUpdate{&isDisabled}}, !isDisabled}, nil
+	})
 }
 
 // ListTokens returns the tokens without their secrets.
@@ -83,8 +111,8 @@ func (c *Client) CreateBackup(ctx context.Context) (json.RawMessage, error) {
 
 // RestoreBackup restores the result of CreateBackup.
 func (c *Client) RestoreBackup(ctx context.Context, backup []byte, options registry.RestoreOptions) (registry.RestoreResult, error) {
-	query := url.Values{"on_conflict": {string(options.OnConflict)}, "skip_deleted": {strconv.FormatBool(options.SkipsDeleted)}}
-	return callAPI[registry.RestoreResult](ctx, c, request{http.MethodPost, "/v1/restore?" + query.Encode(), backup, bulkTimeout})
+	query := url.Values{"on_conflict": {string(options.OnConflict)}, "skip_deleted": {strconv.FormatBool(!options.RevivesDeleted)}}
+	return callAPI[registry.RestoreResult](ctx, c, request{method: http.MethodPost, path: "/v1/restore?" + query.Encode(), body: backup, timeout: bulkTimeout})
 }
 
 // GetStatus returns the cluster's status.
@@ -94,13 +122,19 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 
 // DrainServer makes a server hand over its work.
 func (c *Client) DrainServer(ctx context.Context, name string) error {
-	_, err := callAPI[any](ctx, c, request{method: http.MethodPost, path: "/v1/servers/" + url.PathEscape(name) + "/drain"})
-	return err
+	return c.writeDrain(ctx, http.MethodPost, name)
 }
 
 // ResumeServer ends a server's drain.
 func (c *Client) ResumeServer(ctx context.Context, name string) error {
-	_, err := callAPI[any](ctx, c, request{method: http.MethodDelete, path: "/v1/servers/" + url.PathEscape(name) + "/drain"})
+	return c.writeDrain(ctx, http.MethodDelete, name)
+}
+
+func (c *Client) writeDrain(ctx context.Context, method, name string) error {
+	path := "/v1/servers/" + url.PathEscape(name) + "/drain"
+	_, err := writeConditionally[any](ctx, c, path, func(bool) (conditionalWrite, error) {
+		return conditionalWrite{request{method: method, path: path}, method == http.MethodDelete}, nil
+	})
 	return err
 }
 

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"errors"
 	"net/http"
 	"time"
 
@@ -64,6 +66,9 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 	if err == nil {
 		update.MustExist, err = parseFlag(r, "must_exist")
 	}
+	if err == nil {
+		update.Precondition, err = ParsePrecondition(r)
+	}
 	if err != nil {
 		return 0, nil, err
 	}
@@ -78,37 +83,50 @@ func (h *Handler) putChannel(r *http.Request) (int, any, error) {
 		h.logChange(r, "channel updated", "channel", result.Channel.Name, "disabled", result.Channel.Disabled,
 			"protected", result.Channel.Protected, "has_new_key", update.StreamKey != nil)
 	}
-	return status, h.convertChannel(result.Channel, result.StreamKey), nil
+	return status, versionedBody{result.Version, h.convertChannel(result.Channel, result.StreamKey)}, nil
 }
 
 func (h *Handler) rotateKey(r *http.Request) (int, any, error) {
-	if err := DiscardBody(r); err != nil {
+	precondition, err := ParsePrecondition(r)
+	if err := cmp.Or(err, DiscardBody(r)); err != nil {
 		return 0, nil, err
 	}
-	result, err := h.registry.RotateStreamKey(r.Context(), r.PathValue("channel"))
-	if err == nil {
-		h.logChange(r, "stream key rotated", "channel", result.Channel.Name)
-	}
-	return http.StatusOK, h.convertChannel(result.Channel, result.StreamKey), err
-}
-
-func (h *Handler) deleteChannel(r *http.Request) (int, any, error) {
-	if err := DiscardBody(r); err != nil {
-		return 0, nil, err
-	}
-	err := h.registry.DeleteChannel(r.Context(), r.PathValue("channel"))
-	if err == nil {
-		h.logChange(r, "channel deleted", "channel", r.PathValue("channel"))
-	}
-	return http.StatusNoContent, nil, err
-}
-
-func (h *Handler) getChannel(r *http.Request) (int, any, error) {
-	found, err := h.registry.ReadChannel(r.Context(), r.PathValue("channel"))
+	result, err := h.registry.RotateStreamKey(r.Context(), r.PathValue("channel"), precondition)
 	if err != nil {
 		return 0, nil, err
 	}
-	detail := ChannelDetail{Channel: h.convertChannel(found, ""), Segments: []timeline.SegmentDescription{}}
+	h.logChange(r, "stream key rotated", "channel", result.Channel.Name)
+	return http.StatusOK, versionedBody{result.Version, h.convertChannel(result.Channel, result.StreamKey)}, nil
+}
+
+func (h *Handler) deleteChannel(r *http.Request) (int, any, error) {
+	precondition, err := ParsePrecondition(r)
+	if err := cmp.Or(err, DiscardBody(r)); err != nil {
+		return 0, nil, err
+	}
+	version, err := h.registry.DeleteChannel(r.Context(), r.PathValue("channel"), precondition)
+	if err != nil {
+		return 0, nil, err
+	}
+	h.logChange(r, "channel deleted", "channel", r.PathValue("channel"))
+	return http.StatusNoContent, versionedBody{version: version}, nil
+}
+
+func (h *Handler) getChannel(r *http.Request) (int, any, error) {
+	isSettingsOnly, err := parseFlag(r, "settings_only")
+	if err != nil {
+		return 0, nil, err
+	}
+	found, err := h.registry.ReadChannel(r.Context(), r.PathValue("channel"))
+	if errors.Is(err, channel.ErrNotFound) {
+		return 0, versionedBody{version: found.Version}, err
+	} else if err != nil {
+		return 0, nil, err
+	}
+	detail := ChannelDetail{Channel: h.convertChannel(found.Channel, ""), Segments: []timeline.SegmentDescription{}}
+	if isSettingsOnly {
+		return http.StatusOK, versionedBody{found.Version, detail}, nil
+	}
 	if detail.PublisherStatus, err = h.registry.ReadPublisherStatus(r.Context(), found.ID); err != nil {
 		return 0, nil, err
 	}
@@ -123,7 +141,7 @@ func (h *Handler) getChannel(r *http.Request) (int, any, error) {
 	if description.Live && description.Silence > outcomes.MaxSourceInterval {
 		detail.SilenceSeconds = int(description.Silence / time.Second)
 	}
-	return http.StatusOK, detail, nil
+	return http.StatusOK, versionedBody{found.Version, detail}, nil
 }
 
 func (h *Handler) updateViewers(r *http.Request) (int, any, error) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -21,12 +22,10 @@ import (
 const (
 	// roundCount is how often each server is tried. The timeout and the delay double with each round.
 	roundCount = 3
-	// roundDelay makes the rounds outlast the refusals that follow a pause or an outage.
-	roundDelay     = monotonic.BacklogDuration / 2
+	// roundDelay makes the rounds outlast an election.
+	roundDelay     = timing.Failure
 	defaultTimeout = timing.Failover + timing.Failure
 	bulkTimeout    = timing.Housekeeping
-	// ExpectContinueTimeout is the value for the http.Transport of a Client. It outlasts every attempt.
-	ExpectContinueTimeout = bulkTimeout << roundCount
 )
 
 // ClientOptions configures a Client.
@@ -59,71 +58,85 @@ type request struct {
 	method, path string
 	body         any           // A []byte is sent unchanged.
 	timeout      time.Duration // Of the first attempt.
+	header       http.Header
+}
+
+// reply describes the final response to a request, also a refusal.
+type reply struct {
+	body []byte
+	etag string
+	// isRetry says that an earlier attempt failed, and so may have taken effect.
+	isRetry bool
 }
 
 // callAPI returns a refusal as an *httpapi.ResponseError.
-func callAPI[Response any](ctx context.Context, c *Client, r request) (response Response, err error) {
+func callAPI[Response any](ctx context.Context, c *Client, r request) (Response, error) {
+	return decodeReply[Response](c.sendRequest(ctx, r))
+}
+
+func decodeReply[Response any](received reply, err error) (response Response, _ error) {
+	if len(received.body) > 0 {
+		err = json.Unmarshal(received.body, &response)
+	}
+	return response, err
+}
+
+func (c *Client) sendRequest(ctx context.Context, r request) (_ reply, err error) {
 	body, isEncoded := r.body.([]byte)
 	if !isEncoded && r.body != nil {
 		if body, err = json.Marshal(r.body); err != nil {
-			return response, fmt.Errorf("encode request: %w", err)
+			return reply{}, fmt.Errorf("encode request: %w", err)
 		}
-	}
-	if r.body == nil && r.method != http.MethodGet {
-		body = []byte("{}") // See sendAttempt.
 	}
 	servers, firstIndex := c.options.Servers, int(c.preferredIndex.Load())
 	errs := make([]error, len(servers))
 	for round := range roundCount {
 		for offset := range servers {
 			index := (firstIndex + offset) % len(servers)
-			data, err := c.sendToServer(ctx, strings.TrimSuffix(servers[index], "/"), r, body, round)
+			received, err := c.sendToServer(ctx, strings.TrimSuffix(servers[index], "/"), r, body, round)
 			if status := httpapi.GetErrorStatus(err); err == nil || (status != 0 && status < http.StatusInternalServerError) {
 				c.preferredIndex.Store(int64(index))
-				if len(data) > 0 {
-					err = json.Unmarshal(data, &response)
-				}
-				return response, err
+				received.isRetry = round > 0 || offset > 0
+				return received, err
 			}
 			errs[index] = fmt.Errorf("%s: %w", servers[index], err)
 		}
 		if round < roundCount-1 && !monotonic.Sleep(ctx, roundDelay<<round) {
-			return response, ctx.Err()
+			return reply{}, ctx.Err()
 		}
 	}
-	return response, fmt.Errorf("no server completed the request:\n%w", errors.Join(errs...))
+	return reply{}, fmt.Errorf("no server completed the request:\n%w", errors.Join(errs...))
 }
 
 // sendToServer precedes a request that has a long timeout by a probe, so that a silent server costs only the default one.
-func (c *Client) sendToServer(ctx context.Context, baseURL string, r request, body []byte, round int) ([]byte, error) {
+func (c *Client) sendToServer(ctx context.Context, baseURL string, r request, body []byte, round int) (reply, error) {
 	if r.timeout > defaultTimeout && len(c.options.Servers) > 1 {
-		if _, err := c.sendAttempt(ctx, http.MethodGet, baseURL+"/healthz", nil, defaultTimeout<<round); err != nil && httpapi.GetErrorStatus(err) == 0 {
-			return nil, err
+		if _, err := c.sendAttempt(ctx, baseURL, request{method: http.MethodGet, path: "/healthz"}, nil, round); err != nil && httpapi.GetErrorStatus(err) == 0 {
+			return reply{}, err
 		}
 	}
-	return c.sendAttempt(ctx, r.method, baseURL+r.path, body, cmp.Or(r.timeout, defaultTimeout)<<round)
+	return c.sendAttempt(ctx, baseURL, r, body, round)
 }
 
-func (c *Client) sendAttempt(ctx context.Context, method, requestURL string, body []byte, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (c *Client) sendAttempt(ctx context.Context, baseURL string, r request, body []byte, round int) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.timeout, defaultTimeout)<<round)
 	defer cancel()
-	httpRequest, err := http.NewRequestWithContext(ctx, method, requestURL, bytes.NewReader(body))
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return reply{}, err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	httpRequest.Header.Set("Content-Type", "application/json")
-	if method != http.MethodGet {
-		// The body waits until a server has dated the request, so a write that is abandoned in a proxy stays incomplete.
-		httpRequest.Header.Set("Expect", "100-continue")
-	}
+	maps.Copy(httpRequest.Header, r.header)
 	response, err := c.options.HTTPClient.Do(httpRequest)
 	if err != nil {
-		return nil, errors.Unwrap(err) // The *url.Error only repeats the URL.
+		return reply{}, errors.Unwrap(err) // The *url.Error only repeats the URL.
 	}
 	defer response.Body.Close()
+	received := reply{etag: response.Header.Get("ETag")}
 	if response.StatusCode >= http.StatusMultipleChoices {
-		return nil, httpapi.ReadError(response)
+		return received, httpapi.ReadError(response)
 	}
-	return io.ReadAll(response.Body)
+	received.body, err = io.ReadAll(response.Body)
+	return received, err
 }

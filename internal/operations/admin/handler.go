@@ -21,7 +21,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -73,7 +72,7 @@ func NewHandler(options Options) (*Handler, error) {
 	return &Handler{options.Registry, options.Describer, options.CollectRuns, options.Ladder, options.Logger, options.DerivePassphrase}, nil
 }
 
-// route returns the status and the JSON body of a success.
+// route returns the status and the JSON body of a success. A versionedBody also counts beside an error.
 type route func(r *http.Request) (status int, body any, err error)
 
 // writeParameters has the query parameters of the routes that write, by pattern.
@@ -107,6 +106,7 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"POST /v1/channels/{channel}/rotate-key": h.rotateKey,
 		"PUT /v1/viewers":                        h.updateViewers,
 		"GET /v1/pools":                          h.listPools,
+		"GET /v1/pools/{pool}":                   h.getPool,
 		"PUT /v1/pools/{pool}":                   h.putPool,
 		"GET /v1/tokens":                         h.listTokens,
 		"POST /v1/tokens":                        h.createToken,
@@ -120,7 +120,12 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 				WriteError(w, err)
 				return
 			}
-			switch status, body, err := serve(r); {
+			status, body, err := serve(r)
+			if versioned, hasVersion := body.(versionedBody); hasVersion {
+				SetETag(w, versioned.version)
+				body = versioned.body
+			}
+			switch {
 			case err != nil:
 				WriteError(w, err)
 			case status == http.StatusNoContent:
@@ -136,17 +141,15 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		secret := httpapi.GetBearerToken(r)
-		ctx := h.registry.WithCaller(r.Context(), secret, socket.RecordRequest(r))
 		if err := h.registry.AuthenticateAdmin(r.Context(), secret); err != nil {
 			WriteError(w, err)
 		} else {
-			next(w, r.WithContext(ctx))
+			next(w, r.WithContext(registry.WithCaller(r.Context(), secret)))
 		}
 	}
 }
 
-// RequireCurrentAdmin is RequireAdmin for a change outside the registry. It needs a quorum, and refuses
-// a request that its client may have abandoned.
+// RequireCurrentAdmin is RequireAdmin for a change outside the registry. It needs a quorum.
 func (h *Handler) RequireCurrentAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return h.RequireAdmin(func(w http.ResponseWriter, r *http.Request) {
 		if err := DiscardBody(r); err != nil {
@@ -182,13 +185,15 @@ func WriteError(w http.ResponseWriter, err error) {
 		status = http.StatusNotFound
 	case errors.Is(err, registry.ErrConflict):
 		status = http.StatusConflict
+	case errors.Is(err, registry.ErrPreconditionFailed):
+		status = http.StatusPreconditionFailed
+	case errors.Is(err, registry.ErrPreconditionRequired):
+		status = http.StatusPreconditionRequired
 	}
 	httpapi.WriteError(w, status, err)
 }
 
 // DiscardBody reads the body of a route without fields, which must be empty or {}.
-// Until then net/http does not notice a closed connection,
-// and a client that has sent "Expect: 100-continue" has not confirmed its request.
 func DiscardBody(r *http.Request) error {
 	_, err := decodeBody[struct{}](r, maxBodySize)
 	return err

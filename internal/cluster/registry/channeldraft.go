@@ -1,0 +1,98 @@
+package registry
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+)
+
+func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, error) {
+	previous := d.channels.getDrafted(d, name)
+	result := PutResult{IsCreated: !previous.exists()}
+	settings := ChannelSettings{Name: name}
+	if !result.IsCreated {
+		settings = previous.ChannelSettings
+	} else if update.StreamKey == nil {
+		update.StreamKey = new(NewStreamKey())
+	}
+	assignIfSet(&settings.Viewers, update.Viewers)
+	assignIfSet(&settings.Priority, update.Priority)
+	assignIfSet(&settings.Protected, update.Protected)
+	assignIfSet(&settings.Disabled, update.Disabled)
+	if update.StreamKey != nil {
+		result.StreamKey, settings.KeyHash = *update.StreamKey, hashSecret(*update.StreamKey)
+		if !streamKeyPattern.MatchString(result.StreamKey) {
+			return PutResult{}, fmt.Errorf("%w: stream_key must have 8 to 128 letters, digits, '_', '-', '.' or '~', and not start with '.' or '~'", ErrInvalidArgument)
+		}
+	}
+	if err := settings.validate(); err != nil {
+		return PutResult{}, err
+	}
+	if d.isKeyTaken(settings) {
+		return PutResult{}, fmt.Errorf("%w: stream_key belongs to another channel", ErrConflict)
+	}
+	record, stamp := previous, previous.getStamp()
+	if result.IsCreated || !update.Precondition.isRetryOf(stamp) || !previous.hasSettings(settings) {
+		if err := update.Precondition.check(describeChannel(name), stamp.Version, previous.exists(), describeGuardedChange(previous, settings)); err != nil {
+			return PutResult{}, err
+		}
+		if result.IsCreated || !update.isViewerCountOnly() {
+			stamp = d.createStamp(stamp, update.Precondition.RequestID)
+		}
+		record = d.putChannel(settings, stamp)
+	}
+	result.Channel, result.Version = record.toChannel(), record.Version
+	return result, nil
+}
+
+// describeGuardedChange returns the guardedAction of Precondition.check for replacing previous, which may be nil.
+func describeGuardedChange(previous *channelRecord, settings ChannelSettings) string {
+	switch {
+	case previous == nil:
+		return ""
+	case !previous.exists():
+		return "recreate the deleted"
+	case previous.Disabled && !settings.Disabled:
+		return "lift the ban of"
+	case previous.KeyHash != settings.KeyHash:
+		return "change the stream key of"
+	}
+	return ""
+}
+
+func (d *draft) isKeyTaken(settings ChannelSettings) bool {
+	owner := d.keyOwners.getDrafted(d, settings.KeyHash)
+	return owner != nil && *owner != settings.Name
+}
+
+// putChannel stores valid settings whose key is not taken. A channel that does not exist gets a new ID.
+func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channelRecord {
+	previous := d.channels.getDrafted(d, settings.Name)
+	record := channelRecord{ID: channel.ID(max(1, rand.Uint64())), IsRecreated: previous != nil}
+	switch {
+	case previous.exists():
+		record = *previous
+	case previous != nil:
+		d.deleteTombstone(previous)
+	}
+	record.ChannelSettings, record.versionStamp = settings, stamp
+	if previous.exists() && previous.Disabled && !settings.Disabled {
+		record.EndsBan = true
+	}
+	if previous.exists() && previous.KeyHash != settings.KeyHash {
+		d.keyOwners.deleteDrafted(d, previous.KeyHash)
+	}
+	if !previous.exists() || previous.KeyHash != settings.KeyHash {
+		d.keyOwners.putDrafted(d, settings.KeyHash, settings.Name)
+	}
+	d.channels.putDrafted(d, settings.Name, record)
+	return &record
+}
+
+// deleteTombstone also deletes the status, which servers may still write shortly after DeleteChannel.
+func (d *draft) deleteTombstone(tombstone *channelRecord) {
+	for _, key := range []string{d.channels.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
+		d.records[key] = nil
+	}
+}
