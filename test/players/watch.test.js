@@ -7,7 +7,7 @@ import {launchChromium, measureTone} from './harness/browser.js';
 import {Cluster} from './harness/cluster.js';
 import {startEdge} from './harness/edge.js';
 import {fastWorker, ladder, ladderArguments, slowWorker, source} from './harness/ladder.js';
-import {killProcess, sendSignal, sleepSeconds} from './harness/processes.js';
+import {killProcess, sendSignal, sleepSeconds, waitUntil} from './harness/processes.js';
 import {createCaseDirectory, isSourceTone, prepareSource} from './harness/source.js';
 import {getUnixTime, WatchPage} from './harness/watch.js';
 
@@ -222,6 +222,72 @@ const cases = {
     };
     await repeatOutage('broadcaster', 7, (isStopped) => sendSignal(broadcaster.pid, isStopped ? 'SIGSTOP' : 'SIGCONT'));
     await repeatOutage('viewer', 11, (isStopped) => viewer.page.context().setOffline(isStopped));
+  },
+
+  /** The link is too slow for the selected variant, then for the playlists too. Then the automatic choice rises through the ladder. */
+  async 'slow-link'({cluster, openPage, startFastCluster}) {
+    await startFastCluster();
+    cluster.startBroadcaster(await prepareSmallSource());
+    const viewer = await openPage('viewer', phone);
+    await viewer.selectQuality('source');
+    await viewer.waitForPlayback(4);
+    for (const bitsPerSecond of [200_000, 2000]) {
+      await viewer.limitLink(bitsPerSecond);
+      await viewer.waitForText(/^Buffering$/);
+      await sleepSeconds(12);
+    }
+    await viewer.saveScreenshot('buffering');
+    await viewer.limitLink(250_000);
+    await viewer.selectQuality('Auto');
+    await viewer.waitForText(/Playing \d+p30/);
+    await viewer.limitLink();
+    await viewer.waitForText('Playing source (384×216)');
+    for (const {name, width, height} of [lowest, highest]) {
+      await viewer.selectQuality(name);
+      await viewer.waitForText(`Playing ${name} (${width}×${height})`);
+    }
+    assert.ok(!(await viewer.listStates()).includes('Interrupted'), 'the page blamed the broadcaster');
+    const validLabels = [...ladder, {...source, name: 'source'}].map(({name, width, height}) => `${name} (${width}×${height})`);
+    assert.deepEqual((await viewer.listRenditions()).filter((label) => label.includes('(') && !validLabels.includes(label)), []);
+  },
+
+  async 'paused-at-end'({cluster, openPage, startFastCluster}) {
+    const path = await prepareSmallSource();
+    await startFastCluster();
+    const broadcaster = cluster.startBroadcaster(path);
+    const viewer = await openPage('viewer', phone);
+    await viewer.waitForPlayback(2);
+    await viewer.page.evaluate(() => document.querySelector('video').pause());
+    await viewer.waitForText('behind live');
+    broadcaster.kill('SIGINT');
+    await viewer.waitForText('The broadcast has ended');
+    await viewer.saveScreenshot('ended');
+    assert.doesNotMatch(await viewer.page.locator('body').innerText(), /behind live|Go live/);
+    cluster.startBroadcaster(path);
+    await viewer.waitForText('A new broadcast is live');
+    await viewer.saveScreenshot('successor');
+    await viewer.page.getByRole('button', {name: 'Go live'}).click();
+    await viewer.waitForText(/^Live$/);
+    await viewer.waitForPlayback(2);
+  },
+
+  /** The first broadcast runs ahead of real time, so the new channel's dates are no later. The page never sees the deletion. */
+  async 'created-again'({cluster, openPage, startFastCluster}) {
+    const paths = await Promise.all([prepareSmallSource(), prepareSmallSource({width: 512, height: 288})]);
+    await startFastCluster();
+    const first = cluster.startBroadcaster(paths[0], undefined, 4);
+    const viewer = await openPage('viewer');
+    await viewer.selectQuality('source');
+    await viewer.waitForPlayback(8);
+    await viewer.page.context().setOffline(true);
+    await killProcess(first);
+    await cluster.deleteChannel();
+    await cluster.createChannel();
+    cluster.startBroadcaster(paths[1]);
+    await waitUntil('the new channel is live', 30, async () => (await cluster.callAPI('GET', '/v1/channels/arena')).live);
+    await viewer.page.context().setOffline(false);
+    await viewer.waitForText('Playing source (512×288)');
+    await viewer.waitForPlayback(4);
   },
 
   /** The broadcast ends before the playback delay has passed. */

@@ -34,7 +34,7 @@ export class Cluster {
     const manifest = JSON.parse(readFileSync(manifestPath));
     Object.assign(this, {servers: manifest.servers, adminToken: manifest.admin_token, workers: manifest.workers ?? []});
     this.serverDirectories = this.servers.map((server) => server.data_dir);
-    this.streamKey = (await this.callAPI('PUT', `/v1/channels/${channelName}`, {viewers: 100})).stream_key;
+    await this.createChannel();
     this.recorder = setInterval(() => this.recordOutcomes(), 500);
   }
 
@@ -44,12 +44,16 @@ export class Cluster {
     return child;
   }
 
-  async callAPI(method, path, body) {
+  async callAPI(method, path, body, headers) {
     const response = await fetch(this.servers[0].url + path, {
-      method, body: JSON.stringify(body), headers: {Authorization: `Bearer ${this.adminToken}`}, signal: AbortSignal.timeout(10_000),
+      method, body: JSON.stringify(body), headers: {Authorization: `Bearer ${this.adminToken}`, ...headers}, signal: AbortSignal.timeout(10_000),
     });
     if (!response.ok) throw new Error(`${method} ${path} has status ${response.status}: ${await response.text()}`);
     return response.status === 204 ? undefined : response.json();
+  }
+
+  async createChannel() {
+    this.streamKey = (await this.callAPI('PUT', `/v1/channels/${channelName}`, {viewers: 100}, {'If-None-Match': '*'})).stream_key;
   }
 
   deleteChannel() {
@@ -147,15 +151,15 @@ export class Cluster {
     sendSignal(server.pid, 'SIGKILL');
   }
 
-  /** Publishes a file over RTMP in real time. The process's startTime is when the file's time 0 was due, in Unix seconds. */
-  startBroadcaster(path, server = this.servers[0]) {
+  /** Publishes a file over RTMP at speed times real time. The process's startTime is when the file's time 0 was due, in Unix seconds. */
+  startBroadcaster(path, server = this.servers[0], speed = 1) {
     const recordProgress = (line) => {
       const sentMicroseconds = Number(line.match(/^out_time_us=(\d+)/)?.[1]);
       if (sentMicroseconds > 0) broadcaster.startTime = Math.min(broadcaster.startTime ?? Infinity, Date.now() / 1e3 - sentMicroseconds / 1e6);
       return /^\w+=/.test(line);
     };
     const broadcaster = this.startChild('broadcaster', [
-      'ffmpeg', '-nostdin', '-loglevel', 'warning', '-progress', 'pipe:1', '-re', '-i', path, '-c', 'copy',
+      'ffmpeg', '-nostdin', '-loglevel', 'warning', '-progress', 'pipe:1', '-readrate', String(speed), '-i', path, '-c', 'copy',
       '-max_interleave_delta', '100000', '-f', 'flv', `${server.rtmp_url}/live/${this.streamKey}`,
     ], {onLine: recordProgress});
     return broadcaster;

@@ -7,7 +7,7 @@ import {barcodeBitCount} from './source.js';
 
 /** Runs in the page. It records every frame's time, each state, and twice a second the index in the picture's barcode. */
 function recordInPage({bitCount, clockErrorSeconds}) {
-  const recording = window.recording = {frames: [], barcodes: [], states: []};
+  const recording = window.recording = {frames: [], barcodes: [], states: [], renditions: []};
   const context = new OffscreenCanvas(bitCount * 4, 32).getContext('2d', {willReadFrequently: true});
   const readClock = Date.now;
   const getUnixTime = window.getUnixTime = () => readClock() / 1000;
@@ -25,6 +25,8 @@ function recordInPage({bitCount, clockErrorSeconds}) {
       video.requestVideoFrameCallback(recordFrame);
     };
     video?.requestVideoFrameCallback(recordFrame);
+    const rendition = document.getElementById('rendition');
+    if (rendition) new MutationObserver(() => recording.renditions.push(rendition.textContent)).observe(rendition, {childList: true});
     const state = document.getElementById('state');
     if (state) new MutationObserver(() => console.log(`state ${state.textContent}`, recording.states.push(state.textContent))).observe(state, {childList: true});
   });
@@ -70,6 +72,18 @@ export class WatchPage {
 
   listStates() {
     return this.page.evaluate(() => window.recording.states);
+  }
+
+  /** Returns each text that has named the playing rendition. */
+  listRenditions() {
+    return this.page.evaluate(() => window.recording.renditions);
+  }
+
+  /** Limits the page's link, or lifts the limit if bitsPerSecond is undefined. */
+  async limitLink(bitsPerSecond) {
+    this.protocol ??= await this.page.context().newCDPSession(this.page);
+    await this.protocol.send('Network.enable');
+    await this.protocol.send('Network.emulateNetworkConditions', {offline: false, latency: 0, downloadThroughput: bitsPerSecond / 8 || -1, uploadThroughput: -1});
   }
 
   saveScreenshot(suffix) {

@@ -33,6 +33,7 @@ const preferences = {quality: '', isPaused: false, bandwidth: undefined};
 let session;
 /** What the viewer last saw of the channel: nothing, a broadcast, or its end. */
 let progress = 'nothing';
+let isStalled = false;
 
 function closeSession() {
   preferences.bandwidth = session?.getBandwidth() ?? preferences.bandwidth;
@@ -59,8 +60,17 @@ function findObstacle() {
   if (status !== 'live' && status !== 'connecting') return status;
   if (isPlayable && session.levels.length === 0 && progress !== 'broadcast') return 'starting';
   const isJoining = !timeline.isLocated && timeline.entries.length > 2;
-  if (isPlayable || isJoining) return timeline.getBroadcasterPosition() - timeline.getEnd() > 2 * segmentSeconds ? 'interrupted' : 'buffering';
-  return progress === 'broadcast' ? 'interrupted' : 'starting';
+  if (!isPlayable && !isJoining && progress !== 'broadcast') return 'starting';
+  return isWaitingForBroadcaster(isPlayable) ? 'interrupted' : 'buffering';
+}
+
+/** Returns whether the broadcaster's absence, and not the viewer's link or a server, has stopped playback. */
+function isWaitingForBroadcaster(isPlayable) {
+  const {timeline} = channel;
+  if (session?.timeline !== timeline) return channel.isBroadcasterLate();
+  if (!isPlayable) return channel.isBroadcasterLate() || timeline.entries.some(({sequence, isDiscontinuity}) => isDiscontinuity && sequence >= session.nextSequence);
+  const hasUnplayedSegment = session.getPosition() < timeline.getEnd() - segmentSeconds / 2;
+  return !hasUnplayedSegment && channel.isBroadcasterLate();
 }
 
 function setText(id, text) {
@@ -70,24 +80,38 @@ function setText(id, text) {
 const formatSeconds = (seconds) => `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, '0')}`;
 const getLevelName = (level) => level.name || getLevelID(level);
 
+/** Relates a session that plays or is paused to the live broadcast, if there is one. */
+function describePlayback() {
+  const isBehind = session.isBehind(), {timeline} = session;
+  if ((isBehind || video.paused) && session.hasBroadcastEnded()) {
+    const canGoLive = channel.status === 'live' && channel.timeline.entries.at(-1)?.sequence > channel.timeline.endedSequence;
+    return {state: video.paused ? 'Paused' : 'Ended', delay: canGoLive ? 'A new broadcast is live' : 'The broadcast has ended', canGoLive};
+  }
+  const delaySeconds = Math.max(0, Math.min(timeline.getTargetPosition(), timeline.getEnd()) - session.getPosition());
+  return {state: video.paused ? 'Paused' : isBehind ? 'Behind' : 'Live', delay: isBehind ? `${formatSeconds(delaySeconds)} behind live` : '', canGoLive: isBehind};
+}
+
 function showState(obstacle) {
-  const isBehind = !obstacle && session.isBehind();
-  const [state, notice] = notices[obstacle] ?? [video.paused ? 'Paused' : isBehind ? 'Behind' : 'Live', ''];
+  const {state, notice = '', delay = '', canGoLive} = obstacle ? {state: notices[obstacle][0], notice: notices[obstacle][1]} : describePlayback();
   setText('state', state);
   setText('notice', notice);
-  setText('delay', isBehind ? `${formatSeconds(session.timeline.getTargetPosition() - session.getPosition())} behind live` : '');
+  setText('delay', delay);
   getElement('state').classList.toggle('live', state === 'Live');
-  getElement('go-live').hidden = !isBehind;
+  getElement('go-live').hidden = !canGoLive;
   getElement('unmute').hidden = !video.muted || notice !== '' || !session;
   video.controls = notice === '' && session !== undefined;
 }
 
 /**
- * Returns the variant that stands in for a gap. Its size is that of the decoded picture. Of two
- * variants with one size, it is the other one than the selected.
+ * Returns the variant of the picture on screen, by its size: the player reports a switch up to a segment
+ * early. Of two variants with one size, it is the selected one, or for a gap the other.
  */
-function findFallback(selected) {
-  const getDistance = (level) => Math.abs(level.width - video.videoWidth) + Math.abs(level.height - video.videoHeight) + (level === selected ? 0.5 : 0);
+function findPlayingLevel(selected, isGap) {
+  const getDistance = (level) => {
+    const differences = [level.width - video.videoWidth, level.height - video.videoHeight].map(Math.abs);
+    // Pixels that are not square change only one dimension.
+    return 1e4 * Math.min(...differences) + Math.max(...differences) + ((level === selected) === isGap ? 0.5 : 0);
+  };
   return session.levels.reduce((best, level) => getDistance(level) < getDistance(best) ? level : best);
 }
 
@@ -95,11 +119,11 @@ function showRendition(hasPicture) {
   const fragment = hasPicture ? session.fragment : undefined;
   const selected = fragment && session.levels[fragment.level];
   const reason = fragment?.tagList.find(([tag]) => tag === 'EXT-X-SPARECAST-GAP')?.[1].replace('REASON=', '');
-  const playing = selected && reason ? findFallback(selected) : selected;
+  const playing = selected && findPlayingLevel(selected, Boolean(reason));
   const size = `${video.videoWidth}×${video.videoHeight}`;
   getElement('playing').hidden = !hasPicture;
   setText('rendition', playing ? `${getLevelName(playing)} (${size})` : size);
-  setText('fallback', playing === selected ? '' : `instead of ${getLevelName(selected)}: ${gapExplanations[reason] ?? reason}`);
+  setText('fallback', playing === selected || !reason ? '' : `instead of ${getLevelName(selected)}: ${gapExplanations[reason] ?? reason}`);
 }
 
 function showQualities() {
@@ -116,6 +140,7 @@ function update() {
   if (channel.status === 'gone') closeSession();
   if (!session || session.nextSequence !== undefined) startSessionIfReady();
   const obstacle = findObstacle();
+  isStalled = obstacle === 'buffering' && !session?.isStarting || obstacle === 'interrupted';
   if (obstacle === 'ended') progress = 'end';
   showState(obstacle);
   showRendition(video.videoWidth > 0 && !notices[obstacle]?.[1] && session !== undefined);
@@ -148,3 +173,4 @@ video.addEventListener('loadeddata', () => progress = 'broadcast');
 video.addEventListener('ended', update);
 setInterval(update, updateMilliseconds);
 channel.follow(() => session?.isReloading);
+channel.probe(() => isStalled);

@@ -89,8 +89,7 @@ export class Session {
     const editResponse = (response, {type}) => {
       if (type !== 'level') return;
       const playlist = parsePlaylist(response.data);
-      this.#channel.addPlaylist(playlist);
-      if (this.timeline !== this.#channel.timeline) this.#finish(0);
+      if (this.timeline === this.#channel.timeline) this.#channel.addPlaylist(playlist);
       const {text, hasEndTag} = clipPlaylist(playlist, this.#start.sequence);
       response.data = text;
       this.isReloading &&= !hasEndTag;
@@ -136,6 +135,10 @@ export class Session {
     return this.#origin + (this.#video.currentTime || this.#startOffset);
   }
 
+  hasBroadcastEnded() {
+    return this.timeline !== this.#channel.timeline || this.timeline.endedSequence >= this.#start.sequence;
+  }
+
   isBehind() {
     return this.timeline.getTargetPosition() - this.getPosition() > maxCatchUpSeconds;
   }
@@ -144,7 +147,7 @@ export class Session {
   update() {
     const video = this.#video;
     if (video.paused || video.currentTime !== this.#progress.currentTime) this.#progress = {currentTime: video.currentTime, time: getTime()};
-    const isMediaGone = this.#getSequence() + 1 < this.timeline.entries[0].sequence;
+    const isMediaGone = this.timeline !== this.#channel.timeline || this.#getSequence() + 1 < this.timeline.entries[0].sequence;
     const isStuck = getTime() - this.#progress.time > stuckTimeoutSeconds && (isMediaGone || this.#bufferedSequence > this.#getSequence() + 1);
     if (video.ended) this.#finish(this.#hls.latestLevelDetails.endSN + 1);
     else if (video.error) this.#finish(this.#getSequence() + 1);
@@ -179,6 +182,10 @@ export class NativeSession {
   getBandwidth() {}
 
   getPosition() {}
+
+  hasBroadcastEnded() {
+    return false;
+  }
 
   isBehind() {
     return false;

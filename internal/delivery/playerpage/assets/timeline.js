@@ -32,6 +32,8 @@ export class Timeline {
   entries = [];
   /** Whether the broadcaster's position is known, from a plausible date or from an observed listing. */
   isLocated = false;
+  /** The last sequence number of the newest broadcast that is known to have ended. */
+  endedSequence = -1;
   /** The broadcaster had reached each listing, so the earliest one, which is the source's, locates it. */
   #listings = new OffsetSamples();
   /** Playback could have reached each download, so the latest one limits it. */
@@ -40,19 +42,14 @@ export class Timeline {
   #estimateTime;
   #runSequence = -1;
 
-  /** Returns whether a playlist has later media under an earlier sequence number, as in a channel that was created again. */
-  isRestartedBy({entries}) {
-    const newest = entries.at(-1), known = this.entries.at(-1);
-    return newest?.sequence <= known?.sequence && newest.date > known.date;
-  }
-
-  /** Adds a playlist that has just arrived. */
-  addPlaylist({entries}) {
+  /** Adds a playlist that has just arrived. Returns false if it is empty, or precedes the newest discontinuity. */
+  addPlaylist({entries, isEnded}) {
     const newest = entries.at(-1);
     const isFirst = this.entries.length === 0;
     const newEntries = entries.filter(({sequence}) => !(sequence <= this.entries.at(-1)?.sequence));
     newEntries.forEach((entry) => this.#appendEntry(entry));
-    if (!newest || newest.sequence < this.#runSequence) return;
+    if (newest && isEnded) this.endedSequence = Math.max(this.endedSequence, newest.sequence);
+    if (!newest || newest.sequence < Math.max(this.#runSequence, this.entries[0].sequence)) return false;
     let listingAge = 0;
     if (isFirst) {
       // The viewer's wall clock may be wrong, and dates lag after a reconnect.
@@ -65,8 +62,9 @@ export class Timeline {
       this.#estimateTime = undefined;
       this.#listings = new OffsetSamples();
     }
-    this.#listings.add(this.findEntry(newest.sequence).start + newest.duration + listingAge);
+    this.#listings.add((this.findEntry(newest.sequence)?.start ?? -Infinity) + newest.duration + listingAge);
     this.entries = this.entries.filter(({sequence}) => sequence >= entries[0].sequence);
+    return true;
   }
 
   #appendEntry(entry) {
