@@ -28,6 +28,7 @@ type pushFlags struct {
 	caFile         string
 	allowPlaintext bool
 	loop           bool
+	isTakeover     bool
 	duration       time.Duration
 	source         string
 	bitrateMbps    float64
@@ -55,6 +56,7 @@ func newPushCommand() *cobra.Command {
 	flags.StringVar(&settings.caFile, "ca-file", "", "`file` with the cluster's CA certificate (SPARECAST_CA_FILE)")
 	flags.BoolVar(&settings.allowPlaintext, "allow-plaintext", false, "permit http:// servers off loopback, which exposes the stream key")
 	flags.BoolVar(&settings.loop, "loop", false, "repeat FILE until stopped")
+	flags.BoolVar(&settings.isTakeover, "takeover", false, "replace a live publisher, instead of waiting until it has ended")
 	flags.DurationVar(&settings.duration, "duration", 0, "end the broadcast after this time (default: no limit)")
 	flags.StringVar(&settings.source, "source", "1080p60", "format that the synthetic source declares")
 	flags.Float64Var(&settings.bitrateMbps, "bitrate-mbps", 6, "bitrate of the synthetic source")
@@ -91,7 +93,7 @@ func (f *pushFlags) buildOptions(channelName string) (options push.Options, err 
 	if servers == "" {
 		return options, errors.New("no server: pass --server or set SPARECAST_SERVER")
 	}
-	options = push.Options{Servers: strings.Split(servers, ","), Channel: channelName}
+	options = push.Options{Servers: strings.Split(servers, ","), Channel: channelName, IsTakeover: f.isTakeover}
 	if options.StreamKey, err = readCredential("stream key", "--stream-key-file", f.streamKeyFile, streamKeyVariable); err != nil {
 		return options, err
 	}

@@ -3,10 +3,29 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 )
+
+// publisher is an authenticated request or connection.
+type publisher struct {
+	channel   channel.Channel
+	streamKey string
+	arrivedAt time.Time // Only for HTTP.
+}
+
+func (s *Service) admitBroadcast(ctx context.Context, p publisher, isStream bool, segmentSize int) error {
+	if s.options.AdmitBroadcast == nil {
+		return nil
+	}
+	if err := s.options.AdmitBroadcast(ctx, p.channel, isStream, segmentSize); err != nil {
+		return &statusError{http.StatusServiceUnavailable, err}
+	}
+	return nil
+}
 
 // reauthenticate checks that the publisher's stream key still belongs to the same enabled channel.
 func (s *Service) reauthenticate(ctx context.Context, p publisher) error {
@@ -23,11 +42,11 @@ func (s *Service) reauthenticate(ctx context.Context, p publisher) error {
 }
 
 // appendSource commits a stored segment. Its bytes may have arrived long after the publisher's
-// authentication, so the stream key is checked again.
+// authentication, so the stream key is checked again, and once more by the owner.
 func (s *Service) appendSource(ctx context.Context, p publisher, source timeline.Source) (timeline.Receipt, error) {
 	if err := s.reauthenticate(ctx, p); err != nil {
 		return timeline.Receipt{}, err
 	}
-	source.ArrivalRevision = min(source.ArrivalRevision, source.Object.Revision) // A future one would exclude every successor.
+	source.KeyID = p.channel.GetKeyID()
 	return s.options.Router.AppendSource(ctx, source)
 }

@@ -114,6 +114,16 @@ func (b *backend) Write(_ context.Context, request replica.WriteRequest) (object
 	return object.Ref{Key: key, Size: body.Len(), Checksum: checksum, Holders: [2]cluster.ServerID{1: request.Preferred}}, err
 }
 
+// OpenSession commits nothing, so the saved sources can be given to any timeline.Channel.
+func (b *backend) OpenSession(context.Context, channel.ID, string, string, bool) (int64, error) {
+	return 0, nil
+}
+
+// ReportSessions gives every publisher the turn. Tests of several publishers use an ownerRouter.
+func (b *backend) ReportSessions(_ context.Context, reports []timeline.Report) ([]timeline.Ruling, error) {
+	return slices.Repeat([]timeline.Ruling{{Verdict: timeline.VerdictPublish}}, len(reports)), nil
+}
+
 func (b *backend) GetOwner(channel.ID) cluster.ServerID { return ownerID }
 
 func (b *backend) AppendSource(_ context.Context, source timeline.Source) (timeline.Receipt, error) {

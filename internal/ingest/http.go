@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/streamid"
 )
 
 const (
@@ -34,11 +35,8 @@ func (s *Service) RegisterRoutes(router httpapi.Router) {
 // newHandler authenticates the publisher, calls handle, and turns its error into the response.
 func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *http.Request, publisher) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		p := publisher{streamKey: httpapi.GetBearerToken(r), arrivedAt: time.Now(), arrivalRevision: s.options.GetArrivalRevision()}
-		if isInterruptedSince := s.options.IsInterruptedSince; isInterruptedSince != nil && isInterruptedSince(socket.RecordRequest(r)) {
-			p.arrivalRevision = UnknownRevision
-		}
-		if s.options.WaitForCore != nil { // After the arrival is recorded, so that the wait reorders no broadcasts.
+		p := publisher{streamKey: httpapi.GetBearerToken(r), arrivedAt: time.Now()}
+		if s.options.WaitForCore != nil {
 			s.options.WaitForCore(strings.TrimSuffix(r.PathValue("index"), ".ts") == "0")
 		}
 		err := newInputError(channel.ValidateName("channel", r.PathValue("channel")))
@@ -102,17 +100,26 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 	if err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})); err != nil {
 		return err
 	}
+	options, err := streamid.ParseOptions(r.URL.RawQuery)
+	if err != nil {
+		return newInputError(err)
+	}
 	// FFmpeg closes the connection after the last byte, which must not cancel the saving of the tail.
-	session, err := s.openSession(context.WithoutCancel(r.Context()), p, protocolMPEGTS)
+	session, err := s.openSession(context.WithoutCancel(r.Context()), p, protocolMPEGTS, options.IsTakeover)
 	if err != nil {
 		return err
 	}
+	session.isConnected = func() bool { return r.Context().Err() == nil }
 	err = session.run(
 		func(writer media.SampleWriter) error {
 			socket.BatchBodyReads(r)
 			return readTransportStream(r.Body, writer)
 		},
-		func() { _ = controller.SetReadDeadline(time.Now()) },
+		func() {
+			if !session.hasCleanEnd.Load() { // The deadline would also cancel the request's context.
+				_ = controller.SetReadDeadline(time.Now())
+			}
+		},
 	)
 	if err != nil {
 		writeRefusal(w, r, err) // The session has recorded it.

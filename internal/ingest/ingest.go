@@ -60,6 +60,10 @@ type Router interface {
 	GetOwner(channel.ID) cluster.ServerID
 	AppendSource(context.Context, timeline.Source) (timeline.Receipt, error)
 	DescribeChannel(context.Context, channel.ID) (timeline.Description, error)
+	// OpenSession returns epoch 0 if the cluster has no sessions yet.
+	OpenSession(ctx context.Context, id channel.ID, broadcast, keyID string, isTakeover bool) (epoch int64, err error)
+	// ReportSessions is for channels that have one owner.
+	ReportSessions(context.Context, []timeline.Report) ([]timeline.Ruling, error)
 	EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error
 }
 
@@ -72,15 +76,10 @@ type Options struct {
 	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.
 	// isStream is set if the broadcast depends on one connection to this server. segmentSize is -1 if unknown.
 	AdmitBroadcast func(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error
-	// GetArrivalRevision, if set, returns the store's revision for a request that has just been read, or
-	// UnknownRevision. Otherwise a broadcast counts as started when its first segment is stored.
-	GetArrivalRevision func() int64
-	// IsInterruptedSince, if set, reports whether this server has been paused or cut off since instant.
-	IsInterruptedSince func(instant time.Time) bool
+	// GetRevision, if set, returns the newest revision of the store that this server knows.
+	GetRevision func() int64
 	// IsIsolated, if set, reports whether this server cannot reach any other server.
 	IsIsolated func() bool
-	// AnnouncePublisher, if set, tells the channel's owner that a stream's first segment is to come.
-	AnnouncePublisher func(ctx context.Context, id channel.ID, arrivalRevision int64, isSending bool) error
 	// RefusesHedges, if set, reports whether a hedged upload of the segment would only add to a congestion.
 	RefusesHedges func(context.Context, SegmentID) bool
 	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.
@@ -112,9 +111,10 @@ type Service struct {
 	failures       failedAttempts
 	receiver       spool.Receiver
 
-	mutex     sync.Mutex
-	sessions  map[*session]struct{}
-	byChannel map[channel.ID][]*session // Oldest first.
+	mutex         sync.Mutex
+	sessions      map[*session]struct{}
+	sessionCounts map[channel.ID]int
+	stopReports   context.CancelFunc // Of runReports, which runs while there are sessions.
 }
 
 // New returns a Service. It receives nothing until RegisterRoutes or a Serve method is called.
@@ -132,8 +132,8 @@ func New(options Options) (*Service, error) {
 	options.MaxSpooledBytes = cmp.Or(options.MaxSpooledBytes, defaultUploadBytes)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	if options.GetArrivalRevision == nil {
-		options.GetArrivalRevision = func() int64 { return 0 }
+	if options.GetRevision == nil {
+		options.GetRevision = func() int64 { return 0 }
 	}
 	return &Service{
 		options:        options,
@@ -143,7 +143,7 @@ func New(options Options) (*Service, error) {
 		receiver:       spool.Receiver{MaxReservedBytes: options.MaxReservedBytes, MaxSpooledBytes: options.MaxSpooledBytes, EvictionAge: media.MaxSegmentDuration},
 		failures:       failedAttempts{byChannel: map[channel.ID]uploadAttempt{}},
 		sessions:       map[*session]struct{}{},
-		byChannel:      map[channel.ID][]*session{},
+		sessionCounts:  map[channel.ID]int{},
 	}, nil
 }
 

@@ -61,18 +61,23 @@ func TestPanicEndsOnlyItsPublisher(t *testing.T) {
 // Until then, the caller sends frames that are not saved, and gets no error.
 func TestReplacedSRTCallerIsDisconnectedBeforeItsLatencyEnds(t *testing.T) {
 	t.Parallel()
-	server := startServer(t)
+	server := startServer(t, useOwner(t))
 	config := gosrt.DefaultConfig()
 	config.StreamId, config.Latency = streamKey, 8*time.Second
 	conn, err := gosrt.Dial("srt", server.srtAddress, config)
 	require.NoError(t, err)
 	defer conn.Close()
+	newSRTClient(t, server, conn).send(newStream(t, 2, 10))
+	server.waitForFirstSegment(t)
 	payload := newStream(t, 1, 10)[:mpegts.PacketSize]
 	hasWriteFailed := func() bool {
 		_, err := conn.Write(payload)
 		return err != nil
 	}
 	require.False(t, hasWriteFailed())
-	dialRTMP(t, server)
+	successor, err := connectRTMP(t, server.rtmpAddress, streamKey+"?takeover=true")
+	require.NoError(t, err)
+	_, err = mpegts.NewDemuxer(&rtmpWriter{t: t, client: successor}).Write(newStream(t, 2, 10))
+	require.NoError(t, err)
 	testenv.WaitUntil(t, 2*time.Second, "the replaced caller is disconnected", hasWriteFailed)
 }

@@ -78,7 +78,7 @@ func (s *Service) authenticateStream(ctx context.Context, protocol string, field
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	id, parseErr := streamid.Parse(fields...)
-	p, err := publisher{arrivalRevision: s.options.GetArrivalRevision()}, channel.ErrInvalidKey
+	p, err := publisher{}, channel.ErrInvalidKey
 	for _, p.streamKey = range id.Candidates {
 		if p.channel, err = s.options.Registry.FindChannelByKey(ctx, p.streamKey); !errors.Is(err, channel.ErrInvalidKey) {
 			break
@@ -95,7 +95,7 @@ func (s *Service) authenticateStream(ctx context.Context, protocol string, field
 
 // openStreamSession is openSession for RTMP and SRT. It records a refusal.
 func (s *Service) openStreamSession(ctx context.Context, request streamRequest) (*session, error) {
-	opened, err := s.openSession(ctx, request.publisher, request.protocol)
+	opened, err := s.openSession(ctx, request.publisher, request.protocol, request.options.IsTakeover)
 	if err != nil {
 		s.recordRefusal(request.publisher.channel, request.protocol, err)
 	}

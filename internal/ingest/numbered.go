@@ -46,7 +46,9 @@ type upload struct {
 	exactDuration, keyframeInterval time.Duration
 	receiveTime                     time.Time // Of the body's last byte.
 	hasExtraAudio, isRepaired       bool
-	hasShortenedPause               bool
+	// startRevision is the value of httpapi.StartRevisionHeader, or 0.
+	startRevision     int64
+	hasShortenedPause bool
 }
 
 func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher) error {
@@ -62,8 +64,10 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	defer s.pending.addRequests(id, -1)
 	request := replica.WriteRequest{Channel: p.channel.ID, Preferred: s.options.Router.GetOwner(p.channel.ID)}
 	if u.source.Index == 0 {
-		request.Revision = p.arrivalRevision
 		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), p, false, int(r.ContentLength)); err != nil {
+			return err
+		}
+		if err := s.claimForUpload(r, p.channel.ID, &u); err != nil {
 			return err
 		}
 	}
@@ -72,6 +76,9 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	defer cancel()
 	if err := s.storeUpload(ctx, w, r, &u, request); err != nil {
 		return err
+	}
+	if u.source.Index == 0 {
+		u.confirmStart(r)
 	}
 	receipt, err := s.appendSource(ctx, p, u.source)
 	if errors.Is(err, timeline.ErrTimelineAdvanced) {
@@ -137,7 +144,7 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 		if err != nil {
 			return upload{}, fmt.Errorf("header %s %.40q is not a non-negative integer", httpapi.StartRevisionHeader, text)
 		}
-		u.source.ArrivalRevision = int64(revision)
+		u.startRevision = int64(revision)
 	}
 	if r.ContentLength > media.MaxSegmentSize {
 		return upload{}, newStatusError(http.StatusRequestEntityTooLarge, "body is too large: %d bytes; the limit is %d", r.ContentLength, media.MaxSegmentSize)
@@ -145,7 +152,7 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 	query := r.URL.Query()
 	for name, flag := range map[string]*bool{
 		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio, "shortened_pause": &u.hasShortenedPause,
-		"needs_preroll": &u.source.NeedsPreroll, "must_continue": &u.source.MustContinue,
+		"needs_preroll": &u.source.NeedsPreroll, "must_continue": &u.source.MustContinue, "takeover": &u.source.IsTakeover,
 	} {
 		if !query.Has(name) {
 			continue

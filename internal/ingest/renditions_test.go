@@ -36,7 +36,9 @@ func transcodeSegments(t *testing.T, server *testServer) (*timeline.Channel, [][
 	for index, source := range server.getState().saved {
 		receipt, records, err := log.ProposeSource(source, 0, func(outputs []media.Output) job.Selection { return job.Selection{Count: len(outputs)} })
 		require.NoError(t, err)
-		require.NoError(t, log.Apply(&records[0], timeline.Commit{}))
+		for _, record := range records {
+			require.NoError(t, log.Apply(&record, timeline.Commit{}))
+		}
 		requireVariant(t, log, media.SourceName, segments[index])
 		jobs := log.GetJobs(receipt.Sequence)
 		require.NotEmpty(t, jobs)

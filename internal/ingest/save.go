@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -33,7 +34,8 @@ func getSegmentBuffer() []byte { return (*segmentBuffers.Get().(*[]byte))[:0] }
 
 type queuedSegment struct {
 	segmenter.Segment
-	cutTime time.Time
+	cutTime    time.Time
+	shiftTicks int64 // Already added to the timestamps.
 }
 
 func (s *session) enqueueSegment(segment segmenter.Segment) error {
@@ -44,7 +46,7 @@ func (s *session) enqueueSegment(segment segmenter.Segment) error {
 	if s.queueSpace.Acquire(s.saveContext, getQueueWeight(len(segment.Data))) != nil {
 		return context.Cause(s.saveContext)
 	}
-	s.queue <- queuedSegment{segment, cutTime}
+	s.queue <- queuedSegment{Segment: segment, cutTime: cutTime}
 	return nil
 }
 
@@ -53,86 +55,95 @@ func getQueueWeight(size int) int64 { return int64(max(size, maxQueuedBytes/queu
 
 // saveSegments saves the queue in order until it is closed. The first failure aborts the session.
 func (s *session) saveSegments() {
-	service := s.service
-	var warnings []string // A warning lasts for the session.
+	if err := s.startBroadcast(); err != nil {
+		s.abort(err)
+		return
+	}
 	for segment := range s.queue {
-		size := len(segment.Data)
-		var receipt timeline.Receipt
-		err := service.checkLimits(size, segment.Info)
-		if err == nil {
-			receipt, err = s.saveSegment(segment.Segment)
-		}
-		if err != nil {
+		weight := getQueueWeight(len(segment.Data))
+		if err := s.saveSegment(&segment); err != nil {
 			s.abort(err)
 			return
 		}
-		segmentBuffers.Put(&segment.Data)
-		s.queueSpace.Release(getQueueWeight(size))
-		s.savedCount.Add(1)
-		service.metrics.countSegment(s.protocol, size, segment.cutTime)
-
-		status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval, receipt)
-		if segment.AudioTrackCount == 0 { // The silent track is no part of the input.
-			status.AudioCodec, status.SampleRate, status.ChannelCount = "", 0, 0
-		}
-		status.Warnings = appendAudioWarnings(status.Warnings, segment.Segment)
-		warnings = slices.Compact(slices.Sorted(slices.Values(append(status.Warnings, warnings...))))
-		status.Warnings = warnings
-		service.options.Registry.RecordInput(s.channel.ID, status)
+		s.queueSpace.Release(weight)
 	}
 }
 
-// saveSegment stores the bytes once and retries the commit, unless the owner finds them too old.
-func (s *session) saveSegment(segment segmenter.Segment) (receipt timeline.Receipt, err error) {
-	source := timeline.Source{Broadcast: s.broadcast, Index: s.savedCount.Load(), Info: segment.Info, Discontinuity: segment.Discontinuity, PrerollDuration: segment.PrerollDuration}
-	shiftSource(&source, segment.Data, s.shiftTicks)
-	var isStale, wasPaced, needsShift bool
+// saveSegment commits a segment, and updates the channel's status. It skips one that needs the keyframe of ended playlists.
+func (s *session) saveSegment(segment *queuedSegment) error {
+	service, size := s.service, len(segment.Data)
+	if err := service.checkLimits(size, segment.Info); err != nil {
+		return err
+	}
+	receipt, err := s.commitSegment(segment)
+	if errors.Is(err, timeline.ErrPrerollExpired) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	segmentBuffers.Put(new(segment.Data))
+	s.savedCount.Add(1)
+	service.metrics.countSegment(s.protocol, size, segment.cutTime)
+
+	status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval, receipt)
+	if segment.AudioTrackCount == 0 { // The silent track is no part of the input.
+		status.AudioCodec, status.SampleRate, status.ChannelCount = "", 0, 0
+	}
+	status.Warnings = appendAudioWarnings(status.Warnings, segment.Segment)
+	s.warnings = slices.Compact(slices.Sorted(slices.Values(append(status.Warnings, s.warnings...))))
+	status.Warnings = s.warnings
+	service.options.Registry.RecordInput(s.channel.ID, status)
+	return nil
+}
+
+// commitSegment stores the bytes once and retries the commit, unless the owner finds them too old, or they have to be shifted.
+func (s *session) commitSegment(segment *queuedSegment) (receipt timeline.Receipt, err error) {
+	segment.shiftTimestamps(s.shiftTicks)
+	source := timeline.Source{
+		Broadcast: s.broadcast, Index: s.savedCount.Load(), Discontinuity: segment.Discontinuity, PrerollDuration: segment.PrerollDuration,
+		Epoch: s.epoch, HasSession: s.isCommitted, IsTakeover: s.mayTakeOver(),
+	}
+	var refusal error // The owner's latest answer.
+	var wasPaced bool
 	var shiftCount int
-	objectRevision := s.arrivalRevision
 	err = s.retryUntilFinal(func() (err error) {
-		if source.Index == 0 && errors.Is(context.Cause(s.readContext), errReplaced) && !s.hasCleanEnd.Load() {
-			return errReplaced // Index 0 would take the channel back.
-		}
 		if wasPaced && s.isReplaced.Load() && !s.hasCleanEnd.Load() {
 			return errReplaced // Each queued segment would delay the successor by its duration.
 		}
 		ctx, cancel := context.WithTimeout(s.saveContext, commitTimeout)
 		defer cancel()
-		if source.Index == 0 && isStale {
-			if objectRevision, err = s.renewObjectRevision(ctx); err != nil {
+		if errors.Is(refusal, timeline.ErrTimelineAdvanced) {
+			if err := s.continueTimeline(ctx, segment); err != nil {
 				return err
 			}
-			source.ArrivalRevision = s.arrivalRevision
+			shiftCount++
 		}
-		if needsShift {
-			if err := s.continueTimeline(ctx, &source, segment.Data); err != nil {
-				return err
-			}
-			needsShift, shiftCount = false, shiftCount+1
+		if errors.Is(refusal, timeline.ErrTimelineAdvanced) || errors.Is(refusal, timeline.ErrStaleObject) {
+			source.Object, refusal = object.Ref{}, nil
 		}
-		source.MustContinue = source.Index == 0 && shiftCount < maxShiftCount
-		if source.Object.Size == 0 || isStale {
-			if source.Object, err = s.storeSegment(ctx, source.Index, objectRevision, segment.Data); err != nil {
+		if source.Object.Size == 0 {
+			if source.Object, err = s.storeSegment(ctx, segment.Data); err != nil {
+				source.Object = object.Ref{}
 				return err
 			}
 		}
-		receipt, err = s.service.appendSource(ctx, s.publisher, source)
-		needsShift = errors.Is(err, timeline.ErrTimelineAdvanced)
-		s.isPaced.Store(errors.Is(err, timeline.ErrRateExceeded))
-		isStale, wasPaced = errors.Is(err, timeline.ErrStaleObject), wasPaced || s.isPaced.Load()
-		return err
+		source.Info, source.MustContinue = segment.Info, source.Index == 0 && shiftCount < maxShiftCount
+		receipt, refusal = s.service.appendSource(ctx, s.publisher, source)
+		if errors.Is(refusal, timeline.ErrChannelBusy) {
+			return &statusError{http.StatusConflict, refusal} // startBroadcast waits for the turn again.
+		}
+		wasPaced = wasPaced || errors.Is(refusal, timeline.ErrRateExceeded)
+		return refusal
 	})
 	receipt.IsAhead = receipt.IsAhead || wasPaced
 	return receipt, err
 }
 
-func (s *session) storeSegment(ctx context.Context, index, firstRevision int64, data []byte) (object.Ref, error) {
+func (s *session) storeSegment(ctx context.Context, data []byte) (object.Ref, error) {
 	options := &s.service.options
-	request := replica.WriteRequest{Channel: s.channel.ID, Body: bytes.NewReader(data), Size: len(data), Preferred: options.Router.GetOwner(s.channel.ID)}
-	if index == 0 {
-		request.Revision = firstRevision
-	}
-	return options.Objects.Write(ctx, request)
+	return options.Objects.Write(ctx, replica.WriteRequest{
+		Channel: s.channel.ID, Body: bytes.NewReader(data), Size: len(data), Preferred: options.Router.GetOwner(s.channel.ID),
+	})
 }
 
 // retryUntilFinal repeats attempt while its error is retryable. The owner's rate limit is not a failure: it

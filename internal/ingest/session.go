@@ -43,72 +43,100 @@ const (
 	reasonCleanEnd = "publisher ended the broadcast"
 )
 
-// session is one continuous stream, and one broadcast. The caller's goroutine reads and cuts,
-// one saves the segments in order, one watches the connection, and one announces the first segment and then watches for successors.
+// session is one continuous stream, and one broadcast. The caller's goroutine reads and cuts, one saves the
+// segments in order, and one watches the connection. The Service reports it to the channel's owner.
 type session struct {
 	publisher
 	service   *Service
+	logger    *slog.Logger
 	protocol  string
 	broadcast string
-	latency   atomic.Int64 // The time.Duration for which the protocol holds the stream back. It is not idle time.
+	// epoch is that of the committed session, if isCommitted is set. Otherwise it is a revision from before the connection.
+	epoch       int64
+	isCommitted bool
+	isTakeover  bool
+	// isConnected is set for a protocol whose client sends without waiting for the acceptance; see confirmConnection.
+	isConnected func() bool
+	latency     atomic.Int64 // The time.Duration for which the protocol holds the stream back. It is not idle time.
 	// countArrivedPackets is set for a protocol with a latency. It shows now what the frames will show after that.
-	countArrivedPackets func() uint64
-	// probe is set for the same protocols. Only the announcements use it, and never concurrently.
-	probe *inputProbe
+	countArrivedPackets atomic.Pointer[func() uint64]
 
 	// stopReading disconnects the publisher; what it sent is still saved. abort also stops that.
 	readContext, saveContext context.Context
 	stopReading, abort       context.CancelCauseFunc
 	done                     chan struct{}
-	predecessorsDone         []chan struct{} // Of the channel's earlier sessions on this server.
-	hasCleanEnd              atomic.Bool     // The publisher has ended the stream, which may not be read to its end yet.
+	hasCleanEnd              atomic.Bool // The publisher has ended the stream, which may not be read to its end yet.
 
-	segmenter  *segmenter.Segmenter
-	queue      chan queuedSegment
-	queueSpace *semaphore.Weighted
-	cutCount   int64
-	shiftTicks int64 // Added to the segmenter's timestamps by the goroutine that saves.
-	savedCount atomic.Int64
-	hasNewData atomic.Bool // Set by each frame, cleared by the idle check.
-	hasFrame   atomic.Bool // A frame has arrived, not only parameter sets.
-	isBlocked  atomic.Bool // The session waits for the cluster, so silence is not the publisher's fault.
-	isSilent   atomic.Bool // No frame has arrived for timing.Failure.
-	isPaced    atomic.Bool // The owner's latest answer was timeline.ErrRateExceeded.
-	isReplaced atomic.Bool // A successor waits, and replacementDelay has passed without a clean end.
+	segmenter   *segmenter.Segmenter
+	queue       chan queuedSegment
+	queueSpace  *semaphore.Weighted
+	cutCount    int64
+	shiftTicks  int64    // Added to the segmenter's timestamps by the goroutine that saves.
+	warnings    []string // Of the saved segments. Only that goroutine uses them.
+	savedCount  atomic.Int64
+	frameCount  atomic.Uint64 // Of audio and video.
+	hasFrame    atomic.Bool   // A frame has arrived, not only parameter sets.
+	isBlocked   atomic.Bool   // The session waits for the cluster, so silence is not the publisher's fault.
+	isClaiming  atomic.Bool   // The first segment has been cut.
+	isConfirmed atomic.Bool   // The client was connected after the commit of the session.
+	isReplaced  atomic.Bool   // The owner has answered timeline.VerdictYield.
+	// reportedCount is frameCount, or countArrivedPackets, at the latest periodic report. Service.mutex guards it.
+	reportedCount uint64
 }
 
-// openSession admits a stream, which replaces the channel's previous one on this server. One on
-// another server is refused by the channel's owner once this one has saved a segment. The caller
-// must call run.
-func (s *Service) openSession(ctx context.Context, p publisher, protocol string) (*session, error) {
+// openSession admits a stream and commits its session. The caller must accept the client after that, and call run.
+func (s *Service) openSession(ctx context.Context, p publisher, protocol string, isTakeover bool) (*session, error) {
 	if err := s.admitBroadcast(ctx, p, true, -1); err != nil {
 		return nil, err
 	}
 	opened := &session{
-		publisher: p, service: s, protocol: protocol,
+		publisher: p, service: s, protocol: protocol, isTakeover: isTakeover,
 		broadcast: protocol + "-" + strings.ToLower(rand.Text()),
 		queue:     make(chan queuedSegment, queueLength), queueSpace: semaphore.NewWeighted(maxQueuedBytes), done: make(chan struct{}),
 	}
+	opened.logger = s.options.Logger.With("channel", p.channel.Name, "protocol", protocol, "broadcast", opened.broadcast)
 	var err error
 	if opened.segmenter, err = segmenter.New(segmenter.Options{
 		OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious,
 	}); err != nil {
 		return nil, err
 	}
+	if err := opened.commitSession(ctx); err != nil {
+		return nil, err
+	}
 	opened.saveContext, opened.abort = context.WithCancelCause(ctx)
 	opened.readContext, opened.stopReading = context.WithCancelCause(opened.saveContext)
-	if err := s.addSession(ctx, opened); err != nil {
+	if err := s.addSession(opened); err != nil {
 		opened.abort(err)
+		opened.reportClose()
 		return nil, err
 	}
 	s.metrics.publishers.WithLabelValues(protocol).Inc()
 	return opened, nil
 }
 
+// commitSession waits while the channel has too many standbys, which may be short streams that are still being saved.
+func (s *session) commitSession(ctx context.Context) (err error) {
+	options := &s.service.options
+	for deadline := time.Now().Add(handshakeTimeout / 2); ; {
+		s.epoch, err = options.Router.OpenSession(ctx, s.channel.ID, s.broadcast, s.channel.GetKeyID(), s.isTakeover)
+		if !errors.Is(err, timeline.ErrTooManyStandbys) {
+			break
+		} else if time.Now().After(deadline) || !monotonic.Sleep(ctx, timeline.ReportInterval) {
+			return &statusError{http.StatusServiceUnavailable, err}
+		}
+	}
+	if s.isCommitted = s.epoch != 0; !s.isCommitted {
+		s.epoch = options.GetRevision()
+	}
+	return err
+}
+
 func (s *Service) closeSession(closed *session) {
 	closed.abort(nil)
+	closed.reportClose()
 	s.metrics.publishers.WithLabelValues(closed.protocol).Dec()
-	s.removeSession(closed.channel.ID, closed)
+	s.removeSession(closed)
 	close(closed.done)
 }
 
@@ -116,15 +144,10 @@ func (s *Service) closeSession(closed *session) {
 // makes read return; it is called at most once, and not after run has returned. With errIsolated, run
 // returns before the saves have finished, because its caller has to disconnect the publisher.
 func (s *session) run(read func(media.SampleWriter) error, interrupt func()) error {
-	logger := s.service.options.Logger.With("channel", s.channel.Name, "protocol", s.protocol, "broadcast", s.broadcast)
-	logger.Info("publisher connected")
+	s.logger.Info("publisher connected", "epoch", s.epoch)
 
 	var group, watcher sync.WaitGroup
 	group.Go(s.saveSegments)
-	group.Go(func() {
-		s.announceFirstSegment()
-		s.watchRemoteSuccessors()
-	})
 	watcher.Go(func() {
 		s.watchPublisher()
 		interrupt()
@@ -132,20 +155,19 @@ func (s *session) run(read func(media.SampleWriter) error, interrupt func()) err
 	err := s.readStream(read)
 	defer watcher.Wait()
 	if errors.Is(err, errIsolated) {
-		go func() { _ = s.finishStream(err, &group, logger) }() // It records the outcome.
+		go func() { _ = s.finishStream(err, &group) }() // It records the outcome.
 		return err
 	}
-	return s.finishStream(err, &group, logger)
+	return s.finishStream(err, &group)
 }
 
 // finishStream saves the rest of a stream whose reading has ended with err, and closes the session.
-func (s *session) finishStream(err error, group *sync.WaitGroup, logger *slog.Logger) error {
+func (s *session) finishStream(err error, group *sync.WaitGroup) error {
 	defer s.service.closeSession(s)
 	err = cmp.Or(err, s.flushFrames(err))
 	s.stopReading(err)
 	close(s.queue)
 	group.Wait()
-	s.withdrawAnnouncement()
 
 	switch cause := context.Cause(s.saveContext); {
 	case cause != nil && errors.Is(err, errIsolated):
@@ -157,11 +179,11 @@ func (s *session) finishStream(err error, group *sync.WaitGroup, logger *slog.Lo
 	}
 	if err != nil {
 		s.service.metrics.countRefusal(s.protocol, getHTTPStatus(err))
-		logger.Warn("publisher disconnected", "segment_count", s.savedCount.Load(), "error", err)
+		s.logger.Warn("publisher disconnected", "segment_count", s.savedCount.Load(), "error", err)
 		s.recordDisconnect(err.Error())
 		return err
 	}
-	logger.Info(reasonCleanEnd, "segment_count", s.savedCount.Load())
+	s.logger.Info(reasonCleanEnd, "segment_count", s.savedCount.Load())
 	s.recordDisconnect(reasonCleanEnd)
 	return nil
 }
@@ -193,8 +215,7 @@ func (s *session) readStream(read func(media.SampleWriter) error) (err error) {
 // flushFrames queues the last complete frames, unless readErr is a panic's.
 func (s *session) flushFrames(readErr error) (err error) {
 	defer s.service.recoverPanic(&err)
-	// A segment with index 0 replaces the channel's broadcast. The publisher may have reconnected
-	// elsewhere by now, so a dead connection only ever extends a broadcast that it has begun.
+	// A dead connection only extends a broadcast that it has begun. Its publisher may have reconnected elsewhere.
 	if readErr != nil && (s.cutCount == 0 || getHTTPStatus(readErr) == http.StatusInternalServerError) {
 		return nil
 	}
@@ -202,7 +223,7 @@ func (s *session) flushFrames(readErr error) (err error) {
 }
 
 func (s *session) WriteVideo(frame media.Sample) error {
-	s.hasNewData.Store(true)
+	s.frameCount.Add(1)
 	if !s.hasFrame.Load() {
 		for unitType := range h264.IterateHeaders(frame.Data) {
 			s.hasFrame.Store(h264.IsSlice(unitType))
@@ -212,7 +233,7 @@ func (s *session) WriteVideo(frame media.Sample) error {
 }
 
 func (s *session) WriteAudio(frame media.Sample) error {
-	s.hasNewData.Store(true)
+	s.frameCount.Add(1)
 	s.hasFrame.Store(true)
 	return s.segmenter.WriteAudio(frame)
 }
@@ -228,16 +249,16 @@ func (s *session) watchPublisher() {
 	defer ticker.Stop()
 	// Times are counted in ticks, so that a pause of this process does not look like silence.
 	var isolatedTime time.Duration
+	var frameCount uint64
 	for idleTime := -time.Duration(s.latency.Load()); ; {
 		select {
 		case <-s.readContext.Done():
 			return
 		case <-ticker.C:
 		}
-		if idleTime += checkInterval; s.hasNewData.Swap(false) || s.isBlocked.Load() {
-			idleTime = 0
+		if idleTime += checkInterval; s.frameCount.Load() != frameCount || s.isBlocked.Load() {
+			idleTime, frameCount = 0, s.frameCount.Load()
 		}
-		s.isSilent.Store(idleTime >= timing.Failure)
 		idleTimeout := s.service.options.IdleTimeout
 		if !s.hasFrame.Load() {
 			idleTimeout *= firstFrameTimeoutFactor
@@ -256,39 +277,12 @@ func (s *session) watchPublisher() {
 }
 
 // releasePublisher lets the publisher of an isolated server reconnect to another one. If all servers are out,
-// it cannot, so a broadcast that has begun is still saved. A first segment would replace the reconnected stream.
+// it cannot, so a broadcast that has begun is still saved. Any other would only delay the reconnected stream.
 func (s *session) releasePublisher() {
 	if s.savedCount.Load() == 0 {
 		s.abort(errIsolated)
 	}
 	s.stopReading(errIsolated)
-}
-
-// announceFirstSegment keeps the broadcast of a reconnecting publisher from ending before the new one has a segment.
-// From its first frame on, and unless it fails, it also makes a silent predecessor yield.
-func (s *session) announceFirstSegment() {
-	announce := s.service.options.AnnouncePublisher
-	for announce != nil && s.savedCount.Load() == 0 && s.readContext.Err() == nil {
-		isSending := s.hasInput()
-		_ = announce(s.readContext, s.channel.ID, s.arrivalRevision, isSending) // The next call replaces a failed one.
-		for dueAt := time.Now().Add(timeline.AnnouncementInterval); time.Now().Before(dueAt) && s.hasInput() == isSending && s.readContext.Err() == nil; {
-			monotonic.Sleep(s.readContext, timing.Tick)
-		}
-	}
-}
-
-// hasInput reports whether a frame has arrived, even if it cannot be read yet.
-func (s *session) hasInput() bool {
-	return s.hasFrame.Load() || s.probe != nil && s.probe.findFrame()
-}
-
-// withdrawAnnouncement lets a silent predecessor continue, if this stream has ended without a segment.
-func (s *session) withdrawAnnouncement() {
-	if announce := s.service.options.AnnouncePublisher; announce != nil && s.hasInput() && s.savedCount.Load() == 0 {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.readContext), checkInterval)
-		defer cancel()
-		_ = announce(ctx, s.channel.ID, s.arrivalRevision, false) // If it fails, the announcement expires.
-	}
 }
 
 // checkStreamKey fails only on a definite answer: an unreachable registry disconnects nobody.

@@ -98,14 +98,13 @@ func TestRTMPClientCanWriteAfterTheEndOfItsStream(t *testing.T) {
 
 func TestNewPublisherTakesOverFromAHalfOpenOne(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
-		server := startServer(t, func(options *ingest.Options) { options.MaxConnections = 1 })
+		server := startServer(t, useOwner(t), func(options *ingest.Options) { options.MaxConnections = 1 })
 		dial(t, server).send(newStream(t, 2, 10))
 		server.waitForFirstSegment(t)
 		successor := dial(t, server)
-		successor.send(newStream(t, 1, 10)[:2*mpegts.PacketSize])
-		require.Len(t, server.waitForDisconnect(t, "another publisher took over").saved, 2)
 		successor.send(newStream(t, 1, 20))
 		successor.end()
+		server.waitForDisconnect(t, "another publisher took over")
 		state := server.waitForState(t, "the broadcast ends", func(state backendState) bool { return len(state.ended) > 0 })
 		require.Equal(t, []string{state.saved[2].Broadcast}, state.ended)
 		require.NotEqual(t, state.saved[0].Broadcast, state.saved[2].Broadcast)

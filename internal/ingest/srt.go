@@ -40,8 +40,7 @@ func (s *Service) serveSRTRequest(ctx context.Context, request *srt.Request, end
 		return
 	}
 	session.latency.Store(int64(conn.GetLatency()))
-	session.countArrivedPackets = conn.CountArrivedPackets
-	session.probe = &inputProbe{service: s, peekPackets: conn.PeekPackets}
+	session.countArrivedPackets.Store(new(conn.CountArrivedPackets))
 	// SRT cannot carry a reason after the handshake; the session has recorded it.
 	_ = session.run(func(writer media.SampleWriter) error { return readTransportStream(conn, writer) }, func() {
 		// The other causes must disconnect the caller even if the reader is blocked, so that it reconnects or stops.

@@ -2,7 +2,6 @@ package ingest_test
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,9 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/ingest"
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // failingRouter has no quorum for the next failureCount calls of DescribeChannel.
@@ -45,7 +42,7 @@ func requireContinuousTimestamps(t *testing.T, saved []timeline.Source) {
 // The SRT streams end within their latency, and the others while their first save is retried.
 func TestCleanlyEndedStreamIsSavedBeforeItsSuccessor(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
-		server := startServer(t)
+		server := startServer(t, useOwner(t))
 		server.update(func(state *backendState) {
 			state.appendErrors = []error{cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum}
 		})
@@ -68,7 +65,7 @@ func TestCleanlyEndedStreamIsSavedBeforeItsSuccessor(t *testing.T) {
 func TestMoreStreamsThanAChannelMayHaveAreSavedInOrder(t *testing.T) {
 	t.Parallel()
 	const streamCount = 7
-	server := startServer(t)
+	server := startServer(t, useOwner(t))
 	server.update(func(state *backendState) {
 		state.appendErrors = []error{cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum, cluster.ErrNoQuorum}
 	})
@@ -98,7 +95,7 @@ func TestTimestampsContinueAfterAReconnectWithoutQuorum(t *testing.T) {
 
 func TestReplacedSRTStreamKeepsTheFramesWithinItsLatency(t *testing.T) {
 	t.Parallel()
-	server := startServer(t)
+	server := startServer(t, useOwner(t))
 	first := dialSRT(t, server)
 	first.send(newStream(t, 2, 10))
 	server.waitForState(t, "a segment is saved", func(state backendState) bool { return len(state.saved) > 0 })
@@ -113,7 +110,7 @@ func TestReplacedSRTStreamKeepsTheFramesWithinItsLatency(t *testing.T) {
 // The stall reaches the session one latency later, when the frames that follow it have been received.
 func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
 	t.Parallel()
-	server := startServer(t)
+	server := startServer(t, useOwner(t))
 	config := gosrt.DefaultConfig()
 	config.StreamId, config.Latency = streamKey, 2*time.Second
 	conn, err := gosrt.Dial("srt", server.srtAddress, config)
@@ -128,68 +125,4 @@ func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
 	successor.end()
 	state := server.waitForState(t, "both streams end", func(state backendState) bool { return len(state.disconnects) == 2 })
 	require.Len(t, state.saved, 4)
-}
-
-// awaitingRouter reports a later stream that sends to another server.
-type awaitingRouter struct{ ingest.Router }
-
-func (r awaitingRouter) DescribeChannel(ctx context.Context, id channel.ID) (timeline.Description, error) {
-	description, err := r.Router.DescribeChannel(ctx, id)
-	description.AwaitedRevision = 1
-	return description, err
-}
-
-// A successor's clean end can close the broadcast before the latency of either stream has passed.
-func TestSRTStreamSendsAndIsSilentRegardlessOfItsLatency(t *testing.T) {
-	t.Parallel()
-	const latency = 8 * time.Second
-	var isAnnounced atomic.Bool
-	server := startServer(t, func(options *ingest.Options) {
-		options.Router = awaitingRouter{options.Router}
-		options.AnnouncePublisher = func(_ context.Context, _ channel.ID, _ int64, isSending bool) error {
-			isAnnounced.Store(isSending)
-			return nil
-		}
-	})
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Latency = streamKey, latency
-	conn, err := gosrt.Dial("srt", server.srtAddress, config)
-	require.NoError(t, err)
-	defer conn.Close()
-	startTime := time.Now()
-	for part := range slices.Chunk(newStream(t, 10, 10), mpegts.PacketSize) {
-		if len(server.getState().saved) > 0 {
-			break
-		}
-		_, err := conn.Write(part)
-		require.NoError(t, err)
-		require.True(t, isAnnounced.Load() || time.Since(startTime) < latency-time.Second, "the stream is announced as sending")
-		time.Sleep(10 * time.Millisecond)
-	}
-	testenv.WaitUntil(t, latency-time.Second, "the silent stream yields", func() bool { return server.service.CountPublishers() == 0 })
-}
-
-// A stalled predecessor would yield to it, and the channel would have no publisher after the refusal.
-func TestSRTStreamThatWillBeRefusedIsNotAnnouncedAsSending(t *testing.T) {
-	t.Parallel()
-	stream := encodeClips(t, clip{seconds: 0.2, options: "-c:v mpeg2video"})
-	var announcementCount atomic.Int64
-	var wasSending atomic.Bool
-	server := startServer(t, func(options *ingest.Options) {
-		options.AnnouncePublisher = func(_ context.Context, _ channel.ID, _ int64, isSending bool) error {
-			wasSending.CompareAndSwap(false, isSending)
-			announcementCount.Add(1)
-			return nil
-		}
-	})
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Latency = streamKey, time.Minute
-	conn, err := gosrt.Dial("srt", server.srtAddress, config)
-	require.NoError(t, err)
-	defer conn.Close()
-	_, err = conn.Write(stream)
-	require.NoError(t, err)
-	expectedCount := announcementCount.Load() + 3
-	testenv.WaitUntil(t, 20*time.Second, "three more announcements", func() bool { return announcementCount.Load() >= expectedCount })
-	require.False(t, wasSending.Load(), "the stream was announced as sending")
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
-	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // findPrevious returns how a channel's playlists end, for a new broadcast or segment to continue them.
@@ -80,10 +80,20 @@ func (s *Service) findListedGap(ctx context.Context, id channel.ID, u *upload, g
 func (s *session) findPrevious() (previous segmenter.Previous, exists bool) {
 	s.isBlocked.Store(true)
 	defer s.isBlocked.Store(false)
-	s.waitForPredecessors()
 	err := s.retryUntilFinal(func() (err error) {
-		previous, exists, err = s.service.findPrevious(s.saveContext, s.channel.ID)
-		return err
+		// The playlists' audio format is unknown while an earlier stream has not saved its first segment.
+		for hasWaited := false; ; hasWaited = true {
+			if previous, exists, err = s.service.findPrevious(s.saveContext, s.channel.ID); exists || err != nil {
+				return err
+			}
+			if verdict, err := s.claimChannel(); err != nil || verdict == timeline.VerdictPublish && !hasWaited {
+				return err
+			} else if verdict != timeline.VerdictWait {
+				previous, exists, err = s.service.findPrevious(s.saveContext, s.channel.ID)
+				return err
+			}
+			monotonic.Sleep(s.saveContext, claimInterval)
+		}
 	})
 	if err != nil {
 		s.abort(err)
@@ -94,22 +104,21 @@ func (s *session) findPrevious() (previous segmenter.Previous, exists bool) {
 // maxShiftCount lets a stream take over from one that saves segments faster than it can follow.
 const maxShiftCount = 3
 
-// continueTimeline moves the session behind what a predecessor on another server has saved since findPrevious.
-func (s *session) continueTimeline(ctx context.Context, first *timeline.Source, data []byte) error {
+// continueTimeline moves the session behind what its predecessors have saved since findPrevious.
+func (s *session) continueTimeline(ctx context.Context, first *queuedSegment) error {
 	previous, exists, err := s.service.findPrevious(ctx, s.channel.ID)
 	if exists {
-		ticks := previous.EndTicks - first.Info.StartTicks
-		shiftSource(first, data, ticks)
-		s.shiftTicks += ticks
+		s.shiftTicks += previous.EndTicks - first.Info.StartTicks
 	}
+	first.shiftTimestamps(s.shiftTicks)
 	return err
 }
 
-// shiftSource changes data in place, after which it has to be stored.
-func shiftSource(source *timeline.Source, data []byte, ticks int64) {
-	if ticks != 0 {
-		mpegts.ShiftTimestamps(data, ticks)
-		source.Info.StartTicks, source.Object = (source.Info.StartTicks+ticks)&media.TimestampMask, object.Ref{}
+// shiftTimestamps changes the data in place, until it is totalTicks later than the segmenter's output.
+func (q *queuedSegment) shiftTimestamps(totalTicks int64) {
+	if ticks := totalTicks - q.shiftTicks; ticks != 0 {
+		mpegts.ShiftTimestamps(q.Data, ticks)
+		q.Info.StartTicks, q.shiftTicks = (q.Info.StartTicks+ticks)&media.TimestampMask, totalTicks
 	}
 }
 
@@ -119,12 +128,8 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 	if err != nil {
 		return err
 	}
-	revision := s.options.GetArrivalRevision()
-	if revision == UnknownRevision {
-		return errArrivalUnknown
-	}
 	// This server's revision may lag behind the start of the broadcast that the publisher will replace.
-	w.Header().Set(httpapi.StartRevisionHeader, strconv.FormatInt(max(revision, description.FirstRevision), 10))
+	w.Header().Set(httpapi.StartRevisionHeader, strconv.FormatInt(max(s.options.GetRevision(), description.NewestEpoch), 10))
 	var timeline struct {
 		EndTicks     *int64 `json:"end_ticks,omitempty"`
 		IsVideoOnly  bool   `json:"video_only,omitempty"`

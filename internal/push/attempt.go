@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
@@ -60,6 +61,8 @@ type request struct {
 	method, path, contentType string
 	body                      []byte
 	startRevision             string
+	// isStandby is set once the channel was found busy. The body is then sent only if the server asks for it.
+	isStandby bool
 }
 
 // timelineFields is the answer to a GET.
@@ -112,6 +115,8 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 	}
 	if attempt.isHedge {
 		httpRequest.Header.Set(httpapi.HedgeHeader, "true")
+	}
+	if attempt.isHedge || r.isStandby {
 		httpRequest.Header.Set("Expect", "100-continue")
 	}
 	if len(r.body) > 0 {
@@ -133,6 +138,8 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 	switch {
 	case strings.HasPrefix(fields.Error, channel.ErrOverloaded.Error()):
 		return status, fmt.Errorf("%s has %w%s", server, channel.ErrOverloaded, strings.TrimPrefix(fields.Error, channel.ErrOverloaded.Error()))
+	case fields.Error == timeline.ErrChannelBusy.Error():
+		return status, timeline.ErrChannelBusy
 	case status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
 		return status, fmt.Errorf("%s answered with status %d: %s", server, status, fields.Error)
 	case status >= 300:

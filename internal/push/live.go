@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -14,10 +15,13 @@ const stopTimeout = attemptTimeout
 // maxQueuedSegments bounds the memory of RunLive during an outage.
 const maxQueuedSegments = 30
 
+var errStandbyEnded = errors.New("input ended while another publisher was live, so none of it was saved; use --takeover to replace that publisher")
+
 // RunLive is Run for MPEG-TS that cannot be read again, such as a pipe. When ctx ends, it stops
 // reading and uploads the frames that it has read. It fails unless they are saved within stopTimeout.
 //
 // Reading does not wait for requests, because a live input loses frames while its pipe is full.
+// As a standby it keeps only the newest GOP.
 func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	uploadContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
@@ -27,8 +31,8 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	readContext, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	var tasks sync.WaitGroup
-	timeline := p.newTimelinePrefetch(uploadContext, &tasks)
-	source, err := NewStreamSource(cancellableReader{readContext, reader, timeline.startOnce}, nil, timeline.findPrevious)
+	prefetch := p.newTimelinePrefetch(uploadContext, &tasks)
+	source, err := NewStreamSource(cancellableReader{readContext, reader, prefetch.startOnce}, nil, prefetch.findPrevious)
 	if err != nil {
 		return err
 	}
@@ -43,9 +47,29 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 			}
 		}
 	})
+	var taken []Segment // From the queue, by replaceFirst.
+	p.replaceFirst = func(first Segment) (Segment, error) {
+		for {
+			select {
+			case segment, isOpen := <-queue:
+				if !isOpen {
+					return first, errStandbyEnded
+				} else if taken = append(taken, segment); !segment.NeedsPreroll {
+					first, taken = segment, nil
+				}
+			default:
+				return first, nil
+			}
+		}
+	}
 	err = p.publishAll(uploadContext, func() (Segment, error) {
+		if len(taken) > 0 {
+			segment := taken[0]
+			taken = taken[1:]
+			return segment, nil
+		}
 		if segment, isOpen := <-queue; isOpen {
-			<-timeline.done
+			<-prefetch.done
 			return segment, nil
 		}
 		return Segment{}, readErr

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -33,6 +34,10 @@ const (
 	maxImmediateAttempts = 3
 	// overloadRetryDelay keeps a refused broadcast from sending more than an admitted one.
 	overloadRetryDelay = 4 * time.Second
+	// standbyRetryDelay is the period of a first segment's attempts while another publisher is live.
+	standbyRetryDelay = time.Second / 2
+	// maxLiveStandby is how long a live input keeps its first segment. That outlasts a predecessor that has crashed.
+	maxLiveStandby = 10 * time.Second
 )
 
 // Options configures a Publisher.
@@ -45,6 +50,8 @@ type Options struct {
 	StreamKey        string
 	// Broadcast defaults to a random name.
 	Broadcast string
+	// IsTakeover replaces a live publisher. Otherwise the first segment is retried until that one has ended or missed a segment.
+	IsTakeover bool
 	// HTTPClient defaults to http.DefaultClient. With an ExpectContinueTimeout, a refused hedge sends no body.
 	HTTPClient *http.Client
 	// OnAttempt, if set, receives every finished or canceled request, on the goroutine that called
@@ -76,6 +83,7 @@ type Segment struct {
 
 	// mustContinue is set for a first segment that continues the channel's timestamps at startTicks.
 	mustContinue bool
+	isTakeover   bool
 	startTicks   int64
 }
 
@@ -107,6 +115,9 @@ func (s Segment) encodeQuery() string {
 	if s.mustContinue {
 		query.Set("must_continue", "true")
 	}
+	if s.isTakeover {
+		query.Set("takeover", "true")
+	}
 	if s.FollowsShortenedPause {
 		query.Set("shortened_pause", "true")
 	}
@@ -126,7 +137,11 @@ type Publisher struct {
 	startRevision string
 	endTicks      *int64    // Of the latest timeline.
 	timelineTime  time.Time // When FetchTimeline returned.
-	trial         trial     // The latest.
+	// standbyTime is when the channel was first found busy, or zero.
+	standbyTime time.Time
+	// replaceFirst, if set, may return a newer segment for one that has waited for maxLiveStandby.
+	replaceFirst func(Segment) (Segment, error)
+	trial        trial // The latest.
 }
 
 // New returns a Publisher whose first segment has index 0. It sends nothing.
@@ -171,6 +186,7 @@ func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
 // reused when Publish returns.
 func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int64, err error) {
 	segment.mustContinue = segment.mustContinue && p.nextIndex == 0 // It may be repeated as a preroll.
+	segment.isTakeover = p.options.IsTakeover && p.nextIndex == 0
 	upload := request{
 		method:      http.MethodPut,
 		path:        p.getBroadcastPath() + "/" + strconv.FormatInt(p.nextIndex, 10) + segment.encodeQuery(),
@@ -274,9 +290,13 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 				Server: p.options.Servers[nextServer], serverIndex: nextServer,
 				isHedge: hasProgress || len(running) > 1 && len(r.body) > 0 && time.Now().Before(hedgePeriodEnd),
 			}
+			sent := r
+			if sent.isStandby = r.method == http.MethodPut && p.nextIndex == 0 && !p.standbyTime.IsZero(); sent.isStandby && !p.options.IsTakeover {
+				sent.startRevision = "" // A standby also follows the broadcasts that begin while it waits.
+			}
 			go func() {
 				defer cancelAttempt()
-				results <- p.sendAttempt(attemptContext, r, body, attempt)
+				results <- p.sendAttempt(attemptContext, sent, body, attempt)
 			}()
 			attemptCount++
 			nextServer = (nextServer + 1) % serverCount
@@ -295,6 +315,14 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 				switch {
 				case errors.Is(attempt.Err, channel.ErrOverloaded):
 					timer.Reset(overloadRetryDelay)
+				case errors.Is(attempt.Err, timeline.ErrChannelBusy):
+					if p.standbyTime.IsZero() {
+						p.standbyTime = time.Now()
+					}
+					if p.replaceFirst != nil && time.Since(p.standbyTime) > maxLiveStandby {
+						return attempt, attempt.Err
+					}
+					timer.Reset(standbyRetryDelay)
 				case attemptCount < min(serverCount, maxImmediateAttempts):
 					timer.Reset(0)
 				default:

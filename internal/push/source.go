@@ -36,7 +36,13 @@ type Source interface {
 // Run publishes source in real time, the first segment at once, and ends the broadcast when source
 // is exhausted or ctx ends. After a delay it catches up with back-to-back uploads.
 func (p *Publisher) Run(ctx context.Context, source Source) error {
-	err := p.publishAll(ctx, newPacedSource(ctx, source).ReadSegment)
+	paced := newPacedSource(ctx, source)
+	err := p.publishAll(ctx, func() (Segment, error) {
+		if p.nextIndex == 1 && !p.standbyTime.IsZero() {
+			paced.dueTime = time.Now() // The wait for another publisher is no delay to catch up with.
+		}
+		return paced.ReadSegment()
+	})
 	if ctx.Err() != nil && p.nextIndex > 0 && errors.Is(err, context.Cause(ctx)) {
 		err = nil
 	}
@@ -108,7 +114,7 @@ func (p *Publisher) publishAll(ctx context.Context, readSegment func() (Segment,
 			mpegts.ShiftTimestamps(segment.Data, shiftTicks)
 		}
 		if gop = append(gop, segment); segment.mustContinue {
-			shiftTicks, err = p.publishFirst(ctx, segment)
+			shiftTicks, err = p.publishFirstOrNewer(ctx, &gop[0])
 		} else {
 			err = p.publishLast(ctx, gop)
 		}

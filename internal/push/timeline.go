@@ -9,8 +9,10 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -23,14 +25,14 @@ const prefetchTimeout = media.TargetDuration / 2
 // FetchTimeline returns how the channel's playlists end. The broadcast counts as started from this call, so
 // that its first segment cannot replace a later broadcast, however long a proxy delays it.
 func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previous, exists bool) {
-	timeline := p.requestTimeline(ctx)
-	p.startRevision, p.endTicks, p.timelineTime = timeline.startRevision, timeline.EndTicks, time.Now()
-	if timeline.EndTicks == nil {
+	fields := p.requestTimeline(ctx)
+	p.startRevision, p.endTicks, p.timelineTime = fields.startRevision, fields.EndTicks, time.Now()
+	if fields.EndTicks == nil {
 		return previous, false
 	}
-	previous = segmenter.Previous{EndTicks: *timeline.EndTicks, IsVideoOnly: timeline.IsVideoOnly}
-	if timeline.SampleRate > 0 {
-		previous.Audio = aac.FindAudioConfig(media.Format{AudioCodec: aac.DefaultAudioCodec, SampleRate: timeline.SampleRate, ChannelCount: timeline.ChannelCount})
+	previous = segmenter.Previous{EndTicks: *fields.EndTicks, IsVideoOnly: fields.IsVideoOnly}
+	if fields.SampleRate > 0 {
+		previous.Audio = aac.FindAudioConfig(media.Format{AudioCodec: aac.DefaultAudioCodec, SampleRate: fields.SampleRate, ChannelCount: fields.ChannelCount})
 	}
 	return previous, true
 }
@@ -89,12 +91,27 @@ func (p *Publisher) publishFirst(ctx context.Context, segment Segment) (shiftTic
 		}
 		segment.mustContinue = shiftCount < maxShiftCount
 		err = p.saveSegment(ctx, segment)
-		if shiftCount > 0 && p.isSavedWithOtherBytes(err) {
+		if (shiftCount > 0 || !p.standbyTime.IsZero()) && p.isSavedWithOtherBytes(err) {
 			p.nextIndex++ // Another attempt of a refused upload was accepted, as by a server of an earlier release.
 			return shiftTicks, nil
 		}
 		if refusal, isRefused := errors.AsType[*RefusedError](err); !isRefused || refusal.Status != http.StatusPreconditionFailed || !segment.mustContinue {
 			return shiftTicks, err
 		}
+	}
+}
+
+// publishFirstOrNewer is publishFirst for a standby, whose live input advances while it waits. It sets first to the segment that was saved.
+func (p *Publisher) publishFirstOrNewer(ctx context.Context, first *Segment) (shiftTicks int64, err error) {
+	for {
+		if shiftTicks, err = p.publishFirst(ctx, *first); !errors.Is(err, timeline.ErrChannelBusy) || ctx.Err() != nil {
+			return shiftTicks, err
+		}
+		mpegts.ShiftTimestamps(first.Data, -shiftTicks)
+		monotonic.Sleep(ctx, standbyRetryDelay)
+		if *first, err = p.replaceFirst(*first); err != nil {
+			return 0, err
+		}
+		first.mustContinue = true
 	}
 }

@@ -28,9 +28,9 @@ func (s *server) buildIngest() (err error) {
 		DerivePassphrase: s.deriveSRTPassphrase,
 		AllowOpaque:      s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
-		GetArrivalRevision: s.getArrivalRevision, IsInterruptedSince: s.registry.IsInterruptedSince, RefusesHedges: s.newHedgeFilter(),
+		GetRevision: s.membership.GetRevision, RefusesHedges: s.newHedgeFilter(),
 		WaitForCore: s.waitForCore,
-		IsIsolated:  s.membership.IsIsolated, AnnouncePublisher: s.router.AnnouncePublisher, Logger: s.logger, Registerer: s.metrics,
+		IsIsolated:  s.membership.IsIsolated, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
 }
@@ -47,15 +47,6 @@ func (s *server) waitForCore(isStart bool) {
 // abandoned one would undo its own successor.
 func (s *server) hasBacklog() bool {
 	return s.pauses.HasResumedWithin(monotonic.BacklogDuration) || s.membership.IsInOrAfterOutage(monotonic.BacklogDuration)
-}
-
-// getArrivalRevision reads the revision first, so that a pause between the two steps cannot go unnoticed.
-func (s *server) getArrivalRevision() int64 {
-	revision := s.membership.GetRevision()
-	if s.hasBacklog() {
-		return ingest.UnknownRevision
-	}
-	return revision
 }
 
 // admitBroadcast never refuses a live channel for overload, so that a publisher can always reconnect.

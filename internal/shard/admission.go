@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 )
 
@@ -19,19 +18,6 @@ func (m *Manager) AdmitBroadcast(request admission.Request) error {
 		return nil
 	}
 	return m.options.Admission.Admit(m.options.Now(), request)
-}
-
-// AnnouncePublisher notes that a publisher is connected and has no segment yet.
-func (m *Manager) AnnouncePublisher(id channel.ID, arrivalRevision int64, isSending bool) error {
-	s, err := m.lockShard(id)
-	if err != nil {
-		return err
-	}
-	defer s.mutex.Unlock()
-	if state := s.channels[id]; state != nil {
-		state.log.AwaitPublisher(arrivalRevision, isSending, m.options.Now())
-	}
-	return nil
 }
 
 // HasPendingTakeover reports whether ListLiveChannels may yet grow by the channels of a failed or draining server.

@@ -102,10 +102,17 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		if !isKnown {
 			state = newChannelState(&m.options.Settings, r.channel.ID, r.channel.Name)
 		}
+		if settings, exists := m.options.Registry.GetChannel(r.channel.ID); exists {
+			r.channel = settings
+		}
 		var records []timeline.Record
 		switch {
 		case state.isDeleted:
 			r.err = channel.ErrGone
+		case r.checkAccess() != nil: // The router's retry gets the final answer.
+			r.err = fmt.Errorf("%w: the channel's ban or stream key changed while the request waited", ErrNotOwner)
+		case r.session != nil:
+			records, r.err = state.log.ProposeSession(r.session.Broadcast, r.session.IsTakeover, now)
 		case state.log.PrepareWithdrawal(r.channel.BanEndRevision), r.source == nil && !state.log.PrepareClose(r.closedBroadcast):
 			hasRecord[state.id] = true // The channel's later requests stay behind this one.
 			return false
@@ -139,7 +146,7 @@ func (m *Manager) proposeEvents(p *proposal) {
 			event.Type = channel.EventStarted
 			p.transaction.Puts = append(p.transaction.Puts, kv.Entry{Key: channel.LiveKeyPrefix + state.id.String()})
 		case state.log.IsAnnounced() && (record.Kind == timeline.KindTimeout || record.Kind == timeline.KindClose || record.Kind == timeline.KindDelete):
-			event.Type = channel.EventEnded
+			event.Type, event.Broadcast = channel.EventEnded, state.log.GetAnnouncedBroadcast()
 			p.transaction.Deletes = append(p.transaction.Deletes, kv.Range{Start: channel.LiveKeyPrefix + state.id.String()})
 		default:
 			continue

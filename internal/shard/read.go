@@ -251,7 +251,6 @@ func (c Confirmation) DescribeChannel(id channel.ID) (timeline.Description, erro
 	if state := s.channels[id]; state != nil {
 		description := state.log.Describe()
 		description.Silence = state.log.GetSilence(c.manager.options.Now())
-		description.AwaitedRevision = state.log.GetAwaitedRevision(c.manager.options.Now())
 		return description, nil
 	}
 	return timeline.Description{Segments: []timeline.SegmentDescription{}}, nil

@@ -13,15 +13,35 @@ import (
 // maxWaitingRequests bounds a shard's queue while the store is unavailable.
 const maxWaitingRequests = 8192
 
-// request appends a source segment or, if source is nil, closes a broadcast.
+// request appends a source segment, opens a session or, if both are nil, closes a broadcast.
 type request struct {
 	channel         channel.Channel
 	source          *timeline.Source
+	session         *SessionRequest
 	closedBroadcast string
 
 	done    chan struct{} // Closed once receipt and err are confirmed by a commit.
 	receipt timeline.Receipt
 	err     error
+}
+
+// checkAccess refuses a publisher whose channel is banned, or whose stream key has been replaced.
+func (r *request) checkAccess() error {
+	var keyID string
+	switch {
+	case r.source != nil:
+		keyID = r.source.KeyID
+	case r.session != nil:
+		keyID = r.session.KeyID
+	default:
+		return nil
+	}
+	if r.channel.Disabled {
+		return channel.ErrGone
+	} else if keyID != "" && keyID != r.channel.GetKeyID() {
+		return fmt.Errorf("stream key was changed: %w", channel.ErrInvalidKey)
+	}
+	return nil
 }
 
 // AppendSource saves a segment. It returns once the segment is committed and listed.
@@ -45,13 +65,15 @@ func (m *Manager) submit(ctx context.Context, id channel.ID, r *request) error {
 	if r.channel, isKnown = m.options.Registry.GetChannel(id); !isKnown {
 		return fmt.Errorf("%w: its registry does not have channel %s yet", ErrNotOwner, id)
 	}
-	if r.channel.Disabled && r.source != nil {
-		// The refusal is final, and the mirror may have missed the end of the ban.
+	if r.checkAccess() != nil {
+		// The refusal is final, and the mirror may have missed the end of the ban or the new key.
 		if _, err := m.options.Registry.IsDeleted(ctx, id); err != nil {
 			return err
 		}
-		if r.channel, isKnown = m.options.Registry.GetChannel(id); !isKnown || r.channel.Disabled {
+		if r.channel, isKnown = m.options.Registry.GetChannel(id); !isKnown {
 			return channel.ErrGone
+		} else if err := r.checkAccess(); err != nil {
+			return err
 		}
 	}
 	s, err := m.lockShard(id)

@@ -25,7 +25,7 @@ func TestOverloadRefusesLowPriorityButNoReconnect(t *testing.T) {
 	startBroadcast := func(server *localcluster.Server, broadcast string, priority int) response {
 		_, err := c.Admin.PutChannel(t.Context(), "finals", registry.ChannelUpdate{Priority: &priority})
 		require.NoError(t, err)
-		return c.sendRequestWithToken(http.MethodPut, server.URL+"/v1/ingest/finals/"+broadcast+"/0?duration=4&source=1080p60", strings.Repeat("x", segmentSize), streamKey)
+		return c.sendRequestWithToken(http.MethodPut, server.URL+"/v1/ingest/finals/"+broadcast+"/0?duration=4&source=1080p60&takeover=true", strings.Repeat("x", segmentSize), streamKey)
 	}
 	for _, server := range c.GetServers() {
 		refusal := startBroadcast(server, "first", 0)

@@ -21,13 +21,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/push"
 )
 
-// runPush publishes a single GOP of 30 frames per second to the channel news, as `sparecast push` does.
+// runPush publishes a single GOP of 30 frames per second to the channel news, as `sparecast push --takeover` does.
 func runPush(ctx context.Context, c *Cluster, client *http.Client, streamKey string, frameCount int64) error {
 	input := mpegts.Stream{Layout: mpegts.NewLayout(0, false)}
 	for index := range frameCount {
 		input.Video = append(input.Video, mpegtstest.NewVideoFrame(index*3000, index*3000, index == 0, 100))
 	}
-	broadcast, err := push.New(push.Options{Servers: []string{c.Servers[0].URL}, Channel: "news", StreamKey: streamKey, HTTPClient: client})
+	broadcast, err := push.New(push.Options{Servers: []string{c.Servers[0].URL}, Channel: "news", StreamKey: streamKey, HTTPClient: client, IsTakeover: true})
 	if err != nil {
 		return err
 	}
@@ -113,8 +113,11 @@ func TestPushThatResumesInsideAGOPRepeatsItsPreroll(t *testing.T) {
 	}
 }
 
-// prerollIgnoringProxy has each upload that got 412 saved too, as by a parallel attempt on a server of release 0.3.0.
-type prerollIgnoringProxy struct{ http.RoundTripper }
+// prerollIgnoringProxy takes the index of each upload that got 412, as a parallel attempt on a server of release 0.3.0 does.
+type prerollIgnoringProxy struct {
+	http.RoundTripper
+	segment []byte // Starts with a keyframe, because this release saves no other.
+}
 
 func (p prerollIgnoringProxy) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Method != http.MethodPut {
@@ -131,9 +134,8 @@ func (p prerollIgnoringProxy) RoundTrip(request *http.Request) (*http.Response, 
 	}
 	response, err := sendUpload(request.URL.RawQuery)
 	if err == nil && response.StatusCode == http.StatusPreconditionFailed {
-		query := request.URL.Query()
-		query.Del("needs_preroll")
-		if saved, err := sendUpload(query.Encode()); err == nil {
+		body = p.segment
+		if saved, err := sendUpload(""); err == nil {
 			saved.Body.Close()
 		}
 	}
@@ -145,7 +147,7 @@ func TestPushContinuesIfAnotherAttemptSavesTheRefusedSegment(t *testing.T) {
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		streamKey := createChannel(c, "news")
 		time.AfterFunc(6*time.Second, func() { time.AfterFunc(35*time.Second, ClientPartition.Inject(c, c.Servers[0])) })
-		require.NoError(t, runPush(t.Context(), c, &http.Client{Transport: prerollIgnoringProxy{c.HTTPClient.Transport}}, streamKey, 360))
+		require.NoError(t, runPush(t.Context(), c, &http.Client{Transport: prerollIgnoringProxy{c.HTTPClient.Transport, mpegtstest.NewSegment(t, 0, 10)}}, streamKey, 360))
 		require.Equal(t, 4, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"), "the refused segment and the 3 segments of the GOP")
 	})
 }
@@ -195,8 +197,11 @@ func TestTimestampsContinueInATakeoverByPush(t *testing.T) {
 		})
 		require.NoError(t, runPush(t.Context(), c, newProxyClient(c, func(*http.Request) { saveNextSegment() }), streamKey, 240))
 		startTicks := fetchStartTicks(t, c)
-		require.Len(t, startTicks, 4)
+		require.Len(t, startTicks, 5, "three segments of the stream, including its unsaved end, and two of push")
 		for index, ticks := range startTicks {
+			if index >= 3 {
+				ticks += 3000 // The stream's last frame has no end marker, so it is incomplete at the takeover.
+			}
 			require.Equal(t, startTicks[0]+int64(index)*4*media.TicksPerSecond, ticks)
 		}
 	})

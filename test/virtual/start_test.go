@@ -12,37 +12,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // A proxy holds the first segment of an abandoned broadcast while its successor starts.
 func TestDelayedFirstSegmentReplacesNoLaterBroadcast(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "segment 1 of the later broadcast: 410", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			created, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{})
-			require.NoError(t, err)
-			uploadSegment := func(broadcast string, index int, proxyDelay time.Duration) string {
-				url := fmt.Sprintf("%s/v1/ingest/news/%s/%d?duration=4&source=1080p60", c.Servers[0].URL, broadcast, index)
-				request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader(url))
-				assert.NoError(t, err)
-				request.Header = http.Header{"Authorization": {"Bearer " + created.StreamKey}, "Content-Type": {"application/octet-stream"}}
-				time.Sleep(proxyDelay)
-				response, err := c.HTTPClient.Do(request)
-				if err != nil {
-					return err.Error()
-				}
-				defer response.Body.Close()
-				body, _ := io.ReadAll(response.Body)
-				return fmt.Sprintf("%d %s", response.StatusCode, body)
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		created, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{})
+		require.NoError(t, err)
+		uploadSegment := func(broadcast string, index int, proxyDelay time.Duration) string {
+			url := fmt.Sprintf("%s/v1/ingest/news/%s/%d?duration=4&source=1080p60", c.Servers[0].URL, broadcast, index)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader(url))
+			assert.NoError(t, err)
+			request.Header = http.Header{"Authorization": {"Bearer " + created.StreamKey}, "Content-Type": {"application/octet-stream"}}
+			time.Sleep(proxyDelay)
+			response, err := c.HTTPClient.Do(request)
+			if err != nil {
+				return err.Error()
 			}
-			go uploadSegment("abandoned", 0, 3*time.Second)
-			time.Sleep(time.Second)
-			for index := range 2 {
-				answer := uploadSegment("later", index, 0)
-				require.Regexp(t, "^201 ", answer, "segment %d of the later broadcast: %s", index, answer)
-				time.Sleep(4 * time.Second)
-			}
-		})
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			return fmt.Sprintf("%d %s", response.StatusCode, body)
+		}
+		go uploadSegment("abandoned", 0, 3*time.Second)
+		time.Sleep(time.Second)
+		for index := range 2 {
+			answer := uploadSegment("later", index, 0)
+			require.Regexp(t, "^201 ", answer, "segment %d of the later broadcast: %s", index, answer)
+			time.Sleep(4 * time.Second)
+		}
 	})
 }

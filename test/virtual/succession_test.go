@@ -31,7 +31,11 @@ func TestPacedStreamDoesNotDelayItsSuccessor(t *testing.T) {
 	for name, test := range map[string]struct {
 		segmentCount int64 // The lead of 5 minutes is 75 segments, and the queue holds 8.
 		isReset      bool
-	}{"connected, with a full queue": {86, false}, "reset": {83, true}} {
+		query        string // Of the successor.
+	}{
+		"connected, with a full queue": {segmentCount: 86, query: "?takeover=true"},
+		"reset":                        {segmentCount: 83, isReset: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			Test(t, Options{}, func(t *testing.T, c *Cluster) {
@@ -41,7 +45,7 @@ func TestPacedStreamDoesNotDelayItsSuccessor(t *testing.T) {
 				if test.isReset {
 					paced.writer.CloseWithError(io.ErrClosedPipe)
 				}
-				successor := sendBurst(c, c.Servers[0], "news", streamKey, 1)
+				successor := sendBurst(c, c.Servers[0], "news"+test.query, streamKey, 1)
 				successor.writer.Close()
 				time.Sleep(6 * time.Second) // The successor inherits the lead, so it is paced for one segment.
 				require.Len(t, successor.answer, 1, "the successor is still waiting")
@@ -191,8 +195,9 @@ func TestDelayedStreamNeitherFollowsNorReplacesALaterOne(t *testing.T) {
 				}
 				latest := sendBurst(c, c.Servers[1], "news", streamKey, 1)
 				time.Sleep(time.Second)
-				_, err := delayed.writer.Write(mpegtstest.NewSegment(t, 1, 10))
-				require.NoError(t, err)
+				if _, err := delayed.writer.Write(mpegtstest.NewSegment(t, 1, 10)); !hasEndedBroadcast { // Otherwise it is disconnected by now.
+					require.NoError(t, err)
+				}
 				time.Sleep(time.Second)
 				require.Equal(t, 1, strings.Count(fetchSourcePlaylist(c, "news"), "#EXTINF"))
 				latest.writer.Close()
@@ -290,16 +295,15 @@ func TestSilentStreamYieldsOnlyToASuccessorThatSendsFrames(t *testing.T) {
 // The lead of 5 minutes is 75 segments, and the queue holds 8, so the end is still in the socket.
 func TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "answer to the paced stream: 410", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			streamKey := createChannel(c, "news")
-			paced := sendBurst(c, c.Servers[0], "news", streamKey, 88)
-			paced.writer.Close()
-			time.Sleep(3 * time.Second)
-			sendBurst(c, c.Servers[0], "news", streamKey, 1).writer.Close()
-			answer := <-paced.answer
-			require.Regexp(t, "^200 ", answer, "answer to the paced stream: %s", answer)
-		})
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		paced := sendBurst(c, c.Servers[0], "news", streamKey, 88)
+		paced.writer.Close()
+		time.Sleep(3 * time.Second)
+		successor := sendBurst(c, c.Servers[0], "news", streamKey, 1)
+		successor.writer.Close()
+		require.Regexp(t, `^200 .*"segment_count":88\b`, <-paced.answer)
+		require.Regexp(t, `^200 .*"segment_count":1\b`, <-successor.answer)
 	})
 }
 

@@ -21,9 +21,6 @@ const (
 	maxPrerollDuration = 19 * time.Second
 	// maxFirstSegmentDelay bounds the extension of a reconnect window: the wait for a keyframe, and one segment.
 	maxFirstSegmentDelay = 5 * media.TargetDuration
-
-	// AnnouncementInterval is the period of AwaitPublisher.
-	AnnouncementInterval = timing.Failure
 )
 
 // SelectFunc decides on the jobs of a new segment.
@@ -33,41 +30,34 @@ type SelectFunc func(outputs []media.Output) job.Selection
 // records, and the receipt is valid once they are committed; a retry gets a receipt only.
 // At most one call of ProposeSource or ProposeClose may precede each call of Propose.
 func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs SelectFunc) (Receipt, []Record, error) {
-	var expectedIndex int64
 	isCurrent := source.Broadcast == c.broadcast.name
-	if isCurrent {
-		expectedIndex = c.broadcast.nextIndex
+	if err := c.checkSession(&source, now); err != nil {
+		return Receipt{}, nil, err
 	}
 	switch {
-	case c.isClosed(source.Broadcast):
-		return Receipt{}, nil, fmt.Errorf("broadcast %q: %w", source.Broadcast, ErrBroadcastClosed)
-	case source.Index > expectedIndex:
-		return Receipt{}, nil, &IndexConflictError{Index: source.Index, ExpectedIndex: expectedIndex}
-	case source.Index < expectedIndex:
+	case isCurrent && source.Index < c.broadcast.nextIndex:
 		receipt, err := c.findReceipt(&source)
 		return receipt, nil, err
-	case !isCurrent && source.Object.Revision < c.broadcast.firstRevision:
-		// This upload began before the current broadcast did, so it must not replace that.
-		return Receipt{}, nil, fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
-	case !isCurrent && source.getArrivalRevision() < c.broadcast.firstRevision:
-		return Receipt{}, nil, fmt.Errorf("broadcast %q arrived later: %w", c.broadcast.name, ErrBroadcastClosed)
 	case source.MustContinue && !c.IsOffline() && hasTimestampJump(&c.broadcast.lastInfo, &source.Info):
 		return Receipt{}, nil, ErrTimelineAdvanced
-	case source.NeedsPreroll && c.hasEndTag():
+	case c.hasEndTag() && (source.NeedsPreroll || isCurrent && !source.Info.IsDecodingStart()):
+		c.refusedIndex = max(c.refusedIndex, source.Index)
 		return Receipt{}, nil, ErrPrerollExpired
 	}
 	isAhead, err := c.checkRate(&source, now)
 	if err != nil {
+		c.recordPacing(source.Broadcast, now)
 		return Receipt{}, nil, err
 	}
 
 	source.Info.LimitToVersion(c.settings.Format.GetVersion())
 	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
-	record := &sourceRecord{Source: source}
-	record.MustContinue, record.NeedsPreroll, record.PrerollDuration = false, false, 0
-	if c.settings.Format.GetVersion() < 3 {
-		record.ArrivalRevision = 0
+	record := &sourceRecord{Source: Source{
+		Broadcast: source.Broadcast, Index: source.Index, Object: source.Object, Info: source.Info, Discontinuity: source.Discontinuity,
+	}}
+	if c.settings.Format.GetVersion() >= 3 && source.Index == 0 {
+		record.Epoch = source.Epoch
 	}
 	if c.settings.Format.GetVersion() >= 2 {
 		record.resultTimeout, record.date = c.computeResultTimeout(&source, now), c.computeDate(&source)
@@ -75,7 +65,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
-	if outputs := c.fitLadder(&source.Info); len(outputs) > 0 {
+	if outputs := c.fitLadder(source.Broadcast, &source.Info); len(outputs) > 0 {
 		selection := selectJobs(outputs)
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		if c.settings.Format.GetVersion() >= 2 {
@@ -83,12 +73,41 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 			record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
 		}
 	}
-	var records []Record
+	records := c.proposeImplicitSession(&source)
 	if startsWindow {
-		records = c.proposeWindow(&source)
+		records = append(records, c.proposeWindow(&source)...)
 	}
 	c.hasRequestRecord, c.wakeAt = true, 0
 	return Receipt{Sequence: sequence, IsAhead: isAhead}, append(records, Record{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}), nil
+}
+
+// checkSession refuses a source whose session may not publish now, or that skips an index.
+func (c *Channel) checkSession(source *Source, now time.Duration) error {
+	isCurrent := source.Broadcast == c.broadcast.name
+	switch {
+	case c.isClosed(source.Broadcast), source.HasSession && source.Epoch != c.GetEpoch(source.Broadcast):
+		return fmt.Errorf("broadcast %q: %w", source.Broadcast, ErrBroadcastClosed)
+	case isCurrent && source.Index > max(c.broadcast.nextIndex, c.refusedIndex+1):
+		return &IndexConflictError{Index: source.Index, ExpectedIndex: c.broadcast.nextIndex}
+	case isCurrent:
+		return nil
+	case source.Index > 0:
+		return &IndexConflictError{Index: source.Index}
+	case !source.HasSession && source.Epoch == 0 && source.Object.Revision < c.broadcast.epoch:
+		// This upload began before the current broadcast did, so it must not replace that.
+		return fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrStaleObject)
+	}
+	report := Report{Broadcast: source.Broadcast, Epoch: source.getEpoch(), HasSession: source.HasSession, IsClaiming: true, IsTakeover: source.IsTakeover}
+	if standby := c.findStandby(source.Broadcast); standby != nil {
+		report.Activity = standby.activity
+	}
+	switch verdict := c.ReportSession(report, now); {
+	case verdict == VerdictClosed:
+		return fmt.Errorf("broadcast %q began later: %w", c.broadcast.name, ErrBroadcastClosed)
+	case verdict != VerdictPublish && c.hasSessions():
+		return ErrChannelBusy
+	}
+	return nil
 }
 
 // computeDate returns the date of the next segment. Only a window's first segment reads the wall clock:
@@ -105,11 +124,11 @@ func (c *Channel) computeDate(source *Source) int64 {
 
 // fitLadder returns the outputs of a segment. Viewers are not offered a source with dependent
 // segments, so a rendition of the source's own size stands in for it.
-func (c *Channel) fitLadder(info *media.SegmentInfo) []media.Output {
+func (c *Channel) fitLadder(broadcast string, info *media.SegmentInfo) []media.Output {
 	if info.Dependent || info.EndsInGOP || c.hasDependentSegment() {
-		return c.settings.Ladder.FitUpToSource(info.Format)
+		return c.getLadder(broadcast).FitUpToSource(info.Format)
 	}
-	return c.settings.Ladder.Fit(info.Format)
+	return c.getLadder(broadcast).Fit(info.Format)
 }
 
 func (c *Channel) findReceipt(source *Source) (Receipt, error) {
@@ -154,7 +173,7 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 	if now >= windowEnd {
 		windowEnd = c.findDisconnectInstant() + c.settings.ReconnectWindow
 	}
-	if c.hasReached(max(windowEnd, min(c.awaitedUntil, windowEnd+maxFirstSegmentDelay)), now) {
+	if c.hasReached(max(windowEnd, min(c.sessions.findConnectedUntil(), windowEnd+maxFirstSegmentDelay)), now) {
 		if !c.isAnnounced { // It would end without events although its playlists are served.
 			return append(records, Record{Kind: KindAnnounce, Channel: c.id})
 		}
@@ -180,30 +199,11 @@ func (c *Channel) findDisconnectInstant() time.Duration {
 	return instant
 }
 
-// AwaitPublisher extends the reconnect window for a publisher that is connected and has no segment yet.
-// It must be repeated every AnnouncementInterval, which also informs a new owner.
-// isSending is false before the publisher's first frame, and after its connection has failed.
-func (c *Channel) AwaitPublisher(arrivalRevision int64, isSending bool, now time.Duration) {
-	if c.awaitedRevision = c.GetAwaitedRevision(now); isSending {
-		c.awaitedRevision = max(c.awaitedRevision, arrivalRevision)
-	} else if c.awaitedRevision == arrivalRevision {
-		c.awaitedRevision = 0
-	}
-	c.awaitedUntil = now + AnnouncementInterval + timing.Failover
-}
-
-// GetAwaitedRevision returns the arrival revision of the latest awaited publisher that sends frames, or 0.
-func (c *Channel) GetAwaitedRevision(now time.Duration) int64 {
-	if now >= c.awaitedUntil {
-		return 0
-	}
-	return c.awaitedRevision
-}
-
 // EndOutage must follow a period in which the channel could not be served. Publishers get a new
 // reconnect window, and viewers get time to reload before the publishers' backlog slides the window.
 func (c *Channel) EndOutage(now time.Duration) {
 	c.activeAt, c.trimmableAt, c.wakeAt = now, now+reloadGrace, 0
+	c.sessions.restartTimeouts(now)
 }
 
 func (c *Channel) isClosed(name string) bool {

@@ -21,8 +21,9 @@ import (
 // SourceIndex stands for the source where a ladder index is expected.
 const SourceIndex = -1
 
-// Bounds on the names that a channel remembers for refusing delayed uploads. At the highest segment
-// rate, maxClosedBroadcasts broadcasts take minutes, which is longer than any request lasts.
+// Bounds on the names that a channel remembers. A numbered segment carries no epoch, so only its broadcast's
+// name shows that it is a delayed one. At the highest segment rate, maxClosedBroadcasts broadcasts take minutes,
+// which is longer than any request lasts.
 const (
 	maxClosedBroadcasts        = 1024
 	maxClosedBroadcastsOffline = 32
@@ -53,6 +54,7 @@ type Channel struct {
 	discontinuitySequence int64 // Discontinuities that have left the window.
 	segments              []*segment
 	broadcast             broadcast
+	sessions              sessions
 	closedBroadcasts      []uint64 // Hashes of names, oldest first.
 	isEnded               bool
 	isAnnounced           bool // EventStarted was emitted, and EventEnded has not followed.
@@ -73,10 +75,8 @@ type Channel struct {
 	mediaClock time.Duration
 	// initialLead is how far mediaClock was ahead at the start of the broadcast.
 	initialLead time.Duration
-	// awaitedUntil is when the last call of AwaitPublisher expires.
-	awaitedUntil time.Duration
-	// awaitedRevision is the highest arrival revision of the publishers that are awaited until then.
-	awaitedRevision int64
+	// refusedIndex is the highest index since the last source that got ErrPrerollExpired, or 0. Those may be skipped.
+	refusedIndex int64
 	// trimmableAt is the end of the reloadGrace.
 	trimmableAt time.Duration
 	// isClosing is set from PrepareClose until the broadcast ends.
@@ -91,11 +91,11 @@ type Channel struct {
 
 // broadcast is the newest broadcast of a channel.
 type broadcast struct {
-	name          string
-	nextIndex     int64
-	firstRevision int64             // The arrival revision of the segment with index 0.
-	lastInfo      media.SegmentInfo // Of the newest segment.
-	peakBitrates  []int             // By ladder index + 1, since the last change of format.
+	name         string
+	nextIndex    int64
+	epoch        int64             // Of its session.
+	lastInfo     media.SegmentInfo // Of the newest segment.
+	peakBitrates []int             // By ladder index + 1, since the last change of format.
 }
 
 type segment struct {
@@ -129,7 +129,7 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 	wire.Int(codec, &c.discontinuitySequence)
 	wire.Bytes(codec, &c.broadcast.name)
 	wire.Int(codec, &c.broadcast.nextIndex)
-	wire.Int(codec, &c.broadcast.firstRevision)
+	wire.Int(codec, &c.broadcast.epoch)
 	c.broadcast.lastInfo.CodeFields(codec)
 	wire.Slice(codec, &c.broadcast.peakBitrates, func(rate *int, codec *wire.Codec) { wire.Int(codec, rate) })
 	wire.Slice(codec, &c.closedBroadcasts, func(hash *uint64, codec *wire.Codec) { wire.Fixed(codec, hash) })
@@ -153,6 +153,7 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 	}
 	if codec.Version() >= 4 {
 		c.codeWindows(codec)
+		c.sessions.codeFields(codec)
 	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.settings.Ladder) {
 		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.settings.Ladder))

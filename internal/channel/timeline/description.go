@@ -21,12 +21,10 @@ type Description struct {
 	EarlierFormats map[int64]media.Format `json:"earlier_formats,omitempty"`
 	// StartTicks holds, by index, the first DTS of the segments of Broadcast.
 	StartTicks map[int64]int64 `json:"start_ticks,omitempty"`
-	// FirstRevision is the arrival revision of Broadcast.
-	FirstRevision int64 `json:"first_revision,omitempty"`
+	// NewestEpoch is the result of GetNewestEpoch. Servers of release 0.3 know the JSON name.
+	NewestEpoch int64 `json:"first_revision,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
-	// AwaitedRevision is the result of GetAwaitedRevision, which the owner adds.
-	AwaitedRevision int64 `json:"awaited_revision,omitempty"`
 }
 
 // SegmentDescription is one source segment with its renditions.
@@ -55,7 +53,7 @@ func (c *Channel) GetSilence(now time.Duration) time.Duration { return now - c.a
 func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
-	description.EarlierFormats, description.FirstRevision = map[int64]media.Format{}, c.broadcast.firstRevision
+	description.EarlierFormats, description.NewestEpoch = map[int64]media.Format{}, c.GetNewestEpoch()
 	description.StartTicks, description.NextSequence = map[int64]int64{}, c.firstSequence+int64(len(c.segments))
 	for index, s := range c.segments {
 		if s.Broadcast == description.Broadcast {

@@ -77,7 +77,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 	for _, earlier := range c.findJobPreroll(s) {
 		preroll = append(preroll, earlier.Object)
 	}
-	outputs := c.settings.Ladder.FitUpToSource(s.Info.Format)
+	outputs := c.getLadder(s.Broadcast).FitUpToSource(s.Info.Format)
 	jobs := make([]job.Job, 0, s.selectedCount)
 	for rendition, output := range outputs[:min(s.selectedCount, len(outputs))] {
 		if e := &s.entries[rendition]; e.state == open {

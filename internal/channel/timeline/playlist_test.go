@@ -64,8 +64,9 @@ func (o *owner) newRef(checksum uint64) object.Ref {
 	return object.Ref{Key: object.Key{Channel: 1, Revision: o.revision}, Size: 3_000_000, Checksum: checksum}
 }
 
+// newSource returns a segment that replaces a live broadcast. session_test.go has the other publishers.
 func (o *owner) newSource(broadcast string, index int64) Source {
-	return Source{Broadcast: broadcast, Index: index, Object: o.newRef(uint64(index)), Info: media.SegmentInfo{
+	return Source{Broadcast: broadcast, Index: index, IsTakeover: true, Object: o.newRef(uint64(index)), Info: media.SegmentInfo{
 		Format: fullHD, Duration: 4 * time.Second, FrameCount: 240, StartTicks: (tickModulus - 500_000 + index*360_000) % tickModulus,
 	}}
 }

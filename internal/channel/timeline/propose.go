@@ -25,6 +25,7 @@ func (c *Channel) Propose(records []Record, now time.Duration) []Record {
 		return c.proposeWithdrawal(records)
 	}
 	records = c.proposeTrim(c.proposeWindowDrops(records, now), now)
+	records = c.proposeSessionDrops(records, now)
 	incomplete := c.segments[c.countCompleteSegments():]
 	c.decideGaps(incomplete, now)
 	records = c.proposeEntries(records, incomplete)

@@ -28,6 +28,9 @@ const (
 	KindOpenWindow RecordKind = 10 // The next source is the first of the window whose ID is Sequence.
 	KindDropWindow RecordKind = 11 // Removes the ended window whose ID is Sequence.
 	KindWithdraw   RecordKind = 12 // Removes all windows after a ban, with their open jobs.
+
+	KindOpenSession RecordKind = 13 // Adds a standby.
+	KindDropSession RecordKind = 14 // Closes a standby.
 )
 
 // Record is one decision in a shard's log.
@@ -38,6 +41,7 @@ type Record struct {
 	Rendition    int   // For KindEntry.
 	source       *sourceRecord
 	decision     *decision
+	session      *Session
 	isApplicable bool // For KindEntry; not stored.
 }
 
@@ -75,6 +79,11 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 		}
 		wire.Int(codec, &r.Rendition)
 		r.decision.codeFields(codec)
+	case KindOpenSession, KindDropSession:
+		if codec.IsDecoding() {
+			r.session = new(Session)
+		}
+		r.session.codeFields(codec)
 	case KindTrim, KindAnnounce, KindTimeout, KindClose, KindDelete, KindDue, KindRelease, KindOpenWindow, KindDropWindow, KindWithdraw:
 	default:
 		codec.Fail("record kind %d is unknown", r.Kind)
@@ -97,7 +106,7 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 		wire.Int(codec, &s.extension)
 	}
 	if codec.Version() >= 3 && s.Index == 0 {
-		wire.Int(codec, &s.ArrivalRevision)
+		wire.Int(codec, &s.Epoch)
 	}
 }
 
@@ -159,7 +168,11 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 	case KindRelease:
 		c.isHeld = false
 	case KindAnnounce:
-		c.isAnnounced = true
+		c.isAnnounced, c.sessions.announcedBroadcast = true, c.broadcast.name
+	case KindOpenSession:
+		c.applyOpenSession(*record.session, commit)
+	case KindDropSession:
+		c.removeStandby(record.session.Broadcast)
 	case KindClose:
 		c.closeBroadcast()
 		fallthrough
@@ -196,15 +209,12 @@ func (c *Channel) applyDue(nextSequence int64, commit Commit) {
 }
 
 func (c *Channel) applySource(source *sourceRecord, commit Commit) {
-	if source.Broadcast != c.broadcast.name {
-		c.closeBroadcast()
-		c.broadcast.name, c.broadcast.firstRevision = source.Broadcast, source.getArrivalRevision()
-	}
+	c.applyIncumbent(&source.Source, commit)
 	if source.Index == 0 || hasNewFormat(&c.broadcast.lastInfo, &source.Info) {
 		clear(c.broadcast.peakBitrates)
 	}
 	c.broadcast.nextIndex, c.broadcast.lastInfo = source.Index+1, source.Info
-	c.isEnded, c.activeAt = false, commit.ConfirmedAt
+	c.isEnded, c.activeAt, c.refusedIndex = false, commit.ConfirmedAt, 0
 	c.advanceMediaClock(&source.Source, commit.SentAt)
 
 	s := &segment{

@@ -13,6 +13,8 @@ import (
 // Reasons for refusing a source segment.
 var (
 	ErrBroadcastClosed = errors.New("broadcast has ended or was replaced")
+	ErrChannelBusy     = errors.New("another publisher is live on the channel; retry until it has ended, or add takeover=true to replace it")
+	ErrTooManyStandbys = errors.New("too many publishers wait for the channel")
 	ErrIndexExpired    = errors.New("index has left the playlist window")
 	ErrRateExceeded    = errors.New("segments arrive too fast")
 	ErrKeyframeOverdue = errors.New("no segment has started with an IDR keyframe")
@@ -20,7 +22,7 @@ var (
 	ErrStaleObject = errors.New("upload is too old to be committed")
 	// ErrTimelineAdvanced refuses a source with MustContinue.
 	ErrTimelineAdvanced = errors.New("first segment does not continue the channel's timestamps")
-	// ErrPrerollExpired refuses a source with NeedsPreroll.
+	// ErrPrerollExpired refuses a source that cannot be decoded without those of an ended window.
 	ErrPrerollExpired = errors.New("playlists have ended since the segment's keyframe; continue with a segment that starts with a keyframe")
 )
 
@@ -47,8 +49,14 @@ type Source struct {
 	Object        object.Ref
 	Info          media.SegmentInfo
 	Discontinuity bool
-	// ArrivalRevision is set for index 0 if Object.Revision is later than the broadcast's arrival.
-	ArrivalRevision int64 `json:",omitempty"`
+	// Epoch is that of the broadcast's session if HasSession is set. Otherwise index 0 opens a session with this epoch:
+	// a revision from before the broadcast began, or 0 for Object.Revision. Servers of release 0.3 know the JSON name.
+	Epoch      int64 `json:"ArrivalRevision,omitempty"`
+	HasSession bool  `json:",omitempty"`
+	// IsTakeover lets index 0 replace a live broadcast. It is not stored.
+	IsTakeover bool `json:",omitempty"`
+	// KeyID is the channel.Channel.GetKeyID with which the publisher was authenticated. Servers of release 0.3 omit it. It is not stored.
+	KeyID string `json:",omitempty"`
 	// MustContinue is set for index 0 if its sender can shift timestamps that do not continue the playlists. It is not stored.
 	MustContinue bool `json:",omitempty"`
 	// NeedsPreroll is set if the segment cannot be decoded without earlier ones, which its sender can repeat. It is not stored.
@@ -58,8 +66,7 @@ type Source struct {
 	PrerollDuration time.Duration `json:",omitempty"`
 }
 
-// getArrivalRevision orders the broadcast that the source starts.
-func (s *Source) getArrivalRevision() int64 { return cmp.Or(s.ArrivalRevision, s.Object.Revision) }
+func (s *Source) getEpoch() int64 { return cmp.Or(s.Epoch, s.Object.Revision) }
 
 // Receipt confirms that a source segment is saved.
 type Receipt struct {

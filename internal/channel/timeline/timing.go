@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
@@ -152,6 +153,9 @@ func (c *Channel) ResumeSilence(now, minWindow time.Duration, getServedTime func
 	case !c.isEnded:
 		servedTime := getServedTime(c.segments[len(c.segments)-1].savedRevision)
 		c.activeAt = now - max(0, min(servedTime, c.settings.ReconnectWindow-minWindow))
+		if !c.sessions.incumbent.IsStream && servedTime >= segmentTimeout+timing.Failover {
+			c.sessions.incumbent.progressedAt = c.activeAt // It missed a segment before the previous owner failed.
+		}
 	case c.endedRevision != 0:
 		c.activeAt = now - getServedTime(c.endedRevision)
 	}

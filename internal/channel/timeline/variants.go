@@ -32,7 +32,7 @@ type Variant struct {
 // ListVariants returns the variants of a view, highest first: every rendition that applies to the newest
 // segment, shed or not. isIndependent reports whether each of their segments starts with a keyframe.
 func (c *Channel) ListVariants(view View) (variants []Variant, isIndependent bool) {
-	outputs := c.fitLadder(&c.broadcast.lastInfo)
+	outputs := c.fitLadder(c.broadcast.name, &c.broadcast.lastInfo)
 	for rendition, output := range slices.Backward(outputs) {
 		variants = append(variants, c.describeRendition(rendition, output))
 	}
@@ -53,7 +53,7 @@ func (c *Channel) ListVariants(view View) (variants []Variant, isIndependent boo
 func (c *Channel) describeRendition(rendition int, output media.Output) Variant {
 	info := &c.broadcast.lastInfo
 	v := Variant{
-		Label:     c.settings.Ladder[rendition].FormatLabel(output, info.Format),
+		Label:     c.getLadder(c.broadcast.name)[rendition].FormatLabel(output, info.Format),
 		Name:      c.settings.Ladder[rendition].Name,
 		Format:    media.Format{Width: output.Width, Height: output.Height, FrameRate: output.GetFrameRate(info.FrameRate), Transfer: info.Transfer},
 		Bandwidth: c.broadcast.peakBitrates[rendition+1], AverageBandwidth: output.Bitrate,

@@ -2,14 +2,11 @@ package srt
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"reflect"
-	"sync"
 	"time"
 
 	"github.com/datarhei/gosrt/congestion"
-	"github.com/datarhei/gosrt/packet"
 )
 
 // ReleasePackets passes the packets that have arrived to Read, without waiting for their latency or for
@@ -42,19 +39,6 @@ func (c *Conn) ReleasePackets(ctx context.Context) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-}
-
-// PeekPackets returns a copy of the payloads of the first maxCount packets that wait for their latency.
-func (c *Conn) PeekPackets(maxCount int) (data []byte) {
-	receiver := *getField[congestion.Receiver](c.conn, "recv")
-	lock := getField[sync.RWMutex](receiver, "lock")
-	lock.RLock()
-	defer lock.RUnlock()
-	packets := *getField[*list.List](receiver, "packetList")
-	for element, count := packets.Front(), 0; element != nil && count < maxCount; element, count = element.Next(), count+1 {
-		data = append(data, element.Value.(packet.Packet).Data()...)
-	}
-	return data
 }
 
 // getField returns the address of an unexported field. It panics unless the field exists and has type T.

@@ -19,6 +19,7 @@ var sentinels = []error{
 	channel.ErrOverloaded,
 	timeline.ErrTimelineAdvanced,
 	timeline.ErrPrerollExpired,
+	timeline.ErrChannelBusy, timeline.ErrTooManyStandbys, channel.ErrInvalidKey,
 	shard.ErrWindowExpired,
 }
 

@@ -20,12 +20,6 @@ type endRequest struct {
 	Broadcast string
 }
 
-type announcement struct {
-	Channel         channel.ID
-	ArrivalRevision int64
-	IsSending       bool
-}
-
 func getJobChannel(id job.ID) channel.ID { return id.Channel }
 
 var (
@@ -41,13 +35,6 @@ var (
 		func(request admission.Request) channel.ID { return request.Channel },
 		func(_ context.Context, m *shard.Manager, request admission.Request) (empty, error) {
 			return empty{}, m.AdmitBroadcast(request)
-		},
-	}
-	announcePublisher = procedure[announcement, empty]{
-		"announce-publisher", failoverTimeout,
-		func(request announcement) channel.ID { return request.Channel },
-		func(_ context.Context, m *shard.Manager, request announcement) (empty, error) {
-			return empty{}, m.AnnouncePublisher(request.Channel, request.ArrivalRevision, request.IsSending)
 		},
 	}
 	endBroadcast = procedure[endRequest, empty]{
@@ -91,7 +78,8 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	procedures := peer.Procedures{}
 	appendSource.register(procedures, r.manager)
 	admitBroadcast.register(procedures, r.manager)
-	announcePublisher.register(procedures, r.manager)
+	openSession.register(procedures, r.manager)
+	reportSessions.register(procedures, r.manager)
 	endBroadcast.register(procedures, r.manager)
 	checkJob.register(procedures, r.manager)
 	rejectInput.register(procedures, r.manager)
@@ -111,14 +99,6 @@ func (r *Router) AppendSource(ctx context.Context, source timeline.Source) (time
 // AdmitBroadcast returns an error that wraps channel.ErrOverloaded if a broadcast may not start.
 func (r *Router) AdmitBroadcast(ctx context.Context, request admission.Request) error {
 	_, err := admitBroadcast.call(ctx, r, request)
-	return err
-}
-
-// AnnouncePublisher postpones the timeout of a channel's live broadcast. Owners of a format version below 3 lack the procedure.
-func (r *Router) AnnouncePublisher(ctx context.Context, id channel.ID, arrivalRevision int64, isSending bool) (err error) {
-	if r.manager.GetFormatVersion() >= 3 {
-		_, err = announcePublisher.call(ctx, r, announcement{id, arrivalRevision, isSending})
-	}
 	return err
 }
 

@@ -47,6 +47,7 @@ func publishChannel(ctx context.Context, cluster *localcluster.Cluster, options 
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for attempt := 0; monotonic.Sleep(ctx, delay); attempt, delay = attempt+1, retryDelay {
 		publishing := push.Options{Servers: cluster.GetURLs(), FirstServerIndex: index + attempt, Channel: channel.Name, StreamKey: channel.StreamKey, HTTPClient: cluster.HTTPClient}
+		publishing.IsTakeover = attempt == 0 // From the broadcast of an earlier run, but not from a user who took over.
 		publish := publishSyntheticSource
 		if options.Encoder == encoder.KindFFmpeg {
 			publish = publishTestVideo

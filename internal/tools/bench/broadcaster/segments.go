@@ -54,6 +54,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 	s.publisher, err = push.New(push.Options{
 		Servers: options.Servers, FirstServerIndex: planned.Index,
 		Channel: channel.Name, StreamKey: channel.StreamKey, Broadcast: broadcast, OnAttempt: s.recordAttempt,
+		IsTakeover: true, // A scenario starts a broadcast only after the channel's previous publisher has exited.
 		// A transport with its own dialer uses HTTP/1.1.
 		HTTPClient: &http.Client{Transport: &http.Transport{
 			DialContext: network.DialContext, TLSClientConfig: options.TLSConfig.Clone(), DisableCompression: true, MaxIdleConns: 1,

@@ -1,0 +1,190 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
+)
+
+const (
+	// claimInterval is the period of the claims of a publisher that waits for its turn.
+	claimInterval = timing.Poll
+	// maxUploadWait bounds the time for which a first numbered segment waits for its turn.
+	maxUploadWait = timeline.MaxTakeoverDelay + timing.Failure/2
+	// confirmationClaimCount claims leave the reader time to reach the end of a connection that has been closed.
+	confirmationClaimCount = 3
+)
+
+// standbyBuffer holds what a stream will save first: whole GOPs, of which a standby keeps only the newest.
+type standbyBuffer struct {
+	segments []queuedSegment
+	// dueAt is when the next segment may replace them. A file is therefore discarded no faster than it plays.
+	dueAt time.Time
+}
+
+func (b *standbyBuffer) addSegment(segment queuedSegment) {
+	if segment.Info.IsDecodingStart() {
+		for _, discarded := range b.segments {
+			segmentBuffers.Put(new(discarded.Data))
+		}
+		b.segments = nil
+	}
+	// The factor lets it catch up with a live input.
+	b.segments, b.dueAt = append(b.segments, segment), b.dueAt.Add(segment.Info.Duration*9/10)
+}
+
+// startBroadcast waits for the stream's turn, and saves the segments that it has held until then.
+func (s *session) startBroadcast() error {
+	first, isOpen := <-s.queue
+	if !isOpen {
+		return nil
+	}
+	s.queueSpace.Release(getQueueWeight(len(first.Data)))
+	if err := s.service.checkLimits(len(first.Data), first.Info); err != nil {
+		return err
+	}
+	buffer := standbyBuffer{segments: []queuedSegment{first}, dueAt: time.Now().Add(media.TargetDuration)}
+	for err := timeline.ErrChannelBusy; err != nil; err = s.saveSegment(&buffer.segments[0]) {
+		if !errors.Is(err, timeline.ErrChannelBusy) {
+			return err
+		}
+		if err := s.waitForTurn(&buffer); err != nil {
+			return err
+		}
+	}
+	for index := range buffer.segments[1:] {
+		if err := s.saveSegment(&buffer.segments[1+index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForTurn returns nil once the buffer's first segment continues the channel's timestamps, and may be saved.
+func (s *session) waitForTurn(buffer *standbyBuffer) error {
+	isStandby := false
+	for claimCount := 0; ; claimCount++ {
+		if claimCount >= confirmationClaimCount {
+			s.confirmConnection()
+		}
+		var verdict timeline.Verdict
+		if err := s.retryUntilFinal(func() (err error) {
+			verdict, err = s.claimChannel()
+			return err
+		}); err != nil {
+			return err
+		}
+		interval := claimInterval
+		switch verdict {
+		case timeline.VerdictPublish:
+			if claimCount == 0 {
+				return nil
+			}
+			buffer.segments[0].cutTime = time.Now() // The wait is no part of the save's duration.
+			return s.retryUntilFinal(func() error { return s.continueTimeline(s.saveContext, &buffer.segments[0]) })
+		case timeline.VerdictStandby:
+			if !isStandby {
+				s.logger.Info("publisher waits as a standby, because another is live")
+			}
+			if isStandby = true; claimCount >= confirmationClaimCount {
+				interval = timeline.ReportInterval
+			}
+			if err := s.discardOldSegments(buffer); err != nil {
+				return err
+			}
+		}
+		monotonic.Sleep(s.saveContext, interval)
+	}
+}
+
+// discardOldSegments moves the queue's due segments to the buffer. It fails at the end of the stream.
+func (s *session) discardOldSegments(buffer *standbyBuffer) error {
+	for time.Now().After(buffer.dueAt) {
+		select {
+		case segment, isOpen := <-s.queue:
+			if !isOpen {
+				return errStandbyEnded
+			}
+			s.queueSpace.Release(getQueueWeight(len(segment.Data)))
+			if err := s.service.checkLimits(len(segment.Data), segment.Info); err != nil {
+				return err
+			}
+			buffer.addSegment(segment)
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// claimChannel asks for the turn. It returns timeline.VerdictClosed as an error.
+func (s *session) claimChannel() (timeline.Verdict, error) {
+	s.isClaiming.Store(true)
+	ruling, err := s.service.sendReport(s.saveContext, s.newReport(false))
+	if ruling.Verdict == timeline.VerdictClosed {
+		err = s.explainClosure()
+	}
+	return ruling.Verdict, err
+}
+
+// confirmConnection is for HTTP, where a stream may have waited in a paused server's socket until after its publisher left.
+// RTMP and SRT clients send media only after an acceptance, which follows the commit of the session.
+func (s *session) confirmConnection() {
+	if s.isConnected != nil && s.isConnected() {
+		s.isConfirmed.Store(true)
+	}
+}
+
+func (s *session) mayTakeOver() bool {
+	return s.isTakeover && (s.protocol != protocolMPEGTS || s.isConfirmed.Load())
+}
+
+func (s *Service) sendReport(ctx context.Context, report timeline.Report) (timeline.Ruling, error) {
+	rulings, err := s.options.Router.ReportSessions(ctx, []timeline.Report{report})
+	if err != nil {
+		return timeline.Ruling{}, err
+	}
+	return rulings[0], nil
+}
+
+// claimForUpload refuses a first numbered segment before it is stored, unless it has the turn. It sets the
+// source's Epoch to the newest of the channel.
+func (s *Service) claimForUpload(r *http.Request, id channel.ID, u *upload) error {
+	ctx := context.WithoutCancel(r.Context())
+	report := timeline.Report{Channel: id, Broadcast: u.source.Broadcast, Epoch: u.startRevision, IsClaiming: true}
+	for deadline := time.Now().Add(maxUploadWait); ; time.Sleep(claimInterval) {
+		report.IsTakeover = u.mayTakeOver(r)
+		ruling, err := s.sendReport(ctx, report)
+		switch {
+		case err != nil:
+			return err
+		case ruling.Verdict == timeline.VerdictPublish:
+			u.source.Epoch = ruling.NewestEpoch
+			return nil
+		case ruling.Verdict == timeline.VerdictClosed:
+			return timeline.ErrBroadcastClosed
+		case ruling.Verdict != timeline.VerdictWait || time.Now().After(deadline):
+			return &statusError{http.StatusServiceUnavailable, timeline.ErrChannelBusy}
+		}
+	}
+}
+
+// mayTakeOver requires an epoch or a client that still waits. Otherwise the request may be an abandoned one.
+func (u *upload) mayTakeOver(r *http.Request) bool {
+	return u.source.IsTakeover && (u.startRevision != 0 || r.Context().Err() == nil)
+}
+
+// confirmStart completes a first segment that has been stored.
+func (u *upload) confirmStart(r *http.Request) {
+	// A start revision from the future would exclude every successor.
+	newestEpoch := max(u.source.Epoch, u.source.Object.Revision)
+	u.source.Epoch, u.source.IsTakeover = min(newestEpoch, cmp.Or(u.startRevision, newestEpoch)), u.mayTakeOver(r)
+}

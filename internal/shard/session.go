@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+)
+
+// SessionRequest asks for the publish session of a stream.
+type SessionRequest struct {
+	Channel   channel.ID
+	Broadcast string
+	KeyID     string // As in timeline.Source.
+	// IsTakeover only admits the session beyond the limit of standbys.
+	IsTakeover bool `json:",omitempty"`
+}
+
+// OpenSession commits a stream's session, and returns its epoch. A retry returns the same epoch.
+func (m *Manager) OpenSession(ctx context.Context, session SessionRequest) (epoch int64, err error) {
+	m.options.Settings.Format.Raise(timeline.SessionVersion) // The caller has seen the cluster reach it.
+	if err := m.submit(ctx, session.Channel, &request{session: &session}); err != nil {
+		return 0, err
+	}
+	s, err := m.lockShard(session.Channel)
+	if err != nil {
+		return 0, err
+	}
+	defer s.mutex.Unlock()
+	if state := s.channels[session.Channel]; state != nil {
+		epoch = state.log.GetEpoch(session.Broadcast)
+	}
+	if epoch == 0 {
+		return 0, fmt.Errorf("broadcast %q: %w", session.Broadcast, timeline.ErrBroadcastClosed)
+	}
+	return epoch, nil
+}
+
+// ReportSession answers without a commit. That is safe on a deposed owner too: only a commit replaces a broadcast,
+// and a session that the log has closed stays closed.
+func (m *Manager) ReportSession(report timeline.Report) (timeline.Ruling, error) {
+	m.options.Settings.Format.Raise(timeline.SessionVersion)
+	s, err := m.lockShard(report.Channel)
+	if err != nil {
+		return timeline.Ruling{}, err
+	}
+	defer s.mutex.Unlock()
+	switch state := s.channels[report.Channel]; {
+	case report.HasSession && report.Epoch > s.headRevision:
+		return timeline.Ruling{}, fmt.Errorf("%w: its log ends before epoch %d", ErrNotOwner, report.Epoch)
+	case state != nil:
+		return timeline.Ruling{Verdict: state.log.ReportSession(report, m.options.Now()), NewestEpoch: state.log.GetNewestEpoch()}, nil
+	case report.HasSession:
+		return timeline.Ruling{Verdict: timeline.VerdictClosed}, nil
+	}
+	return timeline.Ruling{Verdict: timeline.VerdictPublish}, nil
+}
