@@ -10,7 +10,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
@@ -41,12 +40,6 @@ func (s *server) waitForCore(isStart bool) {
 	} else {
 		s.pacer.WaitForCore(admission.ClassSource)
 	}
-}
-
-// hasBacklog reports whether a request may have waited in a socket. Its age is then unknown, and an
-// abandoned one would undo its own successor.
-func (s *server) hasBacklog() bool {
-	return s.pauses.HasResumedWithin(monotonic.BacklogDuration) || s.membership.IsInOrAfterOutage(monotonic.BacklogDuration)
 }
 
 // admitBroadcast never refuses a live channel for overload, so that a publisher can always reconnect.

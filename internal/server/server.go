@@ -28,7 +28,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 	"github.com/pocket-arena/sparecast/internal/operations/outcomes"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
@@ -71,7 +70,6 @@ type server struct {
 	isStarted  atomic.Bool
 	startEnded chan struct{} // Closed when start returns.
 	wasReady   atomic.Bool
-	pauses     monotonic.PauseDetector
 	drain      drainState
 	clients    sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
 	capacity   capacity
@@ -183,7 +181,6 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.dialer.Run)
 	s.runTask(s.resetViewersWhenSlow)
 	s.runTask(s.upgradeFormat)
-	s.runTask(s.pauses.Run)
 	s.runTask(s.pollNeighbors)
 	s.runTask(s.drainAfterCertificateExpiry)
 	s.runTask(s.measureLoad)

@@ -49,7 +49,6 @@ func (r *Registry) confirmHead(ctx context.Context, headRevision int64, instant 
 	if err := r.mirror.waitForHead(ctx, headRevision); err != nil {
 		return err
 	}
-	r.outages.RecordTick()
 	for latest := r.confirmed.Load(); instant.After(latest.instant); latest = r.confirmed.Load() {
 		if r.confirmed.CompareAndSwap(latest, &confirmation{instant, make(chan struct{})}) {
 			close(latest.replaced)

@@ -21,7 +21,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
@@ -72,8 +71,6 @@ type Registry struct {
 	hasBarrier   chan struct{} // Holds one element while nextBarrier is set.
 	confirmed    atomic.Pointer[confirmation]
 
-	pauses, outages monotonic.PauseDetector // Of this process, and of the mirror's confirmations.
-
 	liveIDs sync.Map // channel.ID.String() of each live channel.
 }
 
@@ -92,7 +89,6 @@ func New(options Options) (*Registry, error) {
 		writes:     make(chan *writeRequest, maxQueuedWriteCount),
 		loaded:     make(chan struct{}),
 		hasBarrier: make(chan struct{}, 1),
-		outages:    monotonic.PauseDetector{MinPause: minOutage},
 	}
 	r.confirmed.Store(&confirmation{replaced: make(chan struct{})})
 	return r, nil
@@ -110,7 +106,6 @@ func (r *Registry) Run(ctx context.Context) {
 			markLiveIDsLoaded()
 		})
 	})
-	group.Go(func() { r.pauses.Run(ctx) })
 	group.Go(func() { r.runBarriers(ctx) })
 	group.Go(func() { r.runConfirmations(ctx) })
 	group.Go(func() { r.runWrites(ctx) })

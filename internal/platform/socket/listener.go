@@ -40,7 +40,7 @@ type connKey struct{}
 
 // AddConnToContext is an http.Server's ConnContext. It lets this package find a request's connection.
 func AddConnToContext(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(trackActivity(ctx), connKey{}, conn)
+	return context.WithValue(ctx, connKey{}, conn)
 }
 
 // getRequestConn returns the connection that carries only this request, or nil.
