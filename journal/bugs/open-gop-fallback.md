@@ -1,6 +1,8 @@
-# hls.js fails where an open-GOP source stands in for a rendition (open)
+# Players failed where an open-GOP source stood in for a rendition
 
-- **Found by** an independent test of the video fixes, by a model. Release 0.3.0 has it too.
-- **Symptom.** With x264's `open-gop=1` at 30 fps and all workers paused for 8 s, hls.js in Chromium stopped at the fallback with a fatal decode error. mpv and FFmpeg lost 9 to 17 frames. A closed GOP played whole.
-- **Cause.** The fallback changes the resolution without an IDR picture.
-- **Fix and test.** None, for lack of time.
+- **Found by** an independent test of the video fixes, by a model. Releases 0.3.0 and 0.3.1 have it.
+- **Symptom.** With x264's `open-gop=1` or `intra-refresh=1` and all workers paused for 8 s, hls.js and video.js stopped with a decode error. Shaka and Chromium's native player skipped the fallbacks.
+- **Cause.** The fallback changed the resolution without an IDR picture, and its first pictures referred to frames that the player never had.
+- **Fix.** The origin [generates an IDR picture](../fallback-idr.md), and adds the previous GOP's reference frames.
+- **Tests.** `TestFallbackAtARecoveryPointStartsWithAnIDRPicture`; the cases `recovery-points` of `make test-players`.
+- **Still open.** With five B-frames in a row, Shaka and the native player freeze for each such fallback and then continue. The case `five-b-frames` expects that.

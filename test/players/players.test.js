@@ -108,6 +108,14 @@ const cases = {
     return {expectedHeights: [source.height]};
   },
 
+  /** The source has no IDR picture after its first, and stands in for two segments. */
+  async 'recovery-points'({cluster, joinAudience}) {
+    await joinAudience();
+    await cluster.pauseWorkers(lowest.name);
+    await cluster.waitForOutcome(highest.name, 'published');
+    return {expectedHeights: [source.height]};
+  },
+
   /** The reconnect empties every buffer. The viewers must resume with enough for missed deadlines. */
   async 'long-reconnect'({cluster, audience, joinAudience, broadcaster}) {
     const absenceSeconds = 18;
@@ -171,9 +179,9 @@ function createBroadcaster(cluster, path, protocol) {
 }
 
 /** A source whose GOPs span segments is not in the viewers' multivariant playlist. */
-const getBestHeight = (mode, keyframeInterval) => mode === 'capped' || keyframeInterval > 4 * source.frameRate ? highest.height : source.height;
+const getBestHeight = (mode, isSourceOffered) => mode === 'capped' || !isSourceOffered ? highest.height : source.height;
 
-function listFailures(result, keyframeInterval, {expectedHeights = [], absenceSeconds = 0, maxStepSeconds = Infinity, maxTotalSeconds = maxInterruptionSeconds}) {
+function listFailures(result, isSourceOffered, {expectedHeights = [], absenceSeconds = 0, maxStepSeconds = Infinity, maxTotalSeconds = maxInterruptionSeconds}) {
   const checks = {
     'had a fatal error': result.errors.length > 0,
     'is not playing': !result.isPlaying || result.playedSeconds < drainSeconds,
@@ -182,7 +190,7 @@ function listFailures(result, keyframeInterval, {expectedHeights = [], absenceSe
     'stalled after it had resumed': result.laterStallSeconds >= maxInterruptionSeconds,
     'skipped or repeated media': (absenceSeconds ? 0 : result.skippedSeconds) + result.rewoundSeconds >= maxTotalSeconds,
     'did not show the fallbacks': result.mode === 'capped' && !expectedHeights.every((height) => result.heights.includes(height)),
-    'is not at its original quality': result.heights.at(-1) !== getBestHeight(result.mode, keyframeInterval),
+    'is not at its original quality': result.heights.at(-1) !== getBestHeight(result.mode, isSourceOffered),
   };
   return Object.keys(checks).filter((failure) => checks[failure]).map((failure) => `${result.name} ${failure}`);
 }
@@ -192,8 +200,9 @@ function formatResult({name, playedSeconds, stallSeconds, laterStallSeconds, ski
   return `${name.padEnd(22)}${times.map(([label, seconds]) => `${label} ${seconds.toFixed(2).padStart(6)}`).join('  ')}  heights ${heights}  ${errors.join('; ')}`;
 }
 
-async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol = 'rtmp', joinsEarly, videoFilter, audioFilter, size = source}) {
-  const path = await prepareSource({...source, width: size.width, height: size.height, keyframeInterval, videoFilter, audioFilter, container: protocol === 'push' ? 'mpegts' : 'flv'});
+async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol = 'rtmp', joinsEarly, videoFilter, audioFilter, x264Parameters, expectedFailure, size = source}) {
+  const isSourceOffered = keyframeInterval <= 4 * source.frameRate && !x264Parameters;
+  const path = await prepareSource({...source, width: size.width, height: size.height, keyframeInterval, videoFilter, audioFilter, x264Parameters, container: protocol === 'push' ? 'mpegts' : 'flv'});
   const directory = createCaseDirectory(t.name);
   const cluster = new Cluster(directory);
   const audience = new Audience(directory);
@@ -213,16 +222,18 @@ async function runCase(t, {play, keyframeInterval, workers, usesEdge, protocol =
   };
   const expectations = await play({cluster, audience, broadcaster, joinAudience, size}).finally(() => cluster.formatOutcomes().forEach((line) => t.diagnostic(line)));
   await sleepSeconds(drainSeconds);
-  await audience.waitForAll(22, ({mode, heights, isPlaying}) => isPlaying && heights.at(-1) === getBestHeight(mode, keyframeInterval));
+  await audience.waitForAll(22, ({mode, heights, isPlaying}) => isPlaying && heights.at(-1) === getBestHeight(mode, isSourceOffered));
 
   const results = await audience.measure();
   results.forEach((result) => t.diagnostic(formatResult(result)));
-  const failures = results.flatMap((result) => listFailures(result, keyframeInterval, expectations));
+  const failures = results.flatMap((result) => listFailures(result, isSourceOffered, expectations));
   for (const {name, measureTone} of audience.viewers.filter(({measureTone}) => measureTone && expectations.checksTone)) {
     const frequency = await measureTone();
     if (!isSourceTone(frequency)) failures.push(`${name} plays ${frequency} Hz`);
   }
-  assert.ok(failures.length === 0, failures.join('\n'));
+  const unexpectedFailures = failures.filter((failure) => !expectedFailure?.test(failure));
+  assert.ok(unexpectedFailures.length === 0, unexpectedFailures.join('\n'));
+  if (results.some(({name}) => expectedFailure?.test(name))) assert.ok(failures.length > 0, 'the known issue did not show; remove expectedFailure');
 }
 
 const slowWorkers = Array(5).fill(slowWorker);
@@ -237,6 +248,9 @@ const matrix = [
   ['worker-killed', 60, slowWorkers], ['audio-appears', 60, fastWorkers, {protocol: 'http', audioFilter: 'aresample=44100', usesEdge: true}],
   ['dropped-frames', 57, fastWorkers, {videoFilter: "select='not(between(mod(n,60)-mod(7*floor(n/60),45),3,5))'"}],
   ['dropped-last-frames', 53, fastWorkers, {videoFilter: "select='lt(mod(n,23),20)'"}],
+  ['recovery-points', 60, fastWorkers, {x264Parameters: 'open-gop=1:b-adapt=0', suffix: '-open'}],
+  ['recovery-points', 60, fastWorkers, {x264Parameters: 'intra-refresh=1', suffix: '-refresh'}],
+  ['recovery-points', 60, fastWorkers, {x264Parameters: 'open-gop=1:b-adapt=0:bframes=5', suffix: '-five-b-frames', expectedFailure: /^(shaka|native)-/}],
   // The highest rendition has the source's size, so it exists only because the source is not offered.
   ['worker-killed', 250, slowWorkers, {size: highest, suffix: '-source-size'}],
 ];

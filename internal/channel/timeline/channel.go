@@ -66,7 +66,8 @@ type Channel struct {
 	// endedRevision committed the end of the broadcast. It is 0 after a snapshot of a version below 3.
 	endedRevision int64
 	windowID      WindowID
-	endedWindows  []*Channel // Oldest first; see ended.go.
+	firstPreroll  []object.Ref // The result of listFallbackPreroll for segments[0].
+	endedWindows  []*Channel   // Oldest first; see ended.go.
 
 	// activeAt is when the last source was saved or the broadcast ended, or when commits resumed.
 	activeAt time.Duration
@@ -190,6 +191,9 @@ func (c *Channel) GetNextSequence() int64 { return c.firstSequence + int64(len(c
 func (c *Channel) FindOldestRevision(limit int64) int64 {
 	for _, ended := range c.endedWindows {
 		limit = ended.FindOldestRevision(limit)
+	}
+	for _, ref := range c.firstPreroll {
+		limit = min(limit, ref.Revision)
 	}
 	for _, s := range c.segments {
 		limit = min(limit, s.Object.Revision)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // A window is one run of a channel's playlists, from their first entry to their end tag. It includes reconnects and
@@ -46,7 +47,7 @@ func (c *Channel) proposeWindow(first *Source) []Record {
 func (c *Channel) applyOpenWindow(id WindowID) {
 	if !c.IsOffline() && c.windowID != 0 {
 		ended := NewChannel(c.settings, c.id)
-		ended.windowID, ended.segments, ended.activeAt = c.windowID, slices.Clone(c.segments), c.activeAt
+		ended.windowID, ended.segments, ended.firstPreroll, ended.activeAt = c.windowID, slices.Clone(c.segments), c.firstPreroll, c.activeAt
 		ended.firstSequence, ended.discontinuitySequence, ended.nextDueSequence = c.firstSequence, c.discontinuitySequence, c.GetNextSequence()
 		c.endedWindows = append(c.endedWindows, ended)
 	}
@@ -68,9 +69,10 @@ func (c *Channel) applyDropWindow(id WindowID) {
 	c.endedWindows = slices.DeleteFunc(c.endedWindows, func(ended *Channel) bool { return ended.windowID == id })
 }
 
-// codeWindows is the part of CodeFields for the windows' IDs and the ended windows.
+// codeWindows is the part of CodeFields that format version 4 has added for windows.
 func (c *Channel) codeWindows(codec *wire.Codec) {
 	wire.Int(codec, &c.windowID)
+	wire.Slice(codec, &c.firstPreroll, (*object.Ref).CodeFields)
 	wire.Slice(codec, &c.endedWindows, func(ended **Channel, codec *wire.Codec) {
 		if codec.IsDecoding() {
 			*ended = NewChannel(c.settings, c.id)

@@ -12,8 +12,9 @@ type ListedEntry struct {
 	Discontinuity bool
 	Date          int64 // Unix nanoseconds, or 0.
 	Gap           GapReason
-	Object        *object.Ref   // For a gap, its fallback.
-	Preroll       []*object.Ref // Must be joined with Object, oldest first.
+	Object        *object.Ref  // For a gap, its fallback.
+	Preroll       []object.Ref // Must be joined with Object, oldest first.
+	NeedsIDR      bool         // The joined segment may start at a recovery point, at which browsers cannot start decoding.
 }
 
 // GetListingVersion returns a number that changes whenever a media playlist may have.
@@ -31,9 +32,8 @@ func (c *Channel) GetListedEntry(sequence int64, rendition int) ListedEntry {
 	}
 	listed.Gap = s.entries[rendition].gap
 	if listed.Object == &s.Object {
-		for _, earlier := range c.findListedPreroll(s) {
-			listed.Preroll = append(listed.Preroll, &earlier.Object)
-		}
+		listed.Preroll = c.listFallbackPreroll(s)
+		listed.NeedsIDR = c.windowID != 0 && (len(listed.Preroll) > 0 || s.Info.Recovers)
 	}
 	return listed
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // MaxListedPreroll is the most preroll tokens in a URI.
@@ -52,14 +54,27 @@ func (s *Source) continuesGOP(previous *segment) bool {
 }
 
 // findListedPreroll returns the preroll of s if it is complete and fits into a URI, or else nil.
-// The window never starts between such a preroll and s, so the URI of an entry never changes.
-// A segment that starts at a recovery point has none, or the window could not start anywhere.
 func (c *Channel) findListedPreroll(s *segment) []*segment {
 	preroll := c.findPreroll(s)
-	if s.Info.Recovers || len(preroll) == 0 || len(preroll) > MaxListedPreroll || !preroll[0].Info.IsDecodingStart() {
+	if len(preroll) == 0 || len(preroll) > MaxListedPreroll || !preroll[0].Info.IsDecodingStart() {
 		return nil
 	}
 	return preroll
+}
+
+// listFallbackPreroll returns the objects that precede s where it stands in for a rendition. They never change: the window
+// starts between a listed preroll and its segment only at a recovery point, and then keeps the objects in firstPreroll.
+func (c *Channel) listFallbackPreroll(s *segment) (refs []object.Ref) {
+	switch {
+	case s.Info.Recovers && c.windowID == 0: // Release 0.3 lists none.
+		return nil
+	case s == c.segments[0]:
+		return c.firstPreroll
+	}
+	for _, earlier := range c.findListedPreroll(s) {
+		refs = append(refs, earlier.Object)
+	}
+	return refs
 }
 
 // hasDependentSegment reports whether a listed segment of the newest broadcast starts or ends inside a GOP.

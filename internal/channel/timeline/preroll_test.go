@@ -1,11 +1,15 @@
 package timeline
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 func TestDependentFallbackNamesItsPrerollForAsLongAsItIsListed(t *testing.T) {
@@ -51,4 +55,28 @@ func TestViewersAreNotOfferedASourceWithDependentSegments(t *testing.T) {
 	require.Contains(t, string(o.RenderMultivariant(ViewGaps)), "source/")
 	o.save(o.newSource("b", 0), 4)
 	require.Contains(t, string(o.RenderMultivariant(ViewFilled)), "source/")
+}
+
+func TestFallbackAtARecoveryPointNamesThePreviousSegmentForAsLongAsItIsListed(t *testing.T) {
+	o, uris := newOwner(t), []string{}
+	var previous object.Ref
+	for index := range int64(20) {
+		source := o.newSource("a", index)
+		source.Info.Dependent, source.Info.Recovers = index > 0, index > 0
+		uri := string(source.Object.AppendToken(nil)) + ".ts\n"
+		if index > 0 {
+			uri = "idr." + string(previous.AppendToken(nil)) + "~" + uri
+		}
+		uris, previous = append(uris, "../segments/"+uri), source.Object
+		o.save(source, 0)
+		o.advance(4 * time.Second)
+
+		restored := NewChannel(o.settings, 1)
+		require.NoError(t, wire.Decode(wire.Append(nil, wire.LatestVersion, o.Channel), wire.LatestVersion, restored))
+		for _, c := range []*Channel{o.Channel, o.follower, restored} {
+			require.Equal(t, uris[c.firstSequence:], regexp.MustCompile(`\.\./.*\n`).FindAllString(string(c.RenderMedia(0, ViewFilled)), -1))
+			require.Equal(t, c.firstSequence > 0, c.FindOldestRevision(o.revision) < c.segments[0].Object.Revision, "the preroll holds the floor")
+		}
+	}
+	require.Greater(t, o.firstSequence, int64(10))
 }

@@ -186,6 +186,11 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 }
 
 func (c *Channel) applyTrim(firstSequence int64) {
+	if first := c.findSegment(firstSequence); first != nil {
+		c.firstPreroll = c.listFallbackPreroll(first)
+	} else {
+		c.firstPreroll = nil
+	}
 	for len(c.segments) > 0 && c.firstSequence < firstSequence {
 		if c.segments[0].Discontinuity {
 			c.discontinuitySequence++

@@ -44,7 +44,7 @@ func TestPrerollOfAnOpenGOPIsOneSegment(t *testing.T) {
 		o.save(source, 4)
 		require.Len(t, o.GetJobs(index)[0].Preroll, int(min(index, 1)))
 		o.advance(4 * time.Second)
-		require.NotContains(t, string(o.RenderMedia(0, ViewFilled)), "~")
+		require.NotRegexp(t, "~.*~", string(o.RenderMedia(0, ViewFilled)))
 	}
 	require.Greater(t, o.firstSequence, int64(10))
 }

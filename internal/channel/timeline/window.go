@@ -38,7 +38,7 @@ func (c *Channel) proposeTrim(records []Record, now time.Duration) []Record {
 	if !c.hasReached(c.trimmableAt, now) {
 		removalCount = min(removalCount, max(0, len(c.segments)-maxGraceLength))
 	}
-	if removalCount = c.limitRemovalCount(removalCount, now); removalCount > 0 {
+	if removalCount = c.limitRemovalCount(removalCount, now); removalCount > 0 && !complete[removalCount].Info.Recovers {
 		removalCount -= len(c.findListedPreroll(complete[removalCount]))
 	}
 	if c.hasEndTag() && !c.hasRequestRecord && len(complete) > 0 {

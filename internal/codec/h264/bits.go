@@ -45,6 +45,12 @@ func (r *bitReader) readGolomb() int {
 	return 1<<length - 1 + r.readBits(length)
 }
 
+func (r *bitReader) skipGolomb(count int) {
+	for range count {
+		r.readGolomb()
+	}
+}
+
 // readSEINumber reads the payloadType or payloadSize of an SEI message.
 func (r *bitReader) readSEINumber() (value int) {
 	for {

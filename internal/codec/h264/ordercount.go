@@ -1,7 +1,6 @@
 package h264
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -93,45 +92,7 @@ func (r frameRun) isWrappedAfter(previous frameRun, frameRate float64) bool {
 
 // shiftOrderCounts replaces each frame's Data with a copy in which pic_order_cnt_lsb is higher by offset.
 func shiftOrderCounts(frames []media.Sample, sps *h264syntax.SPS, offset int64) {
-	if offset == 0 || sps == nil || sps.PicOrderCntType != 0 {
-		return
+	if offset != 0 && sps != nil && sps.PicOrderCntType == 0 {
+		shiftSliceHeaders(frames, sps, 0, int(offset))
 	}
-	for frameIndex, frame := range frames {
-		units := bytes.Split(frame.Data, ShortStartCode)
-		for index, unit := range units {
-			if len(unit) > 1 && h264syntax.NALUType(unit[0]&0x1f) == h264syntax.NALUTypeNonIDR {
-				units[index] = shiftSliceOrderCount(bytes.TrimRight(unit, "\x00"), sps, offset)
-			}
-		}
-		frames[frameIndex].Data = bytes.Join(units, ShortStartCode)
-	}
-}
-
-func shiftSliceOrderCount(unit []byte, sps *h264syntax.SPS, offset int64) []byte {
-	reader := bitReader{data: unit[1:]}
-	id, _, _ := readPictureID(&reader, sps, false)
-	if reader.hasOverrun {
-		return unit
-	}
-	payload, endBit := make([]byte, 0, len(unit)), 0
-	for source := (bitReader{data: unit}); len(source.data) > 0; {
-		if source.loadByte(); source.hasOverrun {
-			break
-		}
-		if payload = append(payload, source.current); len(source.data) == len(reader.data) {
-			endBit = 8*len(payload) - reader.bitCount
-		}
-	}
-	for bitIndex := range min(getLSBLength(sps), endBit) {
-		position := endBit - 1 - bitIndex
-		payload[position/8] ^= byte((id.lsb^(id.lsb+int(offset)))>>bitIndex&1) << (7 - position%8)
-	}
-	result := make([]byte, 0, len(unit)+2)
-	for _, value := range payload {
-		if value <= 3 && bytes.HasSuffix(result, ShortStartCode[:2]) {
-			result = append(result, 3) // emulation_prevention_three_byte
-		}
-		result = append(result, value)
-	}
-	return result
 }

@@ -137,7 +137,7 @@ func readPictureID(reader *bitReader, sps *h264syntax.SPS, isIDR bool) (id pictu
 	if sps.SeparateColourPlaneFlag {
 		reader.readBits(2)
 	}
-	id.exists, id.isIDR, id.frameNumber = true, isIDR, reader.readBits(int(sps.Log2MaxFrameNumMinus4)+4)
+	id.exists, id.isIDR, id.frameNumber = true, isIDR, reader.readBits(getFrameNumberLength(sps))
 	if id.isField = !sps.FrameMbsOnlyFlag && reader.readBits(1) == 1; id.isField {
 		id.isBottom = reader.readBits(1) == 1
 	}
@@ -149,6 +149,8 @@ func readPictureID(reader *bitReader, sps *h264syntax.SPS, isIDR bool) (id pictu
 	}
 	return id, firstMacroblock, sliceType
 }
+
+func getFrameNumberLength(sps *h264syntax.SPS) int { return int(sps.Log2MaxFrameNumMinus4) + 4 }
 
 func getLSBLength(sps *h264syntax.SPS) int { return int(sps.Log2MaxPicOrderCntLsbMinus4) + 4 }
 

@@ -53,6 +53,9 @@ func appendEntry(text []byte, entry timeline.ListedEntry, view timeline.View) []
 	}
 	text = strconv.AppendFloat(append(text, "#EXTINF:"...), entry.Duration.Seconds(), 'f', decimalCount, 64)
 	text = append(text, ",\n../"+SegmentDirectory+"/"...)
+	if entry.NeedsIDR {
+		text = append(text, IDRPrefix...)
+	}
 	for _, earlier := range entry.Preroll {
 		text = append(earlier.AppendToken(text), PrerollSeparator...)
 	}

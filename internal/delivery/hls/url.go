@@ -8,7 +8,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 )
 
-// The URLs under /hls/CHANNEL/ are master.m3u8, RENDITION/[bWINDOW-]VIEW.m3u8 and segments/OBJECT[~OBJECT...].ts.
+// The URLs under /hls/CHANNEL/ are master.m3u8, RENDITION/[bWINDOW-]VIEW.m3u8 and segments/[idr.]OBJECT[~OBJECT...].ts.
 // Every URI in a playlist is relative, and no rendition's name has a tilde. journal/url-scheme.md shows where
 // playback tokens, holders and parts go.
 const (
@@ -17,6 +17,8 @@ const (
 	// PrerollSeparator follows each preroll token in the URI of a dependent source segment that
 	// stands in for a rendition. The origin joins the objects into one self-contained segment.
 	PrerollSeparator = "~"
+	// IDRPrefix asks the origin to start such a segment with an IDR picture, also if its keyframe is a recovery point.
+	IDRPrefix = "idr."
 
 	windowPrefix, windowSuffix = "b", "-"
 )

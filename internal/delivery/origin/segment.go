@@ -39,7 +39,8 @@ var (
 )
 
 func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-	refs, isValid := parseSegmentName(r.PathValue("segment"), target.ID)
+	name, needsIDR := strings.CutPrefix(r.PathValue("segment"), hls.IDRPrefix)
+	refs, isValid := parseSegmentName(name, target.ID)
 	if !isValid {
 		return fmt.Errorf("%w: channel %q has no segment %.80q", errNotFound, target.Name, r.PathValue("segment"))
 	}
@@ -63,7 +64,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	controller := http.NewResponseController(w) // Both HTTP versions support its deadlines.
 	_ = controller.SetWriteDeadline(time.Now().Add(segmentWriteTimeout))
 	transfers := &o.transfers
-	if len(refs) > 1 {
+	if len(refs) > 1 || needsIDR {
 		transfers = &o.joinedTransfers
 	}
 	endTransfer, err := transfers.add(refs, func() { _ = controller.SetWriteDeadline(time.Now()) })
@@ -71,7 +72,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 		return err
 	}
 	defer endTransfer()
-	segment, err := o.readSegment(r.Context(), refs)
+	segment, err := o.readSegment(r.Context(), refs, needsIDR)
 	if err != nil {
 		return err
 	}
@@ -114,8 +115,8 @@ func (o *Origin) readObject(ctx context.Context, ref object.Ref) (*buffer.Buffer
 }
 
 // readSegment returns a stored object, or the last of refs joined with its preroll.
-func (o *Origin) readSegment(ctx context.Context, refs []object.Ref) (*buffer.Buffer, error) {
-	if len(refs) == 1 {
+func (o *Origin) readSegment(ctx context.Context, refs []object.Ref, needsIDR bool) (*buffer.Buffer, error) {
+	if len(refs) == 1 && !needsIDR {
 		return o.readObject(ctx, refs[0])
 	}
 	select {
@@ -133,7 +134,7 @@ func (o *Origin) readSegment(ctx context.Context, refs []object.Ref) (*buffer.Bu
 		defer stored.Release()
 		segments = append(segments, stored.Bytes())
 	}
-	joined, err := mpegts.JoinPreroll(segments[:len(segments)-1], segments[len(segments)-1])
+	joined, err := mpegts.JoinPreroll(segments[:len(segments)-1], segments[len(segments)-1], needsIDR)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNotFound, err)
 	}

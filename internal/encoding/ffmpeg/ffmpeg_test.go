@@ -403,7 +403,7 @@ func TestJoinedPrerollMakesSourceSelfContained(t *testing.T) {
 	for _, bFrameCount := range []string{"0", "3"} {
 		segments := cutStream(t, runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=30 -vf "+numberedFrames+
 			" -c:v libx264 -bf "+bFrameCount+" -b_strategy 0 -g 250 -sc_threshold 0 -frames:v 135 -f mpegts -"), 45)
-		joined, err := mpegts.JoinPreroll(segments[:2], segments[2])
+		joined, err := mpegts.JoinPreroll(segments[:2], segments[2], true)
 		require.NoError(t, err)
 		source, err := mpegts.Probe(segments[2])
 		require.NoError(t, err)
@@ -414,7 +414,7 @@ func TestJoinedPrerollMakesSourceSelfContained(t *testing.T) {
 		expected, actual := decodeFrameNumbers(t, slices.Concat(segments...)), decodeFrameNumbers(t, joined)
 		require.Equal(t, expected[len(expected)-source.FrameCount:], actual[len(actual)-source.FrameCount:])
 
-		_, err = mpegts.JoinPreroll([][]byte{segments[0], segments[2]}, segments[1])
+		_, err = mpegts.JoinPreroll([][]byte{segments[0], segments[2]}, segments[1], true)
 		require.ErrorContains(t, err, "does not belong")
 	}
 }

@@ -46,27 +46,45 @@ func CollectPreroll(segments [][]byte, video []media.Sample) (frames []media.Sam
 	return frames[latestIndex:], 0, nil
 }
 
-// JoinPreroll makes a segment that starts inside a GOP self-contained, without transcoding. The
-// reference frames since the last keyframe are put before its first frame, and within that
-// frame's duration, so a player decodes them and shows at most one, briefly. The result has the
-// segment's first timestamps, duration, audio and continuity counters.
-func JoinPreroll(preroll [][]byte, segment []byte) ([]byte, error) {
-	stream, err := Demux(segment)
-	if err != nil {
-		return nil, err
-	}
-	first := stream.Video[0]
-	frames, recoveryIndex, err := CollectPreroll(preroll, stream.Video)
+// selectPreroll returns the frames that JoinPreroll puts before video. Every version must select the same ones.
+func selectPreroll(preroll [][]byte, video []media.Sample) ([]media.Sample, error) {
+	frames, recoveryIndex, err := CollectPreroll(preroll, video)
 	if err != nil {
 		return nil, err
 	}
 	if len(frames) == 0 {
 		return nil, errors.New("segment starts with a keyframe and needs no preroll")
 	}
-	if distance := first.DTS - media.UnwrapTimestamp(frames[len(frames)-1].DTS, first.DTS); distance <= 0 || media.ConvertToDuration(distance) > media.MaxSegmentDuration {
+	if distance := video[0].DTS - media.UnwrapTimestamp(frames[len(frames)-1].DTS, video[0].DTS); distance <= 0 || media.ConvertToDuration(distance) > media.MaxSegmentDuration {
 		return nil, fmt.Errorf("preroll ends %d ticks before the segment, so it does not belong to it", distance)
 	}
-	frames = slices.DeleteFunc(frames[recoveryIndex:], h264.IsDisposable) // Every version must serve the same bytes.
+	return slices.DeleteFunc(frames[recoveryIndex:], h264.IsDisposable), nil
+}
+
+// JoinPreroll makes a segment that starts inside a GOP self-contained, without transcoding. The
+// reference frames since the last keyframe are put before its first frame, and within that
+// frame's duration, so a player decodes them and shows at most one, briefly. The result has the
+// segment's first timestamps, duration, audio and continuity counters.
+//
+// With needsIDR, a result that would start at a recovery point gets a generated IDR picture first, and a segment
+// that starts at one needs no preroll. Without it, the bytes are those that release 0.3 published.
+func JoinPreroll(preroll [][]byte, segment []byte, needsIDR bool) ([]byte, error) {
+	stream, err := Demux(segment)
+	if err != nil {
+		return nil, err
+	}
+	first := stream.Video[0]
+	frames, err := selectPreroll(preroll, stream.Video)
+	if err != nil && (!needsIDR || !new(h264.PictureParser).Parse(first.Data).IsRecoveryPoint) {
+		return nil, err
+	}
+	if joined := slices.Concat(frames, stream.Video); needsIDR && !joined[0].IsKeyframe {
+		prefix, err := h264.PrependIDR(joined)
+		if err != nil {
+			return nil, err
+		}
+		frames, stream.Video = append(prefix, joined[:len(frames)]...), joined[len(frames):]
+	}
 
 	frameRate := cmp.Or(media.EstimateFrameRate(stream.Video), media.DefaultFrameRate)
 	frameTicks := int64(media.TicksPerSecond / frameRate)
