@@ -83,7 +83,7 @@ func JoinPreroll(preroll [][]byte, segment []byte, needsIDR bool) ([]byte, error
 		if err != nil {
 			return nil, err
 		}
-		frames, stream.Video = append(prefix, joined[:len(frames)]...), joined[len(frames):]
+		frames, stream.Video = slices.Concat(prefix, joined[:len(frames)]), joined[len(frames):]
 	}
 
 	frameRate := cmp.Or(media.EstimateFrameRate(stream.Video), media.DefaultFrameRate)
