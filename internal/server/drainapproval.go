@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
 )
 
 const drainReportTimeout = timing.Failure / 2
@@ -116,17 +117,16 @@ func (s *server) prepareDrainApproval(ctx context.Context, name string) func(reg
 
 func checkDrain(name string, view *cluster.View, metadata admin.MetadataStatus, reports drainReports, drains registry.Drains) error {
 	draining := reports.listDraining(drains)
-	remainingCount := 0
 	for _, server := range view.Servers {
 		if server.Draining && !server.Slow { // It may not have answered.
 			draining = append(draining, server.Name)
 		}
-		if server.IsEligible() && server.Name != name && !slices.Contains(draining, server.Name) && !reports[server.Name].IsDiskUnwritable {
-			remainingCount++
-		}
 	}
-	if _, storesSegments := view.FindServer(cluster.ComputeServerID(name)); storesSegments && remainingCount < 2 {
-		return fmt.Errorf("%w: draining server %q would leave fewer than two servers to store segments", errDrainRefused, name)
+	remainingLevel := redundancy.MeasureLevel(view.Servers, func(server cluster.Server) bool {
+		return server.IsEligible() && server.Name != name && !slices.Contains(draining, server.Name) && !reports[server.Name].IsDiskUnwritable
+	})
+	if _, storesSegments := view.FindServer(cluster.ComputeServerID(name)); storesSegments && remainingLevel < redundancy.TwoHosts {
+		return fmt.Errorf("%w: draining server %q would leave fewer than two servers on different hosts to store segments", errDrainRefused, name)
 	}
 	if err := checkQuorumAfterStop(metadata, reports, name, draining); err != nil {
 		return fmt.Errorf("%w: %w; restore the other members first, or accept an interruption and restart it without a drain", errDrainRefused, err)
