@@ -278,6 +278,8 @@ paths:
       tags: [ingest]
       summary: Publish a continuous MPEG-TS stream as a new broadcast
       security: [{streamKey: []}]
+      parameters:
+        - {name: bandwidthtest, in: query, description: "If true, the stream is authenticated and discarded, for at most 10 minutes.", schema: {type: boolean}}
       requestBody: {required: true, content: {video/mp2t: {}}}
       responses:
         "200":
@@ -290,6 +292,7 @@ paths:
                 properties:
                   broadcast: {type: string}
                   segment_count: {type: integer}
+        "204": {description: The bandwidth test has ended.}
         default: {$ref: "#/components/responses/Error"}
 
   /hls/{channel}/master.m3u8:

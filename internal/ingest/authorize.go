@@ -13,7 +13,6 @@ import (
 // publisher is an authenticated request or connection.
 type publisher struct {
 	channel   channel.Channel
-	streamKey string
 	arrivedAt time.Time // Only for HTTP.
 }
 

@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -13,12 +14,34 @@ import (
 // maxBandwidthTestDuration ends a test that was left running. A test counts against the limit of handshakes, not of streams.
 const maxBandwidthTestDuration = 10 * time.Minute
 
+var errNumberedBandwidthTest = errors.New("parameter bandwidthtest applies only to continuous streams; a numbered segment would be published")
+
 // byteCounter discards what is written to it.
 type byteCounter struct{ atomic.Int64 }
 
 func (c *byteCounter) Write(data []byte) (int, error) {
 	c.Add(int64(len(data)))
 	return len(data), nil
+}
+
+// postBandwidthTest answers a POST request with bandwidthtest=true.
+func (s *Service) postBandwidthTest(w http.ResponseWriter, r *http.Request, p publisher) {
+	select {
+	case s.handshakeSlots <- struct{}{}:
+		defer func() { <-s.handshakeSlots }()
+	default:
+		writeRefusal(w, r, newStatusError(http.StatusServiceUnavailable, "server has reached its limit of %d handshakes and bandwidth tests", cap(s.handshakeSlots)))
+		return
+	}
+	err := s.runBandwidthTest(r.Context(), streamRequest{publisher: p, protocol: protocolMPEGTS}, func(writer io.Writer) error {
+		_, err := io.Copy(writer, r.Body)
+		return err
+	}, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
+	if err != nil {
+		writeRefusal(w, r, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
 }
 
 // runBandwidthTest discards a stream and logs its bitrate. It opens no session and records nothing about the channel,

@@ -35,7 +35,11 @@ func (b *discardingBackend) AuthenticatePublisher(ctx context.Context, _, key st
 }
 
 func (b *discardingBackend) FindChannelByKey(_ context.Context, key string) (channel.Channel, error) {
-	return channel.Channel{ID: channel.ID(object.ComputeChecksum([]byte(key))), Name: channelName}, nil
+	return channel.Channel{ID: channel.ID(object.ComputeChecksum([]byte(key))), Name: key}, nil
+}
+
+func (b *discardingBackend) FindChannel(ctx context.Context, name string) (channel.Channel, error) {
+	return b.FindChannelByKey(ctx, name)
 }
 
 func (b *discardingBackend) Write(_ context.Context, request replica.WriteRequest) (object.Ref, error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const (
@@ -270,4 +271,15 @@ func TestEveryFLVFramingKeepsPicturesAndSound(t *testing.T) {
 			require.True(t, bytes.Contains(decodeAudio(t, output), sound), "the output has every audio sample")
 		})
 	}
+}
+
+// FLV allows one raw frame in a message. Only a decoder of the spectral data can find where the next one starts.
+func TestJoinedRawAACFramesAreSeparated(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "each frame has its own ADTS header", func(t *testing.T) {
+		const frameCount = 46 // 1 s.
+		tags := parseFLV(mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=size=160x90:duration=1 -f lavfi -i sine=sample_rate=48000:duration=1 -c:v libx264 -c:a aac -flvflags no_duration_filesize -f flv -"))
+		output := mpegtstest.ReadFrames(t, publishTags(t, joinAudioFrames(t, tags)))
+		require.GreaterOrEqual(t, len(output.Audio), frameCount, "each frame has its own ADTS header")
+	})
 }

@@ -35,13 +35,13 @@ func (s *Service) RegisterRoutes(router httpapi.Router) {
 // newHandler authenticates the publisher, calls handle, and turns its error into the response.
 func (s *Service) newHandler(protocol string, handle func(http.ResponseWriter, *http.Request, publisher) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		p := publisher{streamKey: httpapi.GetBearerToken(r), arrivedAt: time.Now()}
+		p := publisher{arrivedAt: time.Now()}
 		if s.options.WaitForCore != nil {
 			s.options.WaitForCore(strings.TrimSuffix(r.PathValue("index"), ".ts") == "0")
 		}
 		err := newInputError(channel.ValidateName("channel", r.PathValue("channel")))
 		if err == nil {
-			p.channel, err = s.options.Registry.AuthenticatePublisher(r.Context(), r.PathValue("channel"), p.streamKey)
+			p.channel, err = s.options.Registry.AuthenticatePublisher(r.Context(), r.PathValue("channel"), httpapi.GetBearerToken(r))
 		}
 		if err == nil {
 			err = handle(w, r, p)
@@ -103,6 +103,10 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 	options, err := streamid.ParseOptions(r.URL.RawQuery)
 	if err != nil {
 		return newInputError(err)
+	}
+	if options.IsBandwidthTest {
+		s.postBandwidthTest(w, r, p)
+		return nil
 	}
 	// FFmpeg closes the connection after the last byte, which must not cancel the saving of the tail.
 	session, err := s.openSession(context.WithoutCancel(r.Context()), p, protocolMPEGTS, options.IsTakeover)

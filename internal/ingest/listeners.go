@@ -65,32 +65,40 @@ func (s *Service) recoverPanic(err *error) {
 	}
 }
 
-// streamRequest is an authenticated request to publish over RTMP or SRT.
+// streamRequest is an authenticated request to publish a continuous stream.
 type streamRequest struct {
 	publisher publisher
 	options   streamid.Options
 	protocol  string
 }
 
-// authenticateStream finds the channel whose stream key is in fields (see streamid.Parse). The first candidate
-// that the registry knows decides, also if its channel is disabled. It records a refusal.
+// authenticateStream finds the channel whose stream key is in fields (see streamid.Parse). It records a refusal.
 func (s *Service) authenticateStream(ctx context.Context, protocol string, fields ...string) (streamRequest, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	id, parseErr := streamid.Parse(fields...)
-	p, err := publisher{}, channel.ErrInvalidKey
-	for _, p.streamKey = range id.Candidates {
-		if p.channel, err = s.options.Registry.FindChannelByKey(ctx, p.streamKey); !errors.Is(err, channel.ErrInvalidKey) {
-			break
+	target, err := s.findChannelByKey(ctx, id.Candidates)
+	if err = cmp.Or(err, convertStreamIDError(parseErr)); err != nil {
+		s.recordRefusal(target, protocol, err)
+	}
+	return streamRequest{publisher: publisher{channel: target}, options: id.Options, protocol: protocol}, err
+}
+
+// findChannelByKey lets the first candidate that the registry knows decide, also if its channel is disabled.
+func (s *Service) findChannelByKey(ctx context.Context, candidates []string) (channel.Channel, error) {
+	for _, streamKey := range candidates {
+		if found, err := s.options.Registry.FindChannelByKey(ctx, streamKey); !errors.Is(err, channel.ErrInvalidKey) {
+			return found, err
 		}
 	}
-	if errors.Is(parseErr, streamid.ErrPlayback) {
-		err = &statusError{http.StatusMethodNotAllowed, parseErr}
+	return channel.Channel{}, channel.ErrInvalidKey
+}
+
+func convertStreamIDError(err error) error {
+	if errors.Is(err, streamid.ErrPlayback) {
+		return &statusError{http.StatusMethodNotAllowed, err}
 	}
-	if err = cmp.Or(err, newInputError(parseErr)); err != nil {
-		s.recordRefusal(p.channel, protocol, err)
-	}
-	return streamRequest{publisher: p, options: id.Options, protocol: protocol}, err
+	return newInputError(err)
 }
 
 // openStreamSession is openSession for RTMP and SRT. It records a refusal.

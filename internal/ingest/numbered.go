@@ -150,6 +150,9 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 		return upload{}, newStatusError(http.StatusRequestEntityTooLarge, "body is too large: %d bytes; the limit is %d", r.ContentLength, media.MaxSegmentSize)
 	}
 	query := r.URL.Query()
+	if query.Has("bandwidthtest") {
+		return upload{}, errNumberedBandwidthTest
+	}
 	for name, flag := range map[string]*bool{
 		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio, "shortened_pause": &u.hasShortenedPause,
 		"needs_preroll": &u.source.NeedsPreroll, "must_continue": &u.source.MustContinue, "takeover": &u.source.IsTakeover,

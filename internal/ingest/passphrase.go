@@ -61,20 +61,3 @@ func (s *Service) findChannelByPassphrase(ctx context.Context, names []string, r
 	}
 	return first, cmp.Or(firstErr, fmt.Errorf("stream ID of an encrypted SRT caller must be a channel's name: %w", channel.ErrNotFound))
 }
-
-// findChannelByKey lets the first candidate that the registry knows decide, also if its channel is disabled.
-func (s *Service) findChannelByKey(ctx context.Context, candidates []string) (channel.Channel, error) {
-	for _, streamKey := range candidates {
-		if found, err := s.options.Registry.FindChannelByKey(ctx, streamKey); !errors.Is(err, channel.ErrInvalidKey) {
-			return found, err
-		}
-	}
-	return channel.Channel{}, channel.ErrInvalidKey
-}
-
-func convertStreamIDError(err error) error {
-	if errors.Is(err, streamid.ErrPlayback) {
-		return &statusError{http.StatusMethodNotAllowed, err}
-	}
-	return newInputError(err)
-}

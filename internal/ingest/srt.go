@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
 )
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -101,4 +102,14 @@ func TestBandwidthTestEndsWhenIdleOrUnauthorized(t *testing.T) {
 			require.NoError(t, err, "the server closes the connection")
 		})
 	}
+}
+
+func TestBandwidthTestOverHTTPIsNeverPublished(t *testing.T) {
+	t.Parallel()
+	server, segment := startServer(t), mpegtstest.NewSegment(t, 0, 100)
+	require.Equal(t, "204", server.request(t, "POST", "arena?bandwidthtest=true", streamKey, "", segment))
+	require.Zero(t, server.getState())
+	require.Regexp(t, "^401 ", server.request(t, "POST", "arena?bandwidthtest=true", streamKey+"0", "", segment))
+	require.Regexp(t, "^400 .*only to continuous streams", server.request(t, "PUT", "arena/a/0?bandwidthtest=true", streamKey, "", segment))
+	require.Zero(t, server.getState().writeCount)
 }
