@@ -892,6 +892,15 @@ components:
         has_quorum: {type: boolean}
         starting: {type: boolean, description: "The server has not joined the cluster yet, and its counts are 0."}
         load_age_seconds: {type: number, description: "The age of the capacity, demand, cut line and pools."}
+        setting_conflicts:
+          type: array
+          description: Cluster-wide settings that differ between servers, as during a rolling restart. A digest replaces a list or a secret.
+          items:
+            type: object
+            required: [key, servers_by_value]
+            properties:
+              key: {type: string}
+              servers_by_value: {type: object, additionalProperties: {type: array, items: {type: string}}}
         problems:
           type: array
           description: What is wrong now, for display. The wording may change.
@@ -985,6 +994,15 @@ components:
         under_replicated: {type: integer, description: "Objects that lack copies in two hosts and zones, on servers that are not draining."}
         disk_failing: {type: boolean}
         disk_full: {type: boolean}
+        expiring_certificates:
+          type: array
+          items:
+            type: object
+            required: [key, expires_at, remaining_seconds]
+            properties:
+              key: {type: string, enum: [tls.ca, tls.certificate, tls.public_certificate]}
+              expires_at: {type: string, format: date-time}
+              remaining_seconds: {type: integer, description: Negative after the expiry.}
         failed_shards: {type: object, additionalProperties: {type: string}, description: "By index, why the server cannot load or commit a shard that it owns."}
         renditions: {$ref: "#/components/schemas/RenditionCounts", description: Since the server started.}
         error: {type: string, description: Why the server's own figures are missing.}

@@ -14,3 +14,17 @@ It cannot when both certificates hold the name, as with servers `a.example.com` 
 
 TLS 1.3 has the extension `certificate_authorities` for this, but Go neither sends it in a ClientHello nor exposes it.
 `net/http` drops ALPN from WebSocket handshakes, which `pki.WebSocketTransport` prevents. A custom TLS dialer would not apply behind a proxy.
+
+## Name constraints, with hosts that are added later
+
+The dashboard needs a browser that trusts `ca.crt`. Without constraints, `ca.key` could impersonate any site to that browser. But `init --add` accepts any host.
+
+| Option | Result |
+| --- | --- |
+| Permit all private addresses and the hosts' parent domains | Too wide for a browser, and still refuses some additions. |
+| A second, constrained certificate for browsers | Whoever imports the obvious file, `ca.crt`, stays exposed. |
+| Constrain `ca.crt`, and distribute it again after an addition | Every server restarts, and every lender is asked, before a server can be added. |
+| **Constrain `ca.crt`; `init --add` widens it with the same key; Sparecast's own processes ignore the constraints** | Chosen. They trust the file only for the cluster, so constraints give them nothing. Other clients need the new file only for the new server. |
+
+A host without a dot, such as `live`, would permit a top-level domain, so its subdomains are excluded. An authority of release 0.3 stays unconstrained, because its hosts are unknown.
+The same reissue extends an authority that would expire before a new server certificate.

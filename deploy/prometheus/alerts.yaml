@@ -166,6 +166,23 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: The server's segments can grow by less than 25%.}
+      - alert: SparecastCertificateExpiresSoon
+        expr: |
+          sparecast_certificate_expiry_timestamp_seconds{key="tls.ca"} - time() < 90 * 86400
+            or sparecast_certificate_expiry_timestamp_seconds{key="tls.certificate"} - time() < 30 * 86400
+            or sparecast_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: A certificate needs renewal.}
+      - alert: SparecastCertificateExpiryImminent
+        expr: sparecast_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "A certificate expires within 7 days, and new connections will then fail."}
+      # A rolling restart that changes a setting may take longer in a large cluster.
+      - alert: SparecastSettingsDiffer
+        expr: max by (job) (sparecast_cluster_setting_conflicts) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: A cluster-wide setting differs between servers.}
       - alert: SparecastWebhooksFailing
         expr: |
           sum by (job) (sparecast_webhook_backlog) > 0

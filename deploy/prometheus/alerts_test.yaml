@@ -386,3 +386,38 @@ tests:
         exp_alerts:
           - exp_labels: {job: sparecast-bad, instance: b, severity: warning}
             exp_annotations: {summary: "The server's copy of the metadata was damaged."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_certificate_expiry_timestamp_seconds{job="sparecast-good",key="tls.ca"}', values: 7862400+0x40} # 91 days
+      - {series: 'sparecast_certificate_expiry_timestamp_seconds{job="sparecast-good",key="tls.certificate"}', values: 2678400+0x40} # 31 days
+      - {series: 'sparecast_certificate_expiry_timestamp_seconds{job="sparecast-good",key="tls.public_certificate"}', values: 1296000+0x40} # 15 days
+      - {series: 'sparecast_certificate_expiry_timestamp_seconds{job="sparecast-bad",key="tls.ca"}', values: 7689600+0x40} # 89 days
+      - {series: 'sparecast_certificate_expiry_timestamp_seconds{job="sparecast-bad",key="tls.certificate"}', values: 2505600+0x40} # 29 days
+      - {series: 'sparecast_certificate_expiry_timestamp_seconds{job="sparecast-bad",key="tls.public_certificate"}', values: 518400+0x40} # 6 days
+    alert_rule_test:
+      - alertname: SparecastCertificateExpiresSoon
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, key: tls.ca, severity: warning}
+            exp_annotations: {summary: "A certificate needs renewal."}
+          - exp_labels: {job: sparecast-bad, key: tls.certificate, severity: warning}
+            exp_annotations: {summary: "A certificate needs renewal."}
+          - exp_labels: {job: sparecast-bad, key: tls.public_certificate, severity: warning}
+            exp_annotations: {summary: "A certificate needs renewal."}
+      - alertname: SparecastCertificateExpiryImminent
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, key: tls.public_certificate, severity: critical}
+            exp_annotations: {summary: "A certificate expires within 7 days, and new connections will then fail."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sparecast_cluster_setting_conflicts{job="sparecast-good"}', values: 0x20 1x19}
+      - {series: 'sparecast_cluster_setting_conflicts{job="sparecast-bad"}', values: 1x40}
+    alert_rule_test:
+      - alertname: SparecastSettingsDiffer
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: warning}
+            exp_annotations: {summary: A cluster-wide setting differs between servers.}

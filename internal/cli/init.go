@@ -12,7 +12,7 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --encoder KIND --server NAME=HOST...",
 		Short: "Write the configuration, certificates and tokens of a cluster",
-		Long: "Writes one directory for each server, and the operators' files. It never replaces a file.\n" +
+		Long: "Writes one directory for each server, and the operators' files. It never replaces a server's file or a secret.\n" +
 			"A server uses the ports 8100 to 8107; HOST:PORT selects another first port.",
 		Example: "  sparecast init --encoder ffmpeg --server a=10.0.0.1 --server b=10.0.0.2 --server c=10.0.0.3\n" +
 			"  sparecast init --add --server d=10.0.0.4",

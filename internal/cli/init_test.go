@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"io/fs"
@@ -154,5 +155,23 @@ func TestEveryServerGetsTheOriginSecret(t *testing.T) {
 			require.NoError(t, os.Remove(path))
 			require.Contains(t, requireSuccess(t, "init --add --server c=c.invalid"), "Copy that file")
 		})
+	}
+}
+
+func TestAddedHostExtendsTheAuthority(t *testing.T) {
+	t.Chdir(t.TempDir())
+	requireSuccess(t, "init --encoder ffmpeg --server a=10.0.0.1")
+	require.NotContains(t, requireSuccess(t, "init --add --server b=10.0.0.2"), "has new hosts")
+	require.Contains(t, requireSuccess(t, "init --add --server c=c.invalid"), "has new hosts")
+	authority, err := tls.LoadX509KeyPair("sparecast-cluster/ca.crt", "sparecast-cluster/ca.key")
+	require.NoError(t, err)
+	require.Equal(t, []string{"localhost", "c.invalid"}, authority.Leaf.PermittedDNSDomains)
+	roots := x509.NewCertPool()
+	roots.AddCert(authority.Leaf)
+	for _, name := range []string{"a", "b", "c"} {
+		pair, err := tls.LoadX509KeyPair(filepath.Join("sparecast-cluster", name, "server.crt"), filepath.Join("sparecast-cluster", name, "server.key"))
+		require.NoError(t, err)
+		_, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: roots})
+		require.NoError(t, err, name)
 	}
 }

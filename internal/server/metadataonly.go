@@ -23,7 +23,7 @@ func (s *server) newMetadataOnlyHandler() http.Handler {
 		families, err := s.metrics.Gather()
 		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
 			name, isOwn := strings.CutPrefix(family.GetName(), "sparecast_")
-			return isOwn && name != "has_quorum" && !strings.HasPrefix(name, "metadata_")
+			return isOwn && name != "has_quorum" && !strings.HasPrefix(name, "metadata_") && !strings.HasPrefix(name, "certificate_")
 		}), err
 	}))))
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {

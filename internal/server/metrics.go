@@ -27,6 +27,8 @@ func (s *server) registerMetrics() error {
 		}
 		return count
 	})
+	addGauge("sparecast_cluster_setting_conflicts", "Cluster-wide settings whose values differ between the live servers.", s.conflicts.countKeys)
+	s.registerExpiryMetrics()
 	addGauge("sparecast_server_slow", "1 while this server has given up its work because its links are slow or lossy.", func() float64 {
 		if view, _ := s.membership.GetView(); view.GetSelf().Slow && view.HasQuorum { // The heartbeats of every server are late without a quorum.
 			return 1

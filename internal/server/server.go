@@ -75,6 +75,7 @@ type server struct {
 	capacity   capacity
 
 	neighbors     neighborReports
+	conflicts     conflictingKeys
 	diskWriteRate rateWindow
 	diskFullAt    time.Time // When measureLoad last found the disk full.
 
@@ -123,6 +124,7 @@ func (e Environment) runOnce(ctx context.Context, configuration config.Config, l
 		return err
 	}
 	s.runTask(s.reloadPublicCertificate)
+	s.runTask(s.logExpiringCertificates)
 	runCtx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()

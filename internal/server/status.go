@@ -27,7 +27,9 @@ type serverReport struct {
 	UnderReplicated int
 	DiskFailing     bool
 	DiskFull        bool
-	Verifiers       []string // As from Dispatcher.ListVerifiers; nil only from a server of an earlier release.
+	Certificates    []admin.ExpiringCertificate
+	Settings        map[string]string // The cluster-wide ones; nil from a server of release 0.3.
+	Verifiers       []string          // As from Dispatcher.ListVerifiers; nil only from a server of an earlier release.
 }
 
 var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/report")
@@ -35,6 +37,7 @@ var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/repor
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
+		Certificates: s.tls.listExpiringCertificates(), Settings: s.config.DescribeClusterWideSettings(s.secrets),
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full,
@@ -62,6 +65,8 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: servers, Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},
 	}
+	status.SettingConflicts = findSettingConflicts(servers, reports)
+	s.recordSettingConflicts(status.SettingConflicts)
 	status.Verification = describeVerification(load, countVerifiers(reports))
 	if s.isStarted.Load() {
 		status.FormatVersion = int(s.format.GetVersion())
@@ -134,7 +139,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 				status.Error = err.Error()
 				return
 			}
-			reports[index] = report
+			reports[index], status.ExpiringCertificates = report, report.Certificates
 			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
 			status.FailedShards, status.DiskFull = report.FailedShards, report.DiskFull
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated

@@ -28,6 +28,7 @@ type tlsConfigs struct {
 	peer   *tls.Config // Mutual; also used for dialling.
 	public *tls.Config
 
+	authorityExpiry   time.Time                       // Zero if unknown.
 	publicCertificate atomic.Pointer[tls.Certificate] // Nil without tls.public_certificate.
 }
 
@@ -37,7 +38,7 @@ func (c *tlsConfigs) loadFiles(files config.TLS) (err error) {
 		if c.peer, err = pki.LoadMutualConfig(files.CA, files.Certificate, files.Key); err != nil {
 			return err
 		}
-		clusterCertificate = &c.peer.Certificates[0]
+		clusterCertificate, c.authorityExpiry = &c.peer.Certificates[0], pki.FindAuthorityExpiry(c.peer)
 	}
 	if files.IsEnabled() || files.PublicCertificate != "" {
 		c.public = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

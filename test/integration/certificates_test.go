@@ -99,11 +99,13 @@ func TestSIGHUPReloadsAServerAndStopsAWorker(t *testing.T) {
 	require.NoError(t, syscall.Kill(server.GetPID(), syscall.SIGHUP))
 	c.waitForLog(server.Process, "the previous certificate stays in use")
 	require.True(t, public.isPresentedAt(server.Config.Listen.RTMPS, "ingest.example.com"))
+	require.Empty(t, c.listProblems("Certificate expires"))
 
-	public.writeFiles(90 * 24 * time.Hour)
+	public.writeFiles(13 * 24 * time.Hour)
 	require.NoError(t, syscall.Kill(server.GetPID(), syscall.SIGHUP))
 	c.waitForLog(server.Process, "reloaded tls.public_certificate")
 	require.True(t, public.isPresentedAt(server.Config.Listen.RTMPS, "ingest.example.com"))
+	c.waitUntil("the status has the new expiry", func() bool { return len(c.listProblems("Certificate expires")) == 1 })
 
 	worker := c.startProcess("worker", "env", "--default-signal=HUP", // The test may run under nohup.
 		binaryPath, "worker", "--dedicated", "--server", server.URL, "--join-token-file", c.JoinTokenFile, "--ca-file", c.CAFile)

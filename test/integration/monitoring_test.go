@@ -57,7 +57,7 @@ func TestEveryAlertIsTestedAndDocumented(t *testing.T) {
 }
 
 func TestAlertsAndManualNameExistingMetrics(t *testing.T) {
-	c := startCluster(t, localcluster.Options{}, startReceiver(t).configureServer)
+	c := startCluster(t, localcluster.Options{TLS: true}, startReceiver(t).configureServer)
 	baseURL, streamKey := c.GetURLs()[0], c.createChannel("match")
 	// A metric with labels appears only after its first event.
 	c.uploadSegment(baseURL, "match", streamKey, 0)

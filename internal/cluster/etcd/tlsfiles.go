@@ -5,6 +5,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/pki"
 )
 
 // copyTLSFiles replaces the TLS files in the options with copies in memory. etcd reads them at
@@ -19,7 +21,11 @@ func (s *Store) copyTLSFiles() error {
 		if *path == "" {
 			continue
 		}
-		content, err := os.ReadFile(*path)
+		readFile := os.ReadFile
+		if path == &files.CAFile {
+			readFile = pki.ReadTrustAnchors
+		}
+		content, err := readFile(*path)
 		if err != nil {
 			return err
 		}

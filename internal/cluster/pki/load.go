@@ -6,7 +6,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
-	"strings"
+	"slices"
 	"time"
 )
 
@@ -16,12 +16,13 @@ func LoadClientConfig(caFile string) (*tls.Config, error) {
 	if caFile == "" {
 		return &tls.Config{}, nil
 	}
-	authorities, err := ReadAuthorities(caFile)
+	anchors, err := ReadTrustAnchors(caFile)
 	if err != nil {
 		return nil, err
 	}
-	config := &tls.Config{RootCAs: newPool(authorities)}
-	for _, authority := range authorities {
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(anchors)
+	for _, authority := range parseCertificates(anchors) {
 		if isClusterAuthority(authority) {
 			config.NextProtos = append(config.NextProtos, formatTrustProtocol(authority.RawSubject))
 		}
@@ -32,33 +33,59 @@ func LoadClientConfig(caFile string) (*tls.Config, error) {
 	return config, nil
 }
 
-// ReadAuthorities returns the certificates in caFile, of which there is at least one.
-func ReadAuthorities(caFile string) (authorities []*x509.Certificate, err error) {
+// ReadTrustAnchors returns the certificates in caFile as PEM, with no name constraints on a cluster's authority. Those protect a
+// browser's other sites. A server or worker connects only to the cluster, and must accept the hosts that ExtendAuthority adds later.
+func ReadTrustAnchors(caFile string) (anchors []byte, err error) {
 	data, err := os.ReadFile(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("read CA certificate: %w", err)
 	}
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		if authority, err := x509.ParseCertificate(block.Bytes); err == nil { // A bundle may hold other blocks.
-			authorities = append(authorities, authority)
+	for _, authority := range parseCertificates(data) {
+		anchor := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw})
+		if isClusterAuthority(authority) && len(authority.PermittedDNSDomains) > 0 {
+			if anchor, err = removeConstraints(*authority); err != nil {
+				return nil, err
+			}
 		}
+		anchors = append(anchors, anchor...)
 	}
-	if len(authorities) == 0 {
+	if anchors == nil {
 		return nil, fmt.Errorf("CA file %s holds no PEM certificate", caFile)
 	}
-	return authorities, nil
+	return anchors, nil
 }
 
-func isClusterAuthority(authority *x509.Certificate) bool {
-	return strings.HasPrefix(authority.Subject.CommonName, authorityNamePrefix)
-}
-
-func newPool(certificates []*x509.Certificate) *x509.CertPool {
-	pool := x509.NewCertPool()
-	for _, certificate := range certificates {
-		pool.AddCert(certificate)
+// parseCertificates skips the other blocks of a PEM bundle.
+func parseCertificates(data []byte) (certificates []*x509.Certificate) {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			certificates = append(certificates, certificate)
+		}
 	}
-	return pool
+	return certificates
+}
+
+// FindAuthorityExpiry returns when the last chain from the certificate of config, a result of LoadMutualConfig, loses
+// one of its authorities. It returns the zero time if the certificate has no valid chain.
+func FindAuthorityExpiry(config *tls.Config) (expiry time.Time) {
+	certificate := config.Certificates[0]
+	options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
+	for _, intermediateDER := range certificate.Certificate[1:] {
+		if intermediate, err := x509.ParseCertificate(intermediateDER); err == nil {
+			options.Intermediates.AddCert(intermediate)
+		}
+	}
+	// An authority may have expired since the certificate was issued, or have been issued after it.
+	for _, options.CurrentTime = range []time.Time{certificate.Leaf.NotBefore, time.Now()} {
+		chains, _ := certificate.Leaf.Verify(options)
+		for _, chain := range chains {
+			first := slices.MinFunc(chain[min(1, len(chain)-1):], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+			if first.NotAfter.After(expiry) {
+				expiry = first.NotAfter
+			}
+		}
+	}
+	return expiry
 }
 
 // LoadMutualConfig returns a configuration, for clients and listeners, that presents the certificate

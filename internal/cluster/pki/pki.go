@@ -10,6 +10,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"time"
 )
@@ -18,27 +19,15 @@ const (
 	authorityLifetime = 10 * 365 * 24 * time.Hour
 	// serverLifetime is the longest that Apple's clients accept.
 	serverLifetime = 825 * 24 * time.Hour
+	// maxStaggerDays bounds how much earlier a server certificate expires, by its name, so that those of one init do not expire at once.
+	maxStaggerDays = 20
 	// backdating keeps a new certificate valid on a machine whose clock is behind.
 	backdating = 24 * time.Hour
 )
 
-// authorityNamePrefix starts the common name of every authority that CreateAuthority returns.
-const authorityNamePrefix = "Sparecast CA "
-
 // KeyPair is a certificate and its private key, as PEM.
 type KeyPair struct {
 	Certificate, Key []byte
-}
-
-// CreateAuthority returns a self-signed certificate authority.
-func CreateAuthority(clusterID string) (KeyPair, error) {
-	return createKeyPair(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: authorityNamePrefix + clusterID},
-		KeyUsage:              x509.KeyUsageCertSign,
-		BasicConstraintsValid: true,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
-	}, authorityLifetime, nil)
 }
 
 // IssueServer returns a certificate for the DNS names and IP addresses in hosts. It is valid for
@@ -60,30 +49,39 @@ func IssueServer(authority KeyPair, name string, hosts []string) (KeyPair, error
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return createKeyPair(template, serverLifetime, &issuer)
+	stagger := time.Duration(crc32.ChecksumIEEE([]byte(name))%(maxStaggerDays*24)) * time.Hour
+	return createKeyPair(template, serverLifetime-stagger, &issuer)
 }
 
 // createKeyPair self-signs the certificate if issuer is nil.
 func createKeyPair(template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate) (KeyPair, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := generateKey()
 	if err != nil {
-		return KeyPair{}, fmt.Errorf("generate key: %w", err)
+		return KeyPair{}, err
 	}
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.NotBefore = time.Now().Add(-backdating)
 	template.NotAfter = template.NotBefore.Add(lifetime)
-	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	certificate, err := signCertificate(template, key.Public(), issuer)
 	if err != nil {
-		return KeyPair{}, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
+		return KeyPair{}, err
 	}
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("encode key: %w", err)
 	}
-	return KeyPair{
-		Certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
-		Key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
-	}, nil
+	return KeyPair{Certificate: certificate, Key: pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})}, nil
+}
+
+func generateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+// signCertificate returns PEM.
+func signCertificate(template *x509.Certificate, publicKey any, issuer *tls.Certificate) ([]byte, error) {
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
+	if err != nil {
+		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), nil
 }

@@ -39,6 +39,8 @@ func (s Status) Diagnose() []Problem {
 	d := diagnosis{Status: s, problems: []Problem{}}
 	d.checkMetadata()
 	d.checkServers()
+	d.checkCertificates()
+	d.checkSettings()
 	if s.HasQuorum && !s.IsStarting { // Otherwise these figures are outdated or absent.
 		d.checkLayout()
 		d.checkShards()

@@ -42,6 +42,8 @@ type Status struct {
 	Renditions   []RenditionStatus  `json:"renditions"` // Lowest first.
 	Pools        []PoolStatus       `json:"pools"`
 	Verification VerificationStatus `json:"verification"`
+	// SettingConflicts is expected during a rolling restart that changes a setting.
+	SettingConflicts []SettingConflict `json:"setting_conflicts,omitempty"`
 	// LoadAgeSeconds is the age of Capacity, Demand, Admitted, CutLine and Pools, which come from the controller.
 	LoadAgeSeconds float64   `json:"load_age_seconds"`
 	Problems       []Problem `json:"problems"` // The result of Diagnose.
@@ -100,6 +102,8 @@ type ServerStatus struct {
 	Renditions []RenditionStatus `json:"renditions,omitempty"`
 	// FailedShards says, by index, why the server cannot load or commit a shard that it owns.
 	FailedShards map[int]string `json:"failed_shards,omitempty"`
+	// ExpiringCertificates lists those within their warning period.
+	ExpiringCertificates []ExpiringCertificate `json:"expiring_certificates,omitempty"`
 	// Error says why the server's own figures are missing.
 	Error string `json:"error,omitempty"`
 }

@@ -107,7 +107,7 @@ func createClusterFiles(options Options, servers []serverLocation) (c clusterFil
 		c.files[originSecretName] = []byte(rand.Text() + "\n")
 	}
 	if c.template.TLS.IsEnabled() {
-		authority, err := pki.CreateAuthority(c.template.ClusterID)
+		authority, err := pki.CreateAuthority(c.template.ClusterID, listCertificateHosts(options, servers...)...)
 		if err != nil {
 			return c, err
 		}
@@ -170,8 +170,7 @@ func (c clusterFiles) createServerFiles(server serverLocation, options Options) 
 		}
 	}
 	if c.template.TLS.IsEnabled() {
-		authority := pki.KeyPair{Certificate: c.files[caCertificateName], Key: c.files[caKeyName]}
-		issued, err := pki.IssueServer(authority, server.name, append([]string{server.Host, "localhost", "127.0.0.1"}, options.ExtraHosts...))
+		issued, err := pki.IssueServer(c.getAuthority(), server.name, listCertificateHosts(options, server))
 		if err != nil {
 			return nil, err
 		}

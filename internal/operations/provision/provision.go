@@ -32,7 +32,7 @@ type Options struct {
 }
 
 // WriteCluster writes the files, and tells the operator on output what to do with them. It replaces
-// no file but the record of a zone, and writes none if an option is invalid.
+// no file but the record of a zone and the authority's certificate, and writes none if an option is invalid.
 func WriteCluster(output io.Writer, options Options) error {
 	servers, err := parseServers(options)
 	if err != nil {
@@ -47,6 +47,10 @@ func WriteCluster(output io.Writer, options Options) error {
 	} else if cluster, err = createClusterFiles(options, servers); err == nil {
 		maps.Copy(newFiles, cluster.files)
 	}
+	if err != nil {
+		return err
+	}
+	isAuthorityExtended, err := cluster.extendAuthority(options, servers)
 	if err != nil {
 		return err
 	}
@@ -70,6 +74,13 @@ func WriteCluster(output io.Writer, options Options) error {
 		return err
 	}
 	printNextSteps(output, options, cluster.template, servers)
+	if isAuthorityExtended {
+		if err := cluster.replaceAuthorityFile(options.Directory); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "\n%s has new hosts or a later expiry, and the same key. Browsers, proxies and Prometheus need it now; servers and workers, before the old one expires.\n",
+			filepath.Join(options.Directory, caCertificateName))
+	}
 	for _, name := range missingNames {
 		fmt.Fprintf(output, "\nWarning: %s names %s, which %s does not hold. Copy that file into each server's directory.\n", templateName, name, options.Directory)
 	}

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
+)
+
+// findSettingConflicts compares the cluster-wide settings in reports, whose indexes are those of servers. A server
+// that differs is reported rather than refused, because a rolling restart changes a setting on one server at a time.
+func findSettingConflicts(servers []admin.ServerStatus, reports []serverReport) (conflicts []admin.SettingConflict) {
+	serversByKey := map[string]map[string][]string{}
+	for index, report := range reports {
+		for key, value := range report.Settings {
+			if serversByKey[key] == nil {
+				serversByKey[key] = map[string][]string{}
+			}
+			serversByKey[key][value] = append(serversByKey[key][value], servers[index].Name)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(serversByKey)) {
+		if len(serversByKey[key]) > 1 {
+			conflicts = append(conflicts, admin.SettingConflict{Key: key, ServersByValue: serversByKey[key]})
+		}
+	}
+	return conflicts
+}
+
+// conflictingKeys holds the keys of the latest status, which the server collects periodically for its history.
+type conflictingKeys struct {
+	mutex sync.Mutex
+	keys  []string
+}
+
+func (c *conflictingKeys) countKeys() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return float64(len(c.keys))
+}
+
+// recordSettingConflicts logs each conflict when it appears.
+func (s *server) recordSettingConflicts(conflicts []admin.SettingConflict) {
+	s.conflicts.mutex.Lock()
+	defer s.conflicts.mutex.Unlock()
+	var keys []string
+	for _, conflict := range conflicts {
+		if keys = append(keys, conflict.Key); !slices.Contains(s.conflicts.keys, conflict.Key) {
+			s.logger.Warn("a cluster-wide setting differs between servers", "key", conflict.Key, "servers_by_value", conflict.ServersByValue)
+		}
+	}
+	s.conflicts.keys = keys
+}
