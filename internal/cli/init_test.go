@@ -26,6 +26,7 @@ func TestInitWritesSelfContainedServerDirectories(t *testing.T) {
 		require.Zero(t, info.Mode().Perm()&0o077, path)
 		return err
 	}))
+	require.FileExists(t, "sparecast-cluster/.gitignore")
 	client, err := config.LoadClient("sparecast-cluster/client.yaml")
 	require.NoError(t, err)
 	require.Equal(t, []string{"https://a.invalid:8100", "https://192.0.2.2:9000", "https://[2001:db8::3]:8100"}, client.Servers)

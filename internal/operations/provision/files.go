@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/platform/privatedir"
 )
 
 // Names of the files that init writes.
@@ -37,6 +39,9 @@ func createFiles(directory string, files map[string][]byte) error {
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+	}
+	if err := privatedir.Create(directory); err != nil {
+		return err
 	}
 	for _, name := range names {
 		path := filepath.Join(directory, name)

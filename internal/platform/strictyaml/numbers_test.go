@@ -32,3 +32,14 @@ func TestAmbiguousNumbersAreRefused(t *testing.T) {
 	require.Equal(t, "007", settings.Name)
 	require.Equal(t, []int{3_400_000, 50_000, 0}, []int{settings.Items[0].Count, settings.Items[1].Count, settings.Items[2].Count})
 }
+
+func TestErrorNamesAPastedCharacter(t *testing.T) {
+	for text, expected := range map[string]string{
+		"```yaml\nname: a\n```":              "line 1 has a Markdown fence",
+		"name: a\nitems:\n\t- count: 1":      "line 3 has a tab",
+		"# a\u00a0b\nname: a\nshare:\u00a01": "line 3 has a no-break space",
+	} {
+		require.ErrorContains(t, Decode([]byte(text), new(numberSettings)), expected)
+	}
+	require.NoError(t, Decode([]byte("name: a\u00a0b"), new(numberSettings)))
+}

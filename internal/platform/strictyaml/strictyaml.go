@@ -4,6 +4,7 @@ package strictyaml
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"reflect"
 	"regexp"
@@ -26,8 +27,28 @@ var rewrites = []struct {
 	{regexp.MustCompile("cannot unmarshal !!str `(.*)` into \\w+\\.[A-Z]\\w+"), `found "$1", expected keys, each followed by a colon and an ordinary space`},
 }
 
+// characterHints name what editors and web pages insert, for which the parser gives no cause or a wrong line.
+var characterHints = []struct {
+	pattern     *regexp.Regexp
+	description string
+}{
+	{regexp.MustCompile("(?m)^```"), "a Markdown fence, which must be deleted"},
+	{regexp.MustCompile(`(?m)^ *\t\s*[^\s#]`), "a tab in its indentation, expected spaces"},
+	{regexp.MustCompile(`(?m)^[^#\n]*\x{a0}`), "a no-break space (U+00A0), expected an ordinary one"},
+}
+
 // Decode decodes exactly one document over target. Its errors name lines and keys, not Go's field names.
 func Decode(data []byte, target any) error {
+	err := decodeDocument(data, target)
+	for _, hint := range characterHints {
+		if match := hint.pattern.FindIndex(data); err != nil && match != nil {
+			return fmt.Errorf("%w; line %d has %s", err, 1+bytes.Count(data[:match[0]], []byte("\n")), hint.description)
+		}
+	}
+	return err
+}
+
+func decodeDocument(data []byte, target any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	err := decoder.Decode(target)

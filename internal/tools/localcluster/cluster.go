@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/platform/privatedir"
 )
 
 // Options configures a Cluster.
@@ -93,7 +94,7 @@ func newCluster(options Options) (c *Cluster, err error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+	if err := privatedir.Create(options.Directory); err != nil {
 		return nil, err
 	}
 	c = &Cluster{options: options}
