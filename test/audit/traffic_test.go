@@ -138,6 +138,9 @@ func (c *channelClients) uploadSegment(broadcast, index int, payload []byte) (st
 		method: http.MethodPut, token: c.streamKey, body: payload, headers: opaqueHeaders, timeout: time.Minute,
 		url: fmt.Sprintf("/v1/ingest/%s/b%d/%d?duration=%g&source=1080p60", c.history.Name, broadcast, index, c.getSegmentDuration().Seconds()),
 	}
+	if c.pattern == patternTakeover {
+		r.url += "&takeover=true"
+	}
 	return c.retry(func(server int) int {
 		e, result := c.sendTo(c.cluster.client, server, r)
 		body := decodeJSON[struct {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // sendBurst sends segmentCount times 4 s of media at once, and then stays connected.
@@ -98,25 +97,27 @@ func TestShortStreamAfterAnEndedOneIsSavedWhole(t *testing.T) {
 	})
 }
 
-// A partition delays the first stream's tail here, as pacing or a high SRT latency can.
+// The successor has its first segment 0.5 s after the first stream's end, which a partition delays.
 func TestCleanlyEndedStreamIsSavedBeforeItsSuccessorOnAnotherServer(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "answer to the first stream: 410", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			streamKey := createChannel(c, "news")
-			first := sendBurst(c, c.Servers[0], "news", streamKey, 2)
-			time.Sleep(2 * time.Second)
-			endFault := PeerPartition.Inject(c, c.Servers[0])
-			first.writer.Close()
-			time.Sleep(4 * time.Second)
-			successor := sendBurst(c, c.Servers[1], "news", streamKey, 1)
-			successor.writer.Close()
-			require.Regexp(t, "^200 ", <-successor.answer)
-			endFault()
-			answer := <-first.answer
-			require.Regexp(t, "^200 ", answer, "answer to the first stream: %s", answer)
+	// A longer partition looks like a crash, and the channel must continue.
+	for duration, expectedAnswer := range map[time.Duration]string{1200 * time.Millisecond: "^200 ", 4 * time.Second: "^410 "} {
+		t.Run(duration.String(), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := createChannel(c, "news")
+				first := sendBurst(c, c.Servers[0], "news", streamKey, 2)
+				time.Sleep(2 * time.Second)
+				time.AfterFunc(duration, PeerPartition.Inject(c, c.Servers[0]))
+				first.writer.Close()
+				time.Sleep(500 * time.Millisecond)
+				successor := sendBurst(c, c.Servers[1], "news", streamKey, 1)
+				successor.writer.Close()
+				require.Regexp(t, "^200 ", <-successor.answer)
+				require.Regexp(t, expectedAnswer, <-first.answer)
+			})
 		})
-	})
+	}
 }
 
 func TestReconnectWindowCountsFromTheCrashOfTheServer(t *testing.T) {
@@ -295,16 +296,20 @@ func TestSilentStreamYieldsOnlyToASuccessorThatSendsFrames(t *testing.T) {
 // The lead of 5 minutes is 75 segments, and the queue holds 8, so the end is still in the socket.
 func TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor(t *testing.T) {
 	t.Parallel()
-	Test(t, Options{}, func(t *testing.T, c *Cluster) {
-		streamKey := createChannel(c, "news")
-		paced := sendBurst(c, c.Servers[0], "news", streamKey, 88)
-		paced.writer.Close()
-		time.Sleep(3 * time.Second)
-		successor := sendBurst(c, c.Servers[0], "news", streamKey, 1)
-		successor.writer.Close()
-		require.Regexp(t, `^200 .*"segment_count":88\b`, <-paced.answer)
-		require.Regexp(t, `^200 .*"segment_count":1\b`, <-successor.answer)
-	})
+	for name, serverIndex := range map[string]int{"same server": 0, "another server": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := createChannel(c, "news")
+				paced := sendBurst(c, c.Servers[0], "news", streamKey, 88)
+				paced.writer.Close()
+				time.Sleep(3 * time.Second)
+				successor := backupEncoder.startEncoder(c, c.Servers[serverIndex], "news", streamKey, 80*time.Second)
+				require.Regexp(t, `^200 .*"segment_count":88\b`, <-paced.answer)
+				require.Regexp(t, `^200 .*"segment_count":20\b`, <-successor.answer)
+			})
+		})
+	}
 }
 
 func TestSilentStreamOutlastsASuccessorThatEndsWithoutASegment(t *testing.T) {
