@@ -198,11 +198,12 @@ paths:
       operationId: putSegment
       tags: [ingest]
       summary: Save one source segment
-      description: A new broadcast replaces the channel's previous one, after a discontinuity.
+      description: A new broadcast follows the channel's previous one after a discontinuity. Its index 0 gets 503 until that one has ended or missed a segment.
       security: [{streamKey: []}]
       parameters:
         - {name: Sparecast-Hedge, in: header, description: "Another attempt of this upload is in progress. A congested server answers 503 without reading the body, unless that attempt is on a failed or slow server.", schema: {type: boolean}}
         - {name: Sparecast-Start-Revision, in: header, description: "For index 0: the header of `getTimeline`. The segment replaces no broadcast that started after that answer.", schema: {type: integer}}
+        - {name: takeover, in: query, description: "For index 0: replace a live broadcast. Without `Sparecast-Start-Revision`, it counts only while the client waits for the answer.", schema: {type: boolean}}
         - {name: needs_preroll, in: query, description: "The segment cannot be decoded without the previous one, so it must not start new playlists.", schema: {type: boolean}}
         - {name: must_continue, in: query, description: "The segment must start within 0.5 s of the channel's `end_ticks`, if it has any.", schema: {type: boolean}}
         - {name: preroll_duration, in: query, description: "For MPEG-TS: seconds of earlier segments that decoding needs. Without it, an intra refresh that spans segments does not count as a keyframe.", schema: {type: number}}
@@ -236,7 +237,7 @@ paths:
                   error: {type: string}
                   expected_index: {type: integer}
         "410": {$ref: "#/components/responses/Error", description: "The broadcast was replaced, the index has expired, or the channel is disabled or deleted."}
-        "412": {$ref: "#/components/responses/Error", description: "With `needs_preroll`: the playlists have ended. Send a segment that starts with a keyframe under this index. With `must_continue`: shift the segment to the new `end_ticks`."}
+        "412": {$ref: "#/components/responses/Error", description: "The segment starts inside a GOP, and the playlists have ended. Send one that starts with a keyframe, under this index or the next. With `must_continue`: shift the segment to the new `end_ticks`."}
         "413": {$ref: "#/components/responses/Error", description: The segment is too large.}
         "415": {$ref: "#/components/responses/Error", description: The content type or a codec is not supported.}
         "429": {$ref: "#/components/responses/Error", description: Segments arrive too fast; retry after `Retry-After`.}
@@ -280,6 +281,7 @@ paths:
       security: [{streamKey: []}]
       parameters:
         - {name: bandwidthtest, in: query, description: "If true, the stream is authenticated and discarded, for at most 10 minutes.", schema: {type: boolean}}
+        - {name: takeover, in: query, description: Replace a live publisher instead of waiting as a standby., schema: {type: boolean}}
       requestBody: {required: true, content: {video/mp2t: {}}}
       responses:
         "200":
@@ -293,6 +295,8 @@ paths:
                   broadcast: {type: string}
                   segment_count: {type: integer}
         "204": {description: The bandwidth test has ended.}
+        "409": {$ref: "#/components/responses/Error", description: "The stream ended as a standby, so nothing was saved."}
+        "410": {$ref: "#/components/responses/Error", description: "Another publisher took over, or the channel is disabled or deleted."}
         default: {$ref: "#/components/responses/Error"}
 
   /hls/{channel}/master.m3u8:

@@ -215,7 +215,9 @@ func TestStreamSkipsSegmentsWhosePrerollHasExpired(t *testing.T) {
 	input := newStream(t, 5, 10)
 	client.send(input[:len(input)*3/10])
 	server.waitForFirstSegment(t)
-	server.update(func(state *backendState) { state.appendErrors = []error{timeline.ErrPrerollExpired, timeline.ErrPrerollExpired} })
+	server.update(func(state *backendState) {
+		state.appendErrors = []error{timeline.ErrPrerollExpired, timeline.ErrPrerollExpired}
+	})
 	client.send(input[len(input)*3/10:])
 	client.end()
 	require.Len(t, server.waitForDisconnect(t, cleanEnd).saved, 3)

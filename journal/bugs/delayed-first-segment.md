@@ -1,4 +1,4 @@
-# A first segment that is delayed before the server replaces a later broadcast (open)
+# A first segment that was delayed before the server replaced a later broadcast
 
 **Found by** a review of the specification, and reproduced by an independent test of fault histories, each by a model.
 
@@ -10,7 +10,7 @@ It does not happen if any attempt for A's index 0 was saved before B's, or if th
 
 **Cause.** A broadcast is ordered by its first segment's arrival. The request carries nothing about when it was sent.
 
-**Why it is open.** Behind a buffering proxy, the server receives the same bytes at the same times as when a second publisher takes over, which must succeed and end B at once.
+**Why it stayed open in 0.3.** Behind a buffering proxy, the server receives the same bytes at the same times as when a second publisher takes over, which must succeed and end B at once.
 No rule in the server can tell the two apart. These designs for the rest were considered, and none was built:
 
 | Design | Why not |
@@ -25,4 +25,6 @@ No rule in the server can tell the two apart. These designs for the rest were co
 Behind a buffering proxy, a killed `push` ended its successor in 0 of 6 trials instead of 6. Earlier releases ignore the header.
 A `push` that is still retrying index 0 when a later broadcast is saved now gets 410 instead of taking over. The load tool does not send the header, because another request would change its workload.
 
-**Tests.** `TestDelayedFirstSegmentOfPushReplacesNoLaterBroadcast`, `TestFutureStartRevisionExcludesNoSuccessor`, and for other publishers `TestDelayedFirstSegmentReplacesNoLaterBroadcast`, an expected failure.
+**Fixed in 0.4.0** by changing the contract that made the two cases look alike: with [publish sessions](../publish-sessions.md), index 0 replaces a live broadcast only with `takeover=true`. The dating by pauses is gone.
+
+**Tests.** `TestDelayedFirstSegmentReplacesNoLaterBroadcast`, `TestDelayedFirstSegmentOfPushReplacesNoLaterBroadcast`, `TestFutureStartRevisionExcludesNoSuccessor`.

@@ -1,10 +1,11 @@
-# The next stream discards a paced stream's unread clean end
+# The next stream discarded a paced stream's unread clean end
 
-- **Found by** an independent test of the fixes to streams, by a model. It is open. Release 0.3.0 loses more.
+- **Found by** an independent test of the fixes to streams, by a model. Release 0.3.0 loses more.
 - **Symptom.** FFmpeg sent a file of 6 minutes over RTMP without `-re`, and exited with 0. The next stream began 3 s later on the same server, and the last 52 s were lost.
 - **Cause.** Beyond a lead of 5 minutes and a queue of 8 segments, the rest of a stream waits in the socket buffers of both ends. The server cannot tell it from a publisher that is still sending, which must yield.
 - **Tried.** Not counting paced time as read time [delayed every successor by 20 s](paced-stream-delays-successor.md), and covers no longer remainder.
 - **Built, and not kept.** Reading up to 16 MiB ahead when a successor arrives. Files of 360 to 410 s were then saved whole, but their successors waited for 46 to 76 s instead of 6 s.
   A live SRT successor of 6 Mbit/s lost 1 to 9 of its 19 segments meanwhile, and exited with 0 too. Saving both needs an exemption from the pacing, which protects other channels.
-- **What the publisher is told.** The server confirms nothing: an HTTP stream gets 410. FFmpeg exits with 0 once its own kernel has the bytes, so over RTMP no answer can reach it.
-- **Test.** `TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor` is expected to fail.
+- **Fix.** A stream with a backlog is live, so [it need not yield](../publish-sessions.md). Its successor waits, and keeps all its media. A publisher that cannot wait sends `takeover=true`.
+- **Cost.** SRT has no flow control, so an SRT successor still loses what exceeds its queues: 32 s of segments and 16,384 packets.
+- **Test.** `TestUnreadCleanEndOfAPacedStreamIsSavedBeforeItsSuccessor`.

@@ -1,4 +1,4 @@
-# Open: a broadcast that resumes inside a GOP after its end tag
+# A broadcast resumed inside a GOP after its end tag
 
 - **Found by** an independent test of the clients, by a model.
 - **Symptom.** `push` with a 12 s keyframe interval was paused for 35 s. The one or two entries before its next keyframe were `input` gaps, and their source could not be decoded.
@@ -7,5 +7,5 @@
   After a pause of 36 s, FFmpeg decoded every listed frame in 4 of 4 trials; before, 120 or 240 were undecodable in each.
 - **Cost.** The new playlists repeat up to 19 s of the ended ones, with their timestamps, and `push` keeps one GOP in memory.
 - **Rejected.** Keeping the old GOP helps only until the ended window expires. Skipping to the next keyframe loses frames.
-- **Open** for publishers that do not send the parameter. A refusal would end their broadcasts.
-- **Tests.** `TestPushThatResumesInsideAGOPRepeatsItsPreroll`, and `TestBroadcastThatResumesInsideAGOPKeepsItsPreroll`, which is expected to fail.
+- **Fixed for all in 0.4.0.** The owner sees itself that a segment starts inside a GOP, so it needs no parameter to answer 412. A publisher that ignores the answer may skip the refused indexes, so its broadcast continues at the next keyframe. A stream's server skips such segments.
+- **Tests.** `TestPushThatResumesInsideAGOPRepeatsItsPreroll`, `TestBroadcastThatResumesInsideAGOPListsNothingBeforeItsNextKeyframe`, `TestStreamSkipsSegmentsWhosePrerollHasExpired`.

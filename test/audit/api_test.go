@@ -197,7 +197,8 @@ func TestAPIReplacedBroadcastStaysReplaced(t *testing.T) {
 	key := c.createChannel(t, "a")
 	for count := range 40 {
 		waitUntil(t, 10*time.Second, "the rate limit admits a broadcast", func() bool {
-			return c.putSegment(count%3, key, fmt.Sprintf("a/b%d/0", count), "x").status == http.StatusCreated
+			url := fmt.Sprintf("/v1/ingest/a/b%d/0%s&takeover=true", count, opaqueQuery)
+			return c.sendTo(count%3, request{method: http.MethodPut, url: url, token: key, body: []byte("x"), headers: opaqueHeaders}).status == http.StatusCreated
 		})
 	}
 	var result response

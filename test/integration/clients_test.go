@@ -15,12 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-const (
-	frameRate = 30
-	// pauseRefusal is how a server answers the start of a broadcast for 2 s after it was paused or cut
-	// off, which a busy machine or disk can cause at any time. The refused request has no effect.
-	pauseRefusal = "server has been cut off or paused, and starts no broadcast yet"
-)
+const frameRate = 30
 
 func (c *testCluster) startFFmpeg(name, arguments string, more ...string) *localcluster.Process {
 	command := append([]string{testenv.RequireProgram(c.t, "ffmpeg")}, strings.Fields("-nostdin -loglevel warning "+arguments)...)
@@ -28,24 +23,13 @@ func (c *testCluster) startFFmpeg(name, arguments string, more ...string) *local
 }
 
 // startPublisher sends a live test pattern with sound, for as long as the output accepts it. It returns
-// once a server has accepted or refused the stream, and reconnects after a pauseRefusal.
-func (c *testCluster) startPublisher(readRefusal func(*localcluster.Process) string, output ...string) (publisher *localcluster.Process) {
+// once a server has accepted or refused the stream.
+func (c *testCluster) startPublisher(output ...string) *localcluster.Process {
 	c.t.Helper()
 	previousCount := c.countAcceptedStreams()
-	c.waitUntil("a server accepts or refuses the publisher", func() bool {
-		if publisher == nil {
-			publisher = c.startFFmpeg("publisher", fmt.Sprintf("-re -f lavfi -i testsrc=size=320x180:rate=%d -re -f lavfi -i sine -pix_fmt yuv420p "+
-				"-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %d -c:a aac -b:a 32k", frameRate, 2*frameRate), output...)
-		}
-		hasExited := !publisher.IsRunning()
-		if isAccepted := c.countAcceptedStreams() > previousCount; isAccepted || !hasExited {
-			return isAccepted
-		}
-		if strings.Contains(readRefusal(publisher), pauseRefusal) {
-			publisher = nil
-		}
-		return publisher != nil
-	})
+	publisher := c.startFFmpeg("publisher", fmt.Sprintf("-re -f lavfi -i testsrc=size=320x180:rate=%d -re -f lavfi -i sine -pix_fmt yuv420p "+
+		"-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %d -c:a aac -b:a 32k", frameRate, 2*frameRate), output...)
+	c.waitUntil("a server accepts or refuses the publisher", func() bool { return !publisher.IsRunning() || c.countAcceptedStreams() > previousCount })
 	return publisher
 }
 
@@ -58,33 +42,20 @@ func (c *testCluster) countAcceptedStreams() (count int) {
 
 func (c *testCluster) publishRTMP(baseURL, streamKey string) *localcluster.Process {
 	c.t.Helper()
-	readLog := func(publisher *localcluster.Process) string { return c.readFile(publisher.LogPath) }
 	if strings.HasPrefix(baseURL, "rtmps:") {
-		return c.startPublisher(readLog, "-f", "flv", "-tls_verify", "1", "-ca_file", c.CAFile, baseURL+"/live/"+streamKey)
+		return c.startPublisher("-f", "flv", "-tls_verify", "1", "-ca_file", c.CAFile, baseURL+"/live/"+streamKey)
 	}
-	return c.startPublisher(readLog, "-f", "flv", baseURL+"/live/"+streamKey)
+	return c.startPublisher("-f", "flv", baseURL+"/live/"+streamKey)
 }
 
 func (c *testCluster) publishHTTP(baseURL, channel, streamKey string) *localcluster.Process {
 	c.t.Helper()
-	readLastDisconnect := func(*localcluster.Process) (description string) { // FFmpeg does not read the response.
-		c.waitUntil("the refusal is recorded", func() bool {
-			description = c.fetchURL(baseURL+"/v1/channels/"+channel, "Authorization", "Bearer "+c.AdminToken).body
-			return strings.Contains(description, `"last_disconnect"`)
-		})
-		return description
-	}
-	return c.startPublisher(readLastDisconnect, "-f", "mpegts", "-headers", "Authorization: Bearer "+streamKey+"\r\n", baseURL+"/v1/ingest/"+channel)
+	return c.startPublisher("-f", "mpegts", "-headers", "Authorization: Bearer "+streamKey+"\r\n", baseURL+"/v1/ingest/"+channel)
 }
 
-// sendRequestWithToken repeats the request after a pauseRefusal, and returns any other response.
-func (c *testCluster) sendRequestWithToken(method, address, body, token string) (answer response) {
+func (c *testCluster) sendRequestWithToken(method, address, body, token string) response {
 	c.t.Helper()
-	c.waitUntil("the server starts broadcasts", func() bool {
-		answer = c.sendRequest(method, address, body, "Authorization", "Bearer "+token, "Content-Type", "application/octet-stream")
-		return !strings.Contains(answer.body, pauseRefusal)
-	})
-	return answer
+	return c.sendRequest(method, address, body, "Authorization", "Bearer "+token, "Content-Type", "application/octet-stream")
 }
 
 // requireRefusal waits until a publisher has failed with the given text.

@@ -58,8 +58,7 @@ func TestEncryptedSRTSendsNoSecret(t *testing.T) {
 	require.NoError(t, err)
 	server := c.GetServers()[1]
 	address, stopRelay := startRecordingRelay(t, server.Config.Listen.EncryptedSRT)
-	readLog := func(publisher *localcluster.Process) string { return c.readFile(publisher.LogPath) }
-	publisher := c.startPublisher(readLog, "-f", "mpegts", "srt://"+address+"?streamid="+name+"&passphrase="+created.SRTPassphrase)
+	publisher := c.startPublisher("-f", "mpegts", "srt://"+address+"?streamid="+name+"&passphrase="+created.SRTPassphrase)
 	c.waitForSegments(server.URL, name, 1)
 
 	c.runCommand("channel", "rotate-key", name)
@@ -70,5 +69,5 @@ func TestEncryptedSRTSendsNoSecret(t *testing.T) {
 		require.False(t, bytes.Contains(capture, []byte(secret)) || bytes.Contains(capture, encodeStreamID(secret)), "%q is readable", secret)
 		require.NotContains(t, c.readFile(server.LogPath), secret)
 	}
-	c.requireRefusal(c.startPublisher(readLog, "-f", "mpegts", "srt://"+server.Config.Listen.EncryptedSRT+"?streamid="+name+"&passphrase="+created.SRTPassphrase), "Connection to srt")
+	c.requireRefusal(c.startPublisher("-f", "mpegts", "srt://"+server.Config.Listen.EncryptedSRT+"?streamid="+name+"&passphrase="+created.SRTPassphrase), "Connection to srt")
 }

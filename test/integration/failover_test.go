@@ -79,7 +79,7 @@ func (c *testCluster) startPipedStream(channelName string, isOnOwner bool, begin
 	streamKey := c.createChannel(channelName)
 	s := pipedStream{channelName: channelName, owner: c.findOwner(channelName)}
 	s.receiver = c.findServer("can receive", func(server *localcluster.Server) bool { return (server == s.owner) == isOnOwner })
-	c.waitUntil("the receiver starts broadcasts", func() bool { return c.connectPipedStream(&s, streamKey, beginning) })
+	c.connectPipedStream(&s, streamKey, beginning)
 	paths := c.waitForSegments(s.receiver.URL, channelName, 1)
 	ref, err := object.ParseToken(strings.TrimSuffix(path.Base(paths[0]), ".ts"))
 	require.NoError(c.t, err)
@@ -89,27 +89,16 @@ func (c *testCluster) startPipedStream(channelName string, isOnOwner bool, begin
 	return s
 }
 
-// connectPipedStream starts the publisher of s, and returns false after a pauseRefusal.
-func (c *testCluster) connectPipedStream(s *pipedStream, streamKey string, beginning []byte) bool {
-	previousCount := c.countAcceptedStreams()
+// connectPipedStream starts the publisher of s.
+func (c *testCluster) connectPipedStream(s *pipedStream, streamKey string, beginning []byte) {
 	s.publisher = exec.CommandContext(c.t.Context(), testenv.RequireProgram(c.t, "ffmpeg"),
 		strings.Fields("-v error -f flv -i - -c copy -f flv "+s.receiver.RTMPURL+"/live/"+streamKey)...)
-	var diagnostics strings.Builder
-	s.publisher.Stderr = &diagnostics
 	var err error
 	s.pipe, err = s.publisher.StdinPipe()
 	require.NoError(c.t, err)
 	require.NoError(c.t, s.publisher.Start())
 	_, err = s.pipe.Write(beginning)
-	isAccepted := func() bool { return c.countAcceptedStreams() > previousCount }
-	c.waitUntil("the publisher is accepted or has exited", func() bool { return isAccepted() || testenv.HasExited(s.publisher.Process.Pid) })
-	if isAccepted() {
-		require.NoError(c.t, err)
-		return true
-	}
-	require.Error(c.t, s.publisher.Wait())
-	require.Contains(c.t, diagnostics.String(), pauseRefusal)
-	return false
+	require.NoError(c.t, err)
 }
 
 // endInput publishes remainder and waits until the publisher has exited.

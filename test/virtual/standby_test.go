@@ -246,4 +246,3 @@ func TestPushOfAFileWaitsAndThenPlaysItInRealTime(t *testing.T) {
 		require.Zero(t, requireHandover(c, c.Servers[2]).frameIndex)
 	})
 }
-

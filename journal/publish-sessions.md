@@ -1,0 +1,35 @@
+# Publish sessions
+
+## Problem
+
+Release 0.3.1 ordered broadcasts by when their first request arrived, and the latest one won. It needed a pause detector, a refusal for 2 s after each pause, announcements, a probe of SRT's buffer and a queue per server to guess that order.
+Independent tests, by models, still showed [delayed requests that evict](bugs/delayed-first-segment.md), [lost ends](bugs/next-stream-discards-clean-end.md), and [two encoders that stop a channel](bugs/two-encoders-with-one-key.md).
+
+## Decision
+
+A stream's session is committed before its acceptance, and that revision is its epoch. The owner's state machine (`timeline/session.go`, `arbitration.go`) gives the turn, and only a committed first segment replaces a session.
+Timeouts remain only to decide that a publisher has failed. `timeline/testdata/sessions.txt` has the rules as scenarios.
+
+## Options
+
+Only the chosen ones were built; the others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How does the owner know that a stream is live, when segments are 4 s apart? | Each server reports all its streams in one call per owner every 250 ms, about 50 bytes each, without a commit. | A call per stream is 16 calls per segment. Asking the incumbent's server on demand costs nothing without a challenger, but puts the decision on two servers. |
+| When does a silent stream yield? | When a challenger has a whole segment. | At its first frame, as in 0.3.1: that needed the SRT probe, and evicted for streams that were then refused. The choice costs a reconnect about 0.5 s while the old connection saves its end. |
+| What does a standby do with its media? | It keeps everything while the incumbent may be ending, and only its newest GOP once that has proven live. It discards no faster than real time. | Keeping everything starts a backup minutes late. Discarding at once loses files that are sent in succession. |
+| May an earlier session follow a later one? | Only if it has delivered without interruption. | Never: a takeover would disconnect the backup. Always: a paused server lists a stream that its publisher had abandoned. |
+| When does a numbered broadcast get its session? | In the commit of index 0. | A commit before it adds a round to every start, and 0.3.1's publishers have no step for it. |
+| What confirms an HTTP stream, whose client sends without waiting? | A takeover counts if the connection is still open 300 ms after the first segment. | An interim response: FFmpeg does not read it, and closing a socket with unread data resets the connection, which loses the end. |
+| Can the names of closed broadcasts go? | No. A numbered segment carries no epoch, so a replaced publisher would get 409 instead of 410, and a hedged index 0 could start an ended broadcast again. | |
+
+## What failed
+
+The first version gave every incumbent a new timeout after a failover. A numbered publisher that had been absent for 22 s then kept its own reconnect out for 2 s, which `TestSourceAfterALongAbsenceIsServedWithin8SecondsOfItsUpload` showed.
+
+## Cost
+
+A stream's start takes one more commit; 3,000 at once share at most two per server (`TestSimultaneousSessionsShareTheirCommits`). A segment's stored record is unchanged, and its call gains the epoch and 16 characters for the key.
+
+Until the cluster's format version is 4, no session is stored, and the latest broadcast wins as in 0.3.1, without its refusal after a pause or its wait for a predecessor's end.
