@@ -452,6 +452,20 @@ paths:
         "204": {description: The token is revoked.}
         "409": {$ref: "#/components/responses/Error", description: It is the last admin token without expiry.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/seed:
+    post:
+      operationId: addSeed
+      tags: [access]
+      summary: Give a cluster without a valid admin token its first tokens
+      description: The commands call this by themselves. A revoked token stays revoked.
+      security: [{seedProof: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [admin_token], properties: {admin_token: {type: string}, join_token: {type: string, description: For the pool `default`.}}}}}
+      responses:
+        "204": {description: The tokens are stored.}
+        "409": {$ref: "#/components/responses/Error", description: The cluster has a valid admin token.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools:
     get:
       operationId: listPools
@@ -701,6 +715,7 @@ components:
     adminToken: {type: http, scheme: bearer, description: From `sparecast init` or `POST /v1/tokens`.}
     streamKey: {type: http, scheme: bearer, description: The channel's stream key.}
     joinToken: {type: http, scheme: bearer, description: A token of a worker pool.}
+    seedProof: {type: http, scheme: bearer, description: "The hexadecimal HMAC-SHA256, under the cluster secret, of `seed`, `admin_token` and `join_token`, joined by newlines."}
     capability: {type: http, scheme: bearer, description: Sent with each assignment; valid only for that bundle.}
 
   parameters:

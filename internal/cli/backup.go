@@ -74,8 +74,7 @@ func newRestoreCommand() *cobra.Command {
 			result, err = client.RestoreBackup(ctx, backup, registry.RestoreOptions{OnConflict: registry.ConflictPolicy(*policy), RevivesDeleted: *revivesChannels})
 		}
 		if httpapi.GetErrorStatus(err) == http.StatusUnauthorized {
-			err = fmt.Errorf("%w; until its restore, a cluster with empty disks accepts only the token in its servers' secrets.admin_token_file: "+
-				"pass that with --admin-token-file, or write yours to one server's file and restart the server", err)
+			err = fmt.Errorf("%w; if the cluster has added the token in its servers' secrets.admin_token_file, pass that with --admin-token-file", err)
 		}
 		return result, err
 	}, func(w io.Writer, result registry.RestoreResult) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"text/tabwriter"
 
@@ -22,16 +23,20 @@ import (
 // builds the client. A flag takes precedence over its variable, and both over the client file.
 func addClientFlags(command *cobra.Command) func() (*admin.Client, error) {
 	flags := command.Flags()
-	clientFile := flags.String("client", "", "client `file` from init or dev (SPARECAST_CLIENT)")
+	flags.String("client", "", "client `file` from init or dev (SPARECAST_CLIENT)")
 	servers := flags.StringSlice("server", nil, "base `URL` of a server; repeatable (SPARECAST_SERVER)")
 	tokenFile := flags.String("admin-token-file", "", "`file` that holds the admin token (or the token in SPARECAST_ADMIN_TOKEN)")
 	caFile := flags.String("ca-file", "", "`file` with the cluster's CA certificate (SPARECAST_CA_FILE)")
 	allowPlaintext := flags.Bool("allow-plaintext", false, "permit http:// servers off loopback, which exposes the admin token")
 	return func() (_ *admin.Client, err error) {
 		var settings config.Client
-		if path := cmp.Or(*clientFile, os.Getenv("SPARECAST_CLIENT")); path != "" {
+		var loadSeed func() (admin.SeedCredentials, error)
+		if path := getClientPath(command); path != "" {
 			if settings, err = config.LoadClient(path); err != nil {
 				return nil, err
+			}
+			loadSeed = func() (admin.SeedCredentials, error) {
+				return operatorDirectory(filepath.Dir(path)).loadSeed(settings.AdminTokenFile)
 			}
 		}
 		if list := cmp.Or(strings.Join(*servers, ","), os.Getenv("SPARECAST_SERVER")); list != "" {
@@ -46,11 +51,16 @@ func addClientFlags(command *cobra.Command) func() (*admin.Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("admin token: %w", err)
 		}
-		return newAdminClient(settings, token)
+		return newAdminClient(settings, token, loadSeed)
 	}
 }
 
-func newAdminClient(settings config.Client, token string) (*admin.Client, error) {
+// getClientPath returns the client file of an operator command, or "".
+func getClientPath(command *cobra.Command) string {
+	return cmp.Or(command.Flag("client").Value.String(), os.Getenv("SPARECAST_CLIENT"))
+}
+
+func newAdminClient(settings config.Client, token string, loadSeed func() (admin.SeedCredentials, error)) (*admin.Client, error) {
 	if len(settings.Servers) == 0 || token == "" {
 		return nil, errors.New("no server or no admin token: pass --client with the client.yaml that init or dev wrote, " +
 			"or set SPARECAST_CLIENT, or SPARECAST_SERVER and SPARECAST_ADMIN_TOKEN")
@@ -59,7 +69,7 @@ func newAdminClient(settings config.Client, token string) (*admin.Client, error)
 	if err != nil {
 		return nil, err
 	}
-	return admin.NewClient(admin.ClientOptions{Servers: settings.Servers, Token: token, HTTPClient: &http.Client{Transport: transport}})
+	return admin.NewClient(admin.ClientOptions{Servers: settings.Servers, Token: token, HTTPClient: &http.Client{Transport: transport}, LoadSeed: loadSeed})
 }
 
 // newOperatorCommand makes command call the admin API, and print the result as JSON or with

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,11 +23,23 @@ func newTokenCommand() *cobra.Command {
 				return client.ListTokens(ctx)
 			},
 			printTokens),
-		newOperatorCommand(&cobra.Command{Use: "revoke ID", Short: "Revoke a token for good", Args: cobra.ExactArgs(1)},
-			func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
-				return map[string]string{"revoked": arguments[0]}, client.RevokeToken(ctx, arguments[0])
-			}, func(w io.Writer, result map[string]string) { fmt.Fprintf(w, "Revoked token %s.\n", result["revoked"]) }),
+		newTokenRevokeCommand(),
 	)
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a token for good", Args: cobra.ExactArgs(1)}
+	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
+		if err := client.RevokeToken(ctx, arguments[0]); err != nil {
+			return nil, err
+		}
+		if path := getClientPath(command); path != "" {
+			if err := operatorDirectory(filepath.Dir(path)).recordRevocation(arguments[0]); err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Replace the token's files beside %s, because the revocation cannot be recorded there: %v\n", path, err)
+			}
+		}
+		return map[string]string{"revoked": arguments[0]}, nil
+	}, func(w io.Writer, result map[string]string) { fmt.Fprintf(w, "Revoked token %s.\n", result["revoked"]) })
 }
 
 func newTokenCreateCommand() *cobra.Command {

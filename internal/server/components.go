@@ -78,8 +78,12 @@ func (s *server) buildMetadata() (err error) {
 	if err != nil {
 		return err
 	}
+	s.addresses.Store = s.metadata
+	var seedTrust registry.SeedTrust
+	s.revocations, seedTrust = s.loadRevocations()
 	s.registry, err = registry.New(registry.Options{
-		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, InitialAdminToken: s.secrets.AdminToken, InitialJoinToken: s.secrets.JoinToken,
+		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger,
+		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken}, Revocations: s.revocations, SeedTrust: seedTrust,
 		Format:      &s.format,
 		IsStoreFull: s.metadata.IsFull,
 		CountServers: func() int {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,6 +117,9 @@ func (s *server) serveRemoval(w http.ResponseWriter, r *http.Request) {
 		if err = nil; members[index].State != etcd.StateUnreachable {
 			err = fmt.Errorf("remove server %q: %w", name, membership.ErrServerLive)
 		}
+	}
+	if err == nil || errors.Is(err, membership.ErrUnknownServer) { // A retry finds no registration.
+		err = cmp.Or(s.addresses.Release(r.Context(), name), err)
 	}
 	switch {
 	case errors.Is(err, membership.ErrUnknownServer):

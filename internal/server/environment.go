@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"net"
 	"os"
 	"os/signal"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/atomicfile"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -60,7 +60,7 @@ func openEnvironment() (Environment, error) {
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	return Environment{
 		Listen: socket.Listen, DialContext: new(socket.Dialer).DialContext, OpenDirectory: vfs.OpenDirectory,
-		ReadFile: os.ReadFile, ReplaceFile: replaceFile, BootID: host.ReadBootID(), ReloadSignals: reloadSignals,
+		ReadFile: os.ReadFile, ReplaceFile: atomicfile.Replace, BootID: host.ReadBootID(), ReloadSignals: reloadSignals,
 		OpenMetadata: func(options etcd.Options) (Metadata, error) {
 			store, err := etcd.New(options)
 			if err != nil {
@@ -73,16 +73,4 @@ func openEnvironment() (Environment, error) {
 			*host.Meter
 		}{machine, machine.NewMeter()},
 	}, nil
-}
-
-func replaceFile(path string, data []byte) error {
-	file, err := os.OpenFile(path+".tmp", os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_SYNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
 }

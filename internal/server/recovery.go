@@ -1,47 +1,22 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
-	"path/filepath"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 // recoveryTimeout covers the copy of a large database to the other members.
 const recoveryTimeout = 3 * timing.Session
-
-func (s *server) getSavedTokensPath() string {
-	return filepath.Join(s.config.DataDirectory, "admin-tokens-v2.json")
-}
-
-// saveAdminTokens keeps a copy of the admin tokens' hashes on this server's disk.
-func (s *server) saveAdminTokens(ctx context.Context) {
-	for ctx.Err() == nil {
-		changed, current := s.registry.GetAccessChange(), s.registry.ExportAdminTokens()
-		if saved, _ := s.environment.ReadFile(s.getSavedTokensPath()); !bytes.Equal(saved, current) {
-			if err := s.environment.ReplaceFile(s.getSavedTokensPath(), current); err != nil {
-				s.logger.Warn("saving the admin tokens failed; retrying", "error", err)
-				monotonic.Sleep(ctx, recoveryTimeout)
-				continue
-			}
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}
 
 // requireOperator is RequireAdmin, except that a server that has started without a quorum accepts the tokens
 // that were valid when it last ran. If it has never run, it accepts the configured token for reading.
@@ -54,7 +29,7 @@ func (s *server) requireOperator(next http.HandlerFunc) http.HandlerFunc {
 		}
 		secret := httpapi.GetBearerToken(r)
 		saved, err := s.environment.ReadFile(s.getSavedTokensPath())
-		isConfigured := secret != "" && subtle.ConstantTimeCompare([]byte(secret), []byte(s.secrets.AdminToken)) == 1
+		isConfigured := secret != "" && subtle.ConstantTimeCompare([]byte(secret), []byte(s.secrets.AdminToken)) == 1 && s.revocations.IsValid(secret)
 		if registry.ContainsAdminToken(saved, secret) || (errors.Is(err, fs.ErrNotExist) && isConfigured && r.Method == http.MethodGet) {
 			next(w, r)
 		} else { // The token may be newer than this server's copy.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/cluster/membership"
 	"github.com/pocket-arena/sparecast/internal/delivery/playerpage"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
@@ -35,6 +36,7 @@ func (s *server) newPeerHandler() http.Handler {
 	listClockSamples.Handle(mux, s.listClockSamples)
 	getLatestVersion.Handle(mux, func(context.Context, struct{}) (byte, error) { return wire.LatestVersion, nil })
 	findLivePeerURL.Handle(mux, s.findLivePeerURL)
+	findAddress.Handle(mux, func(_ context.Context, name string) (membership.Address, error) { return s.addresses.Find(name), nil })
 	getDrainReport.Handle(mux, s.buildDrainReport)
 	setDraining.Handle(mux, s.serveSetDraining)
 	return mux
@@ -69,6 +71,7 @@ func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.dispatcher.RegisterRoutes(workerRouter{router, s.pacer})
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)
+	router.HandleFunc("POST /v1/seed", s.admin.NewSeedHandler(s.secrets.ClusterSecret))
 	router.HandleFunc("GET /v1/status", s.requireOperator(s.serveStatus))
 	router.HandleFunc("GET /v1/status/history", s.requireOperator(s.serveHistory))
 	router.HandleFunc("GET /v1/servers/{name}/drain", s.admin.RequireAdmin(s.serveDrain))

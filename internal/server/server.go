@@ -40,6 +40,7 @@ type server struct {
 	environment Environment
 	config      config.Config
 	secrets     config.Secrets
+	revocations registry.Revocations // Beside the token files, at the start.
 	tls         tlsConfigs
 	logger      *slog.Logger
 	metrics     *prometheus.Registry
@@ -52,6 +53,7 @@ type server struct {
 	format     wire.Format
 	health     *health.Monitor
 	membership *membership.Tracker
+	addresses  membership.Addresses
 	registry   *registry.Registry
 	replica    *replica.Replica
 	dispatcher *dispatch.Dispatcher
@@ -158,6 +160,10 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.checkClusterSettings(ctx); err != nil {
 		return err
 	}
+	if err := s.claimAddress(ctx); err != nil {
+		return err
+	}
+	s.runTask(s.addresses.Run)
 	s.runTask(s.health.Run)
 	s.runTask(s.followDrains)
 	if s.config.MetadataOnly { // Without a registration it gets no work, and its routes answer 503.
@@ -169,7 +175,7 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.registry.WaitUntilLoaded(ctx); err != nil {
 		return fmt.Errorf("load the registry: %w", err)
 	}
-	s.runTask(s.saveAdminTokens)
+	s.runTask(s.saveTokens)
 	if err := s.loadQuarantines(ctx); err != nil {
 		return err
 	}

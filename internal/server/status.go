@@ -11,7 +11,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
-	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
@@ -163,13 +162,12 @@ func (s *server) describeMetadata() admin.MetadataStatus {
 	return described
 }
 
-// isLiveAtAnotherAddress reports whether a member has moved from the configured address, at which this server polls it.
+// isLiveAtAnotherAddress reports whether a member has moved from the configured address, at which this server polls it,
+// to one that this server reaches.
 func (s *server) isLiveAtAnotherAddress(name string) bool {
 	view, _ := s.membership.GetView()
 	registered, _ := view.FindServer(cluster.ComputeServerID(name))
-	return view.HasQuorum && registered.IsResponsive() && !slices.ContainsFunc(s.config.Members, func(member config.Member) bool {
-		return member.Name == name && member.PeerURL == registered.PeerURL
-	})
+	return view.HasQuorum && registered.IsResponsive() && s.hasMemberMoved(registered) && !s.health.IsLinkFailed(registered.ID)
 }
 
 func getEtcdRole(status etcd.Status, name string) string {

@@ -34,3 +34,5 @@ An unchanged PUT costs a commit. After an interruption, each older connection ca
 
 **Tests.** `TestAbandonedWriteUndoesNoLaterWrite`, `TestRequestOfUnknownAgeIsNotConfirmed`, `TestDelayedWriteSucceedsBesideOtherWrites`,
 `TestWriteOnASilentConnectionWaitsForItsClose`, `TestRequestIsDatedByItsConnection`, `TestRestoreOverwritesMovedKeysBesideViewerUpdates`.
+
+Release 0.4.0 replaced this mechanism, and its tests, with [conditional writes](../conditional-writes.md).

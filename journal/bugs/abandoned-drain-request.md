@@ -16,3 +16,5 @@ The precondition is a header, so drains work in both directions between 0.3.0 an
 **Cost.** One more round trip, within the same timeout of 3 s. Of two simultaneous, opposite requests, one can get 503.
 
 **Test.** `TestAbandonedEndOfADrainUndoesNoLaterDrain` delays either call. The original case passes.
+
+Release 0.4.0 replaced this mechanism, and its tests, with [conditional writes](../conditional-writes.md).

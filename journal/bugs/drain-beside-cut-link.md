@@ -5,4 +5,5 @@
 - **Cause.** The check used only the polls of the server that received the request.
 - **Fix.** Each server's drain report has its own polls, and one of the remaining voters must reach a majority.
 - **Test.** `TestDrainOfTheMemberBetweenTwoSeparatedOnesIsRefused`.
-- **Open, without a test.** A member whose `advertise.peer_url` differs from its configured address [counts as moved](drain-after-member-move.md), and so as replicating. A follower then accepts this drain, which 7cc7ae7 refused. An independent test of the fix, by a model, found it.
+- **A second case.** A member whose `advertise.peer_url` differed from its entry in `members` [counted as moved](drain-after-member-move.md), and so as replicating. An independent test of the fix, by a model, found it.
+  A member now commits its own entry in `members`, and has moved only if that differs. It then counts only while the link to it works. The test has both cases.

@@ -14,3 +14,5 @@ A server that does not answer, or runs an earlier release, is judged by the view
 **Cost.** Two calls to every server for each drain, and up to 1 s if one of them hangs.
 
 **Test.** `TestAtMostOneOfSimultaneousDrainsIsAccepted` (test/integration).
+
+Release 0.4.0 replaced this mechanism, and its tests, with [conditional writes](../conditional-writes.md).

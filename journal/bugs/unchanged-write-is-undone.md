@@ -18,3 +18,5 @@ so they conflict with another write only briefly. After a snapshot or 10 minutes
 new counts 1.4 to 1.6 s instead of 1.2 to 1.5 s (one cluster for each version). Simultaneous writes on another server all succeeded, within 0.11 s.
 
 **Tests.** The last eight cases of `TestAbandonedWriteUndoesNoLaterWrite`, `TestRepeatedCountSupersedesNoOtherWrite`, `TestFenceOutlastsItsName`. The original case passes in 4 of 4 trials.
+
+Release 0.4.0 replaced this mechanism, and its tests, with [conditional writes](../conditional-writes.md).

@@ -1,4 +1,4 @@
-# An admin write that is delayed at or before a load balancer undoes later ones (open)
+# An admin write that is delayed at or before a load balancer undid later ones
 
 **Found by** an independent test of the [fix for abandoned writes](abandoned-admin-write.md), by a model. Release 0.3.0 has it too.
 
@@ -12,14 +12,12 @@
 | The server waits 0.3 s for a close before every proxied write that replaces a record | Still all undone after the partition, and on new connections to a paused HAProxy |
 | The same, after a `100 Continue` that should draw a reset from the closed client | The same |
 
-**Fixed for the commands**, and for any client that does as they do. They send `Expect: 100-continue`, and the body only after the 100. A server has then dated the request, so every later delay is visible to it,
+**First fix, since removed.** It covered the commands, and any client that does as they do. They send `Expect: 100-continue`, and the body only after the 100. A server has then dated the request, so every later delay is visible to it,
 and a request that was abandoned earlier never gets its body. Writes without a body send `{}`, and the routes that ignore a body now fail if it is incomplete.
 It costs a round trip for each write, and a proxy that drops the header makes the commands time out. A drain or removal gets 503 if the operator's round trip exceeds 1 s.
 An independent test of this, by a model, showed that it does not help behind nginx, which answers the 100 itself. It also found that `server recover` did not read the new body, so an interrupted one
-ran after a pause. All write routes now read it (`TestWritesWithoutParametersWaitForTheirBody`).
+ran after a pause. All write routes now read it.
 
-**Why it stays open** for other clients (the dashboard only reads). A paused proxy delivers the same bytes at the same time as it would for a new write, which must succeed, so no rule in the server can tell them apart.
-HAProxy can report the connection's idle time (`%Ti`). Refusing on that would cover the partition, but not the pause, and would give connection pools 503 in a healthy cluster.
-Only a precondition from the client, such as `If-Match`, covers every proxy; that is an addition to the API.
+**Fix.** A paused proxy delivers the same bytes at the same time as it would for a new write, so no rule in the server can tell them apart. The client now states the version that it has seen: [conditional writes](../conditional-writes.md).
 
-**Tests.** `TestCommandAbandonedAtAPausedBalancerUndoesNoBan`, and `TestWriteAbandonedAtAPausedBalancerUndoesNoBan`, expected to fail.
+**Tests.** `TestWriteAbandonedAtAPausedBalancerUndoesNoBan`, `TestAbandonedAttemptOfACommandUndoesNoLaterCommand`, `TestAbandonedWriteUndoesNoLaterWrite`.

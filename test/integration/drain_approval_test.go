@@ -115,7 +115,18 @@ func (c *testCluster) fetchMetadataStatus(through *localcluster.Server) admin.Me
 
 func TestDrainOfTheMemberBetweenTwoSeparatedOnesIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Options{Partitionable: true})
+	// With localhost, each member's advertise.peer_url differs from its entry in members.
+	for _, host := range []string{"127.0.0.1", "localhost"} {
+		t.Run(host, func(t *testing.T) {
+			t.Parallel()
+			requireRefusalBesideACutLink(t, startCluster(t, localcluster.Options{Partitionable: true}, func(configuration *config.Config) {
+				configuration.Advertise.PeerURL = strings.Replace(configuration.Advertise.PeerURL, "127.0.0.1", host, 1)
+			}))
+		})
+	}
+}
+
+func requireRefusalBesideACutLink(t *testing.T, c *testCluster) {
 	servers := c.GetServers()
 	var leaderIndex int
 	c.waitUntil("a member leads", func() bool {

@@ -1,9 +1,8 @@
 package integration
 
 import (
-	"bufio"
 	"context"
-	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 )
 
@@ -50,21 +48,30 @@ func TestSecondMachineWithALiveServersNameDoesNotStart(t *testing.T) {
 
 func TestMovedServerRestartsBesideItsOldMachine(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `is running at https?://127\.0\.0\.2:`, func(t *testing.T) {
-		moved := startCluster(t, localcluster.Options{ServerCount: 4}).GetServers()[3]
+	c := startCluster(t, localcluster.Options{ServerCount: 4})
+	old := c.GetServers()[3]
+	movedURL := strings.Replace(old.URL, "127.0.0.1", "127.0.0.2", 1)
+	movedConfig := writeDuplicateConfig(t, old)
+	runMoved := func() {
+		moved := c.startProcess("moved", binaryPath, "server", "--config", movedConfig)
+		c.waitUntil("the moved server is ready", func() bool {
+			require.True(t, moved.IsRunning(), "the moved server has exited")
+			return c.fetchURL(movedURL+"/readyz").status == http.StatusOK
+		})
 		require.NoError(t, moved.Stop(t.Context()))
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		old := exec.CommandContext(ctx, binaryPath, "server", "--config", writeDuplicateConfig(t, moved))
-		output, err := old.StderrPipe()
-		require.NoError(t, err)
-		require.NoError(t, old.Start())
-		t.Cleanup(func() { _ = old.Wait() })
-		for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), "server started"); {
-			require.True(t, lines.Scan(), "the old machine has not started")
-		}
-		go func() { _, _ = io.Copy(io.Discard, output) }()
-		require.NoError(t, moved.Start())
-		require.NoError(t, moved.WaitUntilReady(ctx))
-	})
+	}
+	require.NoError(t, old.Stop(t.Context()))
+	runMoved()
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, binaryPath, "server", "--config", old.ConfigPath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "has left "+old.Config.Advertise.PeerURL)
+	require.NotContains(t, string(output), "waiting for the metadata store", "an etcd member would have displaced the moved one")
+	runMoved()
+
+	c.waitUntil("the server is removed", func() bool { return c.Admin.RemoveServer(t.Context(), old.Name) == nil })
+	require.NoError(t, old.Start())
+	require.NoError(t, old.WaitUntilReady(ctx))
 }

@@ -3,6 +3,7 @@ package virtual
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,14 @@ func TestServerWithThePeerURLOfAnotherIsReportedAsSlow(t *testing.T) {
 		isSlow := func() bool {
 			return slices.ContainsFunc(c.GetStatus().Problems, func(p admin.Problem) bool { return p.Title == "Server slow" })
 		}
-		c.WaitUntil("the status names a slow server", isSlow)
+		// Accusations of the stopped process make any restarted server slow until the first probe.
+		var slowCount int
+		c.WaitUntil("the status has named a slow server for a second", func() bool {
+			if slowCount++; !isSlow() {
+				slowCount = 0
+			}
+			return slowCount > int(time.Second/pollInterval)
+		})
 		other.Start()
 		c.WaitUntil("the other server is ready", func() bool { return c.IsReady(other) })
 		requireUnready(t, c, conditionTimeout/3, clone.Name)

@@ -79,10 +79,11 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 // needs the state of one revision holds mutex.
 type mirror struct {
 	channels     table[channelRecord]
-	channelsByID sync.Map      // Without tombstones.
-	keyOwners    table[string] // Channel name by stream key hash.
-	receipts     table[string] // ID of the last commit by server name.
-	tokens       table[token]  // By hash.
+	channelsByID sync.Map        // Without tombstones.
+	keyOwners    table[string]   // Channel name by stream key hash.
+	receipts     table[string]   // ID of the last commit by server name.
+	tokens       table[token]    // By hash.
+	staleTokens  table[struct{}] // By hash; see SeedTrust.
 	pools        table[poolRecord]
 	drains       table[Drains]
 	logger       *slog.Logger
@@ -99,7 +100,7 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
-	m.drains.prefix = drainsPrefix
+	m.drains.prefix, m.staleTokens.prefix = drainsPrefix, settingsPrefix+"stale-tokens/"
 	return m
 }
 
@@ -125,6 +126,7 @@ func (m *mirror) apply(change kv.Change) {
 	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
+	m.staleTokens.apply(change, m.logger)
 	m.drains.apply(change, m.logger)
 	if change.IsSnapshot {
 		m.revisions = map[string]int64{}

@@ -47,9 +47,11 @@ type Options struct {
 	ServerName string // Unique in the cluster.
 	Store      kv.Store
 	Logger     *slog.Logger
-	// InitialAdminToken and InitialJoinToken (for DefaultPool) are optional. Each is added unless the
-	// registry has seen it before, so a revoked one stays revoked.
-	InitialAdminToken, InitialJoinToken string
+	// Seed has the tokens in the server's files. Each is added unless the registry has seen it before, so a
+	// revoked one stays revoked. Revocations is from the same directory, and applies to them.
+	Seed        Seed
+	Revocations Revocations
+	SeedTrust   SeedTrust
 	// CountServers, if set, returns the number of servers that share the rate of status writes.
 	CountServers func() int
 	// IsStoreFull, if set, reports whether the store has no room for more channels.
@@ -79,8 +81,8 @@ func New(options Options) (*Registry, error) {
 	if options.ServerName == "" || options.Store == nil || options.Logger == nil {
 		return nil, errors.New("registry options ServerName, Store and Logger are required")
 	}
-	if options.InitialAdminToken != "" && options.InitialAdminToken == options.InitialJoinToken {
-		return nil, errors.New("the initial admin token and the initial join token must differ")
+	if err := options.Seed.validate(); err != nil {
+		return nil, err
 	}
 	r := &Registry{
 		options:    options,
@@ -111,7 +113,7 @@ func (r *Registry) Run(ctx context.Context) {
 	group.Go(func() { r.runWrites(ctx) })
 	group.Go(func() { runPeriodically(ctx, statusFlushInterval, r.flushStatuses) })
 	group.Go(func() { runPeriodically(ctx, tombstoneLifetime/4, r.deleteExpiredTombstones) })
-	if waitForSignal(ctx, hasLiveIDs) == nil && r.seedTokens(ctx) == nil {
+	if waitForSignal(ctx, hasLiveIDs) == nil && r.addConfiguredTokens(ctx) == nil {
 		close(r.loaded)
 	}
 	group.Wait()

@@ -29,9 +29,13 @@ type testServer struct {
 	client *kvtest.Client
 }
 
-func startServer(t *testing.T, store *kvtest.Store) testServer {
+func startServer(t *testing.T, store *kvtest.Store, configure ...func(*Options)) testServer {
 	client := store.NewClient()
-	r, err := New(Options{ServerName: fmt.Sprintf("%p", client), Store: client, Logger: slog.New(slog.DiscardHandler), InitialAdminToken: testAdminToken, InitialJoinToken: testJoinToken})
+	options := Options{ServerName: fmt.Sprintf("%p", client), Store: client, Logger: slog.New(slog.DiscardHandler), Seed: Seed{testAdminToken, testJoinToken}}
+	for _, apply := range configure {
+		apply(&options)
+	}
+	r, err := New(options)
 	require.NoError(t, err)
 	var group sync.WaitGroup
 	group.Go(func() { r.Run(t.Context()) })

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
-	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // Token roles.
@@ -22,8 +19,6 @@ const (
 const (
 	tokenIDLength        = 16
 	maxDescriptionLength = 200
-	seedDescription      = "from the configuration"
-	seedRetryDelay       = timing.Heartbeat
 )
 
 // Token describes an admin token or a worker's join token, without its secret.
@@ -169,6 +164,10 @@ func (r *Registry) authenticate(ctx context.Context, role, secret string) (pool 
 	return readOptimistically(ctx, r, func() (string, error) {
 		record := r.mirror.tokens.get(hash)
 		switch {
+		case record == nil && role == RoleJoin && !r.mirror.isSeeded():
+			return "", errNotSeeded
+		case !record.isValidFor(role) && role == RoleAdmin && !r.mirror.isSeeded():
+			return "", fmt.Errorf("%w: %w", ErrInvalidToken, errNotSeeded)
 		case record == nil && role == RoleJoin:
 			return "", ErrUnknownToken
 		case !record.isValidFor(role):
@@ -178,36 +177,4 @@ func (r *Registry) authenticate(ctx context.Context, role, secret string) (pool 
 		}
 		return record.Pool, nil
 	})
-}
-
-// seedTokens retries until the mirror is loaded and holds the initial tokens, or ctx ends.
-func (r *Registry) seedTokens(ctx context.Context) error {
-	initialTokens := map[string]Token{
-		r.options.InitialAdminToken: {Role: RoleAdmin, Description: seedDescription},
-		r.options.InitialJoinToken:  {Role: RoleJoin, Pool: DefaultPool, Description: seedDescription},
-	}
-	delete(initialTokens, "")
-	for {
-		_, err := commitWrite(ctx, r, 3, func(d *draft) (any, error) {
-			for secret, properties := range initialTokens {
-				if record := newToken(properties, secret); d.tokens.getDrafted(d, record.Hash) == nil {
-					d.putToken(record)
-				}
-			}
-			return nil, nil
-		})
-		if err == nil {
-			for secret, properties := range initialTokens {
-				if record := r.mirror.tokens.get(hashSecret(secret)); record != nil && !record.IsValid() {
-					r.options.Logger.Warn("the configured token is revoked or expired; replace its file, because a cluster with empty disks accepts only the configured tokens",
-						"role", properties.Role, "token_id", record.ID)
-				}
-			}
-			return nil
-		}
-		if !monotonic.Sleep(ctx, seedRetryDelay) {
-			return err
-		}
-		r.options.Logger.Warn("cannot load the registry; retrying", "error", err)
-	}
 }

@@ -33,6 +33,8 @@ type ClientOptions struct {
 	Servers    []string // Base URLs.
 	Token      string
 	HTTPClient *http.Client // Defaults to http.DefaultClient.
+	// LoadSeed, if set, is called if the cluster has no valid admin token.
+	LoadSeed func() (SeedCredentials, error)
 }
 
 // Client calls the admin API, and tries the next server after a timeout, a connection error or a
@@ -81,7 +83,7 @@ func decodeReply[Response any](received reply, err error) (response Response, _ 
 	return response, err
 }
 
-func (c *Client) sendRequest(ctx context.Context, r request) (_ reply, err error) {
+func (c *Client) sendWithRetries(ctx context.Context, r request) (_ reply, err error) {
 	body, isEncoded := r.body.([]byte)
 	if !isEncoded && r.body != nil {
 		if body, err = json.Marshal(r.body); err != nil {

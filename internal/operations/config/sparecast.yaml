@@ -126,7 +126,8 @@ secrets:
   # Authenticates servers to each other. Required.
   cluster_secret_file: ""
   # An admin token, and a join token of the pool "default". Each is added when a server first
-  # starts with it; once revoked with 'sparecast token', it stays revoked.
+  # starts with it; once revoked with 'sparecast token', it stays revoked. The server records that
+  # in revoked-tokens.json beside the file. If it cannot, the first command adds an empty cluster's tokens.
   admin_token_file: ""
   join_token_file: ""
   # If set, video and /metrics need this secret, or on listen.http an admin token. 'sparecast init' writes origin.secret.

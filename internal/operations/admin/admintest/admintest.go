@@ -23,6 +23,9 @@ import (
 // Token is the admin token of every Server.
 const Token = "admin-token-for-tests"
 
+// ClusterSecret is the cluster secret of every Server.
+const ClusterSecret = "cluster-secret-for-tests"
+
 // Server is a running admin API.
 type Server struct {
 	URL      string
@@ -46,10 +49,13 @@ func (s *Server) CollectRuns(context.Context, channel.ID) ([]outcomes.Run, []str
 }
 
 // Start returns a server that runs until the test ends.
-func Start(t *testing.T) *Server {
+func Start(t *testing.T) *Server { return StartWithSeed(t, registry.Seed{AdminToken: Token}) }
+
+// StartWithSeed is Start with other tokens than Token.
+func StartWithSeed(t *testing.T, seed registry.Seed) *Server {
 	s, logger := &Server{Store: kvtest.NewStore().NewClient()}, slog.New(slog.DiscardHandler)
 	var err error
-	s.Registry, err = registry.New(registry.Options{ServerName: "test", Store: s.Store, Logger: logger, InitialAdminToken: Token})
+	s.Registry, err = registry.New(registry.Options{ServerName: "test", Store: s.Store, Logger: logger, Seed: seed})
 	require.NoError(t, err)
 	var group sync.WaitGroup
 	group.Go(func() { s.Registry.Run(t.Context()) })
@@ -61,6 +67,7 @@ func Start(t *testing.T) *Server {
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	handler.RegisterRoutes(mux)
+	mux.Handle("POST /v1/seed", handler.NewSeedHandler(ClusterSecret))
 	listener := httptest.NewServer(mux)
 	t.Cleanup(listener.Close)
 	s.URL = listener.URL

@@ -1,0 +1,85 @@
+package registry
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+	"github.com/pocket-arena/sparecast/internal/platform/atomicfile"
+)
+
+const rotatedAdminToken = "rotated-admin-token"
+
+func TestRevocationOutlastsTheLossOfAllDisks(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		ctx := t.Context()
+		_, _, err := a.CreateToken(ctx, Token{Role: RoleAdmin})
+		require.NoError(t, err)
+		for _, secret := range []string{testAdminToken, testJoinToken} {
+			require.NoError(t, a.RevokeToken(ctx, ComputeTokenID(secret)))
+		}
+		for _, hasMissedRevocation := range []bool{false, true} {
+			store := kvtest.NewStore()
+			if hasMissedRevocation {
+				startServer(t, store)
+			}
+			emptied := startServer(t, store, func(options *Options) { options.Revocations = a.GetRevocations() })
+			require.ErrorIs(t, emptied.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
+			require.NoError(t, emptied.AddSeed(ctx, Seed{AdminToken: testAdminToken}))
+			require.NoError(t, emptied.AddSeed(ctx, Seed{AdminToken: rotatedAdminToken, JoinToken: testJoinToken}))
+			require.NoError(t, emptied.AuthenticateAdmin(ctx, rotatedAdminToken))
+			require.ErrorIs(t, emptied.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
+			require.ErrorIs(t, getError(emptied.AuthenticateWorker(ctx, testJoinToken)), ErrInvalidToken)
+			require.ErrorIs(t, emptied.AddSeed(ctx, Seed{AdminToken: "third-admin-token"}), ErrConflict)
+		}
+	})
+}
+
+func TestExpiryOutlastsTheLossOfAllDisks(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		_, secret, err := a.CreateToken(t.Context(), Token{Role: RoleAdmin, ExpiresAt: time.Now().Add(time.Minute)})
+		require.NoError(t, err)
+		emptied := startServer(t, kvtest.NewStore(), func(options *Options) { options.Seed.AdminToken, options.Revocations = secret, a.GetRevocations() })
+		require.NoError(t, emptied.AuthenticateAdmin(t.Context(), secret))
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, emptied.AuthenticateAdmin(t.Context(), secret), ErrInvalidToken)
+	})
+}
+
+func TestTokensThatMayBeStaleAreNeverAdded(t *testing.T) {
+	for _, trust := range []SeedTrust{SeedUnverified, SeedUnverifiedOnNewDisk} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, store := t.Context(), kvtest.NewStore()
+			first := startServer(t, store, func(options *Options) { options.SeedTrust = trust })
+			require.ErrorIs(t, first.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
+			require.NotErrorIs(t, getError(first.AuthenticateWorker(ctx, testJoinToken)), ErrInvalidToken, "a worker must wait")
+
+			require.NoError(t, first.AddSeed(ctx, Seed{AdminToken: rotatedAdminToken, JoinToken: testJoinToken}))
+			restarted := startServer(t, store)
+			require.NoError(t, getError(restarted.AuthenticateWorker(ctx, testJoinToken)))
+			require.ErrorIs(t, restarted.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
+
+			const replacement = "token-for-a-lost-one"
+			restarted = startServer(t, store, func(options *Options) { options.Seed.AdminToken, options.SeedTrust = replacement, SeedUnverified })
+			require.NoError(t, restarted.AuthenticateAdmin(ctx, replacement))
+		})
+	}
+}
+
+func TestRevocationsFileKeepsEveryRevocation(t *testing.T) {
+	file := RevocationsFile{Directory: t.TempDir(), ReadFile: os.ReadFile, ReplaceFile: atomicfile.Replace}
+	first, second := ComputeTokenID("first"), ComputeTokenID("second")
+	for _, additions := range []Revocations{nil, {first: {RevokedAt: time.Now()}}, nil, {first: {ExpiresAt: time.Now().Add(time.Hour)}, second: {ExpiresAt: time.Now()}}} {
+		require.NoError(t, file.Add(additions))
+	}
+	revocations, err := file.Read()
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, false, true}, []bool{revocations.IsValid("first"), revocations.IsValid("second"), revocations.IsValid("third")})
+
+	require.NoError(t, os.WriteFile(file.getPath(), []byte("{"), 0o600))
+	require.ErrorContains(t, file.Add(nil), RevocationsFileName)
+}

@@ -1,0 +1,23 @@
+# The first tokens of an empty cluster
+
+## Problem
+
+A cluster that had lost all disks [accepted a revoked token](bugs/empty-cluster-accepts-revoked-token.md) from its servers' files. It has the files and disks of a new cluster, so some state outside both must differ.
+
+| Option | Why not |
+| --- | --- |
+| Only the operator's first command seeds | Configurations without an operator's directory, and scripts that begin with an HTTP request, would stop working. |
+| The files seed only for a day after `init` | A guess from timing |
+| A file seeds only once | Emptying a test cluster's disks would lock out a token that is still valid. |
+| Servers record revocations beside their token files | Alone, it fails where secrets are read-only, as under the systemd unit. |
+| **The last, and the first command where a server cannot record** | Chosen |
+
+## Decision
+
+A server keeps `revoked-tokens.json` beside its token files, and tests at its start that it can write there. If it cannot, it marks its unknown tokens in an empty cluster as possibly stale, so that a later restart does not add them either.
+A command that finds no valid admin token sends those of its own directory, signed with the cluster secret, whose holder can already act as a server.
+`token revoke` also writes the file beside each copy of the token in that directory, from which replacement machines are set up.
+
+## What no rule can decide
+
+A writable directory that comes from a copy older than the revocation has the bytes of a new installation. Its token works until a server that knows the revocation starts, or until the restore.
