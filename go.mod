@@ -3,6 +3,7 @@ module github.com/pocket-arena/sparecast
 go 1.26.8
 
 require (
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/bluenviron/gortmplib v1.0.1
 	github.com/bluenviron/mediacommon/v2 v2.9.3
 	github.com/coder/websocket v1.8.15

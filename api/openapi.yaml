@@ -662,6 +662,7 @@ paths:
       responses:
         "200": {description: "`outcomes` has a `status` per result: 201 if committed (with `repeat` if an earlier upload of the worker had committed the same bytes), 202 if it waits for other slices, 410 if its job is closed.", content: {application/json: {}}}
         "410": {$ref: "#/components/responses/Error", description: All jobs of the bundle are closed.}
+        "413": {$ref: "#/components/responses/Error", description: A result is far above its bitrate.}
         "422": {$ref: "#/components/responses/Error", description: A result is invalid.}
         default: {$ref: "#/components/responses/Error"}
 

@@ -33,5 +33,5 @@ The rules for hardware come from knowledge of the drivers, and **were not tested
 
 ## Cost
 
-`BenchmarkStart`, on 4 shared AMD EPYC vCPUs: starting `true` takes 1.0 ms, and 3.0 ms confined. A job is a process of seconds. Debian's FFmpeg 5.1 and conda-forge's work;
+`BenchmarkStart`, on 4 shared AMD EPYC vCPUs: starting `true` takes 1.0 ms, and 2.9 to 3.0 ms confined. A job is a process of seconds. Debian's FFmpeg 5.1 and conda-forge's work;
 under `strace`, 5.1 was denied only four files that its libraries probe at the start.

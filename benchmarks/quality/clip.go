@@ -70,7 +70,7 @@ func getSlice(index int) media.Slice {
 	return media.Slice{Start: index * media.SliceUnitCount / *sliceCount, End: (index + 1) * media.SliceUnitCount / *sliceCount}
 }
 
-// encodeClip does the work of workers and of a server's Join. It names its files as FFmpeg's HLS muxer
+// encodeClip does the work of workers and of a server's joiner. It names its files as FFmpeg's HLS muxer
 // does, and prints the CPU seconds of its preparation.
 func encodeClip(path, outputDirectory string, isEconomy bool) error {
 	c, err := loadClip(path)
@@ -113,8 +113,12 @@ func encodeSegment(e *ffmpeg.Encoder, request encoder.Request) (results [][]byte
 			parts[index] = append(parts[index], part)
 		}
 	}
+	join, err := ffmpeg.OpenSource(request.Info, source)
+	if err != nil {
+		return nil, err
+	}
 	for index := range results {
-		if results[index], err = ffmpeg.Join(nil, request.Describe(index), parts[index]); err != nil {
+		if results[index], err = join(nil, request.Describe(index), parts[index]); err != nil {
 			return nil, err
 		}
 	}

@@ -114,7 +114,7 @@ func (s *server) buildStorage() (err error) {
 }
 
 var resultFormats = map[string]encoder.Format{
-	encoder.KindFFmpeg:    {SelectInput: ffmpeg.SelectInput, Validate: ffmpeg.Validate, Join: ffmpeg.Join},
+	encoder.KindFFmpeg:    {SelectInput: ffmpeg.SelectInput, Validate: ffmpeg.Validate, OpenSource: ffmpeg.OpenSource},
 	encoder.KindSynthetic: {SelectInput: synthetic.SelectInput, Validate: synthetic.Validate, Join: synthetic.Join},
 }
 

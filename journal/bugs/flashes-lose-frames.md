@@ -1,11 +1,20 @@
-# Full-screen flashes lose frames at a low bitrate (open for detailed pictures)
+# Full-screen flashes lose frames at a low bitrate (open far below 100 kbit/s)
 
 - **Found by** an independent test of workers, by a model. It remains from [the quantizer limit](valid-source-quarantines-workers.md).
 - **Symptom.** Just above the bitrate below which that limit applies, some frames have the wrong color.
 - **Cause.** Above quantizer 51, x264 drops coefficients to keep its bitrate. Flashes of plain colors reached that only because a fixed pattern made them B-frames.
 - **Fix.** Without that limit, and below 1.84 bit/s per pixel and 30 fps, x264 places the B-frames itself (`b-adapt=1`). The worst frame is then 0 instead of 198 levels off, with 22 instead of 128 kbit/s, and 11 levels just above that range. Eight other patterns changed by at most 3.2 levels and 3% of their size. A verifier's own encode keeps the fixed pattern, so it accuses no worker of 0.3.0.
 - **Cost.** About 10% more CPU for such an output. The default ladder has none, unless the source's bitrate lowers it.
-- **Still open.** A detailed picture that is inverted in every frame uses up the bitrate either way. Its worst frame is 152 levels off at 134 kbit/s, and 11 at 200.
+- **Detailed pictures.** One that is inverted in every frame still used up the bitrate. Below 250 kbit/s, such an output now has three reference frames, so a flash is predicted from the previous one, and stops at quantizer 63. If it then exceeds its bitrate by 20%, it is encoded again with its coarsest frames blurred. If that is not enough, or the excess is threefold as with noise, it is encoded without the limit. Worst frame at 480x270 and 100 kbit/s, in levels:
+
+  | Picture | Before | Three references | All |
+  | --- | --- | --- | --- |
+  | Test pattern, inverted | 153 | 8 | 7 |
+  | Test pattern, white | 120 | 4 | under 15 |
+  | Moving fractal, inverted | 73 | 73 | 8 |
+
+  Blur without a quantizer limit still lost frames at random (9 or 144 levels, for nearly equal radii). Blur adds about 6 levels, so a verifier allows 5 more where its own encode lacks bitrate. Verifiers of 0.3.1 do not.
+- **Still open.** At 60 kbit/s the moving fractal exceeds the bitrate even with blur. The ladder's cap then wins, and frames are lost.
 - **Tried.** A limit for every source. Each one that helps flashes lets noise break the ladder's cap. At 480x270 and 134 kbit/s:
 
   | Highest quantizer | Worst frame of flashes, in levels of 255 | Noise from a source of 1.1 Mbit/s, in kbit/s |
@@ -15,5 +24,5 @@
   | 64 | 5 | 961 |
   | 51 | 9 | 1,430 |
 
-  Encoding again without the limit after an excess would separate the two, but doubles the time of the hardest jobs. That was not built. Weighted prediction, scene cuts, a longer lookahead and no `mbtree` did not help. `b-adapt=1` for every output below 184 kbit/s made a frame of a tiny one worse, and those lose no flashes anyway.
-- **Test.** `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestCheckOfLostFlashesIsInconclusive`, and the expected failure `TestFlashesOfADetailedPictureAreShown`.
+  Weighted prediction, scene cuts, a longer lookahead and no `mbtree` did not help. `b-adapt=1` for every output below 184 kbit/s made a frame of a tiny one worse, and those lose no flashes anyway.
+- **Test.** `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestCheckOfLostFlashesIsInconclusive`, `TestFlashesOfADetailedPictureAreShown`, `TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes`, and the expected failure `TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate`.

@@ -20,6 +20,9 @@ const (
 // ErrInput is wrapped by Encode if the source is at fault, so that no other worker would succeed.
 var ErrInput = errors.New("source segment cannot be encoded")
 
+// ErrOversized is wrapped by a Validator, and by Encode, if a result is far above its output's bitrate.
+var ErrOversized = errors.New("result exceeds its bitrate")
+
 // ErrTimeout is wrapped by an encoder or its Factory if an encode did not end in time. It hangs, or lacked CPU time.
 var ErrTimeout = errors.New("timeout")
 
@@ -97,14 +100,19 @@ type Factory func(Settings) (Encoder, error)
 type Validator func(description Description, result []byte) error
 
 // Joiner makes a rendition segment on a server, without decoding video, from the results of slices
-// that tile the segment, in order. It validates each, ignores description.Slice, and returns a result
-// that the kind's Validator accepts for the whole segment.
+// that tile the segment, in order, and that the kind's Validator has accepted. It ignores description.Slice.
+// It is safe for concurrent use.
 //
-// The result uses the capacity of buffer, which may be nil. The size of all parts plus JoinMargin is enough.
+// The result uses the capacity of buffer, which may be nil. The size of all parts plus JoinMargin is enough,
+// unless they lack some of the source's audio.
 type Joiner func(buffer []byte, description Description, parts [][]byte) ([]byte, error)
 
 // JoinMargin is the room that a Joiner may need for tables and padding.
 const JoinMargin = 32 << 10
+
+// SourceOpener returns a Joiner that takes only the pictures from the results, and all else from source, which it does
+// not retain. That Joiner also takes the one result of a whole segment.
+type SourceOpener func(info media.SegmentInfo, source []byte) (Joiner, error)
 
 // InputSelector returns the subslice of source that a worker needs as Request.Source for a slice.
 type InputSelector func(info media.SegmentInfo, source []byte, slice media.Slice) []byte
@@ -113,7 +121,9 @@ type InputSelector func(info media.SegmentInfo, source []byte, slice media.Slice
 type Format struct {
 	SelectInput InputSelector
 	Validate    Validator
-	Join        Joiner
+	// One of these is set. With Join, the result of a whole segment is published as it is.
+	Join       Joiner
+	OpenSource SourceOpener
 }
 
 // ValidateParts checks the arguments of a Joiner. readSlice returns the slice that a part names.

@@ -100,7 +100,7 @@ func (e *Encoder) buildOutputArguments(index int, plan outputPlan, gopLength, th
 		"-bsf:v", buildTagFilter(plan.source),
 	}
 	if e.options.Codec == DefaultCodec {
-		return slices.Concat(arguments, buildX264Arguments(e.options.Preset, plan, e.isReference), e.options.OutputArguments)
+		return slices.Concat(arguments, buildX264Arguments(e.options.Preset, plan, e.pass), e.options.OutputArguments)
 	}
 	bitrate, bufferSize := strconv.Itoa(plan.Bitrate), strconv.Itoa(int(float64(plan.Bitrate)*minBufferSeconds))
 	return slices.Concat(arguments, []string{"-bf", "0", "-b:v", bitrate, "-maxrate", bitrate, "-bufsize", bufferSize}, e.options.OutputArguments)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,15 +23,27 @@ import (
 )
 
 // errReordering marks an output whose frames do not fit the source's timestamps.
-var errReordering = errors.New("frame order is invalid")
+var errReordering = errors.New("output has more B-frames than the source's timestamps allow; do not set -bf")
+
+// pass selects the rate control of an encode.
+type pass int
+
+const (
+	// passFirst shows every frame, and may exceed a low bitrate for that.
+	passFirst pass = iota
+	// passBlurred and passUnlimited repeat an output that passFirst took above its bitrate; see fitBitrate.
+	passBlurred
+	passUnlimited
+	// passReference is the worst rate control that a right worker may have, for a verifier's own encode:
+	// x264 gets referenceRateShare of each output's bitrate, and no quantizer limit, which other codecs lack too.
+	passReference
+)
 
 // Encoder implements encoder.Encoder and encoder.Verifier.
 type Encoder struct {
 	options Options
 	scaler  string
-	// isReference selects the worst rate control that a right worker may have, for a verifier's own encode:
-	// x264 gets referenceRateShare of each output's bitrate, and no quantizer limit, which other codecs lack too.
-	isReference bool
+	pass    pass
 	// usesIncreasingDTS selects the decoder input of version 0.3.0, for a verifier's own encode.
 	usesIncreasingDTS bool
 	// keepsOrderCounts selects that of the first builds of version 0.3.1, which differs from it only in the DTS.
@@ -61,7 +74,7 @@ func newWithContext(ctx context.Context, options Options) (*Encoder, error) {
 // Encode implements encoder.Encoder.
 func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
 	results, err := e.transcode(ctx, request)
-	if err == nil || ctx.Err() != nil || errors.Is(err, errInterrupted) || errors.Is(err, encoder.ErrInput) {
+	if err == nil || ctx.Err() != nil || errors.Is(err, errInterrupted) || errors.Is(err, encoder.ErrInput) || errors.Is(err, encoder.ErrOversized) {
 		return results, err
 	}
 	if errors.Is(err, errReordering) && len(e.options.OutputArguments) > 0 { // The sample allows more B-frames than this source.
@@ -92,12 +105,13 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	}
 	results, sei := make([][]byte, len(videos)), source.extractSEI(frames)
 	for index, output := range request.Outputs {
-		if err := source.selectTimestamps(frames, output).apply(videos[index]); err != nil {
-			return nil, fmt.Errorf("%w: %w", errReordering, err)
+		if source.selectTimestamps(frames, output).apply(videos[index]) {
+			return nil, errReordering
 		}
 		sei.apply(videos[index], output)
 		stream := mpegts.Stream{Layout: source.stream.Layout, Video: videos[index], Audio: source.stream.Audio}
-		if results[index], err = buildResult(nil, request.Describe(index), stream); err != nil {
+		results[index] = buildResult(nil, request.Describe(index), stream)
+		if err := Validate(request.Describe(index), results[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -147,8 +161,11 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	if err != nil {
 		return nil, err
 	}
-	for index, collector := range collectors {
-		if videos[index], err = collector.finishOutput(); err != nil {
+	for planIndex, index := range slices.Sorted(maps.Keys(collectors)) {
+		if videos[index], err = collectors[index].finishOutput(); err != nil {
+			return nil, err
+		}
+		if videos[index], err = e.fitBitrate(ctx, request, source, plans[planIndex], videos[index]); err != nil {
 			return nil, err
 		}
 	}

@@ -65,6 +65,13 @@ func (e *Encoder) encodeOutput(ctx context.Context, request encoder.Request) ([]
 	return results[0], nil
 }
 
+func joinParts(t testing.TB, source []byte, description encoder.Description, parts [][]byte) ([]byte, error) {
+	t.Helper()
+	join, err := OpenSource(description.Info, source)
+	require.NoError(t, err)
+	return join(nil, description, parts)
+}
+
 // encodeInSlices encodes between the boundaries on alternating installations, and joins each output's parts.
 func encodeInSlices(t *testing.T, request encoder.Request, boundaries ...int) (results [][]byte) {
 	t.Helper()
@@ -79,7 +86,7 @@ func encodeInSlices(t *testing.T, request encoder.Request, boundaries ...int) (r
 		}
 	}
 	for output := range parts {
-		result, err := Join(nil, request.Describe(output), parts[output])
+		result, err := joinParts(t, source, request.Describe(output), parts[output])
 		require.NoError(t, err)
 		results = append(results, result)
 	}
@@ -196,11 +203,7 @@ func requireSameTransport(t *testing.T, description encoder.Description, sourceD
 	rendition, err := mpegts.Demux(result)
 	require.NoError(t, err)
 	require.Equal(t, source.Layout, rendition.Layout)
-	require.Len(t, rendition.Audio, len(source.Audio))
-	for index, frame := range rendition.Audio {
-		require.Equal(t, source.Audio[index].Data, frame.Data)
-		require.InDelta(t, source.Audio[index].PTS, frame.PTS, 2)
-	}
+	requireSameAudio(t, sourceData, result)
 	var timestamps []int64
 	for _, frame := range source.Video {
 		timestamps = append(timestamps, frame.PTS)
@@ -267,11 +270,11 @@ func TestJoinRefusesOtherParts(t *testing.T) {
 		parts = append(parts, part)
 	}
 	for _, wrongParts := range [][][]byte{nil, parts[:1], {parts[1], parts[0]}, {parts[0], parts[2]}, {parts[0], parts[1][mpegts.PacketSize:]}, {parts[0], nil}} {
-		_, err := Join(nil, whole, wrongParts)
+		_, err := joinParts(t, sample, whole, wrongParts)
 		require.Error(t, err)
 	}
 	whole.SourceChecksum++
-	_, err := Join(nil, whole, parts[:2])
+	_, err := joinParts(t, sample, whole, parts[:2])
 	require.ErrorContains(t, err, "another job")
 }
 

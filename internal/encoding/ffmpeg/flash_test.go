@@ -8,6 +8,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
@@ -25,6 +26,15 @@ func requireFlashes(t *testing.T, pattern string, bitrate int) {
 	require.Less(t, findLargestDifference(differences), 3.0*maxDifference, "a frame of the flashes is lost")
 }
 
+func requireBitrate(t *testing.T, pattern string, bitrate int) {
+	request := buildFlashRequest(t, pattern, bitrate)
+	result, err := newEncoder(t).encodeOutput(t.Context(), request)
+	require.NoError(t, err)
+	info, err := mpegts.Probe(result)
+	require.NoError(t, err)
+	require.Less(t, 8*float64(info.VideoSize)/request.Info.Duration.Seconds(), 1.25*float64(bitrate))
+}
+
 func TestFlashesJustAboveTheQuantizerLimitAreShown(t *testing.T) {
 	t.Parallel()
 	requireFlashes(t, flashes, 134_000)
@@ -35,15 +45,47 @@ func TestFlashesJustAboveTheQuantizerLimitAreShown(t *testing.T) {
 func TestCheckOfLostFlashesIsInconclusive(t *testing.T) {
 	t.Parallel()
 	earlier := *newEncoder(t)
-	earlier.isReference = true
+	earlier.pass = passReference
 	sample := buildSample(t, &earlier, buildFlashRequest(t, flashes, 134_000))
 	sample.Seed = 12
 	require.ErrorContains(t, newEncoder(t).Verify(t.Context(), sample), "own result differs")
 }
 
 func TestFlashesOfADetailedPictureAreShown(t *testing.T) {
+	for name, pattern := range map[string]string{
+		"inverted":        "testsrc2=s=480x270:r=30,negate=enable='mod(n,2)'",
+		"white":           "testsrc2=s=480x270:r=30,drawbox=c=white:t=fill:enable='mod(n,2)'",
+		"inverted motion": "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)'",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, bitrate := range []int{100_000, 134_000} {
+				requireFlashes(t, pattern, bitrate)
+				requireBitrate(t, pattern, bitrate)
+			}
+		})
+	}
+}
+
+func TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "a frame of the flashes is lost", func(t *testing.T) {
-		requireFlashes(t, "testsrc2=s=480x270:r=30,negate=enable='mod(n,2)'", 134_000)
+		requireFlashes(t, "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)'", 50_000)
 	})
+}
+
+func TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{binaryNoise, "testsrc2=s=480x270:r=30[calm];" + binaryNoise + "[noise];[calm][noise]overlay=enable='between(n,30,45)'"} {
+		requireBitrate(t, pattern, 134_000)
+	}
+}
+
+func TestVerifyAccusesNoWorkerOfBlurredFrames(t *testing.T) {
+	t.Parallel()
+	source := runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=480x270:r=30 -f lavfi -i mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)' -filter_complex overlay=enable='gte(n,30)' -t 4 -c:v libx264 -preset superfast -pix_fmt yuv420p -f mpegts -")
+	sample := buildSample(t, newEncoder(t), buildRequest(t, [][]byte{source}, 0, media.Output{Width: 480, Height: 270, FrameDivisor: 1, Bitrate: 100_000}))
+	for _, sample.Seed = range []uint64{4, 28, 36, 48, 60, 88} {
+		require.NotErrorIs(t, newEncoder(t).Verify(t.Context(), sample), encoder.ErrWrongPictures, "seed %d", sample.Seed)
+	}
 }

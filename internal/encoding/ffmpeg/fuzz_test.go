@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // FuzzValidateAndJoin runs what a server does with a worker's bytes. The second of the three slices has
@@ -30,11 +32,28 @@ func FuzzValidateAndJoin(f *testing.F) {
 		var parts [][]byte
 		for index, body := range [][]byte{first, second, third} {
 			parts = append(parts, slices.Concat(body, buildTrailer(len(body), descriptions[index])))
+			if Validate(descriptions[index], parts[index]) != nil {
+				return
+			}
 		}
 		whole := descriptions[0]
 		whole.Slice = media.Slice{}
-		if joined, err := Join(nil, whole, parts); err == nil {
-			require.NoError(t, Validate(whole, joined))
+		if joined, err := joinParts(t, source, whole, parts); err == nil {
+			if err := Validate(whole, joined); !errors.Is(err, encoder.ErrOversized) { // Each slice may have its own burst.
+				require.NoError(t, err)
+			}
+			requireSameAudio(t, source, joined)
 		}
+	})
+}
+
+// FuzzReadQuantizers parses the headers of an oversized result, which a worker chooses.
+func FuzzReadQuantizers(f *testing.F) {
+	stream, err := mpegts.Demux(sample)
+	require.NoError(f, err)
+	require.InDelta(f, 30, readQuantizers(stream.Video)[1], 3, "the sample has a constant quantizer")
+	f.Add(slices.Concat(collectParameterSets(stream.Video[:1]), stream.Video[1].Data[:64]))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		require.LessOrEqual(t, readQuantizers([]media.Sample{{Data: data}})[0], maxQuantizer)
 	})
 }

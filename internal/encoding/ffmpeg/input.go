@@ -121,7 +121,7 @@ func openSource(description encoder.Description, preroll [][]byte, input []byte)
 	if err != nil {
 		return nil, err
 	}
-	// Join takes the layout from the first part. The counters of a divisible source end where they start.
+	// Servers of release 0.3.1 take the layout from the first part. The counters of a divisible source end where they start.
 	layout := &t.stream.Layout
 	layout.Video.NextCounter, layout.Audio.NextCounter = layout.Video.FirstCounter, layout.Audio.FirstCounter
 	switch firstOwnGOP := findNextGOP(info, frames.Start); {

@@ -8,11 +8,11 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
-// outputCollector is an io.Writer that demultiplexes one of FFmpeg's outputs, or a part.
+// outputCollector is an io.Writer that demultiplexes one of FFmpeg's outputs.
 type outputCollector struct {
 	demuxer       *mpegts.Demuxer
 	size          int
-	frames, audio []media.Sample
+	frames        []media.Sample
 	expectedCount int
 	// reportProgress receives the share of the expected frames that have arrived. It may be nil.
 	reportProgress func(fraction float64)
@@ -40,12 +40,8 @@ func (c *outputCollector) WriteVideo(frame media.Sample) error {
 	return nil
 }
 
-// WriteAudio implements media.SampleWriter.
-func (c *outputCollector) WriteAudio(frame media.Sample) error {
-	frame.Data = bytes.Clone(frame.Data)
-	c.audio = append(c.audio, frame)
-	return nil
-}
+// WriteAudio implements media.SampleWriter. FFmpeg gets no audio.
+func (c *outputCollector) WriteAudio(media.Sample) error { return nil }
 
 // finishOutput returns the encoded frames once the process has exited.
 func (c *outputCollector) finishOutput() ([]media.Sample, error) {

@@ -45,80 +45,43 @@ func findResultFrames(description encoder.Description) media.FrameRange {
 	return description.Output.SelectFrames(description.Info.FindFrames(description.Slice))
 }
 
-// buildResult returns a valid result. A part without video or audio is only a trailer.
-func buildResult(buffer []byte, description encoder.Description, stream mpegts.Stream) ([]byte, error) {
+// buildResult returns only a trailer for a part without video or audio.
+func buildResult(buffer []byte, description encoder.Description, stream mpegts.Stream) []byte {
 	result := buffer[:0]
 	if len(stream.Video)+len(stream.Audio) > 0 {
 		result = mpegts.Mux(result, stream)
 	}
-	result = append(result, buildTrailer(len(result), description)...)
-	if err := Validate(description, result); err != nil {
-		return nil, err
-	}
-	return result, nil
-}
-
-// Join implements encoder.Joiner. Each part starts with a keyframe and its own parameter sets.
-func Join(buffer []byte, description encoder.Description, parts [][]byte) ([]byte, error) {
-	if err := encoder.ValidateParts(description, parts, readSlice, Validate); err != nil {
-		return nil, err
-	}
-	var joined mpegts.Stream
-	for index, part := range parts {
-		if len(part) == mpegts.PacketSize {
-			continue
-		}
-		var err error
-		if len(joined.Video) == 0 {
-			joined, err = mpegts.Demux(part)
-		} else {
-			err = appendPart(&joined, part)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("part %d: %w", index, err)
-		}
-	}
-	description.Slice = media.Slice{}
-	return buildResult(buffer, description, joined)
-}
-
-// appendPart does not use mpegts.Demux, because a part of a very slow output may have only audio.
-func appendPart(joined *mpegts.Stream, part []byte) error {
-	collector := newOutputCollector(0)
-	if _, err := collector.Write(part); err != nil {
-		return err
-	}
-	if err := collector.demuxer.Flush(); err != nil {
-		return err
-	}
-	reference := joined.Video[0].DTS
-	for _, frames := range [][]media.Sample{collector.frames, collector.audio} {
-		for index, frame := range frames {
-			frames[index].PTS, frames[index].DTS = media.UnwrapTimestamp(frame.PTS, reference), media.UnwrapTimestamp(frame.DTS, reference)
-		}
-	}
-	joined.Video, joined.Audio = append(joined.Video, collector.frames...), append(joined.Audio, collector.audio...)
-	return nil
+	return append(result, buildTrailer(len(result), description)...)
 }
 
 // Validate implements encoder.Validator. It reads packet and frame headers, but no picture data.
 func Validate(description encoder.Description, result []byte) error {
-	source, output := description.Info, description.Output
+	if err := checkTrailer(description, result); err != nil || findResultFrames(description).Count() == 0 {
+		return err
+	}
+	inspection, err := mpegts.Inspect(result, description.Info.Duration)
+	if err != nil {
+		return fmt.Errorf("result: %w", err)
+	}
+	if err := checkFormat(description, inspection.Info); err != nil {
+		return err
+	}
+	return checkVideoSize(description, result, inspection.Info.VideoSize)
+}
+
+func checkTrailer(description encoder.Description, result []byte) error {
 	if len(result) > media.MaxSegmentSize {
 		return fmt.Errorf("result has %d bytes, expected at most %d", len(result), media.MaxSegmentSize)
 	}
 	if !bytes.HasSuffix(result, buildTrailer(len(result)-mpegts.PacketSize, description)) {
 		return fmt.Errorf("result of %d bytes lacks the trailer of source %016x: it is truncated or belongs to another job", len(result), description.SourceChecksum)
 	}
-	frames := findResultFrames(description)
-	if frames.Count() == 0 {
-		return nil
-	}
-	inspection, err := mpegts.Inspect(result, source.Duration)
-	if err != nil {
-		return fmt.Errorf("result: %w", err)
-	}
-	info, expectedCount := inspection.Info, frames.Count()
+	return nil
+}
+
+func checkFormat(description encoder.Description, info media.SegmentInfo) error {
+	source, output, frames := description.Info, description.Output, findResultFrames(description)
+	expectedCount := frames.Count()
 	isFirst, startOffset := frames.Start == 0, (info.StartTicks-source.StartTicks)&media.TimestampMask
 	switch expectedCodec := output.FormatVideoCodec(source.FrameRate); {
 	case info.Width != output.Width || info.Height != output.Height:

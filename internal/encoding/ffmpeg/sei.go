@@ -56,12 +56,14 @@ type sourceSEI struct {
 }
 
 func (t *track) extractSEI(frames media.FrameRange) sourceSEI {
-	sei := sourceSEI{frames: frames}
+	return sourceSEI{frames: frames, captions: t.listCaptions(frames), color: selectMessages(t.frames[t.findKeyframe(t.firstRank)], isColorMetadata)}
+}
+
+func (t *track) listCaptions(frames media.FrameRange) (captions [][]byte) {
 	for _, frame := range t.listPresented(frames) {
-		sei.captions = append(sei.captions, selectMessages(frame, isCaption))
+		captions = append(captions, selectMessages(frame, isCaption))
 	}
-	sei.color = selectMessages(t.frames[t.findKeyframe(t.firstRank)], isColorMetadata)
-	return sei
+	return captions
 }
 
 // apply replaces the SEI of an output's frames, which are in decode order.

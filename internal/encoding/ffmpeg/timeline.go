@@ -2,7 +2,6 @@ package ffmpeg
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -41,9 +40,10 @@ type track struct {
 	stepTicks int64
 }
 
-// openTrack takes the picture format from the SPS, which a description of format version 1 lacks.
-func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte, segment []byte) (*track, error) {
-	stream, err := mpegts.Demux(segment)
+// readTrack returns a track without the fields that only decoding needs. It takes the picture format from the SPS,
+// which a description of format version 1 lacks.
+func readTrack(info media.SegmentInfo, frames media.FrameRange, segment, storage []byte) (*track, error) {
+	stream, err := mpegts.DemuxInto(storage, segment)
 	if err != nil {
 		return nil, err
 	}
@@ -56,6 +56,19 @@ func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte
 	}
 	t.stepTicks = max(1, media.ConvertToTicks(info.Duration)/int64(info.FrameCount))
 	t.format.FrameRate, t.format.Interlaced = info.FrameRate, t.format.Interlaced || info.Interlaced
+	for index, rank := range h264.RankByPTS(stream.Video) {
+		t.presented[rank] = stream.Video[index]
+	}
+	return t, nil
+}
+
+// openTrack returns a track that can be decoded.
+func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte, segment []byte) (*track, error) {
+	t, err := readTrack(info, frames, segment, make([]byte, 0, len(segment)))
+	if err != nil {
+		return nil, err
+	}
+	stream := t.stream
 	if t.frames, t.recoveryIndex, err = mpegts.CollectPreroll(preroll, stream.Video); err != nil {
 		return nil, err
 	}
@@ -63,8 +76,8 @@ func openTrack(info media.SegmentInfo, frames media.FrameRange, preroll [][]byte
 	for _, rank := range h264.RankByPTS(t.frames) {
 		t.ranks = append(t.ranks, rank-prerollCount)
 	}
-	for index, rank := range h264.RankByPTS(stream.Video) {
-		t.ranks, t.presented[rank] = append(t.ranks, t.firstRank+rank), stream.Video[index]
+	for _, rank := range h264.RankByPTS(stream.Video) {
+		t.ranks = append(t.ranks, t.firstRank+rank)
 	}
 	t.recoversInPreroll = isRecoveredBefore(t.frames, t.presented[0].PTS)
 	t.frames = append(t.frames, stream.Video...)
@@ -199,14 +212,14 @@ func (s timestamps) findReorderDepth() int {
 	return maxOutputReorderDepth
 }
 
-// apply replaces FFmpeg's timestamps.
-func (s timestamps) apply(frames []media.Sample) error {
+// apply replaces FFmpeg's timestamps. It reports whether it had to lower a DTS for a B-frame that they do not allow.
+func (s timestamps) apply(frames []media.Sample) (exceedsReorderDepth bool) {
 	for index, rank := range h264.RankByPTS(frames) {
 		frames[index].PTS, frames[index].DTS = s.pts[rank], s.dts[index]
 		if rank < index && frames[index].PTS < frames[index].DTS {
-			return errors.New("output has more B-frames than the source's timestamps allow; do not set -bf")
+			frames[index].DTS, exceedsReorderDepth = frames[index].PTS, true
 		}
 	}
 	h264.LimitDTSSteps(frames)
-	return nil
+	return exceedsReorderDepth
 }

@@ -77,14 +77,27 @@ func trimTrailingUnits(accessUnit []byte) []byte {
 	}
 }
 
-// replaceSEI returns a copy of an access unit that has the Annex B units of sei instead of its own SEI.
+// replaceSEI returns an access unit with only the delimiter, parameter sets and slices of accessUnit, and with the
+// Annex B units of sei. It copies only if that changes something.
 func replaceSEI(accessUnit, sei []byte) []byte {
-	result := make([]byte, 0, len(accessUnit)+len(sei)+len(startCode))
-	for unitType, unit := range h264.IterateHeaders(accessUnit) {
-		if h264.IsSlice(unitType) {
-			result = append(result, sei...)
+	isKept := func(unitType h264syntax.NALUType) bool {
+		return h264.IsSlice(unitType) || unitType >= h264syntax.NALUTypeSPS && unitType <= h264syntax.NALUTypeAccessUnitDelimiter
+	}
+	isUnchanged := len(sei) == 0
+	for unitType := range iterateUnits(accessUnit) {
+		if isUnchanged = isUnchanged && isKept(unitType); !isUnchanged {
+			break
 		}
-		if unitType != h264syntax.NALUTypeSEI {
+	}
+	if isUnchanged {
+		return accessUnit
+	}
+	result := make([]byte, 0, len(accessUnit)+len(sei)+len(startCode))
+	for unitType, unit := range iterateUnits(accessUnit) {
+		if h264.IsSlice(unitType) {
+			result, sei = append(result, sei...), nil
+		}
+		if isKept(unitType) {
 			result = appendUnit(result, unit)
 		}
 	}

@@ -73,7 +73,7 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 	}
 
 	reference := *e
-	reference.isReference = true
+	reference.pass = passReference
 	ownDifferences, err := reference.measureOwnResult(ctx, sample.Description, source, window.Start-frames.Start, expected)
 	if err != nil {
 		return fmt.Errorf("own result: %w", err)
@@ -82,7 +82,11 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 		return findLargestDifference(ownDifferences[max(0, window.Start-margin-frames.Start) : min(frames.End, window.End+margin)-frames.Start])
 	}
 	ownDifference := findOwnDifference(ownMarginFrameCount)
-	switch isFarOff := difference > maxDifference+ownDifferenceFactor*ownDifference; {
+	tolerance := float64(maxDifference)
+	if findLargestDifference(ownDifferences) > maxDifference { // The bitrate is too low somewhere, so the worker may have blurred frames.
+		tolerance += blurDifference
+	}
+	switch isFarOff := difference > tolerance+ownDifferenceFactor*ownDifference; {
 	case findOwnDifference(0) > maxDifference, !isFarOff && resultErr == nil && ownDifference > maxDifference:
 		return fmt.Errorf("own result differs from the source by %.1f levels, and the checked one by %.1f", ownDifference, difference)
 	case resultErr != nil:

@@ -25,7 +25,7 @@ func buildSample(t *testing.T, e *Encoder, request encoder.Request) encoder.Samp
 		request.Slice = media.Slice{End: request.Slice.Start}
 		first, err := newEncoder(t).encodeOutput(t.Context(), request)
 		require.NoError(t, err)
-		sample.Result, err = Join(nil, sample.Description, [][]byte{first, results[0]})
+		sample.Result, err = joinParts(t, request.Source, sample.Description, [][]byte{first, results[0]})
 		require.NoError(t, err)
 	}
 	return sample

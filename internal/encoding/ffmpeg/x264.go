@@ -33,6 +33,9 @@ const (
 	// A fixed pattern puts B-frames on flashes, for which rate control then chooses a quantizer above 51.
 	// So x264 places the B-frames itself below adaptivePixelBitrate per pixel and 30 fps.
 	adaptivePixelBitrate = 1.84
+	// Below flashBitrate it also stops at maxVisibleQuantizer, above which it drops the mean of a block too,
+	// and has the reference frames to predict a flash from the previous one.
+	flashBitrate, maxVisibleQuantizer = 250_000, 63
 
 	// Runs of three B-frames cost a fifth more CPU than single ones. They gain nothing in fast motion,
 	// and up to 20% of the bitrate in calm pictures. Those have a keyframe of more than
@@ -82,21 +85,27 @@ func (t *track) measureContent(info media.SegmentInfo, frames media.FrameRange) 
 //
 // x264 steers its buffer toward half full, so the first frames may spend what it holds above that.
 // More than the keyframe needs would make them better than the rest, and less would make them worse.
-func buildX264Arguments(preset string, plan outputPlan, isReference bool) []string {
+func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 	creditSeconds, maxRate := min(max(minCreditSeconds, plan.keyframeSeconds-refillSeconds), maxCreditSeconds), float64(plan.Bitrate)
 	if creditSeconds > minCreditSeconds { // The other frames pay for it.
 		maxRate *= min(1, 1+maxExcessShare-plan.keyframeShare*creditSeconds/plan.keyframeSeconds)
 	}
 	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
+	isReference := pass == passReference
 	if !isReference && needsQuantizerLimit(plan) {
-		parameters += ":qpmax=51"
+		parameters += fmt.Sprint(":qpmax=", maxQuantizer)
+	} else if (pass == passFirst || pass == passBlurred) && mayLoseFlashes(plan) {
+		parameters += fmt.Sprint(":qpmax=", maxVisibleQuantizer)
 	}
 	switch {
 	case preset == DefaultPreset || (plan.IsEconomy && preset != presets[0]):
 		preset, parameters = "superfast", parameters+":"+tunedParameters+":"+selectAnalysis(plan)
 		if !isReference && needsAdaptiveBFrames(plan) {
 			parameters += ":b-adapt=1"
+		}
+		if !isReference && mayLoseFlashes(plan) {
+			parameters += ":ref=3:mixed-refs=1"
 		}
 	case plan.reorderDepth == 0:
 		parameters += ":bframes=0"
@@ -122,7 +131,7 @@ func needsQuantizerLimit(plan outputPlan) bool {
 	uncapped := plan.Output
 	uncapped.Bitrate = math.MaxInt32
 	scaledBitrate := uncapped.LimitBitrate(plan.source, plan.motionBitrate).Bitrate
-	return hasLowBitrate(plan.Output) && float64(scaledBitrate) <= max(lowBitrate, (1+maxExcessShare)*float64(plan.Bitrate))
+	return plan.Bitrate < getLowBitrate(plan.Output) && float64(scaledBitrate) <= max(lowBitrate, (1+maxExcessShare)*float64(plan.Bitrate))
 }
 
 // needsAdaptiveBFrames reports whether an output without a quantizer limit would lose the B-frames of flashes.
@@ -131,8 +140,13 @@ func needsAdaptiveBFrames(plan outputPlan) bool {
 	return !needsQuantizerLimit(plan) && float64(plan.Bitrate) < adaptivePixelBitrate*rateFactor*float64(plan.Width*plan.Height)
 }
 
-func hasLowBitrate(output media.Output) bool {
-	return output.Bitrate < max(lowBitrate, lowPixelBitrate*output.Width*output.Height)
+// mayLoseFlashes reports whether an output without a quantizer limit would lose flashes of a detailed picture.
+func mayLoseFlashes(plan outputPlan) bool {
+	return needsAdaptiveBFrames(plan) && plan.Bitrate < flashBitrate
+}
+
+func getLowBitrate(output media.Output) int {
+	return max(lowBitrate, lowPixelBitrate*output.Width*output.Height)
 }
 
 func selectAnalysis(plan outputPlan) string {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -26,6 +27,7 @@ const (
 // forwardedRefusals are the final answers of a forwarded request, which the worker gets with the same status.
 var forwardedRefusals = map[int]error{
 	http.StatusGone: job.ErrClosed, http.StatusForbidden: errForbidden, http.StatusUnprocessableEntity: replica.ErrInvalid,
+	http.StatusRequestEntityTooLarge: encoder.ErrOversized,
 }
 
 // routeResults receives a request here, or forwards it to the server that needs it.

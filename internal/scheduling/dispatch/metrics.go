@@ -19,7 +19,7 @@ func newMetrics(d *Dispatcher) *metrics {
 	m := &metrics{
 		results: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sparecast_results_total",
-			Help: "Result uploads by outcome: accepted, closed (late), invalid, interrupted, refused or unavailable.",
+			Help: "Result uploads by outcome: accepted, closed (late), invalid, oversized, interrupted, refused or unavailable.",
 		}, []string{"outcome"}),
 		endedSessions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sparecast_worker_sessions_ended_total",

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -19,7 +18,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
-	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -187,7 +185,7 @@ func (d *Dispatcher) recordDelivery(u *upload, open job.RenditionSet, contents [
 // commitResult stores a complete job and offers it to the owner. It returns an error if that is worth repeating.
 func (d *Dispatcher) commitResult(ctx context.Context, u *upload, complete result) (workerproto.Outcome, error) {
 	grant := u.grant
-	ref, err := d.storeResult(ctx, grant, complete)
+	ref, err := d.storeResult(ctx, u, complete)
 	if err == nil {
 		err = d.owner.AcceptResult(ctx, job.Result{ID: complete.id, Object: ref, Pool: grant.Holder.Pool, Worker: grant.Holder.Name})
 	}
@@ -207,43 +205,6 @@ func (d *Dispatcher) commitResult(ctx context.Context, u *upload, complete resul
 	d.scheduler.DiscardDelivery(monotonic.Now(), complete.id, grant.Bundle.Slice)
 	// The bundle's other jobs may be committed, so no cause may turn the response into a refusal.
 	return workerproto.Outcome{}, fmt.Errorf("commit job %v: %s", complete.id, err.Error())
-}
-
-func (d *Dispatcher) storeResult(ctx context.Context, grant *workerproto.Grant, complete result) (object.Ref, error) {
-	defer releaseAll(complete.slices)
-	request := replica.WriteRequest{Channel: complete.id.Channel, Rendition: complete.id.Rendition, IsResult: true, Content: complete.slices[0]}
-	if len(complete.slices) > 1 {
-		joined, err := d.joinSlices(grant.Describe(complete.index), complete.slices)
-		if err != nil {
-			return object.Ref{}, fmt.Errorf("join the slices of job %v: %w", complete.id, err)
-		}
-		defer joined.Release()
-		request.Content = joined
-	}
-	return d.options.Objects.Write(ctx, request)
-}
-
-// joinSlices builds the result in the buffer from which it is stored and served.
-func (d *Dispatcher) joinSlices(description encoder.Description, contents []*buffer.Buffer) (*buffer.Buffer, error) {
-	var parts [][]byte
-	capacity := encoder.JoinMargin
-	for _, content := range contents {
-		parts, capacity = append(parts, content.Bytes()), capacity+len(content.Bytes())
-	}
-	content, err := d.options.Objects.Allocate(capacity)
-	if err != nil {
-		return nil, err
-	}
-	joined, err := d.options.Results.Join(content.Bytes(), description, parts)
-	if err == nil && len(joined) > capacity {
-		err = fmt.Errorf("result has %d bytes, expected at most %d", len(joined), capacity)
-	}
-	if err != nil {
-		content.Release()
-		return nil, err
-	}
-	content.Truncate(copy(content.Bytes(), joined)) // The copy is free if the bytes are in place.
-	return content, nil
 }
 
 func releaseAll(buffers []*buffer.Buffer) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -46,6 +47,8 @@ func classifyError(err error) (status int, outcome string) {
 		return http.StatusTooManyRequests, "refused"
 	case errors.Is(err, errBadRequest):
 		return http.StatusBadRequest, "refused"
+	case errors.Is(err, encoder.ErrOversized):
+		return http.StatusRequestEntityTooLarge, "oversized"
 	case errors.Is(err, replica.ErrInvalid):
 		return http.StatusUnprocessableEntity, "invalid"
 	case errors.Is(err, replica.ErrTruncated):

@@ -174,7 +174,7 @@ func (d *Dispatcher) receiveTrialResult(ctx context.Context, u *upload) (workerp
 		releaseAll(contents)
 		return workerproto.Receipt{}, err
 	}
-	ref, err := d.storeResult(ctx, u.grant, result{id: u.grant.Bundle.GetJob(0), slices: contents})
+	ref, err := d.storeResult(ctx, u, result{id: u.grant.Bundle.GetJob(0), slices: contents})
 	if err != nil {
 		return workerproto.Receipt{}, err
 	}

@@ -1,11 +1,14 @@
 package dispatch
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
@@ -24,6 +27,11 @@ type upload struct {
 	manifest     workerproto.Manifest
 	size         int // The sum of the manifest's sizes.
 	checkedIndex int // Of the result that may be checked.
+
+	// The results of a bundle share one pass over their source.
+	joinerOnce sync.Once
+	joiner     encoder.Joiner
+	joinerErr  error
 }
 
 // parseUpload reads only the headers. The caller closes the upload's body.
@@ -73,7 +81,9 @@ func (d *Dispatcher) readResults(u *upload, contents []*buffer.Buffer, resultCou
 		if checksum := object.ComputeChecksum(content.Bytes()); checksum != digest.Checksum {
 			return contents, fmt.Errorf("%w: result has checksum %016x, but header %s declares %016x", replica.ErrInvalid, checksum, workerproto.ResultsHeader, digest.Checksum)
 		}
-		if err := d.options.Results.Validate(u.grant.Describe(index), content.Bytes()); err != nil {
+		if err := d.options.Results.Validate(u.grant.Describe(index), content.Bytes()); errors.Is(err, encoder.ErrOversized) {
+			return contents, err // No quarantine, or a publisher who found such a source could remove right workers.
+		} else if err != nil {
 			return contents, fmt.Errorf("%w: %w", replica.ErrInvalid, err)
 		}
 	}

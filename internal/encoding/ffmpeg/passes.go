@@ -1,0 +1,83 @@
+package ffmpeg
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/pocket-arena/sparecast/internal/codec/h264"
+	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// At a low bitrate, x264 drops whole frames of detail that flashes, unless it has a quantizer limit. With the limit, such
+// pictures and noise exceed the bitrate, and are then encoded again. journal/bugs/flashes-lose-frames.md has the measurements.
+const (
+	// keptRateShare of its bitrate is the most that a first pass may need. BANDWIDTH allows 25% more.
+	keptRateShare = 1.2
+	// Above noiseRateShare the pictures are noise, which blur would not bring within the bitrate.
+	noiseRateShare = 3
+	// The radius of the blur is the picture's longer side over blurRadiusDivisor.
+	blurRadiusDivisor = 100
+	// blurDifference is what blur may add to a verifier's maxDifference.
+	blurDifference = 5
+	// maxUnblurredRun frames between two blurred ones are blurred too, so that the detail does not flicker.
+	maxUnblurredRun = 4
+)
+
+// fitBitrate returns video, which is an output's first pass, or the first later one that keeps the bitrate.
+func (e *Encoder) fitBitrate(ctx context.Context, request encoder.Request, source *track, plan outputPlan, video []media.Sample) ([]media.Sample, error) {
+	frames := request.Info.FindFrames(request.Slice)
+	getRateShare := func() float64 {
+		return 8 * float64(sumSizes(video)) / float64(plan.Bitrate) / media.ConvertToDuration(source.stepTicks*int64(frames.Count())).Seconds()
+	}
+	if e.pass != passFirst || e.options.Codec != DefaultCodec || !mayLoseFlashes(plan) || getRateShare() <= keptRateShare {
+		return video, nil
+	}
+	runs := findCoarseRuns(video)
+	if len(runs) == 0 {
+		return video, nil
+	}
+	blurred, unlimited := *e, *e
+	blurred.pass, blurred.options.Filter = passBlurred, strings.TrimSuffix(buildBlurFilter(plan.Output, runs)+","+e.options.Filter, ",")
+	unlimited.pass = passUnlimited
+	passes := []*Encoder{&blurred, &unlimited}
+	if getRateShare() > noiseRateShare {
+		passes = passes[1:]
+	}
+	request.Outputs, request.ReportProgress = []media.Output{plan.Output}, func(float64) {}
+	for ; len(passes) > 0 && getRateShare() > keptRateShare; passes = passes[1:] {
+		videos, err := passes[0].encodeVideos(ctx, request, source, frames)
+		if err != nil {
+			return nil, err
+		}
+		video = videos[0]
+	}
+	return video, nil
+}
+
+// findCoarseRuns returns the frames that have the highest quantizer, in presentation order.
+func findCoarseRuns(video []media.Sample) (runs []media.FrameRange) {
+	isCoarse, quantizers := make([]bool, len(video)), readQuantizers(video)
+	for index, rank := range h264.RankByPTS(video) {
+		isCoarse[rank] = quantizers[index] >= maxQuantizer && index > 0 // A keyframe alone exceeds the bitrate of a short slice.
+	}
+	for rank := range video {
+		switch last := len(runs) - 1; {
+		case !isCoarse[rank]:
+		case last >= 0 && rank-runs[last].End <= maxUnblurredRun:
+			runs[last].End = rank + 1
+		default:
+			runs = append(runs, media.FrameRange{Start: rank, End: rank + 1})
+		}
+	}
+	return runs
+}
+
+func buildBlurFilter(output media.Output, runs []media.FrameRange) string {
+	var terms []string
+	for _, run := range runs {
+		terms = append(terms, fmt.Sprintf("between(n,%d,%d)", run.Start, run.End-1))
+	}
+	return fmt.Sprintf("avgblur=%d:enable='%s'", max(1, max(output.Width, output.Height)/blurRadiusDivisor), strings.Join(terms, "+"))
+}
