@@ -795,6 +795,7 @@ components:
         end_reason: {type: string, description: "Why `broadcast` has ended, for an operator. Absent while the channel is live."}
         segments: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/Segment"}}
         segments_error: {type: string, description: Present if the channel's owner did not answer.}
+        standby_count: {type: integer, description: Streams that wait for the live one to end; absent if there are none.}
         silence_seconds: {type: integer, description: Time since the last segment of a live channel; present only above 8 s.}
     Input:
       type: object

@@ -69,6 +69,9 @@ func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {
 	if detail.EndReason != "" {
 		fmt.Fprintf(w, "Ended\t%s\n", escapeText(detail.EndReason))
 	}
+	if detail.StandbyCount > 0 {
+		fmt.Fprintf(w, "Standbys\t%d, not shown to viewers; add ?takeover=true to the stream key to replace the live publisher\n", detail.StandbyCount)
+	}
 	if detail.SilenceSeconds > 0 {
 		fmt.Fprintf(w, "Warning\tno segment has arrived for %d s; the broadcast ends unless the publisher returns\n", detail.SilenceSeconds)
 	}

@@ -110,7 +110,7 @@ func (b *backend) Write(_ context.Context, request replica.WriteRequest) (object
 	if err == nil {
 		b.update(func(state *backendState) { b.objects[checksum], state.writeCount = body.Bytes(), state.writeCount+1 })
 	}
-	key := object.Key{Channel: request.Channel, Revision: request.Revision}
+	key := object.Key{Channel: request.Channel}
 	return object.Ref{Key: key, Size: body.Len(), Checksum: checksum, Holders: [2]cluster.ServerID{1: request.Preferred}}, err
 }
 

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -107,6 +106,9 @@ func (s *session) waitForTurn(buffer *standbyBuffer) error {
 
 // discardOldSegments moves the queue's due segments to the buffer. It fails at the end of the stream.
 func (s *session) discardOldSegments(buffer *standbyBuffer) error {
+	if s.readContext.Err() != nil && !s.hasCleanEnd.Load() {
+		return context.Cause(s.readContext)
+	}
 	for time.Now().After(buffer.dueAt) {
 		select {
 		case segment, isOpen := <-s.queue:
@@ -184,7 +186,11 @@ func (u *upload) mayTakeOver(r *http.Request) bool {
 
 // confirmStart completes a first segment that has been stored.
 func (u *upload) confirmStart(r *http.Request) {
-	// A start revision from the future would exclude every successor.
-	newestEpoch := max(u.source.Epoch, u.source.Object.Revision)
-	u.source.Epoch, u.source.IsTakeover = min(newestEpoch, cmp.Or(u.startRevision, newestEpoch)), u.mayTakeOver(r)
+	source := &u.source
+	source.IsTakeover = u.mayTakeOver(r)
+	if u.startRevision != 0 { // One from the future would exclude every successor.
+		source.Epoch = min(u.startRevision, max(source.Epoch, source.Object.Revision))
+	} else if source.Epoch <= source.Object.Revision {
+		source.Epoch = 0 // A broadcast that has begun during the upload then causes a retry, not a refusal.
+	}
 }

@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +16,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/ingest"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // failingRouter has no quorum for the next failureCount calls of DescribeChannel.
@@ -111,11 +114,7 @@ func TestReplacedSRTStreamKeepsTheFramesWithinItsLatency(t *testing.T) {
 func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, useOwner(t))
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Latency = streamKey, 2*time.Second
-	conn, err := gosrt.Dial("srt", server.srtAddress, config)
-	require.NoError(t, err)
-	first := newSRTClient(t, server, conn)
+	first := dialSRTWithLatency(t, server, streamKey, 2*time.Second)
 	first.send(newStream(t, 2, 10))
 	server.waitForState(t, "a segment is saved", func(state backendState) bool { return len(state.saved) > 0 })
 	time.Sleep(1600 * time.Millisecond)
@@ -125,4 +124,50 @@ func TestReplacedSRTStreamKeepsTheFramesAfterAStall(t *testing.T) {
 	successor.end()
 	state := server.waitForState(t, "both streams end", func(state backendState) bool { return len(state.disconnects) == 2 })
 	require.Len(t, state.saved, 4)
+}
+
+func dialSRTWithLatency(t *testing.T, server *testServer, streamID string, latency time.Duration) streamClient {
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Latency = streamID, latency
+	conn, err := gosrt.Dial("srt", server.srtAddress, config)
+	require.NoError(t, err)
+	return newSRTClient(t, server, conn)
+}
+
+// A successor would otherwise start while the stream's packets wait, or wait while its last ones do.
+func TestSRTStreamSendsAndIsSilentRegardlessOfItsLatency(t *testing.T) {
+	t.Parallel()
+	const latency = 8 * time.Second
+	server := startServer(t, useOwner(t))
+	first := dialSRTWithLatency(t, server, streamKey, latency)
+	first.send(newStream(t, 2, 10))
+	successor := dialRTMP(t, server)
+	successor.send(newStream(t, 10, 10))
+	for part := range slices.Chunk(newStream(t, 20, 10)[len(newStream(t, 2, 10)):], mpegts.PacketSize) {
+		if len(server.getState().saved) > 0 {
+			break
+		}
+		first.send(part)
+	}
+	require.Regexp(t, "^srt-", server.getState().saved[0].Broadcast)
+	testenv.WaitUntil(t, latency-time.Second, "the silent stream yields", func() bool { return len(server.getState().disconnects) > 0 })
+	server.waitForDisconnect(t, "another publisher took over")
+}
+
+// The channel would have no publisher after the refusal.
+func TestTakeoverThatIsRefusedMakesNoStreamYield(t *testing.T) {
+	t.Parallel()
+	for reason, input := range map[string][]byte{
+		"MPEG-2": encodeClips(t, clip{seconds: 0.2, options: "-c:v mpeg2video"}), "the limit is 0.4 Mbit/s": newStream(t, 2, 1000),
+	} {
+		server := startServer(t, useOwner(t), func(options *ingest.Options) { options.MaxBitrate = 400_000 })
+		live := dialRTMP(t, server)
+		live.send(newStream(t, 2, 10))
+		server.waitForFirstSegment(t)
+		dialSRTWithLatency(t, server, streamKey+"?takeover=true", time.Second).send(input)
+		server.waitForDisconnect(t, reason)
+		live.end()
+		state := server.waitForState(t, "the live stream ends", func(state backendState) bool { return len(state.disconnects) == 2 })
+		require.Equal(t, cleanEnd, state.disconnects[1])
+	}
 }

@@ -40,6 +40,7 @@ var releases = map[string]release{
 		formatVersion: 1, viewerStart: 14 * time.Second,
 		startError: "but the cluster was created with", clusterStartError: "no member has a readable log",
 	},
+	"5d09251": {formatVersion: 3, startError: "run a newer release", clusterStartError: "run a newer release"},
 	"abf0b7b": {formatVersion: 2, startError: "run a newer release", clusterStartError: "run a newer release"},
 }
 

@@ -29,6 +29,7 @@ func TestSecondEncoderWithTheSameKeyIsAStandby(t *testing.T) {
 	backup := c.publishRTMP(servers[1].RTMPURL, streamKey)
 	waitForChannel("three more segments are saved", func() bool { return detail.Segments[len(detail.Segments)-1].Sequence >= 3 })
 	require.Equal(t, broadcast, detail.Broadcast)
+	waitForChannel("the standby is shown", func() bool { return detail.StandbyCount == 1 })
 	require.True(t, primary.IsRunning() && backup.IsRunning())
 
 	primary.Kill()

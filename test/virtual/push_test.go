@@ -129,7 +129,7 @@ func (p prerollIgnoringProxy) RoundTrip(request *http.Request) (*http.Response, 
 	}
 	sendUpload := func(query string) (*http.Response, error) {
 		upload := request.Clone(request.Context())
-		upload.URL.RawQuery, upload.Body = query, io.NopCloser(bytes.NewReader(body))
+		upload.URL.RawQuery, upload.Body, upload.ContentLength = query, io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		return p.RoundTripper.RoundTrip(upload)
 	}
 	response, err := sendUpload(request.URL.RawQuery)

@@ -43,3 +43,27 @@ func TestDelayedFirstSegmentReplacesNoLaterBroadcast(t *testing.T) {
 		}
 	})
 }
+
+// The slower publisher has no epoch, so nothing shows that it has been replaced.
+func TestFirstSegmentThatIsOvertakenDuringItsUploadMayBeRetried(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		reader, writer := io.Pipe()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, c.Servers[0].URL+"/v1/ingest/news/slow/0?duration=4&source=1080p60", reader)
+		require.NoError(t, err)
+		request.Header, request.ContentLength = http.Header{"Authorization": {"Bearer " + streamKey}, "Content-Type": {"application/octet-stream"}}, 2
+		go func() {
+			_, _ = writer.Write([]byte("a"))
+			time.Sleep(time.Second)
+			sendBurst(c, c.Servers[1], "news", streamKey, 2)
+			time.Sleep(3 * time.Second)
+			_, _ = writer.Write([]byte("b"))
+			writer.Close()
+		}()
+		response, err := c.HTTPClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	})
+}

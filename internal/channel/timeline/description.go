@@ -23,6 +23,8 @@ type Description struct {
 	StartTicks map[int64]int64 `json:"start_ticks,omitempty"`
 	// NewestEpoch is the result of GetNewestEpoch. Servers of release 0.3 know the JSON name.
 	NewestEpoch int64 `json:"first_revision,omitempty"`
+	// StandbyCount is the number of streams that have a first segment and wait for their turn.
+	StandbyCount int `json:"standby_count,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
 }
@@ -54,6 +56,11 @@ func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
 	description.EarlierFormats, description.NewestEpoch = map[int64]media.Format{}, c.GetNewestEpoch()
+	for _, standby := range c.sessions.standbys {
+		if standby.claim.exists && standby.activity != ActivityClosed && description.Live {
+			description.StandbyCount++
+		}
+	}
 	description.StartTicks, description.NextSequence = map[int64]int64{}, c.firstSequence+int64(len(c.segments))
 	for index, s := range c.segments {
 		if s.Broadcast == description.Broadcast {

@@ -38,6 +38,8 @@ type ChannelDetail struct {
 	EndReason string `json:"end_reason,omitempty"`
 	// SilenceSeconds is the time since the last segment of a live channel whose next one is overdue, and otherwise 0.
 	SilenceSeconds int `json:"silence_seconds,omitempty"`
+	// StandbyCount is the number of streams that wait for the live one to end.
+	StandbyCount int `json:"standby_count,omitempty"`
 }
 
 // ViewerUpdate is the body of PUT /v1/viewers.
@@ -135,6 +137,7 @@ func (h *Handler) getChannel(r *http.Request) (int, any, error) {
 		detail.SegmentsError = err.Error()
 	}
 	detail.Broadcast, detail.Segments = description.Broadcast, append(detail.Segments, description.Segments...)
+	detail.StandbyCount = description.StandbyCount
 	if !detail.Live && !description.Live && description.Broadcast != "" {
 		detail.EndReason = explainEnd(description.Broadcast, detail.PublisherStatus)
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,8 +21,6 @@ const copyCount = len(object.Ref{}.Holders)
 // WriteRequest describes one object to store.
 type WriteRequest struct {
 	Channel channel.ID
-	// Revision, if not 0, is the key's revision instead of the current one. It must not be later than that.
-	Revision int64
 	// Body is read to its end. The caller bounds the time that this may take.
 	Body io.Reader
 	// Size is the length of Body, or -1 if unknown.
@@ -44,7 +41,7 @@ type WriteRequest struct {
 // ErrTruncated, ErrTooLarge, ErrInvalid or ErrUnavailable; only the last can leave unreferenced
 // copies, which expire like any other.
 func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, error) {
-	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: cmp.Or(request.Revision, r.options.GetRevision()), Nonce: rand.Uint64()}}
+	ref := object.Ref{Key: object.Key{Channel: request.Channel, Revision: r.options.GetRevision(), Nonce: rand.Uint64()}}
 	content := request.Content
 	if content == nil {
 		var err error
