@@ -43,7 +43,7 @@ test('takes the token from the fragment, and removes it from the address', async
   assert.equal(page.url(), `${baseURL}/#channel=demo-2`);
   await page.keyboard.press('Escape');
   await waitForText('#figures', '3 of 3');
-  await waitForText('#identity', 'format version 3');
+  await waitForText('#identity', 'format version 4');
   await waitForText('#members tr', /server-\d\s*running\s*leader/);
   assert.equal(page.url(), `${baseURL}/`);
   await waitForText('#pools tr', /default\s*3\s*3/);
@@ -191,6 +191,7 @@ test('reports a stopped server, a lost quorum and a lost connection', async () =
   sendSignal(manifest.servers[1].pid, 'SIGKILL');
   await waitForText('#notices', 'No quorum.');
   await waitForText('#notices', /2 servers down.* from server-2 and server-3/);
+  assert.doesNotMatch(await page.locator('#notices').innerText() + await getStatusText(), /slow/i);
   await waitForText('#figures', '1 of 3');
   await waitForText('#servers tr', /server-1.*No quorum/);
   await waitForText('#channels-notice', /Cannot list the channels.*majority.*last current at \d\d:/);
