@@ -54,3 +54,16 @@ Tests of real time limits fail on a machine that stops for long enough.
   the servers' own addresses, and once `sparecast server drain` reported that a running server had stopped.
 - The edge tests failed 15 of 24 runs on 2 cores that also ran four Go test binaries, and none of 24 on 2 cores of their own. CI runs them alone.
 - `TestAcknowledgedPacketsReachALateReader` failed once in about 940 runs with stalls. The cause is unknown.
+
+## Whole servers in virtual time
+
+Three of 20 runs of `test/virtual` had failed at 5d09251, and no log was kept. A seed does not fix channel IDs or the order of goroutines.
+
+| Test | Evidence | Verdict |
+| --- | --- | --- |
+| `TestDividedPoolLeavesADegradedPath` sometimes had no gap | 3 of 40 traced runs had none. In all three the server with the most workers owned none of the eight channels; the other 37 had 20 to 100 gaps. | The test was wrong. It now degrades the server that has published most, in one cluster instead of ten, and showed the bug in 100 of 100 runs. The bug is open. |
+| `TestWrongWorkersAreRemoved` | **It did not fail again** in 589 traced runs, so the cause is inferred from the slowest ones. Four slow ones (43 to 46 s, of 58) each had a verifier without a verdict, which cost three of them 10 s or more, and three had an approval by the other wrong worker. In one, two checks missed approving each other by 83 ms. | [Two faults of the product](bugs/silent-verifier-delays-removal.md), each forced by a test. |
+
+A tenth of the workers' lifetime was meant to provoke the failure, and did not in 160 runs: a verifier that leaves makes the workers that it approved due at once.
+It did lengthen the tail. The slowest removal was 44.3 s, and 35.8 s in 80 runs with the timeout for silent verifiers.
+Also excluded: the load tool's validity rules and the process's heap, which parallel tests share, but which reach no limit.

@@ -14,4 +14,4 @@
 An independent test of the fix, by a model, found a further cost, which is open and has no test. If the workers' own link is full, the search starts before shedding has relieved it, and tries unreachable servers too.
 Four workers on 10 to 12 Mbit/s had 22 to 53 gaps in 160p30 instead of 5 to 20, over about 35 s. The fix stays, because the former gaps never ended.
 
-`TestDividedPoolLeavesADegradedPath` had no gap in one of seven runs of its package, which failed that run. It now requires ten clusters without a gap. Why that run had none was not traced.
+`TestDividedPoolLeavesADegradedPath` had no gap in one of seven runs of its package, which failed that run. The test was wrong: it degraded the server with the most workers, which [may own no channel](../flaky-tests.md#whole-servers-in-virtual-time).

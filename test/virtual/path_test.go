@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
@@ -120,16 +122,17 @@ func TestShortfallMovesNoDelegate(t *testing.T) {
 func TestDividedPoolLeavesADegradedPath(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "gaps in the lowest rendition", func(t *testing.T) {
-		// Some runs have no gap by chance, so a fix must pass all of these.
-		for runIndex := 0; runIndex < 10 && !t.Failed(); runIndex++ {
-			Test(t, Options{}, func(t *testing.T, c *Cluster) {
-				startPool(c, 90, 0.6)
-				degradePath(c, blackHole, blackHole, c.FindBusiest())
-				time.Sleep(14 * time.Second)
-				for range 4 {
-					requireLowestRendition(t, c)
-				}
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			startPool(c, 90, 0.6)
+			// Channel IDs are random, so the server with the most workers may own no channel.
+			owner := slices.MaxFunc(c.GetStatus().Servers, func(a, b admin.ServerStatus) int {
+				return cmp.Compare(a.Renditions[0].Published, b.Renditions[0].Published)
 			})
-		}
+			degradePath(c, blackHole, blackHole, c.FindServer(owner.Name))
+			time.Sleep(14 * time.Second)
+			for range 4 {
+				requireLowestRendition(t, c)
+			}
+		})
 	})
 }

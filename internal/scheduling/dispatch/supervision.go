@@ -18,6 +18,9 @@ const (
 	// sessionTimeout is the silence after which a session ends. Its leases have expired long before;
 	// until then the worker can resume with its measured speed.
 	sessionTimeout = timing.Session
+	// verifierTimeout is the silence after which a worker's check ends without a verdict. A round waits for all its
+	// verifiers, so two that wait for sessionTimeout would keep a wrong worker for over 60 s.
+	verifierTimeout = 2 * timing.Failure
 	// supervisionInterval bounds the time for which a revoked or expired token keeps its sessions.
 	supervisionInterval = timing.Failure / 2
 )
@@ -72,6 +75,9 @@ func (d *Dispatcher) closeStaleSessions() map[string]struct{} {
 	}
 	tokens := make(map[string]struct{})
 	for _, s := range d.sessions {
+		if now-s.lastHeard > verifierTimeout {
+			s.endAllChecks()
+		}
 		switch {
 		case now-s.lastHeard > sessionTimeout:
 			d.closeSession(s, endReasonSilent)
@@ -144,8 +150,6 @@ func (d *Dispatcher) removeSession(s *session, reason endReason) {
 	delete(d.sessionsByIdentity, s.identity)
 	d.scheduler.RemoveWorker(monotonic.Now(), s.id)
 	d.verification.RemoveWorker(verification.WorkerID(s.id))
-	for bundle := range s.checks {
-		s.endCheck(bundle, workerproto.StateFinished)
-	}
+	s.endAllChecks()
 	d.metrics.endedSessions.WithLabelValues(string(reason)).Inc()
 }

@@ -177,6 +177,13 @@ func (s *session) endCheck(bundle job.Bundle, state workerproto.State) {
 	}
 }
 
+// endAllChecks gives each open check of the session no verdict. The caller holds Dispatcher.mutex.
+func (s *session) endAllChecks() {
+	for bundle := range s.checks {
+		s.endCheck(bundle, workerproto.StateFinished)
+	}
+}
+
 // ListVerifiers returns the distinct names of workers that take checks: up to verification.MinWorkerCount of each of as many pools.
 func (d *Dispatcher) ListVerifiers() []string {
 	d.mutex.Lock()

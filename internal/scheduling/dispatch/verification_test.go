@@ -3,6 +3,7 @@ package dispatch_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,6 +75,41 @@ func TestOneVerifierRemovesNoWorker(t *testing.T) {
 			require.Empty(t, c.servers[0].GetStatus().Quarantined)
 		})
 	}
+}
+
+// lostVerifier becomes silent during its check, like a machine that is preempted.
+type lostVerifier struct {
+	pictureEncoder
+	network *gate
+}
+
+func (v *lostVerifier) Verify(ctx context.Context, _ encoder.Sample) error {
+	v.network.close()
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// lostConnection does not close either while its gate is closed.
+type lostConnection struct{ gatedConnection }
+
+func (c lostConnection) Close() error {
+	_ = c.gate.wait(context.Background())
+	return c.Conn.Close()
+}
+
+func TestCheckOfASilentVerifierEndsBeforeItsSession(t *testing.T) {
+	c, w := startCluster(t), &testWorker{}
+	c.launchWorker("verifier", w, func(options *worker.Options) {
+		options.Servers = []string{c.servers[1].identity.PublicURL}
+		options.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return &lostVerifier{network: &w.network}, nil }
+		options.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			return lostConnection{gatedConnection{Conn: connection, gate: &w.network}}, err
+		}
+	})
+	c.waitUntil("the verifier has joined", func() bool { return c.servers[1].countWorkers() == 1 })
+	c.startPool(&pictureEncoder{})
+	require.Equal(t, 1, c.servers[1].GetStatus().SessionCount)
 }
 
 func TestWorkerExitsOnceItFindsItsOwnPicturesWrong(t *testing.T) {

@@ -35,10 +35,11 @@ type Check struct {
 	pool           string   // The suspect's.
 	lastPool       string   // As in Round, for the first verdict.
 	participants   []string // The suspect and the verifiers so far.
-	approvedNames  []string // The workers whose approver is the suspect.
+	approvedNames  []string // The workers whose approver was the suspect at startedAt.
 	approver       string   // The latest verifier that found the result right.
 	roundCount     int
 	verdictsByPool map[string]tally
+	isRepeated     bool // The first round has been repeated without excluding approvedNames.
 	isAccused      bool // A verdict says that the result is wrong.
 }
 
@@ -50,8 +51,9 @@ func (c *Check) StartRound() Round {
 	case c.roundCount == 1:
 		round.Count, round.LastPool = 1, c.lastPool
 		round.Excluded = append(round.Excluded, c.approvedNames...) // Two wrong workers would approve each other.
-	case c.roundCount == 2 && len(c.participants) == 1 && len(c.approvedNames) > 0:
-		round.Count, c.roundCount, c.approvedNames = 1, 1, nil // There is no other verifier.
+	case c.roundCount == 2 && len(c.participants) == 1 && len(c.approvedNames) > 0 && !c.isRepeated:
+		round.Count = 1 // There is no other verifier.
+		c.roundCount, c.isRepeated = 1, true
 	case c.roundCount == 2 && c.isAccused:
 		round.Count = panelSize
 	case c.roundCount == 3 && otherPools == tally{wrongCount: 1} && c.getOutcome() != OutcomeWrong:

@@ -181,9 +181,22 @@ func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
 	w.hasCheck, w.dueAt = false, now+w.retryDelay
 	switch outcome {
 	case OutcomeRight:
+		if p.hasApprovedMeanwhile(w, check) { // The next check excludes that verifier.
+			break
+		}
 		w.isVerified, w.approver, w.retryDelay, w.dueAt = true, check.approver, 0, check.startedAt+p.drawInterval(now)
 	case OutcomeWrong, OutcomeDisputed:
 		w.isVerified = false
 	}
 	return outcome
+}
+
+// hasApprovedMeanwhile reports whether the suspect has approved its own approver since its check began.
+func (p *Policy) hasApprovedMeanwhile(suspect *worker, check *Check) bool {
+	for other := range p.iterateWorkers {
+		if other.name == check.approver && other.approver == suspect.name && !slices.Contains(check.approvedNames, other.name) {
+			return true
+		}
+	}
+	return false
 }

@@ -95,6 +95,19 @@ func TestWrongVerifierDoesNotProtectAWrongWorker(t *testing.T) {
 	}
 }
 
+func TestConcurrentChecksGiveNoMutualApproval(t *testing.T) {
+	p := newPool(12)
+	first, second := p.StartCheck(0, 1), p.StartCheck(0, 2)
+	first.RecordVerdict(Verdict{Verifier: p.workersByID[2].name, IsRight: true})
+	second.RecordVerdict(Verdict{Verifier: p.workersByID[1].name, IsRight: true})
+	p.FinishCheck(time.Second, first)
+	p.FinishCheck(time.Second, second)
+	require.Equal(t, 1, p.CountVerified())
+	repeated := p.StartCheck(time.Second+retryDelay, 2)
+	require.NotNil(t, repeated)
+	require.Contains(t, repeated.StartRound().Excluded, p.workersByID[1].name)
+}
+
 func TestTwoWorkersVerifyEachOther(t *testing.T) {
 	p := newPool(2)
 	p.runFor(2 * time.Second)
