@@ -34,7 +34,7 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	for isPeriodic := true; ; {
 		// The interval restarts with each write, so heartbeats never burst after a stall.
 		next := time.After(timing.Heartbeat)
-		if t.IsInOrAfterOutage(0) {
+		if t.isInOutage() {
 			// A controller that returns must not take the role back: its state is outdated.
 			t.update(func() { t.self.server.RecoveryRevision = t.GetRevision() })
 		}
@@ -47,9 +47,6 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 			}
 			quorumTimer.Reset(quorumTimeout)
 			t.update(func() {
-				if t.isInOutageLocked() {
-					t.recoveredAt = time.Now()
-				}
 				t.hasQuorum, t.confirmedAt = true, sentAt
 				if len(revisions) == silentIntervalCount {
 					t.self.horizon, revisions = revisions[0], revisions[1:]
@@ -71,15 +68,11 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	}
 }
 
-// IsInOrAfterOutage reports whether this server is paused or cut off, or was so within duration.
-// Unlike the view, it depends on no timer, so it is right from the instant at which a pause ends.
-func (t *Tracker) IsInOrAfterOutage(duration time.Duration) bool {
+// isInOutage reports whether this server is paused or cut off. Unlike the view, it depends on no timer,
+// so it is right at the instant at which a pause ends.
+func (t *Tracker) isInOutage() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.isInOutageLocked() || time.Since(t.recoveredAt) < duration
-}
-
-func (t *Tracker) isInOutageLocked() bool {
 	return !t.confirmedAt.IsZero() && time.Since(t.confirmedAt) > quorumTimeout
 }
 

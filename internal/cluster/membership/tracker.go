@@ -66,7 +66,6 @@ type Tracker struct {
 	failureRevisions map[cluster.ServerID]int64
 
 	confirmedAt time.Time // No later than the last heartbeat's commit.
-	recoveredAt time.Time // The end of the last outage.
 }
 
 var _ cluster.Membership = (*Tracker)(nil)

@@ -221,15 +221,14 @@ func TestClockErrsTowardThePast(t *testing.T) {
 
 func TestOutageIsReportedUntilADurationAfterItsEnd(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		require.False(t, servers[0].IsInOrAfterOutage(time.Hour), "a start is not an outage")
+		require.False(t, servers[0].isInOutage(), "a start is not an outage")
 		servers[0].client.SetPartitioned(true)
 		time.Sleep(10 * time.Second)
-		require.True(t, servers[0].IsInOrAfterOutage(0))
+		require.True(t, servers[0].isInOutage())
 		servers[0].client.SetPartitioned(false)
 		time.Sleep(4 * time.Second)
-		require.False(t, servers[0].IsInOrAfterOutage(0))
-		require.True(t, servers[0].IsInOrAfterOutage(5*time.Second))
-		require.False(t, servers[1].IsInOrAfterOutage(time.Hour))
+		require.False(t, servers[0].isInOutage())
+		require.False(t, servers[1].isInOutage())
 	})
 }
 

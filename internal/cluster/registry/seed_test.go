@@ -39,6 +39,18 @@ func TestRevocationOutlastsTheLossOfAllDisks(t *testing.T) {
 	})
 }
 
+func TestOlderBackupRevivesNoRecordedRevocation(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		created, secret, err := a.CreateToken(t.Context(), Token{Role: RoleAdmin})
+		require.NoError(t, err)
+		backup := a.createBackup(t)
+		require.NoError(t, a.RevokeToken(t.Context(), created.ID))
+		emptied := startServer(t, kvtest.NewStore(), func(options *Options) { options.Revocations = a.GetRevocations() })
+		require.NoError(t, getError(emptied.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictFail})))
+		require.ErrorIs(t, emptied.AuthenticateAdmin(t.Context(), secret), ErrInvalidToken)
+	})
+}
+
 func TestExpiryOutlastsTheLossOfAllDisks(t *testing.T) {
 	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
 		_, secret, err := a.CreateToken(t.Context(), Token{Role: RoleAdmin, ExpiresAt: time.Now().Add(time.Minute)})
