@@ -40,49 +40,65 @@ func (h *hedgeTimer) addLatency(latency time.Duration) {
 	h.meanLatency.Store(mean + (int64(max(0, latency))-mean)/latencyWindow)
 }
 
-// estimateTransferTime returns what a healthy link takes for size bytes and the response.
-func estimateTransferTime(size int, roundTrip time.Duration) time.Duration {
-	return time.Duration(size)*timePerByte + time.Duration(bits.Len(uint(size/initialWindow+1)))*roundTrip
+// countRoundTrips returns how many round trips an idle connection takes for size bytes and the response.
+func countRoundTrips(size int) time.Duration {
+	return time.Duration(bits.Len(uint(size/initialWindow + 1)))
 }
 
-// estimateTransferTime also keeps the round trip to t current, for as long as t is in use.
+// estimateTransferTime returns what a healthy link to t takes for size bytes. It also keeps the round trip current.
 func (t *target) estimateTransferTime(size int) time.Duration {
-	if t.client == nil {
-		return estimateTransferTime(size, 0)
+	if t.client != nil && t.state.distance.claimSample() {
+		start := monotonic.Now()
+		// That stream has the shortest queue, and a query needs no disk.
+		t.startQuery(classLowest, nil, func([]byte) { t.state.distance.addSample(monotonic.Now() - start) })
 	}
-	roundTrip, addSample := t.state.distance.getRoundTrip()
-	if addSample != nil {
-		t.startQuery(classLowest, nil, addSample) // That stream has the shortest queue, and a query needs no disk.
-	}
-	return estimateTransferTime(size, roundTrip)
+	return time.Duration(size)*timePerByte + countRoundTrips(size)*t.getRoundTrip(recentSampleCount)
 }
 
-// distanceMeter takes the shortest of the latest round trips to a peer, because the others include waits in queues.
+// getRoundTrip returns the shortest of the latest sampleCount round trips, because the others include waits in queues.
+// It is 0 if unknown.
+func (t *target) getRoundTrip(sampleCount int) time.Duration {
+	if t.client == nil {
+		return 0
+	}
+	m := &t.state.distance
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.samples) == 0 {
+		return 0
+	}
+	return slices.Min(m.samples[max(0, len(m.samples)-sampleCount):])
+}
+
+const (
+	sampleInterval = timing.Failure / 2
+	// recentSampleCount follows a change of route within seconds. maxSampleCount outlasts a period of congestion.
+	recentSampleCount, maxSampleCount = 4, int(timing.Housekeeping / sampleInterval)
+)
+
+// distanceMeter holds the round trips to a peer. It is sampled only while that peer is in use.
 type distanceMeter struct {
 	mutex        sync.Mutex
 	samples      []time.Duration // Oldest first.
-	nextSampleAt time.Duration   // A value of monotonic.Now.
+	nextSampleAt time.Duration   // A value of monotonic.Now, or 0.
 }
 
-const distanceSampleCount, distanceSampleInterval = 4, timing.Failure / 2
-
-// getRoundTrip returns 0 if it is unknown. If a sample is due, the caller sends a query, whose handler is addSample.
-func (m *distanceMeter) getRoundTrip() (roundTrip time.Duration, addSample func(present []byte)) {
+// claimSample reports whether the caller must measure a round trip.
+func (m *distanceMeter) claimSample() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.samples) > 0 {
-		roundTrip = slices.Min(m.samples)
+	now := monotonic.Now()
+	if m.nextSampleAt != 0 && now < m.nextSampleAt {
+		return false
 	}
-	start := monotonic.Now()
-	if m.nextSampleAt != 0 && start < m.nextSampleAt {
-		return roundTrip, nil
-	}
-	m.nextSampleAt = start + distanceSampleInterval
-	return roundTrip, func([]byte) {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		if sample := monotonic.Now() - start; sample <= maxRoundTrip {
-			m.samples = append(m.samples[max(0, len(m.samples)+1-distanceSampleCount):], sample)
-		}
+	m.nextSampleAt = now + sampleInterval
+	return true
+}
+
+func (m *distanceMeter) addSample(roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if roundTrip <= maxRoundTrip {
+		m.samples = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], roundTrip)
 	}
 }

@@ -21,6 +21,20 @@ func (m *latencyMeter) endOperation()   { m.addCounts(-1, 1) }
 // failOperation counts no completion, so that quick refusals do not make a full queue look short.
 func (m *latencyMeter) failOperation() { m.addCounts(-1, 0) }
 
+// beginOperationAfter leaves the first delay of an operation unmeasured. The caller calls beginNow before it ends the operation.
+func (m *latencyMeter) beginOperationAfter(delay time.Duration) (beginNow func()) {
+	if delay == 0 {
+		m.beginOperation()
+		return func() {}
+	}
+	begin := sync.OnceFunc(m.beginOperation)
+	timer := time.AfterFunc(delay, begin)
+	return func() {
+		timer.Stop()
+		begin()
+	}
+}
+
 func (m *latencyMeter) getTotals() (endedCount int64, totalTime time.Duration) {
 	return m.addCounts(0, 0)
 }

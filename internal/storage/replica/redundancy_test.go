@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 	"github.com/pocket-arena/sparecast/internal/storage/replica/replicatest"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs/vfstest"
+	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -269,5 +270,28 @@ func TestHedgeDelayFollowsEachPeersDistance(t *testing.T) {
 		near.Pause()
 		_, latency := write(near)
 		require.Less(t, latency, 200*time.Millisecond, "distant writes must not delay the hedge of a near peer")
+	})
+}
+
+func TestDistanceBetweenZonesIsNoCongestion(t *testing.T) {
+	runInDomains(t, "ab", assignZone, func(t *testing.T, c *replicatest.Cluster) {
+		delayPacketsBetweenZones(c, "ab", 140*time.Millisecond)
+		measureMeanLatency := func() time.Duration {
+			before := c.Nodes[0].GetStatus()
+			for range 20 {
+				measureWrite(t, c.Nodes[0])
+			}
+			after := c.Nodes[0].GetStatus()
+			return (after.ReplicationTime - before.ReplicationTime) / time.Duration(after.Replications-before.Replications)
+		}
+		measureMeanLatency() // The round trip is measured meanwhile.
+		require.Less(t, measureMeanLatency(), writelatency.Queued/2)
+		c.Nodes[1].Disk.SetHook(func(operation vfstest.Operation) error {
+			if operation == vfstest.Sync {
+				time.Sleep(writelatency.Congested)
+			}
+			return nil
+		})
+		require.GreaterOrEqual(t, measureMeanLatency(), writelatency.Congested)
 	})
 }

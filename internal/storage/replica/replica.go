@@ -67,7 +67,7 @@ type Status struct {
 	Hedges      int64 // Additional requests sent because of a slow server.
 	Repairs     int64 // Copies restored by this server.
 	// Replications counts the successful writes. ReplicationTime sums what all writes have taken since
-	// the end of their bodies, also those that failed or are in progress.
+	// the end of their bodies, also those that failed or are in progress, without the round trips to other zones.
 	Replications    int64
 	ReplicationTime time.Duration
 }

@@ -77,8 +77,11 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	hedging, start := &r.writeHedging[w.class][w.level], monotonic.Now()
 	w.set, w.hedgeDelay, w.outcomes = r.getTargets(), hedging.getDelay(), make(chan putOutcome, maxPutsPerWrite)
 	w.lastWritable = w.set.listLastWritable()
-	r.replications.beginOperation()
+	w.addPuts()
+	beginNow := r.replications.beginOperationAfter(w.estimateZoneDelay())
+	w.addPreferredPut()
 	err := r.runPuts(ctx, w, start)
+	beginNow()
 	var putLatency time.Duration
 	for _, p := range w.puts {
 		if putLatency = max(putLatency, p.latency); p.cancel != nil {
@@ -92,15 +95,23 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	}
 	r.replications.failOperation()
 	if latency := monotonic.Now() - start; latency > minHedgeDelay {
-		hedging.addLatency(latency - estimateTransferTime(w.ref.Size, 0))
+		hedging.addLatency(latency - time.Duration(w.ref.Size)*timePerByte)
 	}
 	return errors.Join(append(w.listFailures(), err)...)
 }
 
+// estimateZoneDelay returns the time that the distance to other zones adds to the write. It is no sign of congestion.
+func (w *replication) estimateZoneDelay() (delay time.Duration) {
+	for _, p := range w.puts {
+		if self := w.set.targets[w.set.view.Self]; self != nil && p.target.Zone != self.Zone {
+			delay = max(delay, countRoundTrips(w.ref.Size)*p.target.getRoundTrip(maxSampleCount))
+		}
+	}
+	return delay
+}
+
 // runPuts replaces each server that fails, is late or stops being eligible.
 func (r *Replica) runPuts(ctx context.Context, w *replication, start time.Duration) error {
-	w.addPuts()
-	w.addPreferredPut()
 	timer := time.NewTimer(writeTimeout)
 	defer timer.Stop()
 	for !w.isConfirmable() {
