@@ -14,6 +14,8 @@ AAC that kept its ADTS header was accepted and silent. FLV prescribes one framin
 
 `TestEveryFLVFramingKeepsPicturesAndSound` requires identical decoded pictures and samples for each variant. It passed with FFmpeg 5.1.9 and 9.0.2.
 
+The cost is within the noise: in three alternating runs of `BenchmarkStreams/rtmp` on 3 cores of an AMD EPYC, 1.76, 1.67 and 1.66 CPU-ms/MB before, and 1.69, 1.76 and 1.72 after.
+
 ## Ambiguous input
 
 - `00 00 01 41` is a start code and a length of 321. Lengths win if they fit the message exactly, unless the stream has used 3-byte start codes. Following only the previous message would misread publishers that send just their keyframes in Annex B.
