@@ -219,7 +219,7 @@ func TestClockErrsTowardThePast(t *testing.T) {
 	})
 }
 
-func TestOutageIsReportedUntilADurationAfterItsEnd(t *testing.T) {
+func TestOutageIsReportedWhileItLasts(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
 		require.False(t, servers[0].isInOutage(), "a start is not an outage")
 		servers[0].client.SetPartitioned(true)
