@@ -212,7 +212,9 @@ paths:
         - {name: keyframe_interval, in: query, description: "The source's keyframe interval in seconds.", schema: {type: number}}
         - {name: ends_in_gop, in: query, description: "For MPEG-TS: the next segment does not start with an IDR frame.", schema: {type: boolean}}
         - {name: extra_audio, in: query, description: "For MPEG-TS: the publisher has omitted an audio track.", schema: {type: boolean}}
-        - {name: shortened_pause, in: query, description: "For MPEG-TS: the publisher has cut audio during a pause of the video.", schema: {type: boolean}}
+        - {name: video_pause, in: query, description: "For the status: the input's video has paused for over 4 s. Formerly `shortened_pause`, which is still accepted.", schema: {type: boolean}}
+        - {name: track_gap, in: query, description: "For the status: one track of the input has skipped time that the other has not.", schema: {type: boolean}}
+        - {name: audio_overlap, in: query, description: "For the status: the input's audio timestamps have overlapped.", schema: {type: boolean}}
         - {name: duration, in: query, description: "Required for `application/octet-stream`: seconds.", schema: {type: number}}
         - {name: source, in: query, description: "Required for `application/octet-stream`.", schema: {type: string, examples: [1080p60]}}
       requestBody:
@@ -818,6 +820,8 @@ components:
         color_matrix: {type: integer, description: ITU-T H.273 code point or 255 for RGB; absent if untagged.}
         bitrate: {type: integer, description: Bits per second.}
         keyframe_interval_seconds: {type: number}
+        keyframe_interval_is_minimum: {type: boolean, description: No whole GOP of that length has been seen yet.}
+        slow_arrival_rate: {type: number, description: Seconds of media that arrive in a second; present while that is below 0.9.}
         warnings: {type: array, items: {type: string}}
     Segment:
       type: object

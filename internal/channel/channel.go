@@ -69,9 +69,13 @@ type InputStatus struct {
 	Protocol string `json:"protocol,omitempty"` // http, mpegts, rtmp, rtmps or srt.
 	Server   string `json:"server,omitempty"`
 	media.Format
-	Bitrate                 int      `json:"bitrate"` // Bits per second.
-	KeyframeIntervalSeconds float64  `json:"keyframe_interval_seconds"`
-	Warnings                []string `json:"warnings,omitempty"`
+	Bitrate                 int     `json:"bitrate"` // Bits per second.
+	KeyframeIntervalSeconds float64 `json:"keyframe_interval_seconds"`
+	// IsKeyframeIntervalMinimum is set while no whole GOP of that length has been seen.
+	IsKeyframeIntervalMinimum bool `json:"keyframe_interval_is_minimum,omitempty"`
+	// SlowArrivalRate is the seconds of media that arrive in a second, if that is below 0.9, and otherwise 0.
+	SlowArrivalRate float64  `json:"slow_arrival_rate,omitempty"`
+	Warnings        []string `json:"warnings,omitempty"`
 }
 
 // Disconnect says why a publisher was last disconnected or refused.

@@ -76,9 +76,16 @@ func printChannelDetail(w io.Writer, detail admin.ChannelDetail) {
 		fmt.Fprintf(w, "Warning\tno segment has arrived for %d s; the broadcast ends unless the publisher returns\n", detail.SilenceSeconds)
 	}
 	if input := detail.Input; input != nil {
-		fmt.Fprintf(w, "%s\t%s to %s: %s %dx%d, %.4g fps, audio %s, %.2f Mbit/s, keyframe interval %.3g s\n",
-			inputLabel, input.Protocol, input.Server, input.VideoCodec, input.Width, input.Height, input.FrameRate,
-			cmp.Or(input.AudioCodec, "none"), float64(input.Bitrate)/1e6, input.KeyframeIntervalSeconds)
+		var speed, bound string
+		if rate := input.SlowArrivalRate; rate > 0 {
+			speed = fmt.Sprintf(" at %.2f of real time (%.3g fps arrive)", rate, rate*input.FrameRate)
+		}
+		if input.IsKeyframeIntervalMinimum {
+			bound = "at least "
+		}
+		fmt.Fprintf(w, "%s\t%s to %s: %s %dx%d, %.4g fps%s, audio %s, %.2f Mbit/s, keyframe interval %s%.3g s\n",
+			inputLabel, input.Protocol, input.Server, input.VideoCodec, input.Width, input.Height, input.FrameRate, speed,
+			cmp.Or(input.AudioCodec, "none"), float64(input.Bitrate)/1e6, bound, input.KeyframeIntervalSeconds)
 		for _, warning := range input.Warnings {
 			fmt.Fprintf(w, "%s\t%s\n", warningLabel, escapeText(warning))
 		}

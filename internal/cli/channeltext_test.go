@@ -10,6 +10,15 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 )
 
+func TestInputShowsASlowRateAndAMinimumKeyframeInterval(t *testing.T) {
+	var detail admin.ChannelDetail
+	detail.Input = &channel.InputStatus{KeyframeIntervalSeconds: 4.5, IsKeyframeIntervalMinimum: true, SlowArrivalRate: 0.6}
+	detail.Input.FrameRate = 30
+	var text strings.Builder
+	printChannelDetail(&text, detail)
+	require.Regexp(t, `30 fps at 0.60 of real time \(18 fps arrive\), .* keyframe interval at least 4.5 s`, text.String())
+}
+
 func TestChannelDetailSeparatesThePastFromThePresent(t *testing.T) {
 	for pattern, change := range map[string]func(*admin.ChannelDetail){
 		`State\tlive\n.*\nInput\t.*\nWarning\tlong GOP\n.*Z, of an earlier broadcast: clean end`: func(*admin.ChannelDetail) {},

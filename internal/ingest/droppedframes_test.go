@@ -115,5 +115,5 @@ func TestRenditionsKeepTheFramesBeforeALoss(t *testing.T) {
 
 // listLumas returns the mean luma of each picture.
 func listLumas(t *testing.T, data []byte) []byte {
-	return mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -f rawvideo -")
+	return mpegtstest.RunFFmpeg(t, data, "-threads 1 -f mpegts -i - -an -vf scale=1:1:flags=area,setpts=N/TB -pix_fmt gray -fps_mode passthrough -enc_time_base:v 1:1000 -f rawvideo -")
 }

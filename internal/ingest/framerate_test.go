@@ -16,7 +16,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // encodeNoise returns a stream in which every audio frame is unique.
@@ -35,9 +34,10 @@ func omitVideo(start, end float64) string {
 func requireSameMedia(t *testing.T, input []byte, server *testServer) (lostSeconds float64) {
 	const roundingTicks = 300
 	data := slices.Concat(server.getSegments()...)
-	require.Equal(t, hashPictures(t, input), hashPictures(t, data))
+	require.Equal(t, slices.Compact(hashPictures(t, input)), slices.Compact(hashPictures(t, data)), "a generated frame repeats its predecessor")
 	requirePresentationOrder(t, input, server.getSegments())
 	expected, actual := mpegtstest.ReadFrames(t, input), mpegtstest.ReadFrames(t, data)
+	actual.Video = omitRepeatedPictures(actual.Video)
 	actualTimes := map[string]int64{}
 	for _, frame := range actual.Audio {
 		actualTimes[string(frame.Data[aac.ADTSHeaderSize:])] = frame.PTS
@@ -70,28 +70,25 @@ func TestSparseVideoKeepsItsSound(t *testing.T) {
 		seconds   int
 		options   string
 		faults    []fault
-		// cutSeconds is the part of the pauses that no segment can hold.
-		cutSeconds float64
-		// splitsRuns is set if a run of B-frames outlasts a segment; see TestRenditionsOfVeryLongBFrameRuns.
-		splitsRuns bool
+		hasPause  bool // The video has a gap of over 4 s.
 	}{
 		"2 fps":                           {frameRate: 2, seconds: 12, options: "-g 4"},
 		"1 fps, 3 B-frames":               {frameRate: 1, seconds: 22, options: "-g 10"},
-		"1 fps, open GOP, 5 B-frames":     {frameRate: 1, seconds: 20, options: "-g 6 -bf 5 -x264-params open-gop=1", splitsRuns: true},
+		"1 fps, open GOP, 5 B-frames":     {frameRate: 1, seconds: 20, options: "-g 6 -bf 5 -x264-params open-gop=1"},
 		"2 fps, open GOP":                 {frameRate: 2, seconds: 14, options: "-g 12 -bf 1 -x264-params open-gop=1"},
-		"0.5 fps":                         {frameRate: 0.5, seconds: 24, options: "-g 5", splitsRuns: true},
-		"0.2 fps":                         {frameRate: 0.2, seconds: 20, options: "-g 1", cutSeconds: 4},
+		"0.5 fps":                         {frameRate: 0.5, seconds: 24, options: "-g 5"},
+		"0.2 fps":                         {frameRate: 0.2, seconds: 20, options: "-g 1", hasPause: true},
 		"2 fps, audio leads by 12 s":      {frameRate: 2, seconds: 30, options: "-g 4", faults: []fault{delayVideo(12, 30)}},
 		"10 fps, audio leads by 2.5 s":    {frameRate: 10, seconds: 16, options: "-g 20", faults: []fault{delayVideo(2.5, 9)}},
 		"video starts after 6 s":          {frameRate: 10, seconds: 12, options: "-g 20" + omitVideo(0, 6)},
 		"gap before a keyframe":           {frameRate: 30, seconds: 12, options: keyframesEvery4s + " -bf 0" + omitVideo(5.5, 7.99)},
 		"gap before a keyframe, B-frames": {frameRate: 30, seconds: 12, options: keyframesEvery4s + omitVideo(5, 7.99)},
 		"gap after a keyframe, B-frames":  {frameRate: 30, seconds: 12, options: keyframesEvery4s + omitVideo(4.01, 7.9)},
-		"gaps between B-frames":           {frameRate: 30, seconds: 16, options: "-g 60 -vf select=not(between(t\\,2.05\\,11)*mod(n\\,90))", splitsRuns: true},
-		"pause of 6 s":                    {frameRate: 30, seconds: 16, options: "-g 60 -bf 0" + omitVideo(5.3, 11.25), cutSeconds: 2},
-		"pause of 6 s, B-frames":          {frameRate: 30, seconds: 16, options: "-g 60" + omitVideo(5.3, 11.25), cutSeconds: 2},
-		"pause of 12 s before a keyframe": {frameRate: 30, seconds: 20, options: "-g 60" + omitVideo(3.99, 15.95), cutSeconds: 8},
-		"pause after the first frame":     {frameRate: 30, seconds: 10, options: "-g 60" + omitVideo(0.01, 4.99), cutSeconds: 1},
+		"gaps between B-frames":           {frameRate: 30, seconds: 16, options: "-g 60 -vf select=not(between(t\\,2.05\\,11)*mod(n\\,90))"},
+		"pause of 6 s":                    {frameRate: 30, seconds: 16, options: "-g 60 -bf 0" + omitVideo(5.3, 11.25), hasPause: true},
+		"pause of 6 s, B-frames":          {frameRate: 30, seconds: 16, options: "-g 60" + omitVideo(5.3, 11.25), hasPause: true},
+		"pause of 12 s before a keyframe": {frameRate: 30, seconds: 20, options: "-g 60" + omitVideo(3.99, 15.95), hasPause: true},
+		"pause after the first frame":     {frameRate: 30, seconds: 10, options: "-g 60" + omitVideo(0.01, 4.99), hasPause: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -103,16 +100,14 @@ func TestSparseVideoKeepsItsSound(t *testing.T) {
 			servers := publishOver(t, "http mpegts rtmp", sent)
 			require.True(t, slices.EqualFunc(servers["mpegts"].getSegments(), servers["http"].getSegments(), slices.Equal), "push sends regular segments")
 			for _, protocol := range []string{"mpegts", "rtmp"} {
-				require.InDelta(t, c.cutSeconds, requireSameMedia(t, input, servers[protocol]), 0.1, protocol)
+				require.Zero(t, requireSameMedia(t, input, servers[protocol]), protocol)
 				state := servers[protocol].getState()
-				require.Equal(t, c.cutSeconds > 0, strings.Contains(strings.Join(state.status.Warnings, ""), "video paused"))
+				require.Equal(t, c.hasPause, strings.Contains(strings.Join(state.status.Warnings, ""), "video paused"))
 				for _, source := range state.saved {
-					require.True(t, c.cutSeconds > 0 || !source.Discontinuity)
+					require.False(t, source.Discontinuity)
 				}
 			}
-			if !c.splitsRuns {
-				requireOrderedRenditions(t, servers["rtmp"])
-			}
+			requireOrderedRenditions(t, servers["rtmp"])
 		})
 	}
 }
@@ -160,12 +155,19 @@ func requireSourcePictures(t *testing.T, server *testServer) {
 	}
 }
 
-// A run of B-frames that outlasts a segment must be cut, and a job cannot see the frames after its segment.
+// Each run of B-frames outlasts a segment, and a job cannot see the frames after its segment.
 func TestRenditionsOfVeryLongBFrameRuns(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "PTS of the rendition", func(t *testing.T) {
-		requireOrderedRenditions(t, publishOver(t, "mpegts", encodeNoise(t, 0.5, 10, "-g 5"))["mpegts"])
-	})
+	for _, input := range [][]byte{
+		encodeNoise(t, 0.5, 18, "-g 5 -vf null"+lumaStepOptions),
+		encodeNoise(t, 1, 20, "-g 12 -bf 7 -vf null"+lumaStepOptions),
+		encodeNoise(t, 10, 16, "-g 20"+omitVideo(2.25, 11.95)+lumaStepOptions),
+	} {
+		server := publishOver(t, "mpegts", input)["mpegts"]
+		require.Zero(t, requireSameMedia(t, input, server))
+		requireOrderedRenditions(t, server)
+		requireSourcePictures(t, server)
+	}
 }
 
 // delayVideo sends the video late, as a slow encoder does, and the rest of it in order from flushTime on.
@@ -177,7 +179,7 @@ func TestDroppedLeadingPicturesTakeNoTime(t *testing.T) {
 	t.Parallel()
 	frames := mpegtstest.ReadFrames(t, encodeNoise(t, 1, 25, "-an -g 8 -bf 7 -x264-params open-gop=1:repeat-headers=1")).Video
 	server := publishOver(t, "mpegts", mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: frames[1:]}))["mpegts"]
-	require.Len(t, hashPictures(t, slices.Concat(server.getSegments()...)), 17)
+	require.Len(t, slices.Compact(hashPictures(t, slices.Concat(server.getSegments()...))), 17)
 	for _, source := range server.getState().saved {
 		require.LessOrEqual(t, source.Info.Duration, media.MaxSegmentDuration)
 	}

@@ -109,6 +109,7 @@ type Service struct {
 	quotas         uploadQuotas
 	pending        pendingSegments
 	failures       failedAttempts
+	uploadMonitors uploadMonitors
 	receiver       spool.Receiver
 
 	mutex         sync.Mutex

@@ -73,7 +73,7 @@ var inputCases = map[string]inputCase{
 	},
 	"2 s of dropped frames": {
 		clips:    []clip{{seconds: 8, options: "-vf select='not(between(t,1,3))' -fps_mode vfr -g 999 -force_key_frames 0,4"}},
-		segments: "4.0 4.0",
+		segments: "4.0 4.0", warning: "frames were lost",
 	},
 	"passing 2^24 ms":      {clips: []clip{{seconds: 9, options: "-output_ts_offset 16771"}}, segments: "4.0 4.0 1.0"},
 	"passing 2^33 ticks":   {clips: []clip{{seconds: 9, options: "-output_ts_offset 95437"}}, segments: "4.0 4.0 1.0"},

@@ -35,6 +35,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 				return &statusError{getHTTPStatus(findErr), findErr}
 			}
 		}
+		u.HasTrackGap = u.HasTrackGap || inspection.HasTrackGap && u.exactDuration == 0 // push has filled the audio, and says it.
 		u.hasExtraAudio = u.hasExtraAudio || inspection.AudioTrackCount > 1
 		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (aac.AudioConfig{}) {
 			return newInputError(s.acceptInspection(u, len(data), inspection, err))
@@ -66,6 +67,6 @@ func (s *Service) acceptInspection(u *upload, size int, inspection mpegts.Inspec
 		return fmt.Errorf("segment %d starts the broadcast or follows a discontinuity, so it must start with a keyframe", u.source.Index)
 	}
 	inspection.Info.EndsInGOP = u.source.Info.EndsInGOP
-	u.source.Info, u.keyframeInterval = inspection.Info, max(u.keyframeInterval, inspection.KeyframeInterval)
+	u.source.Info, u.keyframes = inspection.Info, inspection.Keyframes
 	return s.checkLimits(size, inspection.Info)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -47,8 +48,9 @@ type upload struct {
 	receiveTime                     time.Time // Of the body's last byte.
 	hasExtraAudio, isRepaired       bool
 	// startRevision is the value of httpapi.StartRevisionHeader, or 0.
-	startRevision     int64
-	hasShortenedPause bool
+	startRevision int64
+	keyframes     mpegts.KeyframeSpans
+	segmenter.Irregularities
 }
 
 func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher) error {
@@ -94,9 +96,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if !receipt.IsDuplicate {
 		status = http.StatusCreated
 		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, u.receiveTime)
-		input := s.describeInput(protocolNumbered, u.source.Info, u.source.Object.Size, u.keyframeInterval, receipt)
-		input.Warnings = u.appendWarnings(input.Warnings)
-		s.options.Registry.RecordInput(p.channel.ID, input)
+		s.recordUpload(p.channel.ID, &u, receipt)
 	}
 	s.measureLateness(r, p, status)
 	httpapi.WriteJSON(w, status, struct {
@@ -154,7 +154,8 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 		return upload{}, errNumberedBandwidthTest
 	}
 	for name, flag := range map[string]*bool{
-		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio, "shortened_pause": &u.hasShortenedPause,
+		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio,
+		"video_pause": &u.HasVideoPause, "shortened_pause": &u.HasVideoPause, "track_gap": &u.HasTrackGap, "audio_overlap": &u.HasAudioOverlap,
 		"needs_preroll": &u.source.NeedsPreroll, "must_continue": &u.source.MustContinue, "takeover": &u.source.IsTakeover,
 	} {
 		if !query.Has(name) {

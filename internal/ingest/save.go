@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -85,14 +84,7 @@ func (s *session) saveSegment(segment *queuedSegment) error {
 	s.savedCount.Add(1)
 	service.metrics.countSegment(s.protocol, size, segment.cutTime)
 
-	status := service.describeInput(s.protocol, segment.Info, size, segment.KeyframeInterval, receipt)
-	if segment.AudioTrackCount == 0 { // The silent track is no part of the input.
-		status.AudioCodec, status.SampleRate, status.ChannelCount = "", 0, 0
-	}
-	status.Warnings = appendAudioWarnings(status.Warnings, segment.Segment)
-	s.warnings = slices.Compact(slices.Sorted(slices.Values(append(status.Warnings, s.warnings...))))
-	status.Warnings = s.warnings
-	service.options.Registry.RecordInput(s.channel.ID, status)
+	s.recordInput(segment, size, receipt)
 	return nil
 }
 

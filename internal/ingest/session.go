@@ -71,8 +71,8 @@ type session struct {
 	queue       chan queuedSegment
 	queueSpace  *semaphore.Weighted
 	cutCount    int64
-	shiftTicks  int64    // Added to the segmenter's timestamps by the goroutine that saves.
-	warnings    []string // Of the saved segments. Only that goroutine uses them.
+	shiftTicks  int64        // Added to the segmenter's timestamps by the goroutine that saves.
+	monitor     inputMonitor // Only that goroutine uses it.
 	savedCount  atomic.Int64
 	frameCount  atomic.Uint64 // Of audio and video.
 	hasFrame    atomic.Bool   // A frame has arrived, not only parameter sets.
@@ -97,7 +97,7 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 	opened.logger = s.options.Logger.With("channel", p.channel.Name, "protocol", protocol, "broadcast", opened.broadcast)
 	var err error
 	if opened.segmenter, err = segmenter.New(segmenter.Options{
-		OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious,
+		OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious, GetTime: monotonic.Now,
 	}); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -147,10 +148,27 @@ func requireSync(t testing.TB, segments [][]byte, beepCount int) {
 	}
 }
 
+// requireFollowedJump checks that each beep after a jump at 5.2 s follows its flash by delaySeconds.
+func requireFollowedJump(t testing.TB, segments [][]byte, delaySeconds float64) {
+	flashes, beeps := findFlashes(t, slices.Concat(segments...)), findBeeps(t, segments)
+	require.Len(t, flashes, signalSeconds)
+	require.Len(t, beeps, signalSeconds)
+	for index, beep := range beeps {
+		require.InDelta(t, float64(min(index/5, 1))*delaySeconds*second, beep-flashes[index], maxSyncError, "flashes %v, beeps %v", flashes, beeps)
+	}
+}
+
+// omitRepeatedPictures returns the frames without those that the segmenter has generated, which have a PPS with ID 255.
+func omitRepeatedPictures(video []media.Sample) []media.Sample {
+	return slices.DeleteFunc(slices.Clone(video), func(frame media.Sample) bool {
+		return !frame.IsKeyframe && bytes.Contains(frame.Data, []byte{0, 0, 1, 0x68, 0, 0x80})
+	})
+}
+
 // requirePresentationOrder checks that the PTS order the frames as those of the intact input do.
 func requirePresentationOrder(t testing.TB, input []byte, segments [][]byte) {
 	video := mpegtstest.ReadFrames(t, slices.Concat(segments...)).Video
-	require.Equal(t, h264.RankByPTS(mpegtstest.ReadFrames(t, input).Video), h264.RankByPTS(video))
+	require.Equal(t, h264.RankByPTS(mpegtstest.ReadFrames(t, input).Video), h264.RankByPTS(omitRepeatedPictures(video)))
 	for index, frame := range video {
 		require.True(t, frame.PTS >= frame.DTS && (index == 0 || frame.DTS > video[index-1].DTS), "frame %d has PTS %d and DTS %d", index, frame.PTS, frame.DTS)
 	}

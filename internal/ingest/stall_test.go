@@ -5,8 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -16,7 +16,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func omitAudio(start, end float64) string {
@@ -68,12 +67,14 @@ func requireContinuousSegments(t *testing.T, server *testServer) {
 	require.InDelta(t, saved[1].Info.StartTicks-saved[0].Info.StartTicks, media.ConvertToTicks(saved[0].Info.Duration), second/2, "duration causes a discontinuity")
 }
 
-// Its first segment ends like that of TestLeadingAudioDoesNotLengthenANumberedSegment.
-func TestShortVideoGapBeforeANumberedSegmentIsNoDiscontinuity(t *testing.T) {
+// Its first segment ends like that of TestLeadingAudioDoesNotLengthenANumberedSegment, so its video's timestamps count.
+func TestShortVideoGapBeforeANumberedSegmentIsReported(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "duration causes a discontinuity", func(t *testing.T) {
-		requireContinuousSegments(t, uploadHLSSegments(t, encodeNoise(t, 30, 6, "-bf 0 -g 999 -force_key_frames 4"+omitVideo(3.1, 3.99))))
-	})
+	input := encodeNoise(t, 30, 6, "-bf 0 -g 999 -force_key_frames 4"+omitVideo(3.1, 3.99))
+	server := uploadHLSSegments(t, input)
+	require.Zero(t, requireSameMedia(t, input, server))
+	require.InDelta(t, 3.1, server.getState().saved[0].Info.Duration.Seconds(), 0.05)
+	require.Contains(t, strings.Join(server.getState().status.Warnings, "\n"), "send exact_duration")
 }
 
 // A muxer that interleaves by arrival puts 0.9 s of extra audio into the first segment of a slow video encoder.
@@ -157,7 +158,8 @@ func TestPausesDoNotCountTowardsTheKeyframeLimit(t *testing.T) {
 			t.Parallel()
 			input := encodeNoise(t, 10, 24, options)
 			for protocol, server := range publishOver(t, "http rtmp", input) {
-				require.Less(t, requireSameMedia(t, input, server), 5.5, protocol)
+				require.Zero(t, requireSameMedia(t, input, server), protocol)
+				requireOrderedRenditions(t, server)
 			}
 		})
 	}
@@ -204,22 +206,40 @@ func TestAudioWithTimestampsInBurstsIsKept(t *testing.T) {
 	}
 }
 
-// A segment lasts at most 4.499 s and needs a picture of its own.
 func TestSoundOfALongPauseIsKept(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
-		input := encodeNoise(t, 10, 10, "-g 20 -bf 0"+omitVideo(2.5, 8.5))
-		require.Zero(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), "seconds of sound are missing")
-	})
+	for _, options := range []string{
+		"-bf 0", "-bf 3", "-bf 3 -preset medium -refs 4 -weightp 2", "-profile:v baseline", "-s 160x96 -flags +ildct+ilme", "-pix_fmt yuv444p", "-bf 0 -slices 3",
+	} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			input := encodeNoise(t, 10, 16, "-g 20 "+options+omitVideo(2.45, 12.5))
+			require.Zero(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), "seconds of sound are missing")
+		})
+	}
 }
 
-// One preroll may span both pauses, and its duration is limited.
+// The GOP outlasts the playlists' window, so its jobs start at a checkpoint.
+func TestStillScreenOfAMinuteKeepsItsSoundAndRenditions(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"-g 20 -bf 0", "-g 80 -bf 3", "-g 20 -bf 3" + openGOPOptions, "-g 20 -tune zerolatency -intra-refresh 1"} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			input := encodeNoise(t, 10, 70, options+omitVideo(6.55, 66)+lumaStepOptions)
+			servers := publishOver(t, "http mpegts rtmp", input)
+			require.True(t, slices.EqualFunc(servers["mpegts"].getSegments(), servers["http"].getSegments(), slices.Equal), "push sends regular segments")
+			for _, protocol := range []string{"http", "rtmp"} {
+				require.Zero(t, requireSameMedia(t, input, servers[protocol]), protocol)
+			}
+			requireSourcePictures(t, servers["http"])
+		})
+	}
+}
+
 func TestSoundOfASecondPauseWithIntraRefreshIsKept(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
-		input := encodeNoise(t, 10, 20, "-g 20 -tune zerolatency -intra-refresh 1 -vf select=not(between(t\\,3\\,8)+between(t\\,10.5\\,15.5))")
-		require.Less(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), 2.5, "seconds of sound are missing")
-	})
+	input := encodeNoise(t, 10, 20, "-g 20 -tune zerolatency -intra-refresh 1 -vf select=not(between(t\\,3\\,8)+between(t\\,10.5\\,15.5))")
+	require.Zero(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), "seconds of sound are missing")
 }
 
 // Each segment with a long gap ends before its refresh, for longer than the owner's limit of 19 s of preroll.
@@ -238,13 +258,13 @@ func TestGapsInConsecutiveIntraRefreshesFitThePrerollLimit(t *testing.T) {
 	}
 }
 
-// FFmpeg's MPEG-TS muxer writes the last group of frames before a dropout only after it, when their segment is complete.
+// FFmpeg's MPEG-TS muxer writes the last group of frames before a dropout only after it. It holds the video back as long.
 func TestSoundBeforeADropoutIsKept(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
-		input := encodeNoise(t, 10, 12, "-g 20"+omitAudio(3, 8))
-		require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
-	})
+	input := encodeNoise(t, 10, 16, "-g 20"+omitAudio(7, 12))
+	require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
+	input = encodeNoise(t, 10, 12, "-g 20"+omitAudio(3, 8))
+	require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
 }
 
 // Each audio frame has a timestamp of its own, as in RTMP, so no single step goes back far.
@@ -282,14 +302,10 @@ func TestVideoGapsDoNotCountTowardsTheIntraRefreshLimit(t *testing.T) {
 			t.Parallel()
 			input := encodeNoise(t, 10, 42, "-g 20 -tune zerolatency -intra-refresh 1"+options)
 			for protocol, server := range publishOver(t, "http rtmp", input) {
-				requireSameMedia(t, input, server)
-				var prerollDuration time.Duration
+				require.Zero(t, requireSameMedia(t, input, server), protocol)
 				for _, source := range server.getState().saved {
 					require.False(t, source.Discontinuity, "%s: a job gets no preroll across a discontinuity", protocol)
-					require.LessOrEqual(t, prerollDuration, segmenter.MaxKeyframeInterval, protocol)
-					if prerollDuration += source.Info.Duration; source.Info.IsDecodingStart() {
-						prerollDuration = source.Info.Duration
-					}
+					require.LessOrEqual(t, source.PrerollDuration, segmenter.MaxPrerollDuration, protocol)
 				}
 			}
 		})

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // fault changes the frames that a publisher sends.
@@ -93,49 +92,40 @@ func TestSoundAndPictureStayTogether(t *testing.T) {
 		// upload is the status for the same frames cut by another muxer; 0 if that is not tried.
 		upload int
 	}{
-		"PTS equal to DTS":                  {faults: []fault{omitPTS}, upload: 201},
-		"PTS equal to DTS, 1 B-frame":       {options: "-bf 1", faults: []fault{omitPTS}, upload: 201},
-		"PTS equal to DTS, long GOP":        {options: "-g 250 -bf 7", faults: []fault{omitPTS}, warning: "keyframe interval"},
-		"DTS equal to PTS":                  {faults: []fault{omitDTS}, upload: 201},
-		"DTS equal to PTS, long GOP":        {options: "-g 250 -bf 8", faults: []fault{omitDTS}, warning: "keyframe interval"},
-		"DTS after PTS":                     {faults: []fault{changeFrames("video", -1, 99, func(frame *sentFrame) { frame.DTS += 6000 })}, upload: 201},
-		"video inversions":                  {faults: []fault{swapTimestamps(false)}, upload: 201},
-		"inversions without B-frames":       {options: "-bf 0", faults: []fault{swapTimestamps(false)}, upload: 201},
-		"audio inversions":                  {faults: []fault{swapTimestamps(true)}, upload: 201},
-		"audio jitter":                      {faults: []fault{addAudioJitter}},
-		"one early video frame":             {faults: []fault{shiftFrames("video", 5.01, 5.04, -0.6)}, discontinuityCount: 1},
-		"one late video frame":              {faults: []fault{shiftFrames("video", 5.01, 5.04, 0.3)}},
-		"one wild video frame":              {faults: []fault{shiftFrames("video", 5.01, 5.04, 500)}, discontinuityCount: 1, upload: 400},
-		"one late audio frame":              {faults: []fault{shiftFrames("audio", 5.01, 5.03, 0.6)}},
-		"audio jumps forward":               {faults: []fault{shiftFrames("audio", 5.2, 99, 100)}, upload: 400},
-		"audio jumps by 2.5 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 2.5)}},
-		"audio jumps by 1.2 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 1.2)}, upload: 400},
-		"audio stops for 1.2 s":             {faults: []fault{dropAudio(5.2, 6.4)}, lostBeepCount: 1, warning: "silence", upload: 201},
-		"audio jumps by 0.6 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 0.6)}},
-		"audio jumps back by 0.6 s":         {faults: []fault{shiftFrames("audio", 5.2, 99, -0.6)}, upload: 400},
-		"audio jumps by 0.3 s, grouped":     {options: "-ar 22050", faults: []fault{groupAudio(0.35), shiftFrames("audio", 5.2, 99, 0.3)}},
-		"late audio jumps back by 0.3 s":    {faults: []fault{shiftFrames("audio", 5.2, 99, -0.3), groupAudio(0.35), delayAudio(0.3)}},
-		"video jumps by 0.3 s, late audio":  {faults: []fault{groupAudio(0.35), delayAudio(0.3), shiftFrames("video", 5.2, 99, 0.3)}},
-		"video jumps by 1.1 s, early audio": {faults: []fault{delayAudio(-0.6), shiftFrames("video", 5.2, 99, 1.1)}, discontinuityCount: 1},
-		"audio restarts":                    {faults: []fault{shiftFrames("audio", 5.2, 99, -1006)}, upload: 400},
-		"audio has its own clock":           {faults: []fault{shiftFrames("audio", -1, 99, 5000)}, upload: 400},
-		"audio pauses and restarts":         {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -1008)}, lostBeepCount: 4, warning: "silence"},
-		"audio clock pauses":                {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -4)}, lostBeepCount: 4, warning: "silence"},
-		"video jumps forward":               {faults: []fault{shiftFrames("video", 5.2, 99, 100)}, discontinuityCount: 1, upload: 400},
-		"video jumps by 2.5 s":              {faults: []fault{shiftFrames("video", 5.2, 99, 2.5)}, discontinuityCount: 1},
-		"video jumps by 0.6 s":              {faults: []fault{shiftFrames("video", 5.2, 99, 0.6)}},
-		"video jumps back by 0.6 s":         {faults: []fault{shiftFrames("video", 5.2, 99, -0.6)}, discontinuityCount: 1, upload: 400},
-		"video restarts":                    {faults: []fault{shiftFrames("video", 5.999, 99, -1006)}, discontinuityCount: 1, upload: 400},
-		"both jump inside a GOP":            {faults: []fault{shiftFrames("audio video", 5.2, 99, -77.7)}, discontinuityCount: 1},
-		"both pause for 0.6 s":              {faults: []fault{delayAudio(-0.3), shiftFrames("video", 5.2, 99, 0.6), shiftFrames("audio", 4.9, 99, 0.6)}},
-		"both jump, 3 s apart":              {faults: []fault{shiftFrames("video", 3.2, 99, 50), shiftFrames("audio", 6.2, 99, 50)}, discontinuityCount: 1},
-		"audio arrives 2.2 s late":          {faults: []fault{delayAudio(2.2)}},
-		"audio arrives 2.2 s early":         {faults: []fault{delayAudio(-2.2)}},
-		"audio stops for 6 s":               {faults: []fault{dropAudio(3, 9)}, lostBeepCount: 6, warning: "silence", upload: 201},
-		"5.1 audio stops for good":          {options: "-ac 6", faults: []fault{dropAudio(3, 99)}, lostBeepCount: 9, warning: "silence", upload: 201},
-		"stereo audio starts late":          {options: "-ac 2", faults: []fault{dropAudio(-1, 5)}, lostBeepCount: 5, warning: "silence", upload: 201},
-		"sample rate changes":               {faults: []fault{replaceAudio(t, 6.1, "-ar 44100")}, discontinuityCount: 1},
-		"channels change in a GOP":          {faults: []fault{replaceAudio(t, 5.2, "-ac 2")}, lostBeepCount: 1, discontinuityCount: 1, upload: 201},
+		"PTS equal to DTS":               {faults: []fault{omitPTS}, upload: 201},
+		"PTS equal to DTS, 1 B-frame":    {options: "-bf 1", faults: []fault{omitPTS}, upload: 201},
+		"PTS equal to DTS, long GOP":     {options: "-g 250 -bf 7", faults: []fault{omitPTS}, warning: "keyframe interval"},
+		"DTS equal to PTS":               {faults: []fault{omitDTS}, upload: 201},
+		"DTS equal to PTS, long GOP":     {options: "-g 250 -bf 8", faults: []fault{omitDTS}, warning: "keyframe interval"},
+		"DTS after PTS":                  {faults: []fault{changeFrames("video", -1, 99, func(frame *sentFrame) { frame.DTS += 6000 })}, upload: 201},
+		"video inversions":               {faults: []fault{swapTimestamps(false)}, upload: 201},
+		"inversions without B-frames":    {options: "-bf 0", faults: []fault{swapTimestamps(false)}, upload: 201},
+		"audio inversions":               {faults: []fault{swapTimestamps(true)}, upload: 201},
+		"audio jitter":                   {faults: []fault{addAudioJitter}},
+		"one early video frame":          {faults: []fault{shiftFrames("video", 5.01, 5.04, -0.6)}, discontinuityCount: 1},
+		"one late video frame":           {faults: []fault{shiftFrames("video", 5.01, 5.04, 0.3)}},
+		"one wild video frame":           {faults: []fault{shiftFrames("video", 5.01, 5.04, 500)}, discontinuityCount: 1, upload: 400},
+		"one late audio frame":           {faults: []fault{shiftFrames("audio", 5.01, 5.03, 0.6)}},
+		"audio jumps forward":            {faults: []fault{shiftFrames("audio", 5.2, 99, 100)}, upload: 400},
+		"audio stops for 1.2 s":          {faults: []fault{dropAudio(5.2, 6.4)}, lostBeepCount: 1, warning: "silence", upload: 201},
+		"audio jumps back by 0.6 s":      {faults: []fault{shiftFrames("audio", 5.2, 99, -0.6)}, upload: 400},
+		"late audio jumps back by 0.3 s": {faults: []fault{shiftFrames("audio", 5.2, 99, -0.3), groupAudio(0.35), delayAudio(0.3)}},
+		"audio restarts":                 {faults: []fault{shiftFrames("audio", 5.2, 99, -1006)}, upload: 400},
+		"audio has its own clock":        {faults: []fault{shiftFrames("audio", -1, 99, 5000)}, upload: 400},
+		"audio pauses and restarts":      {faults: []fault{dropAudio(3, 7), shiftFrames("audio", 7, 99, -1008)}, lostBeepCount: 4, warning: "silence"},
+		"video jumps forward":            {faults: []fault{shiftFrames("video", 5.2, 99, 100)}, discontinuityCount: 1, upload: 400},
+		"video jumps back by 0.6 s":      {faults: []fault{shiftFrames("video", 5.2, 99, -0.6)}, discontinuityCount: 1, upload: 400},
+		"video restarts":                 {faults: []fault{shiftFrames("video", 5.999, 99, -1006)}, discontinuityCount: 1, upload: 400},
+		"both jump inside a GOP":         {faults: []fault{shiftFrames("audio video", 5.2, 99, -77.7)}, discontinuityCount: 1},
+		"both pause for 0.6 s":           {faults: []fault{delayAudio(-0.3), shiftFrames("video", 5.2, 99, 0.6), shiftFrames("audio", 4.9, 99, 0.6)}},
+		"both jump, 3 s apart":           {faults: []fault{shiftFrames("video", 3.2, 99, 50), shiftFrames("audio", 6.2, 99, 50)}, discontinuityCount: 1},
+		"audio arrives 2.2 s late":       {faults: []fault{delayAudio(2.2)}},
+		"audio arrives 2.2 s early":      {faults: []fault{delayAudio(-2.2)}},
+		"audio stops for 6 s":            {faults: []fault{dropAudio(3, 9)}, lostBeepCount: 6, warning: "silence", upload: 201},
+		"5.1 audio stops for good":       {options: "-ac 6", faults: []fault{dropAudio(3, 99)}, lostBeepCount: 9, warning: "silence", upload: 201},
+		"stereo audio starts late":       {options: "-ac 2", faults: []fault{dropAudio(-1, 5)}, lostBeepCount: 5, warning: "silence", upload: 201},
+		"sample rate changes":            {faults: []fault{replaceAudio(t, 6.1, "-ar 44100")}, discontinuityCount: 1},
+		"channels change in a GOP":       {faults: []fault{replaceAudio(t, 5.2, "-ac 2")}, lostBeepCount: 1, discontinuityCount: 1, upload: 201},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -170,22 +160,47 @@ func TestSoundAndPictureStayTogether(t *testing.T) {
 	}
 }
 
-// A muxer that sorts by timestamp turns a jump into the stream that a loss of frames gives.
-func TestSortedJumpIsRealigned(t *testing.T) {
+// Lost frames give the same timestamps, and a muxer that sorts by timestamp also the same order.
+func TestForwardJumpOfOneTrackIsFollowedWithAWarning(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "flashes .*, beeps", func(t *testing.T) {
-		frames := shiftFrames("audio", 5.2, 99, 0.4)(listSentFrames(t, encodeSignal(t, "")))
-		frames = changeFrames("audio", 5.2, 99, func(frame *sentFrame) { frame.time += 0.4 })(frames)
-		requireSync(t, publishOver(t, "mpegts", muxSentFrames(frames))["mpegts"].getSegments(), signalSeconds)
-	})
+	sortAudio := changeFrames("audio", 5.2, 99, func(frame *sentFrame) { frame.time += 0.4 })
+	for name, c := range map[string]struct {
+		options      string
+		faults       []fault
+		delaySeconds float64
+	}{
+		"audio by 0.4 s, sorted":      {faults: []fault{shiftFrames("audio", 5.2, 99, 0.4), sortAudio}, delaySeconds: 0.4},
+		"audio by 0.6 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 0.6)}, delaySeconds: 0.6},
+		"audio by 1.2 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 1.2)}, delaySeconds: 1.2},
+		"audio by 2.5 s":              {faults: []fault{shiftFrames("audio", 5.2, 99, 2.5)}, delaySeconds: 2.5},
+		"audio by 0.3 s, grouped":     {options: "-ar 22050", faults: []fault{groupAudio(0.35), shiftFrames("audio", 5.2, 99, 0.3)}, delaySeconds: 0.3},
+		"video by 0.3 s, late audio":  {faults: []fault{groupAudio(0.35), delayAudio(0.3), shiftFrames("video", 5.2, 99, 0.3)}, delaySeconds: -0.3},
+		"video by 0.6 s":              {faults: []fault{shiftFrames("video", 5.2, 99, 0.6)}, delaySeconds: -0.6},
+		"video by 1.1 s, early audio": {faults: []fault{delayAudio(-0.6), shiftFrames("video", 5.2, 99, 1.1)}, delaySeconds: -1.1},
+		"video by 2.5 s":              {faults: []fault{shiftFrames("video", 5.2, 99, 2.5)}, delaySeconds: -2.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			frames := listSentFrames(t, encodeSignal(t, c.options))
+			for _, fault := range c.faults {
+				frames = fault(frames)
+			}
+			for protocol, server := range publishOver(t, "http mpegts rtmp", muxSentFrames(frames)) {
+				require.Contains(t, strings.Join(server.getState().status.Warnings, "\n"), "skip time", protocol)
+				requireFollowedJump(t, server.getSegments(), c.delaySeconds)
+			}
+		})
+	}
 }
 
-// Segments are independent requests, and their edges blur the tracks' lengths by this much.
-func TestSmallJumpInANumberedSegmentIsRefused(t *testing.T) {
+// Segments are independent requests, and their edges blur the tracks' lengths by up to 1 s.
+func TestSmallJumpInANumberedSegmentIsFollowedWithAWarning(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `Expect "201 `, func(t *testing.T) {
-		checkUploads(t, nil, cutSentFrames(shiftFrames("audio", 5.2, 99, 0.4)(listSentFrames(t, encodeSignal(t, "")))), 400, 0)
-	})
+	input, server := encodeSignal(t, ""), startServer(t)
+	uploadSegments(t, server, cutSentFrames(shiftFrames("audio", 5.2, 99, 0.4)(listSentFrames(t, input)))...)
+	require.Contains(t, strings.Join(server.getState().status.Warnings, "\n"), "skip time")
+	requireFollowedJump(t, server.getSegments(), 0.4)
+	checkUploads(t, input, cutSentFrames(shiftFrames("audio", 5.2, 99, 1.2)(listSentFrames(t, input))), 400, 0)
 }
 
 func checkUploads(t *testing.T, input []byte, segments [][]byte, expectedStatus, beepCount int) {

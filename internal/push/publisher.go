@@ -16,6 +16,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -78,8 +79,8 @@ type Segment struct {
 	PrerollDuration time.Duration
 	// AudioTrackCount is the number of audio tracks in the input from which Data was cut.
 	AudioTrackCount int
-	// FollowsShortenedPause is set once the audio during a long pause of the input's video has been cut.
-	FollowsShortenedPause bool
+	// Irregularities are those of the input from which Data was cut.
+	segmenter.Irregularities
 
 	// mustContinue is set for a first segment that continues the channel's timestamps at startTicks.
 	mustContinue bool
@@ -118,8 +119,10 @@ func (s Segment) encodeQuery() string {
 	if s.isTakeover {
 		query.Set("takeover", "true")
 	}
-	if s.FollowsShortenedPause {
-		query.Set("shortened_pause", "true")
+	for name, isSet := range map[string]bool{"video_pause": s.HasVideoPause, "track_gap": s.HasTrackGap, "audio_overlap": s.HasAudioOverlap} {
+		if isSet {
+			query.Set(name, "true")
+		}
 	}
 	if s.AudioTrackCount > 1 {
 		query.Set("extra_audio", "true")

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
@@ -36,11 +37,11 @@ func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() 
 	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
 	var err error
 	source.segmenter, err = segmenter.New(segmenter.Options{
-		FindPrevious: findPrevious,
+		FindPrevious: findPrevious, GetTime: monotonic.Now,
 		OnSegment: func(segment segmenter.Segment) error {
 			source.ready = append(source.ready, Segment{
 				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
-				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, FollowsShortenedPause: segment.FollowsShortenedPause,
+				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, Irregularities: segment.Irregularities,
 				NeedsPreroll: !segment.Info.IsDecodingStart(), PrerollDuration: segment.PrerollDuration, mustContinue: findPrevious != nil && !source.hasSegment, startTicks: segment.Info.StartTicks,
 			})
 			source.hasSegment = true

@@ -199,9 +199,6 @@ func TestTimestampsContinueInATakeoverByPush(t *testing.T) {
 		startTicks := fetchStartTicks(t, c)
 		require.Len(t, startTicks, 5, "three segments of the stream, including its unsaved end, and two of push")
 		for index, ticks := range startTicks {
-			if index >= 3 {
-				ticks += 3000 // The stream's last frame has no end marker, so it is incomplete at the takeover.
-			}
 			require.Equal(t, startTicks[0]+int64(index)*4*media.TicksPerSecond, ticks)
 		}
 	})

@@ -73,10 +73,11 @@ func (previous *recordedInput) isOutdated(b channel.InputStatus, now time.Time) 
 	a := previous.status
 	isSimilar := func(x, y float64) bool { return math.Abs(x-y) <= 0.2*max(x, y) }
 	hasDrifted := !isSimilar(float64(a.Bitrate), float64(b.Bitrate)) || !isSimilar(a.FrameRate, b.FrameRate) ||
-		!isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) || !slices.Equal(a.Warnings, b.Warnings)
+		!isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) || !isSimilar(a.SlowArrivalRate, b.SlowArrivalRate) || !slices.Equal(a.Warnings, b.Warnings)
 	a.FrameRate = b.FrameRate
 	return a.Protocol != b.Protocol || a.Server != b.Server || a.Format != b.Format || len(a.Warnings) != len(b.Warnings) ||
-		(hasDrifted && now.Sub(previous.queuedAt) >= inputRefreshInterval)
+		a.IsKeyframeIntervalMinimum != b.IsKeyframeIntervalMinimum && !isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) ||
+		a.IsKeyframeIntervalMinimum && !b.IsKeyframeIntervalMinimum || (hasDrifted && now.Sub(previous.queuedAt) >= inputRefreshInterval)
 }
 
 // RecordDisconnect stores, in the background, why a publisher was disconnected or refused. broadcast is channel.Disconnect.Broadcast.

@@ -35,11 +35,7 @@ func PrependIDR(frames []media.Sample) (prefix []media.Sample, err error) {
 	if sps.SeparateColourPlaneFlag {
 		return nil, errors.New("H.264 with separate colour planes is not supported")
 	}
-	// The generated slices have their own PPS, because the stream's may require CABAC.
-	ppsID := maxPPSID
-	for ppsID > 0 && parser.Parameters.findPPS(ppsID) >= 0 {
-		ppsID--
-	}
+	ppsID := parser.Parameters.findUnusedPPSID()
 	if end := slices.IndexFunc(frames, func(frame media.Sample) bool { return frame.IsKeyframe }); end >= 0 {
 		frames = frames[:end]
 	}
@@ -68,6 +64,35 @@ func PrependIDR(frames []media.Sample) (prefix []media.Sample, err error) {
 	return prefix, nil
 }
 
+// findUnusedPPSID returns an ID for the PPS of generated slices, which have their own because the stream's may require CABAC.
+func (p *ParameterSets) findUnusedPPSID() int {
+	id := maxPPSID
+	for id > 0 && p.findPPS(id) >= 0 {
+		id--
+	}
+	return id
+}
+
+// writeSliceStart writes the header of a frame's only slice up to field_pic_flag, and returns the frame's macroblock count.
+func (w *bitWriter) writeSliceStart(sps *h264syntax.SPS, sliceType, ppsID, frameNumber int) int {
+	w.writeGolomb(0, sliceType, ppsID)
+	w.writeBits(frameNumber, getFrameNumberLength(sps))
+	macroblockCount := int(sps.PicWidthInMbsMinus1+1) * int(sps.PicHeightInMapUnitsMinus1+1)
+	if !sps.FrameMbsOnlyFlag {
+		w.writeBits(0, 1)
+		macroblockCount *= 2
+	}
+	return macroblockCount
+}
+
+func (w *bitWriter) writeOrderCount(sps *h264syntax.SPS, lsb int) {
+	if sps.PicOrderCntType == 0 {
+		w.writeBits(lsb, getLSBLength(sps))
+	} else if sps.PicOrderCntType == 1 && !sps.DeltaPicOrderAlwaysZeroFlag {
+		w.writeGolomb(0) // delta_pic_order_cnt
+	}
+}
+
 func appendUnit(data, payload []byte) []byte {
 	return appendEscaped(append(data, 0, 0, 0, 1), payload)
 }
@@ -90,21 +115,11 @@ func buildGraySlice(frameNumber, ppsID int, sps *h264syntax.SPS, keepsPrevious b
 	if frameNumber == 0 {
 		writer, sliceType = newBitWriter(headerIDR), sliceTypeI
 	}
-	writer.writeGolomb(0, sliceType, ppsID)
-	writer.writeBits(frameNumber, getFrameNumberLength(sps))
-	macroblockCount := int(sps.PicWidthInMbsMinus1+1) * int(sps.PicHeightInMapUnitsMinus1+1)
-	if !sps.FrameMbsOnlyFlag {
-		writer.writeBits(0, 1) // field_pic_flag
-		macroblockCount *= 2
-	}
+	macroblockCount := writer.writeSliceStart(sps, sliceType, ppsID, frameNumber)
 	if frameNumber == 0 {
 		writer.writeGolomb(0) // idr_pic_id
 	}
-	if sps.PicOrderCntType == 0 {
-		writer.writeBits(2*frameNumber, getLSBLength(sps))
-	} else if sps.PicOrderCntType == 1 && !sps.DeltaPicOrderAlwaysZeroFlag {
-		writer.writeGolomb(0) // delta_pic_order_cnt
-	}
+	writer.writeOrderCount(sps, 2*frameNumber)
 	if frameNumber > 0 {
 		writer.writeBits(0, 2) // Default reference list.
 		if keepsPrevious {

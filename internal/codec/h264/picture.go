@@ -28,12 +28,17 @@ type Picture struct {
 	hasOrder bool
 	// orderMask selects the bits of order that the slice header holds.
 	orderMask int64
+	// frameNumber and lsb are frame_num and pic_order_cnt_lsb.
+	frameNumber, lsb int
 	// ReorderDepth is the SPS's max_num_reorder_frames, or -1.
 	ReorderDepth int
 }
 
 // IsRandomAccess reports whether decoding can start at the picture.
 func (p Picture) IsRandomAccess() bool { return p.IsIDR || p.IsRecoveryPoint }
+
+// IsReference reports whether later pictures may refer to the picture.
+func (p Picture) IsReference() bool { return p.isReference }
 
 // StartsRefresh reports whether the picture is a recovery point whose output is correct only after later frames.
 func (p Picture) StartsRefresh() bool { return !p.IsIDR && p.IsRecoveryPoint && p.recoveryCount > 0 }
@@ -167,7 +172,7 @@ func (p *PictureParser) readSliceHeader(picture *Picture, unit []byte) {
 	if picture.IsContinuation = firstMacroblock > 0 && id == p.previous; picture.IsContinuation {
 		return
 	}
-	p.previous = id
+	p.previous, picture.frameNumber, picture.lsb = id, id.frameNumber, id.lsb
 	picture.IsSecondField = field.isField && !picture.IsIDR && p.firstField == fieldID{true, !field.isBottom, field.frameNumber}
 	if p.firstField = field; picture.IsSecondField {
 		p.firstField = fieldID{}

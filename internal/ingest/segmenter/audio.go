@@ -1,202 +1,124 @@
 package segmenter
 
 import (
-	"slices"
-
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
 
-// Durations in ticks.
-const (
-	// maxAudioWait is how far the video advances before audio that has not arrived counts as missing.
-	// FFmpeg's MPEG-TS muxer holds audio back for up to 0.7 s.
-	maxAudioWait = second
-	// maxAudioSkew is how far apart the tracks may be interleaved.
-	maxAudioSkew = 3 * second
-)
+// maxLateTicks is for how much video the audio may stay over maxTrackSkew behind. A backlog catches up sooner.
+const maxLateTicks = 2 * second
 
 // audioTrack queues the audio frames that no segment has taken yet, and maps them to the timeline.
 type audioTrack struct {
 	frameQueue
-	alignment
-	burstState
-	mappedCount int // The leading frames that are on the timeline. The others have input timestamps.
+	overlaps    overlapResolver
+	mappedCount int   // The leading frames that are on the timeline. The others have input timestamps.
+	offset      int64 // Added to an input timestamp.
 
-	hasFrames   bool
-	inputPTS    int64 // Of the latest frame, unwrapped.
-	inputEnd    int64
-	arrivalTime int64
-	// latestArrivalTime is the video's time laterFrameCount frames after the latest frame, for up to two. The frame
-	// may have arrived during a gap in the video, and MPEG-TS reveals a video frame only with the next.
-	latestArrivalTime int64
-	laterFrameCount   int
-	ticksSinceVideo   int64
-	ticksBeforeVideo  int64 // The audio that arrived between the two latest video frames.
+	hasFrames bool
+	inputEnd  int64 // Of the latest frame, on the input's clock.
 
-	isMapped  bool  // Some frame has been mapped.
-	offset    int64 // That of the latest mapped frame.
-	mappedPTS int64 // The highest so far.
-	mappedEnd int64
+	isMapped bool  // Some frame has been mapped.
+	end      int64 // Of the mapped frames. Without any, it is the start of the video.
+	// lateTime is the video's time since which frames have arrived without a break, and over maxTrackSkew behind it.
+	lateTime int64
 	// takenEnd is the end of the latest frame that a segment has taken, if hasTaken is set.
 	takenEnd int64
 	hasTaken bool
 }
 
-func (a *audioTrack) push(frame media.Sample, now int64) {
-	frame.PTS += a.burstShift
-	ticks, step := aac.GetAudioTicks(frame.Data), frame.PTS-a.inputEnd
-	if !a.hasFrames {
-		step = 0
+func (a *audioTrack) push(frame media.Sample, arrival frameArrival) {
+	queued := queuedFrame{Sample: media.Sample{PTS: frame.PTS, DTS: frame.PTS}, arrival: arrival}
+	if a.hasFrames {
+		queued.inputStep = media.UnwrapTimestamp(frame.PTS-a.inputEnd, 0)
 	}
-	a.frameQueue.push(queuedFrame{Sample: media.Sample{PTS: frame.PTS}, arrivalTime: now, arrivalStep: now - a.arrivalTime, step: step}, nil, frame.Data)
-	a.spreadBurst(a.frames[a.mappedCount:], ticks)
-	frame.PTS = a.frames[len(a.frames)-1].PTS
-	if !a.hasFrames || a.frames[len(a.frames)-1].hasStep() || now-a.arrivalTime > maxAudioWait {
-		a.restartWindow(now)
-	}
-	a.hasFrames, a.inputPTS, a.inputEnd, a.arrivalTime = true, frame.PTS, frame.PTS+ticks, now
-	a.latestArrivalTime, a.laterFrameCount = now, 0
-	a.ticksSinceVideo += ticks
+	a.frameQueue.push(queued, nil, frame.Data)
+	a.hasFrames, a.inputEnd = true, frame.PTS+aac.GetAudioTicks(frame.Data)
+	a.repairOutlier()
 }
 
-// dateEarlyFrames gives the frames that preceded the video an arrival time.
-func (a *audioTrack) dateEarlyFrames(now int64) {
+// getTime returns the time of an unmapped frame, which is within 13 hours of reference.
+func (a *audioTrack) getTime(frame queuedFrame, reference int64) int64 {
+	return media.UnwrapTimestamp(frame.PTS+a.offset, reference)
+}
+
+// getArrivedEnd returns the end of the latest frame on the timeline.
+func (a *audioTrack) getArrivedEnd() int64 {
+	if a.mappedCount == len(a.frames) {
+		return a.end
+	}
+	return media.UnwrapTimestamp(a.inputEnd+a.offset, a.end)
+}
+
+// start takes the time of the first video frame, and dates the arrival of the frames before it.
+func (a *audioTrack) start(now int64) {
+	a.end = now
 	for index := range a.frames {
-		a.frames[index].arrivalTime = now - max(0, a.inputPTS-a.frames[index].PTS)
-	}
-	a.arrivalTime = now
-	a.restartWindow(now)
-}
-
-// mapFrames moves frames to the timeline, until one reaches endPTS. Later ones may follow a step of the video.
-func (a *audioTrack) mapFrames(clock *videoClock, endPTS int64, isFinal bool) {
-	for a.mappedCount < len(a.frames) && (!a.isMapped || a.mappedPTS < endPTS) {
-		previousOffset := a.offset
-		if !isFinal && a.isInBurst(&a.frames[a.mappedCount], clock.getTime()) || !a.alignFrame(clock, isFinal) {
-			return
-		}
-		a.mapFrame(previousOffset)
+		a.frames[index].arrival.videoTime = now - max(0, media.UnwrapTimestamp(a.frames[len(a.frames)-1].PTS-a.frames[index].PTS, 0))
 	}
 }
 
-// mapFrame moves the first unmapped frame by a.offset. The frame before it was moved by previousOffset.
-func (a *audioTrack) mapFrame(previousOffset int64) {
+// mapNextFrame moves the first unmapped frame, which is near reference, to the timeline.
+func (a *audioTrack) mapNextFrame(reference int64) {
 	frame := &a.frames[a.mappedCount]
-	frame.PTS += a.offset
-	ticks := aac.GetAudioTicks(frame.Data)
-	if !a.isMapped {
-		a.isMapped, a.mappedPTS = true, frame.PTS-1
-	} else if frame.PTS <= a.mappedPTS && frame.step <= -ticks && !frame.hasStep() && a.offset == previousOffset && a.mappedPTS-frame.PTS < maxJitter {
-		frame.PTS = a.mappedPTS + ticks/4 // An inversion loses no sound.
+	pts, ticks := a.getTime(*frame, reference), aac.GetAudioTicks(frame.Data)
+	if a.isMapped {
+		var shift int64
+		pts, shift = a.overlaps.placeFrame(pts, frame.inputStep, ticks, a.end)
+		a.offset += shift
 	}
-	if frame.DTS = frame.PTS; frame.PTS > a.mappedPTS {
-		a.mappedPTS, a.mappedEnd = frame.PTS, frame.PTS+ticks
+	if !a.isMapped || pts+ticks > a.end {
+		a.end = pts + ticks
 	}
+	frame.PTS, frame.DTS, a.isMapped = pts, pts, true
 	a.mappedCount++
 }
 
-// isMissingAt reports whether audio was arriving at now, but has not played up to time.
-// It assumes the lowest lead so far, to which a sender returns when it drops its backlog of video.
-func (a *audioTrack) isMissingAt(now, time int64) bool {
-	if a.ticksSinceVideo+a.ticksBeforeVideo > max(a.getUsualDelay(), a.usual.groupTicks)+2*maxEvenStep { // It has played during a part of the gap.
-		return false
-	}
-	return a.usual.isMeasured && now-a.arrivalTime < maxAudioWait && (a.inputPTS+a.offset-min(a.usual.low, maxAudioWait) < time || a.hasPendingJump())
-}
-
-// getUsualLead omits a lead that comes from the video encoder's delay, which varies with the frame rate.
-func (a *audioTrack) getUsualLead() int64 { return min(a.usual.latest, maxAudioWait) }
-
-// getUsualDelay returns how long after its video the first frame of a group arrives.
-func (a *audioTrack) getUsualDelay() int64 { return max(0, a.usual.groupTicks-a.usual.latest) }
-
-func (a *audioTrack) hasPendingStep() bool {
-	return slices.ContainsFunc(a.frames[a.mappedCount:], queuedFrame.hasStep)
-}
-
-func (a *audioTrack) hasPendingJump() bool {
-	return slices.ContainsFunc(a.frames[a.mappedCount:], func(frame queuedFrame) bool { return getDistance(frame.step, 0) > maxSilentGap })
-}
-
-// continuesUntil reports whether the audio that has arrived plays without a jump from the video's time up to time.
-func (a *audioTrack) continuesUntil(clock *videoClock, time int64) bool {
-	return a.mappedCount < len(a.frames) && !a.hasPendingJump() && a.inputEnd+clock.offset+a.correction-a.getUsualLead() >= time &&
-		a.frames[a.mappedCount].PTS+clock.offset+a.correction < time
-}
-
-// hasDropoutInPause reports whether the audio has played during the first maxFrameGap of a video gap that ends at endTime,
-// and has then stopped in the first half of that gap, or has steps.
-// Those must be steps that lost frames explain: they go forward, and stay inside that gap but for a new latency.
-func (a *audioTrack) hasDropoutInPause(clock *videoClock, endTime int64) bool {
-	if !a.usual.isMeasured || a.offset != clock.offset+a.confirmed || a.inputEnd+a.offset-a.getUsualLead() > endTime+maxAudioWait {
-		return false
-	}
-	var playedTicks int64
-	for _, frame := range a.frames[a.mappedCount:] {
-		if frame.step < -maxJitter {
+// mapAudio moves the audio frames that start before endPTS to the timeline. It reports whether a later one has arrived.
+func (s *Segmenter) mapAudio(endPTS int64, isFinal bool) (isComplete bool) {
+	for audio := &s.audio; audio.mappedCount < len(audio.frames); audio.mapNextFrame(endPTS) {
+		if !s.decideAudioStep(&audio.frames[audio.mappedCount], isFinal) {
 			return false
 		}
-		if frame.PTS+a.offset < clock.getTime()+maxFrameGap {
-			playedTicks += aac.GetAudioTicks(frame.Data)
+		if audio.getTime(audio.frames[audio.mappedCount], endPTS) >= endPTS {
+			return true
 		}
 	}
-	// A jump of the video also leaves audio that ends early in the gap. Above MaxKeyframeInterval, that is the likelier cause.
-	hasStopped := media.ConvertToDuration(endTime-clock.getTime()) <= MaxKeyframeInterval &&
-		!a.continuesUntil(clock, (clock.getTime()+endTime)/2)
-	return (hasStopped || a.hasPendingStep()) && playedTicks > max(0, a.usual.high)+clock.keyframeDelay+2*maxEvenStep
+	return false
 }
 
-// shortenPauseWithDropout is shortenPause after hasDropoutInPause. Arrival times cannot decide
-// steps during a video gap, so it maps the frames by their timestamps.
-func (a *audioTrack) shortenPauseWithDropout(endPTS, shift int64) {
-	for index := a.mappedCount; index < len(a.frames); index++ {
-		frame := &a.frames[index]
-		if frame.step = min(frame.step, 0); index == a.mappedCount && frame.PTS+a.offset < endPTS {
-			a.mapFrame(a.offset)
-		}
+// decideAudioStep changes the audio's offset if the first unmapped frame proves that its clock has left the video's.
+// It returns false while the video may still show the same step.
+func (s *Segmenter) decideAudioStep(frame *queuedFrame, isFinal bool) (isDecided bool) {
+	audio, now := &s.audio, s.clock.getTime()
+	pts, step := audio.getTime(*frame, now), frame.inputStep
+	// If the audio steps alone, it resumes at resumeTime.
+	resumeTime := audio.end + frame.arrival.absenceTicks
+	if !audio.isMapped {
+		resumeTime = frame.arrival.videoTime + s.clock.frameTicks/2
+		step = pts - resumeTime
 	}
-	a.offset += shift
-}
-
-// shortenPause keeps the audio up to endPTS, where the video's offset is about to change by shift. The frames
-// of the omitted time then overlap earlier ones, and are dropped.
-func (a *audioTrack) shortenPause(clock *videoClock, endPTS, shift int64) {
-	a.mapFrames(clock, endPTS-aac.GetAudioTicks(a.frames[a.mappedCount].Data), true)
-	a.offset += shift
-}
-
-// settleFrames maps the frames that still wait for evidence about an earlier step, before a jump of the video
-// changes clock.offset. It takes only those whose timestamps agree with the video that they arrived with.
-// A backward step may be that same jump, in audio that leads.
-func (a *audioTrack) settleFrames(clock *videoClock) {
-	for a.isMapped && a.hasPendingStep() && a.endsAtVideoStep(a.getRun()) {
-		a.mapFrame(a.offset)
+	isLate := pts < frame.arrival.videoTime-maxTrackSkew
+	if !isLate || frame.arrival.absenceTicks > 0 {
+		audio.lateTime = frame.arrival.videoTime
 	}
-	offset := clock.offset + a.confirmed
-	for a.isMapped && a.mappedCount < len(a.frames) {
-		frame := &a.frames[a.mappedCount]
-		if pts := frame.PTS + offset; !frame.hasStep() && a.offset != offset || frame.step < -maxJitter || pts > clock.getTime()+maxEvenStep ||
-			getDistance(pts, frame.arrivalTime+a.getUsualLead()) > maxAudioWait+clock.gapTicks {
-			return
-		}
-		previousOffset := a.offset
-		if frame.hasStep() {
-			a.offset, a.correction, a.openSteps = offset, a.confirmed, openSteps{}
-		}
-		a.mapFrame(previousOffset)
+	goesBack := audio.isMapped && step < -maxJitter && pts < audio.end-maxJitter
+	mayBeAhead := step > maxTrackSkew && pts > now+maxTrackSkew
+	hasVideoPassed := now > resumeTime+maxJumpSpread && (goesBack || s.clock.arrivalIndex > frame.arrival.index)
+	if goesBack && hasVideoPassed && s.clock.getGapTicksNear(audio.end) >= -step/2 { // Both tracks may have stepped, so the offset stays.
+		audio.overlaps.gapTicks = max(audio.overlaps.gapTicks, -step)
 	}
-}
-
-// isComplete reports whether a cut segment need not wait for more audio.
-func (a *audioTrack) isComplete(c cut, now int64) bool {
-	timeout := int64(maxAudioWait)
-	if a.hasVideoJump { // A stall may have interrupted a group.
-		timeout += a.getUsualDelay()
+	switch {
+	case (goesBack || mayBeAhead) && !hasVideoPassed && !isFinal:
+		return false
+	case mayBeAhead, goesBack && !audio.overlaps.canAbsorb(-step, frame.arrival.absenceTicks), isLate && !audio.isMapped:
+	case isLate && !goesBack && frame.arrival.videoTime-audio.lateTime > maxLateTicks:
+		resumeTime = frame.arrival.videoTime
+	default:
+		return true
 	}
-	hasStopped := a.mappedCount == len(a.frames) && now-a.latestArrivalTime >= timeout
-	// Audio that resumes inside the segment arrives as late as it did before.
-	return !a.hasFrames || (a.isMapped && a.mappedPTS >= c.endPTS) || (hasStopped && now-c.endDTS >= maxJitter+a.getUsualDelay())
+	audio.offset, frame.inputStep = chooseOffset(audio.offset, audio.offset+resumeTime-pts, s.clock.offset), 0
+	return true
 }
 
 // findConfig returns the configuration for a segment that starts at pts: the one in use just after

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // Only the first frame of a packet has a timestamp. An RTMP message holds one frame, and a PES packet several.
@@ -92,17 +91,29 @@ func TestTwoAudioBurstsShiftNoLaterAudio(t *testing.T) {
 }
 
 // The packets that were captured during a stall are all dated at its end, so they overlap after the forward step.
-func TestAudioBurstAfterACaptureStallIsKept(t *testing.T) {
+// A loss before a burst gives the same timestamps, so the frames are not moved into the gap.
+func TestAudioBurstAfterACaptureStallIsKeptAtItsTimestamps(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "and [1-9][0-9]* are lost", func(t *testing.T) {
-		const packetTicks, end = 4 * mpegtstest.AudioFrameTicks, faultTicks + second/2
-		frames := newStalledModel(30, 0, false, false)
-		for index := range frames {
-			frame := &frames[index]
-			if packetTime := frame.captureTime / packetTicks * packetTicks; frame.isAudio && packetTime >= faultTicks && packetTime < end {
-				frame.step, frame.sendTime = end+(packetTime-faultTicks)/100-packetTime, end
-			}
+	const packetTicks, end = 4 * mpegtstest.AudioFrameTicks, faultTicks + second/2
+	frames, audioCount := newStalledModel(30, 0, false, false), 0
+	for index := range frames {
+		frame := &frames[index]
+		if packetTime := frame.captureTime / packetTicks * packetTicks; frame.isAudio && packetTime >= faultTicks && packetTime < end {
+			frame.step, frame.sendTime = end+(packetTime-faultTicks)/100-packetTime, end
 		}
-		checkStalledStream(t, frames, 0, "stall of 0.5 s")
-	})
+		if frame.isAudio {
+			audioCount++
+		}
+	}
+	checked := sendModel(t, frames)
+	assert.True(t, checked.segments[len(checked.segments)-1].HasAudioOverlap)
+	audio, video := checked.listModelFrames()
+	assert.Len(t, audio, audioCount)
+	for _, frame := range audio {
+		if delay := frame.delay - video[0].delay; frame.captureTime < faultTicks || frame.captureTime > end+2*second {
+			assert.Zero(t, delay, "capture time %d", frame.captureTime)
+		} else {
+			assert.True(t, delay >= 0 && delay <= second/2, "delay of %d ticks at capture time %d", delay, frame.captureTime)
+		}
+	}
 }

@@ -16,6 +16,12 @@ var (
 	minKeyframeCutTicks = targetTicks - second/10
 )
 
+// maxRunLength is the most frames in a run: 16 B-frames and the frame that is presented after them, with a reserve.
+const maxRunLength = 20
+
+// maxFinalDelay is how far, in ticks, a PTS may follow the last DTS without audio: an encoder's two reordered frames.
+const maxFinalDelay = 2 * maxFrameGap
+
 // maxAudioCutDelay is how far, in ticks, the audio of a segment may outlast its DTS.
 const maxAudioCutDelay = second
 
@@ -38,14 +44,60 @@ func newCut(frames []queuedFrame, index int) cut {
 	return c
 }
 
-// planCuts ends the open segment if the newest frame, its last, calls for that.
-func (s *Segmenter) planCuts() {
+// planFrames adds the mapped frames to the open segment, until one has a PTS that later DTS have yet to confirm.
+func (s *Segmenter) planFrames(isFinal bool) {
+	for s.plannedCount < s.mappedCount {
+		frame, now := &s.video.frames[s.plannedCount], s.clock.getTime()
+		if frame.isUndecodable {
+			if open := s.getOpenFrames(); len(open) == 1 {
+				open[0].DTS = max(open[0].DTS, frame.DTS) // The recovery point's dropped leading pictures take no time.
+			}
+			s.video.frames, s.mappedCount = slices.Delete(s.video.frames, s.plannedCount, s.plannedCount+1), s.mappedCount-1
+			continue
+		}
+		if frame.PTS-now > maxCommonGap && !isFinal && s.mappedCount-s.plannedCount <= maxRunLength {
+			return
+		}
+		if frame.PTS-now > maxFinalDelay && (!isFinal || frame.PTS > s.audio.end+maxFrameGap) {
+			frame.PTS = frame.DTS + s.clock.keyframeDelay // The order of presentation is restored later.
+		}
+		s.still.delayFrame(frame)
+		s.plannedCount++
+		open := s.getOpenFrames()
+		h264.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
+		s.fitNewestFrame()
+		s.cutAtKeyframe()
+	}
+}
+
+// fitNewestFrame ends segments until the open one spans less than maxSegmentTicks. A job cannot see the frames after its
+// segment, so a run of B-frames stays in one segment, however long it lasts.
+func (s *Segmenter) fitNewestFrame() {
+	for open := s.getOpenFrames(); open[len(open)-1].DTS-open[0].DTS >= maxSegmentTicks; open = s.getOpenFrames() {
+		lastIndex := len(open) - 1
+		newest, earlier := open[lastIndex], open[:lastIndex]
+		continuesRun := !newest.IsKeyframe && newest.PTS < findHighestPTS(earlier)
+		index := findLastRandomAccess(earlier)
+		if index == 0 && (continuesRun || newest.DTS-earlier[lastIndex-1].DTS < maxSegmentTicks) {
+			index = chooseForcedCut(open)
+		}
+		switch {
+		case index > 0:
+			s.cutBefore(index)
+		case continuesRun:
+			for index := range open {
+				open[index].DTS = min(open[index].DTS, open[0].DTS+int64(index)*targetTicks/int64(len(open)))
+			}
+		default:
+			s.insertRepeatedPicture(s.plannedCount-1, newest.DTS)
+		}
+	}
+}
+
+// cutAtKeyframe ends the open segment before its newest frame, if that is a keyframe or recovery point that calls for it.
+func (s *Segmenter) cutAtKeyframe() {
 	open := s.getOpenFrames()
 	newest := open[len(open)-1]
-	// This terminates: consecutive frames are less than maxSegmentTicks apart.
-	for ; newest.DTS-open[0].DTS >= maxSegmentTicks; open = s.getOpenFrames() {
-		s.cutBefore(chooseForcedCut(open))
-	}
 	if len(open) == 1 || !newest.picture.IsRandomAccess() {
 		return
 	}
@@ -53,37 +105,37 @@ func (s *Segmenter) planCuts() {
 	// Players can switch only at an IDR picture, so a stream that has them is not cut at recovery points.
 	isDue := newest.IsKeyframe && (isLong || !first.IsKeyframe) || !first.picture.IsRandomAccess() || isLong && !first.IsKeyframe
 	// Jumps in quick succession share a discontinuity, because a segment holds at least one whole audio frame.
-	isNewJump := newest.followsJump && (!first.followsJump || newest.DTS-first.DTS >= maxEvenStep)
+	isNewJump := newest.followsJump && (!first.followsJump || newest.DTS-first.DTS >= minGapTicks)
 	if isDue || isNewJump || !isSameFormat(first.parameters.format, newest.parameters.format) {
 		s.cutBefore(len(open) - 1)
 	}
 }
 
-// chooseForcedCut returns the index of the frame that starts the next segment, given that the last
-// frame no longer fits. In order of preference that is the latest IDR picture; the latest recovery
-// point; the frame nearest to the target duration before which decode and presentation order agree;
-// the nearest frame.
-func chooseForcedCut(frames []queuedFrame) int {
-	lastIndex, recoveryIndex := len(frames)-1, 0
-	for index := lastIndex - 1; index > 0; index-- {
+// findLastRandomAccess returns the index of the last IDR picture after the first frame, or else that of the last recovery point, or 0.
+func findLastRandomAccess(frames []queuedFrame) (recoveryIndex int) {
+	for index := len(frames) - 1; index > 0; index-- {
 		if frames[index].IsKeyframe {
 			return index
 		} else if frames[index].picture.IsRecoveryPoint {
 			recoveryIndex = max(recoveryIndex, index)
 		}
 	}
-	if recoveryIndex > 0 {
-		return recoveryIndex
-	}
+	return recoveryIndex
+}
+
+// chooseForcedCut returns the index of the frame that starts the next segment, given that the last frame no longer
+// fits. That is the frame nearest to the target duration before which decode and presentation order agree.
+// It returns 0 if the other frames are one run.
+func chooseForcedCut(frames []queuedFrame) int {
 	ranks, depth := h264.RankFrames(splitFrames(frames))
-	bestIndex, bestCost, maxEarlierRank := 1, int64(math.MaxInt64), ranks[0]
-	for index := 1; index < lastIndex; index++ {
-		cost := getDistance(frames[index].DTS-frames[0].DTS, targetTicks)
+	bestIndex, bestCost, maxEarlierRank := 0, int64(math.MaxInt64), ranks[0]
+	for index := 1; index < len(frames)-1; index++ {
+		cost, isInRun := getDistance(frames[index].DTS-frames[0].DTS, targetTicks), maxEarlierRank >= index
 		// A frame that is yet to come may be presented before the last depth frames.
-		if maxEarlierRank >= index || len(frames)-index < depth {
+		if isInRun || len(frames)-index < depth {
 			cost += targetTicks
 		}
-		if cost < bestCost {
+		if cost < bestCost && (!isInRun || len(frames) > maxRunLength) {
 			bestIndex, bestCost = index, cost
 		}
 		maxEarlierRank = max(maxEarlierRank, ranks[index])
@@ -97,21 +149,30 @@ func (s *Segmenter) cutBefore(index int) {
 	s.openIndex += index
 }
 
-// cutAtEnd ends the open segment after its last frame.
+// cutAtEnd ends the open segment after the last frame of either track.
 func (s *Segmenter) cutAtEnd() {
-	open := s.getOpenFrames()
-	if len(open) == 0 {
+	if !s.isDecoding || s.openIndex == len(s.video.frames) {
 		return
+	}
+	s.mapAudio(s.clock.getTime(), true)
+	audioEnd := s.mapAudioWithoutVideo(math.MaxInt64 / 2)
+	s.planFrames(true)
+	open := s.getOpenFrames()
+	if lastDTS := open[len(open)-1].DTS; audioEnd-findHighestPTS(open) > maxAudioCutDelay {
+		s.repeatPictureUntil(lastDTS + audioEnd - findHighestPTS(open))
+		open = s.getOpenFrames()
 	}
 	lastDTS, lastTicks := open[len(open)-1].DTS, s.clock.frameTicks
 	if s.clock.shorterStep > maxJitter { // frameTicks does not follow such a low frame rate.
 		lastTicks = s.clock.shorterStep
 	}
-	s.clearWildPTS(open)
 	endDelay, startDelay := max(0, findHighestPTS(open)-lastDTS), slices.MinFunc(open, comparePTS).PTS-open[0].DTS
 	// The time of B-frames that never arrived counts, or the next broadcast's first PTS would precede the last one here.
 	endDTS := min(lastDTS+lastTicks+max(0, endDelay-max(0, startDelay)), open[0].DTS+maxSegmentTicks)
 	endPTS := min(lastDTS+lastTicks, endDTS+maxAudioCutDelay) + endDelay
+	if count := s.audio.mappedCount; count > 0 && s.audio.frames[count-1].PTS >= endPTS {
+		endDTS, endPTS = min(endDTS+s.audio.end-endPTS, open[0].DTS+maxSegmentTicks), s.audio.end
+	}
 	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endPTS})
 	s.openIndex += len(open)
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // latencyChange delays a track from faultTicks on. The delay rises linearly, lasts 3 s, and falls linearly.
@@ -97,8 +95,7 @@ func TestLongLossDuringALatencyChangeKeepsTheSync(t *testing.T) {
 	}
 }
 
-// No window lies between the jumps, so only the sum of their steps restores the skew.
-func TestTwoCloseJumpsOfTheVideoAreRealigned(t *testing.T) {
+func TestOnlyTheBackwardOneOfTwoCloseJumpsIsRealigned(t *testing.T) {
 	t.Parallel()
 	frames := newStalledModel(30, 0, false, false)
 	for index, frame := range frames {
@@ -108,11 +105,11 @@ func TestTwoCloseJumpsOfTheVideoAreRealigned(t *testing.T) {
 			frames[index].step = -2 * second / 3
 		}
 	}
-	assert.Zero(t, measureSyncError(t, frames))
+	assert.EqualValues(t, -second/2, measureSyncError(t, frames))
 }
 
-// No dropped backlog explains these jumps, so each is undone exactly, and stays so while the latency rises and falls.
-func TestJumpDuringALatencyChangeIsRealigned(t *testing.T) {
+// A backward jump is undone exactly, and a forward one is followed, whatever the latency does.
+func TestLatencyChangeDoesNotAffectAJump(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		delayedTrack, jumpingTrack int
@@ -130,7 +127,7 @@ func TestJumpDuringALatencyChangeIsRealigned(t *testing.T) {
 				frames[index].step = c.step
 			}
 		}
-		assert.Zero(t, measureSyncError(t, frames), name)
+		assert.Equal(t, getExpectedSyncError(frames), measureSyncError(t, frames), name)
 	}
 }
 
@@ -144,26 +141,22 @@ func TestSuddenLatencyChangeInALongLossMovesNoAudio(t *testing.T) {
 }
 
 // A sender that drops a part of its backlog sends the same timestamps in the same order.
-func TestJumpOfADelayedTrackIsRealigned(t *testing.T) {
+func TestForwardJumpOfADelayedTrackIsFollowed(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the sound has moved", func(t *testing.T) {
-		frames := latencyChange{second, 3 * second, 10 * second}.applyTo(newStalledModel(30, 0, false, false), videoTrack, videoTrack, 0, 0)
-		for index, frame := range frames {
-			if !frame.isAudio && frame.captureTime >= faultTicks+5*second {
-				frames[index].step = second / 2
-			}
+	frames := latencyChange{second, 3 * second, 10 * second}.applyTo(newStalledModel(30, 0, false, false), videoTrack, videoTrack, 0, 0)
+	for index, frame := range frames {
+		if !frame.isAudio && frame.captureTime >= faultTicks+5*second {
+			frames[index].step = second / 2
 		}
-		assert.Zero(t, measureSyncError(t, frames), "the sound has moved")
-	})
+	}
+	assert.EqualValues(t, -second/2, measureSyncError(t, frames))
 }
 
 // If one track is held back just while the other loses frames, the order of arrival is that of a jump.
 func TestLossAtASuddenLatencyChangeMovesNoAudio(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "frames have moved", func(t *testing.T) {
-		frames := latencyChange{second / 2, 1, 5 * second}.applyTo(newStalledModel(30, 0, false, false), videoTrack, audioTrack, faultTicks, second/2)
-		assert.Zero(t, countMovedFrames(t, frames), "frames have moved")
-	})
+	frames := latencyChange{second / 2, 1, 5 * second}.applyTo(newStalledModel(30, 0, false, false), videoTrack, audioTrack, faultTicks, second/2)
+	assert.Zero(t, countMovedFrames(t, frames))
 }
 
 func TestFalseCorrectionEndsWithTheLatency(t *testing.T) {
@@ -224,7 +217,7 @@ func TestDroppedBacklogThatPrecedesTheStreamMovesNoAudio(t *testing.T) {
 // A forward jump of a track with a constant latency has the same timestamps in the same order.
 func TestDroppedConstantBacklogMovesNoAudio(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "[1-9][0-9]* audio frames are out of sync", func(t *testing.T) { checkDroppedInitialBacklog(t, second/2) })
+	checkDroppedInitialBacklog(t, second/2)
 }
 
 // An audio device that starts 4 s late, with its own clock at 0, sends the same until the latency falls.
@@ -241,7 +234,8 @@ func TestAudioWithALongInitialLatencyStaysInSync(t *testing.T) {
 		checkStalledStream(t, frames, 0, fmt.Sprint("initial latency ", latency))
 	}
 	checkLatency(t, 5*second/2)
-	knownbug.ExpectFailure(t, "[1-9][0-9]* audio frames are out of sync", func(t *testing.T) { checkLatency(t, 4*second) })
+	checkLatency(t, 4*second)
+	checkLatency(t, 9*second)
 }
 
 // These seeds send their audio in groups, and about 1 s late.

@@ -32,6 +32,7 @@ type outputState struct {
 	order      h264.OrderRestorer
 	dtsExcess  int64
 	preroll    prerollTracker
+	gaps       gapMeter
 
 	// audioConfig is the latest one that was output or inherited.
 	audioConfig aac.AudioConfig
@@ -42,17 +43,14 @@ type outputState struct {
 
 // emitReadySegments emits each cut segment whose audio has arrived or is overdue.
 func (s *Segmenter) emitReadySegments(isFinal bool) error {
-	if s.clock.hasStarted {
-		s.audio.mapFrames(&s.clock, s.clock.getTime(), isFinal)
-	}
 	for len(s.cuts) > 0 && s.prepareOldestCut(isFinal) {
 		s.cutAtAudioChange()
 		// An encoder counts its refresh in frames, so one that spans a gap says nothing about its settings.
-		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint && !hasVideoGap(s.video.frames)
-		segment := s.buildSegment(s.cuts[0])
+		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint && !hasVideoGap(s.video.frames[:s.plannedCount])
+		segment := s.buildSegment(s.cuts[0], isFinal && len(s.cuts) == 1)
 		s.cuts = s.cuts[1:]
 		if len(segment.Data) > media.MaxSegmentSize {
-			s.cuts, s.openIndex = nil, 0 // Later segments would follow a hole.
+			s.cuts, s.openIndex, s.plannedCount, s.mappedCount = nil, 0, 0, 0 // Later segments would follow a hole.
 			s.video.discard(len(s.video.frames))
 			return errSegmentTooLarge
 		}
@@ -67,45 +65,31 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	return nil
 }
 
-// hasVideoGap reports whether the DTS steps of frames differ by more than maxEvenStep.
+// hasVideoGap reports whether the DTS steps of frames differ by more than minGapTicks.
 func hasVideoGap(frames []queuedFrame) bool {
 	shortestStep, longestStep := maxSegmentTicks, int64(0)
 	for index, frame := range frames[1:] {
 		step := frame.DTS - frames[index].DTS
 		shortestStep, longestStep = min(shortestStep, step), max(longestStep, step)
 	}
-	return longestStep-shortestStep > maxEvenStep
-}
-
-// isAwaitingFirstAudio reports whether a declared audio track of unknown configuration may have stalled with the
-// video. Silence in a guessed configuration would displace its frames up to the next keyframe.
-func (s *Segmenter) isAwaitingFirstAudio() bool {
-	return s.audioTrackCount > 0 && !s.audio.hasFrames && s.declaredAudio == aac.AudioConfig{} && s.output.index == 0 &&
-		s.clock.gapTicks > maxSilentGap && s.clock.getTime()-s.clock.gapEnd < maxAudioWait && len(s.cuts) <= 2
+	return longestStep-shortestStep > minGapTicks
 }
 
 // prepareOldestCut maps the audio of the oldest cut segment, and reports whether that segment is ready.
 func (s *Segmenter) prepareOldestCut(isFinal bool) bool {
-	if !isFinal && (s.mayPrecedeJump() || s.isAwaitingFirstAudio()) {
-		return false
-	}
 	c := &s.cuts[0]
-	if c.frameCount < len(s.video.frames) { // The leading pictures of an open GOP, or a jump, may have changed endPTS.
-		*c = newCut(s.video.frames, c.frameCount)
+	if c.frameCount < s.plannedCount { // The leading pictures of an open GOP may have changed endPTS.
+		*c = newCut(s.video.frames[:s.plannedCount], c.frameCount)
 	}
 	if s.audio.hasTaken { // Without a frame of its own, the segment would get silence that displaces one.
 		c.endPTS = max(c.endPTS, min(s.audio.takenEnd+second/100, c.endDTS+maxAudioCutDelay+maxJitter))
 	}
-	isDue := isFinal || s.clock.getTime()-c.endDTS >= maxAudioSkew
-	if isDue || c.endPTS <= s.clock.getTime()+s.clock.keyframeDelay { // Later audio may follow a jump.
-		s.audio.mapFrames(&s.clock, c.endPTS, isDue)
-	}
-	// A gap in the video may be a dropped backlog, which has given late audio no time to arrive.
-	return isFinal || s.clock.getTime()-c.endDTS >= maxAudioSkew+s.clock.gapTicks || s.audio.isComplete(*c, s.clock.getTime())
+	wait := s.getAudioWait()
+	return s.mapAudio(c.endPTS, isFinal) || s.countAudioBefore(c.endPTS) < s.audio.mappedCount || isFinal || wait == 0 || s.getVideoHorizon()-c.endPTS >= wait
 }
 
 // buildSegment muxes the oldest cut segment and removes its frames from the queues.
-func (s *Segmenter) buildSegment(c cut) Segment {
+func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	output, first := &s.output, s.video.frames[0]
 	if output.index == 0 && s.options.FindPrevious != nil {
 		if previous, exists := s.options.FindPrevious(); exists {
@@ -113,8 +97,10 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 			output.audioConfig, output.isVideoOnly = cmp.Or(output.audioConfig, previous.Audio), previous.IsVideoOnly
 		}
 	}
-	s.clearWildPTS(s.video.frames[:c.frameCount])
 	video, pictures := splitFrames(s.video.frames[:c.frameCount])
+	for index, frame := range video { // No PTS may precede its DTS in the output.
+		video[index].PTS = max(frame.PTS, frame.DTS-maxDTSExcess-minDTSLead)
+	}
 	output.order.RestoreOrder(video, pictures)
 	// The last segment's audio ends with its pictures, whose PTS may just have changed.
 	highestPTS := slices.MaxFunc(video, func(a, b media.Sample) int { return cmp.Compare(a.PTS, b.PTS) }).PTS
@@ -133,10 +119,12 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 		startPTS, info.VideoSize = min(startPTS, frame.PTS), info.VideoSize+len(frame.Data)
 	}
 	info.FrameRate = chooseFrameRate(media.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, info.FrameRate), durationTicks)
-	if c.frameCount < len(s.video.frames) { // The step to the next segment's first frame is limited too.
+	if c.frameCount < s.plannedCount { // The step to the next segment's first frame is limited too.
 		nextPTS := max(c.endPTS, highestPTS+int64(media.TicksPerSecond/info.FrameRate))
 		video = append(video, media.Sample{DTS: c.endDTS + dtsOffset, PTS: nextPTS + ptsOffset})
 	}
+	inputAudio := s.listAudio(c.endPTS, ptsOffset)
+	output.gaps.addSegment(video, inputAudio, int64(second/info.FrameRate), isLast)
 	h264.LimitDTSSteps(video)
 	video = video[:c.frameCount]
 	info.Duration, info.StartTicks, info.EndsInGOP = media.ConvertToDuration(durationTicks), output.startTicks&media.TimestampMask, c.endsInGOP
@@ -147,21 +135,21 @@ func (s *Segmenter) buildSegment(c cut) Segment {
 		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, aac.DefaultAudioConfig)
 	}
 	output.audioConfig.Describe(&info.Format)
-	audio, droppedCount := s.takeAudio(min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset, ptsOffset)
+	audio := output.fillAudio(inputAudio, min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset)
 
 	segment := Segment{
 		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
 		Info: info, Discontinuity: output.index > 0 && (first.followsJump && !first.keepsReferences || !isSameFormat(info.Format, output.format)),
 		KeyframeInterval: min(MaxKeyframeInterval, media.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
-		PrerollDuration:  output.preroll.addSegment(pictures, info.Duration),
 		Silence:          media.ConvertToDuration(audio.SilenceTicks),
-		AudioTrackCount:  s.audioTrackCount, DroppedAudioFrameCount: droppedCount, FollowsShortenedPause: s.hasShortenedPause,
+		AudioTrackCount:  s.audioTrackCount, Irregularities: output.gaps.Irregularities,
 	}
+	output.preroll.addSegment(&segment, video, pictures)
 	output.index++
 	output.startTicks += durationTicks
 	output.format = info.Format
 	s.video.discard(c.frameCount)
-	s.openIndex -= c.frameCount
+	s.openIndex, s.plannedCount, s.mappedCount = s.openIndex-c.frameCount, s.plannedCount-c.frameCount, s.mappedCount-c.frameCount
 	s.audio.discard(s.countAudioBefore(c.endPTS))
 	return segment
 }
@@ -174,32 +162,38 @@ func (s *Segmenter) countAudioBefore(pts int64) int {
 	return s.audio.mappedCount
 }
 
-// takeAudio returns a segment's audio track, and the number of frames that overlapped earlier ones.
-// startPTS and endPTS are output timestamps, which exceed the timeline's by ptsOffset.
-func (s *Segmenter) takeAudio(startPTS, endPTS, ptsOffset int64) (audio aac.FilledAudio, droppedCount int) {
-	output, minPTS := &s.output, int64(math.MinInt64)
-	if output.audioConfig == (aac.AudioConfig{}) {
-		return audio, 0
+// listAudio returns the frames of the oldest cut segment, which ends at endPTS, with ptsOffset added to their timestamps.
+func (s *Segmenter) listAudio(endPTS, ptsOffset int64) []media.Sample {
+	minPTS := int64(math.MinInt64)
+	if first := s.video.frames[0]; s.output.format.AudioCodec == "" || !s.audio.hasTaken {
+		minPTS = first.DTS - maxAudioLead
 	}
-	startsTrack := output.format.AudioCodec == ""
-	if startsTrack || s.video.frames[0].followsJump {
-		minPTS = s.video.frames[0].DTS - maxAudioLead
-	}
-	if startsTrack {
-		output.audioEnd = startPTS
-	}
-	queued := s.audio.frames[:s.countAudioBefore(endPTS-ptsOffset)]
+	queued := s.audio.frames[:s.countAudioBefore(endPTS)]
 	frames := make([]media.Sample, 0, len(queued))
 	for _, frame := range queued {
-		if pts := frame.PTS + ptsOffset; frame.PTS >= minPTS && pts > output.lastAudioPTS {
-			frames, output.lastAudioPTS = append(frames, media.Sample{PTS: pts, DTS: pts, Data: frame.Data}), pts
-		} else if minPTS == math.MinInt64 {
-			droppedCount++
+		if frame.PTS >= minPTS {
+			frames = append(frames, media.Sample{PTS: frame.PTS + ptsOffset, DTS: frame.PTS + ptsOffset, Data: frame.Data})
 		}
 	}
-	audio = aac.FillAudio(frames, output.audioConfig, output.audioEnd, endPTS)
-	output.lastAudioPTS, output.audioEnd = audio.Frames[len(audio.Frames)-1].PTS, audio.EndPTS
-	return audio, droppedCount
+	return frames
+}
+
+// fillAudio returns a segment's audio track from startPTS to endPTS. It drops the frames that do not follow earlier ones.
+func (o *outputState) fillAudio(frames []media.Sample, startPTS, endPTS int64) (audio aac.FilledAudio) {
+	if o.audioConfig == (aac.AudioConfig{}) {
+		return audio
+	}
+	if o.format.AudioCodec == "" {
+		o.audioEnd = startPTS
+	}
+	frames = slices.DeleteFunc(frames, func(frame media.Sample) bool {
+		isLate := frame.PTS <= o.lastAudioPTS
+		o.lastAudioPTS = max(o.lastAudioPTS, frame.PTS)
+		return isLate
+	})
+	audio = aac.FillAudio(frames, o.audioConfig, o.audioEnd, endPTS)
+	o.lastAudioPTS, o.audioEnd = audio.Frames[len(audio.Frames)-1].PTS, audio.EndPTS
+	return audio
 }
 
 // chooseFrameRate prefers the expected rate, if any, where a segment is too short to contradict it:

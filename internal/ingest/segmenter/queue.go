@@ -1,9 +1,9 @@
 package segmenter
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
@@ -12,27 +12,25 @@ import (
 type queuedFrame struct {
 	media.Sample
 
+	arrival frameArrival
+	// inputStep is, for audio, the input PTS minus the end of the previous frame. For video it is the
+	// result of measureInputStep.
+	inputStep int64
+
 	// Video only.
-	picture     h264.Picture
-	parameters  *activeParameters
-	followsJump bool // It is the first frame since a jump that canMarkJump accepts.
+	picture       h264.Picture
+	parameters    *activeParameters
+	isReordered   bool // It is presented before an earlier picture.
+	isUndecodable bool // It has no data, and only advances the clock.
+	followsJump   bool // It is the first frame since a jump that canMarkJump accepts.
 	// keepsReferences is set with followsJump at a recovery point whose leading pictures can still be decoded.
 	// It gets no discontinuity, because its job would then get no preroll.
 	keepsReferences bool
-
-	// Audio only.
-	arrivalTime int64 // The video's time on the timeline.
-	arrivalStep int64 // arrivalTime minus that of the previous frame.
-	step        int64 // The input PTS minus the end of the previous frame.
 }
 
-// hasStep reports whether an audio frame does not continue the previous one.
-func (f queuedFrame) hasStep() bool { return getDistance(f.step, 0) > maxJitter }
+func findHighestPTS(frames []queuedFrame) int64 { return slices.MaxFunc(frames, comparePTS).PTS }
 
-// overlapsPrevious reports whether an audio frame starts before the middle of the previous one.
-func (f queuedFrame) overlapsPrevious() bool {
-	return f.step < 0 && f.step < -aac.GetAudioTicks(f.Data)/2
-}
+func comparePTS(a, b queuedFrame) int { return cmp.Compare(a.PTS, b.PTS) }
 
 func splitFrames(queued []queuedFrame) (frames []media.Sample, pictures []h264.Picture) {
 	frames, pictures = make([]media.Sample, len(queued)), make([]h264.Picture, len(queued))
@@ -65,6 +63,26 @@ func (q *frameQueue) extendLast(head, tail []byte) {
 	q.push(last, head, tail)
 	q.frames = q.frames[:len(q.frames)-1]
 	q.frames[len(q.frames)-1].Data = q.data[len(q.data)-len(last.Data)-len(head)-len(tail):]
+}
+
+// getSizeFrom returns the bytes of the frames from index on.
+func (q *frameQueue) getSizeFrom(index int) int {
+	if index == len(q.frames) {
+		return 0
+	}
+	return cap(q.frames[index].Data) - (cap(q.data) - len(q.data))
+}
+
+// insert copies frame to index.
+func (q *frameQueue) insert(index int, frame queuedFrame) {
+	q.data = slices.Insert(q.data, len(q.data)-q.getSizeFrom(index), frame.Data...)
+	q.frames = slices.Insert(q.frames, index, frame)
+	q.repointFrames()
+}
+
+// truncate keeps the first count frames.
+func (q *frameQueue) truncate(count int) {
+	q.data, q.frames = q.data[:len(q.data)-q.getSizeFrom(count)], q.frames[:count]
 }
 
 // discard removes the first count frames.

@@ -1,5 +1,5 @@
 // Package segmenter cuts a live H.264 and AAC stream into MPEG-TS segments. It is a state machine:
-// frames in, segments out, with no clock and no I/O.
+// frames in, segments out, with no clock of its own and no I/O. timeline.go states how timestamps are treated.
 //
 // Invariants of the output:
 //   - No segment is longer than media.MaxSegmentDuration.
@@ -13,6 +13,7 @@
 package segmenter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -25,7 +26,7 @@ import (
 )
 
 // MaxKeyframeInterval bounds the preroll that a job must decode before a Dependent segment. Pauses
-// hold no frames and do not count, but they add at most maxFrameGap to the preroll's duration.
+// hold no frames and do not count.
 const MaxKeyframeInterval = 15 * time.Second
 
 // Durations in ticks.
@@ -37,6 +38,9 @@ const (
 	maxAudioBeforeVideo = 40 * second
 )
 
+// maxWaitingSize is how much video may wait for the audio: maxTrackSkew and a segment at 30 Mbit/s.
+const maxWaitingSize = 2*media.MaxSegmentSize - mpegts.MaxFrameSize
+
 // Segment is one finished segment.
 type Segment struct {
 	Data []byte // MPEG-TS, owned by the receiver.
@@ -47,10 +51,7 @@ type Segment struct {
 	KeyframeInterval time.Duration
 	// PrerollDuration is that of the earlier segments that must be decoded before this one.
 	PrerollDuration time.Duration
-	// DroppedAudioFrameCount counts frames whose timestamps overlapped earlier ones.
-	DroppedAudioFrameCount int
-	// FollowsShortenedPause is set once the audio during a long pause of the video has been cut.
-	FollowsShortenedPause bool
+	Irregularities
 	// Silence is the duration of the audio that was generated.
 	Silence time.Duration
 	// AudioTrackCount is the number of audio tracks that the input has declared or sent.
@@ -74,6 +75,8 @@ type Options struct {
 	GetBuffer func() []byte
 	// FindPrevious, if set, is called before the first segment. It may return a broadcast to continue.
 	FindPrevious func() (previous Previous, exists bool)
+	// GetTime, if set, returns the real time since any origin. Without it, tracks time out only by maxTrackSkew.
+	GetTime func() time.Duration
 }
 
 // Segmenter implements mpegts.TrackListener. Only the low 33 bits of a timestamp count. After an
@@ -82,27 +85,31 @@ type Segmenter struct {
 	options    Options
 	parameters parameterSets
 
-	// video holds the frames of the segments in cuts, then, from openIndex on, those of the open
-	// segment. The open segment spans less than maxSegmentTicks. It is empty only while the
-	// Segmenter waits for a keyframe.
-	video     frameQueue
-	cuts      []cut
-	openIndex int
-	audio     audioTrack
+	// video holds, in this order, the frames of the segments in cuts; from openIndex, those of the open segment; from
+	// plannedCount, those whose PTS awaits the DTS that confirm it; and from mappedCount, those with input timestamps.
+	// The open segment spans less than maxSegmentTicks. It is empty only before the first keyframe.
+	video                                frameQueue
+	cuts                                 []cut
+	openIndex, plannedCount, mappedCount int
+	unmappedTicks                        int64 // The sum of inputStep from mappedCount on.
+	inputDTS                             int64 // Of the latest frame.
+	audio                                audioTrack
+	arrivals                             arrivals
 
 	clock             videoClock
-	hasJumped         bool // Since the latest keyframe or recovery point.
-	mayLackReferences bool // Encoded frames may be missing at one of those jumps.
-	hasShortenedPause bool
-	isFrameQueued     bool         // The latest frame was not dropped.
+	loneStep          offsetChange // At the previous frame, if the audio has not stepped with it.
+	still             stillScreen
+	hasJumped         bool         // Since the latest keyframe or recovery point.
+	mayLackReferences bool         // Encoded frames may be missing at one of those jumps.
+	hasLongLoss       bool         // Encoded frames may be missing in a pause since then.
+	isDecoding        bool         // A keyframe or recovery point has arrived.
+	isFrameQueued     bool         // The latest frame is the last in video, and has its data.
 	lastPresented     h264.Picture // The last so far in presentation order.
 	// startPicture is the recovery point at which the stream began, until a frame follows it in
 	// presentation order. Those that precede it refer to pictures that were never sent.
-	startPicture                   *h264.Picture
+	startPicture *h264.Picture
+	// keyframeTime moves forward by each pause.
 	keyframeTime, previousGOPTicks int64
-	gopPauseTicks                  int64 // The pauses since keyframeTime, which has moved forward by this much.
-	// inheritedPauseTicks is gopPauseTicks of the GOP before an intra refresh, because one preroll may span both.
-	inheritedPauseTicks int64
 
 	declaredAudio   aac.AudioConfig
 	audioTrackCount int
@@ -117,6 +124,9 @@ func New(options Options) (*Segmenter, error) {
 	}
 	if options.GetBuffer == nil {
 		options.GetBuffer = func() []byte { return nil }
+	}
+	if options.GetTime == nil {
+		options.GetTime = func() time.Duration { return 0 }
 	}
 	return &Segmenter{
 		options: options,
@@ -148,51 +158,46 @@ func (s *Segmenter) WriteVideo(frame media.Sample) error {
 		return nil
 	}
 	if !s.clock.hasStarted {
-		s.keyframeTime = media.UnwrapTimestamp(frame.DTS, s.audio.inputPTS)
-		s.clock.start(frame, s.keyframeTime)
-		s.audio.dateEarlyFrames(s.keyframeTime)
+		s.keyframeTime, s.inputDTS = frame.DTS&media.TimestampMask+firstStartTicks, frame.DTS
+		s.clock.offset, s.audio.offset = firstStartTicks, firstStartTicks // Times on the timeline are positive.
+		s.clock.start(s.keyframeTime)
+		s.audio.start(s.keyframeTime)
 	}
-	isReordered := !picture.IsIDR && picture.Precedes(s.lastPresented)
-	if !isReordered {
+	queued := queuedFrame{
+		Sample: media.Sample{PTS: frame.PTS, DTS: frame.DTS, IsKeyframe: picture.IsIDR}, picture: picture, parameters: s.parameters.active,
+		inputStep: measureInputStep(s.inputDTS, frame.DTS), isReordered: !picture.IsIDR && picture.Precedes(s.lastPresented), isUndecodable: !s.isDecodable(picture),
+	}
+	if !queued.isReordered {
 		s.lastPresented = picture
 	}
-	pauseTicks := maxFrameGap - s.gopPauseTicks - s.inheritedPauseTicks
-	if picture.IsIDR { // No preroll includes this pause.
-		pauseTicks = maxFrameGap
+	if s.isFrameQueued = !queued.isUndecodable; !s.isFrameQueued {
+		unit = accessUnit{}
 	}
-	pts, dts, step := s.clock.advance(frame, picture.IsIDR, isReordered, pauseTicks, &s.audio)
-	if step.isJump {
-		s.recordJump(step)
-	}
-	if step.isPause {
-		addedTicks := max(0, pauseTicks-s.clock.frameTicks)
-		s.keyframeTime, s.gopPauseTicks = s.keyframeTime+addedTicks, s.gopPauseTicks+addedTicks
-	}
-	s.audio.observeVideo(&s.clock, step, picture.IsRandomAccess())
-	if err := s.checkKeyframeInterval(picture); err != nil {
+	queued.arrival = s.arrivals.recordFrame(&s.arrivals.video, &s.arrivals.audio, queued.inputStep, s.options.GetTime())
+	s.video.push(queued, unit.headers, unit.slices)
+	s.inputDTS, s.unmappedTicks = frame.DTS, s.unmappedTicks+queued.inputStep
+	if err := s.mapVideo(false); err != nil {
 		return err
 	}
-	if s.isFrameQueued = s.isDecodable(picture); s.isFrameQueued {
-		queued := queuedFrame{Sample: media.Sample{PTS: pts, DTS: dts, IsKeyframe: picture.IsIDR}, picture: picture, parameters: s.parameters.active}
-		if s.hasJumped && canMarkJump(picture) {
-			s.markJump(&queued)
-		}
-		s.video.push(queued, unit.headers, unit.slices)
-		open := s.getOpenFrames()
-		h264.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
-		s.planCuts()
-	} else if open := s.getOpenFrames(); len(open) > 0 {
-		open[0].DTS = s.clock.getTime() // The recovery point's dropped leading pictures take no time.
-	}
+	s.arrivals.video.lagTicks = min(max(0, s.audio.getArrivedEnd()-s.clock.getTime()), maxAudioBeforeVideo)
 	return s.emitReadySegments(false)
 }
 
+// measureInputStep returns at most the time that the timeline will give to a step of the DTS, unless that is a jump.
+func measureInputStep(previousDTS, dts int64) int64 {
+	if step := media.UnwrapTimestamp(dts-previousDTS, 0); step <= maxCommonGap {
+		return max(0, step)
+	}
+	return 0
+}
+
 func (s *Segmenter) isDecodable(picture h264.Picture) bool {
-	if len(s.getOpenFrames()) == 0 {
+	if !s.isDecoding {
 		if start := picture; start.IsRecoveryPoint {
 			s.startPicture = &start
 		}
-		return picture.IsRandomAccess()
+		s.isDecoding = picture.IsRandomAccess()
+		return s.isDecoding
 	}
 	if s.startPicture != nil && picture.Precedes(*s.startPicture) {
 		return false
@@ -211,49 +216,52 @@ func (s *Segmenter) checkKeyframeInterval(picture h264.Picture) error {
 		return fmt.Errorf("keyframe interval is at least %.2f s; the limit is %v s, and 2 s is recommended", interval.Seconds(), MaxKeyframeInterval.Seconds())
 	}
 	if picture.IsRandomAccess() {
-		if s.inheritedPauseTicks = 0; picture.StartsRefresh() {
-			s.inheritedPauseTicks = s.gopPauseTicks
-		}
-		s.previousGOPTicks, s.keyframeTime, s.gopPauseTicks = now-s.keyframeTime, now, 0
+		s.previousGOPTicks, s.keyframeTime = now-s.keyframeTime, now
 	}
 	return nil
 }
 
 // WriteAudio takes one ADTS frame.
 func (s *Segmenter) WriteAudio(frame media.Sample) error {
-	if aac.GetAudioTicks(frame.Data) == 0 {
+	ticks := aac.GetAudioTicks(frame.Data)
+	if ticks == 0 {
 		return nil
 	}
 	if err := s.checkQueueLimits(len(frame.Data)); err != nil {
 		return err
 	}
 	s.audioTrackCount = max(s.audioTrackCount, 1)
-	reference := s.audio.inputPTS
-	if s.clock.hasStarted {
-		reference = s.clock.getInputTime()
+	arrival := s.arrivals.recordFrame(&s.arrivals.audio, &s.arrivals.video, ticks, s.options.GetTime())
+	arrival.videoTime = s.getVideoHorizon()
+	s.audio.push(frame, arrival)
+	if !s.clock.hasStarted || !s.isDecoding {
+		if s.arrivals.video.otherTicks > maxAudioBeforeVideo {
+			return fmt.Errorf("no video frame in %v of audio: %w", media.ConvertToDuration(maxAudioBeforeVideo), &media.NoVideoError{AudioCodec: "AAC"})
+		}
+		return nil
 	}
-	frame.PTS = media.UnwrapTimestamp(frame.PTS, reference)
-	s.audio.push(frame, s.clock.getTime())
-	if !s.clock.hasStarted && s.audio.ticksSinceVideo > maxAudioBeforeVideo {
-		return fmt.Errorf("no video frame in %v of audio: %w", media.ConvertToDuration(maxAudioBeforeVideo), &media.NoVideoError{AudioCodec: "AAC"})
+	if err := s.mapVideo(false); err != nil {
+		return err
 	}
-	if s.clock.hasStarted && media.ConvertToDuration(s.audio.ticksSinceVideo) > MaxKeyframeInterval {
-		return fmt.Errorf("video stopped for more than %v while audio continued", MaxKeyframeInterval)
-	}
+	s.mapAudio(s.clock.getTime(), false)
+	s.arrivals.audio.lagTicks = max(0, s.getVideoHorizon()-s.audio.getArrivedEnd())
+	s.continueStillScreen()
 	return s.emitReadySegments(false)
 }
 
 // Flush emits what is left, and fails if the stream has held no usable video. Frames written after
 // it follow a discontinuity.
 func (s *Segmenter) Flush() error {
+	mapErr := s.mapVideo(true)
 	s.cutAtEnd()
-	if err := s.emitReadySegments(true); err != nil {
+	if err := cmp.Or(s.emitReadySegments(true), mapErr); err != nil {
 		return err
 	}
 	switch {
 	case s.output.index > 0:
 		s.audio, s.clock = audioTrack{}, videoClock{frameTicks: s.clock.frameTicks}
-		s.hasJumped, s.mayLackReferences, s.isFrameQueued = true, true, false
+		s.arrivals, s.still, s.loneStep, s.unmappedTicks = arrivals{}, stillScreen{}, offsetChange{}, 0
+		s.hasJumped, s.mayLackReferences, s.isDecoding, s.isFrameQueued = true, true, false, false
 		return nil
 	case s.clock.hasStarted:
 		return errors.New("stream ended before its first keyframe with an SPS and a PPS")
@@ -263,15 +271,17 @@ func (s *Segmenter) Flush() error {
 	return &media.NoVideoError{}
 }
 
-func (s *Segmenter) getOpenFrames() []queuedFrame { return s.video.frames[s.openIndex:] }
+func (s *Segmenter) getOpenFrames() []queuedFrame { return s.video.frames[s.openIndex:s.plannedCount] }
 
 // checkQueueLimits bounds the memory of a stream whose timestamps advance too slowly for its data.
 func (s *Segmenter) checkQueueLimits(addedSize int) error {
-	const maxAudioFrameCount = 6000 // 64 s at 96 kHz.
+	const maxAudioFrameCount = 6000                       // 64 s at 96 kHz.
+	const maxWaitingFrameCount = 3 * mpegts.MaxFrameCount // maxTrackSkew, with a reserve.
 	switch {
-	case len(s.video.data)+len(s.audio.data)+addedSize > media.MaxSegmentSize:
+	case s.video.getSizeFrom(s.openIndex)-s.video.getSizeFrom(s.plannedCount)+addedSize > media.MaxSegmentSize,
+		len(s.video.data)+len(s.audio.data)+addedSize > 2*media.MaxSegmentSize+mpegts.MaxFrameSize:
 		return errSegmentTooLarge
-	case len(s.getOpenFrames()) >= mpegts.MaxFrameCount:
+	case len(s.getOpenFrames()) >= mpegts.MaxFrameCount || len(s.video.frames) >= mpegts.MaxFrameCount+maxWaitingFrameCount:
 		return fmt.Errorf("segment has more than %d video frames; the frame rate limit is %d", mpegts.MaxFrameCount, media.MaxFrameRate)
 	case len(s.audio.frames) >= maxAudioFrameCount:
 		return fmt.Errorf("segment has more than %d audio frames", maxAudioFrameCount)

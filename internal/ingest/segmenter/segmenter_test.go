@@ -29,12 +29,13 @@ type checkedSegmenter struct {
 	*segmenter.Segmenter
 	segments []segmenter.Segment
 	streams  []mpegts.Stream
+	now      time.Duration // The real time.
 }
 
 func newCheckedSegmenter(t *testing.T) *checkedSegmenter {
 	checked := &checkedSegmenter{}
 	var err error
-	checked.Segmenter, err = segmenter.New(segmenter.Options{OnSegment: func(segment segmenter.Segment) error {
+	checked.Segmenter, err = segmenter.New(segmenter.Options{GetTime: func() time.Duration { return checked.now }, OnSegment: func(segment segmenter.Segment) error {
 		info := segment.Info
 		inspection, err := mpegts.Inspect(segment.Data, info.Duration)
 		require.NoError(t, err)
@@ -219,12 +220,6 @@ func TestLimits(t *testing.T) {
 			return repeat(func(index int64) error { return c.WriteVideo(mpegtstest.NewVideoFrame(index, index, true, 1<<20)) })
 		},
 		"audio only (AAC)": func(c *checkedSegmenter) error {
-			return repeat(func(index int64) error {
-				return c.WriteAudio(mpegtstest.NewAudioFrame(t, index*mpegtstest.AudioFrameTicks, 9))
-			})
-		},
-		"video stopped": func(c *checkedSegmenter) error {
-			require.NoError(t, c.writeVideo(0, 1, 1))
 			return repeat(func(index int64) error {
 				return c.WriteAudio(mpegtstest.NewAudioFrame(t, index*mpegtstest.AudioFrameTicks, 9))
 			})

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // checkStalledStream requires the audio of a valid stream to be kept, and each frame of it to play with its picture.
@@ -58,7 +57,7 @@ func TestStreamThatStartsOnAStillPictureStaysInSync(t *testing.T) {
 	for stillTicks := int64(second / 2); stillTicks < 7*second; stillTicks += 7 * second / 10 {
 		for _, audioDelay := range []int64{-second / 2, 0, second / 10, second / 2} {
 			frames := newStalledModel(30, audioDelay, true, false, [2]int64{0, stillTicks})
-			checkStalledStream(t, frames, max(0, stillTicks-39*second/10), fmt.Sprintf("still picture of %d ticks, audio delay %d", stillTicks, audioDelay))
+			checkStalledStream(t, frames, 0, fmt.Sprintf("still picture of %d ticks, audio delay %d", stillTicks, audioDelay))
 		}
 	}
 }
@@ -74,7 +73,7 @@ func TestRepeatedStallsOfBothTracksStayInSync(t *testing.T) {
 			stalls, time = append(stalls, [2]int64{time, end}), end+second/4+random.Int64N(3*second)
 		}
 		frames := newStalledModel(frameRate, audioDelay, delaysVideo, true, stalls...)
-		checkStalledStream(t, frames, 4*second/frameRate, fmt.Sprintf("seed %d, %d fps, delay %d %v, stalls %v", seed, frameRate, audioDelay, delaysVideo, stalls))
+		checkStalledStream(t, frames, 0, fmt.Sprintf("seed %d, %d fps, delay %d %v, stalls %v", seed, frameRate, audioDelay, delaysVideo, stalls))
 	}
 }
 
@@ -89,7 +88,7 @@ func TestVideoLossAfterAStallKeepsItsAudio(t *testing.T) {
 		loss[1] = loss[0] + second + random.Int64N(5*second/2)
 		video := slices.DeleteFunc(newStalledModel(frameRate, audioDelay, delaysVideo, true, stall, loss), func(f modelFrame) bool { return f.isAudio })
 		audio := slices.DeleteFunc(newStalledModel(frameRate, audioDelay, delaysVideo, true, stall), func(f modelFrame) bool { return !f.isAudio })
-		checkStalledStream(t, append(video, audio...), 2*second/frameRate, fmt.Sprintf("seed %d, %d fps, delay %d %v, stall %v, loss %v", seed, frameRate, audioDelay, delaysVideo, stall, loss))
+		checkStalledStream(t, append(video, audio...), 0, fmt.Sprintf("seed %d, %d fps, delay %d %v, stall %v, loss %v", seed, frameRate, audioDelay, delaysVideo, stall, loss))
 	}
 }
 
@@ -109,7 +108,7 @@ func TestLateAudioAfterADropoutIsKept(t *testing.T) {
 // Both tracks stall for 1.5 s, and the video then waits for its next keyframe.
 func checkEarlierReturnOfAudio(t *testing.T, gapTicks int64, delaysVideo bool) {
 	frames := dropAudio(newStalledModel(30, 0, delaysVideo, false, [2]int64{faultTicks, faultTicks + gapTicks}), faultTicks, faultTicks+3*second/2)
-	checkStalledStream(t, frames, max(0, gapTicks-39*second/10), fmt.Sprintf("gap of %d ticks, delaysVideo %v", gapTicks, delaysVideo))
+	checkStalledStream(t, frames, 0, fmt.Sprintf("gap of %d ticks, delaysVideo %v", gapTicks, delaysVideo))
 }
 
 func TestAudioThatReturnsBeforeTheVideoIsKept(t *testing.T) {
@@ -185,21 +184,19 @@ func TestVideoThatReturnsLateFromAPauseWithADropoutStaysInSync(t *testing.T) {
 			frames[index].sendTime += latency
 		}
 	}
-	checkStalledStream(t, frames, gapTicks-39*second/10, "late video")
+	checkStalledStream(t, frames, 0, "late video")
 }
 
-// Arrival times cannot tell the jump from the dropout, and a new latency changes the skew as much.
-func TestAudioJumpInALongPauseWithADropoutIsRealigned(t *testing.T) {
+// A longer dropout gives the same timestamps.
+func TestAudioJumpInALongPauseWithADropoutIsFollowed(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "sync error", func(t *testing.T) {
-		frames := dropAudio(newStalledModel(30, 0, false, false, [2]int64{faultTicks, faultTicks + 5*second}), faultTicks+second, faultTicks+3*second)
-		for index := range frames {
-			if frame := &frames[index]; frame.isAudio && frame.captureTime > faultTicks+second/2 {
-				frame.step = second
-			}
+	frames := dropAudio(newStalledModel(30, 0, false, false, [2]int64{faultTicks, faultTicks + 5*second}), faultTicks+second, faultTicks+3*second)
+	for index := range frames {
+		if frame := &frames[index]; frame.isAudio && frame.captureTime > faultTicks+second/2 {
+			frame.step = second
 		}
-		assert.InDelta(t, 0, measureSyncError(t, frames), second/10, "sync error")
-	})
+	}
+	assert.EqualValues(t, second, measureSyncError(t, frames))
 }
 
 // The timeline omits the first video gap, during which some audio has arrived. A second gap follows the keyframe at 14 s.
@@ -237,7 +234,7 @@ func TestLateAudioIsKeptThroughTwoStalls(t *testing.T) {
 	} {
 		for _, delaysVideo := range []bool{false, true} {
 			frames := newBlockedSenderModel(c.frameRate, c.audioDelay, delaysVideo, c.firstStall, c.secondStall)
-			checkStalledStream(t, frames, 2*second/c.frameRate, fmt.Sprintf("%s, delaysVideo %v", name, delaysVideo))
+			checkStalledStream(t, frames, 0, fmt.Sprintf("%s, delaysVideo %v", name, delaysVideo))
 		}
 	}
 }
@@ -251,15 +248,23 @@ func TestQueuedAudioThatResumesLateAfterAStallIsKept(t *testing.T) {
 			frames[index].sendTime = max(frame.sendTime, 222*second/10)
 		}
 	}
-	checkStalledStream(t, frames, frameTicks, "late return")
+	checkStalledStream(t, frames, 0, "late return")
 }
 
-// The timeline keeps both stalls, so the audio between them looks as late as after a jump of the video.
 func TestLateAudioBetweenAShortAndALongStallStaysInSync(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, ": [1-9][0-9]* audio frames are out of sync", func(t *testing.T) {
-		const ms = second / 1000
-		frames := newBlockedSenderModel(60, 750*ms, false, [2]int64{9770 * ms, 10570 * ms}, [2]int64{10900 * ms, 13750 * ms})
-		checkStalledStream(t, frames, frameTicks, "short first stall")
-	})
+	const ms = second / 1000
+	checkStalledStream(t, newBlockedSenderModel(60, 750*ms, false, [2]int64{9770 * ms, 10570 * ms}, [2]int64{10900 * ms, 13750 * ms}), 0, "short first stall")
+}
+
+func TestLatencyRiseAcrossTwoStallsMovesNoAudio(t *testing.T) {
+	t.Parallel()
+	const ms = second / 1000
+	frames := newBlockedSenderModel(30, 870*ms, false, [2]int64{9000 * ms, 11000 * ms}, [2]int64{11500 * ms, 16000 * ms})
+	for index, frame := range frames {
+		if frame.isAudio {
+			frames[index].sendTime += min(max(0, frame.sendTime-9000*ms), 1890*ms)
+		}
+	}
+	checkStalledStream(t, frames, 0, "latency from 0.87 to 2.76 s")
 }

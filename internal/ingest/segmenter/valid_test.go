@@ -93,7 +93,7 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 			offset, videoIndex, audioIndex := checked.streams[0].Video[0].PTS, 0, 0
 			for index, stream := range checked.streams {
 				require.False(t, checked.segments[index].Discontinuity, description)
-				for _, frame := range stream.Video {
+				for _, frame := range slices.DeleteFunc(stream.Video, isGenerated) {
 					require.Equal(t, video[videoIndex].PTS, frame.PTS-offset, "video, %s", description)
 					videoIndex++
 				}

@@ -33,6 +33,8 @@ type Demuxer struct {
 	hasPCR   bool
 	// isVideoStuffed is set if the latest video packet has stuffing, with which muxers end a PES packet.
 	isVideoStuffed bool
+	// audioTicksSinceVideo is the audio that has followed the latest video packet.
+	audioTicksSinceVideo int64
 	// audioTrackCount counts the PMT's audio tracks in any codec.
 	audioTrackCount int
 
@@ -48,8 +50,24 @@ func NewDemuxer(writer media.SampleWriter) *Demuxer {
 	demuxer.pat = sectionReader{tableID: tableIDPAT, emit: demuxer.readPAT}
 	demuxer.pmt = sectionReader{tableID: tableIDPMT, emit: demuxer.readPMT}
 	demuxer.video.emit = func(frame media.Sample) error { return writer.WriteVideo(frame) }
-	demuxer.audio.emit = func(frame media.Sample) error { return writer.WriteAudio(frame) }
+	demuxer.audio.emit = demuxer.emitAudio
 	return demuxer
+}
+
+// emitAudio also emits the last video frame before a still screen, which no next frame would reveal in time.
+func (d *Demuxer) emitAudio(frame media.Sample) error {
+	const minPauseTicks = 2 * media.TicksPerSecond
+	if d.audioTicksSinceVideo += aac.GetAudioTicks(frame.Data); d.audioTicksSinceVideo > minPauseTicks && d.hasWholeVideoFrame() {
+		if err := d.video.emitPendingFrame(); err != nil {
+			return err
+		}
+	}
+	return d.writer.WriteAudio(frame)
+}
+
+// hasWholeVideoFrame reports whether the video is known to end with a frame.
+func (d *Demuxer) hasWholeVideoFrame() bool {
+	return (d.video.pes.isComplete() || d.isVideoStuffed) && !d.video.isUnaligned
 }
 
 // Write implements io.Writer. The stream may be split anywhere. After an error the Demuxer is unusable.
@@ -97,7 +115,7 @@ func (d *Demuxer) flush(isCleanEnd bool) error {
 	case d.layout.Video.Number == 0:
 		return fmt.Errorf("%d bytes of MPEG-TS data hold no PAT and PMT", d.offset)
 	}
-	if hasWholePES := d.video.pes.isComplete() || d.isVideoStuffed; !isCleanEnd && (!hasWholePES || d.video.isUnaligned) {
+	if !isCleanEnd && !d.hasWholeVideoFrame() {
 		return errors.Join(d.video.scan(), d.audio.flush())
 	}
 	return errors.Join(d.video.flush(), d.audio.flush())
@@ -130,7 +148,7 @@ func (d *Demuxer) readPacket(packet *[PacketSize]byte) error {
 		}
 	case d.layout.Video.Number:
 		if d.counters.video.acceptPacket(&d.layout.Video, counter, payload) {
-			d.isVideoStuffed = hasStuffing(adaptation)
+			d.isVideoStuffed, d.audioTicksSinceVideo = hasStuffing(adaptation), 0
 			err := d.video.readPayload(payload, isStart)
 			if isStart && !d.hasPCR {
 				d.readPCR(adaptation)

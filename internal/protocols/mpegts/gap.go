@@ -3,9 +3,28 @@ package mpegts
 import (
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 	"github.com/pocket-arena/sparecast/internal/media"
 )
+
+// MinGapTicks is the shortest gap in a track that is reported.
+const MinGapTicks = media.TicksPerSecond / 4
+
+// MeasureTrackGap returns the sum of the gaps between the video frames, which last frameTicks, minus that of the audio.
+func MeasureTrackGap(video, audio []media.Sample, frameTicks int64) (ticks int64) {
+	for index := 1; index < len(video); index++ {
+		if gap := video[index].DTS - video[index-1].DTS - frameTicks; gap >= max(MinGapTicks, frameTicks) {
+			ticks += gap
+		}
+	}
+	for index := 1; index < len(audio); index++ {
+		if gap := audio[index].PTS - audio[index-1].PTS - aac.GetAudioTicks(audio[index].Data); gap >= MinGapTicks {
+			ticks -= gap
+		}
+	}
+	return ticks
+}
 
 // LeadingGap is a video gap that precedes a segment's pictures, but follows its first DTS. B-frames cause
 // that, because each DTS is then the PTS of an earlier frame. The zero value is no gap.

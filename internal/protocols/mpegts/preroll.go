@@ -28,6 +28,14 @@ func CollectPreroll(segments [][]byte, video []media.Sample) (frames []media.Sam
 		if err := collector.collect(data); err != nil {
 			return nil, 0, fmt.Errorf("preroll segment %d: %w", index, err)
 		}
+		if !slices.ContainsFunc(pictures, func(picture h264.Picture) bool { return picture.IsIDR }) {
+			checkpoint, err := readCheckpoint(data, collector.stream.Video[0].DTS)
+			if err != nil {
+				return nil, 0, fmt.Errorf("checkpoint of preroll segment %d: %w", index, err)
+			} else if len(checkpoint.pictures) > 0 {
+				frames, pictures = checkpoint.stream.Video, checkpoint.pictures
+			}
+		}
 		frames, pictures = append(frames, collector.stream.Video...), append(pictures, collector.pictures...)
 	}
 	latestIndex := -1

@@ -26,7 +26,7 @@ var ErrIrregular = errors.New("segment is irregular")
 
 // InspectUpload is Inspect for a segment that players are to get unchanged. It returns ErrIrregular for
 // stray bytes, PES packets that do not hold one frame each, timestamps that contradict the frames'
-// order, and audio that has gaps or changes its configuration. AudioTrackCount is set then too.
+// order, and audio that has gaps or changes its configuration. AudioTrackCount and HasTrackGap are set then too.
 // LeadingGap is also set with any error about the frames.
 func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error) {
 	collector := frameCollector{keepsOnlyHeaders: true}
@@ -34,13 +34,15 @@ func InspectUpload(data []byte, exactDuration time.Duration) (Inspection, error)
 		return Inspection{}, err
 	}
 	inspection, gap := Inspection{AudioTrackCount: collector.demuxer.audioTrackCount}, findLeadingGap(collector.stream.Video)
+	trackGap := MeasureTrackGap(collector.stream.Video, collector.stream.Audio, h264.EstimateFrameTicks(collector.stream.Video))
+	hasTrackGap := len(collector.stream.Audio) > 0 && max(trackGap, -trackGap) >= MinGapTicks
 	hasChanged, err := collector.repair(aac.AudioConfig{}, exactDuration)
 	if err == nil && hasChanged {
 		err = ErrIrregular
 	} else if err == nil {
 		inspection, err = collector.inspect(exactDuration)
 	}
-	inspection.LeadingGap = gap
+	inspection.LeadingGap, inspection.HasTrackGap = gap, hasTrackGap
 	return inspection, err
 }
 

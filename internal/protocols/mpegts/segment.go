@@ -43,13 +43,17 @@ func Probe(data []byte) (media.SegmentInfo, error) {
 
 // Inspection is the result of Inspect.
 type Inspection struct {
-	Info media.SegmentInfo
-	// KeyframeInterval is the longest time in the segment without a keyframe or recovery point.
-	KeyframeInterval time.Duration
+	Info      media.SegmentInfo
+	Keyframes KeyframeSpans
 	// AudioTrackCount includes the tracks that are not read.
 	AudioTrackCount int
 	LeadingGap      LeadingGap // Set by InspectUpload.
+	// HasTrackGap is set by InspectUpload if one track skips time that the other does not.
+	HasTrackGap bool
 }
+
+// KeyframeSpans holds the times into which its keyframes and recovery points divide a segment. First is 0 if it starts with one.
+type KeyframeSpans struct{ First, Longest, Last time.Duration }
 
 // Inspect is Probe with more detail. A segment does not say how long its last frame lasts; that is
 // estimated from the frame rate and the audio unless exactDuration, the duration of the whole segment, is positive.
@@ -95,9 +99,14 @@ func (c *frameCollector) inspect(exactDuration time.Duration) (Inspection, error
 	}
 	info := DescribePictures(format, c.pictures)
 	info.Duration, info.StartTicks, info.VideoSize = duration, first.DTS&media.TimestampMask, c.videoSize
+	spans := KeyframeSpans{First: duration, Last: duration - media.ConvertToDuration(keyframeDTS-first.DTS)}
+	if index := slices.IndexFunc(c.pictures, h264.Picture.IsRandomAccess); index >= 0 {
+		spans.First = media.ConvertToDuration(stream.Video[index].DTS - first.DTS)
+	}
+	spans.Longest = max(media.ConvertToDuration(longestInterval), spans.Last)
 	return Inspection{
 		Info: info, AudioTrackCount: c.demuxer.audioTrackCount,
-		KeyframeInterval: max(media.ConvertToDuration(longestInterval), duration-media.ConvertToDuration(keyframeDTS-first.DTS)),
+		Keyframes: spans,
 	}, nil
 }
 

@@ -159,6 +159,14 @@ func (r *videoReader) discard(size int) {
 	r.packets = slices.Delete(r.packets, 0, endedCount)
 }
 
+// emitPendingFrame emits the current access unit, whose last slice must have ended, unless units trail it.
+func (r *videoReader) emitPendingFrame() error {
+	if err := r.scan(); err != nil || !r.hasSlice || r.nextOffset > 0 || r.isUnaligned {
+		return err
+	}
+	return r.emitFrame(len(r.data))
+}
+
 // flush emits the last access unit unless it is known to be incomplete.
 func (r *videoReader) flush() error {
 	if err := cmp.Or(r.scan(), r.pes.checkEnd()); err != nil || !r.hasSlice {

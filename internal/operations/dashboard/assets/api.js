@@ -22,7 +22,8 @@
  * @typedef {{name: string, state: string, reason?: string, fallback?: string, pool?: string, worker?: string}} Entry
  * @typedef {{sequence: number, renditions: Entry[]}} Segment
  * @typedef {{protocol?: string, server?: string, width: number, height: number, frame_rate: number, video_codec: string,
- *   audio_codec?: string, bitrate: number, keyframe_interval_seconds: number, warnings?: string[]}} Input
+ *   audio_codec?: string, bitrate: number, keyframe_interval_seconds: number, keyframe_interval_is_minimum?: boolean,
+ *   slow_arrival_rate?: number, warnings?: string[]}} Input
  * @typedef {Channel & {input?: Input, last_disconnect?: {time: string, reason: string, broadcast?: string}, broadcast?: string, end_reason?: string,
  *   segments: Segment[], segments_error?: string, silence_seconds?: number}} ChannelDetail
  * @typedef {Entry & {first_sequence: number, count: number, first_time: string, last_time: string}} Run

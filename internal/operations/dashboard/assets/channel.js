@@ -73,7 +73,8 @@ const listInputProperties = (input) => [
   ["Video", `${input.width}×${input.height}, ${formatCount(input.frame_rate)} fps, ${input.video_codec}`],
   ["Audio", input.audio_codec ?? "none"],
   ["Bitrate", `${(input.bitrate / 1e6).toFixed(2)} Mbit/s`],
-  ["Keyframe interval", `${input.keyframe_interval_seconds.toFixed(2)} s`],
+  ["Speed", input.slow_arrival_rate ? `${input.slow_arrival_rate.toFixed(2)} of real time` : ""],
+  ["Keyframe interval", `${input.keyframe_interval_is_minimum ? "at least " : ""}${input.keyframe_interval_seconds.toFixed(2)} s`],
 ];
 
 /** @type {(properties: [string, Child][]) => Element} */
