@@ -41,8 +41,7 @@ Time from the restart to the first saved segment, on loopback on a busy 32 vCPU 
 
 ## What remains
 
-With voters B and C cut off from each other, A can resume with B and commit. If A then returns with its earlier disk and reaches only C, that looks exactly like
-B's death during A's restart. No record that C could hold distinguishes them. Requiring A's disk to have data narrows it to an old copy and three other faults.
+A death during a planned restart resumed by itself at first, which [an old disk could abuse](bugs/old-disk-defeats-proof.md).
 
 The rejoin code did not get smaller: the rule, the demotions and the forced recovery add about 200 lines, and the manual removal of a member and the in-place recovery, about 100, are gone.
 A member that was away for over 2.5 s now copies the database instead of catching up from the log.
@@ -56,9 +55,7 @@ of that log's voters. The proof counts as suspects the unreachable voters, the e
 | --- | --- |
 | C has lost its vote; then A, B or both restart | Yes |
 | The same, and one disk is empty | Only if the other member has kept running |
-| C dies during A's graceful restart | If B keeps running, and A keeps its disk |
+| C dies during A's graceful restart | No; [it did until 0.3.1](bugs/old-disk-defeats-proof.md) |
 | A crashes within about 3 s of C, as in a power loss | No |
 
 A member refuses data that was written with another cluster ID or server name.
-
-The proof fails if two voters are cut off from each other, one resumes with the third member, and that member later reaches only the other voter, with a disk from before.

@@ -14,4 +14,6 @@ so it is no suspect. A process says the same about a learner that it has run. Th
 
 **Cost.** A planned stop that keeps its vote reads its log once more, and waits up to 1 s for unreachable members.
 
-**Tests.** `TestMemberDiesBeforeAStoppingOneHasGivenUpItsVote` and `TestEveryStepOfAPlannedRestartHasProof`.
+**Reverted.** An old disk [could defeat that proof](old-disk-defeats-proof.md), so this case needs an operator again.
+
+**Tests.** `TestMemberDiesBeforeAStoppingOneHasGivenUpItsVote` and `TestNoStepOfAPlannedRestartHasProof`.

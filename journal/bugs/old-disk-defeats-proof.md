@@ -1,23 +1,25 @@
-# An automatic recovery can drop confirmed commits after three failures (open)
+# An automatic recovery could drop confirmed commits after three failures
 
-**Found by** the developers, by reasoning ([the proof](../metadata-dead-member.md#the-proof-as-built)). The test below now reproduces it.
+**Found by** the developers, by reasoning ([the proof](../metadata-dead-member.md#the-proof-as-built)). Tests reproduced each variant before its fix.
 
-**Symptom.** A has no vote. The voter C is cut off, and A resumes with B and commits. Then B fails, and A returns with its disk from before that recovery and reaches C. A and C resume without those commits.
+**Symptom.** A commits with one member. It then returns with its disk from before that recovery, reaches only the other member, and they resume without those commits.
 
-**Cause.** C has kept running, its log names B as the only other voter, and A's disk shows no later recovery. That is the proof for "B died during A's graceful restart".
+| Variant | Cause | Fix |
+| --- | --- | --- |
+| A has no vote, and resumes with B while C is cut off. | One witness beside one unreachable voter counted as proof. | It no longer does. |
+| The same, but A has kept its vote. | A's announcement of its stop made its old disk a witness. | The announcement is deleted. |
+| C has no vote. A recovery counts B, which never joins, and A commits with C. | The recovery returned C's vote at once, so B later vouched for a log that it had not seen replaced. | A recovery returns a vote only if it needs it. |
 
-**Why it is not fixed.** Compare that run with one in which B really dies at the moment of the partition, and A returns with its current disk. C's memory and disk, A's disk and every message that
-either receives are the same in both. So any rule does the same in both, and the second must resume without an operator, as [the manual](../../docs/metadata.md#how-a-member-starts) promises.
+**Cost.** A death during the planned restart of one of three members needs `server recover`. For the survivor, that run and the first variant are identical, so no rule can allow one and refuse the other.
+Five members keep their quorum, and `init` now takes five where it can.
 
-| Considered | Finding |
+| Rejected | Finding |
 | --- | --- |
-| Only the voter with the lower name may resume alone | Safe, but half of the deaths during a planned restart would stop the service. |
+| Only the voter with the lower name may resume alone | Safe, but whether the service resumes would depend on names. |
 | A token of the planned stop on A's disk | A copy from that stop has the token too. |
 | Ask the running servers for their revisions | It helps only if one has seen the commits and reaches C. |
 
-**What changed.** A running server that has seen a dropped commit now notices it and restarts, instead of serving from a history that the store no longer has ([details](revisions-after-recovery.md)).
+**What remains, by reasoning.** The third variant is still possible if that recovery needs C's vote, because B's disk is failing or C has the newest log. That takes a fourth failure.
+Closing it would need every counted member to record the recovery durably before it starts. A running server that has seen a dropped commit [restarts](revisions-after-recovery.md).
 
-Two related limits remain by choice. With two of five members down, a commit has two copies, which is what the system promises; keeping a fourth voter would defeat the proof for the next restart.
-A forced recovery repeats revisions, but objects' keys also have a random part.
-
-**Test.** `TestOldDiskBetweenTwoSeparatedVotersLosesNoCommit`, an expected failure.
+**Tests.** `TestOldDiskBetweenTwoSeparatedVotersLosesNoCommit`, `TestRecoveryThatAVoterHasMissedLosesNoCommit` and `TestDocumentedRecoveries`. `TestVoterWithARepairedDiskVouchesForNoOldDisk` is an expected failure.

@@ -52,22 +52,41 @@ func (rs reports) listGroup(source *report, names []string) []string {
 // planRoles returns, by name, whether each member votes after a recovery from source.
 //
 // The first commit must need a majority of the group, so that of two concurrent recoveries at most one
-// succeeds. An unreachable member gets a voter, which never runs, only if that requires it.
+// succeeds. It must also need the former voters, because one that has missed this recovery would be a witness
+// in the next. So a member that had no vote, or is unreachable, gets one only if the count requires it.
+// The voter of an unreachable member never runs.
 func (rs reports) planRoles(source *report, names []string) (roles map[string]bool, err error) {
 	group := rs.listGroup(source, names)
-	roles, reachableCount := map[string]bool{}, 0
-	for _, name := range group {
-		if slices.Contains(source.MemberNames, name) {
-			if roles[name] = rs[name] != nil; roles[name] {
-				reachableCount++
-			}
+	var unreachable, demoted []string
+	var reachableCount, voterCount, healthyVoterCount int
+	roles = map[string]bool{}
+	addVoter := func(name string) {
+		roles[name] = true
+		if voterCount++; rs[name] != nil && !rs[name].HasFailed {
+			healthyVoterCount++
 		}
 	}
-	voterCount := reachableCount
-	for _, name := range rs.listMissing(group) {
-		if _, isListed := roles[name]; isListed && voterCount/2 < len(group)/2 {
-			roles[name] = true
-			voterCount++
+	for _, name := range group {
+		if !slices.Contains(source.MemberNames, name) {
+			continue
+		}
+		if roles[name] = false; rs[name] == nil {
+			unreachable = append(unreachable, name)
+			continue
+		}
+		reachableCount++
+		if id := source.Settled.findID(name); id != 0 && !source.Settled[id] && name != source.Name {
+			demoted = append(demoted, name)
+		} else {
+			addVoter(name)
+		}
+	}
+	for ; len(demoted) > 0 && healthyVoterCount <= len(group)/2; demoted = demoted[1:] {
+		addVoter(demoted[0])
+	}
+	for _, name := range slices.Concat(unreachable, demoted) {
+		if voterCount/2 < len(group)/2 {
+			addVoter(name)
 		}
 	}
 	switch {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -110,4 +111,36 @@ func TestOldDiskBetweenTwoSeparatedVotersLosesNoCommit(t *testing.T) {
 			require.Len(t, listUntilAnswered(t, servers[0], "key/"), 2)
 		})
 	}
+}
+
+// Member 1 is counted for a recovery, but never learns of it. It would later vouch for member 0's old disk.
+func TestRecoveryThatAVoterHasMissedLosesNoCommit(t *testing.T) {
+	t.Parallel()
+	specs, old := createSpecs(t, 3), t.TempDir()
+	servers := startServers(t, specs)
+	waitUntilHealthy(t, servers[0].Store)
+	servers[2].stop()
+	testenv.WaitUntil(t, testTimeout, "member 2 has no vote", func() bool { return servers[0].GetStatus().Members[2].IsLearner })
+	commitUntilApplied(t, servers[0], kvtest.NewPut("key/before", 0, "value"))
+	servers[1].stop()
+	servers[0].stop()
+	copyDirectory(t, old, specs[0].Directory)
+
+	isolated := startServer(t, specs[1], filterRequests(func(*http.Request) error { return context.DeadlineExceeded }))
+	servers = []*testServer{startServer(t, specs[0]), isolated, startServer(t, specs[2])}
+	expectedCount := 1
+	// That no commit succeeds can only be observed for a limited time.
+	for deadline := time.Now().Add(3 * absenceTimeout); expectedCount == 1 && time.Now().Before(deadline); time.Sleep(decisionInterval) {
+		if servers[0].IsReady() {
+			commitUntilApplied(t, servers[0], kvtest.NewPut("key/confirmed", 0, "value"))
+			expectedCount++
+		}
+	}
+	for _, server := range servers {
+		server.stop()
+	}
+
+	copyDirectory(t, specs[0].Directory, old)
+	servers = startServers(t, specs[:2])
+	require.Len(t, listUntilAnswered(t, servers[0], "key/"), expectedCount)
 }

@@ -66,6 +66,32 @@ func TestFirstCommitOfARecoveryNeedsAMajorityOfTheGroup(t *testing.T) {
 	}
 }
 
+func TestRecoveryReturnsAVoteOnlyIfNeeded(t *testing.T) {
+	// Each letter is a member. Its role: Voter or Learner. Its state: Stopped, Failed or Missing.
+	for _, test := range []struct{ roles, states, expectedRoles string }{
+		{roles: "VVL", states: "SSS", expectedRoles: "VVL"},
+		{roles: "VVL", states: "SFS", expectedRoles: "VVV"},
+		{roles: "VVL", states: "SMS", expectedRoles: "VLV"},
+		{roles: "LVV", states: "SSS", expectedRoles: "VVV"},
+		{roles: "VVVVL", states: "SSSSS", expectedRoles: "VVVVL"},
+		{roles: "VVVLL", states: "SSSSS", expectedRoles: "VVVVL"},
+		{roles: "VVVLL", states: "SSMSS", expectedRoles: "VVVVL"},
+		{roles: "VVVLL", states: "SSSSM", expectedRoles: "VVVLV"},
+	} {
+		all, settled, names := reports{}, configuration{}, []string{"a", "b", "c", "d", "e"}[:len(test.roles)]
+		for index, name := range names {
+			if settled[newMemberID(name)] = test.roles[index] == 'V'; test.states[index] != 'M' {
+				all[name] = &report{Name: name, MemberNames: names, Settled: settled, HasFailed: test.states[index] == 'F'}
+			}
+		}
+		roles, err := all.planRoles(all["a"], names)
+		require.NoError(t, err)
+		for index, name := range names {
+			require.Equal(t, test.expectedRoles[index] == 'V', roles[name], "member %s of %+v", name, test)
+		}
+	}
+}
+
 func TestShorterMemberListNeedsProof(t *testing.T) {
 	names, voters := []string{"a", "b", "c"}, configuration{newMemberID("a"): true, newMemberID("b"): true, newMemberID("c"): true}
 	_, err := reports{
