@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
-	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 func newChannelCommand() *cobra.Command {
@@ -99,17 +97,10 @@ func newChannelListCommand() *cobra.Command {
 	}, printChannelList)
 }
 
-// compatiblePageSize is the largest page that servers of release 0.2 accept.
-const compatiblePageSize = 1000
-
 func listAllChannels(ctx context.Context, client *admin.Client, query admin.ChannelQuery) ([]admin.Channel, error) {
 	query.Limit = admin.MaxPageSize
 	for channels := []admin.Channel{}; ; {
 		page, err := client.ListChannels(ctx, query)
-		if httpapi.GetErrorStatus(err) == http.StatusBadRequest && query.Limit > compatiblePageSize {
-			query.Limit = compatiblePageSize
-			continue
-		}
 		if channels = append(channels, page.Channels...); err != nil || page.Next == "" {
 			return channels, err
 		}

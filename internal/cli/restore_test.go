@@ -5,7 +5,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -50,22 +49,4 @@ func TestRestoreNamesTheTokenThatAnEmptyClusterAccepts(t *testing.T) {
 	requireSuccess(t, "backup backup.json")
 	t.Setenv("SPARECAST_ADMIN_TOKEN", "rotated-admin-token")
 	requireFailure(t, "restore backup.json", "secrets.admin_token_file")
-}
-
-func TestRestoreAndListWorkWithThePageSizeOfRelease02(t *testing.T) {
-	t.Chdir(t.TempDir())
-	target, err := url.Parse(selectNewCluster(t).URL)
-	require.NoError(t, err)
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if limit, _ := strconv.Atoi(r.URL.Query().Get("limit")); limit > 1000 {
-			http.Error(w, `{"error": "invalid request: limit is above 1000"}`, http.StatusBadRequest)
-			return
-		}
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
-	}))
-	defer proxy.Close()
-	requireSuccess(t, "channel create news")
-	requireSuccess(t, "backup backup.json")
-	require.Contains(t, requireSuccess(t, "restore backup.json --server "+proxy.URL), "0 created")
-	require.Contains(t, requireSuccess(t, "channel list --server "+proxy.URL), "news")
 }

@@ -47,14 +47,6 @@ type SegmentInfo struct {
 // IsDecodingStart reports whether later segments can be decoded without the segments before this one.
 func (s *SegmentInfo) IsDecodingStart() bool { return !s.Dependent || s.Recovers }
 
-// LimitToVersion clears the fields that CodeFields omits at a format version.
-func (s *SegmentInfo) LimitToVersion(version byte) {
-	if version < 2 {
-		s.Format = Format{Width: s.Width, Height: s.Height, FrameRate: s.FrameRate, VideoCodec: s.VideoCodec, AudioCodec: s.AudioCodec}
-		s.Recovers, s.EndsInGOP, s.VideoSize, s.Keyframes = false, false, 0, Keyframes{}
-	}
-}
-
 // CodeFields implements wire.Message.
 func (s *SegmentInfo) CodeFields(c *wire.Codec) {
 	s.Format.CodeFields(c)

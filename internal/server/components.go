@@ -57,7 +57,7 @@ func (s *server) buildMetadata() (err error) {
 	options := etcd.Options{
 		Name: s.config.Name, Zone: s.config.Zone, ClusterID: s.config.ClusterID, Directory: filepath.Join(s.config.DataDirectory, "metadata"),
 		PeerListenAddress: s.config.Listen.EtcdPeer, ClientListenAddress: s.config.Listen.EtcdClient,
-		PeerClient: s.peerClient, IsSlow: s.health.IsSlow, OnCommitsLost: s.abort, Format: &s.format, Logger: s.logger, Registerer: s.metrics,
+		PeerClient: s.peerClient, IsSlow: s.health.IsSlow, OnCommitsLost: s.abort, Logger: s.logger, Registerer: s.metrics,
 	}
 	for _, member := range s.config.Members {
 		options.Members = append(options.Members, etcd.Member{
@@ -84,7 +84,6 @@ func (s *server) buildMetadata() (err error) {
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken}, Revocations: s.revocations, SeedTrust: seedTrust,
-		Format:      &s.format,
 		IsStoreFull: s.metadata.IsFull,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
@@ -103,8 +102,7 @@ func (s *server) buildStorage() (err error) {
 	s.replica, err = replica.Open(replica.Options{
 		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
-		CanRollBack: func() bool { return s.format.GetVersion() < 3 },
-		Membership:  s.membership, Health: s.health, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
+		Membership: s.membership, Health: s.health, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
 		Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
@@ -124,7 +122,7 @@ func (s *server) buildScheduling() (err error) {
 		Secret:     []byte(s.secrets.ClusterSecret), Encoder: s.config.Encoder.GetSettings(), Results: resultFormats[s.config.Encoder.Kind],
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
-		Format: &s.format, HasEconomy: s.hasEconomy, HasClusterStatus: func() bool { return s.controller.HasStatus() },
+		HasEconomy: s.hasEconomy, HasClusterStatus: func() bool { return s.controller.HasStatus() },
 		IsOverloaded: s.admission.IsOverloaded, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
@@ -155,7 +153,7 @@ func (s *server) buildShards() (err error) {
 }
 
 func (s *server) hasEconomy() bool {
-	return s.config.Encoder.Kind == encoder.KindFFmpeg && s.config.Encoder.Economy && s.format.GetVersion() >= 2
+	return s.config.Encoder.Kind == encoder.KindFFmpeg && s.config.Encoder.Economy
 }
 
 func (s *server) buildHandlers() (err error) {

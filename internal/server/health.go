@@ -56,9 +56,6 @@ func (s *server) buildDialer() error {
 
 // listProbedPeers adds the other etcd members to a member's neighbors, because only they can replace a slow leader.
 func (s *server) listProbedPeers() map[cluster.ServerID]string {
-	if s.format.GetVersion() < 2 {
-		return nil // An older release would not answer.
-	}
 	view, _ := s.membership.GetView()
 	peerURLs := map[cluster.ServerID]string{}
 	if _, isMember := s.config.FindMember(); isMember {
@@ -76,7 +73,7 @@ func (s *server) listProbedPeers() map[cluster.ServerID]string {
 // listRelayablePeers omits the links whose silence a fault of either server explains.
 func (s *server) listRelayablePeers() map[cluster.ServerID]string {
 	view, _ := s.membership.GetView()
-	if s.format.GetVersion() < 2 || !view.GetSelf().IsResponsive() {
+	if !view.GetSelf().IsResponsive() {
 		return nil
 	}
 	peerURLs := map[cluster.ServerID]string{}

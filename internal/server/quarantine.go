@@ -35,12 +35,11 @@ func (s *server) loadQuarantines(ctx context.Context) error {
 	return nil
 }
 
-// runQuarantineSaves keeps quarantinesKey current while this server is the controller. Below format version 3,
-// the next controller may be of a release that would leave the key outdated.
+// runQuarantineSaves keeps quarantinesKey current while this server is the controller.
 func (s *server) runQuarantineSaves(ctx context.Context) {
 	monotonic.Repeat(ctx, quarantineSaveInterval, func() {
 		view, _ := s.membership.GetView()
-		if controller, _ := view.FindController(); controller.ID != view.Self || !view.HasQuorum || s.format.GetVersion() < 3 {
+		if controller, _ := view.FindController(); controller.ID != view.Self || !view.HasQuorum {
 			return
 		}
 		if err := s.saveQuarantines(ctx); err != nil && ctx.Err() == nil {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
@@ -150,7 +151,10 @@ func (s *server) start(ctx context.Context) error {
 	if err := s.health.CheckOwnURL(ctx, s.config.Advertise.PeerURL); err != nil {
 		return fmt.Errorf("advertise.peer_url: %w; give each server its own address", err)
 	}
-	if err := s.waitForUnusedName(ctx); err != nil {
+	var checks errgroup.Group // They precede the etcd member's start, which converts its directory and displaces its predecessor.
+	checks.Go(func() error { return s.waitForUnusedName(ctx) })
+	checks.Go(func() error { return s.checkNoOldServerRuns(ctx, s.listPeerURLs(nil)) })
+	if err := checks.Wait(); err != nil {
 		return err
 	}
 	s.logger.Info("waiting for the metadata store")

@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
-	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
@@ -19,9 +16,6 @@ const (
 	clusterSettingsKey = "v1/cluster-settings"
 	settingsRetryDelay = timing.Poll
 )
-
-// getLatestVersion does not exist on a server that reads only format version 1.
-var getLatestVersion = peer.Method[struct{}, byte]("/peer/v1/server/latest-format-version")
 
 // clusterSettings are the parts of the configuration that give the stored data its meaning.
 type clusterSettings struct {
@@ -57,6 +51,9 @@ func (s *server) checkClusterSettings(ctx context.Context) error {
 			settings.describe(), stored.describe())
 	}
 	s.format.Raise(stored.FormatVersion)
+	if stored.FormatVersion < wire.MinWrittenVersion {
+		return s.leaveOldFormat(ctx)
+	}
 	return nil
 }
 
@@ -74,62 +71,4 @@ func (s *server) writeSettings(ctx context.Context, settings clusterSettings, re
 		return settings, err
 	}
 	return stored, json.Unmarshal(results[0].Actual[0].Value, &stored)
-}
-
-// upgradeFormat returns once the cluster has the latest format version, or ctx ends.
-func (s *server) upgradeFormat(ctx context.Context) {
-	for s.format.GetVersion() < wire.LatestVersion && monotonic.Sleep(ctx, peerCallTimeout) {
-		if err := s.advanceFormat(ctx); err != nil {
-			s.logger.Debug("the format version cannot rise yet", "reason", err)
-		}
-	}
-	if ctx.Err() == nil {
-		s.logger.Info("writing the latest format version", "version", wire.LatestVersion)
-	}
-}
-
-// advanceFormat takes one of two steps, each only if every server answers that it reads the latest version.
-// The first keeps older releases from starting, so the answers before the second remain true.
-func (s *server) advanceFormat(ctx context.Context) error {
-	entry, _, err := s.metadata.Get(ctx, clusterSettingsKey)
-	var settings clusterSettings
-	if err == nil {
-		err = json.Unmarshal(entry.Value, &settings)
-	}
-	if s.format.Raise(settings.FormatVersion); err != nil || settings.FormatVersion == wire.LatestVersion || s.config.MetadataOnly {
-		return err
-	}
-	if err := s.checkAllServersUpgraded(ctx); err != nil {
-		return err
-	}
-	if settings.RequiredVersion == wire.LatestVersion {
-		settings.FormatVersion = wire.LatestVersion
-	}
-	settings.RequiredVersion = wire.LatestVersion
-	_, err = s.writeSettings(ctx, settings, entry.Revision)
-	return err
-}
-
-// checkAllServersUpgraded also asks the servers that are not live, because they may return.
-func (s *server) checkAllServersUpgraded(ctx context.Context) error {
-	peerURLs := map[string]string{}
-	for _, member := range s.config.Members {
-		peerURLs[member.Name] = member.PeerURL
-	}
-	view, _ := s.membership.GetView()
-	for _, server := range view.Servers {
-		peerURLs[server.Name] = server.PeerURL
-	}
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
-	var group errgroup.Group
-	for name, peerURL := range peerURLs {
-		group.Go(func() error {
-			if version, err := getLatestVersion.Call(ctx, s.peerClient, peerURL, struct{}{}); version < wire.LatestVersion {
-				return fmt.Errorf("server %q may run an older release: %w", name, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

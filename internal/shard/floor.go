@@ -82,7 +82,7 @@ func (m *Manager) loadHistory(ctx context.Context) error {
 // saveHistory needs no condition: however late a write is applied, its ages are lower bounds.
 func (m *Manager) saveHistory(ctx context.Context) {
 	view, _ := m.options.Membership.GetView()
-	if controller, _ := view.FindController(); controller.ID != view.Self || m.GetFormatVersion() < 3 {
+	if controller, _ := view.FindController(); controller.ID != view.Self {
 		return
 	}
 	value := wire.Append(nil, m.GetFormatVersion(), datedHistory{&m.history, m.options.Now()})

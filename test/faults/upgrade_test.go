@@ -14,7 +14,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
-	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/report"
 	"github.com/pocket-arena/sparecast/test/loadrun"
@@ -60,8 +59,6 @@ type upgradeRun struct {
 	release       release
 	currentBinary string
 	oldWorkers    []*localcluster.Process
-	// lastRestartTime is when the last server's upgrade began, counted from the start of the load.
-	lastRestartTime time.Duration
 }
 
 func startUpgradeRun(t *testing.T, options localcluster.Options, duration time.Duration) *upgradeRun {
@@ -109,17 +106,11 @@ func (r *upgradeRun) waitForLatestFormat() {
 
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
+	if releases[filepath.Base(*releaseBinary)].formatVersion < wire.MinWrittenVersion {
+		t.Skip("pass -release-binary with release 0.3.1 or later to run this test")
+	}
 	r := runRollingUpgrade(t)
 	result := r.finish()
-	if r.release.formatVersion == 1 { // That release promised 8 s between appends, and its timing applies while it runs.
-		require.Less(t, result.AppendIntervalMsMax, int64(8000))
-		recordedCount := len(result.Violations) // The list has only the first violations of each kind.
-		result.Violations = slices.DeleteFunc(result.Violations, func(v history.Violation) bool {
-			return v.Kind == "append_late" && v.TimeSeconds < r.lastRestartTime.Seconds()
-		})
-		require.EqualValues(t, recordedCount-len(result.Violations), result.ViolationCounts["append_late"],
-			"not every append_late is known to precede the last restart: %v", result.Violations)
-	}
 	r.requireCleanResult(result)
 	requireTranscodingAtEnd(t, result)
 }
@@ -141,7 +132,6 @@ func runRollingUpgrade(t *testing.T) *upgradeRun {
 		restartWith(r.currentBinary, server)
 		require.Equal(t, r.release.formatVersion, r.getFormatVersion(server), "while %s runs the previous release", servers[3].Name)
 	}
-	r.lastRestartTime = time.Since(r.StartTime)
 	restartWith(r.currentBinary, servers[3])
 	r.waitForLatestFormat()
 	for _, worker := range r.oldWorkers {

@@ -118,9 +118,14 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 // runCommand runs an operator command to its end.
 func (c *testCluster) runCommand(arguments ...string) {
 	c.t.Helper()
+	c.runProgram(binaryPath, arguments...)
+}
+
+func (c *testCluster) runProgram(binary string, arguments ...string) {
+	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), conditionTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, binaryPath, append(arguments, "--client", c.ClientFile)...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, binary, append(arguments, "--client", c.ClientFile)...).CombinedOutput()
 	require.NoError(c.t, err, "%s", output)
 }
 

@@ -1,8 +1,11 @@
 package integration
 
 import (
-	"encoding/json"
 	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
 	"net/http"
 	"path"
 	"path/filepath"
@@ -13,77 +16,56 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
-	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
-	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
-var releaseBinary = flag.String("release-binary", "", "absolute path of a release's binary; TestWriteReleaseArchive archives its data as testdata/releases/<file name>.tar.gz")
+var (
+	releaseBinary = flag.String("release-binary", "", "absolute path of a release's binary; TestWriteReleaseArchive archives its data as testdata/releases/<file name>.tar.gz")
+	// oldFormatReleases are the file names of the binaries that cannot read wire.MinWrittenVersion.
+	oldFormatReleases = []string{"90693ca", "abf0b7b"}
+)
 
-// releaseState is what a release answered before it was stopped. It is stored in the archive.
-type releaseState struct {
-	Backup                                                     map[string]any
-	StreamKey, RotatedKey, BannedKey, AdminToken, RevokedToken string
-	SegmentPaths                                               []string
-	SegmentChecksums                                           []uint64
-}
+const oldServerError = "runs a release before 0.3.1"
 
-// With one member, and every server stopped gracefully, the archive names no address that would be dialled.
-const releaseMemberCount = 1
-
-// Each archive holds the data directories of three servers, as a release wrote them.
-func TestDataOfEarlierReleasesOpens(t *testing.T) {
-	t.Parallel()
-	archives, err := filepath.Glob("testdata/releases/*.tar.gz")
-	require.NoError(t, err)
-	require.NotEmpty(t, archives)
-	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) {
-			directory := t.TempDir()
-			testenv.RunProgram(t, "tar", "--extract", "--file", archive, "--directory", directory)
-			c := startCluster(t, localcluster.Options{Directory: directory, MemberCount: releaseMemberCount})
-			var state releaseState
-			require.NoError(t, json.Unmarshal([]byte(c.readFile(c.getPath("state.json"))), &state))
-			baseURL := c.GetServers()[1].URL
-
-			require.Equal(t, state.Backup, c.readBackup())
-			require.Equal(t, http.StatusOK, c.fetchURL(baseURL+"/v1/pools", "Authorization", "Bearer "+state.AdminToken).status)
-			require.Equal(t, http.StatusUnauthorized, c.fetchURL(baseURL+"/v1/pools", "Authorization", "Bearer "+state.RevokedToken).status)
-			require.Equal(t, http.StatusUnauthorized, c.sendSegment(baseURL, "finals", state.RotatedKey, 0).status)
-			require.Equal(t, http.StatusGone, c.sendSegment(baseURL, "banned", state.BannedKey, 0).status)
-
-			savedCount := len(state.SegmentPaths)
-			c.uploadSegment(baseURL, "finals", state.StreamKey, savedCount) // The broadcast continues.
-			require.Equal(t, state.SegmentPaths, c.waitForSegments(baseURL, "finals", savedCount+1)[:savedCount])
-			require.Equal(t, state.SegmentChecksums, c.fetchChecksums(baseURL, state.SegmentPaths))
-			c.waitForLatestFormat()
-
-			backup, err := json.Marshal(state.Backup)
-			require.NoError(t, err)
-			empty := startCluster(t, localcluster.Options{})
-			empty.runCommand("restore", empty.writeFile("backup.json", string(backup)))
-			restored := empty.readBackup()
-			require.Equal(t, state.Backup["channels"], restored["channels"])
-			require.Equal(t, state.Backup["pools"], restored["pools"])
-			require.Subset(t, restored["tokens"], state.Backup["tokens"])
-			empty.uploadSegment(empty.GetURLs()[0], "finals", state.StreamKey, 0)
-		})
+func requireReleaseBinary(t *testing.T) (hasOldFormat bool) {
+	if *releaseBinary == "" {
+		t.Skip("pass -release-binary to run this test; see 'make test-upgrade'")
 	}
+	return slices.Contains(oldFormatReleases, filepath.Base(*releaseBinary))
 }
 
 func (c *testCluster) waitForLatestFormat() {
 	c.waitUntil("the cluster writes the latest format", func() bool { return c.getStatus().FormatVersion == wire.LatestVersion })
 }
 
-// One broadcast spans the upgrade of two servers. The next, on the last server, is transcoded by the new release alone.
+// restartServers stops all of servers before it starts any with binary.
+func (c *testCluster) restartServers(binary string, servers ...*localcluster.Server) {
+	for _, server := range slices.Backward(servers) {
+		require.NoError(c.t, server.Stop(c.t.Context()))
+	}
+	c.SetBinary(binary)
+	for _, server := range servers {
+		require.NoError(c.t, server.Start())
+	}
+}
+
+func (c *testCluster) waitUntilAllAreReady() {
+	for _, server := range c.GetServers() {
+		c.waitUntil(server.Name+" is ready", func() bool { return server.IsReady(c.t.Context()) })
+	}
+}
+
+// One RTMP broadcast spans the upgrade of two servers, and one of the release's push that of all. The next,
+// on the last server, is transcoded by the new release alone. The release's commands run at each step.
 func TestVideoPlaysAfterARollingUpgrade(t *testing.T) {
-	if *releaseBinary == "" {
-		t.Skip("pass -release-binary to upgrade from a release")
+	if requireReleaseBinary(t) {
+		t.Skip("this release cannot be upgraded one server at a time")
 	}
 	c := startCluster(t, localcluster.Options{Binary: *releaseBinary, OmitsDefaults: true, Encoder: encoder.KindFFmpeg})
 	servers, streamKey := c.GetServers(), c.createChannel("finals")
@@ -94,96 +76,221 @@ func TestVideoPlaysAfterARollingUpgrade(t *testing.T) {
 		return worker
 	}
 	upgrade := func(server *localcluster.Server) {
-		require.NoError(t, server.Stop(t.Context()))
-		require.NoError(t, server.Start())
-		require.NoError(t, server.WaitUntilReady(t.Context()))
-	}
-	requireNewVideo := func(server *localcluster.Server) {
-		playlistURL := server.URL + getPlaylistPath("finals", smallLadder[0].Name)
-		previous, uri := c.fetchURL(playlistURL).body, ""
-		c.waitUntil("a new rendition segment is listed", func() bool {
-			lines := strings.Fields(c.fetchURL(playlistURL).body)
-			uri = lines[len(lines)-1]
-			isGap := slices.ContainsFunc(lines[max(0, len(lines)-4):], func(line string) bool { return strings.Contains(line, "GAP") })
-			return strings.HasSuffix(uri, ".ts") && !strings.Contains(previous, uri) && !isGap
-		})
-		segment := c.fetchURL(server.URL + path.Join(path.Dir(getPlaylistPath("finals", smallLadder[0].Name)), uri))
-		require.Positive(t, mpegtstest.CountDecodedFrames(t, []byte(segment.body)))
+		c.restartServers(binaryPath, server)
+		c.waitUntilAllAreReady()
+		c.runReleaseCommands(server.Name)
 	}
 	oldWorker := startWorker()
 	c.publishRTMP(servers[2].RTMPURL, streamKey)
-	requireNewVideo(servers[0])
+	clip := mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc=s=320x180:r=15:d=240 -f lavfi -i sine=d=240:r=8000 -pix_fmt yuv420p -c:v libx264 -preset ultrafast -g 30 -c:a aac -f mpegts -")
+	oldPush := c.startProcess("push", *releaseBinary, "push", "pushed", c.writeFile("clip.ts", string(clip)),
+		"--stream-key-file", c.writeFile("stream.key", c.createChannel("pushed")), "--server", strings.Join(c.GetURLs(), ","))
+	c.requireNewVideo(servers[0], "finals")
 	c.SetBinary(binaryPath)
-	startWorker()
+	newWorker := startWorker()
 	for _, server := range servers[:2] {
+		c.runProgram(*releaseBinary, "server", "drain", server.Name)
 		upgrade(server)
-		requireNewVideo(server)
+		c.requireNewVideo(server, "finals")
+		c.requireNewVideo(server, "pushed")
 	}
+	newWorker.Kill()
 	upgrade(servers[2])
-	oldWorker.Kill()
 	c.waitForLatestFormat()
+	c.runReleaseCommands("upgraded")
+	c.runProgram(*releaseBinary, "server", "drain", servers[0].Name)
+	c.runProgram(*releaseBinary, "server", "resume", servers[0].Name)
+	for range 3 { // The first two may have been in progress.
+		c.requireNewVideo(servers[2], "pushed")
+	}
+	require.True(t, oldPush.IsRunning(), oldPush.DescribeLog())
+	require.NotContains(t, c.fetchURL(servers[0].URL+getPlaylistPath("pushed", media.SourceName)).body, "DISCONTINUITY\n")
+
+	oldWorker.Kill()
+	startWorker()
 	c.publishRTMP(servers[2].RTMPURL, streamKey)
-	requireNewVideo(servers[0])
+	c.requireNewVideo(servers[0], "finals")
 	getPlayback := c.startPlayer(servers[1].URL+"/hls/finals/master.m3u8", 0)
 	c.waitUntil("a player decodes 8 s", func() bool { return getPlayback().position > 8*time.Second })
 }
 
-func TestWriteReleaseArchive(t *testing.T) {
-	if *releaseBinary == "" {
-		t.Skip("pass -release-binary to archive the data of a release")
+// runReleaseCommands runs the release's commands that need no condition, on a new channel.
+func (c *testCluster) runReleaseCommands(name string) {
+	for _, command := range []string{
+		"status", "channel create NAME", "channel update NAME --priority 2", "channel get NAME", "channel list", "channel disable NAME",
+		"pool list", "token list", "backup " + c.getPath("NAME.json"), "restore " + c.getPath("NAME.json"), "channel delete NAME",
+	} {
+		c.runProgram(*releaseBinary, strings.Fields(strings.ReplaceAll(command, "NAME", name))...)
 	}
-	c := startCluster(t, localcluster.Options{Binary: *releaseBinary, OmitsDefaults: true, MemberCount: releaseMemberCount})
-	servers, ctx := c.GetServers(), t.Context()
-	requireSuccess := func(_ any, err error) { require.NoError(t, err) }
-	createToken := func(request admin.TokenRequest) admin.CreatedToken {
-		token, err := c.Admin.CreateToken(ctx, request)
-		require.NoError(t, err)
-		return token
-	}
-	state := releaseState{RotatedKey: c.createChannel("finals"), StreamKey: c.createChannel("finals"), BannedKey: c.createChannel("banned")}
-	c.createChannel("deleted")
-	require.NoError(t, c.Admin.DeleteChannel(ctx, "deleted"))
-	requireSuccess(c.Admin.PutChannel(ctx, "finals", registry.ChannelUpdate{Viewers: new(12_345), Priority: new(2)}))
-	requireSuccess(c.Admin.PutChannel(ctx, "banned", registry.ChannelUpdate{Disabled: new(true)}))
-	createToken(admin.TokenRequest{Role: "join", Pool: "runners", Description: "expires", ExpiresIn: "876000h"})
-	requireSuccess(c.Admin.SetPoolDisabled(ctx, "runners", true))
-	revoked := createToken(admin.TokenRequest{Role: "admin"})
-	require.NoError(t, c.Admin.RevokeToken(ctx, revoked.ID))
-	state.AdminToken, state.RevokedToken = createToken(admin.TokenRequest{Role: "admin"}).Secret, revoked.Secret
-	for index := range 2 {
-		c.uploadSegment(servers[index].URL, "finals", state.StreamKey, index)
-	}
-	state.Backup, state.SegmentPaths = c.readBackup(), c.waitForSegments(servers[0].URL, "finals", 2)
-	state.SegmentChecksums = c.fetchChecksums(servers[0].URL, state.SegmentPaths)
+}
 
-	names := []string{"state.json", "cluster.id", "cluster.secret", "admin.token", "join.token"}
-	for _, server := range slices.Backward(servers) {
-		require.NoError(t, server.Stop(ctx))
-		names = append(names, server.Name)
-	}
-	encoded, err := json.Marshal(state)
+// requireNewVideo waits for another segment of the lowest rendition, and decodes it.
+func (c *testCluster) requireNewVideo(server *localcluster.Server, channel string) {
+	playlistPath := getPlaylistPath(channel, smallLadder[0].Name)
+	previous, uri := c.fetchURL(server.URL+playlistPath).body, ""
+	c.waitUntil("a new rendition segment of "+channel+" is listed", func() bool {
+		lines := strings.Fields(c.fetchURL(server.URL + playlistPath).body)
+		uri = lines[len(lines)-1]
+		isGap := slices.ContainsFunc(lines[max(0, len(lines)-4):], func(line string) bool { return strings.Contains(line, "GAP") })
+		return strings.HasSuffix(uri, ".ts") && !strings.Contains(previous, uri) && !isGap
+	})
+	segment := c.fetchURL(server.URL + path.Join(path.Dir(playlistPath), uri))
+	require.Positive(c.t, mpegtstest.CountDecodedFrames(c.t, []byte(segment.body)))
+}
+
+// startReleaseCluster returns a cluster of the release with a live broadcast, whose last server is no member.
+// requireSameData compares the registry, the media playlists and their segments with those at the start.
+func startReleaseCluster(t *testing.T) (c *testCluster, requireSameData func()) {
+	c = startCluster(t, localcluster.Options{Binary: *releaseBinary, OmitsDefaults: true, ServerCount: 4, MemberCount: 3},
+		func(configuration *config.Config) { configuration.ReconnectWindow = 10 * time.Minute })
+	const segmentCount = 3
+	baseURL, streamKey := c.GetURLs()[1], c.createChannel("finals")
+	_, err := c.AddWorker("--slots", "4")
 	require.NoError(t, err)
-	c.writeFile("state.json", string(encoded))
-	archive := filepath.Join("testdata/releases", filepath.Base(*releaseBinary)+".tar.gz")
-	sparseCopy := t.TempDir() // The logs are preallocated, and tar omits only holes.
-	testenv.RunProgram(t, "cp", "--archive", "--sparse=always", c.directory+"/.", sparseCopy)
-	testenv.RunProgram(t, "tar", append([]string{"--create", "--gzip", "--sparse", "--file", archive, "--directory", sparseCopy}, names...)...)
-}
-
-// readBackup returns the whole registry, without the time of the backup.
-func (c *testCluster) readBackup() (backup map[string]any) {
-	encoded, err := c.Admin.CreateBackup(c.t.Context())
-	require.NoError(c.t, err)
-	require.NoError(c.t, json.Unmarshal(encoded, &backup))
-	delete(backup, "created_at")
-	return backup
-}
-
-func (c *testCluster) fetchChecksums(baseURL string, paths []string) (checksums []uint64) {
-	for _, path := range paths {
-		segment := c.fetchURL(baseURL + path)
-		require.Equal(c.t, http.StatusOK, segment.status, segment.body)
-		checksums = append(checksums, object.ComputeChecksum([]byte(segment.body)))
+	c.waitUntil("the worker has joined", func() bool {
+		return slices.ContainsFunc(c.GetServers(), func(server *localcluster.Server) bool { return c.getServerStatus(server).WorkerCount > 0 })
+	})
+	for index := range segmentCount {
+		c.uploadSegment(c.GetURLs()[index], "finals", streamKey, index)
 	}
-	return checksums
+	readData := func() map[string]any {
+		backup := c.readBackup()
+		data := map[string]any{"channels": backup["channels"], "pools": backup["pools"], "tokens": backup["tokens"]}
+		for _, rendition := range []string{media.SourceName, smallLadder[0].Name, smallLadder[1].Name} {
+			playlistPath, text := getPlaylistPath("finals", rendition), ""
+			c.waitUntil(playlistPath+" is complete", func() bool {
+				text = c.fetchURL(baseURL + playlistPath).body
+				return strings.Count(text, "#EXTINF") == segmentCount
+			})
+			data[playlistPath] = text
+			for line := range strings.FieldsSeq(text) {
+				if strings.HasSuffix(line, ".ts") {
+					data[line] = c.fetchChecksums(baseURL, []string{path.Join(path.Dir(playlistPath), line)})
+				}
+			}
+		}
+		return data
+	}
+	expected := readData()
+	return c, func() {
+		c.waitUntilAllAreReady()
+		require.Equal(t, expected, readData())
+	}
+}
+
+func TestUpgradeOfAStoppedClusterKeepsItsData(t *testing.T) {
+	requireReleaseBinary(t)
+	c, requireSameData := startReleaseCluster(t)
+	c.restartServers(binaryPath, c.GetServers()...)
+	requireSameData()
+	c.waitForLatestFormat()
+	c.restartServers(binaryPath, c.GetServers()...)
+	requireSameData()
+}
+
+func TestUpgradeBesideAnOldServerIsRefused(t *testing.T) {
+	if !requireReleaseBinary(t) {
+		t.Skip("this release can be upgraded one server at a time")
+	}
+	c, requireSameData := startReleaseCluster(t)
+	members, other := c.GetServers()[:3], c.GetServers()[3]
+	for _, server := range []*localcluster.Server{members[0], other} {
+		require.NoError(t, server.Stop(t.Context()))
+		files := readMetadataFiles(t, server)
+		c.restartServers(binaryPath, server)
+		c.waitUntil("the new release exits", func() bool { return !server.IsRunning() })
+		require.Contains(t, server.DescribeLog(), oldServerError)
+		require.Equal(t, files, readMetadataFiles(t, server))
+		c.restartServers(*releaseBinary, server)
+		requireSameData()
+	}
+
+	// Only the metadata names a server that is no member.
+	c.restartServers(binaryPath, members...)
+	for _, member := range members {
+		c.waitUntil(member.Name+" names the old server", func() bool {
+			return strings.Contains(c.readFile(member.LogPath), other.Config.Advertise.PeerURL+" "+oldServerError)
+		})
+		require.False(t, member.IsReady(t.Context()))
+	}
+	c.restartServers(binaryPath, other)
+	requireSameData()
+	c.waitForLatestFormat()
+}
+
+// readMetadataFiles returns the size and modification time of each file outside the object store, whose format is that
+// of every release. Opening the store releases its preallocated space.
+func readMetadataFiles(t *testing.T, server *localcluster.Server) map[string]string {
+	files := map[string]string{}
+	require.NoError(t, filepath.Walk(server.Config.DataDirectory, func(path string, info fs.FileInfo, err error) error {
+		if path == filepath.Join(server.Config.DataDirectory, "objects") {
+			return filepath.SkipDir
+		}
+		if err == nil && !info.IsDir() && info.Size() > 0 {
+			files[path] = fmt.Sprint(info.Size(), info.ModTime())
+		}
+		return err
+	}))
+	return files
+}
+
+// A mock takes one member's address, so this test needs no binary of a release.
+func TestServerExitsOnlyIfAMemberRunsAnOldRelease(t *testing.T) {
+	t.Parallel()
+	const versionPath, clockPath = "/peer/v1/server/latest-format-version", "/peer/v1/server/clock-samples"
+	c := startCluster(t, localcluster.Options{})
+	server, replaced := c.GetServers()[0], c.GetServers()[2]
+	replaced.Kill()
+	for name, test := range map[string]struct {
+		responses   map[string]string // By path.
+		expectsExit bool
+	}{
+		"release 0.2":     {responses: map[string]string{clockPath: "[]"}, expectsExit: true},
+		"release 0.3.0":   {responses: map[string]string{clockPath: "[]", versionPath: "2"}, expectsExit: true},
+		"release 0.3.1":   {responses: map[string]string{clockPath: "[]", versionPath: "3"}},
+		"another program": {},
+	} {
+		listener, err := net.Listen("tcp", replaced.Config.Listen.Peer)
+		require.NoError(t, err)
+		mock := &http.Server{ReadHeaderTimeout: conditionTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if test.responses[r.URL.Path] == "" {
+				w.WriteHeader(http.StatusNotFound)
+			}
+			_, _ = io.WriteString(w, test.responses[r.URL.Path])
+		})}
+		mock.Protocols = new(http.Protocols)
+		mock.Protocols.SetUnencryptedHTTP2(true)
+		go func() { _ = mock.Serve(listener) }()
+		server.Kill()
+		previousLog := c.readFile(server.LogPath)
+		require.NoError(t, server.Start())
+		const startMessage = "waiting for the metadata store"
+		getLog := func() string { return strings.TrimPrefix(c.readFile(server.LogPath), previousLog) }
+		c.waitUntil("the server exits or starts its member", func() bool { return !server.IsRunning() || strings.Contains(getLog(), startMessage) })
+		require.Equal(t, test.expectsExit, strings.Contains(getLog(), oldServerError), "%s: %s", name, getLog())
+		require.NotEqual(t, test.expectsExit, strings.Contains(getLog(), startMessage), "%s: %s", name, getLog())
+		require.NoError(t, mock.Close())
+		_ = listener.Close() // Serve may not have taken it yet.
+	}
+}
+
+// The other tests generate their configurations. This one starts a server from the files of the release's init.
+func TestUpgradeReadsTheFilesOfInit(t *testing.T) {
+	requireReleaseBinary(t)
+	c := startCluster(t, localcluster.Options{}) // It only reserves ports.
+	directory, address := c.getPath("init"), c.reserveAddress()
+	testenv.RunProgram(t, *releaseBinary, "init", "--encoder", "synthetic", "--server", "a="+address, "--output-dir", directory, "--data-dir", c.getPath("init-data"))
+	for _, binary := range []string{*releaseBinary, binaryPath} {
+		server := c.startProcess("a", binary, "server", "--config", filepath.Join(directory, "a/sparecast.yaml"))
+		c.waitUntil("the server has started", func() bool { return strings.Contains(c.readFile(server.LogPath), `msg="server started"`) })
+		client := "--client=" + filepath.Join(directory, "client.yaml")
+		if binary == *releaseBinary {
+			testenv.RunProgram(t, binary, "channel", "create", "finals", client)
+		}
+		testenv.RunProgram(t, binary, "channel", "get", "finals", client)
+		require.NoError(t, server.Stop(t.Context()))
+	}
+	testenv.RunProgram(t, binaryPath, "init", "--add", "--server", "b=127.0.0.1:9100", "--output-dir", directory)
+	_, err := config.ReadFile(filepath.Join(directory, "b/sparecast.yaml"))
+	require.NoError(t, err)
 }

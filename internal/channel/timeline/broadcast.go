@@ -50,28 +50,23 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		return Receipt{}, nil, err
 	}
 
-	source.Info.LimitToVersion(c.settings.Format.GetVersion())
 	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
 	record := &sourceRecord{Source: Source{
 		Broadcast: source.Broadcast, Index: source.Index, Object: source.Object, Info: source.Info, Discontinuity: source.Discontinuity,
 	}}
-	if c.settings.Format.GetVersion() >= 3 && source.Index == 0 {
+	if source.Index == 0 {
 		record.Epoch = source.Epoch
 	}
-	if c.settings.Format.GetVersion() >= 2 {
-		record.resultTimeout, record.date = c.computeResultTimeout(&source, now), c.computeDate(&source)
-	}
+	record.resultTimeout, record.date = c.computeResultTimeout(&source, now), c.computeDate(&source)
 	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
 	if outputs := c.fitLadder(source.Broadcast, &source.Info); len(outputs) > 0 {
 		selection := selectJobs(outputs)
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
-		if c.settings.Format.GetVersion() >= 2 {
-			c.extendTiming(record, selection.Extension)
-			record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
-		}
+		c.extendTiming(record, selection.Extension)
+		record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
 	}
 	records := c.proposeImplicitSession(&source)
 	if startsWindow {

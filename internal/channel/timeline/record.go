@@ -56,8 +56,8 @@ type sourceRecord struct {
 	// resultTimeout is the time from the save to the deadline. It is 0 in version 1, which has neither
 	// KindDue nor KindRelease: such a segment's entries are listed at once.
 	resultTimeout time.Duration
-	// extension is job.Selection.Extension, by which the segment is listed later. It is negative in the first
-	// segment after one of version 1.
+	// extension is job.Selection.Extension, by which the segment is listed later. Release 0.3.1 stored a
+	// negative one in the first segment after one of version 1.
 	extension time.Duration
 	date      int64 // Of the segment's start, in Unix nanoseconds, or 0.
 }

@@ -58,13 +58,6 @@ func (c *Channel) extendTiming(record *sourceRecord, extension time.Duration) {
 	record.extension = min(extension, MaxResultTimeout-c.getTiming().ResultTimeout)
 	if previous := c.findSegment(c.GetNextSequence() - 1); previous != nil && !c.hasEndTag() {
 		extension = max(0, min(extension, previous.extension))
-		switch { // Format version 1 lists at once, so after it the offset rises in two steps.
-		case previous.resultTimeout == 0:
-			record.extension = -c.getTiming().ListingOffset / 2
-			return
-		case previous.extension < 0:
-			record.extension = 0
-		}
 	}
 	record.resultTimeout = max(record.resultTimeout+min(extension, record.extension), c.getTiming().ListingOffset+record.extension)
 }

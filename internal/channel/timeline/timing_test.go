@@ -93,27 +93,24 @@ func TestDeadlineOfAnUndatedSaveHasPassed(t *testing.T) {
 	require.EqualValues(t, 1, jobs[0].ID.Sequence)
 }
 
-// A server of format version 1 can replay neither a paced listing, a hold nor a date.
-func TestUpgradeToVersion2ChangesOnlyLaterSegments(t *testing.T) {
+// Format version 1 stores neither a listing time, a hold nor a date.
+func TestBroadcastOfFormatVersion1Continues(t *testing.T) {
 	o := newOwner(t)
-	o.settings.Format, o.settings.GetDate = new(wire.Format), time.Now
-	o.onRecord = func(record *Record) { require.Less(t, record.Kind, KindDue) }
-	o.save(o.newSource("a", 0), 1)
+	o.settings.GetDate = time.Now
+	_, records, err := o.ProposeSource(o.newSource("a", 0), o.now, func([]media.Output) job.Selection { return job.Selection{Count: 1} })
+	require.NoError(t, err)
+	var stored Record
+	require.NoError(t, wire.Decode(wire.Append(nil, 1, &records[len(records)-1]), wire.LatestVersion, &stored))
+	o.commit([]Record{stored})
 	require.NoError(t, o.deliver(0, 0))
 	require.Zero(t, o.restoreSnapshot().measureWait(0, 0))
 	require.True(t, o.IsReady(0, ViewFilled))
-	o.advance(4 * time.Second)
+	o.advance(media.TargetDuration)
 
-	o.settings.Format.Raise(2)
-	o.onRecord = nil
 	o.save(o.newSource("a", 1), 1)
+	require.Equal(t, o.now+testTiming.ResultTimeout, o.GetJobs(1)[0].Deadline)
 	require.NoError(t, o.deliver(1, 0))
-	require.Equal(t, testTiming.ListingOffset/2, o.measureWait(0, 1), "the whole offset would put two appends over 6 s apart")
-	o.advance(media.TargetDuration - testTiming.ListingOffset/2)
-	o.save(o.newSource("a", 2), 1)
-	require.Equal(t, o.now+testTiming.ResultTimeout, o.GetJobs(2)[0].Deadline)
-	require.NoError(t, o.deliver(2, 0))
-	require.Equal(t, testTiming.ListingOffset, o.measureWait(0, 2))
+	require.Equal(t, testTiming.ListingOffset, o.measureWait(0, 1))
 	require.NotContains(t, string(o.RenderMedia(0, ViewGaps)), "DATE", "a first date in mid-window would move Media3's timeline")
 }
 

@@ -94,7 +94,7 @@ func (s *supervisor) compactHistory(i *instance) {
 				compacted = previous
 			}
 		}
-		// Only a member of format version 1 raises an alarm, when it reaches its quota. It stops all writes until disarmed.
+		// Release 0.2 stored an alarm when it reached its quota. That stops all writes until disarmed.
 		for _, alarm := range i.server.Alarms() {
 			_, _ = i.server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
 		}

@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
-	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // Member is a server that runs an etcd member. Other servers reach it only at these URLs.
@@ -38,8 +37,6 @@ type Options struct {
 	Zone      string   // Only reported, in MemberStatus.
 	ClusterID string   // Unique to the cluster. A member refuses the data and the peers of any other cluster.
 	Members   []Member // The same on every server.
-
-	Format *wire.Format // The cluster's; nil means the latest.
 
 	// Used only by a member. Directory belongs to this package alone.
 	Directory           string

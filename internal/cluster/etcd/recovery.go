@@ -139,17 +139,13 @@ func (l *raftLog) copyTo(logger *zap.Logger, directory string, clusterID uint64,
 			return err
 		}
 	}
-	return l.writeEntries(logger, directory, clusterID, &raftpb.ConfState{}) // etcd takes the members from the database.
-}
-
-func (l *raftLog) writeEntries(logger *zap.Logger, directory string, clusterID uint64, members *raftpb.ConfState) error {
 	metadata, _ := proto.Marshal(&pb.Metadata{NodeID: new(uint64(l.id)), ClusterID: &clusterID}) // No field can fail.
 	file, err := wal.Create(logger, getLogDirectory(directory), metadata)
 	if err != nil {
 		return fmt.Errorf("create the log in %s: %w", directory, err)
 	}
-	if l.checkpoint.Index > 0 {
-		err = file.SaveSnapshot(&walpb.Snapshot{Term: &l.checkpoint.Term, Index: &l.checkpoint.Index, ConfState: members})
+	if l.checkpoint.Index > 0 { // etcd takes the members from the database.
+		err = file.SaveSnapshot(&walpb.Snapshot{Term: &l.checkpoint.Term, Index: &l.checkpoint.Index, ConfState: &raftpb.ConfState{}})
 	}
 	return errors.Join(err, file.Save(&raftpb.HardState{Term: &l.term, Commit: &l.last.Index}, l.entries), file.Close())
 }

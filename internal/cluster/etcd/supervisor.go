@@ -104,9 +104,6 @@ func (s *supervisor) run(ctx context.Context) {
 		}
 	}
 	s.publishReport(report{State: StateUnreachable}) // The peer listener may outlive this member.
-	if err := s.exportForRollback(); err != nil {
-		s.options.Logger.Error("release 0.2 will not be able to read the metadata", "error", err)
-	}
 }
 
 // waitAndStart reports this member as stopped until one of the safe ways to start applies.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -65,4 +66,15 @@ func decodeRecord(entry kv.Entry) (record, error) {
 		r.server.StartRevision = entry.Revision
 	}
 	return r, nil
+}
+
+// ListRegistered returns the servers that have a record, live or not, for a caller that has not registered itself.
+func ListRegistered(ctx context.Context, store kv.Store) (servers []cluster.Server, err error) {
+	entries, _, err := store.List(ctx, keyPrefix)
+	for _, entry := range entries {
+		if stored, err := decodeRecord(entry); err == nil { // A Tracker logs and ignores the others too.
+			servers = append(servers, stored.server)
+		}
+	}
+	return servers, err
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -49,6 +50,9 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *http.Client
 	return response, err
 }
 
+// ErrUnknownPath is wrapped by Post and Call if the server has no such route.
+var ErrUnknownPath = errors.New("status 404")
+
 // Post sends body to url and returns the body of a 200 response.
 func Post(ctx context.Context, client *http.Client, url string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
@@ -61,7 +65,11 @@ func Post(ctx context.Context, client *http.Client, url string, body []byte) ([]
 	}
 	defer response.Body.Close()
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxMessageSize))
-	if err == nil && response.StatusCode != http.StatusOK {
+	switch {
+	case err != nil:
+	case response.StatusCode == http.StatusNotFound:
+		err = fmt.Errorf("POST %s: %w: %.200s", url, ErrUnknownPath, bytes.TrimSpace(body))
+	case response.StatusCode != http.StatusOK:
 		err = fmt.Errorf("POST %s: status %d: %.200s", url, response.StatusCode, bytes.TrimSpace(body))
 	}
 	return body, err

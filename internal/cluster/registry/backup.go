@@ -53,7 +53,7 @@ type RestoreResult struct {
 // CreateBackup returns the current registry.
 func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 	backup, err := readCurrent(ctx, r, func() (Backup, error) {
-		backup := Backup{min(int(r.options.Format.GetVersion()), BackupVersion), time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
+		backup := Backup{BackupVersion, time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
 				backup.Channels = append(backup.Channels, record.ChannelSettings)
@@ -122,9 +122,6 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	}
 	for _, settings := range backup.Channels {
 		plan.channelNames[settings.Name] = true
-		if err := r.checkProtectionIsStorable(settings.Name); settings.Protected && err != nil {
-			return RestoreResult{}, err
-		}
 		steps = append(steps, func(s *restoration) { s.restoreChannel(settings) })
 	}
 	var finalSteps []func(*restoration)

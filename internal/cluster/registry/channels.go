@@ -93,11 +93,6 @@ func writeChannel[T any](ctx context.Context, r *Registry, name string, mutate f
 
 // PutChannel creates or updates a channel.
 func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUpdate) (PutResult, error) {
-	if update.Protected != nil && *update.Protected {
-		if err := r.checkProtectionIsStorable(name); err != nil {
-			return PutResult{}, err
-		}
-	}
 	errFull := r.checkSpace()
 	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) {
 		if exists := d.channels.getDrafted(d, name).exists(); !exists && update.MustExist {
@@ -112,14 +107,6 @@ func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUp
 func (r *Registry) checkSpace() error {
 	if r.options.IsStoreFull != nil && r.options.IsStoreFull() {
 		return fmt.Errorf("%w: the metadata store is full; delete channels before you add others", ErrConflict)
-	}
-	return nil
-}
-
-// checkProtectionIsStorable fails while an older server may exist, which would drop the setting with its next write.
-func (r *Registry) checkProtectionIsStorable(name string) error {
-	if version := r.options.Format.GetVersion(); version < 2 {
-		return fmt.Errorf("%w: channel %.80q can be protected once all servers are upgraded; the format version is %d, expected 2", ErrConflict, name, version)
 	}
 	return nil
 }

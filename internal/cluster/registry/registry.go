@@ -21,7 +21,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
-	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // Metadata keys. Values are JSON; the leading v1 is their format version.
@@ -56,8 +55,6 @@ type Options struct {
 	CountServers func() int
 	// IsStoreFull, if set, reports whether the store has no room for more channels.
 	IsStoreFull func() bool
-	// Format is the cluster's format version; nil means the latest.
-	Format *wire.Format
 }
 
 // Registry is one server's access to the registry. It is safe for concurrent use while Run runs.

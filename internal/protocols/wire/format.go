@@ -2,12 +2,17 @@ package wire
 
 import "sync/atomic"
 
-// LatestVersion is the highest format version that this release reads and writes.
-const LatestVersion = 4
+const (
+	// LatestVersion is the highest format version that this release reads and writes.
+	LatestVersion = 4
+	// MinWrittenVersion is the lowest format version that this release writes, so it cannot run beside a server
+	// that reads only earlier ones. It reads stored data of every version.
+	MinWrittenVersion = 3
+)
 
 // Format holds the cluster's format version: the one in which a server writes to the metadata store and
 // sends to other servers. It only rises, and only once every server can read the higher version.
-// The zero Format has version 1. A nil Format, as in a simulation, has LatestVersion.
+// The zero Format has MinWrittenVersion. A nil Format, as in a simulation, has LatestVersion.
 type Format struct{ version atomic.Uint32 }
 
 // GetVersion returns the version to pass to Append.
@@ -15,7 +20,7 @@ func (f *Format) GetVersion() byte {
 	if f == nil {
 		return LatestVersion
 	}
-	return byte(max(1, f.version.Load()))
+	return byte(max(MinWrittenVersion, f.version.Load()))
 }
 
 // Raise records that the cluster has reached version. A lower version has no effect.

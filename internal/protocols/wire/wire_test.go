@@ -42,16 +42,22 @@ func TestDecodeAcceptsOnlyTheWholeMessage(t *testing.T) {
 }
 
 func TestOlderVersionLacksTheNewerFields(t *testing.T) {
-	var format Format
 	var decoded sample
-	require.NoError(t, Decode(Append(nil, format.GetVersion(), &example), LatestVersion, &decoded))
+	require.NoError(t, Decode(Append(nil, 1, &example), LatestVersion, &decoded))
 	require.False(t, decoded.flag)
 	require.Equal(t, example.names, decoded.names)
 
-	format.Raise(2)
-	format.Raise(1)
-	require.NoError(t, Decode(Append(nil, format.GetVersion(), &example), LatestVersion, &decoded))
+	require.NoError(t, Decode(Append(nil, 2, &example), LatestVersion, &decoded))
 	require.Equal(t, example, decoded)
+}
+
+func TestFormatVersionOnlyRises(t *testing.T) {
+	var format Format
+	format.Raise(1)
+	require.EqualValues(t, MinWrittenVersion, format.GetVersion())
+	format.Raise(LatestVersion)
+	format.Raise(MinWrittenVersion)
+	require.EqualValues(t, LatestVersion, format.GetVersion())
 }
 
 func FuzzDecode(f *testing.F) {

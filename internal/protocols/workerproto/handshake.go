@@ -3,7 +3,6 @@
 package workerproto
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -66,9 +65,6 @@ func (r VersionRange) String() string { return fmt.Sprintf("%d-%d", r.Min, r.Max
 // OlderServerAdvice ends the refusal of a server that is older than the worker, in every release.
 const OlderServerAdvice = "upgrade the server, or run an older worker"
 
-// ErrOlderWorker is wrapped by Negotiate if the worker supports only earlier versions.
-var ErrOlderWorker = errors.New("upgrade the worker")
-
 // Negotiate returns the highest version that a server with range r shares with a worker that sent
 // the given ProtocolHeader.
 func (r VersionRange) Negotiate(header string) (byte, error) {
@@ -78,7 +74,7 @@ func (r VersionRange) Negotiate(header string) (byte, error) {
 	}
 	switch {
 	case offered.Max < r.Min:
-		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: %w", offered, r, ErrOlderWorker)
+		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: upgrade the worker", offered, r)
 	case offered.Min > r.Max:
 		return 0, fmt.Errorf("worker supports protocol versions %s and this server %s: %s", offered, r, OlderServerAdvice)
 	}

@@ -21,7 +21,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
@@ -274,13 +273,9 @@ func TestWorkerUsesTLSThroughConnectProxy(t *testing.T) {
 	require.Contains(t, []int64{2, 3}, tunnelCount.Load(), "one control connection, and at most two for transfers")
 }
 
-func TestOlderWorkerMayRetryWhileServersOfItsReleaseCanExist(t *testing.T) {
-	var format wire.Format
-	c := startCluster(t, func(o *dispatch.Options) { o.Format = &format })
-	for _, expectedStatus := range []int{http.StatusServiceUnavailable, http.StatusUpgradeRequired} {
-		status, text := c.servers[0].sendRequest(t, http.MethodGet, workerproto.SessionPath, buildJoinHeader("one", "1-1"), nil)
-		require.Equal(t, expectedStatus, status)
-		require.Contains(t, text, "upgrade the worker")
-		format.Raise(2)
-	}
+func TestWorkerOfAnEarlierProtocolIsRefused(t *testing.T) {
+	c := startCluster(t, func(*dispatch.Options) {})
+	status, text := c.servers[0].sendRequest(t, http.MethodGet, workerproto.SessionPath, buildJoinHeader("one", "1-1"), nil)
+	require.Equal(t, http.StatusUpgradeRequired, status)
+	require.Contains(t, text, "upgrade the worker")
 }

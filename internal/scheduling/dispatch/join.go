@@ -20,20 +20,13 @@ import (
 
 const authenticationTimeout = timing.Failure
 
-// currentWorkersFormat is the cluster's format version from which no server accepts a worker that this one does not.
-const currentWorkersFormat = 2
-
 var errDraining = errors.New("server is starting, draining or stopping; use another server")
 
 // serveSession admits a worker and upgrades its request to the control stream.
 func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 	version, err := workerproto.SupportedVersions.Negotiate(r.Header.Get(workerproto.ProtocolHeader))
 	if err != nil {
-		status := http.StatusUpgradeRequired
-		if errors.Is(err, workerproto.ErrOlderWorker) && d.options.Format.GetVersion() < currentWorkersFormat {
-			status = http.StatusServiceUnavailable // It would exit during any outage of the older servers.
-		}
-		httpapi.WriteError(w, status, err)
+		httpapi.WriteError(w, http.StatusUpgradeRequired, err)
 		return
 	}
 	view, _ := d.options.Membership.GetView()

@@ -15,7 +15,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
-	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
@@ -70,7 +69,6 @@ type Options struct {
 	HasEconomy func() bool
 	// IsOverloaded reports whether this server must give up the jobs of all but the lowest rendition.
 	IsOverloaded func() bool
-	Format       *wire.Format
 	// HasClusterStatus reports whether a server that has just started knows the quarantines, and may admit workers.
 	HasClusterStatus func() bool
 	// BufferBytes is the memory of Objects. Incomplete uploads may reserve an eighth of it, and the slices of

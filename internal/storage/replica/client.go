@@ -134,7 +134,7 @@ func (p *peerClient) dial(ctx context.Context) (link, error) {
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
-	request.Header.Set(versionHeader, "2")
+	request.Header.Set(versionHeader, fmt.Sprint(frameVersion))
 	response, err := p.replica.options.Client.Do(request)
 	if err != nil {
 		return link{}, err
@@ -144,7 +144,7 @@ func (p *peerClient) dial(ctx context.Context) (link, error) {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
 		return link{}, fmt.Errorf("GET %s: status %d: %s", p.url, response.StatusCode, text)
 	}
-	return newLink(conn, response.Header.Get(versionHeader), fromClient), nil
+	return newLink(conn, fromClient), nil
 }
 
 type pendingCall struct {

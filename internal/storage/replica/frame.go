@@ -15,12 +15,13 @@ import (
 //
 //	frame: header length (1 byte) | CRC-32 of the header (4) | header | payload
 //
-// Both ends use version 2 if both sent versionHeader. It adds a put's level and kindCancel, and leaves TLS after the
-// upgrade: the CRC with the header, and each maxRecordSize of the payload, is then a record of recordCipher.
+// Both ends send frameVersion in versionHeader, and leave TLS after the upgrade: the CRC with the header, and each
+// maxRecordSize of the payload, is then a record of recordCipher.
 const (
 	streamPath      = "/peer/v1/objects/"
 	upgradeProtocol = "sparecast-objects/1"
 	versionHeader   = "Sparecast-Frame-Version"
+	frameVersion    = 2
 	checksumSize    = 4
 	// refListVersion is the format of a query's payload.
 	refListVersion = 1
@@ -37,7 +38,7 @@ const (
 	kindSuccess
 	kindNotFound // The object is absent or expired.
 	kindFailure  // Payload: the error text.
-	kindCancel   // Fails the put or get with this call ID if it still waits in a queue, and has no response. Since version 2.
+	kindCancel   // Fails the put or get with this call ID if it still waits in a queue, and has no response.
 )
 
 type frame struct {
@@ -55,9 +56,7 @@ func (f *frame) CodeFields(c *wire.Codec) {
 	wire.Int(c, &f.callID)
 	f.ref.CodeFields(c)
 	wire.Int(c, &f.payloadSize)
-	if c.Version() >= 2 {
-		wire.Int(c, &f.level)
-	}
+	wire.Int(c, &f.level)
 }
 
 func (f *frame) releasePayload() {
@@ -75,26 +74,22 @@ func (l *refList) CodeFields(c *wire.Codec) {
 	wire.Slice(c, (*[]object.Ref)(l), (*object.Ref).CodeFields)
 }
 
-// link is an upgraded connection, and the format in which it carries frames.
+// link is an upgraded connection.
 type link struct {
 	net.Conn
-	version        byte
 	sealer, opener *recordCipher
 }
 
-// newLink takes the other end's value of versionHeader, and the direction in which this end sends.
+// newLink takes the direction in which this end sends.
 // Neither end sends a frame before the upgrade is complete, so TLS has none in its buffer.
-func newLink(conn net.Conn, otherVersion string, direction byte) link {
-	if otherVersion == "" {
-		return link{Conn: conn, version: 1}
-	}
+func newLink(conn net.Conn, direction byte) link {
 	encrypted, isTLS := conn.(*tls.Conn)
 	if !isTLS {
-		return link{Conn: conn, version: 2}
+		return link{Conn: conn}
 	}
 	state := encrypted.ConnectionState()
 	return link{
-		Conn: encrypted.NetConn(), version: 2,
+		Conn:   encrypted.NetConn(),
 		sealer: &recordCipher{state: state, direction: direction},
 		opener: &recordCipher{state: state, direction: fromClient + fromServer - direction},
 	}

@@ -71,8 +71,8 @@ func TestSealedStreamHidesAndAuthenticatesItsFrames(t *testing.T) {
 		"reflected frame": func(_, reflected []byte) []byte { return reflected },
 	} {
 		client, server := connectTLS(t)
-		serverLink := newLink(server, "2", fromServer)
-		sealed := encodeFrame(t, newLink(client, "2", fromClient), newPutFrame(data))
+		serverLink := newLink(server, fromServer)
+		sealed := encodeFrame(t, newLink(client, fromClient), newPutFrame(data))
 		require.NotContains(t, string(sealed), "segment")
 		frames := newRecordedReceiver(t, serverLink, modify(sealed, encodeFrame(t, serverLink, newPutFrame(data))), 4<<20)
 		var f frame
@@ -87,7 +87,7 @@ func TestSealedStreamHidesAndAuthenticatesItsFrames(t *testing.T) {
 
 func TestSealedStreamContinuesAfterARefusedPayloadAndANewKey(t *testing.T) {
 	client, server := connectTLS(t)
-	clientLink, serverLink := newLink(client, "2", fromClient), newLink(server, "2", fromServer)
+	clientLink, serverLink := newLink(client, fromClient), newLink(server, fromServer)
 	require.NoError(t, clientLink.sealer.beginRecord())
 	require.NoError(t, serverLink.opener.beginRecord())
 	firstKey := clientLink.sealer.aead
@@ -104,13 +104,4 @@ func TestSealedStreamContinuesAfterARefusedPayloadAndANewKey(t *testing.T) {
 	require.NoError(t, payloadErr)
 	require.Equal(t, "next", string(f.payload.Bytes()))
 	require.EqualValues(t, 3, f.level)
-}
-
-func TestStreamToAnOlderServerStaysInTLSAtVersion1(t *testing.T) {
-	client, _ := connectTLS(t)
-	conn := newLink(client, "", fromClient)
-	require.Equal(t, link{Conn: client, version: 1}, conn)
-	encoded := encodeFrame(t, conn, newPutFrame([]byte("x")))
-	require.EqualValues(t, 1, encoded[1+checksumSize], "format version")
-	require.Len(t, encoded, 1+checksumSize+int(encoded[0])+len("x"))
 }

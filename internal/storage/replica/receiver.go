@@ -135,7 +135,7 @@ func (r *receiver) receiveHeader(f *frame) error {
 	if crc32.ChecksumIEEE(data[checksumSize:]) != binary.LittleEndian.Uint32(data) {
 		return fmt.Errorf("%w: frame header has a wrong checksum", wire.ErrMalformed)
 	}
-	if err := wire.Decode(data[checksumSize:], r.conn.version, f); err != nil {
+	if err := wire.Decode(data[checksumSize:], frameVersion, f); err != nil {
 		return err
 	}
 	if f.payloadSize < 0 || f.payloadSize > media.MaxSegmentSize {

@@ -49,7 +49,6 @@ type Options struct {
 	Client *http.Client
 	// GetRevision returns the newest known metadata revision.
 	GetRevision func() int64
-	CanRollBack func() bool           // Optional; see store.Options.
 	Logger      *slog.Logger          // Optional.
 	Registerer  prometheus.Registerer // Optional.
 }
@@ -135,7 +134,7 @@ func Open(options Options) (*Replica, error) {
 	}
 	local, err := store.Open(store.Options{
 		Directory: options.Disk, Pool: pool, MaxDiskBytes: options.MaxDiskBytes, MaxHeadroomBytes: store.DefaultFileSize,
-		MaxQueuedBytes: options.MaxMemoryBytes / 2, CanRollBack: options.CanRollBack, Logger: options.Logger,
+		MaxQueuedBytes: options.MaxMemoryBytes / 2, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open object store %q: %w", options.Directory, err)

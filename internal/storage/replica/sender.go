@@ -156,10 +156,7 @@ type frameWriter struct {
 }
 
 func (w *frameWriter) writeFrame(f *frame) (err error) {
-	if f.kind == kindCancel && w.conn.version < 2 {
-		return nil
-	}
-	w.header = wire.Append(append(w.header[:0], make([]byte, checksumSize)...), w.conn.version, f)
+	w.header = wire.Append(append(w.header[:0], make([]byte, checksumSize)...), frameVersion, f)
 	binary.LittleEndian.PutUint32(w.header, crc32.ChecksumIEEE(w.header[checksumSize:]))
 	w.staged = append(w.staged, byte(len(w.header)-checksumSize))
 	if err := w.stageRecord(w.header); err != nil || f.payload == nil {

@@ -44,10 +44,10 @@ func (r *Replica) handleUpgrade(w http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(w, http.StatusInternalServerError, err)
 		return
 	}
-	upgraded := newLink(conn, request.Header.Get(versionHeader), fromServer)
+	upgraded := newLink(conn, fromServer)
 	defer upgraded.Close()
 	if err = conn.SetDeadline(time.Time{}); err == nil {
-		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeProtocol+"\r\n"+versionHeader+": 2\r\n\r\n")
+		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeProtocol+"\r\n"+versionHeader+": "+fmt.Sprint(frameVersion)+"\r\n\r\n")
 	}
 	if err == nil {
 		err = r.serveStream(upgraded)

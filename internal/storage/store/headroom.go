@@ -49,9 +49,6 @@ func (s *Store) selectHeadroomFileSize() int64 {
 func (w *writer) allocateHeadroom() {
 	s := w.store
 	w.needsHeadroom = false
-	if s.options.CanRollBack != nil && s.options.CanRollBack() {
-		return
-	}
 	for range maxHeadroomFileCount {
 		s.measureFilesystem()
 		size := s.selectHeadroomFileSize()

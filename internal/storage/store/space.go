@@ -95,9 +95,6 @@ func (s *Store) selectFileSize(request *putRequest) (int64, error) {
 		return 0, fmt.Errorf("%w: the put needs %d bytes, and can use %d of the store's %d", ErrFull, minSize, freeBytes, capacity)
 	}
 	size := cmp.Or(int64(s.options.FileSize), computeFileSize(capacity))
-	if s.options.CanRollBack != nil && s.options.CanRollBack() {
-		size = DefaultFileSize
-	}
 	return max(minSize, min(size, freeBytes&^(pageSize-1))), nil
 }
 

@@ -143,15 +143,6 @@ func TestStoreKeepsItsSpaceWhileTheReserveIsInUse(t *testing.T) {
 	})
 }
 
-func TestFilesAreLargeWhileARollbackIsPossible(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := openStoreWithFileSize(t, vfstest.NewDisk(0).Mount(), 8*DefaultFileSize, 0)
-		s.options.CanRollBack = func() bool { return true }
-		require.NoError(t, <-startPut(t, s, newRef(1, 1, 100)))
-		require.EqualValues(t, DefaultFileSize, s.GetStatus().DiskBytes)
-	})
-}
-
 func TestFailedWritesMakeADiskUnwritableOnlyWhileTheyAreRecent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfstest.NewDisk(0)

@@ -47,9 +47,7 @@ type Options struct {
 	MaxHeadroomBytes int64
 	// MaxQueuedBytes bounds the buffer memory that waits for the disk. Half of it is reserved for the highest level.
 	MaxQueuedBytes int64
-	// CanRollBack, if set, reports whether a release that counts each file as DefaultFileSize may open the directory next.
-	CanRollBack func() bool
-	Logger      *slog.Logger
+	Logger         *slog.Logger
 }
 
 // Status is a snapshot of a store's counters.
