@@ -11,7 +11,8 @@
   The rebalancer meanwhile sends that server most workers, so the others look unreachable, and the pool alternates between divided and small. It was left out, also because its effect on overloaded large clusters was not measured.
 - **Tests.** `TestSmallPoolLeavesADegradedPath`, `TestSlowPathsToAllServersCauseOneSearch`, `TestShortfallMovesNoDelegate`, and the expected failure `TestDividedPoolLeavesADegradedPath`.
 
-An independent test of the fix, by a model, found a further cost, which is open and has no test. If the workers' own link is full, the search starts before shedding has relieved it, and tries unreachable servers too.
+An independent test of the fix, by a model, found a further cost, which is open. If the workers' own link is full, the search starts before shedding has relieved it, and tries unreachable servers too.
 Four workers on 10 to 12 Mbit/s had 22 to 53 gaps in 160p30 instead of 5 to 20, over about 35 s. The fix stays, because the former gaps never ended.
+The expected failure `TestSmallPoolWithAFullLinkKeepsTheLowestRendition` limits the pool's link to 4.5 Mbit/s in virtual time. Thirteen runs had 14 to 47 gaps, and two without the search had 2 and 8.
 
 `TestDividedPoolLeavesADegradedPath` had no gap in one of seven runs of its package, which failed that run. The test was wrong: it degraded the server with the most workers, which [may own no channel](../flaky-tests.md#whole-servers-in-virtual-time).

@@ -11,5 +11,6 @@
   The write rate is needed too: a full disk writes nothing, so its channels would look free. The factor of two leaves similar disks with their own measurements.
 - **Cost.** Up to four small calls per server and second. A neighbor of an earlier release gives no answer and is left out.
 - **Limit.** A disk with at least half of the median capacity refuses by its own, and names `disk_space`. The other servers' channels can still fill a much smaller disk: at 160 MiB beside two of 1 GiB, a crash then made 9 uploads late.
+  That is open. The expected failure `TestSourcesAreTimelyAfterACrashBesideASmallDisk` has 8 MiB beside two of 1 GiB; with three equal disks the same crash breaks no promise.
 - **Tests.** `TestDiskThatIsFullAtTheStartLimitsNoAdmission`, `TestFloodBesideAFullDiskIsLimitedByTheOtherDisks`, `TestSmallDiskThatWasNeverFullLimitsItsServersAdmission`, `TestServerWithAFullDiskCountsTheWritesOfTheOtherDisks` and `TestDisksThatAreAllSmallRefuseBroadcasts` run whole clusters, and replace the unit tests of the former guess.
   On real processes, 30 of 30 channels started after the full server's restart, against 20 before. Of 150 that started right after space was freed, wholly or partly, 34 and 36 were admitted, and no upload was late.

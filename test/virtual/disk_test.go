@@ -16,6 +16,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func TestUnwritableDiskIsReportedAndPreventsAnotherDrain(t *testing.T) {
@@ -157,5 +158,20 @@ func TestSmallDiskThatWasNeverFullLimitsItsServersAdmission(t *testing.T) {
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		restartWithCapacities(c, 1<<30, 1<<30, smallDiskBytes)
 		require.Less(t, startPublishers(c, 90, 0), 90)
+	})
+}
+
+// The other servers' channels fill the small disk. See journal/bugs/one-full-disk-refuses-starts.md.
+func TestSourcesAreTimelyAfterACrashBesideASmallDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `source_late|viewers stalled for \d{2}`, func(t *testing.T) {
+		Test(t, Options{}, func(_ *testing.T, c *Cluster) {
+			restartWithCapacities(c, 1<<30, 1<<30, 8<<20)
+			r := c.StartLoad(Load{Duration: 70 * time.Second, ChannelCount: 24, WorkerCount: 12, SlotsPerWorker: 4, PayloadScale: 0.01})
+			time.Sleep(30 * time.Second)
+			r.RecordFault(c.Servers[0].URL, Crash.Name)
+			c.Servers[0].Kill()
+			r.RequirePromises()
+		})
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/platform/nettest"
 	"github.com/pocket-arena/sparecast/internal/tools/bench"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/part"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -33,6 +34,8 @@ type Load struct {
 	PayloadScale   float64 // Default: 0.001.
 	// Scenario, if set, is a scenario file that replaces the fields above, except PayloadScale.
 	Scenario string
+	// WorkerHost, if set, runs the workers apart from the other clients.
+	WorkerHost *nettest.Host
 }
 
 func (l Load) formatScenario(seed uint64) string {
@@ -72,10 +75,16 @@ func (c *Cluster) StartLoad(load Load) *Run {
 	for _, s := range c.Servers {
 		servers = append(servers, bench.Server{Name: s.Name, URL: s.URL})
 	}
+	workers := c.Clients
+	if load.WorkerHost != nil {
+		workers = load.WorkerHost.StartProcess()
+		context.AfterFunc(c.t.Context(), workers.Kill)
+	}
 	c.tasks.Go(func() {
 		// The coordinator receives every error of the part.
 		_ = part.Serve(c.t.Context(), partEnd, part.Options{
-			Servers: c.ListURLs(), AdminToken: adminToken, JoinToken: joinToken, Dial: c.Clients.DialContext, HistoryDirectory: os.Getenv("VIRTUAL_HISTORY"),
+			Servers: c.ListURLs(), AdminToken: adminToken, JoinToken: joinToken, Dial: c.Clients.DialContext, DialFromWorker: workers.DialContext,
+			HistoryDirectory: os.Getenv("VIRTUAL_HISTORY"),
 		})
 	})
 	c.tasks.Go(func() {

@@ -19,14 +19,18 @@ var (
 	longPath  = nettest.Rule{Delay: 400 * time.Millisecond}
 )
 
-// startPool starts 8 channels, whose demand is load times the capacity of the workers.
 func startPool(c *Cluster, workerCount int, load float64) {
-	c.StartLoad(Load{PayloadScale: 0.05, Scenario: fmt.Sprintf(`
+	c.StartLoad(newPoolLoad(workerCount, load))
+}
+
+// newPoolLoad returns 8 channels, whose demand is load times the capacity of the workers.
+func newPoolLoad(workerCount int, load float64) Load {
+	return Load{PayloadScale: 0.05, Scenario: fmt.Sprintf(`
 duration: 5m
 load: %v
 channels: [{name: streams, count: 8}]
 workers: [{name: runners, count: %d, slots: 4}]
-`, load, workerCount)})
+`, load, workerCount)}
 }
 
 // degradePath applies the rules to the packets between the clients and each of servers.
@@ -134,5 +138,25 @@ func TestDividedPoolLeavesADegradedPath(t *testing.T) {
 				requireLowestRendition(t, c)
 			}
 		})
+	})
+}
+
+// Without the search for another delegate, shedding relieves the link within maxGapCount. See journal/bugs/degraded-worker-path.md.
+func TestSmallPoolWithAFullLinkKeepsTheLowestRendition(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `\d+ gaps in the lowest rendition`, func(t *testing.T) {
+		const maxGapCount, runCount = 12, 8 // The count varies, so one run could stay within the limit by chance.
+		for range runCount {
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				pool := c.Network.AddHost("pool")
+				load := newPoolLoad(4, 0.6)
+				load.WorkerHost = pool
+				c.StartLoad(load)
+				pool.SetRate(4.5e6)
+				time.Sleep(time.Minute)
+				lowest := c.GetStatus().Renditions[0]
+				require.LessOrEqual(t, lowest.Missed+lowest.Shed, int64(maxGapCount), "%d gaps in the lowest rendition", lowest.Missed+lowest.Shed)
+			})
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const timeout = 7500 * time.Millisecond
@@ -230,4 +231,22 @@ func TestTransferTimesOfAServersStallExpire(t *testing.T) {
 		f.addJob(0, time.Second, 5*time.Second)
 	}
 	require.Len(t, f.takeActions(), len(f.workers))
+}
+
+// See journal/bugs/matching-without-bound.md.
+func TestUnplaceableSegmentsAreNotSizedInEverySweep(t *testing.T) {
+	knownbug.ExpectFailure(t, `sized 300 unplaceable segments \d+ times`, func(t *testing.T) {
+		const segmentCount, maxSizingsPerSecond = 300, 4 * maxCandidateCount
+		f := newFixture(t)
+		f.addMeasuredWorkers(1, 1, 1, 1)
+		f.nextExplorationAt = f.time + time.Minute
+		for range segmentCount {
+			f.addJob(1, 20*time.Second, 5*time.Second)
+		}
+		require.Empty(t, f.advance(time.Second), "no worker is fast enough")
+		previousCount := f.sizingCount
+		require.Empty(t, f.advance(time.Second))
+		count := f.sizingCount - previousCount
+		require.LessOrEqual(t, count, segmentCount*maxSizingsPerSecond, "the scheduler sized %d unplaceable segments %d times in a second without an event", segmentCount, count)
+	})
 }

@@ -100,6 +100,8 @@ type Scheduler struct {
 	suspendedChannels []*contentCost
 
 	transferCounts TransferCounts
+	// sizingCount counts the calls of sizeAssignment, which take most of the time of a match.
+	sizingCount int
 
 	abandonedWork float64
 	missedWork    float64

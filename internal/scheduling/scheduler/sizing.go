@@ -31,6 +31,7 @@ type assignment struct {
 // sizeAssignment returns what a worker should get of the given pending jobs: the earliest missing
 // parts of as many jobs as it can deliver in time, from the lowest.
 func (s *Scheduler) sizeAssignment(g *segment, renditions job.RenditionSet, w *worker) (assignment, bool) {
+	s.sizingCount++
 	for run := s.findMissingRun(g, renditions); run.Renditions != 0; run.Renditions &^= job.NewRenditionSet(run.Renditions.GetLast()) {
 		if sized, found := s.sizeSlice(g, run, w); found {
 			return sized, true

@@ -32,9 +32,12 @@ func (p *Part) prepareLoad() (err error) {
 	for index := assignment.Index; index < len(p.plan.Workers) && !assignment.ExternalWorkers; index += assignment.Count {
 		workers = append(workers, &p.plan.Workers[index])
 	}
+	if options.DialFromWorker == nil {
+		options.DialFromWorker = options.Dial
+	}
 	p.fleet, err = fleet.New(fleet.Options{
 		Plan: p.plan, Workers: workers, NamePrefix: assignment.NamePrefix, PayloadScale: assignment.PayloadScale,
-		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock,
+		Servers: options.Servers, JoinToken: options.JoinToken, TLSConfig: options.TLSConfig, Dial: options.DialFromWorker, Clock: p.clock,
 		OnAssignment: p.activity.addAssignment, OnUpload: p.activity.addUpload, OnError: p.health.addError, Recorder: p.recorder,
 	})
 	if err != nil {

@@ -31,6 +31,7 @@ type Options struct {
 	AdminToken, JoinToken string
 	TLSConfig             *tls.Config
 	Dial                  link.DialFunc // Optional.
+	DialFromWorker        link.DialFunc // Default: Dial.
 	// HistoryDirectory, if set, receives the part's history file.
 	HistoryDirectory string
 }
