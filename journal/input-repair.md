@@ -30,6 +30,8 @@ The tests decode a signal that flashes and beeps each second (`TestSoundAndPictu
 
 ## Realigning by arrival
 
+Release 0.4.0 has replaced this with [the timeline model](timeline-model.md).
+
 `TestRandomPublishersStayInSync` simulates 10 to 60 fps, audio in groups of up to 0.4 s and up to 0.7 s late, and still periods with up to 2 s
 between frames. The first version lost sync in 66 of 300 runs with still periods *and no fault*: audio that arrives during a gap in the
 video inflated the measured skew, which then looked like a jump.

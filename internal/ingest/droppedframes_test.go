@@ -14,12 +14,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // requireShortDTSSteps drops droppedCount frames after the given second, and applies the rule of h264.LimitDTSSteps across segments.
 func requireShortDTSSteps(t *testing.T, dropSeconds float64, droppedCount int) {
-	server := publishOver(t, "mpegts", encodeNoise(t, 30, 6, "-g 999 -force_key_frames 4"+omitVideo(dropSeconds, dropSeconds+float64(droppedCount)/30)))["mpegts"]
+	input := encodeNoise(t, 30, 6, "-g 999 -force_key_frames 4"+omitVideo(dropSeconds, dropSeconds+float64(droppedCount)/30))
+	server := publishOver(t, "mpegts", input)["mpegts"]
+	require.Zero(t, requireSameMedia(t, input, server))
 	video := mpegtstest.ReadFrames(t, slices.Concat(server.getSegments()...)).Video
 	ranks := h264.RankByPTS(video)
 	for index, frame := range video[:len(video)-1] {
@@ -44,7 +45,13 @@ func TestFramesDroppedAtASegmentsEndLeaveNoLongDTSStep(t *testing.T) {
 // A B-frame from before the gap is decoded three frames before the keyframe, and its DTS cannot exceed its PTS.
 func TestManyFramesDroppedInASegmentsLastBFramesLeaveNoLongDTSStep(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "DTS step after frame 109", func(t *testing.T) { requireShortDTSSteps(t, 3.55, 10) })
+	for _, droppedCount := range []int{6, 10, 20} {
+		for offset := range 9 {
+			t.Run(fmt.Sprint(droppedCount, offset), func(t *testing.T) {
+				requireShortDTSSteps(t, 3.55+float64(10-droppedCount+offset-4)/30, droppedCount)
+			})
+		}
+	}
 }
 
 // dropEncodedFrames drops the frames from start to end, in decode order, as a congested sender does. It stops at a
@@ -64,7 +71,7 @@ func dropEncodedFrames(t *testing.T, input []byte, start, end float64, stopsAtKe
 func TestDroppedEncodedFramesMoveNoOtherFrame(t *testing.T) {
 	t.Parallel()
 	listPTS := func(data []byte) (timestamps []int64) {
-		video := mpegtstest.ReadFrames(t, data).Video
+		video := omitRepeatedPictures(mpegtstest.ReadFrames(t, data).Video)
 		for _, frame := range video {
 			timestamps = append(timestamps, frame.PTS-video[0].PTS)
 		}

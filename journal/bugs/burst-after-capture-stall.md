@@ -1,4 +1,6 @@
-# Sound that is dated at the end of a capture stall is lost (open)
+# Sound that is dated at the end of a capture stall is lost
+
+**Since 0.4.0.** By [the timeline model](../timeline-model.md), the frames are kept, follow their timestamps, and get a warning (`TestAudioBurstAfterACaptureStallIsKeptAtItsTimestamps`). The rest describes release 0.3.1.
 
 - **Found by** an independent test of [two bursts](two-audio-bursts.md), and a comparison of releases, both by a model. Version 0.3.0 loses as much in total, but does better in 11 of 200 streams; the traced ones had two stalls in quick succession.
 - **Symptom.** A publisher dates audio by the wall clock, and reads a stall's audio at once. In MPEG-TS most of that audio is lost. Over RTMP it is late, and a frame can be lost.

@@ -1,5 +1,7 @@
 # A dropout during a long video pause cut the rest of its sound
 
+**Since 0.4.0.** [The timeline model](../timeline-model.md) has replaced this mechanism. The rest describes release 0.3.1.
+
 - **Found by** a comparison of releases on seeded streams, by a model. Version 0.3.0 had it too.
 - **Symptom.** A video gap of over 4 s lost all of its sound if over 1 s of that was missing.
 - **Cause.** Only a gap with continuous audio counted as [a pause](video-pause.md).

@@ -1,4 +1,6 @@
-# Frames dropped at a segment's end leave a long DTS step (partly open)
+# Frames dropped at a segment's end leave a long DTS step
+
+**Since 0.4.0.** Fixed for streams and `push`. Where no DTS can bridge the gap, the last picture before it is repeated after the earlier B-frame. That frame lasts for the gap, so a long step may follow it (`TestManyFramesDroppedInASegmentsLastBFramesLeaveNoLongDTSStep`, 27 positions). The rest describes release 0.3.1.
 
 - **Found by** the project's tests of players, written by a model. It remains from [dropped frames with B-frames](dropped-frames-with-b-frames.md).
 - **Symptom.** After three dropped frames, Chromium's own player skipped 0.5 s, and `hlsdemux2` paused for 0.6 s.

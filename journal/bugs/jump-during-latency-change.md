@@ -1,5 +1,7 @@
 # A jump near a change of the latency left the sound out of sync
 
+**Since 0.4.0.** [The timeline model](../timeline-model.md) has replaced this mechanism (`TestLatencyChangeDoesNotAffectAJump`). The rest describes release 0.3.1.
+
 - **Found by** an independent comparison of releases, by a model. Version 0.3.0 realigned most of these jumps.
 - **Symptom.** Over RTMP, an audio jump of 2 s while the video's delay rose left the sound 2 s late to the end.
 - **Cause.** The skew after a step had to fit the range of earlier peaks. A rising latency made it miss that range, so the jump was ignored, or corrected together with the latency. An earlier latency widened the range, which hid backward jumps. A later one ended right corrections.

@@ -1,5 +1,7 @@
 # Two stalls of a sender with late audio lost seconds of sound
 
+**Since 0.4.0.** Fixed by [the timeline model](../timeline-model.md) (`TestLateAudioBetweenAShortAndALongStallStaysInSync`). The rest describes release 0.3.1.
+
 - **Found by** an independent test of [another fix](pause-after-video-gap.md), by a model: 53 of 1,000 simulated streams.
 - **Symptom.** Both tracks stall twice within about 2 s, and the audio lags or is sent in groups. The sound between the stalls played seconds late, and displaced as much later sound. A stall that a pause followed lost the pause's sound.
 - **Cause.** The audio of the last picture before a stall counted as following that stall, so it waited for a window, and held back the frames behind it. After the second stall, those were placed by their arrival times, which a stall blurs by its whole length.

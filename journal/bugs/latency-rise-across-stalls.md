@@ -1,4 +1,6 @@
-# A rise of the audio's latency across two stalls leaves it out of sync (open)
+# A rise of the audio's latency across two stalls leaves it out of sync
+
+**Since 0.4.0.** Fixed by [the timeline model](../timeline-model.md) (`TestLatencyRiseAcrossTwoStallsMovesNoAudio`). The rest describes release 0.3.1.
 
 - **Found by** an independent test of the sound fixes, by a model.
 - **Symptom.** Over RTMP, a rise from 0.87 to 2.76 s left the sound 1.9 s out of sync to the end. That is a regression of dfb2bac: before it, 0.77 s was lost instead. A rise of 1.3 s is out of sync with or without it, and was not traced.

@@ -1,4 +1,6 @@
-# Open: renditions of a run of B-frames that outlasts a segment
+# Renditions of a run of B-frames that outlasts a segment
+
+**Since 0.4.0.** Fixed. A segment is timed by its DTS, which may be lowered, so a whole run stays in one segment, and [repeated pictures](../timeline-model.md#still-screens) fill the following ones (`TestRenditionsOfVeryLongBFrameRuns`). The rest describes release 0.3.1.
 
 - **Found by** the tests of [low frame rates](low-frame-rate.md), written by a model.
 - **Symptom.** At 0.5 fps with three B-frames, at 1 fps with four, or with a gap of seconds inside a run below about 10 fps, a rendition shows the frame that ends a run before the run's last frames. The source and the sound are right.

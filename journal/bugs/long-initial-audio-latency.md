@@ -1,4 +1,6 @@
-# Audio that arrives over 3 s late from the start is out of sync (open)
+# Audio that arrives over 3 s late from the start is out of sync
+
+**Since 0.4.0.** Fixed by [the timeline model](../timeline-model.md): segments wait for audio that is up to 10 s late (`TestAudioWithALongInitialLatencyStaysInSync`). The rest describes release 0.3.1.
 
 - **Found by** a comparison of releases on seeded streams, by a model. One track starts up to 7 s late and catches up, with valid timestamps: 89 of 400 streams are damaged (0.3.0: 236).
 - **Symptom.** In all 89, the audio starts over 3 s late. It plays that late until it has nearly caught up, and then as much is cut. Late video does no damage. Version 0.3.0 kept three of them intact, with a latency under 3.1 s.

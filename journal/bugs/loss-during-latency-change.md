@@ -1,5 +1,7 @@
 # Lost frames moved the sound while one track was delayed
 
+**Since 0.4.0.** Fixed by [the timeline model](../timeline-model.md): no order of arrival moves valid frames (`TestLossAtASuddenLatencyChangeMovesNoAudio`). The rest describes release 0.3.1.
+
 - **Found by** an independent test of ingest, by a model. Version 0.3.0 passed that case.
 - **Symptom.** An RTMP sender delayed its video by up to 1 s and lost 0.5 s of audio. The sound was 0.5 s early to the end. About half of such simulated streams had moved frames.
 - **Cause.** After any step, an unusual skew was corrected, even if the step had taken its time to arrive, or pointed the other way. A gradual recovery then widened the usual range, so nothing undid the correction.

@@ -1,5 +1,7 @@
 # Sound lost its sync after a jump in one track
 
+**Since 0.4.0.** By [the timeline model](../timeline-model.md), a forward jump of up to 10 s is followed with a warning, because lost frames have the same timestamps (`TestForwardJumpOfOneTrackIsFollowedWithAWarning`, `TestSmallJumpInANumberedSegmentIsFollowedWithAWarning`). The rest describes release 0.3.1.
+
 - **Found by** the project's own tests, written by a model.
 - **Symptom.** Of 1,000 simulated publishers with still periods, 414 stayed out of sync after a jump in the video, and 159 after one in the audio. Jumps under 1.25 s were missed in up to 78.
 - **Cause.** One frame's skew was compared with the mean skew, which audio that is sent in groups blurs by up to 0.4 s.

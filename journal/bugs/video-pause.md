@@ -1,5 +1,7 @@
 # Sound was cut and out of sync after a still screen
 
+**Since 0.4.0.** Fixed: [the picture is repeated](../timeline-model.md#still-screens) (`TestSoundOfALongPauseIsKept`, `TestStillScreenOfAMinuteKeepsItsSoundAndRenditions`, `TestSegmentsContinueThroughAStillScreen`). The rest describes release 0.3.1.
+
 - **Found by** an independent test of ingest, by a model.
 - **Symptom.** After 6 s without video, 1.7 s of audio played 6 s from its picture, and 16 of 22 s were kept, without a warning.
 - **Cause.** The pause was removed from the video as a jump, after part of its audio had been placed with the old offset. With B-frames, a PTS more than 4 s after its DTS counted as a jump too.

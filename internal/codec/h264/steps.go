@@ -13,10 +13,11 @@ import (
 // A gap is spread over the following frames. What remains at the last frame is spread over the preceding
 // ones, unless a DTS would reach its PTS.
 //
-// The first and the last DTS stay, so the frames span the same time. DTS must increase, and still do.
-func LimitDTSSteps(frames []media.Sample) {
+// The first and the last DTS stay, so the frames span the same time. DTS must increase, and still do. It reports
+// whether every step is short enough.
+func LimitDTSSteps(frames []media.Sample) (isLimited bool) {
 	if len(frames) < 3 {
-		return
+		return true
 	}
 	maxSteps := listMaxDTSSteps(frames)
 	for index := 1; index < len(frames)-1; index++ {
@@ -26,12 +27,13 @@ func LimitDTSSteps(frames []media.Sample) {
 	for dts := frames[start].DTS; dts-frames[start-1].DTS > maxSteps[start-1]; {
 		start--
 		if dts -= maxSteps[start]; start == 0 || dts >= frames[start].PTS {
-			return
+			return false
 		}
 	}
 	for index := len(frames) - 2; index >= start; index-- {
 		frames[index].DTS = frames[index+1].DTS - maxSteps[index]
 	}
+	return true
 }
 
 // listMaxDTSSteps returns the longest step after each frame. The frame that is presented last gets the median.

@@ -59,6 +59,8 @@ func (s *Segmenter) decideVideoStep(frame *queuedFrame, dts int64, kind stepKind
 	videoEnd := s.clock.getTime() + s.clock.frameTicks
 	// If the video steps alone, it resumes at resumeTime.
 	resumeTime := max(videoEnd+frame.arrival.absenceTicks, s.still.endDTS)
+	// Audio that passes aloneTime has not stepped. In sparse video, the step may hide one more gap.
+	aloneTime := resumeTime + maxJumpSpread + min(s.clock.getGapTicksNear(videoEnd), maxFrameGap/2)
 	// The gap in the presentation is later than that in the DTS, unless it was in the encoder's input.
 	gapStart, gapEnd := videoEnd, dts
 	if earlier := s.video.frames[s.plannedCount:s.mappedCount]; len(earlier) == 0 || findHighestPTS(earlier) < dts-maxJitter {
@@ -72,13 +74,17 @@ func (s *Segmenter) decideVideoStep(frame *queuedFrame, dts int64, kind stepKind
 		case kind == stepForward && audioFrame.inputStep < -maxAudioDelay, kind == stepForward && pts+aac.GetAudioTicks(audioFrame.Data) > gapEnd:
 			return s.removeCommonGaps(gapStart, gapEnd), true
 		case kind == stepBackward && audioFrame.inputStep < -maxJitter && getDistance(pts, dts) <= maxTrackSkew:
+			offset := audio.offset
 			for range index {
-				audio.mapNextFrame(s.clock.getTime())
+				if gap := audio.getTime(audio.frames[audio.mappedCount], videoEnd) - max(audio.end, videoEnd); gap > maxTrackSkew {
+					audio.offset -= gap
+				}
+				audio.mapNextFrame(videoEnd)
 			}
 			shift = max(videoEnd-dts, audio.end-pts)
-			audio.offset, audio.frames[audio.mappedCount].inputStep = audio.offset+shift, 0
+			audio.offset, audio.frames[audio.mappedCount].inputStep = offset+shift, 0
 			return shift, true
-		case audioFrame.arrival.index > frame.arrival.index && pts > resumeTime+maxJumpSpread && (kind == stepBackward || pts < dts-maxTrackSkew):
+		case audioFrame.arrival.index > frame.arrival.index && pts > aloneTime && (kind == stepBackward || pts < dts-maxTrackSkew):
 			s.loneStep.video = chooseOffset(s.clock.offset, s.clock.offset+resumeTime-dts, audio.offset) - s.clock.offset
 			return s.loneStep.video, true
 		}
@@ -128,7 +134,7 @@ func (s *Segmenter) removeCommonGaps(start, end int64) (shift int64) {
 		if gap := next - start; gap > maxGap-s.clock.frameTicks {
 			shift, audio.offset = shift-gap, audio.offset-gap
 		}
-		if isAtEnd {
+		if isAtEnd || start >= end+shift {
 			return shift
 		}
 		audio.mapNextFrame(start)

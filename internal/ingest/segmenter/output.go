@@ -111,22 +111,25 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	if !first.picture.IsRandomAccess() {
 		video[0].Data = first.parameters.insertInto(first.Data)
 	}
-	info := mpegts.DescribePictures(first.parameters.format, pictures)
 	for index := range video {
 		frame := &video[index]
 		frame.DTS += dtsOffset
 		frame.PTS = max(frame.PTS+ptsOffset, frame.DTS)
-		startPTS, info.VideoSize = min(startPTS, frame.PTS), info.VideoSize+len(frame.Data)
+		startPTS = min(startPTS, frame.PTS)
 	}
-	info.FrameRate = chooseFrameRate(media.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, info.FrameRate), durationTicks)
-	if c.frameCount < s.plannedCount { // The step to the next segment's first frame is limited too.
-		nextPTS := max(c.endPTS, highestPTS+int64(media.TicksPerSecond/info.FrameRate))
-		video = append(video, media.Sample{DTS: c.endDTS + dtsOffset, PTS: nextPTS + ptsOffset})
+	frameRate := chooseFrameRate(media.EstimateFrameRate(video), cmp.Or(output.format.FrameRate, first.parameters.format.FrameRate), durationTicks)
+	frameTicks, inputAudio := int64(second/frameRate), s.listAudio(c.endPTS, ptsOffset)
+	var next []media.Sample
+	if c.frameCount < s.plannedCount {
+		next = []media.Sample{{DTS: c.endDTS + dtsOffset, PTS: max(c.endPTS, highestPTS+frameTicks) + ptsOffset}}
 	}
-	inputAudio := s.listAudio(c.endPTS, ptsOffset)
-	output.gaps.addSegment(video, inputAudio, int64(second/info.FrameRate), isLast)
-	h264.LimitDTSSteps(video)
-	video = video[:c.frameCount]
+	output.gaps.addSegment(append(video, next...), inputAudio, frameTicks, isLast)
+	video, pictures = limitDTSSteps(video, next, pictures, s.video.frames[c.frameCount-1].parameters)
+	info := mpegts.DescribePictures(first.parameters.format, pictures)
+	for _, frame := range video {
+		info.VideoSize += len(frame.Data)
+	}
+	info.FrameRate = frameRate
 	info.Duration, info.StartTicks, info.EndsInGOP = media.ConvertToDuration(durationTicks), output.startTicks&media.TimestampMask, c.endsInGOP
 	// The format changes only where a discontinuity is possible.
 	if !first.picture.IsRandomAccess() {

@@ -1,0 +1,50 @@
+package segmenter_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+)
+
+// Each track arrives in runs of any length, and steps by any amount. checkedSegmenter verifies the segments.
+func TestArbitraryTimestampsLeaveValidSegments(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+10**seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random, checked := rand.New(rand.NewPCG(seed, 41)), newCheckedSegmenter(t)
+			drawStep := func(odds int) int64 {
+				if random.IntN(odds) > 0 {
+					return 0
+				}
+				return (2*random.Int64N(2) - 1) * random.Int64N(second/8<<random.IntN(14))
+			}
+			var videoDTS, audioPTS, videoCount int64
+			var err error
+			for runIndex := 0; runIndex < 60 && err == nil; runIndex++ {
+				commonStep, tracks, frameTime := drawStep(6), 1+random.IntN(3), time.Duration(random.IntN(2))*time.Second/30
+				videoDTS, audioPTS = videoDTS+commonStep+drawStep(6), audioPTS+commonStep+drawStep(6)
+				for count := random.IntN(1 << random.IntN(10)); count >= 0 && err == nil; count-- {
+					if checked.now += frameTime; tracks != audioTrack {
+						err = checked.WriteVideo(mpegtstest.NewVideoFrame(videoDTS+drawStep(200), videoDTS, videoCount%30 == 0, 20))
+						videoDTS, videoCount = videoDTS+mpegtstest.AudioFrameTicks, videoCount+1
+					}
+					if tracks != videoTrack && err == nil {
+						err = checked.WriteAudio(mpegtstest.NewAudioFrame(t, audioPTS+drawStep(200), 20))
+						audioPTS += mpegtstest.AudioFrameTicks
+					}
+				}
+			}
+			require.Equal(t, checked.Flush() == nil, len(checked.segments) > 0)
+			var duration time.Duration
+			for _, segment := range checked.segments {
+				duration += segment.Info.Duration
+			}
+			require.Less(t, duration, 10*time.Minute, "the samples last about 1 minute, so long steps were kept")
+		})
+	}
+}
