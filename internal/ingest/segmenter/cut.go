@@ -62,6 +62,12 @@ func (s *Segmenter) planFrames(isFinal bool) {
 			frame.PTS = frame.DTS + s.clock.keyframeDelay // The order of presentation is restored later.
 		}
 		s.still.delayFrame(frame)
+		if open := s.getOpenFrames(); len(open) > 0 {
+			last := open[len(open)-1]
+			if (last.isRepeated || frame.DTS-last.DTS >= maxSegmentTicks) && !continuesRun(open, *frame) {
+				s.repeatPictureUntil(frame.DTS)
+			}
+		}
 		s.plannedCount++
 		open := s.getOpenFrames()
 		h264.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
@@ -70,26 +76,32 @@ func (s *Segmenter) planFrames(isFinal bool) {
 	}
 }
 
+// continuesRun reports whether frame is presented before one of the earlier frames.
+func continuesRun(earlier []queuedFrame, frame queuedFrame) bool {
+	return !frame.IsKeyframe && frame.PTS < findHighestPTS(earlier)
+}
+
 // fitNewestFrame ends segments until the open one spans less than maxSegmentTicks. A job cannot see the frames after its
 // segment, so a run of B-frames stays in one segment, however long it lasts.
 func (s *Segmenter) fitNewestFrame() {
 	for open := s.getOpenFrames(); open[len(open)-1].DTS-open[0].DTS >= maxSegmentTicks; open = s.getOpenFrames() {
 		lastIndex := len(open) - 1
 		newest, earlier := open[lastIndex], open[:lastIndex]
-		continuesRun := !newest.IsKeyframe && newest.PTS < findHighestPTS(earlier)
 		index := findLastRandomAccess(earlier)
-		if index == 0 && (continuesRun || newest.DTS-earlier[lastIndex-1].DTS < maxSegmentTicks) {
+		if index == 0 {
 			index = chooseForcedCut(open)
 		}
 		switch {
 		case index > 0:
 			s.cutBefore(index)
-		case continuesRun:
+		case continuesRun(earlier, newest):
 			for index := range open {
 				open[index].DTS = min(open[index].DTS, open[0].DTS+int64(index)*targetTicks/int64(len(open)))
 			}
 		default:
-			s.insertRepeatedPicture(s.plannedCount-1, newest.DTS)
+			// The earlier frames are one run. The next segment starts as soon as it must.
+			open[lastIndex].DTS = earlier[0].DTS + maxSegmentTicks
+			s.cutBefore(lastIndex)
 		}
 	}
 }
@@ -158,13 +170,14 @@ func (s *Segmenter) cutAtEnd() {
 	audioEnd := s.mapAudioWithoutVideo(math.MaxInt64 / 2)
 	s.planFrames(true)
 	open := s.getOpenFrames()
-	if lastDTS := open[len(open)-1].DTS; audioEnd-findHighestPTS(open) > maxAudioCutDelay {
-		s.repeatPictureUntil(lastDTS + audioEnd - findHighestPTS(open))
-		open = s.getOpenFrames()
-	}
 	lastDTS, lastTicks := open[len(open)-1].DTS, s.clock.frameTicks
 	if s.clock.shorterStep > maxJitter { // frameTicks does not follow such a low frame rate.
 		lastTicks = s.clock.shorterStep
+	}
+	if excess := audioEnd - findHighestPTS(open); excess > max(maxAudioCutDelay, 3*lastTicks/2, open[0].DTS+maxSegmentTicks-lastDTS) {
+		s.repeatPictureUntil(lastDTS + excess)
+		open = s.getOpenFrames()
+		lastDTS, lastTicks = open[len(open)-1].DTS, s.clock.frameTicks
 	}
 	endDelay, startDelay := max(0, findHighestPTS(open)-lastDTS), slices.MinFunc(open, comparePTS).PTS-open[0].DTS
 	// The time of B-frames that never arrived counts, or the next broadcast's first PTS would precede the last one here.

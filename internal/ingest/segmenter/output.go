@@ -65,14 +65,14 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	return nil
 }
 
-// hasVideoGap reports whether the DTS steps of frames differ by more than minGapTicks.
+// hasVideoGap reports whether the DTS steps of frames differ by more than minGapTicks, or a picture is repeated.
 func hasVideoGap(frames []queuedFrame) bool {
 	shortestStep, longestStep := maxSegmentTicks, int64(0)
 	for index, frame := range frames[1:] {
 		step := frame.DTS - frames[index].DTS
 		shortestStep, longestStep = min(shortestStep, step), max(longestStep, step)
 	}
-	return longestStep-shortestStep > minGapTicks
+	return longestStep-shortestStep > minGapTicks || slices.ContainsFunc(frames, func(frame queuedFrame) bool { return frame.isRepeated })
 }
 
 // prepareOldestCut maps the audio of the oldest cut segment, and reports whether that segment is ready.

@@ -21,6 +21,7 @@ type queuedFrame struct {
 	picture       h264.Picture
 	parameters    *activeParameters
 	isReordered   bool // It is presented before an earlier picture.
+	isRepeated    bool // It is generated, and shows the previous picture.
 	isUndecodable bool // It has no data, and only advances the clock.
 	followsJump   bool // It is the first frame since a jump that canMarkJump accepts.
 	// keepsReferences is set with followsJump at a recovery point whose leading pictures can still be decoded.

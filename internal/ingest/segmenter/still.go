@@ -6,8 +6,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 )
 
-// maxAnnouncedGap is the longest gap in the video that a PTS is believed to announce.
-const maxAnnouncedGap = 60 * second
+// Durations in ticks.
+const (
+	// maxAnnouncedGap is the longest gap in the video that a PTS is believed to announce.
+	maxAnnouncedGap = 60 * second
+	// repeatTicks is the step between repeated pictures. hls.js gives a segment's last frame the duration of the
+	// previous one, so one picture in each segment would leave holes in its buffer.
+	repeatTicks = second / 4
+)
 
 // stillScreen describes the latest time for which the picture was repeated after the video had timed out.
 type stillScreen struct {
@@ -46,8 +52,11 @@ func (s *Segmenter) continueStillScreen() {
 	}
 	endTime = s.mapAudioWithoutVideo(endTime)
 	s.planFrames(true)
-	s.repeatPictureUntil(endTime)
-	s.output.gaps.HasVideoPause = s.output.gaps.HasVideoPause || s.still.endPTS != 0
+	if s.repeatPictureUntil(endTime) {
+		last := s.video.frames[s.plannedCount-1]
+		s.still = stillScreen{videoTime: s.clock.getTime(), endDTS: last.DTS + s.clock.frameTicks, endPTS: last.PTS + s.clock.frameTicks}
+		s.isFrameQueued, s.output.gaps.HasVideoPause = false, true
+	}
 }
 
 // mapAudioWithoutVideo maps the audio up to endTime, before which no more video is expected, and returns how far it got.
@@ -68,34 +77,30 @@ func (s *Segmenter) mapAudioWithoutVideo(endTime int64) int64 {
 	return min(endTime, audio.end)
 }
 
-// repeatPictureUntil ends segments until the open one can last until endDTS.
-func (s *Segmenter) repeatPictureUntil(endDTS int64) {
-	for endDTS-s.getOpenFrames()[0].DTS >= maxSegmentTicks {
-		if index := findLastRandomAccess(s.getOpenFrames()); index > 0 {
-			s.cutBefore(index)
-			continue
+// repeatPictureUntil plans repeated pictures from the last planned frame up to nextDTS, before which no other frame follows.
+func (s *Segmenter) repeatPictureUntil(nextDTS int64) (hasRepeated bool) {
+	for {
+		open := s.getOpenFrames()
+		last, shown := open[len(open)-1], slices.MaxFunc(open, comparePTS)
+		frame := queuedFrame{parameters: last.parameters, isRepeated: true}
+		frame.DTS = last.DTS + repeatTicks
+		frame.PTS = max(frame.DTS+s.clock.keyframeDelay, shown.PTS+s.clock.frameTicks)
+		if shown.PTS+s.clock.frameTicks >= nextDTS {
+			// The gap is inside a run of B-frames, which is presented up to the next frame. Only its segments need a frame.
+			if nextDTS-open[0].DTS < maxSegmentTicks {
+				return hasRepeated
+			}
+			frame.DTS = max(open[0].DTS+targetTicks, last.DTS+1)
+			frame.PTS = max(frame.DTS, shown.PTS+s.clock.frameTicks/32)
+		} else if frame.PTS+s.clock.frameTicks >= nextDTS {
+			return hasRepeated
 		}
-		repeated := s.insertRepeatedPicture(s.plannedCount, endDTS)
-		s.still = stillScreen{videoTime: s.clock.getTime(), endDTS: repeated.DTS + s.clock.frameTicks, endPTS: repeated.PTS + s.clock.frameTicks}
-		s.isFrameQueued = false
+		frame.Data, frame.picture = h264.RepeatPicture(last.parameters.annexB, last.Data, last.picture, shown.picture)
+		frame.Data = slices.Concat(accessUnitDelimiter, frame.Data)
+		s.video.insert(s.plannedCount, frame)
+		s.plannedCount, s.mappedCount, hasRepeated = s.plannedCount+1, s.mappedCount+1, true
+		if s.fitNewestFrame(); shown.PTS+s.clock.frameTicks >= nextDTS && len(s.getOpenFrames()) > 1 {
+			s.cutBefore(len(s.getOpenFrames()) - 1)
+		}
 	}
-}
-
-// insertRepeatedPicture ends the open segment before the frame at index, if any, and starts the next with a frame that
-// shows the same picture. No later frame has a DTS before nextDTS.
-func (s *Segmenter) insertRepeatedPicture(index int, nextDTS int64) queuedFrame {
-	earlier := s.video.frames[s.openIndex:index]
-	last, shown := earlier[len(earlier)-1], slices.MaxFunc(earlier, comparePTS)
-	frame := queuedFrame{parameters: last.parameters}
-	frame.DTS = min(max(earlier[0].DTS+targetTicks, last.DTS+s.clock.frameTicks), earlier[0].DTS+maxSegmentTicks)
-	if frame.PTS = max(frame.DTS+s.clock.keyframeDelay, shown.PTS+s.clock.frameTicks); frame.PTS >= nextDTS {
-		// The gap is inside a run of B-frames, which has been presented up to the next frame.
-		frame.PTS = max(frame.DTS, shown.PTS+s.clock.frameTicks/32)
-	}
-	frame.Data, frame.picture = h264.RepeatPicture(last.parameters.annexB, last.Data, last.picture, shown.picture)
-	frame.Data = slices.Concat(accessUnitDelimiter, frame.Data)
-	s.video.insert(index, frame)
-	s.plannedCount, s.mappedCount = s.plannedCount+1, s.mappedCount+1
-	s.cutBefore(len(earlier))
-	return frame
 }
