@@ -174,7 +174,7 @@ func (s *Segmenter) cutAtEnd() {
 	if s.clock.shorterStep > maxJitter { // frameTicks does not follow such a low frame rate.
 		lastTicks = s.clock.shorterStep
 	}
-	if excess := audioEnd - findHighestPTS(open); excess > max(maxAudioCutDelay, 3*lastTicks/2, open[0].DTS+maxSegmentTicks-lastDTS) {
+	if excess := audioEnd - findHighestPTS(open); excess > open[0].DTS+maxSegmentTicks-lastDTS+maxAudioCutDelay {
 		s.repeatPictureUntil(lastDTS + excess)
 		open = s.getOpenFrames()
 		lastDTS, lastTicks = open[len(open)-1].DTS, s.clock.frameTicks
