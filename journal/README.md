@@ -10,6 +10,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 
 - [segmenter](segmenter.md): cutting streams into segments that can replace each other
 - [input-repair](input-repair.md): repairing valid but unusual inputs
+- [timeline-model](timeline-model.md): timestamps are authoritative; still screens
 - [ingest-cpu](ingest-cpu.md): the CPU cost of RTMP, SRT and MPEG-TS
 - [channel-isolation](channel-isolation.md): keeping one channel from hurting another
 
