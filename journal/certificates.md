@@ -15,6 +15,9 @@ It cannot when both certificates hold the name, as with servers `a.example.com` 
 TLS 1.3 has the extension `certificate_authorities` for this, but Go neither sends it in a ClientHello nor exposes it.
 `net/http` drops ALPN from WebSocket handshakes, which `pki.WebSocketTransport` prevents. A custom TLS dialer would not apply behind a proxy.
 
+A client that dials an address sends no name. FFmpeg and Prometheus then expect the cluster's certificate, but a proxy that was set up for 0.3.1 [expects the public one](bugs/upgrade-locks-out-proxy-without-sni.md), and their handshakes do not differ.
+Either fixed answer locks one of them out, so `tls.public_without_sni` states it: true where the key is absent, as in every file of 0.3, and false after `init`. Workers and commands state their trust, and work with both.
+
 ## Name constraints, with hosts that are added later
 
 The dashboard needs a browser that trusts `ca.crt`. Without constraints, `ca.key` could impersonate any site to that browser. But `init --add` accepts any host.

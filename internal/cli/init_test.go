@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,6 +54,28 @@ func TestInitWritesSelfContainedServerDirectories(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Len(t, distinctSecrets, 1)
+}
+
+func TestOnlyNewClustersKeepTheirOwnCertificateWithoutSNI(t *testing.T) {
+	t.Chdir(t.TempDir())
+	isPublicWithoutSNI := func(server string) bool {
+		c, err := config.Load(filepath.Join("sparecast-cluster", server, "sparecast.yaml"), os.Getenv, nil)
+		require.NoError(t, err)
+		return c.TLS.PublicWithoutSNI
+	}
+	requireSuccess(t, "init --encoder ffmpeg --server a=192.0.2.1")
+	require.False(t, isPublicWithoutSNI("a"))
+
+	paths, err := filepath.Glob("sparecast-cluster/*.yaml")
+	require.NoError(t, err)
+	for _, path := range append(paths, "sparecast-cluster/a/sparecast.yaml") { // Release 0.3 wrote no such key.
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(data), "public_without_sni: false", "")), 0o600))
+	}
+	requireSuccess(t, "init --add --server b=192.0.2.2")
+	require.True(t, isPublicWithoutSNI("a"))
+	require.True(t, isPublicWithoutSNI("b"))
 }
 
 func TestInitSelectsShardCountFromServerCount(t *testing.T) {

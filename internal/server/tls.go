@@ -42,7 +42,7 @@ func (c *tlsConfigs) loadFiles(files config.TLS) (err error) {
 	}
 	if files.IsEnabled() || files.PublicCertificate != "" {
 		c.public = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return pki.SelectCertificate(hello, clusterCertificate, c.publicCertificate.Load()), nil
+			return pki.Certificates{Cluster: clusterCertificate, Public: c.publicCertificate.Load(), IsPublicWithoutSNI: files.PublicWithoutSNI}.Select(hello), nil
 		}}
 	}
 	return c.loadPublicCertificate(files)

@@ -2,5 +2,5 @@
 
 - **Showed:** after `tls.public_certificate` was set, as OBS needs for RTMPS, workers and `sparecast status` failed to verify `listen.http`.
 - **Cause:** the public certificate replaced the cluster's for every client.
-- **Fix:** `pki.SelectCertificate` chooses by SNI; see [the decision](../certificates.md).
+- **Fix:** `pki.Certificates.Select` chooses by SNI; see [the decision](../certificates.md).
 - **Test:** `TestPublicCertificateIsSelectedByName`.

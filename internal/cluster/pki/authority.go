@@ -55,30 +55,42 @@ func ExtendAuthority(authority KeyPair, hosts []string) ([]byte, error) {
 // permits its /24, so that clients usually need no new certificate for a further server.
 func permitHosts(template *x509.Certificate, hosts []string) (hasChanged bool) {
 	for _, host := range hosts {
-		address, domain := net.ParseIP(host), strings.ToLower(strings.Trim(host, "*."))
-		switch {
-		case address == nil && !slices.Contains(template.PermittedDNSDomains, domain):
-			template.PermittedDNSDomains, hasChanged = append(template.PermittedDNSDomains, domain), true
-		case address != nil && !slices.ContainsFunc(template.PermittedIPRanges, func(permitted *net.IPNet) bool { return permitted.Contains(address) }):
-			mask := net.CIDRMask(128, 128)
-			if address.To4() != nil {
-				mask = net.CIDRMask(32, 32)
-				if address.IsPrivate() || address.IsLoopback() {
-					mask = net.CIDRMask(24, 32)
-				}
-			}
-			template.PermittedIPRanges, hasChanged = append(template.PermittedIPRanges, &net.IPNet{IP: address.Mask(mask), Mask: mask}), true
+		if address := net.ParseIP(host); address != nil {
+			hasChanged = permitAddress(template, address) || hasChanged
+		} else {
+			hasChanged = permitName(template, normalizeName(host)) || hasChanged
 		}
 	}
-	// A permitted name includes its subdomains, and a host such as "live" is also a top-level domain.
-	template.ExcludedDNSDomains = nil
-	for _, domain := range template.PermittedDNSDomains {
+	return hasChanged
+}
+
+func permitAddress(template *x509.Certificate, address net.IP) (hasChanged bool) {
+	if slices.ContainsFunc(template.PermittedIPRanges, func(permitted *net.IPNet) bool { return permitted.Contains(address) }) {
+		return false
+	}
+	mask := net.CIDRMask(128, 128)
+	if address.To4() != nil {
+		mask = net.CIDRMask(32, 32)
+		if address.IsPrivate() || address.IsLoopback() {
+			mask = net.CIDRMask(24, 32)
+		}
+	}
+	template.PermittedIPRanges = append(template.PermittedIPRanges, &net.IPNet{IP: address.Mask(mask), Mask: mask})
+	return true
+}
+
+// permitName excludes the subdomains of a name such as "live", which is also a top-level domain, until one of them is permitted.
+func permitName(template *x509.Certificate, name string) (hasChanged bool) {
+	if domain := strings.TrimPrefix(name, "*."); !slices.Contains(template.PermittedDNSDomains, domain) {
 		isParent := slices.ContainsFunc(template.PermittedDNSDomains, func(other string) bool { return strings.HasSuffix(other, "."+domain) })
 		if !strings.Contains(domain, ".") && domain != "localhost" && !isParent {
 			template.ExcludedDNSDomains = append(template.ExcludedDNSDomains, "."+domain)
 		}
+		template.PermittedDNSDomains, hasChanged = append(template.PermittedDNSDomains, domain), true
 	}
-	return hasChanged
+	excludedCount := len(template.ExcludedDNSDomains)
+	template.ExcludedDNSDomains = slices.DeleteFunc(template.ExcludedDNSDomains, func(suffix string) bool { return strings.HasSuffix(name, suffix) })
+	return hasChanged || len(template.ExcludedDNSDomains) < excludedCount
 }
 
 // removeConstraints returns a trust anchor with the name and key of authority. Verifiers do not check

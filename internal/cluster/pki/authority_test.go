@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,4 +74,24 @@ func TestRenewalExtendsAnAuthorityThatWouldExpireFirst(t *testing.T) {
 		require.ErrorContains(t, verifyAsBrowser(leaf, authority.Certificate), "expired")
 		require.NoError(t, verifyAsBrowser(leaf, extended))
 	})
+}
+
+// GnuTLS, unlike Go, compares a name with the constraints byte by byte, and refuses the whole certificate for one mismatch.
+func TestEverySpellingOfAHostSatisfiesTheConstraints(t *testing.T) {
+	for _, host := range []string{"Live.Example.test", "NODE1", "node1.example.test.", "*.CDN.example.", "*.internal", "a.internal"} {
+		created, err := CreateAuthority("own", host, "internal")
+		require.NoError(t, err)
+		extended, err := CreateAuthority("own", "internal")
+		require.NoError(t, err)
+		for _, added := range []string{host, "later.example"} {
+			extended.Certificate, err = ExtendAuthority(extended, []string{added})
+			require.NoError(t, err)
+		}
+		for _, authority := range []KeyPair{created, extended} {
+			leaf := issueLeaf(t, authority, host)
+			require.NoError(t, verifyAsBrowser(leaf, authority.Certificate), host)
+			require.NoError(t, leaf.VerifyHostname(strings.Replace(host, "*", "any", 1)), host)
+			require.Contains(t, parseCertificates(authority.Certificate)[0].PermittedDNSDomains, strings.TrimPrefix(leaf.DNSNames[0], "*."))
+		}
+	}
 }

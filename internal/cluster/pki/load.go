@@ -22,8 +22,9 @@ func LoadClientConfig(caFile string) (*tls.Config, error) {
 	}
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
 	config.RootCAs.AppendCertsFromPEM(anchors)
-	for _, authority := range parseCertificates(anchors) {
-		if isClusterAuthority(authority) {
+	authorities := parseCertificates(anchors)
+	for _, authority := range authorities {
+		if isClusterAuthority(authority) || len(authorities) <= maxStatedAuthorityCount {
 			config.NextProtos = append(config.NextProtos, formatTrustProtocol(authority.RawSubject))
 		}
 	}

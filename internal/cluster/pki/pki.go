@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -46,12 +47,15 @@ func IssueServer(authority KeyPair, name string, hosts []string) (KeyPair, error
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else {
-			template.DNSNames = append(template.DNSNames, host)
+			template.DNSNames = append(template.DNSNames, normalizeName(host))
 		}
 	}
 	stagger := time.Duration(crc32.ChecksumIEEE([]byte(name))%(maxStaggerDays*24)) * time.Hour
 	return createKeyPair(template, serverLifetime-stagger, &issuer)
 }
+
+// normalizeName returns the one spelling of a DNS name in certificates and constraints. GnuTLS compares those byte by byte.
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
 
 // createKeyPair self-signs the certificate if issuer is nil.
 func createKeyPair(template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate) (KeyPair, error) {

@@ -113,6 +113,7 @@ type TLS struct {
 	Key               string `yaml:"key"`
 	PublicCertificate string `yaml:"public_certificate"`
 	PublicKey         string `yaml:"public_key"`
+	PublicWithoutSNI  bool   `yaml:"public_without_sni"`
 }
 
 // IsEnabled reports whether peer, etcd and listen.http traffic is encrypted.
@@ -163,6 +164,7 @@ func NewDefault() Config {
 		Listen:          PortRange{Host: "127.0.0.1", BasePort: DefaultBasePort}.BuildListen(false),
 		Storage:         Storage{MemoryLimit: 1 << 30},
 		Limits:          Limits{Connections: 50_000, Workers: 20_000, Channels: 10_000, Utilization: 0.8},
+		TLS:             TLS{PublicWithoutSNI: true},
 		Webhook:         Webhook{MaxAge: 24 * time.Hour},
 		DrainTimeout:    5 * time.Minute,
 		Log:             Log{Level: slog.LevelInfo, Format: "text"},

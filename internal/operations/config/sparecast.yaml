@@ -117,6 +117,9 @@ tls:
   # Optional, from a public CA, as OBS requires. Clients get it for the names that it holds (SNI). SIGHUP reloads it.
   public_certificate: ""
   public_key: ""
+  # Whether a client that sends no name, such as HAProxy, gets public_certificate too. Files of release 0.3 lack
+  # this key, and their proxies expect that. init writes false, so such clients keep verifying with tls.ca.
+  public_without_sni: true
 
 # Must be true to run without TLS when listen.http, peer, etcd_client or etcd_peer is not on loopback.
 allow_plaintext: false

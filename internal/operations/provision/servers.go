@@ -28,7 +28,7 @@ func listPublicURLs(template config.Config, servers []serverLocation) (urls []st
 	return urls
 }
 
-var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
+var hostNamePattern = regexp.MustCompile(`^\w[\w-]*(\.[\w-]+)*\.?$`)
 
 func isValidHost(host string) bool {
 	return net.ParseIP(host) != nil || hostNamePattern.MatchString(host)
