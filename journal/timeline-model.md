@@ -8,6 +8,8 @@ Of 26,000 simulated valid streams, 3,099 still [lost or moved sound](bugs/late-a
 
 `TestCorrectlyStampedStreamKeepsEveryFrameWithOneOffset` draws gaps of up to 25 s in one track and 30 s in both, and any interleaving within 10 s.
 
+`BenchmarkStreams`, CPU ms per MB in three alternating runs on 4 shared cores: RTMP 1.98 to 2.07 in 0.3.1 and 1.97 to 2.19 now; MPEG-TS 1.92 to 2.14 and 1.97 to 2.24. The heap per stream is unchanged. Its GOPs fit into a segment.
+
 ## How long to wait for a track
 
 | Option | Result |
