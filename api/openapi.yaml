@@ -454,19 +454,33 @@ paths:
         "204": {description: The token is revoked.}
         "409": {$ref: "#/components/responses/Error", description: It is the last admin token without expiry.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/revocations:
+    post:
+      operationId: addRevocations
+      tags: [access]
+      summary: Revoke tokens, also those that a later restore adds
+      description: "`sparecast restore` first sends the `revoked-tokens.json` beside its client file."
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {revocations: {$ref: "#/components/schemas/Revocations"}}}}}
+      responses:
+        "204": {description: The revocations are stored.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/seed:
     post:
       operationId: addSeed
       tags: [access]
-      summary: Give a cluster without a valid admin token its first tokens
-      description: The commands call this by themselves. A revoked token stays revoked.
+      summary: Give a cluster the operator's tokens and revocations
+      description: >-
+        Accepted while the cluster has no valid admin token, and once after its servers' files have seeded it; until then, admin responses have
+        `Sparecast-Seed: pending`. The commands call this by themselves. The body may have 1 MiB. A revoked token stays revoked.
       security: [{seedProof: []}]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [admin_token], properties: {admin_token: {type: string}, join_token: {type: string, description: For the pool `default`.}}}}}
+        content: {application/json: {schema: {type: object, required: [admin_token], properties: {admin_token: {type: string}, join_token: {type: string, description: For the pool `default`.}, revocations: {$ref: "#/components/schemas/Revocations"}}}}}
       responses:
         "204": {description: The tokens are stored.}
-        "409": {$ref: "#/components/responses/Error", description: The cluster has a valid admin token.}
+        "409": {$ref: "#/components/responses/Error", description: The cluster has a valid admin token and no pending seed.}
         default: {$ref: "#/components/responses/Error"}
   /v1/pools:
     get:
@@ -844,6 +858,10 @@ components:
               fallback: {type: string, description: The rendition that is listed instead of a gap.}
               pool: {type: string}
               worker: {type: string}
+    Revocations:
+      type: object
+      description: The content of `revoked-tokens.json`, keyed by token ID.
+      additionalProperties: {type: object, properties: {revoked_at: {type: string, format: date-time}, expires_at: {type: string, format: date-time}}}
     Token:
       type: object
       required: [id, role, created_at]

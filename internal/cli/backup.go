@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -69,6 +70,9 @@ func newRestoreCommand() *cobra.Command {
 		}
 		if err == nil && !*revivesChannels {
 			err = refuseRevival(ctx, client, backup, command.ErrOrStderr())
+		}
+		if path := getClientPath(command); err == nil && path != "" {
+			err = operatorDirectory(filepath.Dir(path)).sendRevocations(ctx, client)
 		}
 		if err == nil {
 			result, err = client.RestoreBackup(ctx, backup, registry.RestoreOptions{OnConflict: registry.ConflictPolicy(*policy), RevivesDeleted: *revivesChannels})

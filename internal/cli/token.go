@@ -35,7 +35,7 @@ func newTokenRevokeCommand() *cobra.Command {
 		}
 		if path := getClientPath(command); path != "" {
 			if err := operatorDirectory(filepath.Dir(path)).recordRevocation(arguments[0]); err != nil {
-				fmt.Fprintf(command.ErrOrStderr(), "Replace the token's files beside %s, because the revocation cannot be recorded there: %v\n", path, err)
+				fmt.Fprintf(command.ErrOrStderr(), "Replace the token's files beside %s and take a new backup, because the revocation cannot be recorded there: %v\n", path, err)
 			}
 		}
 		return map[string]string{"revoked": arguments[0]}, nil

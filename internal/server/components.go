@@ -83,7 +83,7 @@ func (s *server) buildMetadata() (err error) {
 	s.revocations, seedTrust = s.loadRevocations()
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger,
-		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken}, Revocations: s.revocations, SeedTrust: seedTrust,
+		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
 		IsStoreFull: s.metadata.IsFull,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()

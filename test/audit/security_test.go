@@ -34,7 +34,7 @@ func TestSecurityCredentialsHaveOneRole(t *testing.T) {
 		"GET /v1/channels", "PUT /v1/channels/a", "GET /v1/channels/a", "DELETE /v1/channels/a", "POST /v1/channels/a/rotate-key",
 		"PUT /v1/viewers", "GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/" + id, "GET /v1/pools", "PUT /v1/pools/default",
 		"GET /v1/status", "GET /v1/status/history", "POST /v1/servers/server-1/drain", "DELETE /v1/servers/server-1/drain",
-		"DELETE /v1/servers/server-1", "GET /v1/backup", "POST /v1/restore",
+		"DELETE /v1/servers/server-1", "GET /v1/backup", "POST /v1/restore", "POST /v1/revocations",
 	} {
 		method, path, _ := strings.Cut(route, " ")
 		for name, token := range map[string]string{"none": "", "join": c.JoinToken, "stream key": key, "revoked": revoked, "expired": expired} {

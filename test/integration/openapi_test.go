@@ -164,6 +164,7 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	callRoute("POST /v1/tokens", `{"role": "join", "pool": "ci", "expires_in": "1h", "description": "runners"}`, http.StatusCreated)
 	callRoute("DELETE /v1/tokens/{id}", "", http.StatusNotFound)
 	callRoute("PUT /v1/pools/{pool}", `{"disabled": true}`, http.StatusOK)
+	callRoute("POST /v1/revocations", `{"revocations": {"0123456789abcdef": {"revoked_at": "2026-01-01T00:00:00Z"}}}`, http.StatusNoContent)
 	callRoute("POST /v1/restore", callRoute("GET /v1/backup", "", http.StatusOK), http.StatusOK)
 	for _, path := range []string{
 		"/v1/channels?sort=viewers", "/v1/tokens", "/v1/pools", "/v1/pools/{pool}", "/v1/servers/{name}/drain", "/v1/status", "/v1/status/history", "/healthz", "/readyz", "/metrics", "/",

@@ -70,9 +70,7 @@ func TestEmptiedClusterRefusesARevokedTokenInItsFiles(t *testing.T) {
 			c.runCommand("restore", backupPath)
 			requireStatusEverywhere(newToken, http.StatusOK)
 			c.runCommand("channel", "get", "news")
-			if isWritable { // Otherwise the revocation is lost, like any change since the backup.
-				requireStatusEverywhere(c.AdminToken, http.StatusUnauthorized)
-			}
+			requireStatusEverywhere(c.AdminToken, http.StatusUnauthorized)
 		})
 	}
 }

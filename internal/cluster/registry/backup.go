@@ -106,7 +106,7 @@ func (b Backup) validate() error {
 
 // Restore adds the backup's contents and deletes nothing. It checks the whole backup first, so an
 // invalid backup or a conflict changes nothing. It commits in batches, and can be repeated after an
-// interruption. A token that is revoked in the registry, the backup or Options.Revocations ends up revoked.
+// interruption. A token that is revoked in the registry, in the backup or by AddRevocations ends up revoked.
 func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOptions) (RestoreResult, error) {
 	if !slices.Contains([]ConflictPolicy{ConflictFail, ConflictSkip, ConflictOverwrite}, options.OnConflict) {
 		return RestoreResult{}, fmt.Errorf("%w: on_conflict is %.80q, expected fail, skip or overwrite", ErrInvalidArgument, options.OnConflict)
@@ -126,11 +126,7 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	}
 	var finalSteps []func(*restoration)
 	for _, record := range backup.Tokens {
-		restored := *record
-		if restored.RevokedAt.IsZero() {
-			restored.RevokedAt = r.options.Revocations[record.ID].RevokedAt
-		}
-		step := func(s *restoration) { s.restoreToken(restored) }
+		step := func(s *restoration) { s.restoreToken(*record) }
 		if getCaller(ctx) == record.Hash {
 			finalSteps = append(finalSteps, step) // The backup may revoke the caller's token.
 		} else {

@@ -79,11 +79,13 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 // needs the state of one revision holds mutex.
 type mirror struct {
 	channels     table[channelRecord]
-	channelsByID sync.Map        // Without tombstones.
-	keyOwners    table[string]   // Channel name by stream key hash.
-	receipts     table[string]   // ID of the last commit by server name.
-	tokens       table[token]    // By hash.
-	staleTokens  table[struct{}] // By hash; see SeedTrust.
+	channelsByID sync.Map          // Without tombstones.
+	keyOwners    table[string]     // Channel name by stream key hash.
+	receipts     table[string]     // ID of the last commit by server name.
+	tokens       table[token]      // By hash.
+	staleTokens  table[struct{}]   // By hash; see SeedTrust.
+	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
+	seeding      table[seedState]  // Only operatorSeedName.
 	pools        table[poolRecord]
 	drains       table[Drains]
 	logger       *slog.Logger
@@ -101,6 +103,8 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
 	m.drains.prefix, m.staleTokens.prefix = drainsPrefix, settingsPrefix+"stale-tokens/"
+	m.revocations.prefix, m.revocations.onChange = settingsPrefix+"revocations/", func(_, _ *Revocation) { broadcastSignal(&m.accessChanged) }
+	m.seeding.prefix = settingsPrefix + "seeding/"
 	return m
 }
 
@@ -127,6 +131,8 @@ func (m *mirror) apply(change kv.Change) {
 	m.pools.apply(change, m.logger)
 	m.tokens.apply(change, m.logger)
 	m.staleTokens.apply(change, m.logger)
+	m.revocations.apply(change, m.logger)
+	m.seeding.apply(change, m.logger)
 	m.drains.apply(change, m.logger)
 	if change.IsSnapshot {
 		m.revisions = map[string]int64{}

@@ -51,6 +51,11 @@ func readCurrent[T any](ctx context.Context, r *Registry, read func() (T, error)
 	if err := r.WaitUntilLoaded(ctx); err != nil {
 		return result, err
 	}
+	return readAfterBarrier(ctx, r, read)
+}
+
+// readAfterBarrier is readCurrent without its timeout, and also before the configured tokens are stored.
+func readAfterBarrier[T any](ctx context.Context, r *Registry, read func() (T, error)) (result T, err error) {
 	start, shared := time.Now(), r.joinBarrier()
 	if err := waitForSignal(ctx, shared.done); err != nil {
 		return result, err

@@ -47,10 +47,9 @@ type Options struct {
 	Store      kv.Store
 	Logger     *slog.Logger
 	// Seed has the tokens in the server's files. Each is added unless the registry has seen it before, so a
-	// revoked one stays revoked. Revocations is from the same directory, and applies to them.
-	Seed        Seed
-	Revocations Revocations
-	SeedTrust   SeedTrust
+	// revoked one stays revoked.
+	Seed      Seed
+	SeedTrust SeedTrust
 	// CountServers, if set, returns the number of servers that share the rate of status writes.
 	CountServers func() int
 	// IsStoreFull, if set, reports whether the store has no room for more channels.

@@ -31,7 +31,7 @@ type testServer struct {
 
 func startServer(t *testing.T, store *kvtest.Store, configure ...func(*Options)) testServer {
 	client := store.NewClient()
-	options := Options{ServerName: fmt.Sprintf("%p", client), Store: client, Logger: slog.New(slog.DiscardHandler), Seed: Seed{testAdminToken, testJoinToken}}
+	options := Options{ServerName: fmt.Sprintf("%p", client), Store: client, Logger: slog.New(slog.DiscardHandler), Seed: Seed{AdminToken: testAdminToken, JoinToken: testJoinToken}}
 	for _, apply := range configure {
 		apply(&options)
 	}
@@ -297,7 +297,7 @@ func TestSecretsAreNotStored(t *testing.T) {
 		streamKey := a.putChannel(t, "news", ChannelUpdate{}).StreamKey
 		entries, _, err := store.NewClient().List(t.Context(), "v1/")
 		require.NoError(t, err)
-		require.Len(t, entries, 7) // The head, a receipt, the channel, its key, two tokens and a pool.
+		require.Len(t, entries, 8) // The head, a receipt, the channel, its key, two tokens, a pool and the seedState.
 		for _, entry := range entries {
 			require.NotRegexp(t, streamKey+"|"+testAdminToken+"|"+testJoinToken, entry.Key+string(entry.Value))
 		}

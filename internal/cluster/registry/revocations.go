@@ -2,11 +2,16 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"time"
 )
 
@@ -28,15 +33,93 @@ func (r Revocations) IsValid(secret string) bool {
 	return Token{RevokedAt: revocation.RevokedAt, ExpiresAt: revocation.ExpiresAt}.IsValid()
 }
 
+// Merge returns r, or a new map for nil, with additions. It replaces no revocation.
+func (r Revocations) Merge(additions Revocations) Revocations {
+	if r == nil {
+		r = Revocations{}
+	}
+	for id, addition := range additions {
+		if r[id].RevokedAt.IsZero() {
+			r[id] = addition
+		}
+	}
+	return r
+}
+
 // GetRevocations returns the revoked and the expiring tokens, from memory.
 func (r *Registry) GetRevocations() Revocations {
 	revocations := Revocations{}
+	for id, revocation := range r.mirror.revocations.records.Range {
+		revocations[id.(string)] = *revocation.(*Revocation)
+	}
 	for record := range r.mirror.tokens.iterate() {
 		if revocation := (Revocation{record.RevokedAt, record.ExpiresAt}); revocation != (Revocation{}) {
 			revocations[record.ID] = revocation
 		}
 	}
 	return revocations
+}
+
+var tokenIDPattern = regexp.MustCompile(fmt.Sprintf(`^[0-9a-f]{%d}$`, tokenIDLength))
+
+// AddRevocations revokes the tokens that have a RevokedAt in revocations, also those that a seed or a restore adds later.
+func (r *Registry) AddRevocations(ctx context.Context, revocations Revocations) error {
+	for id := range revocations {
+		if !tokenIDPattern.MatchString(id) { // It is not quoted, because a user may have passed the secret.
+			return fmt.Errorf("%w: revocations has a key that is no token ID, expected %d hex digits", ErrInvalidArgument, tokenIDLength)
+		}
+	}
+	return r.storeRevocations(ctx, revocations)
+}
+
+// storeRevocations first stores the unknown IDs, which putToken reads. Tokens that were stored before that are in the second listing.
+func (r *Registry) storeRevocations(ctx context.Context, revocations Revocations) error {
+	revoked := maps.Clone(revocations)
+	if maps.DeleteFunc(revoked, func(_ string, revocation Revocation) bool { return revocation.RevokedAt.IsZero() }); len(revoked) == 0 {
+		return nil
+	}
+	listTokens := func() ([]*token, error) {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		return readAfterBarrier(ctx, r, func() ([]*token, error) { return r.mirror.listTokens(), nil })
+	}
+	records, err := listTokens()
+	if err != nil {
+		return err
+	}
+	unknown := maps.Clone(revoked)
+	for _, record := range records {
+		delete(unknown, record.ID)
+	}
+	newIDs := slices.DeleteFunc(slices.Collect(maps.Keys(unknown)), func(id string) bool { return r.mirror.revocations.get(id) != nil })
+	if err := commitEach(ctx, r, newIDs, func(d *draft, id string) { d.revocations.putDrafted(d, id, revoked[id]) }); err != nil {
+		return err
+	}
+	if records, err = listTokens(); err != nil {
+		return err
+	}
+	records = slices.DeleteFunc(records, func(record *token) bool { return !record.RevokedAt.IsZero() || revoked[record.ID].RevokedAt.IsZero() })
+	// The caller's own token may be among them, and its revocation must not stop the others.
+	return commitEach(context.WithValue(ctx, callerKey{}, ""), r, records, func(d *draft, listed *token) {
+		record := *cmp.Or(d.tokens.getDrafted(d, listed.Hash), listed)
+		record.RevokedAt = cmp.Or(record.RevokedAt, revoked[record.ID].RevokedAt)
+		d.putToken(record)
+	})
+}
+
+// commitEach commits in batches. mutate writes at most two keys.
+func commitEach[T any](ctx context.Context, r *Registry, items []T, mutate func(*draft, T)) error {
+	for batch := range slices.Chunk(items, maxBatchKeyCount/2) {
+		if _, err := commitWrite(ctx, r, 2*len(batch), func(d *draft) (any, error) {
+			for _, item := range batch {
+				mutate(d, item)
+			}
+			return nil, nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RevocationsFile accesses RevocationsFileName in Directory.
@@ -70,15 +153,7 @@ func (f RevocationsFile) Add(additions Revocations) error {
 	if err != nil {
 		return err
 	}
-	if revocations == nil {
-		revocations = Revocations{}
-	}
-	for id, addition := range additions {
-		if revocations[id].RevokedAt.IsZero() {
-			revocations[id] = addition
-		}
-	}
-	data, err := json.Marshal(revocations)
+	data, err := json.Marshal(revocations.Merge(additions))
 	if err != nil || len(additions) > 0 && bytes.Equal(data, previous) {
 		return err
 	}

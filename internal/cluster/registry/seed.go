@@ -15,6 +15,8 @@ import (
 const (
 	seedDescription = "from the configuration"
 	seedRetryDelay  = timing.Heartbeat
+	// maxSeedKeyCount is for two tokens, a pool and the seedState.
+	maxSeedKeyCount = 4
 )
 
 // SeedAdvice is in the refusals of a cluster that needs AddSeed. Clients look for it.
@@ -27,7 +29,24 @@ var errNotSeeded = errors.New(SeedAdvice + "; run 'sparecast status' or 'spareca
 type Seed struct {
 	AdminToken string `json:"admin_token"`
 	JoinToken  string `json:"join_token,omitempty"` // For DefaultPool.
+	// Revocations is from the tokens' directory, and also covers other tokens.
+	Revocations Revocations `json:"revocations,omitempty"`
 }
+
+// seedState says whether the operator's directory has been heard. A store that no server's files have seeded has none before that.
+type seedState string
+
+const (
+	operatorSeedName = "operator"
+	// seedPending follows a seed from servers' files, which lack the tokens that the operator has rotated since init.
+	seedPending seedState = "pending"
+	seedAdded   seedState = "added"
+)
+
+func (s *seedState) isPending() bool { return s != nil && *s == seedPending }
+
+// IsSeedPending reports, from memory, whether AddSeed is accepted even beside a valid admin token.
+func (r *Registry) IsSeedPending() bool { return r.mirror.seeding.get(operatorSeedName).isPending() }
 
 // SeedTrust says whether a server's files may hold a token that the store does not know to be revoked.
 // No server adds a token from its files that one has found possibly stale, even later.
@@ -51,10 +70,10 @@ func (s Seed) validate() error {
 	return nil
 }
 
-func (s Seed) listTokens(revocations Revocations) (records []token) {
+func (s Seed) listTokens() (records []token) {
 	for secret, properties := range map[string]Token{s.AdminToken: {Role: RoleAdmin}, s.JoinToken: {Role: RoleJoin, Pool: DefaultPool}} {
 		if secret != "" {
-			revocation := revocations[ComputeTokenID(secret)]
+			revocation := s.Revocations[ComputeTokenID(secret)]
 			properties.Description, properties.RevokedAt, properties.ExpiresAt = seedDescription, revocation.RevokedAt, revocation.ExpiresAt
 			records = append(records, newToken(properties, secret))
 		}
@@ -72,7 +91,8 @@ func (m *mirror) isSeeded() bool {
 	return false
 }
 
-// AddSeed stores the operator's tokens in a cluster that has no valid admin token. A revoked one stays revoked.
+// AddSeed stores the operator's tokens and revocations in a cluster that has no valid admin token, and once in
+// a cluster that servers' files have seeded. A revoked token stays revoked.
 func (r *Registry) AddSeed(ctx context.Context, seed Seed) error {
 	if seed.AdminToken == "" {
 		return fmt.Errorf("%w: admin_token is required", ErrInvalidArgument)
@@ -80,52 +100,68 @@ func (r *Registry) AddSeed(ctx context.Context, seed Seed) error {
 	if err := seed.validate(); err != nil {
 		return err
 	}
-	// A write's conditions cover only the keys that it read, not a token that the mirror lacks.
-	if _, err := r.ListTokens(ctx); err != nil {
+	// The current state is read first: a write's conditions cover only the keys that it read, not a token that the mirror lacks.
+	if _, err := readCurrent(ctx, r, func() (any, error) { return nil, newDraft(r.mirror).checkSeedIsAccepted() }); err != nil {
 		return err
 	}
-	_, err := commitWrite(ctx, r, 3, func(d *draft) (any, error) {
-		if d.isSeeded() {
-			return nil, fmt.Errorf("%w: the cluster has an admin token", ErrConflict)
+	if err := r.AddRevocations(ctx, seed.Revocations); err != nil {
+		return err
+	}
+	_, err := commitWrite(ctx, r, maxSeedKeyCount, func(d *draft) (any, error) {
+		if err := d.checkSeedIsAccepted(); err != nil {
+			return nil, err
 		}
-		for _, record := range seed.listTokens(r.options.Revocations) {
+		for _, record := range seed.listTokens() {
 			if d.tokens.getDrafted(d, record.Hash) == nil {
 				d.putToken(record)
 			}
+		}
+		d.seeding.putDrafted(d, operatorSeedName, seedAdded)
+		return nil, nil
+	})
+	return err
+}
+
+func (d *draft) checkSeedIsAccepted() error {
+	if !d.seeding.getDrafted(d, operatorSeedName).isPending() && d.isSeeded() {
+		return fmt.Errorf("%w: the cluster has an admin token", ErrConflict)
+	}
+	return nil
+}
+
+// addConfiguredToken drafts a token in this server's files, unless it is known.
+func (d *draft) addConfiguredToken(record token, mayBeStale bool) {
+	switch isRevoked := !record.RevokedAt.IsZero(); {
+	case d.tokens.getDrafted(d, record.Hash) != nil:
+	case !isRevoked && mayBeStale:
+		d.staleTokens.putDrafted(d, record.Hash, struct{}{})
+	case isRevoked || d.staleTokens.getDrafted(d, record.Hash) == nil:
+		if len(d.listTokens()) == 0 && d.seeding.getDrafted(d, operatorSeedName) == nil {
+			d.seeding.putDrafted(d, operatorSeedName, seedPending)
+		}
+		d.putToken(record)
+	}
+}
+
+func (r *Registry) storeConfiguredTokens(ctx context.Context, records []token) error {
+	if err := r.storeRevocations(ctx, r.options.Seed.Revocations); err != nil {
+		return err
+	}
+	_, err := commitWrite(ctx, r, maxSeedKeyCount, func(d *draft) (any, error) {
+		mayBeStale := r.options.SeedTrust == SeedUnverifiedOnNewDisk || r.options.SeedTrust == SeedUnverified && !d.isSeeded()
+		for _, record := range records {
+			d.addConfiguredToken(record, mayBeStale)
 		}
 		return nil, nil
 	})
 	return err
 }
 
-// addConfiguredToken drafts what Options says about a token in this server's files.
-func (d *draft) addConfiguredToken(record token, mayBeStale bool) {
-	existing, isRevoked := d.tokens.getDrafted(d, record.Hash), !record.RevokedAt.IsZero()
-	switch {
-	case existing == nil && isRevoked:
-		d.putToken(record)
-	case existing == nil && mayBeStale:
-		d.staleTokens.putDrafted(d, record.Hash, struct{}{})
-	case existing == nil && d.staleTokens.getDrafted(d, record.Hash) == nil:
-		d.putToken(record)
-	case existing != nil && existing.RevokedAt.IsZero() && isRevoked: // Another server has missed the revocation.
-		revoked := *existing
-		revoked.RevokedAt = record.RevokedAt
-		d.putToken(revoked)
-	}
-}
-
-// addConfiguredTokens retries until the mirror is loaded and the write has committed, or ctx ends.
+// addConfiguredTokens retries until the mirror is loaded and the writes have committed, or ctx ends.
 func (r *Registry) addConfiguredTokens(ctx context.Context) error {
-	records := r.options.Seed.listTokens(r.options.Revocations)
+	records := r.options.Seed.listTokens()
 	for {
-		_, err := commitWrite(ctx, r, 3, func(d *draft) (any, error) {
-			mayBeStale := r.options.SeedTrust == SeedUnverifiedOnNewDisk || r.options.SeedTrust == SeedUnverified && !d.isSeeded()
-			for _, record := range records {
-				d.addConfiguredToken(record, mayBeStale)
-			}
-			return nil, nil
-		})
+		err := r.storeConfiguredTokens(ctx, records)
 		if err == nil {
 			break
 		}

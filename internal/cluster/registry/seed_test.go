@@ -27,7 +27,7 @@ func TestRevocationOutlastsTheLossOfAllDisks(t *testing.T) {
 			if hasMissedRevocation {
 				startServer(t, store)
 			}
-			emptied := startServer(t, store, func(options *Options) { options.Revocations = a.GetRevocations() })
+			emptied := startServer(t, store, func(options *Options) { options.Seed.Revocations = a.GetRevocations() })
 			require.ErrorIs(t, emptied.AuthenticateAdmin(ctx, testAdminToken), ErrInvalidToken)
 			require.NoError(t, emptied.AddSeed(ctx, Seed{AdminToken: testAdminToken}))
 			require.NoError(t, emptied.AddSeed(ctx, Seed{AdminToken: rotatedAdminToken, JoinToken: testJoinToken}))
@@ -45,9 +45,55 @@ func TestOlderBackupRevivesNoRecordedRevocation(t *testing.T) {
 		require.NoError(t, err)
 		backup := a.createBackup(t)
 		require.NoError(t, a.RevokeToken(t.Context(), created.ID))
-		emptied := startServer(t, kvtest.NewStore(), func(options *Options) { options.Revocations = a.GetRevocations() })
+		emptied := startServer(t, kvtest.NewStore(), func(options *Options) { options.Seed.Revocations = a.GetRevocations() })
 		require.NoError(t, getError(emptied.Restore(t.Context(), backup, RestoreOptions{OnConflict: ConflictFail})))
 		require.ErrorIs(t, emptied.AuthenticateAdmin(t.Context(), secret), ErrInvalidToken)
+	})
+}
+
+func TestRevocationsOfOneServerApplyToARestoreThroughAnother(t *testing.T) {
+	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
+		ctx := t.Context()
+		created, secret, err := a.CreateToken(ctx, Token{Role: RoleJoin, Pool: "ci"})
+		require.NoError(t, err)
+		backup := a.createBackup(t)
+		require.NoError(t, a.RevokeToken(ctx, created.ID))
+		for _, startsBeforeRestore := range []bool{true, false} {
+			store := kvtest.NewStore()
+			replaced := startServer(t, store)
+			startRecordingServer := func() {
+				startServer(t, store, func(options *Options) { options.Seed.Revocations = a.GetRevocations() })
+			}
+			if startsBeforeRestore {
+				startRecordingServer()
+			}
+			require.NoError(t, getError(replaced.Restore(ctx, backup, RestoreOptions{OnConflict: ConflictFail})))
+			if !startsBeforeRestore {
+				startRecordingServer()
+			}
+			synctest.Wait()
+			require.ErrorIs(t, getError(replaced.AuthenticateWorker(ctx, secret)), ErrInvalidToken)
+			require.False(t, replaced.GetRevocations().IsValid(secret))
+		}
+	})
+}
+
+func TestOperatorSeedFollowsThatOfTheServersOnce(t *testing.T) {
+	runWithServers(t, func(t *testing.T, store *kvtest.Store, a, _ testServer) {
+		const rotatedJoinToken = "rotated-join-token"
+		ctx := t.Context()
+		require.True(t, a.IsSeedPending())
+		require.ErrorIs(t, a.AddSeed(ctx, Seed{AdminToken: testAdminToken, Revocations: Revocations{"../head": {}}}), ErrInvalidArgument)
+		revocations := Revocations{ComputeTokenID(testJoinToken): {RevokedAt: time.Now()}}
+		require.NoError(t, a.AddSeed(ctx, Seed{AdminToken: testAdminToken, JoinToken: rotatedJoinToken, Revocations: revocations}))
+		require.NoError(t, getError(a.AuthenticateWorker(ctx, rotatedJoinToken)))
+		require.ErrorIs(t, getError(a.AuthenticateWorker(ctx, testJoinToken)), ErrInvalidToken)
+
+		restarted := startServer(t, store, func(options *Options) { options.Seed.AdminToken = "token-for-a-lost-one" })
+		require.False(t, restarted.IsSeedPending())
+		revocations[ComputeTokenID(testAdminToken)] = Revocation{RevokedAt: time.Now()}
+		require.ErrorIs(t, restarted.AddSeed(ctx, Seed{AdminToken: rotatedAdminToken, Revocations: revocations}), ErrConflict)
+		require.NoError(t, restarted.AuthenticateAdmin(ctx, testAdminToken))
 	})
 }
 
@@ -55,7 +101,7 @@ func TestExpiryOutlastsTheLossOfAllDisks(t *testing.T) {
 	runWithServers(t, func(t *testing.T, _ *kvtest.Store, a, _ testServer) {
 		_, secret, err := a.CreateToken(t.Context(), Token{Role: RoleAdmin, ExpiresAt: time.Now().Add(time.Minute)})
 		require.NoError(t, err)
-		emptied := startServer(t, kvtest.NewStore(), func(options *Options) { options.Seed.AdminToken, options.Revocations = secret, a.GetRevocations() })
+		emptied := startServer(t, kvtest.NewStore(), func(options *Options) { options.Seed.AdminToken, options.Seed.Revocations = secret, a.GetRevocations() })
 		require.NoError(t, emptied.AuthenticateAdmin(t.Context(), secret))
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, emptied.AuthenticateAdmin(t.Context(), secret), ErrInvalidToken)

@@ -86,6 +86,9 @@ func (r *Registry) CreateToken(ctx context.Context, properties Token) (created T
 }
 
 func (d *draft) putToken(record token) {
+	if revocation := d.revocations.getDrafted(d, record.ID); revocation != nil && record.RevokedAt.IsZero() {
+		record.RevokedAt = revocation.RevokedAt
+	}
 	d.tokens.putDrafted(d, record.Hash, record)
 	if record.Role == RoleJoin && d.pools.getDrafted(d, record.Pool) == nil {
 		d.putPool(Pool{Name: record.Pool}, "")

@@ -37,6 +37,11 @@ type TokenList struct {
 	Tokens []registry.Token `json:"tokens"`
 }
 
+// RevocationList is the body of POST /v1/revocations.
+type RevocationList struct {
+	Revocations registry.Revocations `json:"revocations"`
+}
+
 func (h *Handler) listPools(r *http.Request) (int, any, error) {
 	pools, err := h.registry.ListPools(r.Context())
 	return http.StatusOK, PoolList{pools}, err
@@ -102,6 +107,17 @@ func (h *Handler) revokeToken(r *http.Request) (int, any, error) {
 	err := h.registry.RevokeToken(r.Context(), r.PathValue("id"))
 	if err == nil {
 		h.logChange(r, "token revoked", "token_id", r.PathValue("id"))
+	}
+	return http.StatusNoContent, nil, err
+}
+
+func (h *Handler) addRevocations(r *http.Request) (int, any, error) {
+	list, err := decodeBody[RevocationList](r, maxBulkBodySize)
+	if err != nil {
+		return 0, nil, err
+	}
+	if err = h.registry.AddRevocations(r.Context(), list.Revocations); err == nil {
+		h.logChange(r, "revocations added", "count", len(list.Revocations))
 	}
 	return http.StatusNoContent, nil, err
 }

@@ -33,7 +33,7 @@ type ClientOptions struct {
 	Servers    []string // Base URLs.
 	Token      string
 	HTTPClient *http.Client // Defaults to http.DefaultClient.
-	// LoadSeed, if set, is called if the cluster has no valid admin token.
+	// LoadSeed, if set, is called if the cluster has no valid admin token, or only the tokens of its servers' files.
 	LoadSeed func() (SeedCredentials, error)
 }
 
@@ -42,6 +42,7 @@ type ClientOptions struct {
 type Client struct {
 	options        ClientOptions
 	preferredIndex atomic.Int64 // The server that last answered.
+	hasOfferedSeed atomic.Bool  // To a cluster whose seed is pending.
 }
 
 // NewClient validates options. It sends nothing.
@@ -68,7 +69,8 @@ type reply struct {
 	body []byte
 	etag string
 	// isRetry says that an earlier attempt failed, and so may have taken effect.
-	isRetry bool
+	isRetry       bool
+	isSeedPending bool
 }
 
 // callAPI returns a refusal as an *httpapi.ResponseError.
@@ -135,7 +137,7 @@ func (c *Client) sendAttempt(ctx context.Context, baseURL string, r request, bod
 		return reply{}, errors.Unwrap(err) // The *url.Error only repeats the URL.
 	}
 	defer response.Body.Close()
-	received := reply{etag: response.Header.Get("ETag")}
+	received := reply{etag: response.Header.Get("ETag"), isSeedPending: response.Header.Get(seedHeader) != ""}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return received, httpapi.ReadError(response)
 	}

@@ -28,6 +28,7 @@ import (
 // Limits of request bodies, in bytes.
 const (
 	maxBodySize     = 16 << 10
+	maxSeedBodySize = 1 << 20 // About 18,000 revocations.
 	maxBulkBodySize = 128 << 20
 )
 
@@ -111,6 +112,7 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 		"GET /v1/tokens":                         h.listTokens,
 		"POST /v1/tokens":                        h.createToken,
 		"DELETE /v1/tokens/{id}":                 h.revokeToken,
+		"POST /v1/revocations":                   h.addRevocations,
 		"GET /v1/backup":                         h.createBackup,
 		"POST /v1/restore":                       h.restoreBackup,
 	} {
@@ -141,7 +143,11 @@ func (h *Handler) RegisterRoutes(router httpapi.Router) {
 func (h *Handler) RequireAdmin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		secret := httpapi.GetBearerToken(r)
-		if err := h.registry.AuthenticateAdmin(r.Context(), secret); err != nil {
+		err := h.registry.AuthenticateAdmin(r.Context(), secret)
+		if h.registry.IsSeedPending() {
+			w.Header().Set(seedHeader, "pending")
+		}
+		if err != nil {
 			WriteError(w, err)
 		} else {
 			next(w, r.WithContext(registry.WithCaller(r.Context(), secret)))

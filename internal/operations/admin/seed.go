@@ -14,13 +14,16 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
+// seedHeader is in the responses of a cluster for which registry.Registry.IsSeedPending holds.
+const seedHeader = "Sparecast-Seed"
+
 // SeedCredentials let a client give a cluster its first tokens.
 type SeedCredentials struct {
 	Seed          registry.Seed
 	ClusterSecret string
 }
 
-// computeProof shows knowledge of the cluster secret, and is valid only for this seed.
+// computeProof shows knowledge of the cluster secret, and is valid only for this seed's tokens. Their holder can revoke any other.
 func (c SeedCredentials) computeProof() string {
 	signature := hmac.New(sha256.New, []byte(c.ClusterSecret))
 	fmt.Fprintf(signature, "seed\n%s\n%s", c.Seed.AdminToken, c.Seed.JoinToken)
@@ -30,7 +33,7 @@ func (c SeedCredentials) computeProof() string {
 // NewSeedHandler serves POST /v1/seed, the only admin route that takes no admin token.
 func (h *Handler) NewSeedHandler(clusterSecret string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		seed, err := decodeBody[registry.Seed](r, maxBodySize)
+		seed, err := decodeBody[registry.Seed](r, maxSeedBodySize)
 		if err != nil {
 			WriteError(w, err)
 			return
@@ -49,16 +52,27 @@ func (h *Handler) NewSeedHandler(clusterSecret string) http.HandlerFunc {
 	}
 }
 
-// sendRequest seeds a cluster that has no tokens, and then repeats the request.
+// sendRequest seeds a cluster that has no tokens or only those of its servers' files, and then repeats a refused request.
 func (c *Client) sendRequest(ctx context.Context, r request) (reply, error) {
 	received, err := c.sendWithRetries(ctx, r)
-	if httpapi.GetErrorStatus(err) != http.StatusUnauthorized || c.options.LoadSeed == nil || !strings.Contains(err.Error(), registry.SeedAdvice) {
-		return received, err
+	isRefused := httpapi.GetErrorStatus(err) == http.StatusUnauthorized
+	isUnseeded := isRefused && strings.Contains(err.Error(), registry.SeedAdvice)
+	switch {
+	case c.options.LoadSeed == nil:
+	case isUnseeded:
+		if seedErr := c.offerSeed(ctx); seedErr != nil {
+			return received, fmt.Errorf("%w; this command cannot add the tokens: %w", err, seedErr)
+		}
+		return c.sendWithRetries(ctx, r)
+	case received.isSeedPending && !c.hasOfferedSeed.Swap(true):
+		// The cluster works without this seed, and the next command tries again. So a lost quorum must not delay 'status' for long.
+		seedCtx, cancel := context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+		if c.offerSeed(seedCtx) == nil && isRefused {
+			return c.sendWithRetries(ctx, r)
+		}
 	}
-	if seedErr := c.offerSeed(ctx); seedErr != nil {
-		return received, fmt.Errorf("%w; this command cannot add the tokens: %w", err, seedErr)
-	}
-	return c.sendWithRetries(ctx, r)
+	return received, err
 }
 
 func (c *Client) offerSeed(ctx context.Context) error {
