@@ -216,15 +216,26 @@ func (p *repairRun) listDeficits(ctx context.Context, set *targetSet, refs []obj
 	// refs has an object once for each time that it was written or reported.
 	deficits = slices.CompactFunc(deficits, func(a, b placement) bool { return a.ref.Key == b.ref.Key })
 	deficits = slices.DeleteFunc(deficits, func(deficit placement) bool {
-		isBlocked := deficit.getLevel() == redundancy.TwoHosts && set.maxLevel == redundancy.TwoHosts
 		delete(p.blocked, deficit.ref.Key)
-		if isBlocked && !set.view.GetSelf().Draining { // The drain of a zone's last server must be able to end.
+		if set.view.GetSelf().Draining { // A drain must be able to end. The remaining holders keep counting and repairing the object.
+			return deficit.getLevel() == redundancy.TwoHosts && !p.hasAcceptingZone(set, deficit)
+		}
+		isBlocked := deficit.getLevel() == redundancy.TwoHosts && set.maxLevel == redundancy.TwoHosts
+		if isBlocked {
 			p.blocked[deficit.ref.Key] = struct{}{}
 		}
 		return isBlocked
 	})
 	p.deficitCount.Store(int64(len(deficits) + len(p.blocked)))
 	return deficits
+}
+
+// hasAcceptingZone reports whether an eligible server that has not refused a repair would raise deficit to redundancy.Full.
+func (p *repairRun) hasAcceptingZone(set *targetSet, deficit placement) bool {
+	spread := measureSpread(deficit.holders...)
+	return slices.ContainsFunc(set.ordered, func(t *target) bool {
+		return t.IsEligible() && !containsServer(p.refusing, t.ID) && spread.Add(t.location).GetLevel() == redundancy.Full
+	})
 }
 
 // copyObjects returns the objects that are still below redundancy.Full. It starts no copy after the first failure of t.
