@@ -25,6 +25,6 @@ In the policy's model, with 40 lying workers of one pool beside two honest pools
 
 ## Costs
 
-- The only worker of a pool, beside one other pool, can no longer be removed: that is one word against another. The status says so.
+- The only worker of a pool, beside one other pool, is removed only if it [admits the fault](bugs/only-worker-of-a-pool-stays.md). Otherwise that is one word against another, and the status says so.
 - A hostile pool that is the only other one can keep a pool's checks disputed, and with that its new workers on trial.
 - The first verifier comes from the suspect's server if that has any. Asking all servers for another pool would add calls to every check of a cluster with one pool.

@@ -8,13 +8,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
-// runCheck compares another worker's result with its source, and ends the attempt with the verdict.
+// runCheck compares a published result with its source, and ends the attempt with the verdict.
 func (w *Worker) runCheck(ctx context.Context, a *attempt, jobEncoder encoder.Encoder) {
+	seed, isOwnResult := a.grant.GetSeed()
 	inputs, err := w.prepareAttempt(ctx, a)
 	if verifier, canVerify := jobEncoder.(encoder.Verifier); err == nil && canVerify {
 		sourceIndex := len(a.grant.Preroll)
 		err = verifier.Verify(ctx, encoder.Sample{
-			Description: a.grant.Describe(0), Seed: uint64(a.grant.Bundle.Sequence),
+			Description: a.grant.Describe(0), Seed: seed, IsOwnResult: isOwnResult,
 			Preroll: inputs[:sourceIndex], Source: inputs[sourceIndex], Result: inputs[sourceIndex+1],
 		})
 	} else if err == nil {
@@ -23,7 +24,11 @@ func (w *Worker) runCheck(ctx context.Context, a *attempt, jobEncoder encoder.En
 	state := workerproto.StateRightPictures
 	if errors.Is(err, encoder.ErrWrongPictures) {
 		state = workerproto.StateWrongPictures
-		w.logger.Warn("another worker's result is wrong", "result", a.grant.Result.Key, "error", err)
+		message := "another worker's result is wrong"
+		if isOwnResult {
+			message = "this worker's own result is wrong"
+		}
+		w.logger.Warn(message, "result", a.grant.Result.Key, "error", err)
 	} else if err != nil {
 		state = workerproto.StateFinished
 		w.logger.Debug("check has no verdict", "result", a.grant.Result.Key, "error", err)

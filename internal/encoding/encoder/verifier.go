@@ -19,6 +19,8 @@ type Sample struct {
 	Result  []byte // The whole segment. It has passed the kind's Validator.
 	// Seed selects the compared frames. The worker that made the result cannot predict it.
 	Seed uint64
+	// IsOwnResult says that the verifier itself is the accused worker.
+	IsOwnResult bool
 }
 
 // Verifier compares some frames of a result with the source. It is safe for concurrent use.

@@ -72,6 +72,13 @@ func (e *Encoder) Verify(ctx context.Context, sample encoder.Sample) error {
 		return resultErr
 	}
 
+	// The comparison below would excuse this encoder's own fault as noise.
+	if sample.IsOwnResult {
+		if err := e.checkInstallation(ctx); errors.Is(err, encoder.ErrWrongPictures) {
+			return err
+		}
+	}
+
 	reference := *e
 	reference.pass = passReference
 	ownDifferences, err := reference.measureOwnResult(ctx, sample.Description, source, window.Start-frames.Start, expected)

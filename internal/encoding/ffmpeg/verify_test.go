@@ -77,6 +77,16 @@ func TestVerifyFindsWrongResults(t *testing.T) {
 	}
 }
 
+func TestOnlyAFaultyEncoderAdmitsThatItsOwnResultIsWrong(t *testing.T) {
+	right, wrong, request := newEncoder(t), *newEncoder(t), buildMotionRequest(t, "")
+	wrong.options.Filter = "negate"
+	wrongSample, rightSample := buildSample(t, &wrong, request), buildSample(t, right, request)
+	require.NotErrorIs(t, wrong.Verify(t.Context(), wrongSample), encoder.ErrWrongPictures, "it accuses no other worker")
+	wrongSample.IsOwnResult, rightSample.IsOwnResult = true, true
+	require.ErrorIs(t, wrong.Verify(t.Context(), wrongSample), encoder.ErrWrongPictures)
+	require.NoError(t, right.Verify(t.Context(), rightSample))
+}
+
 func TestVerifyFindsAnUndecodableResult(t *testing.T) {
 	t.Parallel()
 	sample := buildSample(t, newEncoder(t), buildMotionRequest(t, ""))

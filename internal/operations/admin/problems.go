@@ -184,6 +184,7 @@ func (d *diagnosis) checkVerification() {
 		d.addProblem(SeverityWarning, english.Plural(len(names), "worker", "")+" quarantined", "Wrong pictures or invalid data came from %s.", joinNames(names))
 	}
 	if d.Verification.IsPoolTooSmall && d.CountWorkers() > 0 {
-		d.addProblem(SeverityInfo, "Too few workers to verify", "Removing a worker that returns wrong pictures takes two others, each with a slot and its own name.")
+		d.addProblem(SeverityInfo, "Too few workers to verify", "Removing a worker that returns wrong pictures takes two votes: one from each other pool, "+
+			"and one from each other worker of its own pool that has a slot and its own name. A pool's only worker can also admit the fault. The log names an accused worker that stays.")
 	}
 }

@@ -44,12 +44,20 @@ type Grant struct {
 	Threads int            // The slots that the encode occupies.
 	Holder  Identity
 	// Result is set for a check, which compares Bundle.Slice of this published segment with the source.
-	// Its Bundle has no channel, and its Sequence is the encoder.Sample.Seed.
+	// Its Bundle has no channel, and its Sequence is the encoder.Sample.Seed; see GetSeed.
 	Result object.Ref
 }
 
 // IsCheck reports whether the grant asks for a verdict instead of results.
 func (g *Grant) IsCheck() bool { return g.Bundle.Channel == 0 }
+
+// MarkOwnResult tells the holder of a check that the result is its own, by a negative Sequence. A worker of release 0.3 takes that for another seed.
+func (g *Grant) MarkOwnResult() { g.Bundle.Sequence = ^g.Bundle.Sequence }
+
+// GetSeed returns the seed of a check, and whether MarkOwnResult has been called.
+func (g *Grant) GetSeed() (seed uint64, isOwnResult bool) {
+	return uint64(max(g.Bundle.Sequence, ^g.Bundle.Sequence)), g.Bundle.Sequence < 0
+}
 
 // MinTrialSequence is above the sequence number of every segment.
 const MinTrialSequence = 1 << 62

@@ -32,9 +32,10 @@ import (
 )
 
 const (
-	joinToken   = "join-token"
-	poolName    = "runners"
-	testTimeout = 20 * time.Second
+	joinToken      = "join-token"
+	poolName       = "runners"
+	otherPoolToken = "token-of-another-pool"
+	testTimeout    = 20 * time.Second
 )
 
 var (
@@ -143,6 +144,8 @@ func (s *testServer) sumCounter(t *testing.T, name string) (sum float64) {
 
 func (c *testCluster) AuthenticateWorker(_ context.Context, token string) (string, error) {
 	switch {
+	case token == otherPoolToken:
+		return "other", nil
 	case token != joinToken || c.isTokenLost.Load():
 		c.unknownTokenCount.Add(1)
 		return "", registry.ErrUnknownToken

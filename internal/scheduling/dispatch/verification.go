@@ -78,6 +78,9 @@ func (d *Dispatcher) takeDueChecks() (checks []dueCheck, trials []*session) {
 func (d *Dispatcher) runCheck(ctx context.Context, check dueCheck) verification.Outcome {
 	for round := check.StartRound(); round.Count > 0; round = check.StartRound() {
 		request := verifyRequest{Round: round, Grant: check.grant, AllowsVerifiersOnTrial: check.allowsVerifiersOnTrial}
+		if round.Suspect != "" {
+			request.Grant.MarkOwnResult()
+		}
 		for _, verdict := range d.collectVerdicts(ctx, request) {
 			check.RecordVerdict(verdict)
 		}

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"testing"
@@ -16,7 +17,7 @@ import (
 
 // pictureEncoder is a worker's encoder whose pictures or verdicts may be wrong.
 type pictureEncoder struct {
-	hasWrongPictures, accusesAll bool
+	hasWrongPictures, accusesAll, isInOtherPool bool
 }
 
 func (e *pictureEncoder) Encode(_ context.Context, request encoder.Request) ([][]byte, error) {
@@ -33,6 +34,9 @@ func (e *pictureEncoder) Verify(_ context.Context, sample encoder.Sample) error 
 	if e.accusesAll {
 		return encoder.ErrWrongPictures
 	}
+	if e.hasWrongPictures && !sample.IsOwnResult {
+		return errors.ErrUnsupported // Like FFmpeg's, a faulty encoder accuses no other.
+	}
 	return synthetic.Verify(sample)
 }
 
@@ -42,6 +46,9 @@ func (c *testCluster) startPool(encoders ...*pictureEncoder) {
 		c.launchWorker(fmt.Sprint("worker-", index), &testWorker{}, func(options *worker.Options) {
 			options.Servers = []string{c.servers[index].identity.PublicURL}
 			options.NewEncoder = func(encoder.Settings) (encoder.Encoder, error) { return e, nil }
+			if e.isInOtherPool {
+				options.JoinToken = otherPoolToken
+			}
 		})
 		c.waitUntil("the worker has joined", func() bool { return c.servers[index].countWorkers() == 1 })
 	}
@@ -63,10 +70,17 @@ func TestTwoVerifiersRemoveAWorkerWithWrongPictures(t *testing.T) {
 	require.Zero(t, status.SessionCount)
 }
 
+func TestOnlyWorkerOfAPoolIsRemovedAfterAdmittingItsFault(t *testing.T) {
+	c := startCluster(t)
+	c.startPool(&pictureEncoder{hasWrongPictures: true}, &pictureEncoder{isInOtherPool: true}, &pictureEncoder{isInOtherPool: true})
+	require.Equal(t, []dispatch.WorkerName{{Pool: poolName, Name: "worker-0"}}, c.servers[0].GetStatus().Quarantined)
+}
+
 func TestOneVerifierRemovesNoWorker(t *testing.T) {
 	for name, encoders := range map[string][]*pictureEncoder{
 		"pool of two":      {{hasWrongPictures: true}, {}},
 		"false accusation": {{}, {accusesAll: true}, {}},
+		"one other pool":   {{}, {accusesAll: true, isInOtherPool: true}, {accusesAll: true, isInOtherPool: true}},
 		"no verifier":      {{hasWrongPictures: true}},
 	} {
 		t.Run(name, func(t *testing.T) {

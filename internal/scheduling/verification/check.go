@@ -25,6 +25,9 @@ const (
 	OutcomeInconclusive Outcome = "inconclusive"
 )
 
+// suspectRound follows the first verdict and two panels.
+const suspectRound = 4
+
 // Check collects the verdicts on one result.
 type Check struct {
 	// Seed selects the frames. It is not negative.
@@ -46,7 +49,7 @@ type Check struct {
 // StartRound returns the verifiers to ask next. Their Count is 0 at the end.
 func (c *Check) StartRound() Round {
 	round := Round{Excluded: slices.Clone(c.participants), SuspectPool: c.pool, LastPool: c.pool}
-	otherPools, _ := c.countVotes()
+	otherPools, ownPool := c.countVotes()
 	switch c.roundCount++; {
 	case c.roundCount == 1:
 		round.Count, round.LastPool = 1, c.lastPool
@@ -59,13 +62,19 @@ func (c *Check) StartRound() Round {
 	case c.roundCount == 3 && otherPools == tally{wrongCount: 1} && c.getOutcome() != OutcomeWrong:
 		// One server's workers have filled the panel. Other servers may have pools that have not voted.
 		round.Count, round.ExcludedPools = panelSize, slices.Sorted(maps.Keys(c.verdictsByPool))
+	case c.roundCount == suspectRound && otherPools == tally{wrongCount: 1} && ownPool == tally{}:
+		// No other worker can cast the vote of the suspect's pool. A machine that is faulty, and not hostile, admits its fault.
+		round.Count, round.Suspect = 1, c.getSuspectName()
 	}
 	return round
 }
 
-// RecordVerdict ignores a verdict of the suspect, and a second one under the same name.
+func (c *Check) getSuspectName() string { return c.participants[0] }
+
+// RecordVerdict ignores a second verdict under the same name, and one of the suspect unless that is the admission which the last round asks for.
 func (c *Check) RecordVerdict(verdict Verdict) {
-	if slices.Contains(c.participants, verdict.Verifier) {
+	isAdmission := c.roundCount == suspectRound && verdict.Verifier == c.getSuspectName() && verdict.IsWrong
+	if slices.Contains(c.participants, verdict.Verifier) && !isAdmission {
 		return
 	}
 	c.participants = append(c.participants, verdict.Verifier)

@@ -18,11 +18,19 @@ type Round struct {
 	SuspectPool   string   `json:"suspect_pool,omitempty"`
 	// LastPool is drawn after all others.
 	LastPool string `json:"last_pool,omitempty"`
+	// Suspect, if set, is the only verifier: it is asked to check its own result. A server of release 0.3 draws another.
+	Suspect string `json:"suspect,omitempty"`
 }
 
 // SelectVerifiers returns up to round.Count workers, with distinct names that are not excluded, for which isUsable
 // holds. The pools take turns, in a random order, so none gains a place on a panel by having more names.
 func (p *Policy) SelectVerifiers(now time.Duration, round Round, isUsable func(WorkerID) bool) (selected []WorkerID) {
+	if round.Suspect != "" {
+		if w := p.drawWorker(round.SuspectPool, func(w *worker) bool { return w.name == round.Suspect && isUsable(w.id) }); w != nil {
+			selected = append(selected, w.id)
+		}
+		return selected
+	}
 	var pools []string
 	for _, pool := range slices.Sorted(maps.Keys(p.workersByPool)) {
 		if pool != round.LastPool && !slices.Contains(round.ExcludedPools, pool) {

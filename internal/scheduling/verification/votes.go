@@ -67,7 +67,7 @@ func (c *Check) getOutcome() Outcome {
 }
 
 // CountVoters returns 1 plus the votes that the named workers have on the one among them that can get the fewest, or 0
-// without names. Each can be removed if that is at least MinWorkerCount.
+// without names. Each can be removed without its own admission if that is at least MinWorkerCount.
 func CountVoters(names []string) int {
 	sizes := map[string]int{}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {

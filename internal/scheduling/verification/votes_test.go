@@ -111,7 +111,28 @@ func TestPanelOfOnePoolIsFollowedByOneWithoutIt(t *testing.T) {
 	round := check.StartRound()
 	require.Equal(t, panelSize, round.Count)
 	require.Equal(t, []string{"a"}, round.ExcludedPools)
+	require.Equal(t, "s/suspect", check.StartRound().Suspect)
 	require.Zero(t, check.StartRound().Count)
+}
+
+func TestOnlyWorkerOfAPoolIsRemovedByOneOtherPoolOnlyIfItAdmitsTheFault(t *testing.T) {
+	for ownVerdict, expected := range map[Verdict]Outcome{{IsWrong: true}: OutcomeWrong, {IsRight: true}: OutcomeDisputed, {}: OutcomeDisputed} {
+		p := newPool(0)
+		suspect := p.addPool("ci", 1)[0]
+		p.addPool("default", 3)
+		check := p.StartCheck(0, suspect)
+		for round := check.StartRound(); round.Count > 0; round = check.StartRound() {
+			for _, id := range p.SelectVerifiers(0, round, func(WorkerID) bool { return true }) {
+				verdict := Verdict{IsWrong: true}
+				if id == suspect {
+					verdict = ownVerdict
+				}
+				verdict.Verifier = p.workersByID[id].name
+				check.RecordVerdict(verdict)
+			}
+		}
+		require.Equal(t, expected, p.FinishCheck(0, check), "%+v", ownVerdict)
+	}
 }
 
 func TestCountVoters(t *testing.T) {
