@@ -198,6 +198,7 @@ func TestManyRefusalsOfOneZoneFailNoWrite(t *testing.T) {
 func TestRepairUsesTheSameZoneWhileTheOtherRefuses(t *testing.T) {
 	runInDomains(t, "ababb", assignZone, func(t *testing.T, c *replicatest.Cluster) {
 		objects := writeObjects(t, c)
+		earlierRepairCount := c.Nodes[0].GetStatus().Repairs // Of a write that was in progress at a change of view.
 		fillDisk(c.Nodes[3])
 		revert := fillDisk(c.Nodes[4])
 		c.Nodes[1].Stop()
@@ -205,7 +206,7 @@ func TestRepairUsesTheSameZoneWhileTheOtherRefuses(t *testing.T) {
 		waitUntilStored(t, c.Nodes[2], len(objects))
 		time.Sleep(10 * time.Second)
 		require.Equal(t, len(objects), c.Nodes[0].GetStatus().UnderReplicated)
-		require.EqualValues(t, len(objects), c.Nodes[0].GetStatus().Repairs)
+		require.EqualValues(t, len(objects), c.Nodes[0].GetStatus().Repairs-earlierRepairCount)
 		revert()
 		waitUntilStored(t, c.Nodes[4], len(objects))
 		waitForUnderReplicated(t, c.Nodes[0], 0)
