@@ -22,7 +22,7 @@ Servers of 0.3.1 rewrite the same records during an upgrade, and drop unknown fi
 | Counters only from format version 4 | No `ETag` during the upgrade, and a migration of every record |
 | **A counter that starts from 1,000 times the head's revision; a record without one has 1,000 times its own revision** | Chosen. Every writer of either release raises it, and nothing is migrated. |
 
-An old server's update of viewers also raises the version, which costs at most a 412. It drops the mark of a recreated channel too, whose deletion then needs no precondition, as on that server itself.
+An old server's update of viewers also raises the version, which costs at most a 412. The mark of a recreated channel and the end of its last ban have [their own key](bugs/old-server-drops-channel-marks.md), which that server leaves alone. It sets neither.
 
 ## Retries
 

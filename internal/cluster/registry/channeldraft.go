@@ -69,7 +69,7 @@ func (d *draft) isKeyTaken(settings ChannelSettings) bool {
 // putChannel stores valid settings whose key is not taken. A channel that does not exist gets a new ID.
 func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channelRecord {
 	previous := d.channels.getDrafted(d, settings.Name)
-	record := channelRecord{ID: channel.ID(max(1, rand.Uint64())), IsRecreated: previous != nil}
+	record := channelRecord{ID: channel.ID(max(1, rand.Uint64())), marks: channelMarks{IsRecreated: previous != nil}}
 	switch {
 	case previous.exists():
 		record = *previous
@@ -78,7 +78,10 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 	}
 	record.ChannelSettings, record.versionStamp = settings, stamp
 	if previous.exists() && previous.Disabled && !settings.Disabled {
-		record.EndsBan = true
+		record.marks.EndsBan = true
+		d.putMarks(&record)
+	} else if previous != nil && !previous.exists() {
+		d.putMarks(&record)
 	}
 	if previous.exists() && previous.KeyHash != settings.KeyHash {
 		d.keyOwners.deleteDrafted(d, previous.KeyHash)
@@ -92,7 +95,7 @@ func (d *draft) putChannel(settings ChannelSettings, stamp versionStamp) *channe
 
 // deleteTombstone also deletes the status, which servers may still write shortly after DeleteChannel.
 func (d *draft) deleteTombstone(tombstone *channelRecord) {
-	for _, key := range []string{d.channels.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
+	for _, key := range []string{d.channels.prefix + tombstone.Name, d.marks.prefix + tombstone.Name, getInputKey(tombstone.ID), getDisconnectKey(tombstone.ID)} {
 		d.records[key] = nil
 	}
 }

@@ -17,7 +17,7 @@ const (
 	tombstoneLifetime = 24 * time.Hour
 	maxViewerCount    = 1_000_000_000
 	maxPriority       = 1_000_000
-	// keysPerChannelWrite counts the record, its key owner and the two status keys of a replaced tombstone.
+	// keysPerChannelWrite sizes batches. It counts the record, its marks and two key owners; a recreation has one key more.
 	keysPerChannelWrite = 4
 )
 
@@ -126,7 +126,7 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string, precondition 
 			return 0, channel.ErrNotFound
 		case !record.exists() && precondition.isRetryOf(record.versionStamp):
 			return record.Version, nil
-		case record.IsRecreated:
+		case record.marks.IsRecreated:
 			guardedAction = "delete the recreated"
 		}
 		if err := precondition.check(describeChannel(name), record.Version, record.exists(), guardedAction); err != nil {

@@ -17,12 +17,8 @@ type channelRecord struct {
 	ID channel.ID `json:"id"`
 	ChannelSettings
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
-	// BanEndRevision is that of channel.Channel. A commit cannot contain its own revision, so a lift sets EndsBan.
-	BanEndRevision int64 `json:"ban_end_revision,omitempty"`
-	EndsBan        bool  `json:"ends_ban,omitempty"`
-	// IsRecreated says that the channel replaced a tombstone, so a delayed deletion may mean its predecessor.
-	IsRecreated bool `json:"is_recreated,omitempty"`
 	versionStamp
+	marks channelMarks // Stored under its own key.
 }
 
 // ChannelSettings is what is stored about a channel, apart from its ID.
@@ -53,15 +49,7 @@ func (c *channelRecord) getStamp() versionStamp {
 func (c *channelRecord) toChannel() channel.Channel {
 	return channel.Channel{
 		ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
-		KeyHash: c.KeyHash, BanEndRevision: c.BanEndRevision,
-	}
-}
-
-// setRevision completes a record that was committed at revision.
-func (c *channelRecord) setRevision(revision int64) {
-	c.versionStamp.setRevision(revision)
-	if c.EndsBan {
-		c.BanEndRevision, c.EndsBan = revision, false
+		KeyHash: c.KeyHash, BanEndRevision: c.marks.banEndRevision,
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 type table[Record any] struct {
 	prefix  string
 	records sync.Map
+	// complete, if set, may change a decoded record before it is stored.
+	complete func(*Record)
 	// onChange, if set, receives nil for an absent record.
 	onChange func(previous, current *Record)
 }
@@ -63,6 +65,9 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 			if revised, hasRevision := any(record).(interface{ setRevision(int64) }); hasRevision && record != nil {
 				revised.setRevision(entry.Revision)
 			}
+			if t.complete != nil && record != nil {
+				t.complete(record)
+			}
 		}
 		t.set(name, record)
 	}
@@ -79,13 +84,14 @@ func (t *table[Record]) apply(change kv.Change, logger *slog.Logger) {
 // needs the state of one revision holds mutex.
 type mirror struct {
 	channels     table[channelRecord]
-	channelsByID sync.Map          // Without tombstones.
-	keyOwners    table[string]     // Channel name by stream key hash.
-	receipts     table[string]     // ID of the last commit by server name.
-	tokens       table[token]      // By hash.
-	staleTokens  table[struct{}]   // By hash; see SeedTrust.
-	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
-	seeding      table[seedState]  // Only operatorSeedName.
+	channelsByID sync.Map            // Without tombstones.
+	marks        table[channelMarks] // By channel name.
+	keyOwners    table[string]       // Channel name by stream key hash.
+	receipts     table[string]       // ID of the last commit by server name.
+	tokens       table[token]        // By hash.
+	staleTokens  table[struct{}]     // By hash; see SeedTrust.
+	revocations  table[Revocation]   // By token ID, of tokens that were unknown; see AddRevocations.
+	seeding      table[seedState]    // Only operatorSeedName.
 	pools        table[poolRecord]
 	drains       table[Drains]
 	logger       *slog.Logger
@@ -99,6 +105,7 @@ type mirror struct {
 func newMirror(logger *slog.Logger) *mirror {
 	m := &mirror{logger: logger, changed: make(chan struct{}), accessChanged: make(chan struct{})}
 	m.channels.prefix, m.channels.onChange = settingsPrefix+"channels/", m.indexChannel
+	m.marks.prefix, m.channels.complete = settingsPrefix+"marks/", m.attachMarks
 	m.keyOwners.prefix, m.receipts.prefix = settingsPrefix+"keys/", settingsPrefix+"receipts/"
 	m.tokens.prefix, m.tokens.onChange = settingsPrefix+"tokens/", func(_, _ *token) { broadcastSignal(&m.accessChanged) }
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
@@ -125,6 +132,7 @@ func (m *mirror) indexChannel(previous, current *channelRecord) {
 func (m *mirror) apply(change kv.Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.marks.apply(change, m.logger) // Before the channels that attach them.
 	m.channels.apply(change, m.logger)
 	m.keyOwners.apply(change, m.logger)
 	m.receipts.apply(change, m.logger)

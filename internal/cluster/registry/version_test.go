@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -264,7 +265,8 @@ func rewriteAsRelease03(t *testing.T, store *kvtest.Store, key string) {
 	require.NoError(t, err)
 	var fields map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal(entry.Value, &fields))
-	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return name == "version" || name == "request_id" })
+	knownNames := []string{"id", "name", "viewers", "priority", "protected", "disabled", "stream_key_sha256", "deleted_at"}
+	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return !slices.Contains(knownNames, name) })
 	entry.Value, err = json.Marshal(fields)
 	require.NoError(t, err)
 	_, _, err = client.Commit(t.Context(), kv.Transaction{Puts: []kv.Entry{entry, {Key: headKey, Value: []byte(`"old"`)}}})
