@@ -82,7 +82,7 @@ func (s *server) buildMetadata() (err error) {
 	var seedTrust registry.SeedTrust
 	s.revocations, seedTrust = s.loadRevocations()
 	s.registry, err = registry.New(registry.Options{
-		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger,
+		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
 		IsStoreFull: s.metadata.IsFull,
 		CountServers: func() int {

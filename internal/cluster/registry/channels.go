@@ -24,8 +24,14 @@ const (
 // streamKeyPattern admits what needs no escaping in an RTMP URL, an SRT stream ID or a header.
 var streamKeyPattern = regexp.MustCompile(`^[A-Za-z0-9_-][A-Za-z0-9_.~-]{7,127}$`)
 
+const (
+	streamKeyPrefix = "live_"
+	// streamKeyTextLength is that of rand.Text.
+	streamKeyTextLength = 26
+)
+
 // NewStreamKey returns a stream key with 130 random bits.
-func NewStreamKey() string { return "live_" + rand.Text() }
+func NewStreamKey() string { return streamKeyPrefix + rand.Text() }
 
 // ChannelUpdate holds the settings to change. A nil field keeps its value, or gets its default.
 type ChannelUpdate struct {
@@ -109,11 +115,6 @@ func (r *Registry) checkSpace() error {
 		return fmt.Errorf("%w: the metadata store is full; delete channels before you add others", ErrConflict)
 	}
 	return nil
-}
-
-// RotateStreamKey replaces the stream key of an existing channel with a random one.
-func (r *Registry) RotateStreamKey(ctx context.Context, name string, precondition Precondition) (PutResult, error) {
-	return r.PutChannel(ctx, name, ChannelUpdate{StreamKey: new(NewStreamKey()), MustExist: true, Precondition: precondition})
 }
 
 // DeleteChannel replaces a channel with a tombstone. It succeeds again while the tombstone lasts, and renews it.

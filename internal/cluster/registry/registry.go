@@ -50,6 +50,8 @@ type Options struct {
 	// revoked one stays revoked.
 	Seed      Seed
 	SeedTrust SeedTrust
+	// ClusterSecret, if set, lets a retry of RotateStreamKey succeed.
+	ClusterSecret string
 	// CountServers, if set, returns the number of servers that share the rate of status writes.
 	CountServers func() int
 	// IsStoreFull, if set, reports whether the store has no room for more channels.
