@@ -21,12 +21,21 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | What does a standby do with its media? | It keeps everything while the incumbent may be ending, and only its newest GOP once that has proven live. It discards no faster than real time. | Keeping everything starts a backup minutes late. Discarding at once loses files that are sent in succession. |
 | May an earlier session follow a later one? | Only if it has delivered without interruption. | Never: a takeover would disconnect the backup. Always: a paused server lists a stream that its publisher had abandoned. |
 | When does a numbered broadcast get its session? | In the commit of index 0. | A commit before it adds a round to every start, and 0.3.1's publishers have no step for it. |
-| What confirms an HTTP stream, whose client sends without waiting? | A takeover counts if the connection is still open 300 ms after the first segment. | An interim response: FFmpeg does not read it, and closing a socket with unread data resets the connection, which loses the end. |
+| What confirms an HTTP stream, whose client sends without waiting? | A takeover counts if the kernel received data within 2 s before the commit, or the connection is still open 300 ms after the first segment. | An interim response: FFmpeg does not read it, and closing a socket with unread data resets the connection, which loses the end. |
 | Can the names of closed broadcasts go? | No. A numbered segment carries no epoch, so a replaced publisher would get 409 instead of 410, and a hedged index 0 could start an ended broadcast again. | |
 
 ## What failed
 
 The first version gave every incumbent a new timeout after a failover. A numbered publisher that had been absent for 22 s then kept its own reconnect out for 2 s, which `TestSourceAfterALongAbsenceIsServedWithin8SecondsOfItsUpload` showed.
+
+An independent test, by a model, then found four more faults:
+
+| Fault | Fix |
+| --- | --- |
+| A numbered takeover claimed before its body was read, so one that got 400 still made the live stream yield. | It only asks before, and claims after it is stored. |
+| An RTMP takeover evicted 12 s after its publisher was killed, because its server was paused after the acceptance. | A session that goes unreported for 2 s loses its right to take over, and is disconnected. |
+| A short file that FFmpeg posted with `takeover=true` was discarded, because only an open connection confirmed it. | The kernel's time of the last data confirms it too. |
+| Files that FFmpeg posts during an owner's failover are saved in any order, as in 0.3.1. | None. FFmpeg does not wait for the acceptance, so the requests overlap, and nothing but clocks orders them across servers. The manual says so. |
 
 ## Cost
 

@@ -16,12 +16,13 @@ import (
 )
 
 var (
-	errDraining     = newStatusError(http.StatusServiceUnavailable, "server is draining; reconnect to another server")
-	errCongested    = errors.New("server is congested too; wait for the attempt in progress")
-	errIsolated     = newStatusError(http.StatusServiceUnavailable, "server has been cut off from the other servers for %v; reconnect to another server", isolationTimeout)
-	errReplaced     = newStatusError(http.StatusGone, "another publisher took over the channel")
-	errClosed       = newStatusError(http.StatusGone, "another publisher took over the channel, or the broadcast was ended")
-	errStandbyEnded = newStatusError(http.StatusConflict, "stream ended while another publisher was live, so none of it was saved; add takeover=true to replace that publisher")
+	errDraining         = newStatusError(http.StatusServiceUnavailable, "server is draining; reconnect to another server")
+	errCongested        = errors.New("server is congested too; wait for the attempt in progress")
+	errIsolated         = newStatusError(http.StatusServiceUnavailable, "server has been cut off from the other servers for %v; reconnect to another server", isolationTimeout)
+	errReplaced         = newStatusError(http.StatusGone, "another publisher took over the channel")
+	errClosed           = newStatusError(http.StatusGone, "another publisher took over the channel, or the broadcast was ended")
+	errTakeoverOutdated = newStatusError(http.StatusServiceUnavailable, "takeover was delayed, or a later publisher has started; connect again to take over")
+	errStandbyEnded     = newStatusError(http.StatusConflict, "stream ended while another publisher was live, so none of it was saved; add takeover=true to replace that publisher")
 )
 
 // statusError is an error for which ingest itself chose the HTTP status.

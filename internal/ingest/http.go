@@ -113,6 +113,7 @@ func (s *Service) postStream(w http.ResponseWriter, r *http.Request, p publisher
 	if err != nil {
 		return err
 	}
+	session.isConfirmed.Store(options.IsTakeover && hasRecentData(r))
 	session.isConnected = func() bool { return r.Context().Err() == nil }
 	err = session.run(
 		func(writer media.SampleWriter) error {

@@ -47,6 +47,7 @@ type upload struct {
 	exactDuration, keyframeInterval time.Duration
 	receiveTime                     time.Time // Of the body's last byte.
 	hasExtraAudio, isRepaired       bool
+	hadRecentData                   bool // Before the body was read.
 	// startRevision is the value of httpapi.StartRevisionHeader, or 0.
 	startRevision int64
 	keyframes     mpegts.KeyframeSpans
@@ -65,11 +66,12 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	s.pending.addRequests(id, 1)
 	defer s.pending.addRequests(id, -1)
 	request := replica.WriteRequest{Channel: p.channel.ID, Preferred: s.options.Router.GetOwner(p.channel.ID)}
+	var verdict timeline.Verdict
 	if u.source.Index == 0 {
 		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), p, false, int(r.ContentLength)); err != nil {
 			return err
 		}
-		if err := s.claimForUpload(r, p.channel.ID, &u); err != nil {
+		if verdict, err = s.checkTurn(r, p.channel.ID, &u); err != nil {
 			return err
 		}
 	}
@@ -80,7 +82,10 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 		return err
 	}
 	if u.source.Index == 0 {
-		u.confirmStart(r)
+		u.completeStart(r)
+	}
+	if verdict == timeline.VerdictWait {
+		s.waitForUploadTurn(ctx, &u.source)
 	}
 	receipt, err := s.appendSource(ctx, p, u.source)
 	if errors.Is(err, timeline.ErrTimelineAdvanced) {

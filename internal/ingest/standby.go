@@ -6,18 +6,16 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
 	// claimInterval is the period of the claims of a publisher that waits for its turn.
 	claimInterval = timing.Poll
-	// maxUploadWait bounds the time for which a first numbered segment waits for its turn.
-	maxUploadWait = timeline.MaxTakeoverDelay + timing.Failure/2
 	// confirmationClaimCount claims leave the reader time to reach the end of a connection that has been closed.
 	confirmationClaimCount = 3
 )
@@ -90,10 +88,13 @@ func (s *session) waitForTurn(buffer *standbyBuffer) error {
 			buffer.segments[0].cutTime = time.Now() // The wait is no part of the save's duration.
 			return s.retryUntilFinal(func() error { return s.continueTimeline(s.saveContext, &buffer.segments[0]) })
 		case timeline.VerdictStandby:
-			if !isStandby {
+			if s.isTakeover && claimCount >= confirmationClaimCount {
+				return errTakeoverOutdated
+			}
+			if !isStandby && !s.isTakeover {
 				s.logger.Info("publisher waits as a standby, because another is live")
 			}
-			if isStandby = true; claimCount >= confirmationClaimCount {
+			if isStandby = true; !s.isTakeover {
 				interval = timeline.ReportInterval
 			}
 			if err := s.discardOldSegments(buffer); err != nil {
@@ -157,40 +158,9 @@ func (s *Service) sendReport(ctx context.Context, report timeline.Report) (timel
 	return rulings[0], nil
 }
 
-// claimForUpload refuses a first numbered segment before it is stored, unless it has the turn. It sets the
-// source's Epoch to the newest of the channel.
-func (s *Service) claimForUpload(r *http.Request, id channel.ID, u *upload) error {
-	ctx := context.WithoutCancel(r.Context())
-	report := timeline.Report{Channel: id, Broadcast: u.source.Broadcast, Epoch: u.startRevision, IsClaiming: true}
-	for deadline := time.Now().Add(maxUploadWait); ; time.Sleep(claimInterval) {
-		report.IsTakeover = u.mayTakeOver(r)
-		ruling, err := s.sendReport(ctx, report)
-		switch {
-		case err != nil:
-			return err
-		case ruling.Verdict == timeline.VerdictPublish:
-			u.source.Epoch = ruling.NewestEpoch
-			return nil
-		case ruling.Verdict == timeline.VerdictClosed:
-			return timeline.ErrBroadcastClosed
-		case ruling.Verdict != timeline.VerdictWait || time.Now().After(deadline):
-			return &statusError{http.StatusServiceUnavailable, timeline.ErrChannelBusy}
-		}
-	}
-}
-
-// mayTakeOver requires an epoch or a client that still waits. Otherwise the request may be an abandoned one.
-func (u *upload) mayTakeOver(r *http.Request) bool {
-	return u.source.IsTakeover && (u.startRevision != 0 || r.Context().Err() == nil)
-}
-
-// confirmStart completes a first segment that has been stored.
-func (u *upload) confirmStart(r *http.Request) {
-	source := &u.source
-	source.IsTakeover = u.mayTakeOver(r)
-	if u.startRevision != 0 { // One from the future would exclude every successor.
-		source.Epoch = min(u.startRevision, max(source.Epoch, source.Object.Revision))
-	} else if source.Epoch <= source.Object.Revision {
-		source.Epoch = 0 // A broadcast that has begun during the upload then causes a retry, not a refusal.
-	}
+// hasRecentData reports whether a request's client was sending a moment ago. That confirms a client that closes its
+// connection without waiting for the answer, as FFmpeg does. Call it before reading the body, which lets old data follow.
+func hasRecentData(r *http.Request) bool {
+	silence, isKnown := socket.MeasureSilence(r)
+	return isKnown && silence < timeline.MaxTakeoverDelay
 }

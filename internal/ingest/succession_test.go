@@ -2,7 +2,10 @@ package ingest_test
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -169,5 +172,34 @@ func TestTakeoverThatIsRefusedMakesNoStreamYield(t *testing.T) {
 		live.end()
 		state := server.waitForState(t, "the live stream ends", func(state backendState) bool { return len(state.disconnects) == 2 })
 		require.Equal(t, cleanEnd, state.disconnects[1])
+	}
+}
+
+func TestNumberedTakeoverThatIsRefusedMakesNoStreamYield(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, useOwner(t))
+	live := dialRTMP(t, server)
+	live.send(newStream(t, 2, 10))
+	server.waitForFirstSegment(t)
+	require.Regexp(t, "^400 ", server.request(t, "PUT", "arena/second/0?takeover=true", streamKey, "", []byte("not MPEG-TS")))
+	live.end()
+	state := server.waitForState(t, "the live stream ends", func(state backendState) bool { return len(state.disconnects) == 2 })
+	require.Contains(t, state.disconnects, cleanEnd)
+}
+
+// FFmpeg closes the connection after its last byte.
+func TestTakeoverOverHTTPNeedNotWaitForTheAnswer(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"POST /v1/ingest/arena", "PUT /v1/ingest/arena/second/0"} {
+		server := startServer(t, useOwner(t))
+		require.Regexp(t, "^201 ", server.request(t, "PUT", "arena/first/0", streamKey, "", mpegtstest.NewSegment(t, 0, 10)))
+		conn, err := net.Dial("tcp", strings.TrimPrefix(server.httpURL, "http://"))
+		require.NoError(t, err)
+		body, startTime := mpegtstest.NewSegment(t, 1, 10), time.Now()
+		_, err = fmt.Fprintf(conn, "%s?takeover=true HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", target, streamKey, len(body), body)
+		require.NoError(t, err)
+		conn.Close()
+		server.waitForState(t, "the takeover is saved", func(state backendState) bool { return len(state.saved) == 2 })
+		require.True(t, server.getState().saved[1].IsTakeover, "%s, after %v", target, time.Since(startTime))
 	}
 }

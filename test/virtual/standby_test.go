@@ -246,3 +246,17 @@ func TestPushOfAFileWaitsAndThenPlaysItInRealTime(t *testing.T) {
 		require.Zero(t, requireHandover(c, c.Servers[2]).frameIndex)
 	})
 }
+
+func TestTakeoverWhoseServerFailsBeforeItsFirstSegmentEvictsNobody(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		primary := primaryEncoder.startEncoder(c, c.Servers[0], "news", streamKey, 24*time.Second)
+		time.Sleep(6 * time.Second)
+		delayed := backupEncoder.startEncoder(c, c.Servers[1], "news?takeover=true", streamKey, time.Hour)
+		time.Sleep(2500 * time.Millisecond)
+		time.AfterFunc(4*time.Second, PeerPartition.Inject(c, c.Servers[1]))
+		require.Regexp(t, "^503 .*connect again", <-delayed.answer)
+		require.Regexp(t, `^200 .*"segment_count":6\b`, <-primary.answer)
+	})
+}

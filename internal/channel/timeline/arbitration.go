@@ -175,6 +175,7 @@ func (c *Channel) ReportSession(report Report, now time.Duration) Verdict {
 	if now >= c.getExpiry(standby) {
 		report.Activity = ActivityClosed
 	}
+	standby.hasLapsed = standby.hasLapsed || now >= standby.reportedAt+silenceTimeout
 	if standby.recordActivity(report.Activity, now); standby.activity == ActivityClosed {
 		c.wakeAt = 0
 		return VerdictClosed
@@ -226,6 +227,9 @@ func (c *Channel) reportClaimant(report *Report, now time.Duration) Verdict {
 		return VerdictClosed
 	}
 	claimant := &c.sessions.claimant
+	if !report.IsClaiming { // Its segment is not validated yet, so it must make nobody yield.
+		claimant = new(session)
+	}
 	if claimant.Broadcast != report.Broadcast {
 		if claimant.claim.isValid(now) && c.isTakeover(claimant) && !report.IsTakeover {
 			return VerdictStandby
@@ -239,7 +243,7 @@ func (c *Channel) reportClaimant(report *Report, now time.Duration) Verdict {
 
 // isTakeover reports whether challenger may replace a live incumbent. It never replaces a later session.
 func (c *Channel) isTakeover(challenger *session) bool {
-	return challenger.claim.isTakeover && challenger.Epoch >= c.broadcast.epoch
+	return challenger.claim.isTakeover && !challenger.hasLapsed && challenger.Epoch >= c.broadcast.epoch
 }
 
 func (c *Channel) judgeChallenger(challenger *session, now time.Duration) Verdict {

@@ -42,7 +42,9 @@ type session struct {
 	activity Activity
 	// reportedAt is the instant of the latest Report, and progressedAt that of the latest evidence of new media.
 	reportedAt, progressedAt time.Duration
-	claim                    claim
+	// hasLapsed is set if a standby went unreported for silenceTimeout. Its publisher may have left meanwhile.
+	hasLapsed bool
+	claim     claim
 }
 
 // sessions is a channel's committed state about its publishers, apart from claimant.

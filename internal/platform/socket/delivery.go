@@ -2,7 +2,9 @@ package socket
 
 import (
 	"net"
+	"net/http"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,16 +17,11 @@ func MeasureDelivery(conn net.Conn) (packetCount uint32, hasBacklog bool) {
 		return MeasureDelivery(conn.NetConn())
 	case interface{ MeasureDelivery() (uint32, bool) }:
 		return conn.MeasureDelivery()
-	case syscall.Conn:
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					packetCount, hasBacklog = info.Delivered, info.Unacked > 0 || info.Notsent_bytes > 0
-				}
-			})
-		}
 	}
-	return packetCount, hasBacklog
+	if info := readTCPInfo(conn); info != nil {
+		return info.Delivered, info.Unacked > 0 || info.Notsent_bytes > 0
+	}
+	return 0, false
 }
 
 // MeasureDelivery is the function of that name for the underlying socket.
@@ -43,4 +40,32 @@ func MeasureBacklog(conn net.Conn) (size int) {
 		}
 	}
 	return size
+}
+
+// MeasureSilence returns the time since the kernel last received data on a request's connection, whether or not that has been read.
+func MeasureSilence(r *http.Request) (silence time.Duration, isKnown bool) {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	if info := readTCPInfo(conn); info != nil {
+		return time.Duration(info.Last_data_recv) * time.Millisecond, true
+	}
+	return 0, false
+}
+
+// readTCPInfo returns nil for a connection that is closed or has no socket.
+func readTCPInfo(conn net.Conn) (info *unix.TCPInfo) {
+	switch conn := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return readTCPInfo(conn.NetConn())
+	case *Conn:
+		return readTCPInfo(conn.Conn)
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				if read, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					info = read
+				}
+			})
+		}
+	}
+	return info
 }
