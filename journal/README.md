@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed.
 Entries describe the code at the time of writing. [The manual](../README.md#documentation) describes it today.
 
-Each file in `bugs/` records one bug: who found it, its cause, its fix and its test. [The README](../README.md#known-issues) lists the open ones.
+Each file in `bugs/` records one bug: who found it, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists the open ones.
 [unmerged](unmerged.md) holds the notes on work after release 0.3.0 that was not merged.
 
 ## Ingest
@@ -11,12 +11,16 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [segmenter](segmenter.md): cutting streams into segments that can replace each other
 - [input-repair](input-repair.md): repairing valid but unusual inputs
 - [timeline-model](timeline-model.md): timestamps are authoritative; still screens
+- [publish-sessions](publish-sessions.md): ordering publishers by epochs in the log
+- [rtmp-framing](rtmp-framing.md): H.264 and AAC as encoders put them into RTMP
+- [encrypted-srt](encrypted-srt.md): SRT without a secret in the stream ID
 - [ingest-cpu](ingest-cpu.md): the CPU cost of RTMP, SRT and MPEG-TS
 - [channel-isolation](channel-isolation.md): keeping one channel from hurting another
 
 ## Storage and the servers' cost
 
 - [object-store](object-store.md): files, memory, hedging and repair
+- [copy-placement](copy-placement.md): two hosts and two zones as one invariant
 - [write-priority](write-priority.md): strict priority at disks and peers
 - [data-plane](data-plane.md): where the CPU time of a stored byte goes
 - [server-cpu](server-cpu.md): CPU time per segment
@@ -29,6 +33,9 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 
 - [commit-log](commit-log.md): the commit log and shard ownership
 - [registry](registry.md): serving channels and tokens from memory
+- [conditional-writes](conditional-writes.md): ordering admin writes by versions
+- [first-tokens](first-tokens.md): the tokens of an empty cluster
+- [oldest-peer](oldest-peer.md): which releases upgrade one server at a time
 - [membership-silence](membership-silence.md): measuring silence in revisions instead of seconds
 - [health-signal](health-signal.md): detecting slow and lossy servers
 - [metadata-safe-start](metadata-safe-start.md): starting an etcd member whose disk may be old
@@ -52,9 +59,15 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [ffmpeg-encoder](ffmpeg-encoder.md): renditions that can replace the source
 - [bundled-encoding](bundled-encoding.md): the cost and quality of encoding slices
 - [picture-verification](picture-verification.md): finding workers that return wrong pictures
+- [votes-by-pool](votes-by-pool.md): counting votes by an identity that a worker cannot choose
+- [server-supplies-audio](server-supplies-audio.md): taking only pictures from a worker
+- [result-size-limit](result-size-limit.md): refusing results far above their bitrate
+- [encoder-sandbox](encoder-sandbox.md): confining the encoder without privileges
 
 ## Playback
 
+- [url-scheme](url-scheme.md): URLs with room for broadcasts, tokens, holders and parts
+- [fallback-idr](fallback-idr.md): a fallback from a source without IDR pictures
 - [hls-gaps](hls-gaps.md): gaps and fallbacks in HLS
 - [deadline](deadline.md): one deadline per segment
 - [players](players.md): what real players did
@@ -66,6 +79,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [admission](admission.md): refusing broadcasts from measured load
 - [overload](overload.md): saturated disks and links
 - [scaling](scaling.md): from the peak to ten times the peak
+- [certificates](certificates.md): SNI, expiry and name constraints
 - [operator-views](operator-views.md): what the dashboard and `status` show
 
 ## Testing
