@@ -36,6 +36,7 @@ func requireSameMedia(t *testing.T, input []byte, server *testServer) (lostSecon
 	data := slices.Concat(server.getSegments()...)
 	require.Equal(t, slices.Compact(hashPictures(t, input)), slices.Compact(hashPictures(t, data)), "a generated frame repeats its predecessor")
 	requirePresentationOrder(t, input, server.getSegments())
+	requireRepeatsOnlyWithAGap(t, input, server.getSegments())
 	expected, actual := mpegtstest.ReadFrames(t, input), mpegtstest.ReadFrames(t, data)
 	actual.Video = omitRepeatedPictures(actual.Video)
 	actualTimes := map[string]int64{}
@@ -158,6 +159,7 @@ func requireSourcePictures(t *testing.T, server *testServer) {
 // Each run of B-frames outlasts a segment, and a job cannot see the frames after its segment.
 func TestRenditionsOfVeryLongBFrameRuns(t *testing.T) {
 	t.Parallel()
+	requireOrderedRenditions(t, publishOver(t, "mpegts", encodeNoise(t, 0.5, 10, "-g 5"))["mpegts"])
 	for _, input := range [][]byte{
 		encodeNoise(t, 0.5, 18, "-g 5 -vf null"+lumaStepOptions),
 		encodeNoise(t, 1, 20, "-g 12 -bf 7 -vf null"+lumaStepOptions),

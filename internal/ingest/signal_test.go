@@ -165,6 +165,17 @@ func omitRepeatedPictures(video []media.Sample) []media.Sample {
 	})
 }
 
+// requireRepeatsOnlyWithAGap checks that no picture is repeated unless the input's video has a gap of over 0.2 s.
+func requireRepeatsOnlyWithAGap(t testing.TB, input []byte, segments [][]byte) {
+	sent := slices.SortedFunc(slices.Values(mpegtstest.ReadFrames(t, input).Video), func(a, b media.Sample) int { return cmp.Compare(a.PTS, b.PTS) })
+	for index, frame := range sent[1:] {
+		if frame.PTS-sent[index].PTS > second/5 {
+			return
+		}
+	}
+	require.Equal(t, len(sent), len(mpegtstest.ReadFrames(t, slices.Concat(segments...)).Video), "frame count of a video without gaps")
+}
+
 // requirePresentationOrder checks that the PTS order the frames as those of the intact input do.
 func requirePresentationOrder(t testing.TB, input []byte, segments [][]byte) {
 	video := mpegtstest.ReadFrames(t, slices.Concat(segments...)).Video

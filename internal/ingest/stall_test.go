@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -213,8 +214,10 @@ func TestSoundOfALongPauseIsKept(t *testing.T) {
 	} {
 		t.Run(options, func(t *testing.T) {
 			t.Parallel()
-			input := encodeNoise(t, 10, 16, "-g 20 "+options+omitVideo(2.45, 12.5))
-			require.Zero(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), "seconds of sound are missing")
+			for seconds, pause := range map[int]string{10: omitVideo(2.5, 8.5), 16: omitVideo(2.45, 12.5)} {
+				input := encodeNoise(t, 10, seconds, "-g 20 "+options+pause)
+				require.Zero(t, requireSameMedia(t, input, publishOver(t, "rtmp", input)["rtmp"]), "seconds of sound are missing")
+			}
 		})
 	}
 }
@@ -303,9 +306,12 @@ func TestVideoGapsDoNotCountTowardsTheIntraRefreshLimit(t *testing.T) {
 			input := encodeNoise(t, 10, 42, "-g 20 -tune zerolatency -intra-refresh 1"+options)
 			for protocol, server := range publishOver(t, "http rtmp", input) {
 				require.Zero(t, requireSameMedia(t, input, server), protocol)
+				var previousDuration time.Duration
 				for _, source := range server.getState().saved {
 					require.False(t, source.Discontinuity, "%s: a job gets no preroll across a discontinuity", protocol)
-					require.LessOrEqual(t, source.PrerollDuration, segmenter.MaxPrerollDuration, protocol)
+					require.LessOrEqual(t, source.PrerollDuration, segmenter.MaxKeyframeInterval, protocol)
+					require.GreaterOrEqual(t, source.PrerollDuration, previousDuration, "%s: only the first segment has an IDR picture", protocol)
+					previousDuration = source.Info.Duration
 				}
 			}
 		})

@@ -144,6 +144,7 @@ func TestSoundAndPictureStayTogether(t *testing.T) {
 				}
 				require.Equal(t, c.discontinuityCount, discontinuityCount, protocol)
 				requirePresentationOrder(t, input, server.getSegments())
+				requireRepeatsOnlyWithAGap(t, input, server.getSegments())
 				if warnings := strings.Join(state.status.Warnings, "\n"); c.warning == "" {
 					require.Empty(t, warnings, protocol)
 				} else if protocol != "http" {
@@ -181,15 +182,38 @@ func TestForwardJumpOfOneTrackIsFollowedWithAWarning(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			frames := listSentFrames(t, encodeSignal(t, c.options))
+			input := encodeSignal(t, c.options)
+			frames := listSentFrames(t, input)
 			for _, fault := range c.faults {
 				frames = fault(frames)
 			}
-			for protocol, server := range publishOver(t, "http mpegts rtmp", muxSentFrames(frames)) {
+			sent := muxSentFrames(frames)
+			if c.delaySeconds < -1 { // The jump moves a B-frame past its P-frame, and one of this size is followed there too.
+				input = sent
+			}
+			for protocol, server := range publishOver(t, "http mpegts rtmp srt", sent) {
 				require.Contains(t, strings.Join(server.getState().status.Warnings, "\n"), "skip time", protocol)
 				requireFollowedJump(t, server.getSegments(), c.delaySeconds)
+				requirePresentationOrder(t, input, server.getSegments())
+				for _, source := range server.getState().saved {
+					require.False(t, source.Discontinuity, protocol)
+				}
 			}
 		})
+	}
+}
+
+// The audio's clock stands still during a dropout, which gives the timestamps of audio that arrives 4 s late.
+func TestAudioClockThatPausesIsFollowed(t *testing.T) {
+	t.Parallel()
+	const pauseSeconds = 4
+	input := encodeSignal(t, "")
+	frames := shiftFrames("audio", 3+pauseSeconds, 99, -pauseSeconds)(dropAudio(3, 3+pauseSeconds)(listSentFrames(t, input)))
+	for protocol, server := range publishOver(t, "http mpegts rtmp srt", muxSentFrames(frames)) {
+		requirePresentationOrder(t, input, server.getSegments())
+		flashes, beeps := findFlashes(t, slices.Concat(server.getSegments()...)), findBeeps(t, server.getSegments())
+		require.Len(t, flashes, signalSeconds, protocol)
+		require.InDeltaSlice(t, flashes[:signalSeconds-pauseSeconds], beeps, maxSyncError, protocol)
 	}
 }
 

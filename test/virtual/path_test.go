@@ -126,18 +126,21 @@ func TestShortfallMovesNoDelegate(t *testing.T) {
 func TestDividedPoolLeavesADegradedPath(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "gaps in the lowest rendition", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			startPool(c, 90, 0.6)
-			// Channel IDs are random, so the server with the most workers may own no channel.
-			owner := slices.MaxFunc(c.GetStatus().Servers, func(a, b admin.ServerStatus) int {
-				return cmp.Compare(a.Renditions[0].Published, b.Renditions[0].Published)
+		// Channel IDs and timing vary, so a fix must pass all of these runs.
+		for runIndex := 0; runIndex < 10 && !t.Failed(); runIndex++ {
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				startPool(c, 90, 0.6)
+				// Channel IDs are random, so the server with the most workers may own no channel.
+				owner := slices.MaxFunc(c.GetStatus().Servers, func(a, b admin.ServerStatus) int {
+					return cmp.Compare(a.Renditions[0].Published, b.Renditions[0].Published)
+				})
+				degradePath(c, blackHole, blackHole, c.FindServer(owner.Name))
+				time.Sleep(14 * time.Second)
+				for range 4 {
+					requireLowestRendition(t, c)
+				}
 			})
-			degradePath(c, blackHole, blackHole, c.FindServer(owner.Name))
-			time.Sleep(14 * time.Second)
-			for range 4 {
-				requireLowestRendition(t, c)
-			}
-		})
+		}
 	})
 }
 

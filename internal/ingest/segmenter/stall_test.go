@@ -13,8 +13,15 @@ import (
 )
 
 // checkStalledStream requires the audio of a valid stream to be kept, and each frame of it to play with its picture.
+// The frames are sent as a backlog, and in real time, where a track can time out.
 func checkStalledStream(t *testing.T, frames []modelFrame, maxLostTicks int64, description string) {
-	audio, video := publishModel(t, frames)
+	paced, _ := sendInRealTime(t, frames)
+	checkAudio(t, paced, frames, maxLostTicks, description+", in real time")
+	checkAudio(t, sendModel(t, frames), frames, maxLostTicks, description)
+}
+
+func checkAudio(t *testing.T, checked *checkedSegmenter, frames []modelFrame, maxLostTicks int64, description string) {
+	audio, video := checked.listModelFrames()
 	var wrongCount, lostCount int
 	for _, frame := range frames {
 		if frame.isAudio {

@@ -286,8 +286,11 @@ func TestRandomPublishersStayInSync(t *testing.T) {
 					}
 				}
 				expected, actual := getExpectedSyncError(kept), measureSyncError(t, kept)
+				followed, margin := getLastStepDifference(kept), min(c.maxError, twoFrames)
+				assert.True(t, actual >= min(expected, followed)-margin && actual <= max(expected, followed)+margin,
+					"sync error %d is not between %d and %d; seed %d, %+v", actual, expected, followed, seed, fault)
 				// A gap in the video hides whether that track has stepped back, so the timestamps may be followed.
-				if followed := getLastStepDifference(kept); c.isVariable && max(followed, -followed) <= 10*second && max(actual-followed, followed-actual) <= c.maxError {
+				if c.isVariable && max(followed, -followed) <= 10*second && max(actual-followed, followed-actual) <= c.maxError {
 					continue
 				}
 				assert.InDelta(t, expected, actual, float64(c.maxError), "seed %d, %+v", seed, fault)

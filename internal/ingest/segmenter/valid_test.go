@@ -81,6 +81,7 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 			slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sendTime, b.sendTime) })
 			checked := newCheckedSegmenter(t)
 			for _, frame := range inputs {
+				checked.now = media.ConvertToDuration(frame.sendTime)
 				if frame.isAudio {
 					require.NoError(t, checked.WriteAudio(frame.Sample))
 				} else {
@@ -90,9 +91,16 @@ func TestValidStreamsKeepEveryFrameAndItsTime(t *testing.T) {
 			require.NoError(t, checked.Flush())
 
 			description := fmt.Sprintf("%d frames, delaysVideo %v, audio delay %d", len(video), delaysVideo, delay)
+			var maxStep int64
+			for index, frame := range video[1:] {
+				maxStep = max(maxStep, frame.DTS-video[index].DTS)
+			}
 			offset, videoIndex, audioIndex := checked.streams[0].Video[0].PTS, 0, 0
 			for index, stream := range checked.streams {
 				require.False(t, checked.segments[index].Discontinuity, description)
+				if slices.ContainsFunc(stream.Video, isGenerated) {
+					require.GreaterOrEqual(t, maxStep, int64(second/2), "repeated picture in a video without gaps, %s", description)
+				}
 				for _, frame := range slices.DeleteFunc(stream.Video, isGenerated) {
 					require.Equal(t, video[videoIndex].PTS, frame.PTS-offset, "video, %s", description)
 					videoIndex++
