@@ -68,5 +68,5 @@ A tenth of the workers' lifetime was meant to provoke the failure, and did not i
 It did lengthen the tail. The slowest removal was 44.3 s, and 35.8 s in 80 runs with the timeout for silent verifiers.
 Also excluded: the load tool's validity rules and the process's heap, which parallel tests share, but which reach no limit.
 
-After these changes the package passed 19 of 20 runs. `TestPoolThatWasBrieflySmallSurvivesItsDelegate` had one gap in 160p30, and then passed 500 repeats, and 470 of its pause alone.
-Those had no gap in 160p30 at all, and missed 720p60 only at the workers' pause. The cause is unknown; that assertion now names the seconds of the gaps.
+After these changes the package passed 19 of 20 runs. `TestPoolThatWasBrieflySmallSurvivesItsDelegate` had one gap in 160p30, and then passed about 1,270 repeats, and 530 of its pause alone.
+The 400 with a timeline had no gap in 160p30 at all, and missed 720p60 only at the workers' pause. The cause is unknown; that assertion now names the seconds of the gaps.
