@@ -32,7 +32,8 @@ type Server struct {
 	Zone      string   `json:"zone,omitempty"`
 	PeerURL   string   `json:"peer_url"`   // Base URL for other servers.
 	PublicURL string   `json:"public_url"` // Base URL for workers, publishers and operators.
-	// BootID is equal for servers that run on one kernel, such as containers on one host. It is 0 if unknown.
+	// BootID is equal for servers that run on one kernel, such as containers on one host. It is 0 if unknown,
+	// as for a server that died while the cluster had one kernel, which may have been rebooted since.
 	BootID uint64 `json:"-"`
 	// StartRevision is the metadata revision at which this process registered. It changes with every start.
 	StartRevision int64 `json:"start_revision"`

@@ -82,6 +82,7 @@ func (t *Tracker) writeRecord(ctx context.Context, stored *record) error {
 	for {
 		t.mutex.Lock()
 		self := t.self
+		self.hasSeenOneKernel = hasOneKernel(t.view, self.server.BootID)
 		t.mutex.Unlock()
 		isRegistered := stored.processID == self.processID
 		if isRegistered {

@@ -20,6 +20,8 @@ type record struct {
 	server    cluster.Server // Live and Slow are not stored.
 	processID uint64         // Random; identifies the writes of one process.
 	hasLeft   bool
+	// hasSeenOneKernel is set if all servers ran on the writer's kernel; see kernel.go.
+	hasSeenOneKernel bool
 	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount
 	// intervals ago. A server whose record is older than any horizon is silent.
 	horizon  int64
@@ -47,6 +49,7 @@ func (r *record) CodeFields(c *wire.Codec) {
 	wire.Slice(c, &r.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
 	if c.Version() >= 4 {
 		wire.Fixed(c, &r.server.BootID)
+		wire.Bool(c, &r.hasSeenOneKernel)
 	}
 }
 

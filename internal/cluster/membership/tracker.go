@@ -238,6 +238,7 @@ func (t *Tracker) update(modify func()) {
 
 func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.ServerID]int) cluster.Server {
 	stored.server.Live = t.isLiveLocked(stored)
+	stored.server.BootID = stored.getBootID(stored.server.Live)
 	stored.server.Slow = t.isSlowLocked(stored, accuserCounts)
 	if stored.processID == t.self.processID && !stored.hasLeft {
 		// This process runs, so if it appears silent, its heartbeats are late.
