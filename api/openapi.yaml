@@ -1037,6 +1037,7 @@ components:
         under_replicated: {type: integer, description: "Objects that lack copies in two hosts and zones, on servers that are not draining."}
         disk_failing: {type: boolean}
         disk_full: {type: boolean}
+        unresponsive: {type: array, items: {type: string}, description: "The servers that this one's writes do not wait for, although they would add a zone."}
         expiring_certificates:
           type: array
           items:

@@ -15,12 +15,19 @@ These options were compared by reasoning.
 | --- | --- | --- |
 | What is a host? | The peer URL's host, merged with the kernel's boot ID | The address alone misses containers and aliases. The boot ID alone makes every test cluster one host. Cloned images share `/etc/machine-id`. |
 | Only one of several hosts is live | Refuse, since "saved" means two machines | Writing anyway confirms what the next failure loses. |
-| The other zone is silent, but live in the view | Wait 2 s once, then send without waiting until a put is fast again | Waiting every time delays all results beside a hung disk. Not waiting is the bug. |
+| The other zone is silent or slow, but live in the view | Wait for 2 s in all, then send without waiting until a put is fast again | Waiting every time delays all results beside a hung disk. Not waiting is the bug. |
 | Hedge delay | One mean of latency minus transfer time, plus each peer's round trips | A mean per peer or zone learns a slow disk as normal. One plain mean is too short for distant peers and too long for near ones. |
 | Round trip | The shortest of four empty queries, 0.5 s apart | Probes cover only neighbors, and the simulated network has no `TCP_INFO`. |
 | Repair while a zone is down | Count the objects, and ask about them again only in the next view | A survey of every object each second, at the worst time |
 
-After a reboot of a cluster that has one kernel but several addresses, a server that has not returned counts as a second host. Writes then fail until it returns or is removed, and the status says so.
+`replica/availability.go` defines "responsive and writable" for writes, repair, drains and the status. The first version had one notion for each, and
+[a slow disk](bugs/slow-zone-sheds-cluster.md) and [a full one](bugs/full-zone-blocks-drain.md) fell between them.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When is a server unresponsive? | No put within 250 ms plus its transfer time for 2 s, while substitutes were faster | A timeout per write never fires for a disk that takes 0.8 s. One slow put is an ordinary spike. A fixed limit alone gives up zones whenever all disks are busy. |
+| Which latency do admission and the hedge delay see? | That until two hosts have a copy | The whole write's makes one bad disk everyone's congestion. The cost: a full link between zones causes `under_replicated` and a warning, not shedding. |
+| How does it recover? | One write's put every 0.5 s is not cancelled | Any fast repair: tried, and the verdict flapped, because a repair that meets a put in progress ended in 145 ms on a disk that takes 400 ms. |
 
 ## Measurements
 

@@ -26,6 +26,7 @@ type serverReport struct {
 	UnderReplicated int
 	DiskFailing     bool
 	DiskFull        bool
+	Unresponsive    []string
 	Certificates    []admin.ExpiringCertificate
 	Settings        map[string]string // The cluster-wide ones; nil from a server of release 0.3.
 	Verifiers       []string          // As from Dispatcher.ListVerifiers; nil only from a server of an earlier release.
@@ -39,7 +40,7 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 		Certificates: s.tls.listExpiringCertificates(), Settings: s.config.DescribeClusterWideSettings(s.secrets),
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
-		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full,
+		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full, Unresponsive: storage.Unresponsive,
 	}, nil
 }
 
@@ -140,7 +141,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 			}
 			reports[index], status.ExpiringCertificates = report, report.Certificates
 			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
-			status.FailedShards, status.DiskFull = report.FailedShards, report.DiskFull
+			status.FailedShards, status.DiskFull, status.Unresponsive = report.FailedShards, report.DiskFull, report.Unresponsive
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated
 		})
 	}

@@ -102,7 +102,7 @@ func (d *diagnosis) checkMetadata() {
 func (s ServerStatus) isDown() bool { return !s.Live || s.Error != "" }
 
 func (d *diagnosis) checkServers() {
-	var downNames []string
+	var downNames, unresponsiveNames []string
 	var objectCount int
 	// Without a quorum or a peer, a server cannot distinguish a fault of its own links from the others' failure.
 	isCutOff := !d.HasQuorum || d.hasNoPeer()
@@ -120,6 +120,12 @@ func (d *diagnosis) checkServers() {
 			d.addProblem(SeverityCritical, "Disk full", "Server %s has no space for segments. Free some, or raise storage.disk_limit.", server.Name)
 		}
 		objectCount += server.UnderReplicated
+		if server.UnderReplicated > 0 { // Otherwise the verdict may be from its last write, long ago.
+			unresponsiveNames = append(unresponsiveNames, server.Unresponsive...)
+		}
+	}
+	if slices.SortFunc(unresponsiveNames, CompareNames); len(unresponsiveNames) > 0 {
+		d.addProblem(SeverityWarning, "Copies slow", "The disk or link of %s is slow, so new segments have both copies in one zone until they are repaired.", joinNames(slices.Compact(unresponsiveNames)))
 	}
 	if len(downNames) > 0 {
 		slices.SortFunc(downNames, CompareNames)

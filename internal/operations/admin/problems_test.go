@@ -55,6 +55,9 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 		`^warning Shedding: .*high on all unprotected`: func(s *Status) {
 			s.Capacity, s.CutLine = 90, CutLine{Rendition: "high", ShedShare: 1, ProtectedChannelCount: 1}
 		},
+		`^warning Copies slow: .* of s3 is slow[^|]*\|warning Copies missing`: func(s *Status) {
+			s.Servers[0].Unresponsive, s.Servers[0].UnderReplicated, s.Servers[1].Unresponsive = []string{"s3"}, 1, []string{"s1"}
+		},
 		`^warning 1 worker quarantined: .*ci/a\.\|info Too few workers`: func(s *Status) {
 			s.Verification = VerificationStatus{IsPoolTooSmall: true, Quarantined: []string{"ci/a"}}
 		},

@@ -98,6 +98,8 @@ type ServerStatus struct {
 	UnderReplicated int  `json:"under_replicated"`
 	DiskFailing     bool `json:"disk_failing"`
 	DiskFull        bool `json:"disk_full,omitempty"`
+	// Unresponsive names the servers that this one's writes do not wait for, although they would add a zone.
+	Unresponsive []string `json:"unresponsive,omitempty"`
 	// Renditions counts the entries that this server has listed since it started.
 	Renditions []RenditionStatus `json:"renditions,omitempty"`
 	// FailedShards says, by index, why the server cannot load or commit a shard that it owns.

@@ -2,7 +2,8 @@
 // status all use this definition. Which of the sufficient servers to prefer is up to the caller.
 //
 // A write is confirmed only at TwoHosts or above, and at Full unless no server that would raise it to
-// Full is responsive and writable. An object below Full is under-replicated until repair has raised it.
+// Full is responsive and writable, which replica/availability.go defines.
+// An object below Full is under-replicated until repair has raised it.
 package redundancy
 
 import (

@@ -127,8 +127,6 @@ type repairRun struct {
 	*repairer
 	// blocked holds the objects on two hosts of the only zone with eligible servers. Only another view lets them rise.
 	blocked map[object.Key]struct{}
-	// refusing holds the servers whose latest repair has failed.
-	refusing []*target
 }
 
 // runPasses examines all local objects, and does so again after the writes that were in progress at
@@ -136,6 +134,9 @@ type repairRun struct {
 func (p *repairer) runPasses(ctx context.Context, isDiskFailing bool) {
 	local, recheckAt := p.replica.store, monotonic.Now()+writeTimeout
 	run, refs := repairRun{repairer: p, blocked: map[object.Key]struct{}{}}, local.ListObjects()
+	for _, t := range p.replica.getTargets().ordered {
+		t.state.refusesRepair.Store(false) // It may be from long ago, and a drain must not end on that.
+	}
 	// Whoever waits for a count of 0 before removing a server must not see the one of the previous view.
 	p.deficitCount.Store(int64(len(refs)))
 	p.countsFailingDisk.Store(isDiskFailing)
@@ -178,10 +179,11 @@ func (p *repairRun) runPass(ctx context.Context, refs []object.Ref) (remaining [
 	}
 	var lastErr error
 	for round := range slices.Chunk(deficits, repairRoundSize) {
+		unavailable := slices.Concat(excluded, set.listUnavailable(repairLevel))
 		deficitsByTarget := map[*target][]placement{}
 		for _, deficit := range round {
-			// A copy in the same zone is better than none while the other zone refuses.
-			t := set.selectTarget(deficit.newSelection(slices.Concat(excluded, p.refusing)))
+			// A copy in the same zone is better than none while the other zone is unavailable.
+			t := set.selectTarget(deficit.newSelection(unavailable))
 			if t == nil {
 				t = set.selectTarget(deficit.newSelection(excluded))
 			}
@@ -218,7 +220,7 @@ func (p *repairRun) listDeficits(ctx context.Context, set *targetSet, refs []obj
 	deficits = slices.DeleteFunc(deficits, func(deficit placement) bool {
 		delete(p.blocked, deficit.ref.Key)
 		if set.view.GetSelf().Draining { // A drain must be able to end. The remaining holders keep counting and repairing the object.
-			return deficit.getLevel() == redundancy.TwoHosts && !p.hasAcceptingZone(set, deficit)
+			return deficit.getLevel() == redundancy.TwoHosts && !set.canRepairFully(measureSpread(deficit.holders...))
 		}
 		isBlocked := deficit.getLevel() == redundancy.TwoHosts && set.maxLevel == redundancy.TwoHosts
 		if isBlocked {
@@ -228,14 +230,6 @@ func (p *repairRun) listDeficits(ctx context.Context, set *targetSet, refs []obj
 	})
 	p.deficitCount.Store(int64(len(deficits) + len(p.blocked)))
 	return deficits
-}
-
-// hasAcceptingZone reports whether an eligible server that has not refused a repair would raise deficit to redundancy.Full.
-func (p *repairRun) hasAcceptingZone(set *targetSet, deficit placement) bool {
-	spread := measureSpread(deficit.holders...)
-	return slices.ContainsFunc(set.ordered, func(t *target) bool {
-		return t.IsEligible() && !containsServer(p.refusing, t.ID) && spread.Add(t.location).GetLevel() == redundancy.Full
-	})
 }
 
 // copyObjects returns the objects that are still below redundancy.Full. It starts no copy after the first failure of t.
@@ -257,9 +251,9 @@ func (p *repairRun) copyObjects(ctx context.Context, deficits []placement, t *ta
 			return outcomes[index]
 		})
 	}
-	p.refusing = slices.DeleteFunc(p.refusing, func(other *target) bool { return other.ID == t.ID })
-	if err = group.Wait(); err != nil {
-		p.refusing = append(p.refusing, t)
+	err = group.Wait()
+	if ctx.Err() == nil {
+		t.state.refusesRepair.Store(err != nil)
 	}
 	for index, deficit := range deficits {
 		if outcomes[index] == nil {

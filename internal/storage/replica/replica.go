@@ -59,14 +59,16 @@ type Status struct {
 	// UnderReplicated counts the local objects that are not confirmed to be at redundancy.Full on eligible
 	// servers, or whose local copy waits for its verification.
 	UnderReplicated int
+	// Unresponsive names the servers that writes do not wait for, although they would add a zone.
+	Unresponsive []string
 	// LacksSpace is set while this server's writes fail because too many of the cluster's disks are full.
 	LacksSpace bool
 	// MemoryBytes is the buffer memory in use, without objects that are only cached.
 	MemoryBytes int64
 	Hedges      int64 // Additional requests sent because of a slow server.
 	Repairs     int64 // Copies restored by this server.
-	// Replications counts the successful writes. ReplicationTime sums what all writes have taken since
-	// the end of their bodies, also those that failed or are in progress, without the round trips to other zones.
+	// Replications counts the successful writes. ReplicationTime sums what all writes have taken from the end of their
+	// bodies to copies on two hosts, also those that failed or are in progress, without the round trips to other zones.
 	Replications    int64
 	ReplicationTime time.Duration
 }
@@ -173,10 +175,14 @@ func (r *Replica) GetStatus() Status {
 	// The scrubber reports a loss before it counts the copy as done, so it is read first.
 	local := r.store.GetStatus()
 	unverifiedCount := r.scrub.countUnverified(local.Objects)
+	var unresponsiveNames []string
+	for _, t := range r.targets.Load().listUnresponsive() {
+		unresponsiveNames = append(unresponsiveNames, t.Name)
+	}
 	return Status{
 		Status: local, UnderReplicated: max(unverifiedCount, r.repair.countDeficits(local)),
 		MemoryBytes: r.pool.GetUsedBytes(), Hedges: r.hedgeCount.Load(), Repairs: r.repair.copyCount.Load(),
-		Replications: replicationCount, ReplicationTime: replicationTime, LacksSpace: r.lacksSpace(),
+		Replications: replicationCount, ReplicationTime: replicationTime, LacksSpace: r.lacksSpace(), Unresponsive: unresponsiveNames,
 	}
 }
 

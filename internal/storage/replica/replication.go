@@ -22,9 +22,6 @@ const (
 	maxPutsPerWrite, fallbackPutCount = 8, 2
 	// writeTimeout bounds the time from the end of the body to the second durable copy.
 	writeTimeout = 2 * timing.Failover
-	// zoneTimeout is the part of it after which a server in another zone counts as unresponsive, although the
-	// view does not say so, as with a hung disk. It covers a new connection at the longest round trip.
-	zoneTimeout = 2 * timing.Failure
 )
 
 var errNoTarget = errors.New("no other server is live on another host")
@@ -42,12 +39,13 @@ const (
 
 // put is one write's attempt to store a copy on one server.
 type put struct {
-	target  *target
-	state   putState
-	lateAt  time.Duration // A value of monotonic.Now.
-	latency time.Duration // Of a durable put, without its transfer time.
-	err     error         // Of a failed put.
-	cancel  func()        // Nil while it is postponed.
+	target     *target
+	state      putState
+	lateAt     time.Duration // A value of monotonic.Now.
+	untimelyAt time.Duration // Likewise; see maxTimelyLatency.
+	latency    time.Duration // Of a durable put, without its transfer time.
+	err        error         // Of a failed put.
+	cancel     func()        // Nil while it is postponed.
 }
 
 type putOutcome struct {
@@ -72,7 +70,7 @@ type replication struct {
 	outcomes     chan putOutcome // Has room for every put, so a late outcome never blocks.
 }
 
-// replicate runs w until it is confirmable, and records its latency.
+// replicate runs w until it is confirmable, and records its latency until two hosts have a copy.
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	hedging, start := &r.writeHedging[w.class][w.level], monotonic.Now()
 	w.set, w.hedgeDelay, w.outcomes = r.getTargets(), hedging.getDelay(), make(chan putOutcome, maxPutsPerWrite)
@@ -80,24 +78,35 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	w.addPuts()
 	beginNow := r.replications.beginOperationAfter(w.estimateZoneDelay())
 	w.addPreferredPut()
-	err := r.runPuts(ctx, w, start)
+	defer w.cancelPuts()
+	err := r.runPuts(ctx, w, start, w.hasTwoHosts)
 	beginNow()
+	if err != nil {
+		r.replications.failOperation()
+		if latency := monotonic.Now() - start; latency > minHedgeDelay {
+			hedging.addLatency(latency - time.Duration(w.ref.Size)*timePerByte)
+		}
+		return errors.Join(append(w.listFailures(), err)...)
+	}
+	// A further wait is for a server that two others have outrun. That is its fault, and no congestion of this one.
+	r.replications.endOperation()
 	var putLatency time.Duration
 	for _, p := range w.puts {
-		if putLatency = max(putLatency, p.latency); p.cancel != nil {
+		if p.state == putDurable {
+			putLatency = max(putLatency, p.latency)
+			p.target.state.recordTimelyPut() // However long it took, no substitute was faster.
+		}
+	}
+	hedging.addLatency(putLatency) // The write's own latency includes the hedge delay, which would then grow with every hedge.
+	return r.runPuts(ctx, w, start, w.isConfirmable)
+}
+
+func (w *replication) cancelPuts() {
+	for _, p := range w.puts {
+		if p.cancel != nil && !p.target.state.claimProbe() {
 			p.cancel()
 		}
 	}
-	if err == nil {
-		r.replications.endOperation()
-		hedging.addLatency(putLatency) // The write's own latency includes the hedge delay, which would then grow with every hedge.
-		return nil
-	}
-	r.replications.failOperation()
-	if latency := monotonic.Now() - start; latency > minHedgeDelay {
-		hedging.addLatency(latency - time.Duration(w.ref.Size)*timePerByte)
-	}
-	return errors.Join(append(w.listFailures(), err)...)
 }
 
 // estimateZoneDelay returns the time that the distance to other zones adds to the write. It is no sign of congestion.
@@ -110,11 +119,14 @@ func (w *replication) estimateZoneDelay() (delay time.Duration) {
 	return delay
 }
 
-// runPuts replaces each server that fails, is late or stops being eligible.
-func (r *Replica) runPuts(ctx context.Context, w *replication, start time.Duration) error {
+// runPuts replaces each server that fails, is late or stops being eligible, until isDone.
+func (r *Replica) runPuts(ctx context.Context, w *replication, start time.Duration, isDone func() bool) error {
+	if isDone() {
+		return nil
+	}
 	timer := time.NewTimer(writeTimeout)
 	defer timer.Stop()
-	for !w.isConfirmable() {
+	for !isDone() {
 		if w.measureSpread(putPostponed, putPending, putLate, putOptional, putDurable).GetLevel() < redundancy.TwoHosts {
 			r.recordRefusal(w.listFailures())
 			return errNoTarget
@@ -138,8 +150,8 @@ func (r *Replica) runPuts(ctx context.Context, w *replication, start time.Durati
 				return fmt.Errorf("timeout after %v", writeTimeout)
 			}
 			w.markLatePuts()
-			if elapsed >= zoneTimeout && w.measureSpread(putDurable).GetLevel() == redundancy.TwoHosts {
-				w.markOverdueServers()
+			w.abandonOverduePuts(start)
+			if elapsed >= zoneTimeout && w.hasTwoHosts() {
 				return nil
 			}
 			r.hedgeCount.Add(w.addPuts())
@@ -157,6 +169,10 @@ func (w *replication) measureSpread(states ...putState) (spread redundancy.Sprea
 	return spread
 }
 
+func (w *replication) hasTwoHosts() bool {
+	return w.measureSpread(putDurable).GetLevel() >= redundancy.TwoHosts
+}
+
 // isConfirmable reports whether two hosts have a copy, and no put that may still count would raise the level.
 func (w *replication) isConfirmable() bool {
 	level := w.measureSpread(putDurable).GetLevel()
@@ -165,8 +181,11 @@ func (w *replication) isConfirmable() bool {
 
 func (w *replication) getNextDeadline(start time.Duration) time.Duration {
 	deadline := start + writeTimeout
-	if w.measureSpread(putDurable).GetLevel() == redundancy.TwoHosts {
+	if w.hasTwoHosts() {
 		deadline = start + zoneTimeout
+	}
+	for _, p := range w.listAwaitedPuts() {
+		deadline = min(deadline, p.target.state.beginWait(start, p.untimelyAt))
 	}
 	for _, p := range w.puts {
 		if p.state == putPending {
@@ -185,7 +204,7 @@ func (w *replication) addPuts() int64 {
 			break
 		}
 		p := &put{target: t, state: putPostponed}
-		if t.state.isOverdue.Load() {
+		if t.getAvailability(w.level) == unresponsive {
 			p.state = putOptional
 		}
 		w.puts = append(w.puts, p)
@@ -213,6 +232,13 @@ func (w *replication) selectTarget() *target {
 	if len(w.puts) >= maxPutsPerWrite-fallbackPutCount {
 		request.goal = redundancy.TwoHosts
 	}
+	if len(w.listTargets(putOptional)) > 0 { // One such copy is enough for a zone whose link is slow.
+		responsive := request
+		responsive.excluded = append(w.set.listUnresponsive(), request.excluded...)
+		if t := w.set.selectTarget(responsive); t != nil || request.spread.GetLevel() == redundancy.TwoHosts {
+			return t
+		}
+	}
 	t := w.set.selectTarget(request)
 	if t == nil && request.spread.GetLevel() < redundancy.TwoHosts {
 		t = w.set.selectDrainingTarget(request)
@@ -238,6 +264,7 @@ func (w *replication) startPut(p *put) {
 	transferTime := p.target.estimateTransferTime(w.ref.Size)
 	if p.state == putPostponed {
 		p.state, p.lateAt = putPending, start+min(w.hedgeDelay+transferTime, writeTimeout/2)
+		p.untimelyAt = start + transferTime + maxTimelyLatency
 	}
 	p.cancel = p.target.startPut(w.ref, w.content, w.level, w.class, func(err error) {
 		outcomes <- putOutcome{p, err, monotonic.Now() - start - transferTime}
@@ -278,12 +305,23 @@ func (w *replication) markLatePuts() {
 	}
 }
 
-// markOverdueServers spares later writes the wait for the servers that have kept this one below redundancy.Full.
-func (w *replication) markOverdueServers() {
+// listAwaitedPuts returns the late puts that alone keep the write from being confirmable.
+func (w *replication) listAwaitedPuts() (puts []*put) {
 	durable := w.measureSpread(putDurable)
-	for _, t := range w.listTargets(putLate) {
-		if durable.Add(t.location).GetLevel() == redundancy.Full {
-			t.state.isOverdue.Store(true)
+	for _, p := range w.puts {
+		if p.state == putLate && durable.GetLevel() == redundancy.TwoHosts && durable.Add(p.target.location).GetLevel() == redundancy.Full {
+			puts = append(puts, p)
+		}
+	}
+	return puts
+}
+
+// abandonOverduePuts also spares later writes the wait for their servers.
+func (w *replication) abandonOverduePuts(start time.Duration) {
+	for _, p := range w.listAwaitedPuts() {
+		if monotonic.Now() >= p.target.state.beginWait(start, p.untimelyAt) {
+			p.state = putOptional
+			p.target.state.isUnresponsive.Store(true)
 		}
 	}
 }

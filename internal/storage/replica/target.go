@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -26,10 +25,8 @@ type target struct {
 
 // targetState is what this server has learned from its requests to one process.
 type targetState struct {
-	isFull atomic.Bool // By the outcome of the latest write to it.
-	// isOverdue is set when a write has waited zoneTimeout for it, and cleared by a put that is faster.
-	isOverdue atomic.Bool
-	distance  distanceMeter
+	putHistory
+	distance distanceMeter
 }
 
 func (t *target) isSuspect() bool { return t.replica.options.Health.IsSuspect(t.ID) }
@@ -38,14 +35,9 @@ func (t *target) reportLate()     { t.replica.options.Health.ReportLate(t.ID) }
 // startPut calls done exactly once: with nil if the copy is durable, or ErrNotFound if it has expired.
 // cancel withdraws a put that still waits in a queue.
 func (t *target) startPut(ref object.Ref, content *buffer.Buffer, level priority.Level, class streamClass, done func(error)) (cancel func()) {
-	start := monotonic.Now()
+	start, transferTime := monotonic.Now(), t.estimateTransferTime(ref.Size)
 	complete := func(err error) {
-		if level != repairLevel && (err == nil || isFullError(err)) { // Repair has less of the space.
-			t.state.isFull.Store(err != nil)
-		}
-		if err == nil && monotonic.Now()-start < zoneTimeout {
-			t.state.isOverdue.Store(false)
-		}
+		t.state.recordPut(level, monotonic.Now()-start-transferTime, err)
 		done(err)
 	}
 	if t.client != nil {

@@ -5,7 +5,7 @@ package writelatency
 
 import "time"
 
-// A write lasts from the end of the upload to the second durable copy.
+// A write lasts from the end of the upload to the durable copy on a second host.
 const (
 	// Queued is the first sign of a full link, but can also be normal for a disk or a distance. Only
 	// publishers' hedges are refused.
