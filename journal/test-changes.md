@@ -235,3 +235,40 @@ Models that had written none of them read these changes. Nobody else has read th
 | Virtual clusters replace the unit tests of [disk admission](bugs/one-full-disk-refuses-starts.md). | Stricter overall. The assertion on the time between refused writes has no successor. |
 | The audit's `native-stale` derives each entry's own limit (29c702c). | The original limit outside a backlog. Accepted with two gaps: any earlier native request permits pacing, and an entry that is over 3 s late excuses its third successor by the excess. |
 | `TestLongVideoGapWithBFramesCountsInOneNumberedSegment` pins derived values within 10 ms (8fdbe45). | Tighter than 54 ms, but still **weaker** than its first version: it accepts a duration that exceeds its DTS interval by 53 ms. |
+
+## Release 0.4.0
+
+A reading by a second model, which had written none of the changes, of the tests, harnesses and checkers from 5d09251 to 767cdf1. No scenario file and no rule of the checker changed, and the move of code lost no test.
+It judged from the diffs, except where a run is named. Nobody else has read its repairs, which exposed no bug.
+
+### Restored
+
+| Test | What had been lost |
+| --- | --- |
+| The segmenter's stall models, `TestValidStreamsKeepEveryFrameAndItsTime` | Tracks now time out in real time, but the models' clock stood still. They run in real time too. Audio that is held for 1.8 to 5 s lost no more than in 0.3.1, in 72 cases. |
+| `requireSameMedia`, `TestSoundAndPictureStayTogether`, `TestValidStreamsKeepEveryFrameAndItsTime` | They ignored repeated pictures in every stream. A video without gaps must have none. |
+| `TestRandomPublishersStayInSync` | With 2.1 s of tolerance, a small jump of the video could hardly fail. The error must lie between the repaired and the followed value, within the original 0.2 s. |
+| `TestForwardJumpOfOneTrackIsFollowedWithAWarning` | SRT, the order of the pictures and the count of discontinuities. |
+| The case "audio clock pauses" | It was deleted. `TestAudioClockThatPausesIsFollowed` tests the new contract. |
+| `TestVideoGapsDoNotCountTowardsTheIntraRefreshLimit` | The limit of 15 s had become 19 s, and a stated preroll of 0 passed. |
+| `TestSoundOfALongPauseIsKept`, `TestRenditionsOfVeryLongBFrameRuns` | The inputs of the expected failures. |
+| `TestDividedPoolLeavesADegradedPath` | Nine of the ten runs that a fix must pass. |
+
+### Weaker than before
+
+| Test | Why it stays so |
+| --- | --- |
+| `TestCleanlyEndedStreamIsSavedBeforeItsSuccessorOnAnotherServer` | The expected failure required the unsaved end to outlast a partition of 4 s. That now expects 410, because a standby wins after 2 s. The new case of 1.2 s fails on 0.3.1. |
+| `TestRollingUpgrade`, `TestVideoPlaysAfterARollingUpgrade`, and the deleted tests of writing formats 1 and 2 | They skip 0.2.3, as planned, but also 0.3.0, which is a further break. Both releases are tested with a stopped cluster, and for the refusal. |
+| `TestRequestOfUnknownAgeStartsNoBroadcast`, `TestFirstSegmentOnAConnectionFromBeforeAnOutageIsRefusedOnce` | Deleted with the pause detector. A request that was abandoned at a paused server evicts nobody, but can now start a short broadcast on an idle channel. No test shows that. |
+| `TestRandomPublishersStayInSync` | Invalid input only. In still periods, a step back of up to 10 s may be followed, and a jump of the video alone may leave 2.1 s instead of 0.2 s. |
+| The tests of a forward jump of one track, `TestAudioBurstAfterACaptureStallIsKeptAtItsTimestamps`, `TestShortVideoGapBeforeANumberedSegmentIsReported` | They test the input contract instead of a repair. A video jump of over 1 s inside a run of B-frames also leaves the PTS of two pictures exchanged, as sent. |
+| `TestAbandonedWriteUndoesNoLaterWrite` | Late unconditional writes may apply: the named break. |
+| `TestMemberDiesBeforeAStoppingOneHasGivenUpItsVote`, `TestNoStepOfAPlannedRestartHasProof`, a row each of `TestDocumentedRecoveries` and `TestRecoveryWithoutAMemberNeedsProof` | Three members need an operator after a death during a planned restart: the named break. |
+| `TestNoRenditionOutranksTheSource`, `TestLogOfVersion1YieldsTheSamePlaylists` | A source may declare 6 Mbit/s instead of its measured bitrate, which is the fix for a still intro. |
+| `TestRevocationOutlastsTheLossOfAllDisks`, `TestMovedServerRestartsBesideItsOldMachine` | Their setups changed: the emptied server has the recorded revocations, and the move precedes the old machine's start. The original setups cannot be told from a new installation and from a move. |
+| `TestServerWithThePeerURLOfAnotherIsReportedAsSlow` | It waits for 1 s of the state instead of one sample, after 12 failures in 20 runs. The sample had matched an accusation of the stopped process. The assertions are the same. |
+| `FuzzValidateAndJoin` | It joins only valid parts, as a server does, and accepts an oversized whole. Its seeds still reach the join. |
+| The load tool, the audit's takeover pattern, most integration tests and the players | The first two always send `takeover=true`, and the others have no origin secret: named breaks. `standby_test.go` and `TestSiteLifecycle` cover the other settings. |
+
+The other deleted tests belong to deleted mechanisms. The other former expected failures assert the same or more, except that a resumption inside a GOP is now refused instead of decoded.
