@@ -52,18 +52,20 @@ func TestSourcePassesTheQueuedRenditionsAtAPeersDisk(t *testing.T) {
 func TestCompletedWriteWithdrawsItsQueuedPut(t *testing.T) {
 	for name, stalledIndex := range map[string]int{"local disk": 0, "peer's disk": 1} {
 		t.Run(name, func(t *testing.T) {
-			c := replicatest.Start(t, 3)
-			stalled := c.Nodes[stalledIndex]
-			resume := stallDisk(t, stalled, vfstest.Sync)
-			for range 3 { // A late rendition raises no suspicion, so each tries the stalled disk first.
-				request := replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1, Rendition: 1, Preferred: c.Nodes[1].ID}
-				_, err := c.Nodes[0].Write(t.Context(), request)
-				require.NoError(t, err)
-			}
-			testenv.WaitUntil(t, waitTimeout, "only the first put holds memory", func() bool { return stalled.GetStatus().MemoryBytes == buffer.Alignment })
-			resume()
-			requireNoBufferLeak(t, c)
-			require.EqualValues(t, 1, stalled.GetStatus().Writes)
+			// In real time, a busy machine can join two puts in the batch that stalls.
+			replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
+				stalled := c.Nodes[stalledIndex]
+				resume := stallDisk(t, stalled, vfstest.Sync)
+				for range 3 { // A late rendition raises no suspicion, so each tries the stalled disk first.
+					request := replica.WriteRequest{Body: bytes.NewReader([]byte("x")), Size: 1, Rendition: 1, Preferred: c.Nodes[1].ID}
+					_, err := c.Nodes[0].Write(t.Context(), request)
+					require.NoError(t, err)
+				}
+				testenv.WaitUntil(t, waitTimeout, "only the first put holds memory", func() bool { return stalled.GetStatus().MemoryBytes == buffer.Alignment })
+				resume()
+				requireNoBufferLeak(t, c)
+				require.EqualValues(t, 1, stalled.GetStatus().Writes)
+			})
 		})
 	}
 }
