@@ -54,6 +54,9 @@ func TestWorkerRefusesATokenFileThatFFmpegCouldRead(t *testing.T) {
 	require.NoError(t, settings.checkSandbox(logger))
 	settings.ffmpeg.Sandbox.ReadablePaths = []string{filepath.Dir(settings.joinTokenFile)}
 	require.ErrorContains(t, settings.checkSandbox(logger), "could read --join-token-file")
+	settings.ffmpeg.Sandbox.WritablePaths = []string{filepath.Join(t.TempDir(), "absent.log")}
+	require.ErrorContains(t, settings.checkSandbox(logger), "create it first")
+	require.ErrorContains(t, adviseOnSandbox(os.ErrPermission), "--ffmpeg-sandbox off")
 
 	settings.servers, settings.ffmpeg.Sandbox.Mode = []string{"http://127.0.0.1:1"}, "disabled"
 	_, err := settings.buildOptions()

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"os/exec"
 	"regexp"
 
@@ -20,9 +21,14 @@ func addSandboxFlags(flags *pflag.FlagSet, policy *sandbox.Policy) {
 	flags.BoolVar(&policy.AllowsHardware, "ffmpeg-allow-hardware", false, "let FFmpeg use video devices (default: if its codec or arguments need them)")
 }
 
-// checkSandbox returns an error if FFmpeg would have more access than the flags state.
+// checkSandbox returns an error if FFmpeg would have more or less access than the flags state.
 func (f *workerFlags) checkSandbox(logger *slog.Logger) error {
 	policy, kernelErr := f.ffmpeg.BuildPolicy(), sandbox.CheckKernel()
+	for _, path := range f.ffmpeg.Sandbox.WritablePaths {
+		if _, err := os.Stat(path); err != nil && policy.Mode != sandbox.ModeOff { // A Landlock rule needs an existing file.
+			return fmt.Errorf("--ffmpeg-allow-write: %w; create it first, or name its directory", err)
+		}
+	}
 	switch {
 	case policy.Mode == sandbox.ModeOff:
 		logger.Warn("FFmpeg parses broadcasters' video with this user's access to files and the network", "ffmpeg-sandbox", policy.Mode)
@@ -50,5 +56,6 @@ func adviseOnSandbox(err error) error {
 	if err == nil || !deniedAccessPattern.MatchString(err.Error()) {
 		return err
 	}
-	return fmt.Errorf("%w; if FFmpeg needs more than its sandbox grants, see --ffmpeg-allow-read, --ffmpeg-allow-write and --ffmpeg-allow-env", err)
+	return fmt.Errorf("%w; if FFmpeg needs more than its sandbox grants, see --ffmpeg-allow-read, --ffmpeg-allow-write and --ffmpeg-allow-env; "+
+		"if it needs root's privileges, also to enter another user's directory, or further system calls, only --ffmpeg-sandbox %s grants them", err, sandbox.ModeOff)
 }

@@ -255,6 +255,17 @@ exec %s %s read %s`, os.Args[0], probeArgument, secret), 0o700)
 	require.Equal(t, []string{"sibling", "searched", "refused:"}, strings.Fields(runProgram(t, Policy{}, wrapper))[:3])
 }
 
+func TestWrapperMayChangeItsOwnSessionAndIOPriority(t *testing.T) {
+	requireKernel(t)
+	for _, program := range []string{"setsid", "ionice"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	wrapper := writeFile(t, filepath.Join(t.TempDir(), "wrapper"), "#!/bin/sh\nsetsid ionice -c 3 ionice\n", 0o700)
+	require.Equal(t, "idle", strings.TrimSpace(runProgram(t, Policy{}, wrapper)))
+}
+
 func BenchmarkStart(b *testing.B) {
 	requireKernel(b)
 	b.Run("plain", func(b *testing.B) {

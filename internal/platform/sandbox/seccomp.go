@@ -24,7 +24,7 @@ const (
 		getcwd chdir fchdir umask memfd_create ftruncate
 		brk mmap munmap mremap mprotect madvise mincore msync mlock munlock membarrier get_mempolicy set_mempolicy mbind
 		futex set_robust_list set_tid_address rseq arch_prctl prctl sched_yield sched_getaffinity sched_getparam sched_getscheduler sched_getattr
-		sched_get_priority_min sched_get_priority_max getcpu getpriority fork vfork execve exit exit_group wait4 waitid setpgid
+		sched_get_priority_min sched_get_priority_max getcpu getpriority fork vfork execve exit exit_group wait4 waitid setpgid setsid
 		rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait rt_sigpending sigaltstack restart_syscall pause
 		nanosleep clock_nanosleep clock_gettime clock_getres gettimeofday time times alarm setitimer getitimer
 		timer_create timer_settime timer_delete timerfd_create timerfd_settime
@@ -37,8 +37,9 @@ const (
 	// ownProcessCalls are allowed for process ID 0, which is the caller.
 	ownProcessCalls = "prlimit64 sched_setaffinity sched_setscheduler sched_setparam sched_setattr"
 
-	namespaceFlags = unix.CLONE_NEWNS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC | unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET
-	socketTypeMask = 0xf
+	namespaceFlags   = unix.CLONE_NEWNS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC | unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET
+	socketTypeMask   = 0xf
+	ioprioWhoProcess = 1 // IOPRIO_WHO_PROCESS
 )
 
 // callRule decides the named system calls if all of its conditions hold. The first such rule applies.
@@ -69,6 +70,7 @@ func (p Policy) listCallRules(support kernelSupport) (rules []callRule) {
 	allow("clone", condition{ignoredBits: ^uint32(namespaceFlags)}) // The flags of clone3 are not visible to a filter.
 	allow(ownProcessCalls, condition{})
 	allow("setpriority", condition{value: unix.PRIO_PROCESS}, condition{argumentIndex: 1})
+	allow("ioprio_set ioprio_get", condition{value: ioprioWhoProcess}, condition{argumentIndex: 1})
 	if support.landlockVersion >= signalScopeVersion {
 		allow(signalCalls)
 	}
