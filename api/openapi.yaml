@@ -980,6 +980,10 @@ components:
             pool_too_small: {type: boolean, description: "Some worker cannot get two votes, from other pools or other names of its own, so it would not be removed for wrong pictures."}
             verified_workers: {type: integer, description: Workers whose latest checked result was right.}
             quarantined: {type: array, items: {type: string}, description: "Workers that are refused for wrong pictures or invalid data, as pool/name."}
+            disputed:
+              type: array
+              description: Workers whose pictures are repeatedly called wrong, by too few votes to remove them.
+              items: {type: object, properties: {worker: {type: string, description: As pool/name.}, accusing_pools: {type: array, items: {type: string}}}}
         format_version: {type: integer, description: The format version that the servers write. It rises once all of them have been upgraded.}
         shard_count: {type: integer}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}

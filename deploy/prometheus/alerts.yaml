@@ -106,6 +106,11 @@ groups:
         expr: sum by (job) (sparecast_workers_quarantined) > 0
         labels: {severity: warning}
         annotations: {summary: Workers are quarantined.}
+      - alert: SparecastWorkersDisputed
+        expr: sum by (job) (sparecast_workers_disputed) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: Workers that may publish wrong pictures cannot be removed.}
 
   - name: sparecast-servers
     rules:

@@ -203,6 +203,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'sparecast_workers_disputed{job="sparecast-good"}', values: 0+0x39 1}
+      - {series: 'sparecast_workers_disputed{job="sparecast-bad"}', values: 1+0x40}
+    alert_rule_test:
+      - alertname: SparecastWorkersDisputed
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: sparecast-bad, severity: warning}
+            exp_annotations: {summary: Workers that may publish wrong pictures cannot be removed.}
+
+  - interval: 1m
+    input_series:
       - {series: 'up{job="sparecast-good",instance="a"}', values: 1+0x39 0}
       - {series: 'up{job="sparecast-bad",instance="a"}', values: 0+0x40}
     alert_rule_test:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
@@ -30,6 +31,7 @@ type serverReport struct {
 	Certificates    []admin.ExpiringCertificate
 	Settings        map[string]string // The cluster-wide ones; nil from a server of release 0.3.
 	Verifiers       []string          // As from Dispatcher.ListVerifiers; nil only from a server of an earlier release.
+	Disputes        []verification.Dispute
 }
 
 var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/report")
@@ -38,7 +40,7 @@ func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
 		Certificates: s.tls.listExpiringCertificates(), Settings: s.config.DescribeClusterWideSettings(s.secrets),
-		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(),
+		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(), Disputes: s.dispatcher.ListDisputes(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full, Unresponsive: storage.Unresponsive,
 	}, nil
@@ -67,7 +69,7 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	}
 	status.SettingConflicts = findSettingConflicts(servers, reports)
 	s.recordSettingConflicts(status.SettingConflicts)
-	status.Verification = describeVerification(load, countVerifiers(reports))
+	status.Verification = describeVerification(load, reports)
 	if s.isStarted.Load() {
 		status.FormatVersion = int(s.format.GetVersion())
 	}
@@ -199,11 +201,15 @@ func countVerifiers(reports []serverReport) (count int) {
 	return count + verification.CountVoters(names)
 }
 
-func describeVerification(load controller.Status, verifierCount int) admin.VerificationStatus {
-	described := admin.VerificationStatus{IsPoolTooSmall: verifierCount < verification.MinWorkerCount, VerifiedWorkerCount: load.VerifiedWorkerCount}
+func describeVerification(load controller.Status, reports []serverReport) admin.VerificationStatus {
+	described := admin.VerificationStatus{IsPoolTooSmall: countVerifiers(reports) < verification.MinWorkerCount, VerifiedWorkerCount: load.VerifiedWorkerCount}
 	for _, worker := range load.Quarantined {
 		described.Quarantined = append(described.Quarantined, worker.Pool+"/"+worker.Name)
 	}
+	for _, report := range reports {
+		described.Disputed = append(described.Disputed, report.Disputes...)
+	}
+	slices.SortFunc(described.Disputed, func(a, b verification.Dispute) int { return strings.Compare(a.Worker, b.Worker) })
 	slices.Sort(described.Quarantined)
 	described.Quarantined = slices.Compact(described.Quarantined)
 	return described

@@ -189,8 +189,17 @@ func (d *diagnosis) checkVerification() {
 	if names := d.Verification.Quarantined; len(names) > 0 {
 		d.addProblem(SeverityWarning, english.Plural(len(names), "worker", "")+" quarantined", "Wrong pictures or invalid data came from %s.", joinNames(names))
 	}
+	var names, pools []string
+	for _, dispute := range d.Verification.Disputed {
+		names, pools = append(names, dispute.Worker), append(pools, dispute.AccusingPools...)
+	}
+	if pools = slices.Compact(slices.Sorted(slices.Values(pools))); len(names) > 0 {
+		d.addProblem(SeverityWarning, english.Plural(len(names), "worker", "")+" disputed", "The pictures of %s are called wrong by %s %s, with too few votes for a removal. "+
+			"Watch a rendition, and run 'sparecast pool disable' on the pool at fault, or add a worker that can decide: in the accused one's pool, or in a further pool.",
+			joinNames(names), english.PluralWord(len(pools), "pool", ""), joinNames(pools))
+	}
 	if d.Verification.IsPoolTooSmall && d.CountWorkers() > 0 {
 		d.addProblem(SeverityInfo, "Too few workers to verify", "Removing a worker that returns wrong pictures takes two votes: one from each other pool, "+
-			"and one from each other worker of its own pool that has a slot and its own name. A pool's only worker can also admit the fault. The log names an accused worker that stays.")
+			"and one from each other worker of its own pool that has a slot and its own name. A pool's only worker can also admit the fault.")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 func newHealthyStatus() Status {
@@ -57,6 +58,9 @@ func TestDiagnoseNamesEachProblem(t *testing.T) {
 		},
 		`^warning Copies slow: .* of s3 is slow[^|]*\|warning Copies missing`: func(s *Status) {
 			s.Servers[0].Unresponsive, s.Servers[0].UnderReplicated, s.Servers[1].Unresponsive = []string{"s3"}, 1, []string{"s1"}
+		},
+		`^warning 1 worker disputed: The pictures of ci/a are called wrong by pool default, .*pool disable`: func(s *Status) {
+			s.Verification.Disputed = []verification.Dispute{{Worker: "ci/a", AccusingPools: []string{"default"}}}
 		},
 		`^warning 1 worker quarantined: .*ci/a\.\|info Too few workers`: func(s *Status) {
 			s.Verification = VerificationStatus{IsPoolTooSmall: true, Quarantined: []string{"ci/a"}}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 // Values of ServerStatus.EtcdRole.
@@ -57,6 +58,8 @@ type VerificationStatus struct {
 	VerifiedWorkerCount int `json:"verified_workers"`
 	// Quarantined lists, as pool/name, the workers that are refused for wrong pictures or invalid data.
 	Quarantined []string `json:"quarantined,omitempty"`
+	// Disputed lists the workers that are accused of wrong pictures, by too few votes to remove them.
+	Disputed []verification.Dispute `json:"disputed,omitempty"`
 }
 
 // MetadataStatus describes the etcd members. It is current even without a quorum.

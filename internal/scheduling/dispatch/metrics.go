@@ -73,6 +73,7 @@ func (c schedulerCollector) Collect(samples chan<- prometheus.Metric) {
 	addCounter("sparecast_attempts_adopted_total", "Attempts that continued from an earlier session.", counters.AdoptedAttempts)
 	addGauge("sparecast_workers", "Usable workers attached to this server.", load.WorkerCount)
 	addGauge("sparecast_workers_quarantined", "Quarantined workers that this server knows of.", quarantinedCount)
+	addGauge("sparecast_workers_disputed", "Workers whose pictures are repeatedly called wrong, by too few votes to remove them.", len(d.ListDisputes()))
 	addGauge("sparecast_slots", "Slots of this server's workers.", load.SlotCount)
 	addGauge("sparecast_slots_busy", "Slots that hold a job.", load.BusySlotCount)
 	addGauge("sparecast_jobs_queued", "Jobs that wait for a worker.", load.QueuedJobCount)

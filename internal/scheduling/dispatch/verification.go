@@ -204,6 +204,13 @@ func (d *Dispatcher) ListVerifiers() []string {
 	return names
 }
 
+// ListDisputes returns this server's workers that are accused, but by too few votes.
+func (d *Dispatcher) ListDisputes() []verification.Dispute {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.verification.ListDisputes()
+}
+
 func formatWorkerName(identity workerproto.Identity) string {
 	return identity.Pool + "/" + identity.Name
 }

@@ -41,6 +41,7 @@ type worker struct {
 	isVerified bool
 	approver   string // The verifier of the latest check that ended with OutcomeRight.
 	hasCheck   bool   // A check of its result is running.
+	disputes   disputeRecord
 	retryDelay time.Duration
 	dueAt      time.Duration
 	listIndex  int
@@ -181,11 +182,15 @@ func (p *Policy) FinishCheck(now time.Duration, check *Check) Outcome {
 	w.hasCheck, w.dueAt = false, now+w.retryDelay
 	switch outcome {
 	case OutcomeRight:
+		w.disputes = disputeRecord{}
 		if p.hasApprovedMeanwhile(w, check) { // The next check excludes that verifier.
 			break
 		}
 		w.isVerified, w.approver, w.retryDelay, w.dueAt = true, check.approver, 0, check.startedAt+p.drawInterval(now)
-	case OutcomeWrong, OutcomeDisputed:
+	case OutcomeDisputed:
+		w.isVerified = false
+		w.disputes.addCheck(check)
+	case OutcomeWrong:
 		w.isVerified = false
 	}
 	return outcome

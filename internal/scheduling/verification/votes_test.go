@@ -140,3 +140,18 @@ func TestCountVoters(t *testing.T) {
 		require.Equal(t, expected, CountVoters(strings.Fields(names)), names)
 	}
 }
+
+func TestWorkerThatDeniesItsFaultIsReportedUntilItIsRight(t *testing.T) {
+	p := newPool(0)
+	suspect := p.addPool("ci", 1)[0]
+	p.addPool("default", 3)
+	p.runFor(time.Minute)
+	require.Empty(t, p.ListDisputes())
+	p.isWrong[suspect] = true
+	p.runFor(time.Minute)
+	require.Empty(t, p.removedAt)
+	require.Contains(t, p.ListDisputes(), Dispute{Worker: "ci/1", AccusingPools: []string{"default"}})
+	delete(p.isWrong, suspect)
+	p.runFor(time.Minute)
+	require.Empty(t, p.ListDisputes())
+}
