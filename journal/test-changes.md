@@ -238,7 +238,7 @@ Models that had written none of them read these changes. Nobody else has read th
 
 ## Release 0.4.0
 
-A reading by a second model, which had written none of the changes, of the tests, harnesses and checkers from 5d09251 to 767cdf1. No scenario file and no rule of the checker changed, and the move of code lost no test.
+A reading by a second model, which had written none of the changes, of the tests, harnesses and checkers from 5d09251 to 403fd8a. No scenario file and no rule of the checker changed, and the move of code lost no test.
 It judged from the diffs, except where a run is named. Nobody else has read its repairs, which exposed no bug.
 
 ### Restored
@@ -271,4 +271,4 @@ It judged from the diffs, except where a run is named. Nobody else has read its 
 | `FuzzValidateAndJoin` | It joins only valid parts, as a server does, and accepts an oversized whole. Its seeds still reach the join. |
 | The load tool, the audit's takeover pattern, most integration tests and the players | The first two always send `takeover=true`, and the others have no origin secret: named breaks. `standby_test.go` and `TestSiteLifecycle` cover the other settings. |
 
-The other deleted tests belong to deleted mechanisms. The other former expected failures assert the same or more, except that a resumption inside a GOP is now refused instead of decoded.
+`TestCompletedWriteWithdrawsItsQueuedPut` runs in virtual time, with the same assertions. The other deleted tests belong to deleted mechanisms. The other former expected failures assert the same or more, except that a resumption inside a GOP is now refused instead of decoded.
