@@ -271,7 +271,16 @@ func (c *Channel) judgeChallenger(challenger *session, now time.Duration) Verdic
 			return VerdictWait
 		}
 	}
+	if !isTakeover && challenger.IsStream && challenger.activity < ActivityEnded && c.hasTakeoverClaim(now) {
+		return VerdictWait // The incumbent has yielded to that takeover, which would replace this stream too.
+	}
 	return VerdictPublish
+}
+
+// hasTakeoverClaim reports whether a takeover is about to save its first segment.
+func (c *Channel) hasTakeoverClaim(now time.Duration) bool {
+	isClaiming := func(s session) bool { return s.claim.isValid(now) && s.activity != ActivityClosed && c.isTakeover(&s) }
+	return isClaiming(c.sessions.claimant) || slices.ContainsFunc(c.sessions.standbys, isClaiming)
 }
 
 // recordPacing notes that the rate limit, and not the publisher, delays a broadcast's next segment.
