@@ -24,7 +24,7 @@ What remains has the same bytes at the same times as a dropout: audio alone that
 
 A segment needs a picture, so the segmenter generates one: a P slice of skipped macroblocks, about 30 bytes, that no picture refers to. Later pictures decode as before. It has its own PPS, so it needs no CABAC encoder.
 One picture in each segment left holes in the buffer of hls.js, and the watch page stood still for most of a still screen of 40 s. With four a second, it played through without a stall (one run each).
-A still screen of 12 s that a file with B-frames announces in its PTS waits for its end, and stalled it for about 5 s.
+Frames that [B-frames put before their still screen](bugs/repeated-picture-and-b-frames.md) are held behind the repeated pictures.
 Consecutive pictures share a picture order count, which H.264 does not allow, but shifting the later counts would change the weights of B-frames. FFmpeg decodes them exactly in `TestSoundOfALongPauseIsKept`. No hardware decoder was tried.
 
 A GOP can then outlast the playlists' window, which is all that a job gets as its preroll.

@@ -189,7 +189,7 @@ func TestDroppedLeadingPicturesTakeNoTime(t *testing.T) {
 
 func TestFirstFrameHasALongerTimeout(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, func(options *ingest.Options) { options.IdleTimeout = 500 * time.Millisecond })
+	server := startServer(t, func(options *ingest.Options) { options.IdleTimeout = 750 * time.Millisecond })
 	client, err := connectRTMP(t, server.rtmpAddress, streamKey)
 	require.NoError(t, err)
 	writer := &rtmpWriter{t: t, client: client}

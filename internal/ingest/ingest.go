@@ -29,7 +29,8 @@ import (
 const (
 	defaultMaxConnections = 10_000
 	defaultUploadBytes    = 8 * media.MaxSegmentSize
-	defaultIdleTimeout    = timing.Session
+	// defaultIdleTimeout exceeds the 10 s for which FFmpeg sends nothing when one of its tracks stops.
+	defaultIdleTimeout = timing.Session * 3 / 2
 )
 
 // Protocol names in a channel's status and in metrics.

@@ -38,7 +38,7 @@ const (
 
 	// firstFrameTimeoutFactor lengthens IdleTimeout before the first frame. At a low frame rate, x264 delays its
 	// output by many seconds, and FFmpeg holds the audio back for 10 s of that.
-	firstFrameTimeoutFactor = 3
+	firstFrameTimeoutFactor = 2
 
 	reasonCleanEnd = "publisher ended the broadcast"
 )

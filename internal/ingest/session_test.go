@@ -54,6 +54,19 @@ func TestSilenceSavesTheTailWithoutEndingTheBroadcast(t *testing.T) {
 	})
 }
 
+// When one track stops, FFmpeg withholds the other for its max_interleave_delta of 10 s.
+func TestPublisherStaysConnectedThroughFFmpegsInterleavingDelay(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, dial func(testing.TB, *testServer) streamClient) {
+		server := startServer(t)
+		client := dial(t, server)
+		client.send(mpegtstest.NewSegment(t, 0, 10))
+		time.Sleep(11 * time.Second)
+		client.send(mpegtstest.NewSegment(t, 1, 10))
+		client.end()
+		require.Len(t, server.waitForDisconnect(t, cleanEnd).saved, 2)
+	})
+}
+
 func TestDroppedConnectionSavesOnlyCompleteFrames(t *testing.T) {
 	t.Parallel()
 	for _, dial := range []func(testing.TB, *testServer) streamClient{dialPOST, dialRTMP} {

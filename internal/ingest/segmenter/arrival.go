@@ -17,8 +17,11 @@ const (
 
 // trackArrival describes what has arrived since a track's latest frame.
 type trackArrival struct {
+	isAbsent bool // A frame of the other track has arrived.
 	// otherTicks is the other track's media, without its gaps.
 	otherTicks int64
+	// spanTicks is otherTicks with the gaps between those frames, which are most of a sparse video.
+	spanTicks int64
 	// realTicks is the real time in which that arrived. A backlog or a pause of this process adds little.
 	realTicks int64
 	// lagTicks is how far the other track was ahead of the latest frame.
@@ -27,7 +30,7 @@ type trackArrival struct {
 
 // getWait returns how far the other track must be past a time before no more frames are expected for that time.
 func (t trackArrival) getWait(timeout int64) int64 {
-	if min(t.otherTicks, t.realTicks) > timeout {
+	if min(t.spanTicks, t.realTicks) > timeout {
 		return t.lagTicks + lagMargin
 	}
 	return max(maxTrackSkew, t.lagTicks+lagMargin)
@@ -40,16 +43,20 @@ type arrivals struct {
 	latestTime   time.Duration
 }
 
-// recordFrame counts a frame of own that lasts frameTicks. It returns the frame's arrival.
-func (a *arrivals) recordFrame(own, other *trackArrival, frameTicks int64, now time.Duration) frameArrival {
+// recordFrame counts a frame of own that lasts frameTicks, and whose DTS has advanced by stepTicks. It returns the frame's arrival.
+func (a *arrivals) recordFrame(own, other *trackArrival, frameTicks, stepTicks int64, now time.Duration) frameArrival {
 	const maxReadInterval = second / 2
-	other.otherTicks += min(frameTicks, minGapTicks)
-	other.realTicks += min(media.ConvertToTicks(now-a.latestTime), maxReadInterval)
+	frameTicks = min(frameTicks, minGapTicks)
+	if !other.isAbsent || stepTicks < 0 || stepTicks > maxFrameGap { // The step may be a gap in both tracks, or a jump.
+		stepTicks = frameTicks
+	}
+	other.otherTicks, other.spanTicks = other.otherTicks+frameTicks, other.spanTicks+stepTicks
+	other.realTicks += min(media.ConvertToTicks(now-a.latestTime), max(maxReadInterval, stepTicks))
 	arrival := frameArrival{index: a.frameCount, absenceTicks: own.otherTicks}
 	if arrival.absenceTicks <= maxJumpSpread {
 		arrival.absenceTicks = 0
 	}
-	a.frameCount, a.latestTime, own.otherTicks, own.realTicks = a.frameCount+1, now, 0, 0
+	a.frameCount, a.latestTime, other.isAbsent, *own = a.frameCount+1, now, true, trackArrival{lagTicks: own.lagTicks}
 	return arrival
 }
 

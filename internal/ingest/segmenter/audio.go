@@ -94,7 +94,11 @@ func (s *Segmenter) decideAudioStep(frame *queuedFrame, isFinal bool) (isDecided
 	pts, step := audio.getTime(*frame, now), frame.inputStep
 	// If the audio steps alone, it resumes at resumeTime.
 	resumeTime := audio.end + frame.arrival.absenceTicks
+	videoTime := now
 	if !audio.isMapped {
+		if s.mappedCount > 0 { // With B-frames, the first DTS precedes its PTS by as long as the first pictures last.
+			videoTime = max(now, s.video.frames[0].PTS)
+		}
 		resumeTime = frame.arrival.videoTime + s.clock.frameTicks/2
 		step = pts - resumeTime
 	}
@@ -103,7 +107,7 @@ func (s *Segmenter) decideAudioStep(frame *queuedFrame, isFinal bool) (isDecided
 		audio.lateTime = frame.arrival.videoTime
 	}
 	goesBack := audio.isMapped && step < -maxJitter && pts < audio.end-maxJitter
-	mayBeAhead := step > maxTrackSkew && pts > now+maxTrackSkew
+	mayBeAhead := step > maxTrackSkew && pts > videoTime+maxTrackSkew
 	hasVideoPassed := now > resumeTime+maxJumpSpread && (goesBack || s.clock.arrivalIndex > frame.arrival.index)
 	if goesBack && hasVideoPassed && s.clock.getGapTicksNear(audio.end) >= -step/2 { // Both tracks may have stepped, so the offset stays.
 		audio.overlaps.gapTicks = max(audio.overlaps.gapTicks, -step)

@@ -45,8 +45,9 @@ func newCut(frames []queuedFrame, index int) cut {
 }
 
 // planFrames adds the mapped frames to the open segment, until one has a PTS that later DTS have yet to confirm.
-func (s *Segmenter) planFrames(isFinal bool) {
-	for s.plannedCount < s.mappedCount {
+// It leaves the last heldCount frames.
+func (s *Segmenter) planFrames(isFinal bool, heldCount int) {
+	for s.plannedCount < s.mappedCount-heldCount {
 		frame, now := &s.video.frames[s.plannedCount], s.clock.getTime()
 		if frame.isUndecodable {
 			if open := s.getOpenFrames(); len(open) == 1 {
@@ -168,7 +169,7 @@ func (s *Segmenter) cutAtEnd() {
 	}
 	s.mapAudio(s.clock.getTime(), true)
 	audioEnd := s.mapAudioWithoutVideo(math.MaxInt64 / 2)
-	s.planFrames(true)
+	s.planFrames(true, 0)
 	open := s.getOpenFrames()
 	lastDTS, lastTicks := open[len(open)-1].DTS, s.clock.frameTicks
 	if s.clock.shorterStep > maxJitter { // frameTicks does not follow such a low frame rate.

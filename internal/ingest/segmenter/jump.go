@@ -40,7 +40,7 @@ func (s *Segmenter) mapVideo(isFinal bool) error {
 			return err
 		}
 		s.mappedCount++
-		s.planFrames(false)
+		s.planFrames(false, 0)
 		s.mapAudio(s.clock.getTime(), false)
 	}
 	return nil

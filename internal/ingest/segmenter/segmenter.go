@@ -173,7 +173,7 @@ func (s *Segmenter) WriteVideo(frame media.Sample) error {
 	if s.isFrameQueued = !queued.isUndecodable; !s.isFrameQueued {
 		unit = accessUnit{}
 	}
-	queued.arrival = s.arrivals.recordFrame(&s.arrivals.video, &s.arrivals.audio, queued.inputStep, s.options.GetTime())
+	queued.arrival = s.arrivals.recordFrame(&s.arrivals.video, &s.arrivals.audio, queued.inputStep, media.UnwrapTimestamp(frame.DTS-s.inputDTS, 0), s.options.GetTime())
 	s.video.push(queued, unit.headers, unit.slices)
 	s.inputDTS, s.unmappedTicks = frame.DTS, s.unmappedTicks+queued.inputStep
 	if err := s.mapVideo(false); err != nil {
@@ -231,7 +231,7 @@ func (s *Segmenter) WriteAudio(frame media.Sample) error {
 		return err
 	}
 	s.audioTrackCount = max(s.audioTrackCount, 1)
-	arrival := s.arrivals.recordFrame(&s.arrivals.audio, &s.arrivals.video, ticks, s.options.GetTime())
+	arrival := s.arrivals.recordFrame(&s.arrivals.audio, &s.arrivals.video, ticks, ticks, s.options.GetTime())
 	arrival.videoTime = s.getVideoHorizon()
 	s.audio.push(frame, arrival)
 	if !s.clock.hasStarted || !s.isDecoding {

@@ -8,7 +8,7 @@ import (
 
 // Durations in ticks.
 const (
-	// maxAnnouncedGap is the longest gap in the video that a PTS is believed to announce.
+	// maxAnnouncedGap is the longest gap inside a run of B-frames for whose end the segments wait.
 	maxAnnouncedGap = 60 * second
 	// repeatTicks is the step between repeated pictures. hls.js gives a segment's last frame the duration of the
 	// previous one, so one picture in each segment would leave holes in its buffer.
@@ -17,7 +17,7 @@ const (
 
 // stillScreen describes the latest time for which the picture was repeated after the video had timed out.
 type stillScreen struct {
-	videoTime      int64 // That of the clock when the video stopped.
+	videoTime      int64 // The DTS at which the video stopped.
 	endDTS, endPTS int64 // Of the latest repeated picture, or 0.
 }
 
@@ -45,18 +45,51 @@ func (s *Segmenter) continueStillScreen() {
 			endTime -= frame.inputStep
 		}
 	}
-	if unplanned := s.video.frames[s.plannedCount:]; len(unplanned) > 0 {
-		if pts := findHighestPTS(unplanned); pts > endTime-maxFrameGap && pts-s.clock.getTime() < maxAnnouncedGap {
-			return // The gap has an end, and the next frames will confirm it.
-		}
+	dueTime, offset := max(endTime-maxFrameGap, s.clock.getTime()+maxCommonGap), s.clock.offset
+	heldCount, canRepeat := s.holdFrames(dueTime)
+	if !canRepeat {
+		return
 	}
 	endTime = s.mapAudioWithoutVideo(endTime)
-	s.planFrames(true)
+	s.planFrames(true, heldCount)
+	videoTime := s.clock.getTime()
+	for index := range heldCount {
+		frame := &s.video.frames[s.plannedCount+index]
+		if videoTime = min(videoTime, frame.DTS); frame.PTS > dueTime {
+			frame.PTS += s.clock.offset - offset // It follows the audio's jumps.
+			endTime = min(endTime, frame.PTS-lagMargin)
+		}
+	}
 	if s.repeatPictureUntil(endTime) {
 		last := s.video.frames[s.plannedCount-1]
-		s.still = stillScreen{videoTime: s.clock.getTime(), endDTS: last.DTS + s.clock.frameTicks, endPTS: last.PTS + s.clock.frameTicks}
+		s.still = stillScreen{videoTime: videoTime, endDTS: last.DTS + s.clock.frameTicks, endPTS: last.PTS + s.clock.frameTicks}
 		s.isFrameQueued, s.output.gaps.HasVideoPause = false, true
 	}
+}
+
+// holdFrames returns how many of the last frames must follow the repeated pictures, and leaves them unplanned.
+// Those are the frames from the first with a PTS after dueTime, or else a run of B-frames that may be incomplete.
+func (s *Segmenter) holdFrames(dueTime int64) (heldCount int, canRepeat bool) {
+	now, frames := s.clock.getTime(), s.video.frames
+	isDue := func(frame queuedFrame) bool { return frame.PTS <= dueTime }
+	if index := slices.IndexFunc(frames[s.plannedCount:], func(frame queuedFrame) bool { return !isDue(frame) }); index >= 0 {
+		// If the gap is inside a run, its picture can be shown only with the whole run, which arrives after the gap.
+		held := frames[s.plannedCount+index:]
+		return len(held), !slices.ContainsFunc(held, isDue) || findHighestPTS(held)-now >= maxAnnouncedGap
+	}
+	runIndex := len(frames) - 1
+	for index := runIndex; index >= s.openIndex && !frames[index].isRepeated; index-- {
+		if frames[index].PTS > frames[runIndex].PTS {
+			runIndex = index
+		}
+	}
+	// The PTS of a complete run are within the reorder delay of its last DTS.
+	first, delay := frames[runIndex], s.clock.keyframeDelay
+	if runIndex <= s.openIndex || first.isRepeated || first.IsKeyframe || delay == 0 || first.PTS <= now+delay+s.clock.frameTicks/2 {
+		return 0, true
+	}
+	s.plannedCount = min(s.plannedCount, runIndex)
+	return len(frames) - runIndex, true
 }
 
 // mapAudioWithoutVideo maps the audio up to endTime, before which no more video is expected, and returns how far it got.

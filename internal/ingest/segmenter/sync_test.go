@@ -26,6 +26,7 @@ const (
 type modelFrame struct {
 	isAudio, isKeyframe         bool
 	captureTime, sendTime, step int64 // The timestamp is captureTime plus step.
+	decodeLead                  int64 // PTS minus DTS.
 }
 
 // newModel returns the frames of a publisher with a random frame rate, and audio that is sent in groups
@@ -79,7 +80,7 @@ func (c *checkedSegmenter) sendModel(t *testing.T, frames []modelFrame, beforeFr
 	c.DeclareAudio(aac.AudioConfig{}, 1)
 	for _, frame := range frames {
 		ticks := frame.captureTime + frame.step
-		input, write := mpegtstest.NewVideoFrame(ticks, ticks, frame.isKeyframe, 20), c.WriteVideo
+		input, write := mpegtstest.NewVideoFrame(ticks, ticks-frame.decodeLead, frame.isKeyframe, 20), c.WriteVideo
 		if frame.isAudio {
 			input, write = mpegtstest.NewAudioFrame(t, ticks, 20), c.WriteAudio
 		}
@@ -215,6 +216,20 @@ func getExpectedSyncError(frames []modelFrame) int64 {
 	return getLastStepDifference(frames)
 }
 
+// measureMaxAudioLag returns how far, by their timestamps, an audio frame has at most arrived behind the video.
+// The frames are in the order of their send times.
+func measureMaxAudioLag(frames []modelFrame) (maxLag int64) {
+	var videoTicks int64
+	for _, frame := range frames {
+		if ticks := frame.captureTime + frame.step; frame.isAudio {
+			maxLag = max(maxLag, videoTicks-ticks)
+		} else {
+			videoTicks = ticks
+		}
+	}
+	return maxLag
+}
+
 func TestRandomPublishersStayInSync(t *testing.T) {
 	t.Parallel()
 	const exact, twoFrames = 0, 2 * second / 10 // At the lowest frame rate.
@@ -287,6 +302,11 @@ func TestRandomPublishersStayInSync(t *testing.T) {
 				}
 				expected, actual := getExpectedSyncError(kept), measureSyncError(t, kept)
 				followed, margin := getLastStepDifference(kept), min(c.maxError, twoFrames)
+				// The audio's latency can take a followed jump beyond maxTrackSkew. That audio is dated by its arrival.
+				if lag := measureMaxAudioLag(kept); expected < 0 && lag > maxTrackSkew && actual >= 0 {
+					assert.LessOrEqual(t, actual, lag+expected+twoFrames, "seed %d, %+v", seed, fault)
+					continue
+				}
 				assert.True(t, actual >= min(expected, followed)-margin && actual <= max(expected, followed)+margin,
 					"sync error %d is not between %d and %d; seed %d, %+v", actual, expected, followed, seed, fault)
 				// A gap in the video hides whether that track has stepped back, so the timestamps may be followed.

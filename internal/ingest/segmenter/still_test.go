@@ -1,0 +1,192 @@
+package segmenter_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+)
+
+// newReorderedModel returns 30 fps with three B-frames and x264's DTS, sent in DTS order with continuous audio.
+// The picture at stillIndex lasts stillTicks. It ends a run of B-frames if its index is a multiple of 4.
+func newReorderedModel(stillIndex, stillTicks int64) (frames []modelFrame) {
+	const frameCount, gopLength, reorderDepth = 17 * 61, 61, 2
+	getTime := func(index int64) int64 {
+		if index > stillIndex {
+			return (index-1)*frameTicks + stillTicks
+		}
+		return index * frameTicks
+	}
+	for index := range int64(frameCount) {
+		rank := index
+		if position := index % gopLength; position > 0 {
+			rank += []int64{3, 0, -2, -1}[(position-1)%4]
+		}
+		dts := getTime(index - reorderDepth)
+		if index < reorderDepth {
+			dts = getTime(index) - getTime(reorderDepth)
+		}
+		frames = append(frames, modelFrame{captureTime: getTime(rank), decodeLead: getTime(rank) - dts, sendTime: dts, isKeyframe: index%gopLength == 0})
+	}
+	for time := int64(0); time < getTime(frameCount-1); time += mpegtstest.AudioFrameTicks {
+		frames = append(frames, modelFrame{isAudio: true, captureTime: time, sendTime: time})
+	}
+	return frames
+}
+
+// lastIndexOfRun is that of a P-frame in the fifth GOP of newReorderedModel.
+const lastIndexOfRun = 4*61 + 32
+
+// requirePictureOrder requires all frames in their order, and each repeated picture between the same frames in both orders.
+func requirePictureOrder(t *testing.T, checked *checkedSegmenter, frames []modelFrame) {
+	audio, video := checked.listModelFrames()
+	require.Equal(t, len(frames), len(audio)+len(video), "frame count")
+	slices.SortFunc(video, func(a, b outputFrame) int { return cmp.Compare(a.captureTime, b.captureTime) })
+	for index, frame := range video[1:] {
+		require.Greater(t, frame.captureTime+frame.delay, video[index].captureTime+video[index].delay, "PTS of the frame captured at %d", frame.captureTime)
+	}
+	var highestPTS, repeatedPTS int64
+	for _, stream := range checked.streams {
+		for _, frame := range stream.Video {
+			require.Greater(t, frame.PTS, repeatedPTS)
+			if isGenerated(frame) {
+				require.Greater(t, frame.PTS, highestPTS)
+				repeatedPTS = frame.PTS
+			}
+			highestPTS = max(highestPTS, frame.PTS)
+		}
+	}
+}
+
+func TestSegmentsContinueThroughAStillScreenThatAPTSAnnounces(t *testing.T) {
+	t.Parallel()
+	for _, stillIndex := range []int64{lastIndexOfRun, 5*61 - 1, 5 * 61} {
+		for _, stillTicks := range []int64{5 * second, 9 * second, 25 * second, 70 * second} {
+			t.Run(fmt.Sprint(stillIndex, stillTicks/second), func(t *testing.T) {
+				frames := newReorderedModel(stillIndex, stillTicks)
+				checked, maxHold := sendInRealTime(t, frames)
+				requireIntactFrames(t, checked, frames)
+				requirePictureOrder(t, checked, frames)
+				require.LessOrEqual(t, maxHold, 4500*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestLongStillScreenInsideARunOfBFramesShowsNoLaterPicture(t *testing.T) {
+	t.Parallel()
+	for stillIndex := int64(lastIndexOfRun - 3); stillIndex < lastIndexOfRun; stillIndex++ {
+		frames := newReorderedModel(stillIndex, 70*second)
+		checked, maxHold := sendInRealTime(t, frames)
+		requirePictureOrder(t, checked, frames)
+		audio, video := checked.listModelFrames()
+		timely := slices.DeleteFunc(video, func(frame outputFrame) bool {
+			return frame.captureTime > (lastIndexOfRun-4)*frameTicks && frame.captureTime <= stillIndex*frameTicks
+		})
+		require.Len(t, listOffsets(audio, timely), 1, "still picture %d", stillIndex)
+		require.LessOrEqual(t, maxHold, 4500*time.Millisecond)
+	}
+}
+
+func TestSegmentsContinueThroughAStillScreenInsideARunOfBFrames(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "longest hold of a segment", func(t *testing.T) {
+		frames := newReorderedModel(lastIndexOfRun-2, 25*second)
+		checked, maxHold := sendInRealTime(t, frames)
+		requireIntactFrames(t, checked, frames)
+		require.LessOrEqual(t, maxHold, 4500*time.Millisecond, "longest hold of a segment")
+	})
+}
+
+func TestLongStillScreenInsideARunOfBFramesShowsItsOwnPicture(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `should have 1 item`, func(t *testing.T) {
+		frames := newReorderedModel(lastIndexOfRun-2, 70*second)
+		checked, _ := sendInRealTime(t, frames)
+		requireIntactFrames(t, checked, frames)
+	})
+}
+
+func TestLateEndOfAStillScreenInsideARunOfBFramesKeepsTheOrder(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "PTS of the frame captured at", func(t *testing.T) {
+		frames := newReorderedModel(74, 20*second)
+		for index, frame := range frames {
+			if !frame.isAudio && frame.sendTime > 20*second {
+				frames[index].sendTime = max(frame.sendTime, 30*second)
+			}
+		}
+		checked, _ := sendInRealTime(t, frames)
+		requirePictureOrder(t, checked, frames)
+	})
+}
+
+func TestRepeatedPictureDividesNoRunOfBFrames(t *testing.T) {
+	t.Parallel()
+	for _, stallTicks := range []int64{43 * second / 10, 9 * second} {
+		for start := int64(8 * second); start < 13*second; start += frameTicks {
+			t.Run(fmt.Sprint(stallTicks, start), func(t *testing.T) {
+				frames := newReorderedModel(0, frameTicks)
+				for index, frame := range frames {
+					if !frame.isAudio && frame.sendTime >= start {
+						frames[index].sendTime = max(frame.sendTime, start+stallTicks)
+					}
+				}
+				checked, _ := sendInRealTime(t, frames)
+				requirePictureOrder(t, checked, frames)
+			})
+		}
+	}
+}
+
+// The first DTS precedes its PTS by the length of the still screen, and the encoder's delay puts the audio first.
+func TestStreamWithBFramesThatStartsOnALongStillScreenStaysInSync(t *testing.T) {
+	t.Parallel()
+	for _, stillTicks := range []int64{5 * second, 11 * second, 14 * second, 30 * second} {
+		frames := newReorderedModel(0, stillTicks)
+		for index, frame := range frames {
+			if !frame.isAudio {
+				frames[index].sendTime = stillTicks + int64(index+44)*frameTicks
+			}
+		}
+		checked, _ := sendInRealTime(t, frames)
+		requireIntactFrames(t, checked, frames)
+	}
+}
+
+func TestSegmentsOfSparseVideoContinueThroughAnAudioDropout(t *testing.T) {
+	t.Parallel()
+	for _, frameRate := range []int64{1, 2} {
+		for start := int64(12 * second); start < 16*second; start += second / 3 {
+			frames := dropAudio(newStalledModel(frameRate, second/5, false, false), start, start+18*second)
+			checked, maxHold := sendInRealTime(t, frames)
+			requireIntactFrames(t, checked, frames)
+			require.LessOrEqual(t, maxHold, 2300*time.Millisecond+time.Second/time.Duration(frameRate), "%d fps, dropout from %d", frameRate, start)
+		}
+	}
+}
+
+// The owner refuses a segment whose preroll exceeds MaxPrerollDuration. This GOP has 20 MiB.
+func TestLargeGOPOutlastsAStillScreen(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "preroll of segment", func(t *testing.T) {
+		checked := newCheckedSegmenter(t)
+		for pts := int64(0); pts < 40*second; pts += mpegtstest.AudioFrameTicks {
+			if pts < 200*mpegtstest.AudioFrameTicks {
+				require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(pts, pts, pts == 0, 20<<20/200)))
+			}
+			require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, 20)))
+		}
+		require.NoError(t, checked.Flush())
+		for index, segment := range checked.segments {
+			require.LessOrEqual(t, segment.PrerollDuration, segmenter.MaxPrerollDuration, "preroll of segment %d", index)
+		}
+	})
+}
