@@ -42,3 +42,13 @@ An independent test, by a model, then found four more faults:
 A stream's start takes one more commit; 3,000 at once share at most two per server (`TestSimultaneousSessionsShareTheirCommits`). A segment's stored record is unchanged, and its call gains the epoch and 16 characters for the key.
 
 Until the cluster's format version is 4, no session is stored, and the latest broadcast wins as in 0.3.1, without its refusal after a pause or its wait for a predecessor's end.
+
+## What stays undecidable
+
+| Case | The valid input with the same bytes | Contract |
+| --- | --- | --- |
+| A complete HTTP request that its client abandoned at a paused server | FFmpeg posts a short file and closes without reading the answer. Release 0.3.1 refused both, by detecting the pause. | It starts a broadcast on an idle channel, and evicts nobody. |
+| Short files that FFmpeg posts during an owner's failover | Two publishers that start together | They follow in the order of acceptance. |
+| The unsaved end of a stream whose server is cut off for over 2 s | That server's crash, after which the successor must not wait | The end is lost, and the stream gets 410. |
+
+The audit tests that the first evicts nobody, and `test/virtual` the third. The second has no test.

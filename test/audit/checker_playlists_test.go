@@ -119,12 +119,22 @@ func (c *channelChecker) checkListedBytes() {
 	for _, u := range c.Uploads {
 		unlisted[u.Hash] = true
 	}
+	isHidden := map[string]bool{} // checkBans judges these answers.
+	for _, r := range c.SegmentReads {
+		isHidden[r.Segment] = isHidden[r.Segment] || r.Status == http.StatusGone
+	}
 	for level, listings := range c.listings {
 		for sequence, l := range listings {
 			source := c.listings[sourceLevel][sequence]
+			sourceContent, isSourceRead := c.contents[source.Segment]
+			isSourceKnown := isSourceRead || !isHidden[source.Segment]
+			if saved, isSaved := c.saved[sequence]; !isSourceKnown && isSaved {
+				sourceContent.Hash, isSourceKnown = saved.Hash, true
+			}
 			actual, isRead := c.contents[l.Segment]
 			s, isSaved := c.saved[sequence]
 			switch {
+			case !isRead && isHidden[l.Segment]:
 			case !isRead:
 				c.addViolation("durable", "%s sequence %d, listed at %v, could never be read", renditions[level], sequence, l.seenAt)
 			case level == sourceLevel:
@@ -135,7 +145,7 @@ func (c *channelChecker) checkListedBytes() {
 				if previous, ok := listings[sequence-1]; ok && isSaved && s.Index == 0 && previous.DiscontinuitySequence == l.DiscontinuitySequence {
 					c.addViolation("alignment", "sequence %d starts a broadcast without a discontinuity", sequence)
 				}
-			case l.GapReason == "" && (actual.Width != ladderWidths[level] || actual.SourceHash != c.contents[source.Segment].Hash):
+			case l.GapReason == "" && (actual.Width != ladderWidths[level] || isSourceKnown && actual.SourceHash != sourceContent.Hash):
 				c.addViolation("content", "%s sequence %d is not that rendition of its source: %+v", renditions[level], sequence, actual)
 			}
 		}

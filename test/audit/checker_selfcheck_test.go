@@ -134,6 +134,18 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		{"aligned playlist not found", "native-format", func(c *channelHistory) {
 			c.NativeReads = []nativeRead{{playlistRead: playlistRead{exchange: newExchange(404, 14)}}}
 		}},
+		{"segment that returns after a ban", "ban", func(c *channelHistory) {
+			c.Bans = []ban{{interval{17 * time.Second, 22 * time.Second}, interval{17 * time.Second, 22 * time.Second}}}
+			c.SegmentReads = append(c.SegmentReads, segmentRead{newExchange(200, 30), c.SegmentReads[0].Segment, c.SegmentReads[0].Content})
+		}},
+		{"segment that stays hidden after a ban", "", func(c *channelHistory) {
+			c.Bans = []ban{{interval{17 * time.Second, 22 * time.Second}, interval{17 * time.Second, 22 * time.Second}}}
+			c.SegmentReads[0].exchange = newExchange(410, 30)
+		}},
+		{"hidden segment of a later broadcast", "ban", func(c *channelHistory) {
+			c.Bans = []ban{{interval{0, time.Second}, interval{0, time.Second}}}
+			c.SegmentReads[len(c.SegmentReads)-1].Status = 410
+		}},
 		{"ignored ban", "ban", func(c *channelHistory) { c.Bans = []ban{{Certain: interval{0, 5 * time.Second}}} }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -156,28 +156,43 @@ func (c *channelChecker) checkRefusals() {
 	}
 }
 
-// checkBans requires that no request within a ban succeeds, and that only a ban hides a playlist with 410.
+// checkBans requires that no request within a ban succeeds, that a ban hides earlier segments for good, and that
+// nothing else gets 410.
 func (c *channelChecker) checkBans() {
-	check := func(kind string, e exchange) {
+	check := func(kind string, e exchange, mayBeHidden bool) {
 		for _, b := range c.Bans {
 			if isSuccess(e.Status) && e.Start > b.Certain.Start+banLimit && e.End < b.Certain.End {
 				c.addViolation("ban", "%s: %v, during the ban at %v", kind, e, b.Certain)
 			}
 		}
-		if kind != "upload" && e.Status == http.StatusGone && !c.mayBeBanned(e.interval) {
+		if kind != "upload" && e.Status == http.StatusGone && !c.mayBeBanned(e.interval) && !mayBeHidden {
 			c.addViolation("ban", "%s: %v, without a ban", kind, e)
 		}
 	}
 	for _, u := range c.Uploads {
-		check("upload", u.exchange)
+		check("upload", u.exchange, false)
 	}
 	for _, r := range c.PlaylistReads {
-		check("playlist", r.exchange)
+		check("playlist", r.exchange, false)
 	}
 	for _, r := range c.NativeReads {
-		check("playlist", r.exchange)
+		check("playlist", r.exchange, false)
+	}
+	creations := map[string]interval{} // From the source's first upload, if that is known, to the first listing.
+	for _, listings := range c.listings {
+		for sequence, l := range listings {
+			if known, isKnown := creations[l.Segment]; !isKnown || l.seenAt < known.End {
+				creations[l.Segment] = interval{c.saved[sequence].firstAttemptAt, l.seenAt}
+			}
+		}
 	}
 	for _, r := range c.SegmentReads {
-		check("segment", r.exchange)
+		creation, isListed := creations[r.Segment]
+		check("segment", r.exchange, slices.ContainsFunc(c.Bans, func(b ban) bool { return creation.Start < b.Possible.End && b.Possible.Start < r.End }))
+		for _, b := range c.Bans {
+			if isListed && isSuccess(r.Status) && creation.End < b.Certain.End && r.Start > b.Certain.Start+banLimit {
+				c.addViolation("ban", "segment %s, listed at %v: %v, after the ban at %v", r.Segment, creation.End, r.exchange, b.Certain)
+			}
+		}
 	}
 }

@@ -108,10 +108,12 @@ func (c *channelClients) readSegment(server int, segment string) (status int) {
 	return e.Status
 }
 
-// readSegmentAnywhere also waits for the end of a ban.
+// readSegmentAnywhere also asks again after the end of a ban, which lasts 5 s.
 func (c *channelClients) readSegmentAnywhere(segment string) {
-	for c.retry(func(server int) int { return c.readSegment(server, segment) }) == http.StatusGone && sleep(c.ctx, time.Second) {
-		continue
+	for range 10 {
+		if c.retry(func(server int) int { return c.readSegment(server, segment) }) != http.StatusGone || !sleep(c.ctx, time.Second) {
+			return
+		}
 	}
 }
 
