@@ -249,3 +249,20 @@ The product's code is the same from 949b789 on.
 
 Leads that nobody has repeated: a correct clock step past a known peer certificate's expiry may be ignored; picture checks of short open-GOP segments are often inconclusive; and a divided pool on a degraded path alternated with a delegated one.
 With FFmpeg 9.0.2, the slow intra refresh of `TestStreamsWithoutFurtherIDRFramesGetAllRenditions` fails; it passes with 5.1.
+
+## Toward 0.4.0: the correctness changes
+
+One VM with 32 AMD EPYC vCPUs, mostly shared with other runs. The independent tests were run by models.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `steady` at full counts for 70 s, payloads 0.01, alone on 32 vCPUs; three runs each, alternately | 5d09251; 10fc85b | No violation or missed entry. Server CPU per segment: 7.19, 7.49, 6.57 ms; 7.11, 6.47, 6.28 ms. The ranges overlap, so no change is shown. |
+| `make test` on 6 busy cores | 5a0bf5c | **Failed** twice: FFmpeg starved at idle priority in the memory test, and a zone test counted a repair of its setup. Both tests are corrected. |
+| `.ci/run` on 10 busy cores | 767cdf1 | **Failed** in `TestCompletedWriteWithdrawsItsQueuedPut`, a race of the test (13 of 900 under load; 0 of 900 in virtual time). Its later steps passed on 66261aa. |
+| `test/virtual` 20 times | 10fc85b | Passed. An earlier series had [one untraced gap](flaky-tests.md#whole-servers-in-virtual-time). |
+| `make test-upgrade` | 0d00317 | Passed |
+| Four faults of the audit | about e1b561b | **Failed**: its checker demanded that banned segments return. |
+| OpenArena at 1080p60 over RTMP, five hls.js players behind nginx, the owner killed, from a fresh clone | 6821240 | No gap and no stall |
+| Independent histories: 36 faults on three servers; 27 and 14 on six servers in three zones | up to 1a3e661; 403fd8a, 658ecca | No violation within the promises. A stricter checker noted a discontinuity after a ban of 0.2 s, and an entry that the URL without a broadcast never showed. |
+| Independent tests of sessions, operations and media | fcc48b4 to 658ecca | 20 finds. The fixed ones are in `bugs/`. Still open: a still picture that is a B-frame; the order of short files over HTTP; a takeover that gets 412 has disconnected the live publisher; a pool's only worker that denies its fault. |
+| The player case `reconnect` | 5d09251; about f51ff0d | Passed, but Shaka on a rendition stalled 7 to 9 s at a hole of about 0.1 s in 1 of 4 runs of the old code, and 6 of 7 of the new. A regression is not excluded. |
