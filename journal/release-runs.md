@@ -262,6 +262,7 @@ One VM with 32 AMD EPYC vCPUs, mostly shared with other runs. The independent te
 | `test/virtual` 20 times | 10fc85b | Passed. An earlier series had [one untraced gap](flaky-tests.md#whole-servers-in-virtual-time). |
 | `make test-upgrade` | 0d00317 | Passed |
 | Four faults of the audit | about e1b561b | **Failed**: its checker demanded that banned segments return. |
+| `make audit` | 658ecca | All but `TestFaults` passed. That **failed** by a timeout of its own serial reads of hidden segments; with concurrent reads, its 22 faults passed. |
 | OpenArena at 1080p60 over RTMP, five hls.js players behind nginx, the owner killed, from a fresh clone | 6821240 | No gap and no stall |
 | Independent histories: 36 faults on three servers; 27 and 14 on six servers in three zones | up to 1a3e661; 403fd8a, 658ecca | No violation within the promises. A stricter checker noted a discontinuity after a ban of 0.2 s, and an entry that the URL without a broadcast never showed. |
 | Independent tests of sessions, operations and media | fcc48b4 to 658ecca | 20 finds. The fixed ones are in `bugs/`. Still open: a still picture that is a B-frame; the order of short files over HTTP; a takeover that gets 412 has disconnected the live publisher; a pool's only worker that denies its fault. |

@@ -272,3 +272,6 @@ It judged from the diffs, except where a run is named. Nobody else has read its 
 | The load tool, the audit's takeover pattern, most integration tests and the players | The first two always send `takeover=true`, and the others have no origin secret: named breaks. `standby_test.go` and `TestSiteLifecycle` cover the other settings. |
 
 `TestCompletedWriteWithdrawsItsQueuedPut` runs in virtual time, with the same assertions. The other deleted tests belong to deleted mechanisms. The other former expected failures assert the same or more, except that a resumption inside a GOP is now refused instead of decoded.
+
+A further reading by a second model covered the changes after 10fc85b. The audit's checker now requires that a ban hides earlier segments for good, and excuses no other 410; the reading tightened three of its rules.
+`TestRandomPublishersStayInSync` stays weaker in one more case: where the audio's latency takes a forward video jump beyond 10 s, it accepts any error up to about 1.3 s. With `-seeds 100`, its bound on the error's sign fails for 7 seeds of "video jumps, variable frame rate", with errors of up to 1.9 s, which is within the video's gap.

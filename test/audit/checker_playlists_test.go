@@ -133,6 +133,9 @@ func (c *channelChecker) checkListedBytes() {
 			}
 			actual, isRead := c.contents[l.Segment]
 			s, isSaved := c.saved[sequence]
+			if previous, ok := listings[sequence-1]; level == sourceLevel && ok && isSaved && s.Index == 0 && previous.DiscontinuitySequence == l.DiscontinuitySequence {
+				c.addViolation("alignment", "sequence %d starts a broadcast without a discontinuity", sequence)
+			}
 			switch {
 			case !isRead && isHidden[l.Segment]:
 			case !isRead:
@@ -142,9 +145,6 @@ func (c *channelChecker) checkListedBytes() {
 					c.addViolation("content", "source sequence %d is a gap, a duplicate or not the acknowledged bytes", sequence)
 				}
 				delete(unlisted, actual.Hash)
-				if previous, ok := listings[sequence-1]; ok && isSaved && s.Index == 0 && previous.DiscontinuitySequence == l.DiscontinuitySequence {
-					c.addViolation("alignment", "sequence %d starts a broadcast without a discontinuity", sequence)
-				}
 			case l.GapReason == "" && (actual.Width != ladderWidths[level] || isSourceKnown && actual.SourceHash != sourceContent.Hash):
 				c.addViolation("content", "%s sequence %d is not that rendition of its source: %+v", renditions[level], sequence, actual)
 			}

@@ -178,12 +178,16 @@ func (c *channelChecker) checkBans() {
 	for _, r := range c.NativeReads {
 		check("playlist", r.exchange, false)
 	}
-	creations := map[string]interval{} // From the source's first upload, if that is known, to the first listing.
+	creations := map[string]interval{} // When each segment's source was saved.
 	for _, listings := range c.listings {
 		for sequence, l := range listings {
-			if known, isKnown := creations[l.Segment]; !isKnown || l.seenAt < known.End {
-				creations[l.Segment] = interval{c.saved[sequence].firstAttemptAt, l.seenAt}
+			creation := interval{l.seenAt - reconnectWindow, l.seenAt}
+			if s, isSaved := c.saved[sequence]; isSaved && s.Status == http.StatusCreated {
+				creation = s.interval
+			} else if isSaved {
+				creation = interval{s.firstAttemptAt, min(s.End, l.seenAt)}
 			}
+			creations[l.Segment] = creation
 		}
 	}
 	for _, r := range c.SegmentReads {
@@ -191,7 +195,7 @@ func (c *channelChecker) checkBans() {
 		check("segment", r.exchange, slices.ContainsFunc(c.Bans, func(b ban) bool { return creation.Start < b.Possible.End && b.Possible.Start < r.End }))
 		for _, b := range c.Bans {
 			if isListed && isSuccess(r.Status) && creation.End < b.Certain.End && r.Start > b.Certain.Start+banLimit {
-				c.addViolation("ban", "segment %s, listed at %v: %v, after the ban at %v", r.Segment, creation.End, r.exchange, b.Certain)
+				c.addViolation("ban", "segment %s, saved by %v: %v, after the ban at %v", r.Segment, creation.End, r.exchange, b.Certain)
 			}
 		}
 	}

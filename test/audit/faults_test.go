@@ -156,6 +156,11 @@ func logCoverage(t *testing.T, checkers []*channelChecker) {
 	counts := map[string]int{}
 	for _, c := range checkers {
 		counts["bans"] += len(c.Bans)
+		for _, r := range c.SegmentReads {
+			if len(c.Bans) > 0 && r.Start > c.Bans[0].Possible.End {
+				counts[fmt.Sprint("segments-after-ban/", r.Status)]++
+			}
+		}
 		for _, u := range c.Uploads {
 			counts[fmt.Sprint("uploads/", u.Status)]++
 		}
@@ -178,7 +183,7 @@ func logCoverage(t *testing.T, checkers []*channelChecker) {
 		}
 	}
 	t.Log(counts)
-	for _, name := range append([]string{"uploads/200", "uploads/201", "uploads/409", "uploads/410", "native-playlists/200", "bans"}, renditions...) {
+	for _, name := range append([]string{"uploads/200", "uploads/201", "uploads/409", "uploads/410", "native-playlists/200", "bans", "segments-after-ban/200", "segments-after-ban/410"}, renditions...) {
 		assert.Positive(t, counts[name], "the run did not cover %s", name)
 	}
 }

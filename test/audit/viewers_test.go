@@ -87,7 +87,7 @@ func (c *channelClients) readNewSegments(p *playlist) {
 		c.segments[e.Segment] = c.getTime()
 		c.requests.Go(func() {
 			// Half of the channels leave the first read out, so that no cache hides a missing copy.
-			if c.history.Viewers%2 == 0 {
+			if c.history.Viewers%2 == 0 || c.pattern == patternBanned { // A ban would hide the segment from the second read.
 				c.readSegmentAnywhere(e.Segment)
 			}
 			if sleep(c.ctx, 12*time.Second) {
@@ -135,7 +135,11 @@ func readAllSegments(channels []*channelClients) {
 	for _, c := range channels {
 		reads.Go(func() {
 			for _, segment := range c.listSegments(c.getTime() - retention + listingLimit) {
-				c.readSegmentAnywhere(segment)
+				if c.pattern == patternBanned { // Each hidden segment takes 10 s.
+					reads.Go(func() { c.readSegmentAnywhere(segment) })
+				} else {
+					c.readSegmentAnywhere(segment)
+				}
 			}
 		})
 	}
