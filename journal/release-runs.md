@@ -260,6 +260,8 @@ One VM with 32 AMD EPYC vCPUs, mostly shared with other runs. The independent te
 | `make test` on 6 busy cores | 5a0bf5c | **Failed** twice: FFmpeg starved at idle priority in the memory test, and a zone test counted a repair of its setup. Both tests are corrected. |
 | `.ci/run` on 10 busy cores | 767cdf1 | **Failed** in `TestCompletedWriteWithdrawsItsQueuedPut`, a race of the test (13 of 900 under load; 0 of 900 in virtual time). Its later steps passed on 66261aa. |
 | `test/virtual` 20 times | 10fc85b | Passed. An earlier series had [one untraced gap](flaky-tests.md#whole-servers-in-virtual-time). |
+| `internal/ingest` 20 times | 658ecca | Passed |
+| `.ci/run` | 64b4af0 | **Failed** by [a race in the product](bugs/late-save-discards-successor.md) |
 | `make test-upgrade` | 0d00317 | Passed |
 | Four faults of the audit | about e1b561b | **Failed**: its checker demanded that banned segments return. |
 | `make audit` | 658ecca | All but `TestFaults` passed. That **failed** by a timeout of its own serial reads of hidden segments; with concurrent reads, its 22 faults passed. |

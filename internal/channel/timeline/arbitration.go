@@ -198,6 +198,9 @@ func (s *session) recordActivity(activity Activity, now time.Duration) {
 	if activity == ActivitySending || activity > s.activity {
 		s.progressedAt = now
 	}
+	if activity == ActivitySending {
+		s.sendingUntil = now + silenceTimeout
+	}
 	s.activity, s.reportedAt = activity, now
 }
 
@@ -257,7 +260,7 @@ func (c *Channel) judgeChallenger(challenger *session, now time.Duration) Verdic
 		if incumbent.IsStream && incumbent.getLiveness(now) != absent {
 			return VerdictWait
 		}
-	case liveness == delivering && (!challenger.IsStream || incumbent.progressedAt > challenger.claim.firstAt):
+	case liveness == delivering && (!challenger.IsStream || incumbent.progressedAt > challenger.claim.firstAt && (!incumbent.IsStream || now < incumbent.sendingUntil)):
 		return VerdictStandby
 	default:
 		return VerdictWait

@@ -42,6 +42,8 @@ type session struct {
 	activity Activity
 	// reportedAt is the instant of the latest Report, and progressedAt that of the latest evidence of new media.
 	reportedAt, progressedAt time.Duration
+	// sendingUntil is when the latest ActivitySending lapses. A save does not extend it, since its media may be old.
+	sendingUntil time.Duration
 	// hasLapsed is set if a standby went unreported for silenceTimeout. Its publisher may have left meanwhile.
 	hasLapsed bool
 	claim     claim
