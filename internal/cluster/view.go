@@ -39,6 +39,8 @@ type Server struct {
 	StartRevision int64 `json:"start_revision"`
 	// RecoveryRevision is the last revision that this process knew at the end of its latest outage or slowness, or 0.
 	RecoveryRevision int64 `json:"recovery_revision,omitempty"`
+	// Derating is 0 unless the server has found that it cannot carry a full share; see GetWeight.
+	Derating Derating `json:"derating,omitempty"`
 	// Live is false once the server has been silent while the metadata store made progress.
 	Live bool `json:"live"`
 	// Draining is set while the server hands over its work, on request or because it is slow. It still serves reads.

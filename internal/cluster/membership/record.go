@@ -50,6 +50,7 @@ func (r *record) CodeFields(c *wire.Codec) {
 	if c.Version() >= 4 {
 		wire.Fixed(c, &r.server.BootID)
 		wire.Bool(c, &r.hasSeenOneKernel)
+		wire.Int(c, &r.server.Derating)
 	}
 }
 
