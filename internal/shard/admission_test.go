@@ -58,8 +58,8 @@ func TestTakeoverIsPendingUntilTheShardsAreLoaded(t *testing.T) {
 		server := c.getServer(1)
 		require.False(t, server.HasPendingTakeover())
 		server.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
-			if len(call.Transactions) == 0 { // The reads of a load.
-				return kvtest.Fault{ResponseDelay: 300 * time.Millisecond}
+			if len(call.Transactions) == 0 { // The read of a load.
+				return kvtest.Fault{ResponseDelay: 600 * time.Millisecond}
 			}
 			return kvtest.Fault{}
 		})
