@@ -106,13 +106,17 @@ func readOrCreateSecret(path, newSecret string) (string, error) {
 	return secret, err
 }
 
-// writeCertificates issues one certificate for all servers, which have the same host.
+// writeCertificates issues one certificate for all servers, which have loopback addresses.
 func writeCertificates(template config.Config) error {
 	authority, err := pki.CreateAuthority(template.ClusterID)
 	if err != nil {
 		return err
 	}
-	server, err := pki.IssueServer(authority, "local server", []string{"localhost", "127.0.0.1"})
+	hosts := []string{"localhost"}
+	for index := range hostCount {
+		hosts = append(hosts, formatHost(index))
+	}
+	server, err := pki.IssueServer(authority, "local server", hosts)
 	if err != nil {
 		return err
 	}

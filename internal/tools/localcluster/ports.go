@@ -10,8 +10,12 @@ import (
 
 const (
 	blockSize = 100
-	// MaxServerCount is the number of servers whose ports fit in one block.
-	MaxServerCount = (blockSize - 1) / config.PortsPerServer
+	// serversPerHost is the number of servers whose ports fit in one block. Further servers have the same ports on
+	// the next loopback address.
+	serversPerHost = (blockSize - 1) / config.PortsPerServer
+	hostCount      = 10
+	// MaxServerCount is the size of the largest local cluster.
+	MaxServerCount = hostCount * serversPerHost
 	// Free blocks are drawn below the ephemeral range, which begins at 16,384 on some systems, so that
 	// no outgoing connection takes the port of a stopped server.
 	firstFreePort, freeBlockCount = 10_000, 63
@@ -28,7 +32,7 @@ func reservePorts(basePort, serverCount int) (block *portBlock, err error) {
 		return reserveBlock(basePort, serverCount)
 	}
 	for _, index := range rand.Perm(freeBlockCount) {
-		if block, err = reserveBlock(firstFreePort+index*blockSize, MaxServerCount); err == nil {
+		if block, err = reserveBlock(firstFreePort+index*blockSize, max(serverCount, serversPerHost)); err == nil {
 			break
 		}
 	}
@@ -44,8 +48,8 @@ func reserveBlock(basePort, serverCount int) (*portBlock, error) {
 	if block.lock, err = net.Listen("tcp", block.getRange(0).GetAddress(blockSize-1)); err != nil {
 		return nil, fmt.Errorf("base port %d is in use; choose another: %w", basePort, err)
 	}
-	for offset := range serverCount * config.PortsPerServer {
-		listener, err := net.Listen("tcp", block.getRange(0).GetAddress(offset))
+	for index := range serverCount * config.PortsPerServer {
+		listener, err := net.Listen("tcp", block.getRange(index/config.PortsPerServer).GetAddress(index%config.PortsPerServer))
 		if err != nil {
 			block.release()
 			return nil, fmt.Errorf("base port %d is in use; choose another: %w", basePort, err)
@@ -56,7 +60,9 @@ func reserveBlock(basePort, serverCount int) (*portBlock, error) {
 }
 
 func (b *portBlock) getRange(serverIndex int) config.PortRange {
-	return config.PortRange{Host: "127.0.0.1", BasePort: b.basePort + serverIndex*config.PortsPerServer}
+	return config.PortRange{Host: formatHost(serverIndex / serversPerHost), BasePort: b.basePort + serverIndex%serversPerHost*config.PortsPerServer}
 }
+
+func formatHost(hostIndex int) string { return fmt.Sprintf("127.0.0.%d", hostIndex+1) }
 
 func (b *portBlock) release() { b.lock.Close() }
