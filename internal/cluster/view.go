@@ -41,19 +41,9 @@ type Server struct {
 	RecoveryRevision int64 `json:"recovery_revision,omitempty"`
 	// Derating is 0 unless the server has found that it cannot carry a full share; see GetWeight.
 	Derating Derating `json:"derating,omitempty"`
-	// Live is false once the server has been silent while the metadata store made progress.
-	Live bool `json:"live"`
-	// Draining is set while the server hands over its work, on request or because it is slow. It still serves reads.
-	Draining bool `json:"draining"`
-	// Slow is set while a live server drains because its neighbors accuse it; see package health.
-	Slow bool `json:"slow,omitempty"`
+	State    State    `json:"state"`
+	Reason   Reason   `json:"reason,omitempty"` // Empty in StateServing.
 }
-
-// IsEligible reports whether the server may receive shards and workers, and is a regular target for copies.
-func (s Server) IsEligible() bool { return s.Live && !s.Draining }
-
-// IsResponsive reports whether the server is neither silent nor slow.
-func (s Server) IsResponsive() bool { return s.Live && !s.Slow }
 
 func (s Server) getStableSinceRevision() int64 { return max(s.StartRevision, s.RecoveryRevision) }
 
@@ -78,7 +68,7 @@ func (v *View) FindServer(id ServerID) (Server, bool) {
 // IsDown reports whether the server is registered, but not live.
 func (v *View) IsDown(id ServerID) bool {
 	server, isKnown := v.FindServer(id)
-	return isKnown && !server.Live
+	return isKnown && !server.IsLive()
 }
 
 // GetSelf returns this server, or the zero Server, which is not live, before it has registered.
@@ -93,7 +83,7 @@ func (v *View) CheckViewerAccess() error {
 	switch {
 	case !v.HasQuorum:
 		return ErrNoQuorum
-	case v.GetSelf().Slow:
+	case v.GetSelf().IsSlow():
 		return ErrSlow
 	}
 	return nil
@@ -122,7 +112,7 @@ func (v *View) ListNeighbors() (neighbors []Server) {
 	others := slices.Concat(v.Servers[selfIndex+1:], v.Servers[:selfIndex])
 	for range 2 {
 		for liveCount := 0; liveCount < MaxNeighborCount/2 && len(others) > 0; others = others[1:] {
-			if neighbors = append(neighbors, others[0]); others[0].Live {
+			if neighbors = append(neighbors, others[0]); others[0].IsLive() {
 				liveCount++
 			}
 		}

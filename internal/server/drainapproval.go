@@ -62,7 +62,7 @@ func (s *server) listRunningServers() map[string]string {
 	}
 	view, _ := s.membership.GetView()
 	for _, server := range view.Servers {
-		if peerURLs[server.Name] = server.PeerURL; !server.Live {
+		if peerURLs[server.Name] = server.PeerURL; !server.IsLive() {
 			delete(peerURLs, server.Name)
 		}
 	}
@@ -118,7 +118,7 @@ func (s *server) prepareDrainApproval(ctx context.Context, name string) func(reg
 func checkDrain(name string, view *cluster.View, metadata admin.MetadataStatus, reports drainReports, drains registry.Drains) error {
 	draining := reports.listDraining(drains)
 	for _, server := range view.Servers {
-		if server.Draining && !server.Slow { // It may not have answered.
+		if server.Reason == cluster.ReasonDrain { // It may not have answered.
 			draining = append(draining, server.Name)
 		}
 	}

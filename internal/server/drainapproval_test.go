@@ -14,7 +14,7 @@ func TestDrainMustLeaveTwoHosts(t *testing.T) {
 	view := &cluster.View{HasQuorum: true}
 	var metadata admin.MetadataStatus
 	for name, host := range map[string]string{"a1": "a", "a2": "a", "b1": "b"} {
-		view.Servers = append(view.Servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, PeerURL: "https://" + host, Live: true})
+		view.Servers = append(view.Servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, PeerURL: "https://" + host, State: cluster.StateServing})
 		metadata.Members = append(metadata.Members, admin.MemberStatus{Name: name, State: "running", Role: admin.EtcdFollower})
 	}
 	require.NoError(t, checkDrain("a1", view, metadata, nil, registry.Drains{}))

@@ -36,7 +36,7 @@ func (s *server) newStarvationCheck() func() bool {
 	var suppressedUntil time.Duration
 	return func() bool {
 		view, _ := s.membership.GetView()
-		if slices.ContainsFunc(view.Servers, func(other cluster.Server) bool { return other.ID != view.Self && other.Slow }) {
+		if slices.ContainsFunc(view.Servers, func(other cluster.Server) bool { return other.ID != view.Self && other.IsSlow() }) {
 			suppressedUntil = monotonic.Now() + timing.Session
 		}
 		return s.isStarted.Load() && s.admission.IsStarved() && monotonic.Now() >= suppressedUntil &&

@@ -59,7 +59,7 @@ func (s *server) hasMemberMoved(server cluster.Server) bool {
 // findLivePeerURL returns the address of the server name, or "" unless that is known to be live.
 func (s *server) findLivePeerURL(_ context.Context, name string) (string, error) {
 	view, _ := s.membership.GetView()
-	if found, _ := view.FindServer(cluster.ComputeServerID(name)); view.HasQuorum && found.Live {
+	if found, _ := view.FindServer(cluster.ComputeServerID(name)); view.HasQuorum && found.IsLive() {
 		return found.PeerURL, nil
 	}
 	return "", nil

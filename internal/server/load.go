@@ -157,7 +157,7 @@ func (s *server) measureLoad(ctx context.Context) {
 		isDegraded := len(view.ListEligible(0)) < len(view.Servers) && !s.shards.HasPendingTakeover()
 		s.admission.AddSample(now, admission.Sample{
 			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: s.shards.ListLiveChannels(),
-			ServerCount: len(view.Servers), IsDegraded: isDegraded, IsOutOfService: !view.HasQuorum || view.GetSelf().Slow,
+			ServerCount: len(view.Servers), IsDegraded: isDegraded, IsOutOfService: !view.HasQuorum || view.GetSelf().IsSlow(),
 		})
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now

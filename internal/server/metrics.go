@@ -21,7 +21,7 @@ func (s *server) registerMetrics() error {
 	addGauge("sparecast_cluster_servers_down", "Registered servers that send no heartbeats.", func() (count float64) {
 		view, _ := s.membership.GetView()
 		for _, server := range view.Servers {
-			if !server.Live {
+			if !server.IsLive() {
 				count++
 			}
 		}
@@ -30,7 +30,7 @@ func (s *server) registerMetrics() error {
 	addGauge("sparecast_cluster_setting_conflicts", "Cluster-wide settings whose values differ between the live servers.", s.conflicts.countKeys)
 	s.registerExpiryMetrics()
 	addGauge("sparecast_server_slow", "1 while this server has given up its work because its links are slow or lossy.", func() float64 {
-		if view, _ := s.membership.GetView(); view.GetSelf().Slow && view.HasQuorum { // The heartbeats of every server are late without a quorum.
+		if view, _ := s.membership.GetView(); view.GetSelf().IsSlow() && view.HasQuorum { // The heartbeats of every server are late without a quorum.
 			return 1
 		}
 		return 0

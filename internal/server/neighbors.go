@@ -48,7 +48,7 @@ func (s *server) fetchNeighborReports(ctx context.Context) {
 	neighbors := view.ListNeighbors()
 	var calls sync.WaitGroup
 	for _, neighbor := range neighbors {
-		if !neighbor.Live {
+		if !neighbor.IsLive() {
 			continue
 		}
 		calls.Go(func() {
@@ -73,7 +73,7 @@ func (s *server) listNeighborReports() (reports []neighborReport) {
 	s.neighbors.mutex.Lock()
 	defer s.neighbors.mutex.Unlock()
 	for id, report := range s.neighbors.byServer {
-		if neighbor, _ := view.FindServer(id); neighbor.Live {
+		if neighbor, _ := view.FindServer(id); neighbor.IsLive() {
 			reports = append(reports, report)
 		}
 	}

@@ -29,7 +29,7 @@ func (s *server) collectOutcomeRuns(ctx context.Context, id channel.ID) (runs []
 	parts, hasAnswered := make([][]outcomes.Run, len(view.Servers)), make([]bool, len(view.Servers))
 	var group sync.WaitGroup
 	for index, server := range view.Servers {
-		if server.Live {
+		if server.IsLive() {
 			group.Go(func() {
 				part, err := listOutcomeRuns.Call(ctx, s.peerClient, server.PeerURL, id)
 				parts[index], hasAnswered[index] = part, err == nil

@@ -155,9 +155,9 @@ func (s *server) checkReadiness() error {
 		return errors.New("server is starting")
 	case s.drain.isActive() && s.tls.hasPeerCertificateExpired():
 		return errCertificateExpired
-	case view.GetSelf().Slow:
+	case view.GetSelf().IsSlow():
 		return cluster.ErrSlow
-	case s.drain.isActive() || view.GetSelf().Draining:
+	case s.drain.isActive() || view.GetSelf().IsDraining():
 		return errDraining
 	case !view.HasQuorum:
 		return cluster.ErrNoQuorum

@@ -128,10 +128,10 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 	for index, server := range view.Servers {
 		status := &statuses[index]
 		*status = admin.ServerStatus{
-			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.Live, Draining: server.Draining, Slow: server.Slow,
+			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.IsLive(), Draining: server.IsDraining(), Slow: server.IsSlow(),
 			ShardCount: len(shards[server.ID]), Shards: shards[server.ID],
 		}
-		if !server.Live {
+		if !server.IsLive() {
 			continue
 		}
 		status.EtcdRole = getEtcdRole(s.metadata.GetStatus(), server.Name)

@@ -44,7 +44,7 @@ func (s *server) markViewers(next http.Handler) http.Handler {
 // resetViewersWhenSlow discards the queued responses of a server that becomes slow. They would keep its
 // link full for seconds, and each refusal would wait behind them. All other requests continue.
 func (s *server) resetViewersWhenSlow(ctx context.Context) {
-	cluster.WatchCondition(ctx, s.membership, func(view *cluster.View) bool { return view.GetSelf().Slow }, func() {
+	cluster.WatchCondition(ctx, s.membership, func(view *cluster.View) bool { return view.GetSelf().IsSlow() }, func() {
 		for conn, value := range s.clients.Range {
 			if use := value.(*connUse); use.hasServedViewer.Load() && use.otherRequestCount.Load() == 0 {
 				_ = socket.ResetOnClose(conn.(net.Conn)).Close() // It fails only if it is closed already.

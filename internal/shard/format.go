@@ -62,13 +62,13 @@ func (o *ownerRecord) CodeFields(c *wire.Codec) {
 // isRunning reports whether that run of the server is live in view.
 func (o *ownerRecord) isRunning(view *cluster.View) bool {
 	server, _ := view.FindServer(o.server)
-	return server.Live && server.StartRevision == o.startRevision
+	return server.IsLive() && server.StartRevision == o.startRevision
 }
 
 // canHandOver reports whether that run still serves its shards in time. Otherwise it has failed.
 func (o *ownerRecord) canHandOver(view *cluster.View) bool {
 	server, _ := view.FindServer(o.server)
-	return o.isRunning(view) && !server.Slow
+	return o.isRunning(view) && !server.IsSlow()
 }
 
 type headRecord struct {

@@ -215,7 +215,7 @@ func TestBlockingReadReturnsWithTheEntry(t *testing.T) {
 }
 
 func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
-	view := &cluster.View{Servers: []cluster.Server{{ID: 1, Live: true}, {ID: 2, Live: true}, {ID: 3, Live: true, StartRevision: 9}, {ID: 4}}}
+	view := &cluster.View{Servers: []cluster.Server{{ID: 1, State: cluster.StateServing}, {ID: 2, State: cluster.StateServing}, {ID: 3, State: cluster.StateServing, StartRevision: 9}, {ID: 4}}}
 	plan := func(self cluster.ServerID, mayRebalance bool, owners ...cluster.ServerID) []int {
 		view.Self = self
 		records := make([]ownerRecord, len(owners))
@@ -236,12 +236,12 @@ func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
 }
 
 func TestPlanTakesShardsGraduallyOnlyFromARunningOwner(t *testing.T) {
-	view := &cluster.View{Self: 1, Servers: []cluster.Server{{ID: 1, Live: true}, {ID: 2, Live: true, Draining: true}}}
+	view := &cluster.View{Self: 1, Servers: []cluster.Server{{ID: 1, State: cluster.StateServing}, {ID: 2, State: cluster.StateDraining}}}
 	owners := slices.Repeat([]ownerRecord{{server: 2}}, 64)
 	require.Equal(t, []int{0, 1}, planClaims(view, owners, false))
-	view.Servers[1].Slow = true
+	view.Servers[1].State = cluster.StateSlow
 	require.Len(t, planClaims(view, owners, false), 64)
-	view.Servers[1].Slow, view.Servers[1].Live = false, false
+	view.Servers[1].State = cluster.StateDown
 	require.Len(t, planClaims(view, owners, false), 64)
 }
 

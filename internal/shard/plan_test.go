@@ -14,7 +14,7 @@ func TestAddedServerGetsItsShareWithinAMinuteWithAnyShardCount(t *testing.T) {
 	for _, shardCount := range []int{4, 64, 127, MaxCount} {
 		view := &cluster.View{Self: 4}
 		for id := range view.Self {
-			view.Servers = append(view.Servers, cluster.Server{ID: id + 1, Live: true})
+			view.Servers = append(view.Servers, cluster.Server{ID: id + 1, State: cluster.StateServing})
 		}
 		owners := make([]ownerRecord, shardCount)
 		for index := range owners {
@@ -32,7 +32,7 @@ func TestAddedServerGetsItsShareWithinAMinuteWithAnyShardCount(t *testing.T) {
 }
 
 func TestServerWithoutSpareCPUKeepsNoOtherFromItsShare(t *testing.T) {
-	view := &cluster.View{Self: 3, Servers: []cluster.Server{{ID: 1, Live: true}, {ID: 2, Live: true}, {ID: 3, Live: true}}}
+	view := &cluster.View{Self: 3, Servers: []cluster.Server{{ID: 1, State: cluster.StateServing}, {ID: 2, State: cluster.StateServing}, {ID: 3, State: cluster.StateServing}}}
 	owners, claimedCount := slices.Repeat([]ownerRecord{{server: 1}}, 63), 0
 	for range owners { // Server 2 claims nothing.
 		for _, index := range planClaims(view, owners, true) {

@@ -12,7 +12,7 @@ func hasOneKernel(view *cluster.View, bootID uint64) bool {
 	for _, server := range view.Servers {
 		if server.BootID == bootID {
 			serverCount++
-		} else if server.Live || server.BootID != 0 {
+		} else if server.IsLive() || server.BootID != 0 {
 			return false
 		}
 	}

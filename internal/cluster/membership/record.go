@@ -17,9 +17,10 @@ func formatKey(name string) string { return keyPrefix + cluster.ComputeServerID(
 
 // record is the value of a server's key. Every heartbeat rewrites it.
 type record struct {
-	server    cluster.Server // Live and Slow are not stored.
-	processID uint64         // Random; identifies the writes of one process.
-	hasLeft   bool
+	server     cluster.Server // State and Reason are not stored.
+	processID  uint64         // Random; identifies the writes of one process.
+	hasLeft    bool
+	isDraining bool
 	// hasSeenOneKernel is set if all servers ran on the writer's kernel; see kernel.go.
 	hasSeenOneKernel bool
 	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount
@@ -38,7 +39,7 @@ func (r *record) CodeFields(c *wire.Codec) {
 	wire.Bytes(c, &r.server.PublicURL)
 	wire.Int(c, &r.server.StartRevision)
 	wire.Int(c, &r.server.RecoveryRevision)
-	wire.Bool(c, &r.server.Draining)
+	wire.Bool(c, &r.isDraining)
 	wire.Fixed(c, &r.processID)
 	wire.Bool(c, &r.hasLeft)
 	wire.Int(c, &r.horizon)

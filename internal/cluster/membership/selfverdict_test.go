@@ -27,7 +27,7 @@ func TestOneAccuserConvincesAServerOnlyInASmallCluster(t *testing.T) {
 		tracker.applyChange(change)
 		tracker.SetHealth(health.Report{IsAccusationConfirmed: true})
 		view, _ := tracker.GetView()
-		require.Equal(t, isSlow, view.GetSelf().Slow, "%d servers", serverCount)
+		require.Equal(t, isSlow, view.GetSelf().IsSlow(), "%d servers", serverCount)
 	}
 }
 
@@ -35,14 +35,14 @@ func TestOneAccuserConvincesAServerOnlyInASmallCluster(t *testing.T) {
 func TestOthersLearnThatAServerFindsItselfAtFault(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
 		servers[0].SetHealth(health.Report{IsSelfAtFault: true})
-		require.True(t, servers[1].getSettledView().Servers[0].Slow)
+		require.True(t, servers[1].getSettledView().Servers[0].IsSlow())
 		servers[0].SetHealth(health.Report{})
 		require.True(t, servers[1].getSettledView().Servers[0].IsEligible())
 
 		for _, server := range servers {
 			server.SetHealth(health.Report{IsSelfAtFault: true})
 		}
-		require.False(t, servers[1].getSettledView().Servers[0].Slow, "no server could take over")
+		require.False(t, servers[1].getSettledView().Servers[0].IsSlow(), "no server could take over")
 	})
 }
 
@@ -51,8 +51,8 @@ func TestDrainingServerCountsAsAnAccuser(t *testing.T) {
 		ids := []cluster.ServerID{servers[0].getSettledView().Self, servers[1].getSettledView().Self, servers[2].getSettledView().Self}
 		servers[1].SetDraining(true)
 		servers[2].SetHealth(health.Report{Accusations: map[cluster.ServerID][]cluster.ServerID{ids[1]: ids[:1], ids[2]: ids[:1]}})
-		require.True(t, servers[2].getSettledView().Servers[0].Slow)
+		require.True(t, servers[2].getSettledView().Servers[0].IsSlow())
 		servers[2].SetDraining(true)
-		require.False(t, servers[2].getSettledView().Servers[0].Slow, "no server could take over")
+		require.False(t, servers[2].getSettledView().Servers[0].IsSlow(), "no server could take over")
 	})
 }

@@ -38,7 +38,7 @@ func (t *Tracker) IsIsolated() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return (t.health.IsIsolated || t.health.IsAccusationConfirmed || t.health.IsAccused) && !t.hasQuorum || t.health.IsEgressBlocked ||
-		t.health.IsIsolated && t.view.GetSelf().Slow
+		t.health.IsIsolated && t.view.GetSelf().IsSlow()
 }
 
 func (t *Tracker) isSelfAtFaultLocked() bool {
@@ -53,7 +53,7 @@ func (t *Tracker) isSlowLocked(stored record, accuserCounts map[cluster.ServerID
 		return false
 	}
 	for _, other := range t.records {
-		if t.isLiveLocked(other) && !other.server.Draining && !other.accusesItself() && accuserCounts[other.server.ID] < health.MinAccuserCount {
+		if t.isLiveLocked(other) && !other.isDraining && !other.accusesItself() && accuserCounts[other.server.ID] < health.MinAccuserCount {
 			return t.isLiveLocked(stored)
 		}
 	}

@@ -26,7 +26,7 @@ func TestServerIsSlowOnlyWhileNoOtherIsAccused(t *testing.T) {
 			for _, observer := range servers {
 				var names []string
 				for _, server := range observer.getSettledView().Servers {
-					if server.Slow {
+					if server.IsSlow() {
 						names = append(names, server.Name)
 					}
 				}

@@ -118,7 +118,7 @@ func (t *Tracker) WaitUntilRegistered(ctx context.Context) error {
 
 // SetDraining announces at once whether this server is handing over its work.
 func (t *Tracker) SetDraining(isDraining bool) {
-	t.announce(func() { t.self.server.Draining = isDraining })
+	t.announce(func() { t.self.isDraining = isDraining })
 }
 
 // Leave announces that this process is no longer live, and waits until its own view agrees.
@@ -228,7 +228,7 @@ func (t *Tracker) update(modify func()) {
 		view.Servers = append(view.Servers, t.describeLocked(stored, accuserCounts))
 	}
 	slices.SortFunc(view.Servers, func(a, b cluster.Server) int { return strings.Compare(a.Name, b.Name) })
-	if isSlow := view.GetSelf().Slow; isSlow != t.view.GetSelf().Slow {
+	if isSlow := view.GetSelf().IsSlow(); isSlow != t.view.GetSelf().IsSlow() {
 		t.self.server.RecoveryRevision = t.GetRevision() // Another server has become the controller.
 		t.logger.Warn("slowness changed; the others take over the work of a slow server", "slow", isSlow)
 	}
@@ -237,15 +237,24 @@ func (t *Tracker) update(modify func()) {
 }
 
 func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.ServerID]int) cluster.Server {
-	stored.server.Live = t.isLiveLocked(stored)
-	stored.server.BootID = stored.getBootID(stored.server.Live)
-	stored.server.Slow = t.isSlowLocked(stored, accuserCounts)
-	if stored.processID == t.self.processID && !stored.hasLeft {
-		// This process runs, so if it appears silent, its heartbeats are late.
-		stored.server.Slow = stored.server.Slow || !stored.server.Live || t.isSelfAtFaultLocked()
+	server, isLive := stored.server, t.isLiveLocked(stored)
+	server.BootID = stored.getBootID(isLive)
+	isSelf := stored.processID == t.self.processID && !stored.hasLeft
+	switch {
+	case isSelf && !isLive: // This process runs, so its heartbeats are late.
+		server.State, server.Reason = cluster.StateSlow, cluster.ReasonSilent
+	case t.isSlowLocked(stored, accuserCounts) || isSelf && t.isSelfAtFaultLocked():
+		server.State, server.Reason = cluster.StateSlow, cluster.ReasonLateProbes
+	case isLive && stored.isDraining:
+		server.State, server.Reason = cluster.StateDraining, cluster.ReasonDrain
+	case isLive:
+		server.State = cluster.StateServing
+	case stored.isDraining:
+		server.Reason = cluster.ReasonDrain
+	default:
+		server.Reason = cluster.ReasonSilent
 	}
-	stored.server.Draining = stored.server.Draining || stored.server.Slow
-	return stored.server
+	return server
 }
 
 // isViewCurrentLocked runs for every heartbeat of every server, so it does not allocate.

@@ -69,20 +69,20 @@ func TestCrashIsDetectedAfterOneSecond(t *testing.T) {
 			before := servers[1].getSettledView()
 			require.Len(t, before.Servers, count)
 			require.Equal(t, cluster.Server{
-				ID: cluster.ComputeServerID("server-00"), Name: "server-00", Zone: "zone", PeerURL: "peer", PublicURL: "public", StartRevision: 2, Live: true,
+				ID: cluster.ComputeServerID("server-00"), Name: "server-00", Zone: "zone", PeerURL: "peer", PublicURL: "public", StartRevision: 2, State: cluster.StateServing,
 			}, before.Servers[0])
 			servers[0].crash()
 			time.Sleep(790 * time.Millisecond)
 			require.Same(t, before, servers[1].getSettledView())
 			time.Sleep(420 * time.Millisecond)
 			after := servers[1].getSettledView()
-			require.False(t, after.Servers[0].Live)
+			require.False(t, after.Servers[0].IsLive())
 			require.Equal(t, before.Servers[1:], after.Servers[1:])
-			require.False(t, startServer(t, store, "server-new").getSettledView().Servers[0].Live, "a new server knows at once")
+			require.False(t, startServer(t, store, "server-new").getSettledView().Servers[0].IsLive(), "a new server knows at once")
 
 			startServer(t, store, "server-00")
 			restarted := servers[1].getSettledView().Servers[0]
-			require.True(t, restarted.Live)
+			require.True(t, restarted.IsLive())
 			require.Greater(t, restarted.StartRevision, before.Servers[count-1].StartRevision)
 		})
 	}
@@ -107,7 +107,7 @@ func TestPartitionedServerLosesQuorumAndAccusesNobody(t *testing.T) {
 		servers[0].client.SetPartitioned(true)
 		time.Sleep(quorumTimeout + time.Millisecond)
 		require.Equal(t, &cluster.View{Self: before.Self, Servers: before.Servers}, servers[0].getSettledView())
-		require.False(t, servers[1].getSettledView().Servers[0].Live)
+		require.False(t, servers[1].getSettledView().Servers[0].IsLive())
 		servers[0].client.SetPartitioned(false)
 		time.Sleep(time.Second)
 		after := servers[0].getSettledView()
@@ -122,12 +122,12 @@ func TestLateHeartbeatsDoNotReviveASilentServer(t *testing.T) {
 		servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{RequestDelay: 1500 * time.Millisecond} })
 		time.Sleep(1300 * time.Millisecond)
 		for range 100 {
-			require.False(t, servers[1].getSettledView().Servers[0].Live)
+			require.False(t, servers[1].getSettledView().Servers[0].IsLive())
 			time.Sleep(100 * time.Millisecond)
 		}
 		servers[0].client.SetFaultHook(func(kvtest.Call) kvtest.Fault { return kvtest.Fault{} })
 		time.Sleep(1500*time.Millisecond + timing.Heartbeat)
-		require.True(t, servers[1].getSettledView().Servers[0].Live)
+		require.True(t, servers[1].getSettledView().Servers[0].IsLive())
 	})
 }
 
@@ -150,12 +150,12 @@ func TestAnnouncementsAreImmediateAndSurviveDuplicates(t *testing.T) {
 		time.Sleep(time.Second)
 		start := time.Now()
 		servers[0].SetDraining(true)
-		require.True(t, servers[1].getSettledView().Servers[0].Draining)
+		require.True(t, servers[1].getSettledView().Servers[0].IsDraining())
 		require.NoError(t, servers[0].Leave(t.Context()))
 		require.Zero(t, time.Since(start))
 		servers[0].crash()
 		view := servers[1].getSettledView()
-		require.False(t, view.Servers[0].Live)
+		require.False(t, view.Servers[0].IsLive())
 		time.Sleep(2 * time.Second)
 		require.Same(t, view, servers[1].getSettledView())
 	})
@@ -240,7 +240,7 @@ func TestReturningServerDoesNotBecomeTheControllerAgain(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		for _, server := range servers {
 			view := server.getSettledView()
-			require.True(t, view.Servers[0].Live)
+			require.True(t, view.Servers[0].IsLive())
 			controller, _ := view.FindController()
 			require.Equal(t, "server-01", controller.Name)
 		}

@@ -96,7 +96,7 @@ func (d *Dialer) RegisterPeerRoutes(router httpapi.Router) {
 func (d *Dialer) serveTunnel(w http.ResponseWriter, r *http.Request) {
 	view, _ := d.options.Membership.GetView()
 	address := r.PathValue("address")
-	if !findServerAt(view, address).Live {
+	if !findServerAt(view, address).IsLive() {
 		httpapi.WriteError(w, http.StatusNotFound, fmt.Errorf("address %.80q is not the peer address of a live server", address))
 		return
 	}

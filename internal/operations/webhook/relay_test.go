@@ -38,7 +38,7 @@ func TestControllerWithoutARouteToTheReceiverPostsThroughAPeer(t *testing.T) {
 			routers["http://"+request.URL.Host].ServeHTTP(recorder, request)
 			return recorder.Result(), nil
 		})
-		servers := []cluster.Server{{ID: 1, Live: true, PeerURL: "http://a"}, {ID: 2, Live: true, PeerURL: "http://b"}, {ID: 3, Live: true, PeerURL: "http://c"}}
+		servers := []cluster.Server{{ID: 1, State: cluster.StateServing, PeerURL: "http://a"}, {ID: 2, State: cluster.StateServing, PeerURL: "http://b"}, {ID: 3, State: cluster.StateServing, PeerURL: "http://c"}}
 		var group sync.WaitGroup
 		t.Cleanup(group.Wait)
 		for index, transport := range []http.RoundTripper{dropRequest, rejectRequest, f} {

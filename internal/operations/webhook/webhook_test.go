@@ -44,7 +44,7 @@ type membership struct {
 func (m membership) GetView() (*cluster.View, <-chan struct{}) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &cluster.View{Self: m.self, HasQuorum: true, Servers: []cluster.Server{{ID: m.controller, Live: true}}}, m.viewChanged
+	return &cluster.View{Self: m.self, HasQuorum: true, Servers: []cluster.Server{{ID: m.controller, State: cluster.StateServing}}}, m.viewChanged
 }
 
 func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {

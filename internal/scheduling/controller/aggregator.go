@@ -54,7 +54,7 @@ func (a *aggregator) handleReport(_ context.Context, request reportRequest) (res
 		a.servers[request.Report.Server] = *request.Status
 		maps.DeleteFunc(a.servers, func(id cluster.ServerID, _ dispatch.Status) bool {
 			server, _ := view.FindServer(id)
-			return !server.Live
+			return !server.IsLive()
 		})
 		response.Status = buildStatus(view, a.shedder.GetStatus(), a.servers)
 		response.Status.Controller = elected.Name

@@ -98,7 +98,7 @@ func startServers(t *testing.T, capacity float64) (servers []*testServer) {
 		t.Cleanup(s.listener.Close)
 		servers = append(servers, s)
 		members = append(members, cluster.Server{
-			ID: cluster.ServerID(index + 1), Name: fmt.Sprint("server-", index), PeerURL: s.listener.URL, StartRevision: int64(index), Live: true,
+			ID: cluster.ServerID(index + 1), Name: fmt.Sprint("server-", index), PeerURL: s.listener.URL, StartRevision: int64(index), State: cluster.StateServing,
 		})
 	}
 	for index, s := range servers {
@@ -140,7 +140,7 @@ func TestCutLineSurvivesControllerFailover(t *testing.T) {
 	for _, s := range servers {
 		view := *s.view.Load()
 		view.Servers = slices.Clone(view.Servers)
-		view.Servers[0].Live = false
+		view.Servers[0].State = cluster.StateDown
 		s.view.Store(&view)
 	}
 	survivor.waitUntil(t, "the next server has taken over", func() bool {

@@ -86,7 +86,7 @@ func startCluster(t *testing.T, configure ...func(*dispatch.Options)) *testClust
 		listener.Listener = gatedListener{Listener: listener.Listener, gate: &s.network}
 		listener.Start()
 		t.Cleanup(func() { s.network.open(); listener.Close() })
-		s.identity = cluster.Server{ID: node.ID, Name: fmt.Sprint("server-", index), PublicURL: listener.URL, PeerURL: listener.URL, Live: true}
+		s.identity = cluster.Server{ID: node.ID, Name: fmt.Sprint("server-", index), PublicURL: listener.URL, PeerURL: listener.URL, State: cluster.StateServing}
 		c.servers, members = append(c.servers, s), append(members, s.identity)
 	}
 	for _, s := range c.servers {

@@ -33,7 +33,7 @@ func TestJobsOfFailedDelegateAreRecalled(t *testing.T) {
 	added := c.addJob(owner)
 	c.waitUntil("the delegate has the job", func() bool { return delegate.GetStatus().Load.QueuedJobCount == 1 })
 	c.startWorker("local", &testWorker{})
-	owner.changeView(func(view *cluster.View) { view.Servers[1].Live = false })
+	owner.changeView(func(view *cluster.View) { view.Servers[1].State = cluster.StateDown })
 	c.requireResult(added, "local")
 }
 
@@ -41,11 +41,11 @@ func TestControllersServerRunsTheJobsOfAServerWithoutWorkersOrDelegate(t *testin
 	faults := map[string]func(owner, other *testServer){
 		"no delegate": func(_, _ *testServer) {},
 		"failed delegate": func(owner, other *testServer) {
-			owner.changeView(func(v *cluster.View) { v.Servers[2].Live = false })
+			owner.changeView(func(v *cluster.View) { v.Servers[2].State = cluster.StateDown })
 			owner.setDelegate(other)
 		},
 		"owner is the delegate and drains": func(owner, _ *testServer) {
-			owner.changeView(func(v *cluster.View) { v.Servers[1].Draining = true })
+			owner.changeView(func(v *cluster.View) { v.Servers[1].State = cluster.StateDraining })
 			owner.setDelegate(owner)
 		},
 	}

@@ -21,7 +21,9 @@ func TestRunningJobSurvivesLossOfItsServer(t *testing.T) {
 	faults := map[string]func(*testServer){
 		"pause":       func(s *testServer) { s.network.close() },
 		"quorum loss": func(s *testServer) { s.changeView(func(v *cluster.View) { v.HasQuorum = false }) },
-		"drain":       func(s *testServer) { s.changeView(func(v *cluster.View) { v.Servers[0].Draining = true }) },
+		"drain": func(s *testServer) {
+			s.changeView(func(v *cluster.View) { v.Servers[0].State = cluster.StateDraining })
+		},
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -60,7 +62,7 @@ func TestDrainingServerSpreadsItsWorkers(t *testing.T) {
 		c.startWorker(fmt.Sprint("worker-", index), &testWorker{})
 	}
 	c.waitUntil("all workers are attached", func() bool { return c.servers[0].countWorkers() == 10 })
-	c.servers[0].changeView(func(v *cluster.View) { v.Servers[0].Draining = true })
+	c.servers[0].changeView(func(v *cluster.View) { v.Servers[0].State = cluster.StateDraining })
 	c.waitUntil("each other server has half", func() bool { return c.servers[1].countWorkers() == 5 && c.servers[2].countWorkers() == 5 })
 	require.True(t, c.servers[0].BuildReport().Draining)
 }

@@ -69,7 +69,7 @@ func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt worke
 func findRequestedServer(view *cluster.View, r *http.Request) cluster.Server {
 	name := r.Header.Get(workerproto.ServerHeader)
 	for _, server := range view.Servers {
-		if server.Name == name && server.Live {
+		if server.Name == name && server.IsLive() {
 			return server
 		}
 	}
@@ -113,7 +113,7 @@ func (d *Dispatcher) forwardResults(ctx context.Context, u *upload, target clust
 func (d *Dispatcher) waitForOtherTarget(ctx context.Context, target cluster.Server, findTarget func(*cluster.View) cluster.Server) error {
 	for {
 		view, viewChanged := d.options.Membership.GetView()
-		if current := findTarget(view); current.ID != target.ID || !current.Live || current.StartRevision != target.StartRevision {
+		if current := findTarget(view); current.ID != target.ID || !current.IsLive() || current.StartRevision != target.StartRevision {
 			return fmt.Errorf("server %s has failed, or no longer schedules the job", target.Name)
 		}
 		select {

@@ -113,7 +113,7 @@ func TestMisroutedInvalidUploadIsRefused(t *testing.T) {
 
 func TestUploadIsNotForwardedToAFailedServer(t *testing.T) {
 	c := startCluster(t)
-	c.servers[1].changeView(func(v *cluster.View) { v.Servers[0].Live = false })
+	c.servers[1].changeView(func(v *cluster.View) { v.Servers[0].State = cluster.StateDown })
 	c.startWorker("one", &testWorker{}, c.misrouteTransfers)
 	c.requireResult(c.addJob(c.servers[0]), "one")
 	require.Zero(t, c.servers[0].writeCount.Load())

@@ -123,7 +123,7 @@ func checkAvailability(view *cluster.View) error {
 	if !view.HasQuorum {
 		return cluster.ErrNoQuorum
 	}
-	if self, found := view.FindServer(view.Self); !found || self.Draining {
+	if self, found := view.FindServer(view.Self); !found || self.IsDraining() {
 		return errDraining
 	}
 	return nil

@@ -142,7 +142,7 @@ func TestForwardingEndsWhenItsTargetHasFailed(t *testing.T) {
 	server.setDelegate(delegate)
 	go func() {
 		<-isForwarded
-		server.changeView(func(v *cluster.View) { v.Servers[2].Live = false })
+		server.changeView(func(v *cluster.View) { v.Servers[2].State = cluster.StateDown })
 	}()
 	status, text := server.uploadSlice(t, c.createJobs(c.servers[0], 1), media.Slice{End: 4}, 0)
 	require.Equal(t, http.StatusServiceUnavailable, status)

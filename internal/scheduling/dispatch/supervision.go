@@ -116,7 +116,7 @@ func (d *Dispatcher) releaseAllWorkers() {
 	others := view.ListEligible(view.Self)
 	for _, s := range d.sessions {
 		var target cluster.Server
-		if view.HasQuorum && !view.GetSelf().Slow && len(others) > 0 {
+		if view.HasQuorum && !view.GetSelf().IsSlow() && len(others) > 0 {
 			target = others[len(d.sessions)%len(others)]
 		}
 		d.moveWorker(s, target, endReasonReleased)

@@ -32,7 +32,7 @@ type testMembership struct {
 
 func (m *testMembership) GetView() (*cluster.View, <-chan struct{}) {
 	return &cluster.View{Self: m.self, HasQuorum: !m.isCutOff.Load(), Servers: []cluster.Server{
-		{ID: 1, Live: !m.isFirstSilent.Load(), PeerURL: ownerURL}, {ID: 2, Live: m.self == 2, PeerURL: "http://server-2"},
+		{ID: 1, State: getState(!m.isFirstSilent.Load()), PeerURL: ownerURL}, {ID: 2, State: getState(m.self == 2), PeerURL: "http://server-2"},
 	}}, nil
 }
 
@@ -167,4 +167,11 @@ func TestBrokenStreamIsRetriedSoonAndAFailedOwnerRarely(t *testing.T) {
 		require.ErrorIs(t, err, errUnreachable)
 		require.Equal(t, []time.Duration{0, 25 * time.Millisecond, 525 * time.Millisecond, 1025 * time.Millisecond}, attemptTimes)
 	})
+}
+
+func getState(isLive bool) cluster.State {
+	if isLive {
+		return cluster.StateServing
+	}
+	return cluster.StateDown
 }

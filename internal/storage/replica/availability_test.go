@@ -94,7 +94,7 @@ func TestDrainDoesNotWaitForAnUnresponsiveZone(t *testing.T) {
 		for index := range 40 {
 			writeObject(t, drained, generateData(index, 1<<20), 0)
 		}
-		drained.UpdateServer(func(server *cluster.Server) { server.Draining = true })
+		drained.UpdateServer(func(server *cluster.Server) { server.State = cluster.StateDraining })
 		time.Sleep(5 * time.Second)
 		require.Zero(t, drained.GetStatus().UnderReplicated)
 		require.Positive(t, c.Nodes[1].GetStatus().UnderReplicated+c.Nodes[3].GetStatus().UnderReplicated)

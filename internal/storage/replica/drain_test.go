@@ -11,7 +11,7 @@ func TestDrainEndsWhileTheOtherZoneIsFull(t *testing.T) {
 	runInDomains(t, "aaba", assignZone, func(t *testing.T, c *replicatest.Cluster) {
 		revert := fillDisk(c.Nodes[2])
 		objects := writeObjects(t, c)
-		c.Nodes[0].UpdateServer(func(server *cluster.Server) { server.Draining = true })
+		c.Nodes[0].UpdateServer(func(server *cluster.Server) { server.State = cluster.StateDraining })
 		waitUntilStored(t, c.Nodes[3], len(objects))
 		waitForUnderReplicated(t, c.Nodes[0], 0)
 		waitForUnderReplicated(t, c.Nodes[1], len(objects))

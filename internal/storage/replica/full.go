@@ -24,7 +24,7 @@ func isFullError(err error) bool {
 func (s *targetSet) listLastWritable() (writable []*target) {
 	var spread redundancy.Spread
 	for _, t := range s.ordered {
-		if t.Live && !t.state.isFull.Load() {
+		if t.IsLive() && !t.state.isFull.Load() {
 			if spread = spread.Add(t.location); spread.GetLevel() >= redundancy.TwoHosts {
 				return nil
 			}

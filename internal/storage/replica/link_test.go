@@ -130,7 +130,9 @@ func TestSlowReadEndsAfterAFault(t *testing.T) {
 				holder.NanosecondsPerByte.Store(int64(time.Millisecond))
 			}
 		},
-		"slow reader": func(c *replicatest.Cluster) { c.Nodes[2].UpdateServer(func(s *cluster.Server) { s.Slow = true }) },
+		"slow reader": func(c *replicatest.Cluster) {
+			c.Nodes[2].UpdateServer(func(s *cluster.Server) { s.State = cluster.StateSlow })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
@@ -156,7 +158,7 @@ func TestRepairOverASlowLinkSendsEachObjectOnce(t *testing.T) {
 		}
 		holder.RequestNanosecondsPerByte.Store(int64(transferTime / sourceSize))
 		c.Nodes[1].Stop()
-		c.Nodes[1].UpdateServer(func(s *cluster.Server) { s.Live = false })
+		c.Nodes[1].UpdateServer(func(s *cluster.Server) { s.State = cluster.StateDown })
 		time.Sleep(objectCount * (transferTime + 2*time.Second))
 		require.Equal(t, objectCount, c.Nodes[2].GetStatus().Objects)
 		require.Zero(t, holder.GetStatus().UnderReplicated)

@@ -69,7 +69,7 @@ func (s *targetSet) selectTarget(request selection) (best *target) {
 // A slow server comes last.
 func (s *targetSet) selectDrainingTarget(request selection) (best *target) {
 	for _, t := range s.ordered {
-		if _, isUseful := request.measureDistance(t); isUseful && t.Live && t.Draining && (best == nil || best.Slow) {
+		if _, isUseful := request.measureDistance(t); isUseful && t.IsLive() && t.IsDraining() && (best == nil || best.IsSlow()) {
 			best = t
 		}
 	}

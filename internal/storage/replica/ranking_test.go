@@ -18,7 +18,7 @@ func newTargetSet(zones ...string) *targetSet {
 	var servers []cluster.Server
 	for index, zone := range zones {
 		name := string(rune('a' + index))
-		servers = append(servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, Zone: zone, Live: true})
+		servers = append(servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, Zone: zone, State: cluster.StateServing})
 	}
 	for index, location := range redundancy.Locate(servers) {
 		t := &target{Server: servers[index], replica: r, location: location}
@@ -43,11 +43,11 @@ func TestSelectTargetOrder(t *testing.T) {
 	require.Equal(t, "west", selectSecond(1).Zone)
 	set.ordered[2].reportLate()
 	require.Same(t, set.ordered[3], selectSecond(2))
-	set.ordered[3].Draining = true
+	set.ordered[3].State = cluster.StateDraining
 	require.Same(t, set.ordered[2], selectSecond(1), "a suspect server in another zone comes before one in the same zone")
-	set.ordered[2].Live = false
+	set.ordered[2].State = cluster.StateDown
 	require.Same(t, set.ordered[1], selectSecond(2))
-	set.ordered[1].Live = false
+	set.ordered[1].State = cluster.StateDown
 	require.Nil(t, selectSecond(1))
 }
 

@@ -147,7 +147,7 @@ func (r *Replica) listHolders(set *targetSet, ref object.Ref) (holders []*target
 	for index := range copyCount {
 		switch t := set.targets[ref.Holders[(uint64(index)+ref.Nonce>>1)%uint64(copyCount)]]; {
 		case t == nil || t.client == nil:
-		case t.Live && !t.Slow && !t.isSuspect():
+		case t.IsLive() && !t.IsSlow() && !t.isSuspect():
 			holders = append(holders, t)
 		default:
 			unresponsive = append(unresponsive, t)
@@ -159,7 +159,7 @@ func (r *Replica) listHolders(set *targetSet, ref object.Ref) (holders []*target
 // listOthers returns the remaining live servers, in the order in which repair would choose them.
 func (s *targetSet) listOthers(ref object.Ref) []*target {
 	others := slices.DeleteFunc(slices.Clone(s.ordered), func(t *target) bool {
-		return t.client == nil || !t.Live || slices.Contains(ref.Holders[:], t.ID)
+		return t.client == nil || !t.IsLive() || slices.Contains(ref.Holders[:], t.ID)
 	})
 	slices.SortFunc(others, func(a, b *target) int { return cmp.Compare(a.getWeight(ref), b.getWeight(ref)) })
 	return others

@@ -216,7 +216,7 @@ func TestRepairUsesTheSameZoneWhileTheOtherRefuses(t *testing.T) {
 func TestDrainOfAZonesLastServerEnds(t *testing.T) {
 	runInDomains(t, "aba", assignZone, func(t *testing.T, c *replicatest.Cluster) {
 		objects := writeObjects(t, c)
-		c.Nodes[1].UpdateServer(func(server *cluster.Server) { server.Draining = true })
+		c.Nodes[1].UpdateServer(func(server *cluster.Server) { server.State = cluster.StateDraining })
 		waitUntilStored(t, c.Nodes[2], len(objects))
 		waitForUnderReplicated(t, c.Nodes[1], 0)
 		waitForUnderReplicated(t, c.Nodes[0], len(objects))

@@ -118,7 +118,7 @@ func (p *repairer) run() {
 
 func haveSameProcesses(a, b *cluster.View) bool {
 	return a.HasQuorum == b.HasQuorum && slices.EqualFunc(a.Servers, b.Servers, func(a, b cluster.Server) bool {
-		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.BootID == b.BootID && a.IsEligible() == b.IsEligible() && a.Slow == b.Slow
+		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.BootID == b.BootID && a.IsEligible() == b.IsEligible() && a.IsSlow() == b.IsSlow()
 	})
 }
 
@@ -168,7 +168,7 @@ func (p *repairRun) runPass(ctx context.Context, refs []object.Ref) (remaining [
 	var excluded []*target
 	// A server that is cut off would find every object lacking, and copy them all on its return.
 	// A slow one leaves its link to the other holders' reads; they repair what it has.
-	if self := set.targets[set.view.Self]; !set.view.HasQuorum || self == nil || self.Slow {
+	if self := set.targets[set.view.Self]; !set.view.HasQuorum || self == nil || self.IsSlow() {
 		return refs
 	} else if p.countsFailingDisk.Load() {
 		excluded = []*target{self}
@@ -219,7 +219,7 @@ func (p *repairRun) listDeficits(ctx context.Context, set *targetSet, refs []obj
 	deficits = slices.CompactFunc(deficits, func(a, b placement) bool { return a.ref.Key == b.ref.Key })
 	deficits = slices.DeleteFunc(deficits, func(deficit placement) bool {
 		delete(p.blocked, deficit.ref.Key)
-		if set.view.GetSelf().Draining { // A drain must be able to end. The remaining holders keep counting and repairing the object.
+		if set.view.GetSelf().IsDraining() { // A drain must be able to end. The remaining holders keep counting and repairing the object.
 			return deficit.getLevel() == redundancy.TwoHosts && !set.canRepairFully(measureSpread(deficit.holders...))
 		}
 		isBlocked := deficit.getLevel() == redundancy.TwoHosts && set.maxLevel == redundancy.TwoHosts

@@ -23,7 +23,7 @@ import (
 func writeObjects(t *testing.T, c *replicatest.Cluster) map[object.Ref][]byte {
 	for _, node := range c.Nodes[2:] {
 		node.UpdateServer(markDead)
-		defer node.UpdateServer(func(server *cluster.Server) { server.Live = true })
+		defer node.UpdateServer(func(server *cluster.Server) { server.State = cluster.StateServing })
 	}
 	objects := map[object.Ref][]byte{}
 	for index := range 20 {
@@ -38,7 +38,7 @@ func waitUntilStored(t *testing.T, node *replicatest.Node, objectCount int) {
 	testenv.WaitUntil(t, waitTimeout, "the server has every object", func() bool { return node.GetStatus().Objects == objectCount })
 }
 
-func markDead(server *cluster.Server) { server.Live = false }
+func markDead(server *cluster.Server) { server.State = cluster.StateDown }
 
 func TestObjectsSurviveSuccessiveLossOfBothHolders(t *testing.T) {
 	replicatest.Run(t, replicatest.Options{NodeCount: 5}, func(t *testing.T, c *replicatest.Cluster) {
@@ -92,7 +92,7 @@ func TestObjectWithTwoLogEntriesIsOneDeficit(t *testing.T) {
 func TestDrainMovesEveryCopy(t *testing.T) {
 	replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
 		objects := writeObjects(t, c)
-		c.Nodes[0].UpdateServer(func(server *cluster.Server) { server.Draining = true })
+		c.Nodes[0].UpdateServer(func(server *cluster.Server) { server.State = cluster.StateDraining })
 		require.NoError(t, c.Nodes[0].WaitUntilReplicated(t.Context()))
 		require.Equal(t, len(objects), c.Nodes[1].GetStatus().Objects)
 		require.Equal(t, len(objects), c.Nodes[2].GetStatus().Objects)
@@ -113,7 +113,7 @@ func TestDrainingServerTakesACopyWhileAnotherHasFailed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
 				writer, draining, failed := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-				draining.UpdateServer(func(server *cluster.Server) { server.Draining = true })
+				draining.UpdateServer(func(server *cluster.Server) { server.State = cluster.StateDraining })
 				fault.inject(failed)
 				ref := writeObject(t, writer, []byte("segment"), 0)
 				require.ElementsMatch(t, []cluster.ServerID{writer.ID, draining.ID}, ref.Holders)

@@ -57,7 +57,7 @@ func TestHungDiskBesideADrainDelaysWritesByOneHedge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			replicatest.Run(t, replicatest.Options{NodeCount: 3}, func(t *testing.T, c *replicatest.Cluster) {
 				writer, hung, draining := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-				draining.UpdateServer(func(s *cluster.Server) { s.Draining = true })
+				draining.UpdateServer(func(s *cluster.Server) { s.State = cluster.StateDraining })
 				stallDisk(t, hung, vfstest.Sync)
 				resume := stallDisk(t, draining, vfstest.Sync)
 				for range timeoutCount {

@@ -172,7 +172,7 @@ func (n *Node) Start() {
 	require.NoError(c.t, err)
 	n.RegisterPeerRoutes(router)
 	n.UpdateServer(func(server *cluster.Server) {
-		server.PeerURL, server.Live, server.Draining = n.server.URL, true, false
+		server.PeerURL, server.State = n.server.URL, cluster.StateServing
 		server.StartRevision++
 	})
 }
