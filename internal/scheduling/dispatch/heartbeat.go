@@ -34,7 +34,8 @@ func (d *Dispatcher) runSession(s *session, welcome *workerproto.Welcome) {
 
 	limiter := rate.NewLimiter(rate.Every(workerproto.MinHeartbeatInterval/2), heartbeatBurst)
 	for err == nil {
-		d.recordHeartbeat(s, &heartbeat)
+		received := heartbeat
+		d.mutex.runOrPost(func() { d.recordHeartbeat(s, &received) })
 		// Replying on this goroutine saves a wake-up, and delays only this worker.
 		if s.claimFlush(heartbeat.RequestsReply) {
 			s.flushOutbox()
@@ -81,10 +82,8 @@ func (d *Dispatcher) addSession(s *session, heartbeat *workerproto.Heartbeat) bo
 	return true
 }
 
-// recordHeartbeat turns the differences from the previous heartbeat into scheduler events.
+// recordHeartbeat turns the differences from the previous heartbeat into scheduler events. The caller holds the mutex.
 func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbeat) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	if d.sessions[s.id] != s {
 		return
 	}

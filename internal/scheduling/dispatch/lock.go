@@ -21,8 +21,23 @@ func (m *postingMutex) post(operation func()) {
 	m.posted = append(m.posted, operation)
 }
 
+// runOrPost is post, but runs the operation at once if the lock is free.
+func (m *postingMutex) runOrPost(operation func()) {
+	if !m.mutex.TryLock() {
+		m.post(operation)
+		return
+	}
+	defer m.mutex.Unlock()
+	m.runPosted()
+	operation()
+}
+
 func (m *postingMutex) Lock() {
 	m.mutex.Lock()
+	m.runPosted()
+}
+
+func (m *postingMutex) runPosted() {
 	m.postedMutex.Lock()
 	operations := m.posted
 	m.posted, m.spare = m.spare[:0], operations

@@ -17,7 +17,7 @@ const (
 )
 
 // newLadderFixture has workers whose slots each need the given time for a whole default ladder.
-func newLadderFixture(t *testing.T, costs Costs, slots int, ladderTimes ...time.Duration) *fixture {
+func newLadderFixture(t testing.TB, costs Costs, slots int, ladderTimes ...time.Duration) *fixture {
 	f := newFixture(t)
 	f.model = newCostModel(costs)
 	f.model.learnTypicalSpeed(initialSpeed)

@@ -19,13 +19,13 @@ const unitSpeed = 1e6
 // fixture drives a scheduler by hand. Its workers send heartbeats unless they are silenced.
 type fixture struct {
 	*Scheduler
-	t           *testing.T
+	t           testing.TB
 	time        time.Duration
 	heartbeats  map[WorkerID][]Progress
 	lastChannel channel.ID
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	s, err := New(Options{})
 	require.NoError(t, err)
 	return &fixture{Scheduler: s, t: t, heartbeats: map[WorkerID][]Progress{}}

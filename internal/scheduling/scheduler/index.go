@@ -49,14 +49,6 @@ func (x *speedIndex) removeWorker(w *worker) {
 	x.workerCount--
 }
 
-// findFastestBucket returns the bucket of the fastest worker, counting probeBucket only if no other is occupied.
-func (x *speedIndex) findFastestBucket() int {
-	for w := range x.iterateDownward(probeBucket - 1) {
-		return w.indexBucket
-	}
-	return leavingBucket
-}
-
 // iterateDownward yields the workers of firstBucket and below, fastest first, and then those above it.
 func (x *speedIndex) iterateDownward(firstBucket int) iter.Seq[*worker] {
 	return func(yield func(*worker) bool) {

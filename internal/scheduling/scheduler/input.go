@@ -27,6 +27,9 @@ func (s *Scheduler) isCredible(w *worker) bool {
 // recordInputFailure counts a worker as a job's reporter only if the job has failed alone.
 func (s *Scheduler) recordInputFailure(a *attempt) {
 	g := a.segment
+	if !slices.Contains(s.reportedSegments, g) {
+		s.reportedSegments = append(s.reportedSegments, g)
+	}
 	g.inputFailures = append(g.inputFailures, a)
 	for rendition := range (a.Renditions & g.open).All() {
 		t := g.tasks[rendition]
@@ -57,7 +60,7 @@ func (s *Scheduler) reviewInputErrors(g *segment, t *task) {
 
 // reviewQueuedInputErrors is called when a worker loses its slots, because a rejection may have waited only for it.
 func (s *Scheduler) reviewQueuedInputErrors() {
-	for _, g := range slices.Clone(s.queue) { // A rejection may dequeue its segment.
+	for _, g := range s.reportedSegments {
 		for rendition := range g.pending.All() {
 			if t := g.tasks[rendition]; len(t.reporters) > 0 {
 				s.reviewInputErrors(g, t)

@@ -6,72 +6,77 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-const (
-	// maxCandidateCount bounds the workers that are sized for one assignment.
-	maxCandidateCount = 3
-	// maxSkipCount bounds the segments for which one pass finds no worker.
-	maxSkipCount = 256
-	// In a queue above longQueueLength, jobs that found no worker are tried again only on a faster one, or at the next sweep.
-	longQueueLength = 64
-)
+// maxCandidateCount bounds the workers that are sized for one assignment.
+const maxCandidateCount = 3
 
 // matchJobs gives waiting jobs to available workers, in three passes:
 //
 //  1. The lowest rendition alone, where it should wait no longer.
 //  2. The jobs that planQueue has not deferred, by earliest deadline. A retry has no other priority.
 //  3. The deferred jobs, in case the plan was pessimistic, starting with those that have the most time.
+//
+// A pass that exhausts its budget continues at the next tick. The third waits for the second, whose workers it would take.
 func (s *Scheduler) matchJobs() {
-	defer func() { s.needsMatch = false }()
-	if s.available.workerCount == 0 {
-		return
-	}
-	s.startProbes()
-	s.matchSegments(s.queue, s.selectUrgentJobs)
-	s.matchSegments(s.queue, func(g *segment) job.RenditionSet { return ^g.deferred })
 	if s.available.workerCount > 0 {
-		latestFirst := slices.Clone(s.queue)
-		slices.Reverse(latestFirst)
-		s.matchSegments(latestFirst, func(g *segment) job.RenditionSet { return g.deferred })
+		s.startProbes()
 	}
+	isComplete := s.matchSegments(&s.budgets.urgent, earliestFirst, s.selectUrgentJobs)
+	isComplete = s.matchSegments(&s.budgets.planned, earliestFirst, func(g *segment) job.RenditionSet { return ^g.deferred }) &&
+		s.matchSegments(&s.budgets.deferred, latestFirst, func(g *segment) job.RenditionSet { return g.deferred }) && isComplete
+	s.needsMatch = !isComplete
 }
 
 // selectUrgentJobs returns the lowest rendition if its deadline is near, or if no speed is known yet. If a second decode is cheaper
 // than that job itself, it does not wait behind a backlog at all.
 func (s *Scheduler) selectUrgentJobs(g *segment) job.RenditionSet {
 	if g.deadline-s.now < s.tuning.UrgentTime || s.model.speedSampleCount == 0 ||
-		s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) && s.isDecodingCheap(g) {
+		s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) && g.isDecodingCheap {
 		return job.LowestRendition
 	}
 	return 0
 }
 
-// isDecodingCheap reports whether a decode costs less than the rest of the lowest rendition's job.
-func (s *Scheduler) isDecodingCheap(g *segment) bool {
-	return g.lowestOutput.Width > 0 && 2*s.model.costs[decodeIndex]*countSourcePixels(g.info) < s.model.costs.estimateJobWork(g.info, 0, g.lowestOutput)
-}
+// direction is the step between the indexes of a pass over the queue.
+type direction int
 
-func (s *Scheduler) matchSegments(segments []*segment, selectJobs func(*segment) job.RenditionSet) {
-	s.segmentBuffer = append(s.segmentBuffer[:0], segments...) // An assignment may dequeue its segment.
-	defer clear(s.segmentBuffer)
-	skipCount := 0
-	for _, g := range s.segmentBuffer {
-		if s.available.workerCount == 0 || skipCount == maxSkipCount {
-			return
-		}
-		fastestBucket := s.available.findFastestBucket()
-		if fastestBucket > g.unmatchedBucket {
-			g.unmatched = 0
-		}
-		for jobs := g.pending & selectJobs(g); jobs&^g.unmatched != 0; jobs = g.pending & selectJobs(g) {
-			if !s.assignFastestWorker(g, jobs) {
-				if len(s.queue) > longQueueLength && s.available.workerCount > 0 {
-					g.unmatched, g.unmatchedBucket = g.unmatched|jobs, s.available.findFastestBucket()
-				}
-				skipCount++
-				break
+const (
+	earliestFirst direction = 1
+	latestFirst   direction = -1
+)
+
+// matchSegments is one pass. It returns false if it has exhausted the budget.
+func (s *Scheduler) matchSegments(b *budget, step direction, selectJobs func(*segment) job.RenditionSet) bool {
+	if s.available.workerCount == 0 || len(s.queue) == 0 {
+		return true
+	}
+	if !b.refill(s.now) {
+		return false
+	}
+	index, current, hasSized := 0, s.describeOffer(), false
+	if step == latestFirst {
+		index = len(s.queue) - 1
+	}
+	for index >= 0 && index < len(s.queue) && s.available.workerCount > 0 {
+		g := s.queue[index]
+		b.spendSteps(visitSteps)
+		for jobs := g.pending & selectJobs(g); s.available.workerCount > 0 && !g.mismatch.excludesJobs(jobs, current, s.now); jobs = g.pending & selectJobs(g) {
+			if b.isExhausted() && hasSized { // One sizing is certain, however many steps the visits took.
+				return false
 			}
+			hasSized = true
+			previousCount := s.sizingCount
+			if s.assignFastestWorker(g, jobs) {
+				current = s.describeOffer()
+			} else {
+				s.recordMismatch(g, jobs, current)
+			}
+			b.spendSteps(sizingSteps * max(1, s.sizingCount-previousCount))
+		}
+		if g.pending != 0 || step == latestFirst { // Otherwise its successor has taken its index.
+			index += int(step)
 		}
 	}
+	return true
 }
 
 // assignFastestWorker prefers fast workers, because they need the fewest slices. A worker whose speed

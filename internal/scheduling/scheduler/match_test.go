@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 const timeout = 7500 * time.Millisecond
@@ -235,18 +234,51 @@ func TestTransferTimesOfAServersStallExpire(t *testing.T) {
 
 // See journal/bugs/matching-without-bound.md.
 func TestUnplaceableSegmentsAreNotSizedInEverySweep(t *testing.T) {
-	knownbug.ExpectFailure(t, `sized 300 unplaceable segments \d+ times`, func(t *testing.T) {
-		const segmentCount, maxSizingsPerSecond = 300, 4 * maxCandidateCount
-		f := newFixture(t)
-		f.addMeasuredWorkers(1, 1, 1, 1)
-		f.nextExplorationAt = f.time + time.Minute
-		for range segmentCount {
-			f.addJob(1, 20*time.Second, 5*time.Second)
-		}
-		require.Empty(t, f.advance(time.Second), "no worker is fast enough")
-		previousCount := f.sizingCount
-		require.Empty(t, f.advance(time.Second))
-		count := f.sizingCount - previousCount
-		require.LessOrEqual(t, count, segmentCount*maxSizingsPerSecond, "the scheduler sized %d unplaceable segments %d times in a second without an event", segmentCount, count)
-	})
+	const segmentCount, maxSizingsPerSecond = 300, 4 * maxCandidateCount
+	f := newUnplaceableFixture(t, segmentCount)
+	previousCount := f.sizingCount
+	require.Empty(t, f.advance(time.Second))
+	count := f.sizingCount - previousCount
+	require.LessOrEqual(t, count, segmentCount*maxSizingsPerSecond, "the scheduler sized %d unplaceable segments %d times in a second without an event", segmentCount, count)
+}
+
+// newUnplaceableFixture has four idle workers, and segments that have waited 1 s for one that is five times as fast.
+func newUnplaceableFixture(t *testing.T, segmentCount int) *fixture {
+	f := newFixture(t)
+	f.addMeasuredWorkers(1, 1, 1, 1)
+	f.nextExplorationAt = f.time + time.Minute
+	for range segmentCount {
+		f.addJob(1, 20*time.Second, 5*time.Second)
+	}
+	require.Empty(t, f.advance(time.Second), "no worker is fast enough")
+	return f
+}
+
+func TestStepsPerSecondDoNotGrowWithTheBacklog(t *testing.T) {
+	const budgetCount, ticksPerSecond = 4, int(time.Second / TickInterval)
+	for _, segmentCount := range []int{1_000, 10_000, 100_000} {
+		f := newUnplaceableFixture(t, segmentCount)
+		previousCount := f.CountSteps()
+		f.advance(2 * time.Second)
+		require.Less(t, (f.CountSteps()-previousCount)/2, budgetCount*ticksPerSecond*stepsPerTick, "%d segments", segmentCount)
+	}
+}
+
+func TestFasterWorkerEndsAMismatchAtOnce(t *testing.T) {
+	f := newUnplaceableFixture(t, 2000)
+	w := f.workersByID[1]
+	w.reportedSpeed, w.provenSpeed = 10*unitSpeed, 10*unitSpeed
+	f.updateSpeed(w)
+	f.updateWorker(w)
+	earliest := f.queue[0].tasks[1].ID
+	f.requireAssignment(f.advance(TickInterval), 1, job.NewBundle(earliest))
+}
+
+func TestLowestRenditionDoesNotWaitForTheMatchingOfABacklog(t *testing.T) {
+	f := newUnplaceableFixture(t, 0)
+	for range 10_000 {
+		f.addJob(1, 20*time.Second, time.Second)
+	}
+	lowest := f.addJob(0, 100*time.Millisecond, 1500*time.Millisecond)
+	require.Contains(t, summarizeActions(f.takeActions()), step{ActionAssign, 1, lowest})
 }

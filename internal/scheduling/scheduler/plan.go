@@ -30,15 +30,16 @@ type supply [supplyStepCount + 1]float64
 // can then serve the queue by deadline alone, and still decode each segment once.
 func (s *Scheduler) planQueue() {
 	s.abandonOverdueJobs()
-	if len(s.queue) == 0 {
+	if len(s.queue) == 0 || !s.budgets.plan.refill(s.now) {
 		return
 	}
+	s.budgets.plan.spendSteps(planSteps*len(s.queue) + visitSteps*len(s.expiries))
 	// slacks[index] is the supply before that segment's deadline, less the work taken up to it.
 	available, slacks := s.measureSupply(), s.slacks[:0]
 	var renditions job.RenditionSet
 	for _, g := range s.queue {
 		slacks = append(slacks, available.interpolate(s.tuning.PlanShare*(g.deadline-s.now).Seconds()))
-		g.deferred, g.unmatched, renditions = 0, 0, renditions|g.pending
+		g.deferred, renditions = 0, renditions|g.pending
 	}
 	s.slacks = slacks
 	totalSupply := slacks[len(slacks)-1]

@@ -7,11 +7,19 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
+// maxVictimCount bounds the slots that are sized in vain for one segment, so that it does not block the next.
+const maxVictimCount = 16
+
 // preemptForLowestRendition frees slots for the lowest rendition shortly before it would miss its
 // deadline. After a mass loss, the surviving slots may all hold long attempts.
 func (s *Scheduler) preemptForLowestRendition() {
+	b := &s.budgets.urgent
+	if !b.refill(s.now) {
+		return
+	}
 	var urgent []*segment
 	for _, g := range s.queue[:s.queue.findIndex(s.now+s.tuning.UrgentTime)] {
+		b.spendSteps(4 * visitSteps)
 		if g.pending.Contains(0) && g.deadline-s.now < s.leaseDuration+toDuration(s.estimateMissingWork(g, 0)/s.model.typicalSpeed) {
 			urgent = append(urgent, g)
 		}
@@ -19,7 +27,14 @@ func (s *Scheduler) preemptForLowestRendition() {
 	if len(urgent) == 0 || !s.tuning.Preemption {
 		return
 	}
+	failureCount := 0 // Of urgent[0].
 	for _, victim := range s.listVictims() {
+		if failureCount == maxVictimCount {
+			urgent, failureCount = urgent[1:], 0
+		}
+		if len(urgent) == 0 || b.isExhausted() {
+			return
+		}
 		g, w := urgent[0], victim.worker
 		// Sizing assumes that the victim's slot is free, and an earlier victim's worker has its lease already.
 		if !s.canAttempt(g, w) || !slices.Contains(w.attempts, victim) {
@@ -28,7 +43,9 @@ func (s *Scheduler) preemptForLowestRendition() {
 		freeAt := w.freeAt
 		w.freeAt = s.now
 		sized, found := s.sizeAssignment(g, job.LowestRendition, w)
+		b.spendSteps(sizingSteps)
 		if w.freeAt = freeAt; !found {
+			failureCount++
 			continue
 		}
 		s.counters.Preemptions++
@@ -37,10 +54,7 @@ func (s *Scheduler) preemptForLowestRendition() {
 			s.startAttempt(g, sized, w)
 		}
 		if !g.pending.Contains(0) {
-			urgent = urgent[1:]
-		}
-		if len(urgent) == 0 {
-			return
+			urgent, failureCount = urgent[1:], 0
 		}
 	}
 }

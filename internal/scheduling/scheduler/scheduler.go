@@ -3,7 +3,8 @@
 // A worker is leased a bundle: one time slice of several jobs of a segment, which it fetches and decodes
 // once. Each bundle is sized for the worker that takes it (sizing.go), so slow cores take short slices, and
 // a lost slice is retried in shorter ones. Segments wait in one queue by deadline (match.go). If they do
-// not all fit, the highest renditions are left out of the bundles (plan.go).
+// not all fit, the highest renditions are left out of the bundles (plan.go). The CPU time of
+// both has a bound that is independent of the queue's length (budget.go, mismatch.go).
 //
 // A Scheduler is a state machine with no clock, lock or goroutine. The caller reports events, each
 // with the current monotonic instant, and then calls TakeActions. Events that name an unknown worker,
@@ -16,6 +17,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
@@ -95,13 +97,16 @@ type Scheduler struct {
 	hasIdleSlots bool
 	slotCount    int // At the last sweep.
 
+	reportedSegments []*segment // With an input error and open jobs.
+
 	completions       completionHistory
 	oversizedSegments []*segment // Whose lowest rendition is undecided.
 	suspendedChannels []*contentCost
 
 	transferCounts TransferCounts
-	// sizingCount counts the calls of sizeAssignment, which take most of the time of a match.
+	// sizingCount counts the calls of sizeSlice, which take most of the time of a match.
 	sizingCount int
+	budgets     budgets
 
 	abandonedWork float64
 	missedWork    float64
@@ -110,11 +115,10 @@ type Scheduler struct {
 	takenActions  []Action
 
 	// Scratch space.
-	slotEnds      []time.Duration
-	slacks        []float64
-	optionBuffer  []option
-	sliceBuffer   []media.Slice
-	segmentBuffer []*segment
+	slotEnds     []time.Duration
+	slacks       []float64
+	optionBuffer []option
+	sliceBuffer  []media.Slice
 }
 
 // New returns a scheduler with no jobs and no workers.
@@ -129,6 +133,7 @@ func New(options Options) (*Scheduler, error) {
 		workersByID:       map[WorkerID]*worker{},
 		segments:          map[job.SegmentID]*segment{},
 		inherited:         map[job.SegmentID][]*attempt{},
+		budgets:           budgets{plan: newBudget(), urgent: newBudget(), planned: newBudget(), deferred: newBudget()},
 		model:             newCostModel(*options.Costs),
 	}, nil
 }
@@ -141,6 +146,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	}
 	s.nextSweepAt = s.now + sweepInterval
 	s.expireSegments()
+	s.reportedSegments = slices.DeleteFunc(s.reportedSegments, func(g *segment) bool { return g.open == 0 })
 	if s.now >= s.nextDecayAt {
 		s.nextDecayAt = s.now + media.TargetDuration
 		s.model.forgetPast(s.now)

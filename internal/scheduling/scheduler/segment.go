@@ -40,15 +40,15 @@ type segment struct {
 	pending job.RenditionSet
 	// deferred jobs do not fit into the capacity before the deadline; see planQueue.
 	deferred job.RenditionSet
-	// unmatched jobs have found no worker up to unmatchedBucket since the last sweep.
-	unmatched       job.RenditionSet
-	unmatchedBucket int
+	mismatch mismatch
 
 	addedAt, queuedAt time.Duration
 	failedWorkers     []WorkerID
 	inputFailures     []*attempt // Ended with an input error that is not refuted.
 	hasLostPart       bool
 	isDelegated       bool
+	// isDecodingCheap is set if a decode costs less than the rest of the lowest rendition's job.
+	isDecodingCheap bool
 	// suspension.go describes these.
 	isOversized, hasProbe bool
 	pixelRate             float64
@@ -72,6 +72,7 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 		g.tasks[rendition] = &task{Job: j}
 		if rendition == 0 {
 			g.lowestOutput = j.Output
+			g.isDecodingCheap = 2*s.model.costs[decodeIndex]*countSourcePixels(&j.Info) < s.model.costs.estimateJobWork(&j.Info, 0, j.Output)
 		}
 		g.open |= job.NewRenditionSet(rendition)
 		s.counters.AddedJobs++
@@ -171,6 +172,7 @@ func (s *Scheduler) updateSegment(g *segment) {
 			pending |= job.NewRenditionSet(rendition)
 		}
 	}
+	g.mismatch.jobs = 0
 	s.setPending(g, pending)
 }
 

@@ -31,7 +31,6 @@ type assignment struct {
 // sizeAssignment returns what a worker should get of the given pending jobs: the earliest missing
 // parts of as many jobs as it can deliver in time, from the lowest.
 func (s *Scheduler) sizeAssignment(g *segment, renditions job.RenditionSet, w *worker) (assignment, bool) {
-	s.sizingCount++
 	for run := s.findMissingRun(g, renditions); run.Renditions != 0; run.Renditions &^= job.NewRenditionSet(run.Renditions.GetLast()) {
 		if sized, found := s.sizeSlice(g, run, w); found {
 			return sized, true
@@ -68,12 +67,13 @@ type option struct {
 // sizeSlice chooses where the worker's slice of a run ends, and its threads. Both shorten the attempt
 // and both cost work, so it minimizes that work plus a charge for the time beyond the attempt's target.
 func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assignment, found bool) {
+	s.sizingCount++
 	start, runWork := max(w.freeAt, s.now+w.fetchTime), s.estimateWork(g, run)
 	target := s.now + time.Duration(s.tuning.AttemptShare*float64(g.deadline-s.now))
 	if !w.isMeasured() && len(w.attempts) == 0 { // Its speed is a guess, and it counts as capacity only after a result.
 		target = s.now
 	}
-	hasBacklog := len(s.queue) > s.available.workerCount
+	hasBacklog := s.hasBacklog()
 	options, limit := s.listOptions(g, run, w), s.computeLimit(g, run.Renditions, w, hasBacklog)
 	maxWaste := math.Inf(1)
 	if hasBacklog {
@@ -125,7 +125,7 @@ func (s *Scheduler) computeMaxWaste(g *segment, run job.Bundle, options []option
 			maxWaste = min(maxWaste, o.waste+maxBacklogWaste*runWork)
 		}
 	}
-	if s.tuning.Bundling && !run.Renditions.Contains(0) && !s.isDecodingCheap(g) {
+	if s.tuning.Bundling && !run.Renditions.Contains(0) && !g.isDecodingCheap {
 		maxWaste -= s.model.costs[decodeIndex] * countSourcePixels(g.info) * g.content.factor
 	}
 	return maxWaste

@@ -1,0 +1,65 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+)
+
+// rematchDelay is the time, per waiting segment, for which a mismatch holds without an event. The estimates
+// behind it drift, so it has to end; this way the server repeats 1,000 a second, however many segments wait.
+const rematchDelay = time.Millisecond
+
+// offer summarizes the available workers.
+type offer struct {
+	// measuredBucket is that of the fastest measured worker, or leavingBucket.
+	measuredBucket int
+	// bucket also counts the assumed speed of the next worker in probeBucket.
+	bucket int
+	// hasBacklog limits the extra work of an attempt; see computeMaxWaste.
+	hasBacklog bool
+}
+
+// mismatch records that jobs of a segment found no worker. The passage of time makes no job feasible, so they are not
+// sized again until the offer improves, the segment changes (updateSegment), or endsAt.
+type mismatch struct {
+	jobs   job.RenditionSet
+	offer  offer
+	endsAt time.Duration
+}
+
+func (s *Scheduler) hasBacklog() bool { return len(s.queue) > s.available.workerCount }
+
+func (s *Scheduler) describeOffer() offer {
+	o := offer{hasBacklog: s.hasBacklog()}
+	for w := range s.available.iterateDownward(probeBucket - 1) {
+		if w.indexBucket != probeBucket {
+			o.measuredBucket = w.indexBucket
+		}
+		break
+	}
+	o.bucket = o.measuredBucket
+	if next := s.available.buckets[probeBucket].Front(); next != nil {
+		o.bucket = max(o.bucket, computeBucket(s.getSpeed(next.Value.(*worker))))
+	}
+	return o
+}
+
+// excludesJobs reports whether sizing the jobs for the current offer would fail again.
+func (m *mismatch) excludesJobs(jobs job.RenditionSet, current offer, now time.Duration) bool {
+	if m.jobs != 0 && (now >= m.endsAt || current.measuredBucket > m.offer.measuredBucket || current.bucket > m.offer.bucket || m.offer.hasBacklog && !current.hasBacklog) {
+		m.jobs = 0
+	}
+	return jobs&^m.jobs == 0
+}
+
+func (s *Scheduler) recordMismatch(g *segment, jobs job.RenditionSet, current offer) {
+	delay := time.Duration(len(s.queue)) * rematchDelay
+	if jobs == job.LowestRendition {
+		delay = min(delay, s.heartbeatInterval)
+	}
+	if g.mismatch.jobs == 0 {
+		g.mismatch.endsAt = s.now + delay
+	}
+	g.mismatch = mismatch{jobs: g.mismatch.jobs | jobs, offer: current, endsAt: min(g.mismatch.endsAt, s.now+delay)}
+}
