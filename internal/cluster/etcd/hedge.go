@@ -52,7 +52,7 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 	defer cancel()
 	hedgeDelay := s.latency.getHedgeDelay()
 	schedule := attemptSchedule{
-		retries: &s.retries, memberCount: len(endpoints), hedgeDelay: hedgeDelay, leader: s.poller.getLeaderID(),
+		retries: s.retries, memberCount: len(endpoints), hedgeDelay: hedgeDelay, leader: s.poller.getLeaderID(),
 		transferTime: transferTime, backoff: transferTime, backoffEnd: start.Add(hedgeDelay + transferTime),
 	}
 	next := time.NewTimer(hedgeDelay)
@@ -82,7 +82,7 @@ func callHedged[T any](ctx context.Context, s *Store, method string, transferTim
 				if result.endpoint != endpoints[0] {
 					endpoints[0].penalize()
 				}
-				s.retries.recordSuccess()
+				s.retries.RecordSuccess()
 				s.latency.observe(result.duration - min(transferTime, result.duration))
 				s.metrics.callDuration.WithLabelValues(method).Observe(time.Since(start).Seconds())
 				return result.response, nil

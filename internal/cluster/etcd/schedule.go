@@ -1,46 +1,24 @@
 package etcd
 
 import (
-	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/platform/budget"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
+	// The reserve covers several elections. A group that is overloaded, or has no quorum, exhausts it.
 	successesPerRetry, reservedRetryCount = 5, 200
-	// unbudgetedRetryDelay applies once every attempt of a call has failed and the retryBudget is spent.
+	// unbudgetedRetryDelay applies once every attempt of a call has failed and the budget is spent.
 	unbudgetedRetryDelay = 3 * timing.Poll
 	retryDelay           = 10 * time.Millisecond
 )
 
-// retryBudget limits the extra attempts of all calls to one per successesPerRetry successful calls. Its
-// reserve covers several elections. A group that is overloaded, or has no quorum, exhausts it.
-type retryBudget struct {
-	mutex sync.Mutex
-	debt  int // In successful calls.
-}
-
-func (b *retryBudget) recordSuccess() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.debt = max(b.debt-1, 0)
-}
-
-func (b *retryBudget) tryWithdraw() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.debt+successesPerRetry > reservedRetryCount*successesPerRetry {
-		return false
-	}
-	b.debt += successesPerRetry
-	return true
-}
-
-// attemptSchedule decides when one call starts its extra attempts. Each needs the retryBudget, except
+// attemptSchedule decides when one call starts its extra attempts. Each needs the budget, except
 // for one per member after a new leader was elected, and for a delayed one when no attempt is pending.
 type attemptSchedule struct {
-	retries     *retryBudget
+	retries     *budget.Budget
 	memberCount int
 	hedgeDelay  time.Duration
 	// transferTime is the extra time that a large message needs. backoff starts at it and doubles with
@@ -84,7 +62,7 @@ func (s *attemptSchedule) decideAttempt(leader memberID) (delay time.Duration, i
 		return s.hedgeDelay, false
 	case s.exemptCount > 0:
 		s.exemptCount--
-	case !s.retries.tryWithdraw() && (s.pendingCount > 0 || time.Since(s.lastStart) < unbudgetedRetryDelay):
+	case !s.retries.TryWithdraw() && (s.pendingCount > 0 || time.Since(s.lastStart) < unbudgetedRetryDelay):
 		return minHedgeDelay, false
 	}
 	if hasLeaderChanged {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/platform/budget"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -29,7 +30,7 @@ type Store struct {
 	endpoints  []*endpoint
 	metrics    *metrics
 	latency    latencyEstimate
-	retries    retryBudget
+	retries    *budget.Budget
 	history    history
 	revision   atomic.Int64 // A recent revision that a call has returned.
 	tlsCopies  []*os.File
@@ -48,7 +49,7 @@ func New(options Options) (*Store, error) {
 	}
 	disableProxy()
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	s := &Store{options: options, history: history{onLoss: options.OnCommitsLost, current: &generation{}}}
+	s := &Store{options: options, retries: budget.New(successesPerRetry, reservedRetryCount), history: history{onLoss: options.OnCommitsLost, current: &generation{}}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.copyTLSFiles(); err != nil {
 		s.Close()
