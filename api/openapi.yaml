@@ -534,7 +534,7 @@ paths:
     get:
       operationId: getStatusHistory
       tags: [cluster]
-      summary: Get the samples of the last ten minutes, or since the answering server started
+      summary: Get the samples of the last ten minutes, as far as a server has kept them
       responses:
         "200":
           description: The samples, oldest first.

@@ -84,7 +84,7 @@ func (s *server) buildMetadata() (err error) {
 	s.registry, err = registry.New(registry.Options{
 		ServerName: s.config.Name, Store: s.metadata, Logger: s.logger, ClusterSecret: s.secrets.ClusterSecret,
 		Seed: registry.Seed{AdminToken: s.secrets.AdminToken, JoinToken: s.secrets.JoinToken, Revocations: s.revocations}, SeedTrust: seedTrust,
-		IsStoreFull: s.metadata.IsFull,
+		IsStoreFull: s.metadata.IsFull, Format: &s.format,
 		CountServers: func() int {
 			view, _ := s.membership.GetView()
 			return len(view.Servers)

@@ -28,7 +28,7 @@ func findSettingConflicts(servers []admin.ServerStatus, reports []serverReport) 
 	return conflicts
 }
 
-// conflictingKeys holds the keys of the latest status, which the server collects periodically for its history.
+// conflictingKeys holds the keys of the latest status, which a recorder collects periodically for its history.
 type conflictingKeys struct {
 	mutex sync.Mutex
 	keys  []string

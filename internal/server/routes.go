@@ -30,6 +30,7 @@ func (s *server) newPeerHandler() http.Handler {
 		s.webhooks.RegisterPeerRoutes(mux)
 	}
 	getServerReport.Handle(mux, s.buildReport)
+	getTimeline.Handle(mux, s.getTimeline)
 	getNeighborReport.Handle(mux, s.buildNeighborReport)
 	listOutcomeRuns.Handle(mux, s.listOutcomeRuns)
 	filterPendingSegments.Handle(mux, s.filterPendingSegments)

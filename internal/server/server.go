@@ -203,7 +203,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(func(ctx context.Context) {
 		s.shards.PublishFloors(ctx, s.config.Retention, s.replica.SetFloors)
 	})
-	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.collectStatus) })
+	s.runTask(func(ctx context.Context) { s.history.Run(ctx, s.sampleStatus) })
 	s.runTask(s.deleteExpiredOutcomes)
 	if s.webhooks != nil {
 		s.runTask(s.webhooks.Run)

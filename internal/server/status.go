@@ -51,10 +51,6 @@ func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	httpapi.WriteJSON(w, http.StatusOK, s.collectStatus(r.Context()))
 }
 
-func (s *server) serveHistory(w http.ResponseWriter, _ *http.Request) {
-	httpapi.WriteJSON(w, http.StatusOK, s.history.GetTimeline())
-}
-
 // collectStatus works without a quorum, and with unreachable servers.
 func (s *server) collectStatus(ctx context.Context) admin.Status {
 	view, _ := s.membership.GetView()

@@ -1,12 +1,15 @@
 package virtual
 
 import (
+	"encoding/json"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
+	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 )
 
 func TestStatusDoesNotBlameTheSurvivorOfTwoCrashes(t *testing.T) {
@@ -66,5 +69,31 @@ func TestCrashLeavesNoEarlierReasonAndMarksLostHistory(t *testing.T) {
 		require.Len(t, unrecorded, 1)
 		require.Equal(t, "source", unrecorded[0].Name)
 		require.EqualValues(t, 4, unrecorded[0].Count)
+	})
+}
+
+func TestEveryServerOfALargeClusterServesTheTimeline(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{ServerCount: 5}, func(t *testing.T, c *Cluster) {
+		countSamples := func(s *Server) int {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.URL+"/v1/status/history", nil)
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+adminToken)
+			response, err := c.HTTPClient.Do(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			var timeline dashboard.Timeline
+			require.NoError(t, json.NewDecoder(response.Body).Decode(&timeline))
+			return len(timeline.Samples)
+		}
+		time.Sleep(time.Minute)
+		for _, s := range c.Servers {
+			require.GreaterOrEqual(t, countSamples(s), 15, s.Name)
+		}
+		c.Servers[0].Kill()
+		time.Sleep(20 * time.Second)
+		for _, s := range c.Servers[1:] {
+			require.GreaterOrEqual(t, countSamples(s), 19, s.Name)
+		}
 	})
 }

@@ -56,7 +56,9 @@ func (r *Registry) CreateBackup(ctx context.Context) (Backup, error) {
 		backup := Backup{BackupVersion, time.Now().UTC().Truncate(time.Second), []ChannelSettings{}, r.GetPools(), r.mirror.listTokens()}
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
-				backup.Channels = append(backup.Channels, record.ChannelSettings)
+				settings := record.ChannelSettings
+				settings.Viewers = r.mirror.getViewerCount(record)
+				backup.Channels = append(backup.Channels, settings)
 			}
 		}
 		return backup, nil

@@ -41,8 +41,12 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 			stamp = d.createStamp(stamp, update.Precondition.RequestID)
 		}
 		record = d.putChannel(settings, stamp)
+		if !result.IsCreated && update.Viewers != nil {
+			d.deletePagedViewerCount(record.ID)
+		}
 	}
-	result.Channel, result.Version = record.toChannel(), record.Version
+	result.Channel, result.Version = d.toChannel(record), record.Version
+	assignIfSet(&result.Channel.Viewers, update.Viewers)
 	return result, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"time"
@@ -143,43 +142,6 @@ func (r *Registry) DeleteChannel(ctx context.Context, name string, precondition 
 }
 
 func describeChannel(name string) string { return fmt.Sprintf("channel %q", name) }
-
-// UpdateViewers sets the viewer counts of existing channels and returns the other names, sorted. All
-// counts are validated first, then committed in batches; after an error the call can be repeated.
-func (r *Registry) UpdateViewers(ctx context.Context, viewersByName map[string]int) (unknownNames []string, err error) {
-	var names []string
-	for _, name := range slices.Sorted(maps.Keys(viewersByName)) {
-		if err := validateViewerCount(name, viewersByName[name]); err != nil {
-			return nil, err
-		}
-		// An invalid name must not become a key of a transaction shared with other requests.
-		if validateName("channel", name) == nil {
-			names = append(names, name)
-		} else {
-			unknownNames = append(unknownNames, name)
-		}
-	}
-	for chunk := range slices.Chunk(names, maxBatchKeyCount) {
-		unknownInChunk, err := commitWrite(ctx, r, len(chunk), func(d *draft) (unknown []string, _ error) {
-			for _, name := range chunk {
-				if record := d.channels.getDrafted(d, name); !record.exists() {
-					unknown = append(unknown, name)
-				} else if record.Viewers != viewersByName[name] {
-					updated := *record
-					updated.Viewers = viewersByName[name]
-					d.channels.putDrafted(d, name, updated)
-				}
-			}
-			return unknown, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		unknownNames = append(unknownNames, unknownInChunk...)
-	}
-	slices.Sort(unknownNames)
-	return unknownNames, nil
-}
 
 // deleteExpiredTombstones runs on every server. A wrong clock only changes when 410 becomes 404.
 func (r *Registry) deleteExpiredTombstones(ctx context.Context) {

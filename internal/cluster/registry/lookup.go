@@ -46,24 +46,24 @@ func (c *channelRecord) getStamp() versionStamp {
 	return c.versionStamp
 }
 
-func (c *channelRecord) toChannel() channel.Channel {
+func (m *mirror) toChannel(c *channelRecord) channel.Channel {
 	return channel.Channel{
-		ID: c.ID, Name: c.Name, Viewers: c.Viewers, Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
+		ID: c.ID, Name: c.Name, Viewers: m.getViewerCount(c), Priority: c.Priority, Protected: c.Protected, Disabled: c.Disabled,
 		KeyHash: c.KeyHash, BanEndRevision: c.marks.banEndRevision,
 	}
 }
 
 // toEnabledChannel also returns a disabled channel with its error, so that a refusal can be recorded.
-func (c *channelRecord) toEnabledChannel() (channel.Channel, error) {
+func (m *mirror) toEnabledChannel(c *channelRecord) (channel.Channel, error) {
 	switch {
 	case c == nil:
 		return channel.Channel{}, channel.ErrNotFound
 	case !c.exists():
 		return channel.Channel{}, channel.ErrGone
 	case c.Disabled:
-		return c.toChannel(), channel.ErrGone
+		return m.toChannel(c), channel.ErrGone
 	}
-	return c.toChannel(), nil
+	return m.toChannel(c), nil
 }
 
 // hashSecret is unsalted, because a stream key must be found without its channel's name.
@@ -75,7 +75,7 @@ func hashSecret(secret string) string {
 // FindChannel returns an enabled channel. Otherwise the error is channel.ErrNotFound, or
 // channel.ErrGone if the channel is disabled or was deleted within tombstoneLifetime.
 func (r *Registry) FindChannel(ctx context.Context, name string) (channel.Channel, error) {
-	return readRecent(ctx, r, func() (channel.Channel, error) { return r.mirror.channels.get(name).toEnabledChannel() })
+	return readRecent(ctx, r, func() (channel.Channel, error) { return r.mirror.toEnabledChannel(r.mirror.channels.get(name)) })
 }
 
 // AuthenticatePublisher is FindChannel for the holder of the channel's stream key. With
@@ -85,7 +85,7 @@ func (r *Registry) AuthenticatePublisher(ctx context.Context, channelName, strea
 	keyHash := hashSecret(streamKey)
 	authenticate := func() (channel.Channel, error) {
 		record := r.mirror.channels.get(channelName)
-		found, err := record.toEnabledChannel()
+		found, err := r.mirror.toEnabledChannel(record)
 		if err == nil && record.KeyHash != keyHash {
 			err = channel.ErrInvalidKey
 		}
@@ -106,7 +106,7 @@ func (r *Registry) FindChannelByKey(ctx context.Context, streamKey string) (chan
 	return readRecent(ctx, r, func() (channel.Channel, error) {
 		if name := r.mirror.keyOwners.get(keyHash); name != nil {
 			if record := r.mirror.channels.get(*name); record.exists() && record.KeyHash == keyHash {
-				return record.toEnabledChannel()
+				return r.mirror.toEnabledChannel(record)
 			}
 		}
 		return channel.Channel{}, channel.ErrInvalidKey
@@ -116,7 +116,7 @@ func (r *Registry) FindChannelByKey(ctx context.Context, streamKey string) (chan
 // GetChannel returns a channel, also a disabled one, from memory. The mirror may lag.
 func (r *Registry) GetChannel(id channel.ID) (channel.Channel, bool) {
 	if record := loadRecord[channelRecord](&r.mirror.channelsByID, id); record != nil {
-		return record.toChannel(), true
+		return r.mirror.toChannel(record), true
 	}
 	return channel.Channel{}, false
 }
@@ -143,7 +143,7 @@ func (r *Registry) ReadChannel(ctx context.Context, name string) (VersionedChann
 		if !record.exists() {
 			return VersionedChannel{Version: record.getStamp().Version}, channel.ErrNotFound
 		}
-		return VersionedChannel{record.toChannel(), record.Version}, nil
+		return VersionedChannel{r.mirror.toChannel(record), record.Version}, nil
 	})
 }
 
@@ -152,7 +152,7 @@ func (r *Registry) VisitChannels(ctx context.Context, visit func(channel.Channel
 	_, err := readCurrent(ctx, r, func() (none struct{}, _ error) {
 		for record := range r.mirror.channels.iterate() {
 			if record.exists() {
-				visit(record.toChannel())
+				visit(r.mirror.toChannel(record))
 			}
 		}
 		return none, nil

@@ -86,12 +86,13 @@ type mirror struct {
 	channels     table[channelRecord]
 	channelsByID sync.Map            // Without tombstones.
 	marks        table[channelMarks] // By channel name.
-	keyOwners    table[string]       // Channel name by stream key hash.
-	receipts     table[string]       // ID of the last commit by server name.
-	tokens       table[token]        // By hash.
-	staleTokens  table[struct{}]     // By hash; see SeedTrust.
-	revocations  table[Revocation]   // By token ID, of tokens that were unknown; see AddRevocations.
-	seeding      table[seedState]    // Only operatorSeedName.
+	viewerPages  table[viewerPage]
+	keyOwners    table[string]     // Channel name by stream key hash.
+	receipts     table[string]     // ID of the last commit by server name.
+	tokens       table[token]      // By hash.
+	staleTokens  table[struct{}]   // By hash; see SeedTrust.
+	revocations  table[Revocation] // By token ID, of tokens that were unknown; see AddRevocations.
+	seeding      table[seedState]  // Only operatorSeedName.
 	pools        table[poolRecord]
 	drains       table[Drains]
 	logger       *slog.Logger
@@ -111,7 +112,7 @@ func newMirror(logger *slog.Logger) *mirror {
 	m.pools.prefix, m.pools.onChange = settingsPrefix+"pools/", func(_, _ *poolRecord) { broadcastSignal(&m.accessChanged) }
 	m.drains.prefix, m.staleTokens.prefix = drainsPrefix, settingsPrefix+"stale-tokens/"
 	m.revocations.prefix, m.revocations.onChange = settingsPrefix+"revocations/", func(_, _ *Revocation) { broadcastSignal(&m.accessChanged) }
-	m.seeding.prefix = settingsPrefix + "seeding/"
+	m.seeding.prefix, m.viewerPages.prefix = settingsPrefix+"seeding/", settingsPrefix+"viewers/"
 	return m
 }
 
@@ -134,6 +135,7 @@ func (m *mirror) apply(change kv.Change) {
 	defer m.mutex.Unlock()
 	m.marks.apply(change, m.logger) // Before the channels that attach them.
 	m.channels.apply(change, m.logger)
+	m.viewerPages.apply(change, m.logger)
 	m.keyOwners.apply(change, m.logger)
 	m.receipts.apply(change, m.logger)
 	m.pools.apply(change, m.logger)

@@ -21,6 +21,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 // Metadata keys. Values are JSON; the leading v1 is their format version.
@@ -54,6 +55,8 @@ type Options struct {
 	ClusterSecret string
 	// CountServers, if set, returns the number of servers that share the rate of status writes.
 	CountServers func() int
+	// Format is the cluster's format version.
+	Format *wire.Format
 	// IsStoreFull, if set, reports whether the store has no room for more channels.
 	IsStoreFull func() bool
 }

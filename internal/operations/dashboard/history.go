@@ -21,6 +21,9 @@ type Timeline struct {
 	Samples         []Sample `json:"samples"` // Oldest first.
 }
 
+// IsComplete reports whether the timeline has its greatest length.
+func (t Timeline) IsComplete() bool { return len(t.Samples) == maxSampleCount }
+
 // Sample is the cluster at one instant.
 type Sample struct {
 	// AgeSeconds replaces a timestamp, because the clocks of the server and the browser may differ.
@@ -35,7 +38,7 @@ type Sample struct {
 	time time.Time
 }
 
-// History holds the recent samples of the whole cluster in memory. Every server has its own, so the
+// History holds the recent samples of the whole cluster in memory. Several servers have their own, so the
 // minutes before a failure outlast the server that failed. The zero value is ready for use.
 type History struct {
 	mutex   sync.Mutex
@@ -45,18 +48,28 @@ type History struct {
 	counters map[string][]admin.RenditionStatus
 }
 
-// Run records the result of getStatus periodically until ctx ends.
-func (h *History) Run(ctx context.Context, getStatus func(context.Context) admin.Status) {
+// Run records the result of getStatus periodically until ctx ends. The history is empty while that is nil.
+func (h *History) Run(ctx context.Context, getStatus func(context.Context) *admin.Status) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
-		h.record(getStatus(ctx))
+		if status := getStatus(ctx); status != nil {
+			h.record(*status)
+		} else {
+			h.clear()
+		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (h *History) clear() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.samples, h.counters = nil, nil
 }
 
 func (h *History) record(status admin.Status) {

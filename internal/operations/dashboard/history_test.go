@@ -49,7 +49,7 @@ func TestHistoryKeepsTenMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var history History
 		require.NotNil(t, history.GetTimeline().Samples)
-		go history.Run(t.Context(), func(context.Context) admin.Status { return admin.Status{Capacity: 5} })
+		go history.Run(t.Context(), func(context.Context) *admin.Status { return &admin.Status{Capacity: 5} })
 		time.Sleep(time.Hour + time.Second)
 		samples := history.GetTimeline().Samples
 		require.Len(t, samples, 150)
