@@ -20,7 +20,7 @@ var getTimeline = peer.Method[struct{}, dashboard.Timeline]("/peer/v1/server/tim
 
 // listRecorders returns the first live servers by name.
 func listRecorders(view *cluster.View) []cluster.Server {
-	live := slices.DeleteFunc(slices.Clone(view.Servers), func(server cluster.Server) bool { return !server.Live })
+	live := slices.DeleteFunc(slices.Clone(view.Servers), func(server cluster.Server) bool { return !server.IsLive() })
 	return live[:min(len(live), recorderCount)]
 }
 

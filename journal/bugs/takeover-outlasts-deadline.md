@@ -10,3 +10,6 @@
 - **Cost.** Such a segment's gaps are listed up to 2 s later. A takeover that ends 7.5 s after the save still leaves only the source.
 - **Test.** `TestSlowTakeoverStallsNoViewerOnASlowLink` stalled viewers in 8 of 8 runs before, and in 0 of 32 after. `TestOnlyAFailoverPostponesTheDeadlineOfAMissingLowestRendition` has the limits.
   `TestSuccessorKeepsTheListingTimes` required the old deadline for exactly this case. With a crash it now delivers the lowest rendition, and holds a higher one to the same limits.
+- **Recurrence.** That test still stalled viewers in 7 of 141 runs. In the two that were traced, a bundle ended 3.7 to 4.2 s after the save, just after the failure. The takeover's three round trips of 0.9 s then ended 7.4 to 7.8 s after the save.
+  The claim's commit now returns the shard's head, and the log is read meanwhile, so a failover takes one round trip and a handover two. The test then passed 200 of 200 runs.
+  `TestFailoverTakesOneRoundTrip` and `TestSuccessorFindsACommitBetweenItsReadAndItsClaim` cover it.

@@ -65,7 +65,10 @@ func (p *viewerPage) findCount(id channel.ID) (count int, isFound bool) {
 
 func (p *viewerPage) iterate() iter.Seq2[channel.ID, int] {
 	return func(yield func(channel.ID, int) bool) {
-		for index := 0; index < p.countEntries() && yield(p.getEntry(index)); index++ {
+		for index := range p.countEntries() {
+			if !yield(p.getEntry(index)) {
+				return
+			}
 		}
 	}
 }
