@@ -21,6 +21,9 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 
 - [object-store](object-store.md): files, memory, hedging and repair
 - [copy-placement](copy-placement.md): two hosts and two zones as one invariant
+- [copy-weights](copy-weights.md): weights by free space, and copysets
+- [storage-budgets](storage-budgets.md): limits for hedges, retries and repair
+- [repair-by-holder](repair-by-holder.md): which copies a change of view concerns
 - [write-priority](write-priority.md): strict priority at disks and peers
 - [data-plane](data-plane.md): where the CPU time of a stored byte goes
 - [server-cpu](server-cpu.md): CPU time per segment

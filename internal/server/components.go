@@ -103,7 +103,7 @@ func (s *server) buildStorage() (err error) {
 		Directory: directory, Disk: disk,
 		MaxDiskBytes: int64(s.config.Storage.DiskLimit), MaxMemoryBytes: s.capacity.bufferBytes,
 		Membership: s.membership, Health: s.health, GetRevision: s.membership.GetRevision, Client: s.credentials.NewDataClient(),
-		Logger: s.logger, Registerer: s.metrics,
+		Format: &s.format, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("open the object store: %w", err)

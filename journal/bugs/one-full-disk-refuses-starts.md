@@ -10,7 +10,7 @@
   Without the first condition (7fe14b7), a merely small disk admitted 30 channels instead of 22, filled up, and made uploads late after another server's crash. An independent test of that fix, by a model, found it.
   The write rate is needed too: a full disk writes nothing, so its channels would look free. The factor of two leaves similar disks with their own measurements.
 - **Cost.** Up to four small calls per server and second. A neighbor of an earlier release gives no answer and is left out.
-- **Limit.** A disk with at least half of the median capacity refuses by its own, and names `disk_space`. The other servers' channels can still fill a much smaller disk: at 160 MiB beside two of 1 GiB, a crash then made 9 uploads late.
-  That is open. The expected failure `TestSourcesAreTimelyAfterACrashBesideASmallDisk` has 8 MiB beside two of 1 GiB; with three equal disks the same crash breaks no promise.
+- **Limit.** A disk with at least half of the median capacity refuses by its own, and names `disk_space`. Copies are now [weighted by free space](../copy-weights.md), so a smaller disk no longer fills in plain use (`TestSourcesAreTimelyAfterACrashBesideASmallDisk`, six servers).
+  Open: after a crash among three servers, each survivor must take every object. In the expected failure `TestThreeServersAdmitOnlyWhatTheirSmallestDiskHolds`, the sources alone then need 8.1 MiB of an 8 MiB disk. No placement helps; admission would have to refuse the channels.
 - **Tests.** `TestDiskThatIsFullAtTheStartLimitsNoAdmission`, `TestFloodBesideAFullDiskIsLimitedByTheOtherDisks`, `TestSmallDiskThatWasNeverFullLimitsItsServersAdmission`, `TestServerWithAFullDiskCountsTheWritesOfTheOtherDisks` and `TestDisksThatAreAllSmallRefuseBroadcasts` run whole clusters, and replace the unit tests of the former guess.
   On real processes, 30 of 30 channels started after the full server's restart, against 20 before. Of 150 that started right after space was freed, wholly or partly, 34 and 36 were admitted, and no upload was late.

@@ -111,11 +111,16 @@ func restartWithCapacities(c *Cluster, capacities ...int64) {
 
 func TestDiskThatIsFullAtTheStartLimitsNoAdmission(t *testing.T) {
 	t.Parallel()
-	Test(t, Options{}, func(t *testing.T, c *Cluster) {
-		restartWithCapacities(c, 1<<30, 1<<30, 1<<20)
-		require.Equal(t, 30, startPublishers(c, 30, time.Second))
-		require.True(t, c.GetStatus().Servers[2].DiskFull)
-	})
+	for _, capacityBytes := range []int64{0, 1 << 20} { // Writes avoid the latter before it is full.
+		t.Run(fmt.Sprint(capacityBytes, " bytes"), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				restartWithCapacities(c, 1<<30, 1<<30, capacityBytes)
+				require.Equal(t, 30, startPublishers(c, 30, time.Second))
+				require.Equal(t, capacityBytes == 0, c.GetStatus().Servers[2].DiskFull)
+			})
+		})
+	}
 }
 
 func TestFloodBesideAFullDiskIsLimitedByTheOtherDisks(t *testing.T) {
@@ -161,8 +166,39 @@ func TestSmallDiskThatWasNeverFullLimitsItsServersAdmission(t *testing.T) {
 	})
 }
 
-// The other servers' channels fill the small disk. See journal/bugs/one-full-disk-refuses-starts.md.
 func TestSourcesAreTimelyAfterACrashBesideASmallDisk(t *testing.T) {
+	t.Parallel()
+	const capacityBytes = 64 << 20
+	Test(t, Options{ServerCount: 6}, func(t *testing.T, c *Cluster) {
+		for _, s := range c.Servers {
+			s.Disk.SetCapacity(capacityBytes)
+		}
+		small := c.Servers[2]
+		small.Disk.SetCapacity(capacityBytes / 10)
+		time.Sleep(5 * time.Second)
+		r := c.StartLoad(Load{Duration: 70 * time.Second, ChannelCount: 24, WorkerCount: 12, SlotsPerWorker: 4, PayloadScale: 0.01})
+		time.Sleep(30 * time.Second)
+		r.RecordFault(c.Servers[0].URL, Crash.Name)
+		c.Servers[0].Kill()
+		r.RequirePromises()
+		require.False(t, c.GetStatus().Servers[2].DiskFull)
+	})
+}
+
+func TestDiskWithTooLittleRateCostsNoEntry(t *testing.T) {
+	t.Parallel()
+	const channelCount, channelRate = 48, 29_000 // Both copies of all renditions, in bytes per second.
+	Test(t, Options{ServerCount: 6}, func(t *testing.T, c *Cluster) {
+		c.Servers[4].Disk.SetWriteRate(channelCount * channelRate / 6 * 4 / 10)
+		result := c.StartLoad(Load{Duration: 50 * time.Second, ChannelCount: channelCount, WorkerCount: 48, SlotsPerWorker: 4, PayloadScale: 0.01}).RequirePromises()
+		for name, counts := range result.Renditions {
+			require.Zero(t, counts.Missed+counts.Shed, name)
+		}
+	})
+}
+
+// The small disk cannot hold even the sources that follow the crash. See journal/bugs/one-full-disk-refuses-starts.md.
+func TestThreeServersAdmitOnlyWhatTheirSmallestDiskHolds(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, `source_late|viewers stalled for \d{2}`, func(t *testing.T) {
 		Test(t, Options{}, func(_ *testing.T, c *Cluster) {

@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -24,7 +25,7 @@ import (
 )
 
 const (
-	// maxStreamCalls bounds the memory that a paused peer holds.
+	// maxStreamCalls bounds the memory that a paused peer holds. Half of it is reserved for the highest level.
 	maxStreamCalls = 16384
 	// redialDelay is how long calls fail with a stream's last error before it is connected again.
 	redialDelay = timing.Poll
@@ -90,7 +91,7 @@ func (p *peerClient) getStream(class streamClass) *clientStream {
 	defer p.mutex.Unlock()
 	current := &p.streams[class]
 	if *current == nil || (*current).isReplaceable() {
-		stream := &clientStream{calls: map[uint64]pendingCall{}, receivedAt: math.MinInt64}
+		stream := &clientStream{calls: map[uint64]pendingCall{}, receivedAt: math.MinInt64, becameBusy: make(chan struct{}, 1)}
 		stream.sender = newSender(func(callID uint64) { stream.failCall(callID, errOverdue) })
 		*current = stream
 		go func() { stream.failCalls(p.runStream(stream)) }()
@@ -154,7 +155,8 @@ type pendingCall struct {
 
 // clientStream is one connection and its outstanding calls.
 type clientStream struct {
-	sender *sender
+	sender     *sender
+	becameBusy chan struct{}
 
 	mutex      sync.Mutex
 	calls      map[uint64]pendingCall
@@ -170,10 +172,11 @@ func (s *clientStream) enqueueCall(request frame, done responseHandler) (*priori
 	switch {
 	case s.failure != nil:
 		return nil, s.failure
-	case len(s.calls) >= maxStreamCalls:
+	case len(s.calls) >= maxStreamCalls, request.level > priority.Highest && len(s.calls) >= maxStreamCalls/2:
 		return nil, errStreamBusy
 	case len(s.calls) == 0:
 		s.progressAt = monotonic.Now()
+		notify.Send(s.becameBusy)
 	}
 	call := pendingCall{done: done}
 	if request.kind == kindGet {
@@ -242,21 +245,17 @@ func (s *clientStream) receiveResponses(responses *receiver) error {
 // watchProgress fails a stream whose calls get no response and whose transfers do not advance, so that
 // it is replaced instead of waiting for TCP's retransmission backoff.
 func (s *clientStream) watchProgress(ctx context.Context) error {
-	ticker := time.NewTicker(streamTimeout / 2)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-		}
+	var isStalled bool
+	repeatWhileBusy(ctx, s.becameBusy, streamTimeout/2, func() (isBusy, isDone bool) {
 		s.mutex.Lock()
-		isStalled := len(s.calls) > 0 && monotonic.Now() > max(s.progressAt, s.receivedAt, time.Duration(s.sender.deliveredAt.Load()))+streamTimeout
-		s.mutex.Unlock()
-		if isStalled {
-			return fmt.Errorf("no response for %v", streamTimeout)
-		}
+		defer s.mutex.Unlock()
+		isStalled = len(s.calls) > 0 && monotonic.Now() > max(s.progressAt, s.receivedAt, time.Duration(s.sender.deliveredAt.Load()))+streamTimeout
+		return len(s.calls) > 0, isStalled
+	})
+	if isStalled {
+		return fmt.Errorf("no response for %v", streamTimeout)
 	}
+	return ctx.Err()
 }
 
 func (s *clientStream) failCalls(err error) {

@@ -11,7 +11,7 @@ import (
 func (r *Replica) WaitUntilReplicated(ctx context.Context) error {
 	for {
 		// Listing again includes the writes that were in progress when the drain began.
-		deficitCount := len(findDeficits(ctx, r.getTargets(), r.store.ListObjects()))
+		deficitCount := len(r.repair.findDeficits(ctx, r.getTargets(), r.store.ListObjects()))
 		if deficitCount == 0 && ctx.Err() == nil {
 			return nil
 		}
@@ -38,3 +38,6 @@ func (r *Replica) CountGets() (count int) {
 	}
 	return count
 }
+
+// CountSurveyedObjects counts the objects that repair has asked other servers about.
+func (r *Replica) CountSurveyedObjects() int { return int(r.repair.surveyedCount.Load()) }

@@ -34,11 +34,12 @@ type frameKind uint8
 const (
 	kindPut   frameKind = iota + 1 // Payload: the object.
 	kindGet                        // Response payload: the object.
-	kindQuery                      // Payload: a refList. Response payload: 1 byte per ref, 1 if it is durable.
+	kindQuery                      // Payload: a refList. Response payload: 1 byte per ref, 1 if it is durable; a spaceReport for an empty list.
 	kindSuccess
 	kindNotFound // The object is absent or expired.
 	kindFailure  // Payload: the error text.
 	kindCancel   // Fails the put or get with this call ID if it still waits in a queue, and has no response.
+	kindHolders  // Corrects the holders of the receiver's copy to those of the ref; see holders.go.
 )
 
 type frame struct {

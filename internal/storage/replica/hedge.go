@@ -22,16 +22,17 @@ const (
 	maxRoundTrip = 3 * timing.Tick
 )
 
-// hedgeTimer decides when one kind of operation asks another server. At most one operation in
-// latencyFactor can take latencyFactor times the mean, so hedges add a bounded load even when every
-// server is slow, and need no other limit (journal/write-priority.md).
+// hedgeTimer decides when one kind of operation asks another server. At a steady load, at most one
+// operation in latencyFactor can take latencyFactor times the mean. budgets covers a sudden slowdown.
 //
 // Its delays and latencies exclude the transfer time. So near and distant servers can share one
 // mean, and a server with a slow disk stands out at any distance (journal/copy-placement.md).
 type hedgeTimer struct{ meanLatency atomic.Int64 }
 
+func (h *hedgeTimer) getMeanLatency() time.Duration { return time.Duration(h.meanLatency.Load()) }
+
 func (h *hedgeTimer) getDelay() time.Duration {
-	return max(latencyFactor*time.Duration(h.meanLatency.Load()), minHedgeDelay)
+	return max(latencyFactor*h.getMeanLatency(), minHedgeDelay)
 }
 
 // addLatency may lose a concurrent sample, which is harmless in a mean.
@@ -47,12 +48,24 @@ func countRoundTrips(size int) time.Duration {
 
 // estimateTransferTime returns what a healthy link to t takes for size bytes. It also keeps the round trip current.
 func (t *target) estimateTransferTime(size int) time.Duration {
-	if t.client != nil && t.state.distance.claimSample() {
-		start := monotonic.Now()
-		// That stream has the shortest queue, and a query needs no disk.
-		t.startQuery(classLowest, nil, func([]byte) { t.state.distance.addSample(monotonic.Now() - start) })
+	if t.isInCopyset {
+		t.sampleDistance(sampleInterval)
+	} else {
+		t.sampleDistance(rareSampleInterval)
 	}
 	return time.Duration(size)*timePerByte + countRoundTrips(size)*t.getRoundTrip(recentSampleCount)
+}
+
+// sampleDistance measures the round trip to a peer and gets its spaceReport, unless it has done so within interval.
+func (t *target) sampleDistance(interval time.Duration) {
+	if t.client != nil && t.state.distance.claimSample(interval) {
+		start := monotonic.Now()
+		// That stream has the shortest queue, and a query needs no disk.
+		t.startQuery(classLowest, nil, func(report []byte) {
+			t.state.distance.addSample(monotonic.Now() - start)
+			t.state.space.recordReport(report)
+		})
+	}
 }
 
 // getRoundTrip returns the shortest of the latest sampleCount round trips, because the others include waits in queues.
@@ -72,26 +85,31 @@ func (t *target) getRoundTrip(sampleCount int) time.Duration {
 
 const (
 	sampleInterval = timing.Failure / 2
+	// rareSampleInterval applies outside the copyset. In a large cluster, each request to such a peer would otherwise cause a sample.
+	rareSampleInterval = timing.Session
 	// recentSampleCount follows a change of route within seconds. maxSampleCount outlasts a period of congestion.
 	recentSampleCount, maxSampleCount = 4, int(timing.Housekeeping / sampleInterval)
 )
 
 // distanceMeter holds the round trips to a peer. It is sampled only while that peer is in use.
 type distanceMeter struct {
-	mutex        sync.Mutex
-	samples      []time.Duration // Oldest first.
-	nextSampleAt time.Duration   // A value of monotonic.Now, or 0.
+	mutex     sync.Mutex
+	samples   []time.Duration // Oldest first.
+	sampledAt time.Duration   // A value of monotonic.Now, or 0.
 }
 
 // claimSample reports whether the caller must measure a round trip.
-func (m *distanceMeter) claimSample() bool {
+func (m *distanceMeter) claimSample(interval time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if len(m.samples) < 2 { // The first includes the connection's handshakes.
+		interval = sampleInterval
+	}
 	now := monotonic.Now()
-	if m.nextSampleAt != 0 && now < m.nextSampleAt {
+	if m.sampledAt != 0 && now < m.sampledAt+interval {
 		return false
 	}
-	m.nextSampleAt = now + sampleInterval
+	m.sampledAt = now
 	return true
 }
 

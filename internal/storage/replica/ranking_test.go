@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,11 +19,11 @@ func newTargetSet(zones ...string) *targetSet {
 	set, r := &targetSet{}, &Replica{options: Options{Health: health.New(health.Options{})}}
 	var servers []cluster.Server
 	for index, zone := range zones {
-		name := string(rune('a' + index))
+		name := fmt.Sprint("server-", index)
 		servers = append(servers, cluster.Server{ID: cluster.ComputeServerID(name), Name: name, Zone: zone, State: cluster.StateServing})
 	}
 	for index, location := range redundancy.Locate(servers) {
-		t := &target{Server: servers[index], replica: r, location: location}
+		t := &target{Server: servers[index], replica: r, location: location, state: new(targetState)}
 		if index > 0 {
 			t.client = &peerClient{}
 		}
@@ -59,5 +61,24 @@ func TestSelectTargetSpreadsCopiesEvenly(t *testing.T) {
 	}
 	for _, peer := range set.ordered[1:] {
 		require.InDelta(t, 2000, counts[peer], 200)
+	}
+}
+
+func TestEveryServerIsInAboutAsManyCopysets(t *testing.T) {
+	for _, zoneSizes := range [][]int{{60}, {20, 20, 20}, {7, 7}, {4, 5, 4}} {
+		var zones []string
+		for index, size := range zoneSizes {
+			zones = append(zones, slices.Repeat([]string{fmt.Sprint(index)}, size)...)
+		}
+		set, counts := newTargetSet(zones...), map[*target]int{}
+		for _, self := range set.ordered {
+			for _, peer := range selectCopyset(set.ordered, self)[1:] {
+				require.Equal(t, redundancy.Full, measureSpread(self, peer).GetLevel())
+				counts[peer]++
+			}
+		}
+		for _, server := range set.ordered {
+			require.InDelta(t, copysetPeerCount, counts[server], 1, "zones of %v servers", zoneSizes)
+		}
 	}
 }

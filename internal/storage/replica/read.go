@@ -161,7 +161,7 @@ func (s *targetSet) listOthers(ref object.Ref) []*target {
 	others := slices.DeleteFunc(slices.Clone(s.ordered), func(t *target) bool {
 		return t.client == nil || !t.IsLive() || slices.Contains(ref.Holders[:], t.ID)
 	})
-	slices.SortFunc(others, func(a, b *target) int { return cmp.Compare(a.getWeight(ref), b.getWeight(ref)) })
+	slices.SortFunc(others, func(a, b *target) int { return cmp.Compare(a.computeScore(ref), b.computeScore(ref)) })
 	return others
 }
 
@@ -213,6 +213,7 @@ func (r *Replica) fetchObject(ref object.Ref, class streamClass, shared *sharedF
 		r.readHedging[class].addLatency(monotonic.Now() - start - f.transferTime)
 	}
 	if content != nil {
+		r.budgets.recordSuccess()
 		return content, nil
 	} else if len(f.pending) > 0 {
 		f.failures = append(f.failures, fmt.Errorf("timeout after %v", (f.deadline-start).Round(timing.Poll)))
@@ -270,6 +271,12 @@ func (f *fetch) getReceiveTime() time.Duration {
 func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buffer.Buffer {
 	sources = slices.DeleteFunc(sources, func(t *target) bool { return containsServer(f.pending, t.ID) })
 	for batchSize := 1; len(sources) > 0; batchSize *= growthFactor {
+		if len(f.pending) > 0 && !r.budgets.trySpend(expenseHedge, f.getAllowance()) {
+			// The fetch then hedges only against a server that is silent, which adds no load.
+			if content, _ := f.waitForHedge(readTimeout); content != nil {
+				return content
+			}
+		}
 		if monotonic.Now() >= f.deadline {
 			f.failures = append(f.failures, fmt.Errorf("%d servers were not asked within %v", len(sources), readTimeout))
 			return nil
@@ -290,6 +297,13 @@ func (r *Replica) askSources(f *fetch, sources []*target, growthFactor int) *buf
 		}
 	}
 	return nil
+}
+
+func (f *fetch) getAllowance() allowance {
+	if f.class == classInput {
+		return essentialAllowance
+	}
+	return sheddableAllowance
 }
 
 // waitForHedge is waitForContent, but also ends after maxHedgeSilence without progress. On a full link

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,10 +17,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
+	"github.com/pocket-arena/sparecast/internal/platform/priority"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/redundancy"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
+	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
 )
 
 const (
@@ -41,11 +42,12 @@ const (
 // repairer raises the objects that this server has to redundancy.Full. Every holder does so on its
 // own, without coordination, because a put is idempotent.
 type repairer struct {
-	replica      *Replica
-	limiter      *rate.Limiter
-	lossReported chan struct{}
-	deficitCount atomic.Int64
-	copyCount    atomic.Int64
+	replica                  *Replica
+	holders                  holderIndex
+	limiter                  *rate.Limiter
+	lossReported             chan struct{}
+	deficitCount             atomic.Int64
+	copyCount, surveyedCount atomic.Int64
 	// countsFailingDisk is set while deficitCount is from passes that began with a failing disk.
 	countsFailingDisk atomic.Bool
 
@@ -55,7 +57,10 @@ type repairer struct {
 
 func newRepairer(r *Replica) *repairer {
 	limiter := rate.NewLimiter(rate.Limit(r.options.RepairBytesPerSecond), repairBurst)
-	return &repairer{replica: r, limiter: limiter, lossReported: make(chan struct{}, 1)}
+	return &repairer{
+		replica: r, limiter: limiter, lossReported: make(chan struct{}, 1),
+		holders: holderIndex{store: r.store, corrections: map[object.Key]object.Ref{}},
+	}
 }
 
 func (p *repairer) reportLoss(ref object.Ref) {
@@ -82,13 +87,15 @@ func (p *repairer) countDeficits(local store.Status) int {
 	return len(p.losses) + int(p.deficitCount.Load())
 }
 
-// run starts again whenever the quorum, the set of eligible processes or the state of the local disk changes.
+// run looks for work whenever the quorum, the set of eligible processes or the state of the local disk changes.
 func (p *repairer) run() {
 	r := p.replica
 	ticker := time.NewTicker(repairRetryInterval)
 	defer ticker.Stop()
+	work := newBacklog(p)
 	for hadQuorum := false; r.ctx.Err() == nil; {
-		view, changed := r.options.Membership.GetView()
+		set := r.getTargets()
+		view, changed := set.view, set.changed
 		if view.HasQuorum && !hadQuorum {
 			hadQuorum = true
 			if count := r.store.DiscardForeignObjects(r.options.GetRevision()); count > 0 {
@@ -98,12 +105,16 @@ func (p *repairer) run() {
 		wasFailing := r.store.GetStatus().Failing
 		ctx, cancel := context.WithCancel(r.ctx)
 		var group sync.WaitGroup
-		if hadQuorum {
-			group.Go(func() { p.runPasses(ctx, wasFailing) })
-		} else {
-			p.deficitCount.Store(int64(r.store.GetStatus().Objects))
+		// A server that is cut off would find every object lacking, and copy them all on its return.
+		// A slow one leaves its link to the other holders' reads; they repair what it has.
+		isIdle := !view.HasQuorum || set.targets[view.Self] == nil || view.GetSelf().IsSlow()
+		if !isIdle {
+			group.Go(func() { work.run(ctx, set, wasFailing) })
 		}
 		for current := view; ctx.Err() == nil && haveSameProcesses(view, current) && r.store.GetStatus().Failing == wasFailing; {
+			if isIdle {
+				work.recordIdleness()
+			}
 			select {
 			case <-changed:
 				current, changed = r.options.Membership.GetView()
@@ -117,67 +128,16 @@ func (p *repairer) run() {
 }
 
 func haveSameProcesses(a, b *cluster.View) bool {
-	return a.HasQuorum == b.HasQuorum && slices.EqualFunc(a.Servers, b.Servers, func(a, b cluster.Server) bool {
-		return a.ID == b.ID && a.StartRevision == b.StartRevision && a.BootID == b.BootID && a.IsEligible() == b.IsEligible() && a.IsSlow() == b.IsSlow()
-	})
+	return a.HasQuorum == b.HasQuorum && slices.EqualFunc(a.Servers, b.Servers, isSameProcess)
 }
 
-// repairRun is the state of repair for one set of eligible processes.
-type repairRun struct {
-	*repairer
-	// blocked holds the objects on two hosts of the only zone with eligible servers. Only another view lets them rise.
-	blocked map[object.Key]struct{}
-}
-
-// runPasses examines all local objects, and does so again after the writes that were in progress at
-// the change of view have ended. Otherwise it only retries failures and handles reported losses.
-func (p *repairer) runPasses(ctx context.Context, isDiskFailing bool) {
-	local, recheckAt := p.replica.store, monotonic.Now()+writeTimeout
-	run, refs := repairRun{repairer: p, blocked: map[object.Key]struct{}{}}, local.ListObjects()
-	for _, t := range p.replica.getTargets().ordered {
-		t.state.refusesRepair.Store(false) // It may be from long ago, and a drain must not end on that.
-	}
-	// Whoever waits for a count of 0 before removing a server must not see the one of the previous view.
-	p.deficitCount.Store(int64(len(refs)))
-	p.countsFailingDisk.Store(isDiskFailing)
-	for isRechecked := false; ; {
-		refs = run.runPass(ctx, append(refs, p.takeLosses()...))
-		var retry <-chan time.Time
-		lossReported := p.lossReported
-		if len(refs)+len(run.blocked) > 0 {
-			lossReported = nil // A loss per write would repeat the pass without pause.
-		}
-		if lossReported == nil || !isRechecked {
-			retry = time.After(repairRetryInterval)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-lossReported:
-		case <-retry:
-		}
-		if !isRechecked && monotonic.Now() > recheckAt {
-			refs, isRechecked = append(refs, local.ListObjects()...), true
-		}
-	}
-}
-
-// runPass repairs refs, newest first, and returns those that need another attempt.
-func (p *repairRun) runPass(ctx context.Context, refs []object.Ref) (remaining []object.Ref) {
-	set := p.replica.getTargets()
+// repairObjects sends each deficit to one more server, and returns those that are still below redundancy.Full.
+func (p *repairer) repairObjects(ctx context.Context, set *targetSet, deficits []placement) (remaining []object.Ref, lastErr error) {
 	var excluded []*target
-	// A server that is cut off would find every object lacking, and copy them all on its return.
-	// A slow one leaves its link to the other holders' reads; they repair what it has.
-	if self := set.targets[set.view.Self]; !set.view.HasQuorum || self == nil || self.IsSlow() {
-		return refs
-	} else if p.countsFailingDisk.Load() {
-		excluded = []*target{self}
+	if p.countsFailingDisk.Load() {
+		excluded = []*target{set.targets[set.view.Self]}
 	}
-	deficits := p.listDeficits(ctx, set, refs)
-	if ctx.Err() != nil {
-		return refs
-	}
-	var lastErr error
+	set.compareSpace()
 	for round := range slices.Chunk(deficits, repairRoundSize) {
 		unavailable := slices.Concat(excluded, set.listUnavailable(repairLevel))
 		deficitsByTarget := map[*target][]placement{}
@@ -198,53 +158,22 @@ func (p *repairRun) runPass(ctx context.Context, refs []object.Ref) (remaining [
 			remaining, lastErr = append(remaining, unrepaired...), cmp.Or(err, lastErr)
 		}
 	}
-	if lastErr != nil && ctx.Err() == nil {
-		p.replica.options.Logger.Warn("repair is incomplete", "under_replicated", p.deficitCount.Load(), "error", lastErr)
-	}
-	return remaining
-}
-
-// listDeficits returns the objects among refs that repair may be able to raise, newest first. It updates blocked and deficitCount.
-func (p *repairRun) listDeficits(ctx context.Context, set *targetSet, refs []object.Ref) []placement {
-	maps.DeleteFunc(p.blocked, func(key object.Key, _ struct{}) bool { return p.replica.store.IsExpired(key) })
-	refs = slices.DeleteFunc(slices.Clone(refs), func(ref object.Ref) bool { return p.replica.store.IsExpired(ref.Key) })
-	deficits := findDeficits(ctx, set, refs)
-	if ctx.Err() != nil {
-		return nil
-	}
-	slices.SortStableFunc(deficits, func(a, b placement) int {
-		return cmp.Or(cmp.Compare(b.ref.Revision, a.ref.Revision), cmp.Compare(a.ref.Nonce, b.ref.Nonce))
-	})
-	// refs has an object once for each time that it was written or reported.
-	deficits = slices.CompactFunc(deficits, func(a, b placement) bool { return a.ref.Key == b.ref.Key })
-	deficits = slices.DeleteFunc(deficits, func(deficit placement) bool {
-		delete(p.blocked, deficit.ref.Key)
-		if set.view.GetSelf().IsDraining() { // A drain must be able to end. The remaining holders keep counting and repairing the object.
-			return deficit.getLevel() == redundancy.TwoHosts && !set.canRepairFully(measureSpread(deficit.holders...))
-		}
-		isBlocked := deficit.getLevel() == redundancy.TwoHosts && set.maxLevel == redundancy.TwoHosts
-		if isBlocked {
-			p.blocked[deficit.ref.Key] = struct{}{}
-		}
-		return isBlocked
-	})
-	p.deficitCount.Store(int64(len(deficits) + len(p.blocked)))
-	return deficits
+	return remaining, lastErr
 }
 
 // copyObjects returns the objects that are still below redundancy.Full. It starts no copy after the first failure of t.
-func (p *repairRun) copyObjects(ctx context.Context, deficits []placement, t *target) (remaining []object.Ref, err error) {
+func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *target) (remaining []object.Ref, err error) {
 	group, startCtx := errgroup.WithContext(ctx)
 	window, outcomes := semaphore.NewWeighted(repairWindow), slices.Repeat([]error{context.Canceled}, len(deficits))
 	for index, deficit := range deficits {
 		cost := max(deficit.ref.Size, minRepairCost)
 		weight := int64(min(cost, repairWindow))
-		if waitForTokens(startCtx, p.limiter, cost) != nil || window.Acquire(startCtx, weight) != nil {
+		if !p.waitForBudget(startCtx) || waitForTokens(startCtx, p.limiter, cost) != nil || window.Acquire(startCtx, weight) != nil {
 			break
 		}
 		group.Go(func() error {
 			defer window.Release(weight)
-			outcomes[index] = p.copyObject(ctx, deficit.ref, t)
+			outcomes[index] = p.copyObject(ctx, deficit, t)
 			if errors.Is(outcomes[index], ErrNotFound) || errors.Is(outcomes[index], ErrUnavailable) {
 				return nil
 			}
@@ -259,6 +188,7 @@ func (p *repairRun) copyObjects(ctx context.Context, deficits []placement, t *ta
 		if outcomes[index] == nil {
 			deficit.holders = append(deficit.holders, t)
 			deficit.ref.Holders = selectHolders(deficit.holders) // The next survey must find this copy.
+			p.holders.recordHolders(deficit.ref)
 		}
 		// ErrNotFound means expired, or lost everywhere; either way nothing can be done.
 		if errors.Is(outcomes[index], ErrNotFound) || deficit.getLevel() == redundancy.Full {
@@ -270,6 +200,18 @@ func (p *repairRun) copyObjects(ctx context.Context, deficits []placement, t *ta
 	return remaining, err
 }
 
+// waitForBudget limits repair to a share of the useful work while this server's writes are congested. It returns false if ctx has ended.
+func (p *repairer) waitForBudget(ctx context.Context) bool {
+	r := p.replica
+	for r.writeHedging[classWrite][priority.Highest].getMeanLatency() > writelatency.Congested && !r.budgets.isIdle() &&
+		!r.budgets.trySpend(expenseRepair, sheddableAllowance) {
+		if !monotonic.Sleep(ctx, timing.Poll) {
+			return false
+		}
+	}
+	return true
+}
+
 func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error {
 	for ; count > 0; count -= repairBurst {
 		if err := limiter.WaitN(ctx, min(count, repairBurst)); err != nil {
@@ -279,13 +221,14 @@ func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error 
 	return nil
 }
 
-func (p *repairer) copyObject(ctx context.Context, ref object.Ref, t *target) error {
+func (p *repairer) copyObject(ctx context.Context, deficit placement, t *target) error {
+	ref := deficit.ref
 	content, err := p.replica.Read(ctx, ref)
 	if err != nil {
 		return err
 	}
 	defer content.Release()
-	ref.Holders = [copyCount]cluster.ServerID{p.replica.getTargets().view.Self, t.ID}
+	ref.Holders = selectHolders(append([]*target{t}, deficit.holders...))
 	outcome := make(chan error, 1)
 	cancel := t.startPut(ref, content, repairLevel, classWrite, func(err error) { outcome <- err })
 	defer cancel()

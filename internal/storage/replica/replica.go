@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/storage/store"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
 )
@@ -49,8 +50,10 @@ type Options struct {
 	Client *http.Client
 	// GetRevision returns the newest known metadata revision.
 	GetRevision func() int64
-	Logger      *slog.Logger          // Optional.
-	Registerer  prometheus.Registerer // Optional.
+	// Format is the cluster's format version; nil means the latest.
+	Format     *wire.Format
+	Logger     *slog.Logger          // Optional.
+	Registerer prometheus.Registerer // Optional.
 }
 
 // Status is a snapshot of the replica's counters.
@@ -95,6 +98,7 @@ type Replica struct {
 	writeHedging  [streamClassCount][repairLevel]hedgeTimer // By class and level.
 	readHedging   [streamClassCount]hedgeTimer
 	hedgeCount    atomic.Int64
+	budgets       budgets
 	replications  latencyMeter
 	// lacksSpaceUntil is a value of monotonic.Now, or 0.
 	lacksSpaceUntil atomic.Int64

@@ -24,7 +24,10 @@ const (
 	writeTimeout = 2 * timing.Failover
 )
 
-var errNoTarget = errors.New("no other server is live on another host")
+var (
+	errNoTarget = errors.New("no other server is live on another host")
+	errNoBudget = errors.New("the budget for retries is used up")
+)
 
 type putState int
 
@@ -46,6 +49,7 @@ type put struct {
 	latency    time.Duration // Of a durable put, without its transfer time.
 	err        error         // Of a failed put.
 	cancel     func()        // Nil while it is postponed.
+	holders    holderPair    // Those that the copy was told.
 }
 
 type putOutcome struct {
@@ -68,12 +72,19 @@ type replication struct {
 	lastWritable []*target
 	puts         []*put
 	outcomes     chan putOutcome // Has room for every put, so a late outcome never blocks.
+
+	budgets    *budgets
+	paidCounts [expenseCount]int
+	// budgetRetryAt is when the write asks again for a put that its budget has denied. It is a value of monotonic.Now, or 0.
+	budgetRetryAt time.Duration
 }
 
 // replicate runs w until it is confirmable, and records its latency until two hosts have a copy.
 func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	hedging, start := &r.writeHedging[w.class][w.level], monotonic.Now()
 	w.set, w.hedgeDelay, w.outcomes = r.getTargets(), hedging.getDelay(), make(chan putOutcome, maxPutsPerWrite)
+	w.budgets = &r.budgets
+	w.set.compareSpace()
 	w.lastWritable = w.set.listLastWritable()
 	w.addPuts()
 	beginNow := r.replications.beginOperationAfter(w.estimateZoneDelay())
@@ -90,6 +101,7 @@ func (r *Replica) replicate(ctx context.Context, w *replication) error {
 	}
 	// A further wait is for a server that two others have outrun. That is its fault, and no congestion of this one.
 	r.replications.endOperation()
+	r.budgets.recordSuccess()
 	var putLatency time.Duration
 	for _, p := range w.puts {
 		if p.state == putDurable {
@@ -128,8 +140,12 @@ func (r *Replica) runPuts(ctx context.Context, w *replication, start time.Durati
 	defer timer.Stop()
 	for !isDone() {
 		if w.measureSpread(putPostponed, putPending, putLate, putOptional, putDurable).GetLevel() < redundancy.TwoHosts {
-			r.recordRefusal(w.listFailures())
-			return errNoTarget
+			if w.budgetRetryAt == 0 {
+				r.recordRefusal(w.listFailures())
+				return errNoTarget
+			} else if w.level != priority.Highest {
+				return errNoBudget
+			}
 		}
 		timer.Reset(w.getNextDeadline(start) - monotonic.Now())
 		select {
@@ -184,6 +200,9 @@ func (w *replication) getNextDeadline(start time.Duration) time.Duration {
 	if w.hasTwoHosts() {
 		deadline = start + zoneTimeout
 	}
+	if w.budgetRetryAt != 0 {
+		deadline = min(deadline, w.budgetRetryAt)
+	}
 	for _, p := range w.listAwaitedPuts() {
 		deadline = min(deadline, p.target.state.beginWait(start, p.untimelyAt))
 	}
@@ -198,9 +217,9 @@ func (w *replication) getNextDeadline(start time.Duration) time.Duration {
 // addPuts adds servers while they raise the level that the write can expect, and returns their number.
 func (w *replication) addPuts() int64 {
 	firstIndex := len(w.puts)
-	for len(w.puts) < maxPutsPerWrite {
+	for w.budgetRetryAt = 0; len(w.puts) < maxPutsPerWrite; {
 		t := w.selectTarget()
-		if t == nil {
+		if t == nil || !w.admitPut() {
 			break
 		}
 		p := &put{target: t, state: putPostponed}
@@ -212,7 +231,7 @@ func (w *replication) addPuts() int64 {
 	if firstIndex == len(w.puts) || firstIndex == 0 && w.measureSpread(putPostponed, putOptional).GetLevel() < redundancy.TwoHosts {
 		return 0 // A write that cannot succeed stores nothing.
 	}
-	w.ref.Holders = selectHolders(w.listTargets(putDurable, putPending, putPostponed)) // On the disks, they are only a hint for repair.
+	w.ref.Holders = selectHolders(w.listTargets(putDurable, putPending, putPostponed)) // correctHolders follows if others complete.
 	for _, p := range w.puts[firstIndex:] {
 		if !containsServer(w.lastWritable, p.target.ID) || !w.measureSpread(putDurable).IsEmpty() {
 			w.startPut(p)
@@ -252,7 +271,7 @@ func (w *replication) addPreferredPut() {
 	t := w.set.targets[w.preferred]
 	if t == nil || t.client == nil || !t.IsEligible() || len(w.lastWritable) > 0 || len(w.puts) != copyCount ||
 		slices.ContainsFunc(w.puts, func(p *put) bool { return measureSpread(t, p.target).GetLevel() < redundancy.Full }) ||
-		t.replica.options.Health.HasLateProbes(t.ID) {
+		t.replica.options.Health.HasLateProbes(t.ID) || t.declinesObject(w.ref) {
 		return
 	}
 	w.puts = append(w.puts, &put{target: t, state: putOptional})
@@ -266,7 +285,10 @@ func (w *replication) startPut(p *put) {
 		p.state, p.lateAt = putPending, start+min(w.hedgeDelay+transferTime, writeTimeout/2)
 		p.untimelyAt = start + transferTime + maxTimelyLatency
 	}
-	p.cancel = p.target.startPut(w.ref, w.content, w.level, w.class, func(err error) {
+	ref := w.ref
+	ref.Holders = w.nameHolders(p)
+	p.holders = ref.Holders
+	p.cancel = p.target.startPut(ref, w.content, w.level, w.class, func(err error) {
 		outcomes <- putOutcome{p, err, monotonic.Now() - start - transferTime}
 	})
 }

@@ -30,7 +30,7 @@ var stagingBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // sender is the outgoing half of a stream. Queueing never blocks, so a paused peer stalls no caller.
 type sender struct {
-	ready chan struct{}
+	ready, becameBusy chan struct{}
 	// discard, if set, is told of each frame that has waited for store.QueueTimeout and will not be sent.
 	discard func(callID uint64)
 	// deliveredAt is a monotonic time after which the peer has acknowledged a part of the socket's backlog.
@@ -42,7 +42,7 @@ type sender struct {
 }
 
 func newSender(discard func(callID uint64)) *sender {
-	s := &sender{ready: make(chan struct{}, 1), discard: discard}
+	s := &sender{ready: make(chan struct{}, 1), becameBusy: make(chan struct{}, 1), discard: discard}
 	s.deliveredAt.Store(int64(monotonic.Now()))
 	return s
 }
@@ -124,6 +124,7 @@ func (s *sender) run(ctx context.Context, conn link) (err error) {
 				err = w.flush(nil)
 				break
 			}
+			notify.Send(s.becameBusy)
 			err = w.writeFrame(f)
 			f.releasePayload()
 		}
@@ -139,14 +140,31 @@ func (s *sender) watchDelivery(ctx context.Context, conn link) {
 	var previousCount uint32
 	var hadBacklog bool
 	var sampledAt time.Duration
-	monotonic.Repeat(ctx, streamTimeout/5, func() {
+	repeatWhileBusy(ctx, s.becameBusy, streamTimeout/5, func() (isBusy, isDone bool) {
 		count, hasBacklog := socket.MeasureDelivery(conn.Conn)
 		if hadBacklog && hasBacklog && count != previousCount {
 			s.deliveredAt.Store(int64(sampledAt))
 			_ = conn.SetWriteDeadline(time.Now().Add(streamTimeout)) // The write reports a closed connection.
 		}
 		previousCount, hadBacklog, sampledAt = count, hasBacklog, monotonic.Now()
+		return hasBacklog, false
 	})
+}
+
+// repeatWhileBusy calls step after every interval, until ctx ends or step is done. Once step is not busy, it
+// waits for becameBusy. So a server's idle streams, of which it has several per peer, cause no wake-up.
+func repeatWhileBusy(ctx context.Context, becameBusy <-chan struct{}, interval time.Duration, step func() (isBusy, isDone bool)) {
+	for isBusy, isDone := false, false; !isDone; isBusy, isDone = step() {
+		if !isBusy {
+			select {
+			case <-becameBusy:
+			case <-ctx.Done():
+			}
+		}
+		if !monotonic.Sleep(ctx, interval) {
+			return
+		}
+	}
 }
 
 // frameWriter joins small frames into one write.

@@ -134,6 +134,9 @@ func (r *Replica) handleRequest(request *frame, responses *sender, calls *cancel
 			calls.takeCancel(callID)
 			responses.sendFrame(newResponse(callID, err))
 		}))
+	case request.kind == kindHolders:
+		r.repair.holders.recordHolders(ref)
+		responses.sendFrame(newResponse(callID, nil))
 	case request.kind == kindCancel:
 		if cancel := calls.takeCancel(callID); cancel != nil {
 			cancel()
@@ -151,7 +154,9 @@ func (r *Replica) handleRequest(request *frame, responses *sender, calls *cancel
 	case request.kind == kindQuery && request.payload != nil:
 		var refs refList
 		response := newResponse(callID, wire.Decode(request.payload.Bytes(), refListVersion, &refs))
-		if response.kind == kindSuccess {
+		if response.kind == kindSuccess && len(refs) == 0 {
+			response.payload = r.encodeSpaceReport()
+		} else if response.kind == kindSuccess {
 			response.payload = buffer.Wrap(r.queryLocally(refs))
 		}
 		responses.sendFrame(response)

@@ -33,7 +33,7 @@ type placement struct {
 func (p placement) getLevel() redundancy.Level { return measureSpread(p.holders...).GetLevel() }
 
 func (p placement) newSelection(excluded []*target) selection {
-	return selection{ref: p.ref, spread: measureSpread(p.holders...), goal: redundancy.Full, excluded: excluded}
+	return selection{ref: p.ref, spread: measureSpread(p.holders...), goal: redundancy.Full, excluded: excluded, isRepair: true}
 }
 
 // survey asks servers which objects they have. It asks no server again that has failed to answer.
@@ -44,9 +44,20 @@ type survey struct {
 
 // findDeficits returns the refs whose copies on eligible servers are below redundancy.Full, in their original order.
 // It asks the servers instead of trusting any record, so it is right after hedged writes, earlier
-// repairs and returns with an old disk. The number of questions per object is constant.
-func findDeficits(ctx context.Context, set *targetSet, refs []object.Ref) (deficits []placement) {
+// repairs and returns with an old disk. The number of questions per object is constant. It records the holders that it finds.
+func (p *repairer) findDeficits(ctx context.Context, set *targetSet, refs []object.Ref) (deficits []placement) {
 	s := survey{set: set, silent: map[*target]bool{}}
+	p.surveyedCount.Add(int64(len(refs)))
+	recordIfFull := func(found placement) bool {
+		if found.getLevel() < redundancy.Full {
+			return false
+		}
+		if holders := selectHolders(found.holders); !isSamePair(holders, found.ref.Holders) {
+			found.ref.Holders = holders
+			p.holders.recordHolders(found.ref)
+		}
+		return true
+	}
 	for batch := range slices.Chunk(refs, surveyBatchSize) {
 		if ctx.Err() != nil {
 			break
@@ -57,11 +68,11 @@ func findDeficits(ctx context.Context, set *targetSet, refs []object.Ref) (defic
 		}
 		for _, listTargets := range []func(placement) []*target{s.listStoredHolders, s.listCandidates} {
 			s.queryTargets(ctx, placements, listTargets)
-			placements = slices.DeleteFunc(placements, func(p placement) bool { return p.getLevel() == redundancy.Full })
+			placements = slices.DeleteFunc(placements, recordIfFull)
 		}
-		for _, p := range placements {
-			p.isUncertain = slices.ContainsFunc(s.listStoredHolders(p), func(t *target) bool { return s.silent[t] })
-			deficits = append(deficits, p)
+		for _, deficit := range placements {
+			deficit.isUncertain = slices.ContainsFunc(s.listStoredHolders(deficit), func(t *target) bool { return s.silent[t] })
+			deficits = append(deficits, deficit)
 		}
 	}
 	return deficits

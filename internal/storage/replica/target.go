@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
@@ -17,16 +18,18 @@ import (
 // target is a server that can hold copies: this one or a peer.
 type target struct {
 	cluster.Server
-	replica  *Replica
-	client   *peerClient // nil for this server.
-	state    *targetState
-	location redundancy.Location
+	replica     *Replica
+	client      *peerClient // nil for this server.
+	state       *targetState
+	location    redundancy.Location
+	isInCopyset bool
 }
 
 // targetState is what this server has learned from its requests to one process.
 type targetState struct {
 	putHistory
 	distance distanceMeter
+	space    diskSpace
 }
 
 func (t *target) isSuspect() bool { return t.replica.options.Health.IsSuspect(t.ID) }
@@ -81,20 +84,20 @@ func measureSpread(targets ...*target) (spread redundancy.Spread) {
 }
 
 // selectHolders returns the first pair of targets that has the level of them all.
-func selectHolders(targets []*target) (holders [copyCount]cluster.ServerID) {
+func selectHolders(targets []*target) (holders holderPair) {
 	level := measureSpread(targets...).GetLevel()
 	for index, first := range targets {
 		holders[0] = first.ID
 		for _, second := range targets[index+1:] {
 			if measureSpread(first, second).GetLevel() == level {
-				return [copyCount]cluster.ServerID{first.ID, second.ID}
+				return holderPair{first.ID, second.ID}
 			}
 		}
 	}
 	return holders
 }
 
-// targetSet is immutable. A target's client lasts as long as the server's process.
+// targetSet is immutable, except for the comparison of its disks. A target's client lasts as long as the server's process.
 type targetSet struct {
 	view    *cluster.View
 	changed <-chan struct{} // Closed once view is outdated.
@@ -102,6 +105,9 @@ type targetSet struct {
 	ordered []*target // As in view.
 	// maxLevel is the highest that copies on the eligible servers can reach.
 	maxLevel redundancy.Level
+	copyset  []*target
+
+	nextComparisonAt atomic.Int64 // See compareSpace.
 }
 
 // getTargets returns the targets of the current view.
@@ -129,6 +135,10 @@ func (r *Replica) getTargets() *targetSet {
 		}
 	}
 	current.maxLevel = redundancy.MeasureLevel(current.view.Servers, cluster.Server.IsEligible)
+	current.copyset = selectCopyset(current.ordered, current.targets[current.view.Self])
+	for _, t := range current.copyset {
+		t.isInCopyset = true
+	}
 	r.targets.Store(current)
 	return current
 }

@@ -70,6 +70,7 @@ func (r *Replica) Write(ctx context.Context, request WriteRequest) (object.Ref, 
 	}
 	ref.Holders = selectHolders(durable)
 	r.pool.AddToCache(ref, content)
+	r.correctHolders(&w, ref)
 	// A copy on a draining server is about to leave, and no change of the view may follow.
 	if measureSpread(slices.DeleteFunc(durable, func(t *target) bool { return !t.IsEligible() })...).GetLevel() < redundancy.Full {
 		r.repair.reportLoss(ref)

@@ -38,6 +38,17 @@ func (s *Store) MeasureAvailableBytes() (int64, error) {
 	return s.computeAvailableBytes()
 }
 
+// MeasureFreeBytes is MeasureAvailableBytes plus the spare files, or -1 if it is unknown.
+func (s *Store) MeasureFreeBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	available, err := s.computeAvailableBytes()
+	if err != nil {
+		return -1
+	}
+	return available + s.sumSpareBytes()
+}
+
 // computeAvailableBytes requires s.mutex.
 func (s *Store) computeAvailableBytes() (int64, error) {
 	available := s.filesystemBytes.Load()

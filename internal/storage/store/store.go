@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -222,19 +221,25 @@ func (s *Store) HasObject(ref object.Ref) bool {
 // ListObjects returns the unexpired objects in no particular order. It may include dropped copies,
 // and has an object once for each time that it was written.
 func (s *Store) ListObjects() []object.Ref {
+	return s.SelectObjects(func(*object.Ref) bool { return true })
+}
+
+// SelectObjects is ListObjects for those that isSelected accepts. It must not modify its argument.
+func (s *Store) SelectObjects(isSelected func(*object.Ref) bool) (refs []object.Ref) {
 	s.mutex.Lock()
-	refCount, lists := len(s.index), make([][]entry, 0, len(s.files))
+	lists := make([][]entry, 0, len(s.files))
 	for _, file := range s.files {
 		lists = append(lists, file.entries[file.expiredCount:])
 	}
 	s.mutex.Unlock()
-	refs := make([]object.Ref, 0, refCount)
 	for _, entries := range lists {
-		for _, e := range entries {
-			refs = append(refs, e.Ref)
+		for index := range entries {
+			if ref := &entries[index].Ref; !s.IsExpired(ref.Key) && isSelected(ref) {
+				refs = append(refs, *ref)
+			}
 		}
 	}
-	return slices.DeleteFunc(refs, func(ref object.Ref) bool { return s.IsExpired(ref.Key) })
+	return refs
 }
 
 // Get reads an object from disk and verifies it. A corrupt copy is dropped, so that Put can replace it.

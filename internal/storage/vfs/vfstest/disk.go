@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
@@ -61,8 +62,9 @@ type Disk struct {
 	mutex         sync.Mutex
 	random        *rand.Rand
 	hook          Hook
-	capacityBytes *int64 // Nil for a disk that never fills.
-	generation    int    // Handles of an earlier generation fail.
+	capacityBytes *int64       // Nil for a disk that never fills.
+	writeRate     atomic.Int64 // Bytes per second, or 0.
+	generation    int          // Handles of an earlier generation fail.
 	names         map[string]*inode
 	durableNames  map[string]*inode
 }
@@ -92,6 +94,9 @@ func (d *Disk) SetCapacity(capacityBytes int64) {
 	defer d.mutex.Unlock()
 	d.capacityBytes = &capacityBytes
 }
+
+// SetWriteRate makes each write take the time of its bytes; 0 removes the limit.
+func (d *Disk) SetWriteRate(bytesPerSecond int64) { d.writeRate.Store(bytesPerSecond) }
 
 // Crash invalidates all handles. Unsynced writes stay visible, and stay unsynced.
 func (d *Disk) Crash() {

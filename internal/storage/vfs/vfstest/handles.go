@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/pocket-arena/sparecast/internal/storage/vfs"
@@ -148,6 +149,11 @@ func (f file) ReadAt(data []byte, offset int64) (count int, err error) {
 }
 
 func (f file) WriteVectorAt(vector [][]byte, offset int64) error {
+	if rate := f.directory.disk.writeRate.Load(); rate > 0 {
+		for _, data := range vector {
+			time.Sleep(time.Duration(int64(len(data)) * int64(time.Second) / rate))
+		}
+	}
 	return f.directory.runOperation(Write, func() error {
 		for _, data := range vector {
 			if !isAligned(data, offset) || len(vector) > vfs.MaxVectorLength {
