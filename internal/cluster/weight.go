@@ -10,3 +10,28 @@ type Derating uint8
 // GetWeight returns the server's share of the work relative to that of a server without a bottleneck, in (0, 1].
 // It steers shards, copies, workers, viewers and publishers among the eligible servers.
 func (s Server) GetWeight() float64 { return 1 - float64(min(s.Derating, MaxDerating))/100 }
+
+// minTotalDerating is the weight that the eligible servers together may always give up.
+const minTotalDerating = 0.25
+
+// ListEffectiveWeights returns a weight for each element of Servers: 0 unless it is eligible, and 1 for the strongest.
+// Failures and deratings together take at most a third of the servers out of use, or one. Beyond that the deratings
+// are scaled down, because the other servers would have no room for the work either.
+func (v *View) ListEffectiveWeights() []float64 {
+	var maxWeight, totalWeight, eligibleCount float64
+	for _, server := range v.Servers {
+		if server.IsEligible() {
+			maxWeight, totalWeight, eligibleCount = max(maxWeight, server.GetWeight()), totalWeight+server.GetWeight(), eligibleCount+1
+		}
+	}
+	serverCount := float64(len(v.Servers))
+	allowedDerating := max(minTotalDerating, max(1, serverCount/3)-(serverCount-eligibleCount))
+	scale := allowedDerating / max(allowedDerating, eligibleCount-totalWeight/maxWeight)
+	weights := make([]float64, len(v.Servers))
+	for index, server := range v.Servers {
+		if server.IsEligible() {
+			weights[index] = 1 - scale*(1-server.GetWeight()/maxWeight)
+		}
+	}
+	return weights
+}

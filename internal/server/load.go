@@ -154,10 +154,9 @@ func (s *server) measureLoad(ctx context.Context) {
 			usage[admission.Bandwidth] = 1
 		}
 		view, _ := s.membership.GetView()
-		isDegraded := len(view.ListEligible(0)) < len(view.Servers) && !s.shards.HasPendingTakeover()
 		s.admission.AddSample(now, admission.Sample{
 			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: s.shards.ListLiveChannels(),
-			ServerCount: len(view.Servers), IsDegraded: isDegraded, IsOutOfService: !view.HasQuorum || view.GetSelf().IsSlow(),
+			Layout: s.describeCapacityLayout(view), IsOutOfService: !view.HasQuorum || view.GetSelf().Slow,
 		})
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now

@@ -29,6 +29,7 @@ func (s *server) newPeerHandler() http.Handler {
 	if s.webhooks != nil {
 		s.webhooks.RegisterPeerRoutes(mux)
 	}
+	getPressure.Handle(mux, s.getPressure)
 	getServerReport.Handle(mux, s.buildReport)
 	getTimeline.Handle(mux, s.getTimeline)
 	getNeighborReport.Handle(mux, s.buildNeighborReport)

@@ -196,6 +196,7 @@ func (s *server) start(ctx context.Context) error {
 	s.runTask(s.pollNeighbors)
 	s.runTask(s.drainAfterCertificateExpiry)
 	s.runTask(s.measureLoad)
+	s.runTask(s.adjustWeight)
 	s.runTask(s.dispatcher.Run)
 	s.runTask(s.controller.Run)
 	s.runTask(s.runQuarantineSaves)

@@ -90,11 +90,12 @@ type Options struct {
 
 // Manager claims this server's share of the shards and serves them.
 type Manager struct {
-	options   Options
-	metrics   *metrics
-	shards    []atomic.Pointer[shard] // By index; nil unless owned and loaded.
-	directory *directory
-	history   history
+	options    Options
+	metrics    *metrics
+	shards     []atomic.Pointer[shard] // By index; nil unless owned and loaded.
+	directory  *directory
+	history    history
+	loadMirror loadMirror
 	// claims holds, by index, a channel that is closed when the latest claim of the shard has failed or been loaded.
 	claims   []atomic.Pointer[<-chan struct{}]
 	failures []atomic.Pointer[failure] // By index; nil after a successful load.
@@ -130,6 +131,8 @@ func NewManager(options Options) (*Manager, error) {
 func (m *Manager) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { m.directory.watch(ctx, m.options.Store, m.options.Logger) })
+	group.Go(func() { m.watchLoads(ctx) })
+	group.Go(func() { m.publishLoads(ctx) })
 	group.Go(func() { m.runPlacement(ctx) })
 	group.Go(func() { m.runCommits(ctx) })
 	group.Go(func() { m.runSweeps(ctx) })

@@ -222,7 +222,7 @@ func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
 		for index, owner := range owners {
 			records[index].server = owner
 		}
-		return planClaims(view, records, mayRebalance)
+		return planClaims(view, records, make([]int64, len(records)), mayRebalance)
 	}
 	// Server 4 is silent, and server 3 has restarted since it claimed shard 2.
 	require.Equal(t, []int{2}, plan(1, false, 1, 2, 3, 4, 4, 4))
@@ -238,11 +238,11 @@ func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
 func TestPlanTakesShardsGraduallyOnlyFromARunningOwner(t *testing.T) {
 	view := &cluster.View{Self: 1, Servers: []cluster.Server{{ID: 1, State: cluster.StateServing}, {ID: 2, State: cluster.StateDraining}}}
 	owners := slices.Repeat([]ownerRecord{{server: 2}}, 64)
-	require.Equal(t, []int{0, 1}, planClaims(view, owners, false))
+	require.Equal(t, []int{0, 1}, planClaims(view, owners, make([]int64, len(owners)), false))
 	view.Servers[1].State = cluster.StateSlow
-	require.Len(t, planClaims(view, owners, false), 64)
+	require.Len(t, planClaims(view, owners, make([]int64, len(owners)), false), 64)
 	view.Servers[1].State = cluster.StateDown
-	require.Len(t, planClaims(view, owners, false), 64)
+	require.Len(t, planClaims(view, owners, make([]int64, len(owners)), false), 64)
 }
 
 func TestBlockingReadOfAnEmptyPlaylistWaitsInALaterBroadcast(t *testing.T) {

@@ -41,7 +41,8 @@ func (m *Manager) runPlacement(ctx context.Context) {
 			nextRebalanceAt = now + rebalanceDelay
 		}
 		previousRun = now
-		if claims, owners, epochs := m.reconcile(view, now >= nextRebalanceAt); len(claims) > 0 && view.HasQuorum && now >= firstClaimAt {
+		mayRebalance := now >= nextRebalanceAt && view.GetSelf().Derating < cluster.MaxDerating
+		if claims, owners, epochs := m.reconcile(view, mayRebalance); len(claims) > 0 && view.HasQuorum && now >= firstClaimAt {
 			if err := m.claimShards(ctx, view, claims, owners, epochs); err != nil && ctx.Err() == nil {
 				m.options.Logger.Warn("claiming shards failed", "shards", claims, "error", err)
 				time.Sleep(placementInterval)
@@ -89,7 +90,7 @@ func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int
 	if !view.GetSelf().IsEligible() {
 		return nil, owners, epochs
 	}
-	return append(claims, planClaims(view, owners, mayRebalance)...), owners, epochs
+	return append(claims, planClaims(view, owners, m.listLoads(), mayRebalance)...), owners, epochs
 }
 
 func buildOwnerRecord(view *cluster.View) ownerRecord {

@@ -22,7 +22,7 @@ func TestAddedServerGetsItsShareWithinAMinuteWithAnyShardCount(t *testing.T) {
 		}
 		claimedCount := 0
 		for range (time.Minute - rebalanceDelay) / rebalanceInterval {
-			for _, index := range planClaims(view, owners, true) {
+			for _, index := range planClaims(view, owners, make([]int64, len(owners)), true) {
 				owners[index].server = view.Self
 				claimedCount++
 			}
@@ -35,7 +35,7 @@ func TestServerWithoutSpareCPUKeepsNoOtherFromItsShare(t *testing.T) {
 	view := &cluster.View{Self: 3, Servers: []cluster.Server{{ID: 1, State: cluster.StateServing}, {ID: 2, State: cluster.StateServing}, {ID: 3, State: cluster.StateServing}}}
 	owners, claimedCount := slices.Repeat([]ownerRecord{{server: 1}}, 63), 0
 	for range owners { // Server 2 claims nothing.
-		for _, index := range planClaims(view, owners, true) {
+		for _, index := range planClaims(view, owners, make([]int64, len(owners)), true) {
 			owners[index].server = view.Self
 			claimedCount++
 		}

@@ -26,7 +26,7 @@ const (
 type Options struct {
 	// MaxChannels is a fixed limit for every priority.
 	MaxChannels int
-	// MaxUtilization is the share of each resource that may be in use after the loss of one server.
+	// MaxUtilization is the share of each resource that may be in use after the loss of one server or zone.
 	// 0 leaves only MaxChannels.
 	MaxUtilization float64
 	// EstimateUsage returns what one channel with source segments of this size is expected to use.
@@ -54,11 +54,9 @@ type Sample struct {
 	// ViewerCPU is an upper bound on the part of Usage[CPU] that pacing can take back from viewers.
 	ViewerCPU float64
 	// ForeignCPU is the share of the cores that others used, and that this server cannot take back.
-	ForeignCPU  float64
-	Channels    []LiveChannel
-	ServerCount int // Registered servers.
-	// IsDegraded is set while any of them has failed or drains, once the others have taken over its channels.
-	IsDegraded bool
+	ForeignCPU float64
+	Channels   []LiveChannel
+	Layout     Layout
 	// IsOutOfService is set while this server has no quorum or is slow, and so does not do its channels' work.
 	IsOutOfService bool
 }
@@ -73,8 +71,8 @@ type Controller struct {
 	reservations map[channel.ID]reservation
 	// liveEstimate sums the estimates of the live channels; totalEstimate adds the reservations.
 	liveEstimate, totalEstimate Usage
-	liveCount, serverCount      int
-	isDegraded                  bool
+	liveCount                   int
+	layout                      Layout
 }
 
 // reservation is an admitted channel that is not live yet.
@@ -95,8 +93,7 @@ func NewController(options Options) (*Controller, error) {
 func (c *Controller) AddSample(now time.Duration, sample Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.liveEstimate, c.liveCount, c.serverCount = Usage{}, len(sample.Channels), sample.ServerCount
-	c.isDegraded = sample.IsDegraded
+	c.liveEstimate, c.liveCount, c.layout = Usage{}, len(sample.Channels), sample.Layout
 	for _, live := range sample.Channels {
 		delete(c.reservations, live.ID)
 		c.liveEstimate.add(c.options.EstimateUsage(live.SegmentSize), 1)
@@ -174,12 +171,7 @@ func (c *Controller) GetUsage() Usage {
 }
 
 func (c *Controller) describeExcess(usage Usage, priority int) string {
-	// Fewer than three servers survive no loss, but need room for bursts all the same.
-	serverCount := float64(max(3, c.serverCount))
-	limit := c.options.MaxUtilization * (serverCount - 1) / serverCount
-	if c.isDegraded { // The load already includes the share for which the room was reserved.
-		limit = c.options.MaxUtilization
-	}
+	limit := c.options.MaxUtilization * c.layout.computeUsableShare()
 	// The factor rises strictly with the priority, so a lower one is always refused first.
 	limit *= 1 + priorityRange*float64(priority)/(math.Abs(float64(priority))+1)
 	for resource, share := range usage {

@@ -34,7 +34,7 @@ func newModel(t *testing.T, maxChannels int, maxUtilization float64) *model {
 func (m *model) advance(duration time.Duration, usage Usage) {
 	for range duration / SampleInterval {
 		m.now += SampleInterval
-		m.AddSample(m.now, Sample{Usage: usage, ViewerCPU: m.viewerCPU, Channels: m.live, ServerCount: 4})
+		m.AddSample(m.now, Sample{Usage: usage, ViewerCPU: m.viewerCPU, Channels: m.live, Layout: Layout{ServerCount: 4}})
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 func (m *model) addSamples(duration time.Duration, sample Sample) {
 	for range duration / SampleInterval {
 		m.now += SampleInterval
-		sample.ServerCount = 4
+		sample.Layout.ServerCount = 4
 		m.AddSample(m.now, sample)
 	}
 }

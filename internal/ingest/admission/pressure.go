@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/storage/writelatency"
+)
+
+const (
+	// pressureDuration outlasts the takeover from a failed server, which delays the others' writes.
+	pressureDuration = 2 * time.Second
+	// minLatencySampleCount is the number of samples with a write that a standing latency needs.
+	minLatencySampleCount = 4
+	// A server is a bottleneck if its latency or its CPU share is above the others' by these factors.
+	latencyExcessFactor, cpuExcessFactor = 2, 1.25
+)
+
+// Pressure says how near a server has been to its capacity during pressureDuration.
+type Pressure struct {
+	// Latency is the lower quartile of the time that writes took, with their wait for a core.
+	Latency time.Duration
+	// CPUShare is the share in use of the cores that others leave, without what pacing can take back from viewers.
+	CPUShare float64
+}
+
+// GetPressure returns this server's pressure.
+func (c *Controller) GetPressure() (pressure Pressure) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var latencies []float64
+	samples := c.model.listSamples(pressureDuration)
+	for _, m := range samples {
+		if latency := m.usage[WriteLatency] + m.usage[CPUQueue]; latency > 0 {
+			latencies = append(latencies, latency)
+		}
+		pressure.CPUShare += max(0, m.usage[CPU]-m.viewerCPU) / max(minAvailableShare, 1-m.foreignCPU) / float64(len(samples))
+	}
+	if slices.Sort(latencies); len(latencies) >= minLatencySampleCount {
+		pressure.Latency = time.Duration(latencies[len(latencies)/4] * float64(writelatency.Limit))
+	}
+	return pressure
+}
+
+// IsHigh reports whether the server may be a bottleneck.
+func (p Pressure) IsHigh() bool { return p.Latency > writelatency.Queued || p.CPUShare > targetShare }
+
+// IsBottleneck reports whether the pressure is high, and clearly above that of most others, which have room.
+func (p Pressure) IsBottleneck(others []Pressure) bool {
+	lowerCount := 0
+	for _, other := range others {
+		hasLowerLatency := p.Latency > max(writelatency.Queued, latencyExcessFactor*other.Latency)
+		hasRoom := other.Latency <= writelatency.Congested && other.CPUShare <= targetShare
+		if hasRoom && (hasLowerLatency || p.CPUShare > max(targetShare, cpuExcessFactor*other.CPUShare)) {
+			lowerCount++
+		}
+	}
+	return 2*lowerCount > len(others)
+}
