@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -40,9 +41,10 @@ type Attempt struct {
 	Sequence      int64 // Valid for a PUT whose Err is nil.
 	Err           error // nil if the server accepted the request.
 
-	serverIndex int
-	isHedge     bool
-	timeline    timelineFields
+	serverIndex  int
+	isHedge      bool
+	serverWeight float64
+	timeline     timelineFields
 }
 
 // RefusedError is a response that no retry can change.
@@ -80,6 +82,8 @@ type responseFields struct {
 	Sequence      *int64 `json:"sequence"`
 	Error         string `json:"error"`
 	ExpectedIndex int64  `json:"expected_index"`
+
+	serverWeight float64 // From the response's header.
 }
 
 // sendAttempt performs one attempt and fills in its outcome.
@@ -89,9 +93,9 @@ func (p *Publisher) sendAttempt(ctx context.Context, r request, body *bodyReader
 	body.startWatchdog(func() { cancel(fmt.Errorf("no progress for %v", attemptTimeout)) })
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: body.recordConn})
 	attempt.StartTime = time.Now()
-	var fields responseFields
+	fields := responseFields{serverWeight: 1}
 	attempt.Status, attempt.Err = p.sendRequest(ctx, attempt, r, body, &fields)
-	attempt.timeline = fields.timelineFields
+	attempt.timeline, attempt.serverWeight = fields.timelineFields, fields.serverWeight
 	if fields.Sequence != nil {
 		attempt.Sequence = *fields.Sequence
 	}
@@ -128,6 +132,9 @@ func (p *Publisher) sendRequest(ctx context.Context, attempt Attempt, r request,
 	}
 	defer response.Body.Close()
 	status, fields.startRevision = response.StatusCode, response.Header.Get(httpapi.StartRevisionHeader)
+	if weight, err := strconv.ParseFloat(response.Header.Get(httpapi.WeightHeader), 64); err == nil {
+		fields.serverWeight = weight
+	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	if err != nil {
 		return status, fmt.Errorf("read response of %s: %w", server, err)

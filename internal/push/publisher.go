@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -145,6 +146,11 @@ type Publisher struct {
 	// replaceFirst, if set, may return a newer segment for one that has waited for maxLiveStandby.
 	replaceFirst func(Segment) (Segment, error)
 	trial        trial // The latest.
+
+	// minServerWeight is random in [0, 1). See selectNextServer.
+	minServerWeight float64
+	divertedFrom    int       // A server index.
+	divertedAt      time.Time // Zero unless the publisher has left that server for its weight.
 }
 
 // New returns a Publisher whose first segment has index 0. It sends nothing.
@@ -169,7 +175,7 @@ func New(options Options) (*Publisher, error) {
 	if len(options.Servers) == 1 { // It may be a load balancer, where a parallel attempt reaches another server.
 		options.Servers = slices.Repeat(options.Servers, maxImmediateAttempts)
 	}
-	return &Publisher{options: options}, nil
+	return &Publisher{options: options, minServerWeight: mathrand.Float64()}, nil
 }
 
 // orderServers returns the servers in the order of the attempts. The quotient of firstIndex selects the
@@ -307,7 +313,8 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			isNewest := running[attempt.serverIndex] == newest
 			receive(attempt)
 			if _, isRefused := errors.AsType[*RefusedError](attempt.Err); isRefused || attempt.Err == nil {
-				p.serverIndex, p.latency = attempt.serverIndex, attempt.EndTime.Sub(attempt.StartTime)
+				p.latency = attempt.EndTime.Sub(attempt.StartTime)
+				p.selectNextServer(attempt)
 				return attempt, attempt.Err
 			}
 			if parent.Err() == nil {

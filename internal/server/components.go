@@ -158,12 +158,12 @@ func (s *server) hasEconomy() bool {
 
 func (s *server) buildHandlers() (err error) {
 	s.origin, err = origin.New(origin.Options{
-		Ladder: s.config.Ladder, Format: &s.format, MasterListsGaps: s.config.MasterListsGaps, Pacer: s.pacer,
+		Ladder: s.config.Ladder, Format: &s.format, MasterListsGaps: s.config.MasterListsGaps, Pacer: viewerPacer{s.pacer, s.steering},
 		MaxConnections: s.capacity.viewerConnections, MaxRequests: int(s.capacity.heapBytes / heapPerViewerRequest),
 		MaxSegmentBytes: int(s.capacity.bufferBytes / 4),
 		// A read before the wait would escape the pacing. Without a wait, it saves a round trip.
 		IsStored: func(ctx context.Context, ref object.Ref) bool {
-			return s.pacer.IsActive() && s.replica.IsStored(ctx, ref)
+			return (s.pacer.IsActive() || s.steering.RefusesViewers()) && s.replica.IsStored(ctx, ref)
 		},
 		Registry: s.registry, Playlists: s.router, Objects: s.replica, Membership: s.membership, Registerer: s.metrics,
 	})

@@ -35,6 +35,7 @@ func (s *server) registerMetrics() error {
 		}
 		return 0
 	})
+	addGauge("sparecast_server_weight", "This server's share of the work, relative to the strongest server's.", s.steering.GetWeight)
 	addGauge("sparecast_viewers_paced", "1 while viewers' requests are delayed because the cores or the link are saturated.", func() float64 {
 		if s.pacer.IsActive() {
 			return 1

@@ -69,7 +69,7 @@ func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWrite
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.registerPlaybackRoutes(playbackRouter{router, s})
-	s.ingest.RegisterRoutes(router)
+	s.ingest.RegisterRoutes(publisherRouter{router, s.steering})
 	s.dispatcher.RegisterRoutes(workerRouter{router, s.pacer})
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)

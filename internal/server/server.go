@@ -63,6 +63,7 @@ type server struct {
 	router     *routing.Router
 	admission  *admission.Controller
 	pacer      *admission.Pacer
+	steering   *admission.Steering
 	origin     *origin.Origin
 	ingest     *ingest.Service
 	admin      *admin.Handler

@@ -12,7 +12,20 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
-const floorPublicationInterval = 2 * timing.Failure
+const (
+	floorPublicationInterval = 2 * timing.Failure
+	// floorSummaryKey holds a floorSummary, from format version 4.
+	floorSummaryKey = "v1/shards/floors"
+	// maxSummaryAge is the age at which a server stops relying on the controller, and reads the heads itself.
+	maxSummaryAge = timing.Session
+)
+
+// floorSummary holds each shard's floor as the controller last read it. Floors never decrease, so an old one is safe.
+type floorSummary []int64
+
+func (s *floorSummary) CodeFields(c *wire.Codec) {
+	wire.Slice(c, (*[]int64)(s), func(floor *int64, c *wire.Codec) { wire.Int(c, floor) })
+}
 
 // PublishFloors tells the local store, until ctx ends, below which Key.Revision it may delete
 // each shard's objects. A published floor never exceeds the shard's committed floor, which is what keeps
@@ -30,11 +43,19 @@ func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, pu
 		}
 	}
 	update := func() {
-		if floors, revision, err := m.readFloors(ctx); err == nil {
+		view, _ := m.options.Membership.GetView()
+		controller, _ := view.FindController()
+		readFloors := m.readFloorSummary
+		if controller.ID == view.Self {
+			readFloors = m.readFloors
+		}
+		if floors, revision, err := readFloors(ctx); err == nil {
 			now := m.options.Now()
 			observations = append(observations, observation{now, floors})
 			m.history.addCheckpoint(checkpoint{now, revision, slices.Min(floors)}, retention)
-			m.saveHistory(ctx)
+			if controller.ID == view.Self {
+				m.saveFloors(ctx, floors)
+			}
 		} else if ctx.Err() == nil {
 			m.options.Logger.Warn("reading the shards' floors failed", "error", err)
 		}
@@ -79,16 +100,30 @@ func (m *Manager) loadHistory(ctx context.Context) error {
 	return nil
 }
 
-// saveHistory needs no condition: however late a write is applied, its ages are lower bounds.
-func (m *Manager) saveHistory(ctx context.Context) {
-	view, _ := m.options.Membership.GetView()
-	if controller, _ := view.FindController(); controller.ID != view.Self {
-		return
+// saveFloors needs no condition: however late a write is applied, its floors and ages are lower bounds.
+func (m *Manager) saveFloors(ctx context.Context, floors floorSummary) {
+	version := m.GetFormatVersion()
+	puts := []kv.Entry{{Key: historyKey, Value: wire.Append(nil, version, datedHistory{&m.history, m.options.Now()})}}
+	if version >= 4 {
+		puts = append(puts, kv.Entry{Key: floorSummaryKey, Value: wire.Append(nil, version, &floors)})
 	}
-	value := wire.Append(nil, m.GetFormatVersion(), datedHistory{&m.history, m.options.Now()})
-	if _, _, err := m.options.Store.Commit(ctx, kv.Transaction{Puts: []kv.Entry{{Key: historyKey, Value: value}}}); err != nil && ctx.Err() == nil {
-		m.options.Logger.Warn("saving the history of the floors failed", "error", err)
+	if _, _, err := m.options.Store.Commit(ctx, kv.Transaction{Puts: puts}); err != nil && ctx.Err() == nil {
+		m.options.Logger.Warn("saving the floors failed", "error", err)
 	}
+}
+
+// readFloorSummary is readFloors with one key instead of one per shard.
+func (m *Manager) readFloorSummary(ctx context.Context) (floors []int64, revision int64, err error) {
+	entry, revision, err := m.options.Store.Get(ctx, floorSummaryKey)
+	if err != nil {
+		return nil, 0, err
+	}
+	var summary floorSummary
+	if entry.Revision <= m.options.Membership.GetRevisionAt(maxSummaryAge) ||
+		wire.Decode(entry.Value, wire.LatestVersion, &summary) != nil || len(summary) != len(m.shards) {
+		return m.readFloors(ctx)
+	}
+	return summary, revision, nil
 }
 
 func (m *Manager) readFloors(ctx context.Context) (floors []int64, revision int64, err error) {

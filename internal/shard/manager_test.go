@@ -231,7 +231,7 @@ func TestPlanSpreadsOrphansAndRebalances(t *testing.T) {
 	require.Empty(t, plan(4, true, 1, 2, 3, 4, 4, 4))
 
 	require.Empty(t, plan(3, false, 1, 1, 2))
-	require.Equal(t, []int{1}, plan(3, true, 1, 1, 2))
+	require.Equal(t, []int{0}, plan(3, true, 1, 1, 2))
 	require.Empty(t, plan(3, true, 1, 2))
 }
 

@@ -14,11 +14,9 @@ import (
 )
 
 const (
-	// minConfirmationInterval bounds the load that viewers put on the store, whatever their number.
+	// minConfirmationInterval bounds the load that one server's viewers put on the store, whatever their number.
 	minConfirmationInterval = 10 * time.Millisecond
-	// clusterConfirmationInterval does the same for all servers together.
-	clusterConfirmationInterval = time.Millisecond
-	confirmationTimeout         = 2 * timing.Failure
+	confirmationTimeout     = 2 * timing.Failure
 	// maxConfirmationWait keeps a request from waiting for two reads of a slow store.
 	maxConfirmationWait = timing.Poll
 	// maxSequenceLead is how far past its last entry a client may ask a playlist to advance.
@@ -77,8 +75,6 @@ type versionedEpochs struct {
 
 // readEpochs may run concurrently. If it replaces a newer cache entry, the next call lists the owners again.
 func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
-	view, _ := m.options.Membership.GetView()
-	m.confirmations.SetMinInterval(max(minConfirmationInterval, time.Duration(len(view.Servers))*clusterConfirmationInterval))
 	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
 	defer cancel()
 	version, _, err := m.options.Store.Get(ctx, ownerVersionKey)

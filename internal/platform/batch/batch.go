@@ -4,14 +4,13 @@ package batch
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 // Group runs one operation for all the keys that are waiting. A request joins only an operation
 // that has not begun, so its answer reflects a state no older than the request.
 type Group[Key comparable, Value any] struct {
-	minInterval atomic.Int64 // A time.Duration.
+	minInterval time.Duration
 	maxWait     time.Duration
 	run         func(keys []Key) ([]Value, error)
 
@@ -32,14 +31,7 @@ type operation[Key comparable, Value any] struct {
 // the previous one until that has run for maxWait, and then overlaps it. run returns one value per
 // key, and must have its own timeout.
 func NewGroup[Key comparable, Value any](minInterval, maxWait time.Duration, run func(keys []Key) ([]Value, error)) *Group[Key, Value] {
-	g := &Group[Key, Value]{maxWait: maxWait, run: run}
-	g.SetMinInterval(minInterval)
-	return g
-}
-
-// SetMinInterval changes the least time between the beginnings of two operations.
-func (g *Group[Key, Value]) SetMinInterval(minInterval time.Duration) {
-	g.minInterval.Store(int64(minInterval))
+	return &Group[Key, Value]{minInterval: minInterval, maxWait: maxWait, run: run}
 }
 
 // Do returns the key's value from the next operation.
@@ -87,6 +79,6 @@ func (g *Group[Key, Value]) runOperations() {
 		if !successor.Stop() {
 			return // The timer's goroutine has taken over the loop.
 		}
-		time.Sleep(time.Duration(g.minInterval.Load()) - time.Since(startTime))
+		time.Sleep(g.minInterval - time.Since(startTime))
 	}
 }

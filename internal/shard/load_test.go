@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
+)
+
+func TestEveryServerKnowsTheLoadOfAShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		source := c.newSource(1, 0)
+		c.save(source)
+		time.Sleep(2 * loadPublicationInterval)
+		for _, server := range c.servers {
+			require.Equal(t, []int64{0, channelLoad + int64(source.Object.Size), 0, 0}, server.listLoads())
+		}
+		time.Sleep(time.Minute) // The broadcast ends.
+		for _, server := range c.servers {
+			require.Equal(t, make([]int64, testShardCount), server.listLoads())
+		}
+	})
+}
+
+func TestOnlyTheControllerReadsEveryHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		view, _ := c.servers[0].GetView()
+		controller, _ := view.FindController()
+		for _, server := range c.servers {
+			go server.PublishFloors(t.Context(), time.Second, func([]int64) {})
+		}
+		time.Sleep(2 * floorPublicationInterval)
+		listCounts := make([]atomic.Int64, len(c.servers))
+		for index, server := range c.servers {
+			server.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
+				if call.Method == kvtest.MethodList {
+					listCounts[index].Add(1)
+				}
+				return kvtest.Fault{}
+			})
+		}
+		time.Sleep(3 * maxSummaryAge)
+		for index, server := range c.servers {
+			view, _ := server.GetView()
+			require.Equal(t, view.Self == controller.ID, listCounts[index].Load() > 0)
+		}
+	})
+}
