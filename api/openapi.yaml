@@ -227,6 +227,8 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "201":
           description: The segment is stored on two servers and committed.
+          headers:
+            Sparecast-Server-Weight: {description: "Sent by a server with less capacity than the others: the share of its publishers that should stay.", schema: {type: number}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "409":
           description: The index has other bytes, or an index was skipped.

@@ -9,7 +9,7 @@ type Derating uint8
 
 // GetWeight returns the server's share of the work relative to that of a server without a bottleneck, in (0, 1].
 // It steers shards, copies, workers, viewers and publishers among the eligible servers.
-func (s Server) GetWeight() float64 { return 1 - float64(min(s.Derating, MaxDerating))/100 }
+func (s Server) GetWeight() float64 { return float64(100-min(s.Derating, MaxDerating)) / 100 }
 
 // minTotalDerating is the weight that the eligible servers together may always give up.
 const minTotalDerating = 0.25

@@ -7,7 +7,7 @@ import (
 )
 
 func TestEffectiveWeights(t *testing.T) {
-	healthy, weak, failed := Server{Live: true}, Server{Live: true, Derating: 80}, Server{}
+	healthy, weak, failed := Server{State: StateServing}, Server{State: StateServing, Derating: 80}, Server{}
 	for name, test := range map[string]struct {
 		servers  []Server
 		expected []float64

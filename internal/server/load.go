@@ -156,7 +156,7 @@ func (s *server) measureLoad(ctx context.Context) {
 		view, _ := s.membership.GetView()
 		s.admission.AddSample(now, admission.Sample{
 			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: s.shards.ListLiveChannels(),
-			Layout: s.describeCapacityLayout(view), IsOutOfService: !view.HasQuorum || view.GetSelf().Slow,
+			Layout: s.describeCapacityLayout(view), IsOutOfService: !view.HasQuorum || view.GetSelf().IsSlow(),
 		})
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now

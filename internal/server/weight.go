@@ -51,7 +51,7 @@ func (s *server) assessCondition(ctx context.Context) admission.Condition {
 	switch self := view.GetSelf(); {
 	case !view.HasQuorum: // The heartbeats of every server are late without a quorum.
 		return admission.ConditionUnknown
-	case self.Slow:
+	case self.IsSlow():
 		return admission.ConditionSlow
 	case !pressure.IsHigh() || !pressure.IsBottleneck(s.fetchNeighborPressures(ctx, view)):
 		return admission.ConditionHealthy

@@ -55,7 +55,7 @@ type planModel struct {
 func newPlanModel(serverCount, shardCount int) *planModel {
 	m := &planModel{owners: make([]ownerRecord, shardCount), loads: make([]int64, shardCount), random: rand.New(rand.NewPCG(1, 2))}
 	for id := range cluster.ServerID(serverCount) {
-		m.view.Servers = append(m.view.Servers, cluster.Server{ID: id + 1, Live: true})
+		m.view.Servers = append(m.view.Servers, cluster.Server{ID: id + 1, State: cluster.StateServing})
 	}
 	m.runUntilStable()
 	return m
@@ -120,7 +120,7 @@ func TestOrphansAreDividedByLoadInOneRound(t *testing.T) {
 	m.addChannels(600)
 	m.runUntilStable()
 	orphanCount := len(slices.DeleteFunc(slices.Clone(m.owners), func(owner ownerRecord) bool { return owner.server != 1 }))
-	m.view.Servers[0].Live = false
+	m.view.Servers[0].State = cluster.StateDown
 	require.Equal(t, orphanCount, m.runRound(false))
 	require.Zero(t, m.listLoadShares()[0])
 	require.Less(t, slices.Max(m.listLoadShares()), 1.06)
@@ -142,7 +142,7 @@ func TestDeratedSurvivorStillTakesItsPartOfAFailure(t *testing.T) {
 	m.addChannels(3000)
 	m.view.Servers[1].Derating = cluster.MaxDerating
 	m.runUntilStable()
-	m.view.Servers[0].Live = false
+	m.view.Servers[0].State = cluster.StateDown
 	m.runRound(false)
 	require.Less(t, m.listLoadShares()[2], 1.2)
 }

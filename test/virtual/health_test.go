@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func listUnready(c *Cluster) (names []string) {
@@ -202,21 +201,19 @@ func TestSlowServerResetsOnlyViewers(t *testing.T) {
 // See journal/bugs/slow-server-returns.md.
 func TestServerThatIsSlowUnderLoadReturnsLessAndLessOften(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `took shards back \d+ times`, func(t *testing.T) {
-		// An absence that doubles from 2 s allows 5 returns within duration.
-		const duration, maxReturnCount = 150 * time.Second, 5
-		Test(t, Options{ServerCount: 4}, func(t *testing.T, c *Cluster) {
-			slow, returnCount := c.Servers[3], -1
-			c.WaitUntil("the server owns shards", func() bool { return countShards(c, slow) > 0 })
-			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(pollInterval) {
-				if countShards(c, slow) > 0 {
-					returnCount++
-					revert := impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, slow)
-					c.WaitUntil("the server is unready and has no shards", func() bool { return !c.IsReady(slow) && countShards(c, slow) == 0 })
-					revert()
-				}
+	// An absence that doubles from 2 s allows 5 returns within duration.
+	const duration, maxReturnCount = 150 * time.Second, 5
+	Test(t, Options{ServerCount: 4}, func(t *testing.T, c *Cluster) {
+		slow, returnCount := c.Servers[3], -1
+		c.WaitUntil("the server owns shards", func() bool { return countShards(c, slow) > 0 })
+		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(pollInterval) {
+			if countShards(c, slow) > 0 {
+				returnCount++
+				revert := impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, slow)
+				c.WaitUntil("the server is unready and has no shards", func() bool { return !c.IsReady(slow) && countShards(c, slow) == 0 })
+				revert()
 			}
-			require.LessOrEqual(t, returnCount, maxReturnCount, "the server took shards back %d times in %v", returnCount, duration)
-		})
+		}
+		require.LessOrEqual(t, returnCount, maxReturnCount, "the server took shards back %d times in %v", returnCount, duration)
 	})
 }

@@ -26,7 +26,10 @@ func TestLimitLeavesRoomForTheLargestZone(t *testing.T) {
 	} {
 		var view cluster.View
 		for index, zone := range strings.Split(test.serverZones, "") {
-			view.Servers = append(view.Servers, cluster.Server{Zone: zone, Live: index >= test.failedCount})
+			view.Servers = append(view.Servers, cluster.Server{Zone: zone})
+			if index >= test.failedCount {
+				view.Servers[index].State = cluster.StateServing
+			}
 		}
 		require.InDelta(t, test.expectedShare, DescribeLayout(&view, strings.Split(test.memberZones, "")).computeUsableShare(), 1e-9, name)
 	}

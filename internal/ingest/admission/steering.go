@@ -13,12 +13,14 @@ import (
 // copies relieve the server, without an error for viewers who know no other server.
 const minViewerWeight = 0.5
 
+// Viewers get this many bytes, per second and at once, at any weight. So a few of them see no error.
+const guaranteedByteRate, guaranteedBurstSize = 64 << 10, 512 << 10
+
 var errLowWeight = errors.New("this server has less capacity than the others; retry on another server")
 
 // Steering applies a server's weight to the clients, who choose their servers themselves.
 type Steering struct {
-	state atomic.Pointer[steeringState]
-	// guaranteedBytes are served at any weight.
+	state           atomic.Pointer[steeringState]
 	guaranteedBytes *rate.Limiter
 }
 
@@ -26,7 +28,7 @@ type steeringState struct{ weight, viewerShare float64 }
 
 // NewSteering returns the steering of a server with full weight.
 func NewSteering() *Steering {
-	s := &Steering{guaranteedBytes: rate.NewLimiter(minByteRate, burstSize)}
+	s := &Steering{guaranteedBytes: rate.NewLimiter(guaranteedByteRate, guaranteedBurstSize)}
 	s.SetWeight(1, false)
 	return s
 }
@@ -49,7 +51,7 @@ func (s *Steering) RefusesViewers() bool { return s.state.Load().viewerShare < 1
 // AdmitViewerBytes returns an error if another server should send a segment of size bytes.
 func (s *Steering) AdmitViewerBytes(size int) error {
 	share := s.state.Load().viewerShare
-	if share < 1 && rand.Float64() >= share && !s.guaranteedBytes.AllowN(time.Now(), min(size, burstSize)) {
+	if share < 1 && rand.Float64() >= share && !s.guaranteedBytes.AllowN(time.Now(), size) {
 		return errLowWeight
 	}
 	return nil

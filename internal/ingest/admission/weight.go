@@ -46,7 +46,10 @@ type WeightController struct {
 	overloadDerating cluster.Derating
 	// relapseCount counts the overloads that followed an increase, until the weight has clearly passed that of the latest.
 	relapseCount int
-	phase        weightPhase
+	// slowCount counts the times that the server became slow. Its clients alone can cause that, at the lowest weight.
+	slowCount         int
+	phase             weightPhase
+	previousCondition Condition
 	// decreasedAt is the latest decrease. stableSince is the latest change, or sample that was not healthy.
 	decreasedAt, stableSince time.Duration
 }
@@ -62,6 +65,12 @@ const (
 // AddSample returns the derating that the server should publish.
 func (w *WeightController) AddSample(now time.Duration, condition Condition) cluster.Derating {
 	increase := weightIncreases[min(w.relapseCount, len(weightIncreases)-1)]
+	if condition == ConditionSlow && w.previousCondition != ConditionSlow {
+		w.slowCount++
+	}
+	if condition != ConditionUnknown {
+		w.previousCondition = condition
+	}
 	switch {
 	case condition == ConditionSlow:
 		w.decreaseWeight(now, cluster.MaxDerating)
@@ -92,4 +101,4 @@ func (w *WeightController) decreaseWeight(now time.Duration, derating cluster.De
 }
 
 // HasRelapsed reports whether the overload has recurred, and so was no passing fault.
-func (w *WeightController) HasRelapsed() bool { return w.relapseCount > 0 }
+func (w *WeightController) HasRelapsed() bool { return w.relapseCount > 0 || w.slowCount > 1 }

@@ -84,7 +84,7 @@ func TestViewersAreRefusedOnlyAfterARelapse(t *testing.T) {
 		s.SetWeight(weight, hasRelapsed)
 		for range requestCount {
 			require.NoError(t, s.AdmitViewerBytes(0), "playlists")
-			if s.AdmitViewerBytes(burstSize) == nil {
+			if s.AdmitViewerBytes(3_000_000) == nil {
 				share += 1.0 / requestCount
 			}
 		}
