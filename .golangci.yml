@@ -8,6 +8,8 @@ linters:
       # forbidigo applies only to the state machines.
       - {linters: [forbidigo], path-except: "/(timeline|hls|scheduler|segmenter|shedding)/"}
       - {linters: [forbidigo], path: _test\.go$}
+      # cgo's pointer checks expand to such a comparison.
+      - {linters: [gocritic], path: /libav/, text: dupSubExpr}
   settings:
     forbidigo:
       analyze-types: true

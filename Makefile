@@ -1,4 +1,4 @@
-.PHONY: build demo test test-race test-virtual test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files dist clean
+.PHONY: build build-encoder demo test test-encoder lint-encoder test-race test-virtual test-faults-short test-faults test-damage test-upgrade test-overload test-players test-dashboard test-install audit update-hls lint smoke bench-peers bench-latency bench-origin bench-edge bench-workers install install-files install-encoder dist dist-encoder clean
 
 PREFIX ?= /usr/local
 NFPM ?= bin/nfpm
@@ -11,11 +11,22 @@ VERSION_FLAG = -X github.com/pocket-arena/sparecast/internal/cli.version=$(VERSI
 build:
 	$(GO_BUILD) -ldflags '$(VERSION_FLAG)' -o bin/sparecast ./cmd/sparecast
 
+# Needs a C compiler, pkg-config and FFmpeg's libraries: on Debian, gcc, pkg-config, libavcodec-dev and libavfilter-dev.
+HAS_LIBAV = $(shell pkg-config --exists libavcodec libavfilter libavutil 2>/dev/null && echo yes)
+NO_LIBAV_NOTICE = @echo 'sparecast-encoder is left out: it needs gcc, pkg-config, libavcodec-dev and libavfilter-dev. Workers will use FFmpeg.' >&2
+build-encoder:
+	CGO_ENABLED=1 go build -trimpath -buildvcs=false -tags libav -ldflags '-s -w -X main.version=$(VERSION)' -o bin/sparecast-encoder ./cmd/sparecast-encoder
+
 demo: build
 	bin/sparecast dev --demo-shedding
 
 test:
 	go test ./...
+
+# Repeats the tests that encode video with sparecast-encoder in place of the FFmpeg program.
+test-encoder: build-encoder
+	SPARECAST_TEST_ENCODER=$(CURDIR)/bin/sparecast-encoder go test -count 1 ./internal/encoding/ffmpeg
+	SPARECAST_TEST_ENCODER=$(CURDIR)/bin/sparecast-encoder go test -count 1 ./test/integration -run ResidentEncoder
 
 # Checks the documented promises with independent clients. It needs FFmpeg, and takes 10 minutes on 8 cores or 6 on 16.
 AUDIT_SEED ?= 1
@@ -35,9 +46,10 @@ test-dashboard: build test/players/node_modules
 # Runs the main job from the content of the .deb, outside the checkout.
 test-install: dist
 	rm -rf dist/root
-	dpkg-deb --extract dist/sparecast_*_$$(go env GOHOSTARCH).deb dist/root
+	for package in dist/sparecast*_$$(go env GOHOSTARCH).deb; do dpkg-deb --extract $$package dist/root || exit; done
 	cd dist/root/usr/share/doc/sparecast/docs && grep -ohP '\]\(\K[^):#]+(?=[)#])' *.md | xargs ls -d > /dev/null
 	PATH="$$PWD/dist/root/usr/bin:$$PATH" test/install/run-main-job
+	$(if $(HAS_LIBAV),dist/root/usr/bin/sparecast-encoder version)
 
 test/players/node_modules: test/players/package-lock.json
 	npm ci --prefix test/players
@@ -50,6 +62,10 @@ update-hls: test/players/node_modules
 lint:
 	go vet ./...
 	golangci-lint run
+
+lint-encoder:
+	go vet -tags libav ./cmd/sparecast-encoder ./internal/encoding/libav
+	golangci-lint run --build-tags libav ./cmd/sparecast-encoder ./internal/encoding/libav
 
 # Runs random fault schedules in virtual time. Separate processes use the cores best.
 test-virtual: SEED = 1
@@ -124,6 +140,11 @@ bench-workers: build
 
 install: build
 	$(MAKE) install-files BINARY=bin/sparecast
+	$(if $(HAS_LIBAV),$(MAKE) install-encoder,$(NO_LIBAV_NOTICE))
+
+install-encoder: build-encoder
+	install -D -m 755 bin/sparecast-encoder "$(DESTDIR)$(PREFIX)/bin/sparecast-encoder"
+	install -D -m 644 cmd/sparecast-encoder/COPYRIGHT "$(DESTDIR)$(PREFIX)/share/doc/sparecast-encoder/copyright"
 
 # Installs BINARY, which may be for another architecture; bin/sparecast generates the completions.
 install-files: prefix = $(DESTDIR)$(PREFIX)
@@ -150,7 +171,16 @@ dist: build $(filter bin/nfpm,$(NFPM))
 	  VERSION=$(VERSION) $(NFPM) package --config deploy/debian/nfpm.yaml --packager deb --target dist; \
 	done
 	rm -rf dist/root
+	$(if $(HAS_LIBAV),$(MAKE) dist-encoder,$(NO_LIBAV_NOTICE))
 	cd dist && sha256sum sparecast* > SHA256SUMS
+
+# The package is for this machine's architecture and release of Debian, whose libraries it depends on.
+dist-encoder:
+	$(MAKE) --silent install-encoder DESTDIR=dist/root PREFIX=/usr
+	GOARCH=$$(go env GOHOSTARCH) VERSION=$(VERSION) LIBC_VERSION=$$(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2) \
+	  $(foreach name,avcodec avfilter avutil,$(name)=lib$(name)$$(pkg-config --modversion lib$(name) | cut -d . -f 1)) \
+	  $(NFPM) package --config deploy/debian/nfpm-encoder.yaml --packager deb --target dist
+	rm -rf dist/root
 
 clean:
 	rm -rf bin dist

@@ -14,7 +14,7 @@ import (
 // measureCheck verifies one slice of each result in a directory, and returns the mean CPU seconds.
 // None may be found wrong.
 func measureCheck(c *clip, directory string) (float64, error) {
-	e, err := newEncoder()
+	e, err := newEncoder(*residentProgram)
 	if err != nil {
 		return 0, err
 	}
@@ -35,5 +35,6 @@ func measureCheck(c *clip, directory string) (float64, error) {
 			}
 		}
 	}
+	e.StopIdleProcesses()
 	return (readCPUSeconds() - start) / float64(len(c.segments)*len(c.outputs)), nil
 }

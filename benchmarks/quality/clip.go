@@ -62,8 +62,13 @@ func formatSegmentPath(directory string, outputIndex, sequence int) string {
 	return filepath.Join(directory, fmt.Sprintf("output%d-%d.ts", outputIndex, sequence))
 }
 
-func newEncoder() (*ffmpeg.Encoder, error) {
-	return ffmpeg.New(ffmpeg.Options{Program: *program, KeepsPriority: true, Timeout: time.Hour})
+// newEncoder fails if it would measure the FFmpeg program in place of residentPath.
+func newEncoder(residentPath string) (*ffmpeg.Encoder, error) {
+	e, err := ffmpeg.New(ffmpeg.Options{Program: *program, ResidentProgram: residentPath, KeepsPriority: true, Timeout: time.Hour})
+	if err == nil && residentPath != "" {
+		err = e.GetFallbackReason()
+	}
+	return e, err
 }
 
 func getSlice(index int) media.Slice {
@@ -72,18 +77,23 @@ func getSlice(index int) media.Slice {
 
 // encodeClip does the work of workers and of a server's joiner. It names its files as FFmpeg's HLS muxer
 // does, and prints the CPU seconds of its preparation.
-func encodeClip(path, outputDirectory string, isEconomy bool) error {
+func encodeClip(path, outputDirectory, variant string) error {
 	c, err := loadClip(path)
 	if err != nil {
 		return err
 	}
-	e, err := newEncoder()
+	residentPath := *residentProgram
+	if variant == "program" {
+		residentPath = ""
+	}
+	e, err := newEncoder(residentPath)
 	if err != nil {
 		return err
 	}
+	defer e.StopIdleProcesses()   // That adds their CPU time to this process's.
 	fmt.Println(readCPUSeconds()) // A worker starts once, and does not cut segments.
 	for index := range c.outputs {
-		c.outputs[index].IsEconomy = isEconomy
+		c.outputs[index].IsEconomy = variant == "economy"
 	}
 	for sequence, segment := range c.segments {
 		results, err := encodeSegment(e, encoder.Request{

@@ -20,23 +20,26 @@ import (
 
 	"github.com/pocket-arena/sparecast/benchmarks/internal/reference"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
+	"github.com/pocket-arena/sparecast/internal/encoding/resident"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
 
 var (
-	program        = flag.String("ffmpeg", ffmpeg.DefaultProgram, "path of the FFmpeg under test")
-	sliceCount     = flag.Int("slices", 2, "slices of each segment, 1 to 8")
-	threadCount    = flag.Int("threads", 1, "threads of each encode")
-	renditionCount = flag.Int("renditions", 4, "renditions of the default ladder, from the lowest")
-	repeatCount    = flag.Int("repeats", 3, "timed runs")
-	isCostOnly     = flag.Bool("cost-only", false, "do not compare pictures")
-	isUpscaled     = flag.Bool("upscale", false, "compare at the source's size, not at each rendition's")
-	childVariant   = flag.String("child", "", "internal: encode CLIP into DIRECTORY as this variant")
+	program         = flag.String("ffmpeg", ffmpeg.DefaultProgram, "path of the FFmpeg under test")
+	residentProgram = flag.String("resident-encoder", resident.FindProgram(), "path of sparecast-encoder; empty for the FFmpeg program")
+	sliceCount      = flag.Int("slices", 2, "slices of each segment, 1 to 8")
+	threadCount     = flag.Int("threads", 1, "threads of each encode")
+	renditionCount  = flag.Int("renditions", 4, "renditions of the default ladder, from the lowest")
+	repeatCount     = flag.Int("repeats", 3, "timed runs")
+	isCostOnly      = flag.Bool("cost-only", false, "do not compare pictures")
+	isUpscaled      = flag.Bool("upscale", false, "compare at the source's size, not at each rendition's")
+	childVariant    = flag.String("child", "", "internal: encode CLIP into DIRECTORY as this variant")
 )
 
-// variantNames starts with the reference. "continuous" is a long-running FFmpeg with the settings of "full".
-var variantNames = []string{"reference", "continuous", "full", "economy"}
+// variantNames starts with the reference. "continuous" is a long-running FFmpeg with the settings of "full",
+// and "program" is "full" without the resident encoder.
+var variantNames = []string{"reference", "continuous", "program", "full", "economy"}
 
 func main() {
 	flag.Parse()
@@ -45,7 +48,7 @@ func main() {
 		os.Exit(2)
 	}
 	if *childVariant != "" {
-		if err := encodeClip(flag.Arg(0), flag.Arg(1), *childVariant == "economy"); err != nil {
+		if err := encodeClip(flag.Arg(0), flag.Arg(1), *childVariant); err != nil {
 			log.Fatal(err)
 		}
 		return
@@ -107,7 +110,7 @@ func compareVariants(path string) error {
 // measureCosts runs the variants side by side, so that all meet the same neighbors on a shared machine.
 // It returns each variant's core-seconds per segment in each run, and leaves the output in its subdirectory.
 func measureCosts(c *clip, directory string) ([][]float64, error) {
-	e, err := newEncoder()
+	e, err := newEncoder("")
 	if err != nil {
 		return nil, err
 	}

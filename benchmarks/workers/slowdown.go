@@ -71,7 +71,7 @@ func (h *Host) timeOwnWork(processCount int, isAlone bool) (time.Duration, error
 // suspendEncoders also suspends those that start before resume is called.
 func (h *Host) suspendEncoders() (resume func()) {
 	signalEncoders := func(signal syscall.Signal) {
-		for _, pid := range h.machine.ListChildren(h.worker.Process.Pid) {
+		for _, pid := range h.machine.ListDescendants(h.worker.Process.Pid) {
 			_ = syscall.Kill(pid, signal) // The process may have exited.
 		}
 	}

@@ -13,7 +13,7 @@ description: |-
   and sheds renditions in a planned order when workers run short. This package
   holds the server, the worker and the operator commands.
 depends: [systemd | systemd-standalone-sysusers | systemd-sysusers]
-recommends: [ffmpeg, ca-certificates]
+recommends: [sparecast-encoder, ffmpeg, ca-certificates]
 contents:
   - {src: dist/root/usr, dst: /usr, type: tree}
   - {dst: /etc/sparecast, type: dir}

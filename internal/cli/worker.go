@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
+	"github.com/pocket-arena/sparecast/internal/encoding/resident"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
 	"github.com/pocket-arena/sparecast/internal/platform/asynclog"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
@@ -29,16 +31,18 @@ const (
 )
 
 type workerFlags struct {
-	servers        []string
-	joinTokenFile  string
-	caFile         string
-	name           string
-	slots          int
-	gracePeriod    time.Duration
-	allowPlaintext bool
-	isDedicated    bool
-	ffmpeg         ffmpeg.Options
-	idleProcess    synthetic.IdleProcess
+	servers         []string
+	joinTokenFile   string
+	caFile          string
+	name            string
+	slots           int
+	gracePeriod     time.Duration
+	allowPlaintext  bool
+	isDedicated     bool
+	residentEncoder string
+	ffmpeg          ffmpeg.Options
+	videoEncoder    atomic.Pointer[ffmpeg.Encoder] // Nil until a cluster has asked for one.
+	idleProcess     synthetic.IdleProcess
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -64,6 +68,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&settings.slots, "slots", 0, "number of cores to lend (default: all, within the memory limit)")
 	flags.DurationVar(&settings.gracePeriod, "grace-period", 5*time.Second, "time between SIGTERM and the loss of the machine")
 	flags.BoolVar(&settings.allowPlaintext, "allow-plaintext", false, "allow http:// addresses other than loopback, which exposes the join token")
+	flags.StringVar(&settings.residentEncoder, "resident-encoder", "", "path of "+resident.ProgramName+", or "+residentEncoderOff+" for the FFmpeg program (default: beside this program, or on PATH)")
 	flags.StringVar(&settings.ffmpeg.Program, "ffmpeg-program", ffmpeg.DefaultProgram, "path of FFmpeg 5.1 or later")
 	flags.StringVar(&settings.ffmpeg.Codec, "ffmpeg-codec", ffmpeg.DefaultCodec, "FFmpeg's H.264 encoder, such as h264_nvenc")
 	flags.IntVar(&settings.ffmpeg.Threads, "ffmpeg-threads", 0, "most threads of one encode (default: as the server assigns, at most 4)")
@@ -110,7 +115,7 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 			role.SetSlots(slots)
 		})
 	}
-	go logTotalsOnSignal(ctx, role, options.Logger)
+	go settings.logStatusOnSignal(ctx, role, options.Logger)
 	defer context.AfterFunc(ctx, func() {
 		options.Logger.Info("stopping the worker", "reason", context.Cause(ctx))
 		role.Preempt(settings.gracePeriod)
@@ -118,7 +123,7 @@ func runWorker(ctx context.Context, settings *workerFlags, logger *slog.Logger) 
 	return role.Run(context.WithoutCancel(ctx))
 }
 
-func logTotalsOnSignal(ctx context.Context, role *worker.Worker, logger *slog.Logger) {
+func (f *workerFlags) logStatusOnSignal(ctx context.Context, role *worker.Worker, logger *slog.Logger) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGUSR1)
 	defer signal.Stop(signals)
@@ -130,6 +135,7 @@ func logTotalsOnSignal(ctx context.Context, role *worker.Worker, logger *slog.Lo
 			totals := role.GetTotals()
 			logger.Info("worker totals", "accepted_core_seconds", totals.AcceptedTime.Seconds(),
 				"discarded_core_seconds", totals.DiscardedTime.Seconds(), "decoded_frames", totals.DecodedFrameCount)
+			f.logVideoEncoder(logger)
 		}
 	}
 }
@@ -152,7 +158,7 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 	if options.Name == "" {
 		options.Name = generateWorkerName()
 	}
-	f.ffmpeg.KeepsPriority = f.isDedicated
+	f.ffmpeg.KeepsPriority, f.ffmpeg.ResidentProgram = f.isDedicated, findResidentEncoder(f.residentEncoder)
 	// This path still names the running binary after an upgrade has replaced its file.
 	f.idleProcess.Command = []string{"/proc/self/exe", "worker", idleCommandName}
 	return options, f.ffmpeg.Sandbox.Validate()
@@ -161,11 +167,7 @@ func (f *workerFlags) buildOptions() (options worker.Options, err error) {
 func (f *workerFlags) newEncoder(ctx context.Context, settings encoder.Settings, logger *slog.Logger) (encoder.Encoder, error) {
 	switch {
 	case settings.Kind == encoder.KindFFmpeg:
-		if err := f.checkSandbox(logger); err != nil {
-			return nil, err
-		}
-		created, err := ffmpeg.NewFromSettings(ctx, settings, f.ffmpeg)
-		return created, adviseOnSandbox(err)
+		return f.newVideoEncoder(ctx, settings, logger)
 	case f.isDedicated:
 		return synthetic.NewFromSettings(settings)
 	}

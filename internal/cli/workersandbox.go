@@ -41,12 +41,15 @@ func (f *workerFlags) checkSandbox(logger *slog.Logger) error {
 	case f.joinTokenFile == "":
 		return nil
 	}
-	programPath, _ := exec.LookPath(f.ffmpeg.Program) // The self-test reports a missing program.
-	canRead, err := policy.CanRead(programPath, f.joinTokenFile)
-	if canRead {
-		return fmt.Errorf("FFmpeg could read --join-token-file %s; move it out of the directories of programs, libraries and --ffmpeg-allow-read", f.joinTokenFile)
+	for _, program := range []string{f.ffmpeg.Program, f.ffmpeg.ResidentProgram} {
+		programPath, _ := exec.LookPath(program) // The self-test reports a missing program.
+		if canRead, err := policy.CanRead(programPath, f.joinTokenFile); err != nil {
+			return err
+		} else if canRead {
+			return fmt.Errorf("FFmpeg could read --join-token-file %s; move it out of the directories of programs, libraries and --ffmpeg-allow-read", f.joinTokenFile)
+		}
 	}
-	return err
+	return nil
 }
 
 var deniedAccessPattern = regexp.MustCompile(`(?i)permission denied|not implemented|not permitted|shared librar|status 12[67]`)

@@ -1,4 +1,5 @@
-// Package ffmpeg encodes renditions with an FFmpeg child process.
+// Package ffmpeg encodes renditions with FFmpeg's codecs and filters, in a confined process of the resident
+// encoder or of the FFmpeg program. Both run the same pipeline, and give the same bytes.
 //
 // FFmpeg only turns pictures into pictures. It receives the video track on a regular timeline of
 // this package's own, and its frames are put back into the source segment's timestamps, captions,
@@ -10,14 +11,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/resident"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -39,52 +39,47 @@ const (
 	passReference
 )
 
-// Encoder implements encoder.Encoder and encoder.Verifier.
+// Encoder implements encoder.Encoder, encoder.StreamEncoder and encoder.Verifier.
 type Encoder struct {
 	options Options
 	scaler  string
 	pass    pass
+	// resident is nil if the FFmpeg program runs the pipelines.
+	resident       *residentRunner
+	fallbackReason error
+	// showsAllFrames makes the decoder return the pictures that it does not count as recovered.
+	showsAllFrames bool
 	// usesIncreasingDTS selects the decoder input of version 0.3.0, for a verifier's own encode.
 	usesIncreasingDTS bool
 	// keepsOrderCounts selects that of the first builds of version 0.3.1, which differs from it only in the DTS.
 	keepsOrderCounts bool
 }
 
-// New validates the options and proves with a short encode that they give right pictures on this machine.
-func New(options Options) (*Encoder, error) { return newWithContext(context.Background(), options) }
-
-func newWithContext(ctx context.Context, options Options) (*Encoder, error) {
-	err := options.applyDefaults()
-	if err != nil {
-		return nil, err
-	}
-	for _, scaler := range []string{zimgScaler, standardScaler} { // Not every build has zscale.
-		// At idle priority the check would time out on a busy machine.
-		probe := &Encoder{options: options, scaler: scaler}
-		probe.options.KeepsPriority = true
-		if err = probe.checkInstallation(ctx); err == nil {
-			return &Encoder{options: options, scaler: scaler}, nil
-		} else if errors.Is(err, encoder.ErrTimeout) {
-			break // A lack of CPU time must not select the slower scaler.
-		}
-	}
-	return nil, err
-}
-
 // Encode implements encoder.Encoder.
 func (e *Encoder) Encode(ctx context.Context, request encoder.Request) ([][]byte, error) {
 	results, err := e.transcode(ctx, request)
+	return results, e.attributeFailure(ctx, err)
+}
+
+// attributeFailure adds encoder.ErrInput to the error of an encode if the source is at fault.
+func (e *Encoder) attributeFailure(ctx context.Context, err error) error {
+	if errors.Is(err, resident.ErrUnavailable) && ctx.Err() == nil {
+		e.suspendResident(ctx, err)
+	}
 	if err == nil || ctx.Err() != nil || errors.Is(err, errInterrupted) || errors.Is(err, encoder.ErrInput) || errors.Is(err, encoder.ErrOversized) {
-		return results, err
+		return err
 	}
 	if errors.Is(err, errReordering) && len(e.options.OutputArguments) > 0 { // The sample allows more B-frames than this source.
-		return nil, fmt.Errorf("output arguments %q override the built-in ones: %w", e.options.OutputArguments, err)
+		return fmt.Errorf("output arguments %q override the built-in ones: %w", e.options.OutputArguments, err)
 	}
 	// FFmpeg's exit status does not tell a bad input from a bad installation; a good input does.
 	if installationErr := e.checkInstallation(ctx); installationErr != nil {
-		return nil, installationErr
+		if e.suspendResident(ctx, installationErr) {
+			return errors.New(installationErr.Error()) // Not wrapped: wrong pictures of the replaced program need not end the worker.
+		}
+		return installationErr
 	}
-	return nil, fmt.Errorf("%w: %w", encoder.ErrInput, err)
+	return fmt.Errorf("%w: %w", encoder.ErrInput, err)
 }
 
 func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]byte, error) {
@@ -97,7 +92,7 @@ func (e *Encoder) transcode(ctx context.Context, request encoder.Request) ([][]b
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errInterrupted) && new(h264.PictureParser).Parse(source.frames[0].Data).StartsRefresh() {
 		// After lost frames, the decoder may never count the refresh as complete. FFmpeg then fails because it gets no picture.
 		lenient := *e
-		lenient.options.InputArguments = slices.Concat(strings.Fields(showAllArguments), e.options.InputArguments)
+		lenient.showsAllFrames = true
 		videos, err = lenient.encodeVideos(ctx, request, source, frames)
 	}
 	if err != nil {
@@ -129,9 +124,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 		original.frames, original.ranks = source.frames[source.recoveryIndex:], source.ranks[source.recoveryIndex:]
 		original.unwrappedFrames, original.recoversInPreroll, source = nil, false, &original
 	}
-	line := source.newTimeline(frames, func(rank int) bool {
-		return slices.ContainsFunc(request.Outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })
-	})
+	line := source.newTimeline(frames, request.Outputs)
 	if e.usesIncreasingDTS {
 		for index := range line.input {
 			line.input[index].DTS = int64(index) * line.stepTicks
@@ -140,29 +133,30 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	hints := source.measureContent(request.Info, frames)
 
 	var plans []outputPlan
-	var writers []io.Writer
+	var writers []frameWriter
 	var lastCollector *outputCollector
 	collectors := make(map[int]*outputCollector)
 	for index, output := range request.Outputs {
 		if count := output.SelectFrames(frames).Count(); count > 0 {
 			reorderDepth := source.selectTimestamps(frames, output).findReorderDepth()
 			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, contentHints: hints})
-			lastCollector = newOutputCollector(count)
-			collectors[index], writers = lastCollector, append(writers, lastCollector)
+			lastCollector = &outputCollector{expectedCount: count}
+			collectors[index], writers = lastCollector, append(writers, lastCollector.writeFrame)
 		}
 	}
 	if len(plans) == 0 {
 		return videos, nil
 	}
-	input := newProgressReader(line, request.ReportProgress)
+	transcoder := e.selectRunner()
+	input := newProgressReader(line, transcoder.formatInput(line.input), request.ReportProgress)
 	lastCollector.reportProgress = input.recordOutput
-	arguments := e.buildArguments(line, plans, min(max(request.Threads, 1), e.options.Threads))
-	_, err := runProcess(ctx, &e.options, arguments, input, writers)
+	_, err := e.runWithTimeout(ctx, transcoder, e.buildPipeline(line, plans, request.Threads), input, writers)
 	if err != nil {
 		return nil, err
 	}
 	for planIndex, index := range slices.Sorted(maps.Keys(collectors)) {
-		if videos[index], err = collectors[index].finishOutput(); err != nil {
+		videos[index] = collectors[index].frames
+		if err := checkFrameCount(len(videos[index]), collectors[index].expectedCount); err != nil {
 			return nil, err
 		}
 		if videos[index], err = e.fitBitrate(ctx, request, source, plans[planIndex], videos[index]); err != nil {

@@ -38,13 +38,16 @@ func runFFmpeg(t testing.TB, input []byte, arguments string) []byte {
 }
 
 // getEncoder keeps the priority, because other tests may leave no idle cycles.
-var getEncoder = sync.OnceValues(func() (*Encoder, error) { return New(Options{KeepsPriority: true}) })
+var getEncoder = sync.OnceValues(func() (*Encoder, error) {
+	return New(Options{KeepsPriority: true, ResidentProgram: testenv.GetResidentEncoder()})
+})
 
 func newEncoder(t testing.TB) *Encoder {
 	t.Helper()
 	testenv.RequireProgram(t, "ffmpeg")
 	e, err := getEncoder()
 	require.NoError(t, err)
+	require.Equal(t, cmp.Or(testenv.GetResidentEncoder(), DefaultProgram), e.GetProgram(), e.GetFallbackReason())
 	return e
 }
 
@@ -396,7 +399,7 @@ func TestServerCannotSetMachineOptions(t *testing.T) {
 	settings := encoder.Settings{Kind: encoder.KindFFmpeg, Options: `{"preset": "fast", "Program": "false", "OutputArguments": ["-y"]}`}
 	created, err := NewFromSettings(t.Context(), settings, Options{KeepsPriority: true})
 	require.NoError(t, err)
-	options := created.(*Encoder).options
+	options := created.options
 	require.Equal(t, []string{"fast", DefaultProgram}, []string{options.Preset, options.Program})
 	require.Empty(t, options.OutputArguments)
 }

@@ -23,8 +23,12 @@ const (
 // They drop a picture that the decoder returns too late.
 // The added tick keeps the last frame even if the stream declares no frame duration.
 func (t *timeline) buildSelectionFilters() string {
-	return fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d)+lt(pts,prev_selected_pts))',setpts=PTS-%[1]d+1,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass,tpad=stop=%[4]d:stop_mode=clone,trim=end_frame=%[4]d",
-		t.startTicks, media.TicksPerSecond, t.stepTicks, t.frames.Count())
+	filters := fmt.Sprintf("trim=start_pts=%[1]d,select='not(mod(pts,%[3]d)+lt(pts,prev_selected_pts))',setpts=PTS-%[1]d+1,fps=%[2]d/%[3]d:start_time=0:round=down:eof_action=pass",
+		t.startTicks, media.TicksPerSecond, t.stepTicks)
+	if t.frames.End == openEnd {
+		return filters
+	}
+	return fmt.Sprintf("%s,tpad=stop=%[2]d:stop_mode=clone,trim=end_frame=%[2]d", filters, t.frames.Count())
 }
 
 // filterNode is a stream of pictures in the graph.

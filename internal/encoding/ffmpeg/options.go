@@ -2,15 +2,14 @@ package ffmpeg
 
 import (
 	"cmp"
-	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
 )
 
@@ -46,6 +45,9 @@ type Options struct {
 	ClusterOptions
 	// Program is a path, or a name on PATH. FFmpeg 5.1 or later is needed.
 	Program string
+	// ResidentProgram is the path of sparecast-encoder, or "". It replaces Program if it works, unless Program, Codec,
+	// the arguments or Filter are set.
+	ResidentProgram string
 	// Codec is an H.264 encoder of FFmpeg, such as h264_nvenc.
 	Codec string
 	// Threads limits encoder.Request.Threads. 0 sets no limit.
@@ -60,11 +62,13 @@ type Options struct {
 	KeepsPriority bool
 	// Timeout limits one process. It is far above a job's deadline, at which the server cancels the job.
 	Timeout time.Duration
+	Logger  *slog.Logger // Optional.
 }
 
 func (o *Options) applyDefaults() error {
 	o.Program, o.Codec, o.Preset = cmp.Or(o.Program, DefaultProgram), cmp.Or(o.Codec, DefaultCodec), cmp.Or(o.Preset, DefaultPreset)
 	o.Threads, o.Timeout = cmp.Or(o.Threads, maxThreads), cmp.Or(o.Timeout, defaultTimeout)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.Threads < 1 || o.Threads > maxThreads {
 		return fmt.Errorf("threads is %d, expected 1 to %d", o.Threads, maxThreads)
 	}
@@ -91,16 +95,4 @@ func (o *Options) BuildPolicy() sandbox.Policy {
 		}
 	}
 	return policy
-}
-
-// NewFromSettings is New with the ClusterOptions that a server sent. It returns promptly once ctx is cancelled.
-func NewFromSettings(ctx context.Context, settings encoder.Settings, options Options) (encoder.Encoder, error) {
-	if err := settings.DecodeOptions(encoder.KindFFmpeg, &options.ClusterOptions); err != nil {
-		return nil, err
-	}
-	e, err := newWithContext(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	return e, nil
 }

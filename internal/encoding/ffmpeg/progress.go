@@ -3,14 +3,12 @@ package ffmpeg
 import (
 	"bytes"
 	"sync"
-
-	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
 
 // prerollFrameCost is the time to decode a frame, relative to that of a frame that is also encoded.
 const prerollFrameCost = 0.3
 
-// progressReader is FFmpeg's standard input. It derives the progress from the preroll that was read, and
+// progressReader is the input of a pipeline. It derives the progress from the preroll that was read, and
 // then equally from the input that was read and the frames that were written. A frame is decoded and scaled
 // long before the codec's lookahead lets it out, so the output alone would show none for the first second.
 type progressReader struct {
@@ -23,17 +21,13 @@ type progressReader struct {
 	reportProgress          func(float64)
 }
 
-func newProgressReader(line *timeline, reportProgress func(float64)) *progressReader {
+func newProgressReader(line *timeline, input []byte, reportProgress func(float64)) *progressReader {
 	prerollCost := prerollFrameCost * float64(line.prerollCount)
-	r := &progressReader{input: line.muxInput(), prerollShare: prerollCost / (prerollCost + float64(line.frames.Count())), reportProgress: reportProgress}
+	r := &progressReader{input: bytes.NewReader(input), prerollShare: prerollCost / (prerollCost + float64(line.frames.Count())), reportProgress: reportProgress}
 	for _, frame := range line.input[:line.prerollCount] {
 		r.prerollSize += len(frame.Data)
 	}
 	return r
-}
-
-func (t *timeline) muxInput() *bytes.Reader {
-	return bytes.NewReader(mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: t.input}))
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {

@@ -39,7 +39,7 @@ func drawSampleThumbnails(frameCount int) (thumbnails []byte) {
 // checkInstallation encodes the sample and compares the decoded result with the known pictures.
 func (e *Encoder) checkInstallation(ctx context.Context) error {
 	if err := e.encodeSample(ctx); err != nil {
-		return fmt.Errorf("program %q with codec %q fails on a valid sample: %w", e.options.Program, e.options.Codec, err)
+		return fmt.Errorf("program %q with codec %q fails on a valid sample: %w", e.GetProgram(), e.options.Codec, err)
 	}
 	return nil
 }

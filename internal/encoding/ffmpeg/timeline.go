@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
@@ -17,6 +18,8 @@ const (
 	maxSourceReorderDepth = 16
 	// maxOutputReorderDepth is that number for a pyramid of B-frames.
 	maxOutputReorderDepth = 2
+	// openEnd is the end of the frames of a timeline that is still arriving.
+	openEnd = math.MaxInt32
 )
 
 // track is a demultiplexed segment, or some GOPs of one, with the earlier frames that its decoding needs.
@@ -131,8 +134,12 @@ type timeline struct {
 	showsAllFrames bool
 }
 
-// newTimeline omits each frame that no other refers to and for which isNeeded(rank) is false.
-func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) bool) *timeline {
+func isEncodedByAny(outputs []media.Output, rank int) bool {
+	return slices.ContainsFunc(outputs, func(output media.Output) bool { return rank%output.FrameDivisor == 0 })
+}
+
+// newTimeline omits each frame that no other refers to and that no output has.
+func (t *track) newTimeline(frames media.FrameRange, outputs []media.Output) *timeline {
 	line := &timeline{format: t.format, frames: frames, stepTicks: t.stepTicks}
 	start, end := t.findKeyframe(frames.Start), len(t.frames)
 	for t.ranks[end-1] >= frames.End {
@@ -147,7 +154,7 @@ func (t *track) newTimeline(frames media.FrameRange, isNeeded func(rank int) boo
 			frame = t.unwrappedFrames[start+index]
 		}
 		// The deinterlacer compares each frame with its neighbors.
-		if isUsed := rank >= frames.Start && (t.format.Interlaced || isNeeded(rank)); !isUsed && h264.IsDisposable(frame) {
+		if isUsed := rank >= frames.Start && (t.format.Interlaced || isEncodedByAny(outputs, rank)); !isUsed && h264.IsDisposable(frame) {
 			continue
 		}
 		if index == 0 && findSPS(frame) == nil {
@@ -179,24 +186,29 @@ type timestamps struct{ pts, dts []int64 }
 // selectTimestamps gives output frame n the (n*FrameDivisor)-th smallest PTS and DTS of the source. So a
 // rendition starts with the source's timestamps, and both increase across a switch in either direction.
 func (t *track) selectTimestamps(frames media.FrameRange, output media.Output) (selected timestamps) {
-	video := t.stream.Video
-	for rank := frames.Start; rank < frames.End; rank++ {
-		if rank%output.FrameDivisor != 0 {
-			continue
-		}
-		index := rank - t.firstRank
-		pts, dts := t.presented[index].PTS, video[index].DTS
+	for outputFrames := output.SelectFrames(frames); outputFrames.Count() > 0; outputFrames.Start++ {
+		pts, dts := t.findTimestamps(output, outputFrames.Start)
 		selected.pts, selected.dts = append(selected.pts, pts), append(selected.dts, dts)
-		if output.IsFieldRate {
-			step := min(t.stepTicks, int64(media.TicksPerSecond/t.format.FrameRate))
-			nextPTS, nextDTS := pts+step, dts+step
-			if index+1 < len(video) {
-				nextPTS, nextDTS = t.presented[index+1].PTS, video[index+1].DTS
-			}
-			selected.pts, selected.dts = append(selected.pts, (pts+nextPTS)/2), append(selected.dts, (dts+nextDTS)/2)
-		}
 	}
 	return selected
+}
+
+// findTimestamps returns the frameIndex-th smallest PTS and DTS of an output's segment.
+func (t *track) findTimestamps(output media.Output, frameIndex int) (pts, dts int64) {
+	video, index := t.stream.Video, frameIndex*output.FrameDivisor-t.firstRank
+	if output.IsFieldRate {
+		index = frameIndex/2 - t.firstRank
+	}
+	pts, dts = t.presented[index].PTS, video[index].DTS
+	if !output.IsFieldRate || frameIndex%2 == 0 {
+		return pts, dts
+	}
+	step := min(t.stepTicks, int64(media.TicksPerSecond/t.format.FrameRate))
+	nextPTS, nextDTS := pts+step, dts+step
+	if index+1 < len(video) {
+		nextPTS, nextDTS = t.presented[index+1].PTS, video[index+1].DTS
+	}
+	return (pts + nextPTS) / 2, (dts + nextDTS) / 2
 }
 
 // findReorderDepth returns by how many positions a frame may be decoded after its index in

@@ -5,13 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/resident"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 )
@@ -185,15 +184,22 @@ func (e *Encoder) decodeResult(ctx context.Context, result []byte, frameCount in
 // decodeThumbnails returns the pictures that output takes from a range of frames, whose first it takes.
 func (e *Encoder) decodeThumbnails(ctx context.Context, video *track, frames media.FrameRange, output media.Output) ([]byte, error) {
 	output.Width, output.Height = thumbnailWidth, thumbnailHeight
-	line := video.newTimeline(frames, func(rank int) bool { return rank%output.FrameDivisor == 0 })
+	line := video.newTimeline(frames, []media.Output{output})
 	// The worker's own filter and arguments are under test, and have no part in this.
-	plain := &Encoder{scaler: standardScaler + ":flags=area+accurate_rnd"}
-	arguments := slices.Concat(strings.Fields(globalArguments), strings.Fields(pipeInputArguments),
-		[]string{"-threads", "1", "-i", "pipe:0", "-filter_complex", plain.buildGraph(line.buildSelectionFilters(), line.format, []media.Output{output}, frames.Start)},
-		strings.Fields(fmt.Sprintf("-map [output0] -fps_mode passthrough -threads 1 -protocol_whitelist pipe -f rawvideo pipe:%d", firstOutputDescriptor)))
+	plain := &Encoder{resident: e.resident, options: e.options, scaler: standardScaler + ":flags=area+accurate_rnd"}
+	plain.options.InputArguments, plain.options.OutputArguments, plain.options.Filter = nil, nil, ""
+	pipeline := resident.Pipeline{
+		DecoderOptions: slices.Concat(exactDecoderOptions, []string{"-threads", "1"}),
+		Graph:          plain.buildGraph(line.buildSelectionFilters(), line.format, []media.Output{output}, frames.Start),
+		Outputs:        []resident.Output{{Codec: rawCodec, Options: []string{"-threads", "1"}}},
+	}
 	var thumbnails bytes.Buffer
-	log, err := runProcess(ctx, &e.options, arguments, line.muxInput(), []io.Writer{&thumbnails})
-	if !line.input[0].IsKeyframe && len(log) < maxLogSize { // A truncated log may have lost other errors.
+	decoder := plain.selectRunner()
+	log, err := e.runWithTimeout(ctx, decoder, pipeline, bytes.NewReader(decoder.formatInput(line.input)), []frameWriter{func(frame media.Sample) error {
+		_, err := thumbnails.Write(frame.Data)
+		return err
+	}})
+	if !line.input[0].IsKeyframe && len(log) < resident.MaxLogSize { // A truncated log may have lost other errors.
 		log = missingReferencePattern.ReplaceAll(log, nil)
 	}
 	switch expectedSize := output.SelectFrames(frames).Count() * thumbnailSize; {

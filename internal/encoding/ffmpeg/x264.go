@@ -14,6 +14,8 @@ const (
 	rateParameters = "stitchable=1:scenecut=0:aq-mode=2:qcomp=0.5"
 	// tunedParameters turn the preset superfast into one with the picture of veryfast.
 	tunedParameters = "mbtree=1:b-adapt=0:weightp=0:weightb=0:direct=temporal:deadzone-inter=14:deadzone-intra=14:deblock=-1,-1"
+	// lowDelayParameters cost 1 to 2% of the bitrate. Frame threads would each hold back a frame.
+	lowDelayParameters = "rc-lookahead=4:sync-lookahead=0:sliced-threads=1"
 	// A wider search costs almost nothing in a small picture, and gains least in a large one.
 	smallOutputPixels, largeOutputPixels = 320 * 180, 960 * 540
 
@@ -80,6 +82,17 @@ func (t *track) measureContent(info media.SegmentInfo, frames media.FrameRange) 
 	}
 }
 
+// estimateContent returns the hints for a segment of which only the first frame has arrived. sourceBitrate may be 0.
+func estimateContent(first media.Sample, sourceBitrate int) contentHints {
+	if sourceBitrate <= 0 {
+		return contentHints{motionBitrate: math.MaxInt32}
+	}
+	keyframeShare := min(1, 8*float64(measurePictureSize(first))/float64(sourceBitrate)/media.TargetDuration.Seconds())
+	return contentHints{
+		keyframeShare: keyframeShare, keyframeSeconds: keyframeShare * media.TargetDuration.Seconds(), motionBitrate: int((1 - keyframeShare) * float64(sourceBitrate)),
+	}
+}
+
 // buildX264Arguments caps a constant quality, because an average bitrate starts each segment with a
 // guess, which shows as a pulse.
 //
@@ -111,6 +124,9 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 		parameters += ":bframes=0"
 	case plan.reorderDepth == 1:
 		parameters += ":b-pyramid=none"
+	}
+	if plan.isLowDelay {
+		parameters += fmt.Sprintf(":%s:bframes=%d", lowDelayParameters, min(plan.reorderDepth, 1))
 	}
 	rateFactor, rateShare := constantRateFactor, 1.0
 	if isReference {

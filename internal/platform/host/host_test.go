@@ -99,3 +99,18 @@ func TestStealTimeIsTheMeanOfTheAllowedCPUs(t *testing.T) {
 	h := newHost(map[string]string{"proc/stat": "cpu 0 0 0 0 0 0 0 9400\ncpu0 1 2 3 4 5 6 7 100\ncpu3 1 2 3 4 5 6 7 300\ncpu4 1 2 3 4 5 6 7 9000\n"})
 	require.Equal(t, time.Second, h.ReadStealTime())
 }
+
+// A resident encoder's job is the worker's grandchild.
+func TestGrandchildIsNoHostLoad(t *testing.T) {
+	h := newHost(map[string]string{
+		"proc/stat":                 "cpu  0 0 0 0 0\nprocs_running 1\n",
+		"proc/self/stat":            "7 (sparecast) S 1 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0",
+		"proc/self/task/7/children": "9 ",
+		"proc/9/stat":               "9 (resident) S 7 1 1 0 -1 0 0 0 0 0 0 0 20 10 20 0",
+		"proc/9/task/9/children":    "10 ",
+		"proc/10/stat":              "10 (job) R 9 1 1 0 -1 0 0 0 0 0 50 20 0 0 20 0",
+		"proc/10/task/10/stat":      "10 (job) R 9",
+	})
+	require.Equal(t, time.Second, h.readTreeTimes("self").Children)
+	require.Equal(t, 1, h.countRunnableThreads("self"))
+}

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// ProcessTimes are the CPU times of one process, and of its children, running or exited.
+// ProcessTimes are the CPU times of one process, and of its descendants, running or exited.
 type ProcessTimes struct{ Own, Children time.Duration }
 
 func (t ProcessTimes) sum() time.Duration { return t.Own + t.Children }
@@ -22,7 +22,7 @@ func (h *Host) readTreeTimes(pid string) ProcessTimes {
 	for before := h.readStatTimes(pid); ; {
 		var running time.Duration
 		for _, child := range h.listChildren(pid) {
-			running += h.readStatTimes(child).sum()
+			running += h.readTreeTimes(child).sum()
 		}
 		after := h.readStatTimes(pid)
 		if after.Children == before.Children {
@@ -32,15 +32,22 @@ func (h *Host) readTreeTimes(pid string) ProcessTimes {
 	}
 }
 
-// ListChildren returns the process IDs of a process's running children.
-func (h *Host) ListChildren(pid int) (children []int) {
-	fields := h.listChildren(strconv.Itoa(pid))
+// ListDescendants returns the process IDs of a process's running children, of theirs, and so on.
+func (h *Host) ListDescendants(pid int) (children []int) {
+	fields := h.listDescendants(strconv.Itoa(pid))
 	for index := range fields {
 		if child := int(parseField(fields, index)); child > 0 {
 			children = append(children, child)
 		}
 	}
 	return children
+}
+
+func (h *Host) listDescendants(pid string) (descendants []string) {
+	for _, child := range h.listChildren(pid) {
+		descendants = append(append(descendants, child), h.listDescendants(child)...)
+	}
+	return descendants
 }
 
 func (h *Host) listChildren(pid string) (children []string) {
@@ -75,9 +82,9 @@ func (h *Host) readStatTimes(pid string) ProcessTimes {
 	return ProcessTimes{parseTime(userTimeIndex), parseTime(childUserTimeIndex)}
 }
 
-// countRunnableThreads includes those of the process's children.
+// countRunnableThreads includes those of the process's descendants.
 func (h *Host) countRunnableThreads(pid string) (count int) {
-	for _, process := range append(h.listChildren(pid), pid) {
+	for _, process := range append(h.listDescendants(pid), pid) {
 		for _, path := range h.listThreadFiles(process, "stat") {
 			if fields := h.readStat(path); len(fields) > 0 && fields[0] == "R" {
 				count++

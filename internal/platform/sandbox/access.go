@@ -29,7 +29,7 @@ func (p Policy) selectEnvironment(environment []string) []string {
 	if p.AllowsHardware {
 		patterns = append(patterns, strings.Fields(hardwareVariables)...)
 	}
-	selected := []string{} // exec.Cmd takes nil for the whole environment.
+	var selected []string
 	for _, variable := range environment {
 		name, _, _ := strings.Cut(variable, "=")
 		if slices.ContainsFunc(patterns, func(pattern string) bool {

@@ -52,14 +52,16 @@ func (p Policy) Validate() error {
 	return nil
 }
 
-// Start is command.Start under the policy. It sets command.Env and command.SysProcAttr: the program leads a process
+// Start is command.Start under the policy. command.Env holds only defaults for the inherited variables. The program leads a process
 // group, which a terminal's SIGINT does not reach, and is killed when this process dies. The caller must call wait
 // instead of command.Wait. Paths are resolved on each call, so an upgrade of the program needs no restart.
 func (p Policy) Start(command *exec.Cmd) (wait func() error, err error) {
 	if err := cmp.Or(command.Err, protectProcess()); err != nil {
 		return nil, err
 	}
-	command.Env, command.SysProcAttr = p.selectEnvironment(os.Environ()), &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// The slice is never nil, which exec.Cmd would take for the whole environment. Of equal names, the last applies.
+	command.Env = append(append([]string{}, command.Env...), p.selectEnvironment(os.Environ())...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	// The kernel sends Pdeathsig when the starting thread ends, so that thread must outlive the program.
 	endThread, err := p.runConfined(probeKernel(), command.Path, command.Start)
 	if err != nil {

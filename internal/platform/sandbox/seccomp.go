@@ -67,6 +67,7 @@ func (p Policy) listCallRules(support kernelSupport) (rules []callRule) {
 		}
 	}
 	allow(basicCalls)
+	allow("recvmsg", condition{})                                   // The resident encoder receives pipes on its standard input.
 	allow("clone", condition{ignoredBits: ^uint32(namespaceFlags)}) // The flags of clone3 are not visible to a filter.
 	allow(ownProcessCalls, condition{})
 	allow("setpriority", condition{value: unix.PRIO_PROCESS}, condition{argumentIndex: 1})

@@ -56,3 +56,7 @@ func RunProgram(t testing.TB, name string, arguments ...string) {
 		t.Fatalf("%s %v: %v: %s", name, arguments, err, output)
 	}
 }
+
+// GetResidentEncoder returns the path of the sparecast-encoder under test, or "" if encodes use the FFmpeg program.
+// 'make test-encoder' sets it.
+func GetResidentEncoder() string { return os.Getenv("SPARECAST_TEST_ENCODER") }

@@ -1,0 +1,67 @@
+//go:build libav
+
+// Command sparecast-encoder runs a worker's encodes on FFmpeg's libraries; see package resident.
+// It links x264, so its binary is under the GNU General Public License, version 2 or later.
+package main
+
+// #cgo LDFLAGS: -Wl,-z,now
+// extern int is_job_process;
+import "C"
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+
+	"github.com/pocket-arena/sparecast/internal/encoding/libav"
+	"github.com/pocket-arena/sparecast/internal/encoding/resident"
+	"github.com/pocket-arena/sparecast/internal/media"
+)
+
+// version is set by the linker.
+var version = "development"
+
+func main() {
+	switch {
+	case C.is_job_process != 0:
+		runtime.GOMAXPROCS(1)
+		if err := runJob(bufio.NewReaderSize(os.Stdin, 64<<10), os.Stdout); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+	case len(os.Args) == 2 && (os.Args[1] == "version" || os.Args[1] == "--version"):
+		fmt.Printf("%s %s, FFmpeg libraries %s\nLicense: GPL version 2 or later, through x264.\n", resident.ProgramName, version, libav.GetVersion())
+	default:
+		fmt.Fprintf(os.Stderr, "arguments are %q, expected \"version\"; 'sparecast worker' of release %s starts this program with %q\n", os.Args[1:], version, resident.ServeArgument)
+		os.Exit(2)
+	}
+}
+
+func runJob(input io.Reader, output io.Writer) error {
+	pipeline, err := resident.ReadPipeline(input)
+	if err != nil {
+		return err
+	}
+	var record []byte
+	transcoder, err := libav.NewTranscoder(pipeline, func(outputIndex int, frame media.Sample) error {
+		record = resident.AppendFrame(record[:0], outputIndex, frame)
+		_, err := output.Write(record)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for frame := (media.Sample{}); ; {
+		if _, frame, err = resident.ReadFrame(input, frame.Data); errors.Is(err, io.EOF) {
+			return transcoder.Flush()
+		} else if err != nil {
+			return err
+		}
+		if err := transcoder.WriteFrame(frame); err != nil {
+			return err
+		}
+	}
+}
