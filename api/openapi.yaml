@@ -343,8 +343,10 @@ paths:
       security: []
       parameters:
         - {name: _HLS_msn, in: query, description: Blocks until this sequence number is listed., schema: {type: integer, minimum: 0}}
+        - {name: Sparecast-Wait-Limit, in: header, description: "For proxies, on any playlist: the milliseconds after which a request that still waits gets 425.", schema: {type: integer, minimum: 1, maximum: 65535}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
+        "425": {description: The request has reached its `Sparecast-Wait-Limit`. Repeat it.}
         "307": {description: "Only for a reload by Chromium's native player: `aligned.m3u8`."}
         default: {$ref: "#/components/responses/Error"}
   /hls/{channel}/segments/{segment}:
@@ -1041,6 +1043,7 @@ components:
         worker_count: {type: integer}
         publisher_count: {type: integer, description: Connected continuous streams.}
         under_replicated: {type: integer, description: "Objects that lack copies in two hosts and zones, on servers that are not draining."}
+        segment_prefix: {type: string, description: Starts the names of the segments that an edge cache should fetch from this server.}
         disk_failing: {type: boolean}
         disk_full: {type: boolean}
         unresponsive: {type: array, items: {type: string}, description: "The servers that this one's writes do not wait for, although they would add a zone."}

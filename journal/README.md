@@ -76,6 +76,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [deadline](deadline.md): one deadline per segment
 - [players](players.md): what real players did
 - [origin-throughput](origin-throughput.md): playlists per core
+- [edge-timeouts](edge-timeouts.md): wait limits, whole segments and routing by holder
 - [edge-cache](edge-cache.md): an nginx edge that never goes backward
 
 ## Overload and operations

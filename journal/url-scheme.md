@@ -12,7 +12,7 @@ low-latency parts will each want something in the URL too. URLs are cached and e
 | `RENDITION/[bN-]VIEW.m3u8` | A media playlist of window N, or of the newest |
 | `segments/[idr.]OBJECT[~OBJECT...].ts` | A stored segment, with its preroll and [a generated IDR picture](fallback-idr.md) |
 | `t~TOKEN/` before any path | A playback token. Every URI in a playlist is relative and climbs at most one level, so it inherits the token. An edge removes the element for its cache key. No rendition's name has a tilde. |
-| `segments/hA-B.OBJECT.ts` | Holders that an edge can match with a regular expression. A token has no dot. Today they are only in the token's first bytes. |
+| `segments/hA-B.OBJECT.ts` | Not needed: an edge [routes by the token's first characters](edge-timeouts.md). |
 | `RENDITION/bN-SEQUENCE.PART.ts` | A part, named before its bytes exist, as a preload hint needs. N makes it unique for all time. |
 | `r~ID/` before any path | A recording or clip |
 

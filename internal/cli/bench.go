@@ -56,6 +56,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.options.ListenAddress, "listen", "", "wait on this `address` for --parts processes of 'sparecast bench part'")
 	flags.StringVar(&f.faultCommand, "fault-command", "", "shell `command` that injects and reverts the faults of --server")
 	flags.StringVar(&f.faultAddress, "fault-listen", "", "accept on this `address` the declarations of faults that another program injects")
+	flags.BoolVar(&f.options.RoutesByHolder, "route-by-holder", true, "fetch each listed segment from a server that stores it, as the nginx edge does")
 	flags.BoolVar(&f.options.AllowsRefusals, "allow-refusals", false, "pass although the cluster refused broadcasts for lack of capacity")
 	flags.BoolVar(&f.options.ExternalWorkers, "external-workers", false, "run none of the scenario's workers; the cluster has its own")
 	flags.Float64Var(&f.capacityMegapixels, "capacity", 0, "output megapixels per second of the external workers (default: unknown)")

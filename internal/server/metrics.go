@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 )
 
 // registerMetrics exports the state that belongs to no single component.
@@ -29,6 +30,9 @@ func (s *server) registerMetrics() error {
 	})
 	addGauge("sparecast_cluster_setting_conflicts", "Cluster-wide settings whose values differ between the live servers.", s.conflicts.countKeys)
 	s.registerExpiryMetrics()
+	promauto.With(s.metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "sparecast_sent_bytes_total", Help: "Bytes written to the TCP connections of clients and other servers, without etcd's.",
+	}, func() float64 { return float64(socket.CountSentBytes()) })
 	addGauge("sparecast_server_slow", "1 while this server has given up its work because its links are slow or lossy.", func() float64 {
 		if view, _ := s.membership.GetView(); view.GetSelf().IsSlow() && view.HasQuorum { // The heartbeats of every server are late without a quorum.
 			return 1

@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // serverReport is what one server contributes to the cluster's status.
@@ -125,7 +126,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 		status := &statuses[index]
 		*status = admin.ServerStatus{
 			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.IsLive(), Draining: server.IsDraining(), Slow: server.IsSlow(),
-			ShardCount: len(shards[server.ID]), Shards: shards[server.ID],
+			ShardCount: len(shards[server.ID]), Shards: shards[server.ID], SegmentPrefix: object.FormatHolderPrefix(server.ID),
 		}
 		if !server.IsLive() {
 			continue

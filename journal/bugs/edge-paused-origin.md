@@ -1,4 +1,4 @@
-# A paused origin delays a blocking reload at the edge by several timeouts (open)
+# A paused origin delays a blocking reload at the edge by several timeouts
 
 **Found by** an independent test of delivery, by a model.
 
@@ -13,6 +13,6 @@ Both learn only from other requests, so they do nothing for a quiet edge, and th
 The test then passes, but real servers do not: in three pauses the slowest blocking reloads took 6.5, 6.9 and 9.2 s, of which 4 s are the segment's; as shipped, 8.0 s in one pause. A reload can still queue behind a plain update.
 It was not kept. The origin's address also travels in a header, with which any local user could have the origin secret sent elsewhere.
 
-**Considered, not built.** An edge whose only origin is HAProxy's viewer port avoids paused servers by its health checks; that is untested.
+**Fix.** Healthy origins no longer time out, so [the first timeout marks the paused one](../edge-timeouts.md) for all requests. Requests that reached it before that mark still wait, so a reload in the first 2 s of a pause can queue behind one.
 
-**Test.** `TestPausedOriginCostsABlockingReloadOneTimeout`, expected to fail.
+**Test.** `TestPausedOriginCostsABlockingReloadOneTimeout`.

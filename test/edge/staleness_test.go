@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -118,25 +117,22 @@ func TestUnsatisfiableRangeIsNotCacheable(t *testing.T) {
 // The wait and the update of a blocking reload can each go to the paused origin.
 func TestPausedOriginCostsABlockingReloadOneTimeout(t *testing.T) {
 	t.Parallel()
-	testenv.RequireProgram(t, "nginx")
-	knownbug.ExpectFailure(t, "waited for the paused origin twice", func(t *testing.T) {
-		var pausedPaths sync.Map
-		handlePaused := func(_ http.ResponseWriter, r *http.Request) {
-			_, isRepeated := pausedPaths.LoadOrStore(r.URL.Path, true)
-			assert.False(t, isRepeated, "%s waited for the paused origin twice", r.URL.Path)
-			<-r.Context().Done()
+	var pausedPaths sync.Map
+	handlePaused := func(_ http.ResponseWriter, r *http.Request) {
+		_, isRepeated := pausedPaths.LoadOrStore(r.URL.Path, true)
+		assert.False(t, isRepeated, "%s waited for the paused origin twice", r.URL.Path)
+		<-r.Context().Done()
+	}
+	handleRunning := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery != "" {
+			w.WriteHeader(http.StatusNotModified)
 		}
-		handleRunning := func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.RawQuery != "" {
-				w.WriteHeader(http.StatusNotModified)
-			}
-		}
-		getText := newTextGetter(startEdgeProcess(t, handlePaused, handleRunning, handleRunning))
-		var group sync.WaitGroup
-		for index := range 200 {
-			group.Go(func() { getText(fmt.Sprintf("/hls/c%d/source/index.m3u8?_HLS_msn=1", index)) })
-			time.Sleep(5 * time.Millisecond)
-		}
-		group.Wait()
-	})
+	}
+	getText := newTextGetter(startEdgeProcess(t, handlePaused, handleRunning, handleRunning))
+	var group sync.WaitGroup
+	for index := range 200 {
+		group.Go(func() { getText(fmt.Sprintf("/hls/c%d/source/index.m3u8?_HLS_msn=1", index)) })
+		time.Sleep(5 * time.Millisecond)
+	}
+	group.Wait()
 }

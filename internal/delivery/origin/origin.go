@@ -143,6 +143,8 @@ type channelHandler func(w http.ResponseWriter, r *http.Request, target channel.
 func (o *Origin) forChannel(handle channelHandler) func(http.ResponseWriter, *http.Request) {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header()["Access-Control-Allow-Origin"] = anyOrigin
+		r, release := applyWaitLimit(r)
+		defer release()
 		o.serveWithinLimits(w, r, func() error {
 			target, err := o.findChannel(r)
 			if err != nil {
@@ -169,7 +171,7 @@ func (o *Origin) serveWithinLimits(w http.ResponseWriter, r *http.Request, serve
 	if err == nil {
 		err = serve()
 	}
-	if err != nil {
+	if err != nil && !answerWaitLimit(w, r) {
 		o.writeError(w, err)
 	}
 }

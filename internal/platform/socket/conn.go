@@ -23,6 +23,11 @@ const (
 // A connection holds a staging buffer only during a transfer.
 var stagingBuffers = sync.Pool{New: func() any { return new([stagingSize]byte) }}
 
+var sentBytes atomic.Int64
+
+// CountSentBytes returns what this process has written to all its values of Conn.
+func CountSentBytes() int64 { return sentBytes.Load() }
+
 // Conn is a TCP connection. It supports one reader at a time.
 type Conn struct {
 	net.Conn
@@ -106,6 +111,7 @@ func (c *Conn) setLowWatermark(size int) {
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
+	sentBytes.Add(int64(len(data)))
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.staged == nil {

@@ -68,3 +68,13 @@ func ParseToken(token string) (Ref, error) {
 	}
 	return ref, nil
 }
+
+// HolderPrefixLength is the number of characters at the start of a token that depend only on its first holder.
+const HolderPrefixLength = 6
+
+// FormatHolderPrefix returns the start of the tokens whose first holder is id. An edge cache routes by it. One ID
+// in 4,096 is too short to fill the prefix; most of its tokens then match no server, and any server answers them.
+func FormatHolderPrefix(id cluster.ServerID) string {
+	ref := Ref{Holders: [2]cluster.ServerID{id}}
+	return string(ref.AppendToken(nil)[:HolderPrefixLength])
+}

@@ -101,7 +101,7 @@ func (r *run) startParts(ctx context.Context) error {
 			Version: part.ProtocolVersion, Index: index, Count: len(r.parts),
 			ScenarioText: options.ScenarioText, Scale: plan.Scale, Seed: plan.Seed, Duration: plan.Duration, Ladder: plan.Ladder,
 			NamePrefix: namePrefix, PayloadScale: options.PayloadScale, ViewerSample: r.viewerSample,
-			ExternalWorkers: options.ExternalWorkers, DeletesChannels: options.IsClusterShared,
+			ExternalWorkers: options.ExternalWorkers, DeletesChannels: options.IsClusterShared, HolderURLs: options.mapHolderURLs(),
 		}
 	})
 	if err != nil {

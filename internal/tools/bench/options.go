@@ -10,7 +10,9 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
 	"github.com/pocket-arena/sparecast/internal/tools/scenario"
 )
@@ -35,6 +37,8 @@ type Load struct {
 	ExternalCapacity float64
 	// AllowsRefusals keeps a run valid in which the cluster refused broadcasts for lack of capacity.
 	AllowsRefusals bool
+	// RoutesByHolder fetches each listed segment from its holder, as the nginx edge does. Viewers and repeated fetches still ask any server.
+	RoutesByHolder bool
 }
 
 // Validate checks the factors, so that a caller can refuse them before it starts a cluster.
@@ -98,6 +102,18 @@ type Options struct {
 	FaultListener net.Listener
 
 	Output io.Writer // Receives progress lines.
+}
+
+// mapHolderURLs returns audience.Options.HolderURLs.
+func (o *Options) mapHolderURLs() map[string]string {
+	if !o.RoutesByHolder {
+		return nil
+	}
+	urls := map[string]string{}
+	for _, server := range o.Cluster.ListServers() {
+		urls[object.FormatHolderPrefix(cluster.ComputeServerID(server.Name))] = server.URL
+	}
+	return urls
 }
 
 func (o *Options) validate() error {

@@ -53,6 +53,7 @@ func runBench(t *testing.T, arguments ...string) *bench.Result {
 	require.Positive(t, result.Coverage.ResultCount)
 	require.Positive(t, result.StorageWritesPerSecond)
 	require.Positive(t, result.ServerCPUMsPerSegment)
+	require.Positive(t, result.ServerSentMBPerSegment)
 	require.Len(t, result.Faults, 1)
 	return &result
 }

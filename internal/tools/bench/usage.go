@@ -19,6 +19,7 @@ const (
 	metricRSSBytes      = "process_resident_memory_bytes"
 	metricDescriptors   = "process_open_fds"
 	metricGoroutines    = "go_goroutines"
+	metricSentBytes     = "sparecast_sent_bytes_total"
 	metricStorageWrites = "sparecast_store_writes_total"
 )
 
@@ -74,21 +75,22 @@ func (r *run) measureUsage(ctx context.Context) {
 	var readers sync.WaitGroup
 	for index, server := range r.selector.servers {
 		readers.Go(func() {
-			var cpu, writes counter
+			var cpu, writes, sent counter
 			for at := time.Duration(0); at <= r.options.Plan.Duration && r.clock.SleepUntil(ctx, at); at += time.Second {
 				process, hasProcess := readProcess(r.options.Cluster.GetProcessID(index))
 				metrics, err := scrapeMetrics(ctx, client, server.URL, r.options.AdminToken)
 				if !hasProcess {
 					process = metrics
 				}
-				var cpuSeconds, writeCount float64
+				var increase report.ServerUsage
 				if value, isRead := process[metricCPUSeconds]; isRead {
-					cpuSeconds = cpu.update(value, process[metricStartTime])
+					increase.CPUTime = time.Duration(cpu.update(value, process[metricStartTime]) * float64(time.Second))
 				}
 				if err == nil {
-					writeCount = writes.update(metrics[metricStorageWrites], metrics[metricStartTime])
+					increase.StorageWriteCount = int64(writes.update(metrics[metricStorageWrites], metrics[metricStartTime]))
+					increase.SentBytes = int64(sent.update(metrics[metricSentBytes], metrics[metricStartTime]))
 				}
-				r.meter.addReading(at, cpuSeconds, writeCount, ServerSample{
+				r.meter.addReading(at, increase, ServerSample{
 					Second: int(at / time.Second), Server: server.Name, CPUSeconds: cpu.total, RSSMB: process[metricRSSBytes] / 1e6,
 					Descriptors: int(metrics[metricDescriptors]), Goroutines: int(metrics[metricGoroutines]),
 				})
@@ -98,12 +100,13 @@ func (r *run) measureUsage(ctx context.Context) {
 	readers.Wait()
 }
 
-func (m *usageMeter) addReading(at time.Duration, cpuSeconds, writeCount float64, sample ServerSample) {
+func (m *usageMeter) addReading(at time.Duration, increase report.ServerUsage, sample ServerSample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if at > m.usage.From && at <= m.usage.To {
-		m.usage.CPUTime += time.Duration(cpuSeconds * float64(time.Second))
-		m.usage.StorageWriteCount += int64(writeCount)
+		m.usage.CPUTime += increase.CPUTime
+		m.usage.StorageWriteCount += increase.StorageWriteCount
+		m.usage.SentBytes += increase.SentBytes
 	}
 	m.usage.MaxRSSBytes = max(m.usage.MaxRSSBytes, int64(sample.RSSMB*1e6))
 	if at%serverSamplePeriod == 0 {

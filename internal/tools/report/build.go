@@ -33,6 +33,7 @@ type ServerUsage struct {
 	From, To          time.Duration
 	CPUTime           time.Duration // User plus system.
 	StorageWriteCount int64
+	SentBytes         int64
 	MaxRSSBytes       int64 // Of the largest server, over the whole run.
 }
 
@@ -131,6 +132,7 @@ func buildClusterFigures(totals *Totals, run Run) *ClusterFigures {
 		StallSeconds:           totals.StallSeconds,
 		StorageWritesPerSecond: divide(float64(usage.StorageWriteCount), (usage.To - usage.From).Seconds()),
 		ServerCPUMsPerSegment:  divide(usage.CPUTime.Seconds()*1000, float64(totals.sumSeconds(from, to).SegmentCount)),
+		ServerSentMBPerSegment: divide(float64(usage.SentBytes)/1e6, float64(totals.sumSeconds(from, to).SegmentCount)),
 		ServerRSSMBMax:         float64(usage.MaxRSSBytes) / 1e6,
 		UploadAttemptCount:     totals.UploadAttemptCount,
 		FailedUploadsByStatus:  totals.FailedUploadCounts,

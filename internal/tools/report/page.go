@@ -29,6 +29,7 @@ var explanations = map[string]string{
 	"lowest_gaps_without_owner_failure": "Gaps in the lowest rendition that no server fault explains.",
 	"failed_upload_attempts":            "Source uploads that a server refused or did not answer.",
 	"storage_writes_per_second":         "Object copies written by all servers.",
+	"server_sent_mb_per_segment":        "The bytes that the servers sent per source segment, without etcd's.",
 	"server_cpu_ms_per_segment":         "The servers' CPU time per source segment.",
 	"server_rss_mb_max":                 "Peak memory of the largest server.",
 	"segments_checked":                  "Source segments that the checker followed.",

@@ -65,6 +65,7 @@ type ClusterFigures struct {
 	LowestGapCount         int64   `json:"lowest_gaps_without_owner_failure"`
 	StorageWritesPerSecond float64 `json:"storage_writes_per_second"`
 	ServerCPUMsPerSegment  float64 `json:"server_cpu_ms_per_segment"`
+	ServerSentMBPerSegment float64 `json:"server_sent_mb_per_segment"`
 	ServerRSSMBMax         float64 `json:"server_rss_mb_max"`
 
 	UploadAttemptCount    int64            `json:"upload_attempts"`

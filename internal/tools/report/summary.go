@@ -55,6 +55,7 @@ func (r *Report) listFigures() []figure {
 		{"failed_upload_attempts", fmt.Sprintf("%d of %d", r.FailedUploadCount, r.UploadAttemptCount)},
 		{"storage_writes_per_second", fmt.Sprintf("%.0f", r.StorageWritesPerSecond)},
 		{"server_cpu_ms_per_segment", fmt.Sprintf("%.2f", r.ServerCPUMsPerSegment)},
+		{"server_sent_mb_per_segment", fmt.Sprintf("%.2f", r.ServerSentMBPerSegment)},
 		{"server_rss_mb_max", fmt.Sprintf("%.0f", r.ServerRSSMBMax)},
 		{"segments_checked", fmt.Sprint(r.Coverage.SegmentCount)},
 		{"objects_checked", fmt.Sprint(r.Coverage.ObjectCount)},

@@ -32,6 +32,8 @@ type Options struct {
 	Dial       link.DialFunc // Optional.
 	Clock      *runclock.Clock
 	Recorder   history.Recorder
+	// HolderURLs has, by the start of a segment's name, the element of Servers that an observer asks first. Optional.
+	HolderURLs map[string]string
 }
 
 // Audience holds the connections that all observers and viewers of a process share.

@@ -119,7 +119,7 @@ func (o *Observer) processListing(ctx context.Context, rendition string, newEntr
 			o.mutex.Unlock()
 		}
 		o.requests.Go(func() {
-			first := a.selectServer(nil)
+			first := a.selectHolder(path)
 			a.fetchObject(ctx, o.channel, path, first)
 			if rand.IntN(refetchPeriod) == 0 {
 				o.refetchObject(ctx, path, first, maxRefetchDelay)

@@ -7,12 +7,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // A blocked reload cannot tell a paused server from a playlist that has not advanced. Probes can:
@@ -130,6 +132,18 @@ func (a *Audience) selectServer(previous *server) *server {
 		return previous
 	}
 	return a.selectAnyServer(previous)
+}
+
+// selectHolder returns the server that Options.HolderURLs names for a segment if that is ready, and otherwise a random one.
+func (a *Audience) selectHolder(segmentPath string) *server {
+	name := path.Base(segmentPath)
+	url := a.options.HolderURLs[name[:min(len(name), object.HolderPrefixLength)]]
+	for _, s := range a.servers {
+		if s.url == url && s.isReady.Load() {
+			return s
+		}
+	}
+	return a.selectServer(nil)
 }
 
 // selectAnyServer returns a random server other than previous, if there is one, ready or not.

@@ -24,6 +24,7 @@ func (p *Part) prepareLoad() (err error) {
 	}
 	p.audience, err = audience.New(audience.Options{
 		Servers: options.Servers, AdminToken: options.AdminToken, TLSConfig: options.TLSConfig, Dial: options.Dial, Clock: p.clock, Recorder: p.recorder,
+		HolderURLs: p.assignment.HolderURLs,
 	})
 	if err != nil {
 		return err

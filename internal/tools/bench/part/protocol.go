@@ -49,8 +49,9 @@ type Assignment struct {
 	NamePrefix      string
 	PayloadScale    float64
 	ViewerSample    float64
-	ExternalWorkers bool // The part runs no workers.
-	DeletesChannels bool // The part deletes its channels when it ends.
+	ExternalWorkers bool              // The part runs no workers.
+	DeletesChannels bool              // The part deletes its channels when it ends.
+	HolderURLs      map[string]string // As in audience.Options.
 }
 
 func (a *Assignment) expandPlan() (*scenario.Plan, error) {
