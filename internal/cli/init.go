@@ -28,7 +28,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringToStringVar(&options.Zones, "zone", nil, "a server's failure domain, as `NAME=ZONE`; repeatable")
 	flags.StringSliceVar(&options.ExtraHosts, "extra-host", nil, "another `host` for the certificates, such as a load balancer's; repeatable")
 	flags.IntVar(&options.MemberCount, "members", 0, "how many servers run etcd, spread over zones and hosts (default 5, or 3 or 1 with fewer servers or hosts)")
-	flags.IntVar(&options.ShardCount, "shards", 0, "shard count, which cannot change later (default 6 per server, and at least 64)")
+	flags.IntVar(&options.ShardCount, "shards", 0, "initial shard count; shards split as the cluster grows (default 6 per server, and at least 64)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` on the servers, in which each keeps its data under its name (default "+provision.DefaultDataDirectory+")")
 	flags.StringArrayVar(&options.Overrides, "set", nil, "set a configuration key on all servers, as `key=value`; repeatable")
 	flags.BoolVar(&options.AllowPlaintext, "allow-plaintext", false, "use no TLS; only for a network that you trust")

@@ -135,9 +135,13 @@ func (s *server) buildScheduling() (err error) {
 	return err
 }
 
+// minShardsPerServer lets placement even out the load, and divides a failed server's channels among as many
+// successors. More would cost etcd a transaction each in every commit (journal/shard-splits.md).
+const minShardsPerServer = 4
+
 func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{
-		ShardCount: s.config.ShardCount, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
+		ShardCount: s.config.ShardCount, MinShardsPerServer: minShardsPerServer, CommitInterval: s.config.CommitInterval, EmitsEvents: s.config.Webhook.URL != "",
 		Settings: timeline.Settings{
 			Ladder: s.config.Ladder, ReconnectWindow: s.config.ReconnectWindow, ListFailureInstants: s.membership.ListFailureInstants, Format: &s.format,
 		},

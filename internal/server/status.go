@@ -56,10 +56,11 @@ func (s *server) serveStatus(w http.ResponseWriter, r *http.Request) {
 func (s *server) collectStatus(ctx context.Context) admin.Status {
 	view, _ := s.membership.GetView()
 	load := s.controller.GetStatus()
+	shardCount := s.shards.CountShards() // It only grows, so a later list lacks none of these.
 	servers, reports := s.collectServerStatuses(ctx, view)
 	status := admin.Status{
 		ClusterID: s.config.ClusterID, Server: s.config.Name, Controller: load.Controller, Encoder: s.config.Encoder.Kind,
-		HasQuorum: view.HasQuorum, ShardCount: s.config.ShardCount, Channels: s.registry.CountChannels(),
+		HasQuorum: view.HasQuorum, ShardCount: shardCount, Channels: s.registry.CountChannels(),
 		Metadata: s.describeMetadata(), IsStarting: !s.isStarted.Load(), LoadAgeSeconds: load.AgeSeconds,
 		Capacity: load.Capacity, Demand: load.Demand, Admitted: load.Admitted,
 		Servers: servers, Renditions: s.convertOutcomes(nil), Pools: []admin.PoolStatus{},

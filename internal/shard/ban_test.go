@@ -35,7 +35,7 @@ func TestOwnerConfirmsABanBeforeItRefusesASource(t *testing.T) {
 		c := startTestCluster(t, 1, nil)
 		owner := c.getServer(c.findOwner()).Manager
 		// The shards are shared, so that the running manager's options stay unchanged.
-		lagging := &Manager{options: owner.options, shards: owner.shards, metrics: owner.metrics}
+		lagging := &Manager{options: owner.options, shards: owner.shards, directory: owner.directory, metrics: owner.metrics}
 		lagging.options.Registry = &laggingRegistry{Registry: c}
 		_, err := lagging.AppendSource(t.Context(), c.newSource(1, 0))
 		require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -84,7 +85,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 
 // WaitForClaim returns at once unless this server is claiming or loading the channel's shard.
 func (m *Manager) WaitForClaim(ctx context.Context, id channel.ID) {
-	index := id.GetShard(len(m.shards))
+	index := m.getPartition().findShard(id)
 	if claimEnded := m.claims[index].Load(); claimEnded != nil && m.shards[index].Load() == nil {
 		select {
 		case <-*claimEnded:
@@ -120,7 +121,7 @@ func (m *Manager) readShard(ctx context.Context, index int, epoch int64, head kv
 	}
 	var err error
 	if s.headRevision = head.Revision; head.Revision != 0 {
-		_, err = decodeEntry(head, headPrefix, len(m.shards), &s.head)
+		_, err = decodeEntry(head, headPrefix, &s.head)
 	}
 	var log logRead
 	if earlyLog != nil {
@@ -138,6 +139,10 @@ func (m *Manager) readShard(ctx context.Context, index int, epoch int64, head kv
 			return nil, nil
 		}
 		return nil, fmt.Errorf("load shard %d: %w", index, err)
+	}
+	if s.splitCount = s.head.splitCount; s.splitCount > 0 {
+		m.options.Settings.Format.Raise(head.Value[0]) // A head in a lower version would drop splitCount.
+		maps.DeleteFunc(s.channels, func(id channel.ID, _ *channelState) bool { return !m.holdsChannel(s, id) })
 	}
 	return s, nil
 }

@@ -29,9 +29,10 @@ const testChannelShare = 1e-4
 
 // testCluster runs managers with the real membership on a simulated store, in virtual time.
 type testCluster struct {
-	t     *testing.T
-	store *kvtest.Store
-	onJob func(job.Job)
+	t         *testing.T
+	store     *kvtest.Store
+	onJob     func(job.Job)
+	configure []func(*Options)
 
 	mutex    sync.Mutex
 	servers  []*testServer
@@ -58,8 +59,10 @@ func (s *testServer) GetInstantBefore(revision int64) (time.Duration, bool) {
 	return instant - s.origin, isKnown
 }
 
-func startTestCluster(t *testing.T, channelCount int, onJob func(job.Job)) *testCluster {
-	c := &testCluster{t: t, store: kvtest.NewStore(), onJob: onJob, servers: make([]*testServer, 3), settings: map[channel.ID]channel.Channel{}}
+func startTestCluster(t *testing.T, channelCount int, onJob func(job.Job), configure ...func(*Options)) *testCluster {
+	c := &testCluster{
+		t: t, store: kvtest.NewStore(), onJob: onJob, configure: configure, servers: make([]*testServer, 3), settings: map[channel.ID]channel.Channel{},
+	}
 	for id := range channel.ID(channelCount) {
 		c.settings[id+1] = channel.Channel{ID: id + 1, Name: fmt.Sprint("channel-", int(id+1))}
 	}
@@ -88,12 +91,16 @@ func (c *testCluster) startServer(index int) {
 		MaxChannels: 10_000, MaxUtilization: 0.8, EstimateUsage: func(int) admission.Usage { return admission.Usage{admission.CPU: testChannelShare} },
 	})
 	require.NoError(c.t, err)
-	server.Manager, err = NewManager(Options{
+	options := Options{
 		ShardCount: testShardCount, CommitInterval: 50 * time.Millisecond, EmitsEvents: true,
 		Settings: timeline.Settings{Ladder: media.NewDefaultLadder(), ReconnectWindow: 30 * time.Second},
 		Store:    server.client, Membership: server, Registry: c, Dispatcher: c, Now: server.getNow, Logger: logger,
 		Admission: server.admission,
-	})
+	}
+	for _, configure := range c.configure {
+		configure(&options)
+	}
+	server.Manager, err = NewManager(options)
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup

@@ -50,35 +50,42 @@ func newDirectory(shardCount int) *directory {
 
 func (d *directory) watch(ctx context.Context, store kv.Store, logger *slog.Logger) {
 	store.Watch(ctx, ownerPrefix, func(change kv.Change) {
-		d.update(func(owners []*Ownership) {
+		d.update(func(owners []*Ownership) []*Ownership {
 			for _, entry := range change.Entries {
 				var owner ownerRecord
-				if index, err := decodeEntry(entry, ownerPrefix, len(owners), &owner); err != nil {
+				index, err := decodeEntry(entry, ownerPrefix, &owner)
+				if err != nil {
 					logger.Error("owner record is invalid", "error", err)
-				} else if entry.Revision > owners[index].epoch {
+					continue
+				}
+				for len(owners) <= index { // A shard has split.
+					owners = append(owners, newOwnership(ownerRecord{}, 0))
+				}
+				if entry.Revision > owners[index].epoch {
 					owners[index] = newOwnership(owner, entry.Revision)
 				}
 			}
+			return owners
 		})
 	})
 }
 
 // interruptRequests makes the requests that wait for any owner check whether this server may still serve them.
 func (d *directory) interruptRequests() {
-	d.update(func(owners []*Ownership) {
+	d.update(func(owners []*Ownership) []*Ownership {
 		for index, previous := range owners {
 			owners[index] = newOwnership(previous.ownerRecord, previous.epoch)
 		}
+		return owners
 	})
 }
 
 // update ends the context of each element that modify replaces.
-func (d *directory) update(modify func(owners []*Ownership)) {
+func (d *directory) update(modify func(owners []*Ownership) []*Ownership) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous := *d.owners.Load()
-	owners := slices.Clone(previous)
-	modify(owners)
+	owners := modify(slices.Clone(previous))
 	d.owners.Store(&owners)
 	for index, ownership := range previous {
 		if ownership != owners[index] {
@@ -91,15 +98,15 @@ func (d *directory) update(modify func(owners []*Ownership)) {
 // GetOwnership returns the newest known epoch of the channel's shard.
 func (m *Manager) GetOwnership(id channel.ID) *Ownership {
 	owners := *m.directory.owners.Load()
-	return owners[id.GetShard(len(owners))]
+	return owners[partition{m.options.ShardCount, len(owners)}.findShard(id)]
 }
 
 // ListShardsByServer returns the indexes of the shards that each server owns. Key 0 has those whose
-// owner has failed, restarted or never existed.
+// owner has failed, restarted or never existed. See CountShards.
 func (m *Manager) ListShardsByServer() map[cluster.ServerID][]int {
 	view, _ := m.options.Membership.GetView()
 	indexes := map[cluster.ServerID][]int{}
-	for index, ownership := range *m.directory.owners.Load() {
+	for index, ownership := range expandShards(m.options.ShardCount, *m.directory.owners.Load()) {
 		var id cluster.ServerID
 		if ownership.isRunning(view) {
 			id = ownership.server

@@ -64,9 +64,9 @@ func (m *Manager) PublishFloors(ctx context.Context, retention time.Duration, pu
 			observations = observations[1:]
 		}
 		// The history stands in until this process has observed the floors for long enough.
-		deletionFloors := slices.Repeat([]int64{m.history.findCheckpoint(graceStart).minFloor}, len(m.shards))
+		deletionFloors := slices.Repeat([]int64{m.history.findCheckpoint(graceStart).minFloor}, m.options.ShardCount)
 		if len(observations) > 0 && observations[0].at <= graceStart {
-			copy(deletionFloors, observations[0].floors)
+			deletionFloors = expandShards(m.options.ShardCount, observations[0].floors)
 		}
 		limit := m.getRevisionAt(retention)
 		for index := range deletionFloors {
@@ -120,7 +120,7 @@ func (m *Manager) readFloorSummary(ctx context.Context) (floors []int64, revisio
 	}
 	var summary floorSummary
 	if entry.Revision <= m.options.Membership.GetRevisionAt(maxSummaryAge) ||
-		wire.Decode(entry.Value, wire.LatestVersion, &summary) != nil || len(summary) != len(m.shards) {
+		wire.Decode(entry.Value, wire.LatestVersion, &summary) != nil || len(summary) < m.options.ShardCount {
 		return m.readFloors(ctx)
 	}
 	return summary, revision, nil
@@ -131,13 +131,14 @@ func (m *Manager) readFloors(ctx context.Context) (floors []int64, revision int6
 	if err != nil {
 		return nil, 0, err
 	}
-	floors = make([]int64, len(m.shards))
+	floors = make([]int64, m.options.ShardCount)
 	for _, entry := range entries {
 		var head headRecord
-		index, err := decodeEntry(entry, headPrefix, len(floors), &head)
+		index, err := decodeEntry(entry, headPrefix, &head)
 		if err != nil {
 			return nil, 0, err
 		}
+		floors = append(floors, make([]int64, max(0, index+1-len(floors)))...)
 		floors[index] = head.floor
 	}
 	return floors, revision, nil

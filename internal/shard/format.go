@@ -34,10 +34,10 @@ func formatLogKey(index int, position int64) string {
 }
 
 // decodeEntry decodes the value of a key made by formatKey, and returns the shard's index.
-func decodeEntry(entry kv.Entry, prefix string, shardCount int, message wire.Message) (int, error) {
+func decodeEntry(entry kv.Entry, prefix string, message wire.Message) (int, error) {
 	index, err := strconv.Atoi(strings.TrimPrefix(entry.Key, prefix))
-	if err != nil || index < 0 || index >= shardCount {
-		return 0, fmt.Errorf("key %q names no shard below shard_count %d", entry.Key, shardCount)
+	if err != nil || index < 0 || index >= MaxCount {
+		return 0, fmt.Errorf("key %q names no shard below %d", entry.Key, MaxCount)
 	}
 	if err := wire.Decode(entry.Value, wire.LatestVersion, message); err != nil {
 		return 0, fmt.Errorf("key %q: %w", entry.Key, err)
@@ -75,11 +75,16 @@ type headRecord struct {
 	nextPosition int64
 	// floor never decreases. The shard lists no object with a lower Key.Revision, and never will.
 	floor int64
+	// splitCount selects the shard's channels; see partition. It is 0 before format version 4.
+	splitCount int
 }
 
 func (h *headRecord) CodeFields(c *wire.Codec) {
 	wire.Int(c, &h.nextPosition)
 	wire.Int(c, &h.floor)
+	if c.Version() >= 4 {
+		wire.Int(c, &h.splitCount)
+	}
 }
 
 // logBatch is one position of a shard's log.

@@ -35,7 +35,7 @@ func (m *Manager) watchLoads(ctx context.Context) {
 		loads := slices.Clone(m.listLoads())
 		for _, entry := range change.Entries {
 			var record loadRecord
-			if index, err := decodeEntry(entry, loadPrefix, len(loads), &record); err != nil {
+			if index, err := decodeEntry(entry, loadPrefix, &record); err != nil {
 				m.options.Logger.Error("load record is invalid", "error", err)
 			} else {
 				loads[index] = record.load
@@ -45,12 +45,12 @@ func (m *Manager) watchLoads(ctx context.Context) {
 	})
 }
 
-// listLoads returns the published load of each shard. The caller must not modify it.
+// listLoads returns the published loads by index, up to MaxCount. The caller must not modify it.
 func (m *Manager) listLoads() []int64 {
 	if loads := m.loadMirror.loads.Load(); loads != nil {
 		return *loads
 	}
-	return make([]int64, len(m.shards))
+	return make([]int64, MaxCount)
 }
 
 // publishLoads commits the loads of the owned shards that have changed by more than half of the

@@ -18,11 +18,11 @@ func TestEveryServerKnowsTheLoadOfAShard(t *testing.T) {
 		c.save(source)
 		time.Sleep(2 * loadPublicationInterval)
 		for _, server := range c.servers {
-			require.Equal(t, []int64{0, channelLoad + int64(source.Object.Size), 0, 0}, server.listLoads())
+			require.Equal(t, []int64{0, channelLoad + int64(source.Object.Size), 0, 0}, server.listLoads()[:testShardCount])
 		}
 		time.Sleep(time.Minute) // The broadcast ends.
 		for _, server := range c.servers {
-			require.Equal(t, make([]int64, testShardCount), server.listLoads())
+			require.Equal(t, make([]int64, testShardCount), server.listLoads()[:testShardCount])
 		}
 	})
 }

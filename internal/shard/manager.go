@@ -68,8 +68,10 @@ type Membership interface {
 
 // Options configure a Manager.
 type Options struct {
-	ShardCount int
-	Settings   timeline.Settings
+	ShardCount int // At the cluster's creation.
+	// MinShardsPerServer makes the shards split while there are fewer for each eligible server.
+	MinShardsPerServer int
+	Settings           timeline.Settings
 	// CommitInterval is the time between transactions. All owned shards share one.
 	CommitInterval time.Duration
 	// EmitsEvents enables the outbox under channel.EventKeyPrefix.
@@ -118,10 +120,10 @@ func NewManager(options Options) (*Manager, error) {
 		return nil, err
 	}
 	options.Settings.GetDate = time.Now
-	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], options.ShardCount), directory: newDirectory(options.ShardCount)}
-	m.claims = make([]atomic.Pointer[<-chan struct{}], options.ShardCount)
-	m.failures = make([]atomic.Pointer[failure], options.ShardCount)
-	m.loadedEpochs = make([]int64, options.ShardCount)
+	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], MaxCount), directory: newDirectory(options.ShardCount)}
+	m.claims = make([]atomic.Pointer[<-chan struct{}], MaxCount)
+	m.failures = make([]atomic.Pointer[failure], MaxCount)
+	m.loadedEpochs = make([]int64, MaxCount)
 	m.metrics = newMetrics(options.Registerer, options.Settings.Ladder, m)
 	m.confirmations = batch.NewGroup(minConfirmationInterval, maxConfirmationWait, m.readEpochs)
 	return m, nil
@@ -144,7 +146,7 @@ func (m *Manager) Run(ctx context.Context) {
 
 func (m *Manager) listShards() []*shard {
 	var shards []*shard
-	for index := range m.shards {
+	for index := range m.getPartition().count {
 		if s := m.shards[index].Load(); s != nil {
 			shards = append(shards, s)
 		}
@@ -154,8 +156,8 @@ func (m *Manager) listShards() []*shard {
 
 // lockShard returns the channel's shard with its mutex held.
 func (m *Manager) lockShard(id channel.ID) (*shard, error) {
-	s := m.shards[id.GetShard(len(m.shards))].Load()
-	if s == nil {
+	s := m.shards[m.getPartition().findShard(id)].Load()
+	if s == nil || !m.holdsChannel(s, id) {
 		return nil, ErrNotOwner
 	}
 	s.mutex.Lock()

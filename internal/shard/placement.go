@@ -27,6 +27,7 @@ func (m *Manager) runPlacement(ctx context.Context) {
 	defer ticker.Stop()
 	previousRun := m.options.Now()
 	firstClaimAt, nextRebalanceAt := previousRun+startupDelay, previousRun+rebalanceDelay
+	nextSplitAt := nextRebalanceAt
 	for servedViewers := false; ; {
 		view, viewChanged := m.options.Membership.GetView()
 		servesViewers := view.CheckViewerAccess() == nil
@@ -48,6 +49,12 @@ func (m *Manager) runPlacement(ctx context.Context) {
 				time.Sleep(placementInterval)
 			}
 			nextRebalanceAt = max(nextRebalanceAt, now+rebalanceInterval)
+		} else if s := m.findShardToSplit(view); s != nil && now >= nextSplitAt && !m.HasPendingTakeover() {
+			nextSplitAt = now + rebalanceInterval
+			if err := m.splitShard(ctx, view, s); err != nil && ctx.Err() == nil {
+				m.options.Logger.Warn("splitting a shard failed", "shard", s.index, "error", err)
+				nextSplitAt = m.options.Now() + timing.Failover
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -63,9 +70,9 @@ func (m *Manager) runPlacement(ctx context.Context) {
 // owners and epochs of all shards.
 func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int, owners []ownerRecord, epochs []int64) {
 	self := buildOwnerRecord(view)
-	owners = make([]ownerRecord, len(m.shards))
-	epochs = make([]int64, len(m.shards))
-	for index, ownership := range *m.directory.owners.Load() {
+	ownerships := *m.directory.owners.Load()
+	owners, epochs = make([]ownerRecord, len(ownerships)), make([]int64, len(ownerships))
+	for index, ownership := range ownerships {
 		owners[index], epochs[index] = ownership.ownerRecord, ownership.epoch
 		s := m.shards[index].Load()
 		if s != nil && !view.HasQuorum {
@@ -90,7 +97,7 @@ func (m *Manager) reconcile(view *cluster.View, mayRebalance bool) (claims []int
 	if !view.GetSelf().IsEligible() {
 		return nil, owners, epochs
 	}
-	return append(claims, planClaims(view, owners, m.listLoads(), mayRebalance)...), owners, epochs
+	return append(claims, planClaims(view, owners, m.listLoads()[:len(owners)], mayRebalance)...), owners, epochs
 }
 
 func buildOwnerRecord(view *cluster.View) ownerRecord {

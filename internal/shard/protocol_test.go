@@ -42,9 +42,9 @@ type workload struct {
 	maxSaveTime  time.Duration
 }
 
-func startWorkload(t *testing.T, channelCount int) *workload {
+func startWorkload(t *testing.T, channelCount int, configure ...func(*Options)) *workload {
 	w := &workload{ctx: t.Context(), entries: map[job.ID]string{}, positions: map[Query]timeline.Position{}}
-	w.testCluster = startTestCluster(t, channelCount, w.runJob)
+	w.testCluster = startTestCluster(t, channelCount, w.runJob, configure...)
 	return w
 }
 
@@ -211,10 +211,20 @@ func TestFaultAtEveryStep(t *testing.T) {
 
 func runWithFaultAtStep(t *testing.T, step int64, fault kvtest.Fault, cutsOff bool) bool {
 	w := startWorkload(t, 1)
+	isReached := w.injectFaultAtStep(step, fault, cutsOff, isProtocolStep)
+	owner := w.getServer(w.findOwner())
+	time.AfterFunc(4900*time.Millisecond, func() { owner.SetDraining(true) })
+	w.run(1, 3)
+	assert.Less(t, w.maxSaveTime, 8*time.Second)
+	return isReached()
+}
+
+// injectFaultAtStep applies fault to the call number step, from 0, among those that isStep selects.
+func (w *workload) injectFaultAtStep(step int64, fault kvtest.Fault, cutsOff bool, isStep func(kvtest.Call) bool) (isReached func() bool) {
 	var callCount atomic.Int64
 	for _, server := range w.servers {
 		server.client.SetFaultHook(func(call kvtest.Call) kvtest.Fault {
-			if !isProtocolStep(call) || callCount.Add(1) != step+1 {
+			if !isStep(call) || callCount.Add(1) != step+1 {
 				return kvtest.Fault{}
 			}
 			if cutsOff {
@@ -224,21 +234,20 @@ func runWithFaultAtStep(t *testing.T, step int64, fault kvtest.Fault, cutsOff bo
 			return fault
 		})
 	}
-	owner := w.getServer(w.findOwner())
-	time.AfterFunc(4900*time.Millisecond, func() { owner.SetDraining(true) })
-	w.run(1, 3)
-	assert.Less(t, w.maxSaveTime, 8*time.Second)
-	return callCount.Load() > step
+	return func() bool { return callCount.Load() > step }
 }
 
 func TestRandomFaults(t *testing.T) {
-	const channelCount, segmentCount = 4, 45
+	runRandomFaults(t, 4, 45)
+}
+
+func runRandomFaults(t *testing.T, channelCount int, segmentCount int64, configure ...func(*Options)) {
 	faults := []kvtest.Fault{{DropRequest: true}, {DropResponse: true}, {ApplyTwice: true}, {ApplyAfter: 40 * time.Second}, {DropRequest: true, ApplyAfter: time.Second}}
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				w := startWorkload(t, channelCount)
+				w := startWorkload(t, channelCount, configure...)
 				random := rand.New(rand.NewPCG(seed, 0))
 				w.group.Go(func() {
 					for range 15 {

@@ -87,9 +87,9 @@ func (m *Manager) readEpochs([]struct{}) ([][]int64, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNotOwner, err)
 		}
-		epochs := make([]int64, len(m.shards))
+		epochs := make([]int64, MaxCount)
 		for _, entry := range entries {
-			index, err := decodeEntry(entry, ownerPrefix, len(epochs), new(ownerRecord))
+			index, err := decodeEntry(entry, ownerPrefix, new(ownerRecord))
 			if err != nil {
 				return nil, err
 			}

@@ -14,9 +14,10 @@ import (
 
 // shard is the state of one shard during one epoch.
 type shard struct {
-	index    int
-	epoch    int64
-	released chan struct{} // Closed with isReleased. No field changes afterward.
+	index      int
+	epoch      int64
+	splitCount int           // Equals head.splitCount, but needs no mutex.
+	released   chan struct{} // Closed with isReleased. No field changes afterward.
 
 	mutex      sync.Mutex
 	isReleased bool

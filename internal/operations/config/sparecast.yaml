@@ -18,7 +18,8 @@ data_directory: data
 
 # Identifies the cluster. Required.
 cluster_id: ""
-# Channels are spread over this many shards. 1 to 1024, and about six per server. It cannot change after the first start.
+# Channels are spread over this many shards. 1 to 1024. It cannot change after the first start,
+# but the shards split by themselves when there are fewer than four per server.
 shard_count: 64
 
 encoder:
