@@ -11,6 +11,16 @@ type Derating uint8
 // It steers shards, copies, workers, viewers and publishers among the eligible servers.
 func (s Server) GetWeight() float64 { return float64(100-min(s.Derating, MaxDerating)) / 100 }
 
+// GetOwnEffectiveWeight returns this server's element of ListEffectiveWeights, or 0.
+func (v *View) GetOwnEffectiveWeight() float64 {
+	for index, weight := range v.ListEffectiveWeights() {
+		if v.Servers[index].ID == v.Self {
+			return weight
+		}
+	}
+	return 0
+}
+
 // minTotalDerating is the weight that the eligible servers together may always give up.
 const minTotalDerating = 0.25
 

@@ -20,10 +20,19 @@ func TestOnlyADiskFarBelowTheMajorityIsReplacedForAdmission(t *testing.T) {
 		"the largest":           {[]int64{100, 10, 10}, 100},
 		"two of five are full":  {[]int64{10, 10, 100, 100, 100}, 100},
 	} {
-		var reports []neighborReport
+		var disks []diskLoad
 		for _, capacityBytes := range test.capacities {
-			reports = append(reports, neighborReport{Disk: diskLoad{CapacityBytes: capacityBytes}})
+			disks = append(disks, diskLoad{CapacityBytes: capacityBytes, WasFull: true})
 		}
-		require.Equal(t, test.expected, selectAdmissionDisk(reports[0].Disk, reports[1:]).CapacityBytes, name)
+		require.Equal(t, test.expected, selectAdmissionDisk(disks[0], disks, len(disks)).CapacityBytes, name)
+	}
+}
+
+func TestSmallDiskLimitsAdmissionOnlyAmongThreeServers(t *testing.T) {
+	small, large := diskLoad{CapacityBytes: 10, WriteRate: 1}, diskLoad{CapacityBytes: 100, WriteRate: 10}
+	for _, own := range []diskLoad{small, large} {
+		require.InDelta(t, 7, selectAdmissionDisk(own, []diskLoad{large, small, large}, 3).WriteRate, 1e-9)
+		require.Equal(t, small.CapacityBytes, selectAdmissionDisk(own, []diskLoad{large, small, large}, 3).CapacityBytes)
+		require.Equal(t, large, selectAdmissionDisk(own, []diskLoad{large, small, large, large}, 4))
 	}
 }

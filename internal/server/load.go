@@ -163,22 +163,6 @@ func (s *server) measureLoad(ctx context.Context) {
 	}
 }
 
-// updateAdmissionDisk takes a sample of the own disk's write rate, and sets s.capacity.diskBytes.
-func (s *server) updateAdmissionDisk(writeRate float64) diskLoad {
-	s.diskWriteRate.addSample(writeRate)
-	capacityBytes, err := s.measureDiskCapacity() // 0 until the filesystem has reported its space.
-	disk := diskLoad{capacityBytes, writeRate}
-	substitute := selectAdmissionDisk(disk, s.listNeighborReports())
-	if status := s.replica.GetStatus(); status.Full || err == nil && capacityBytes-status.DiskBytes < substitute.CapacityBytes/fullDiskDivisor {
-		s.diskFullAt = time.Now()
-	}
-	if time.Since(s.diskFullAt) < computeStorageTime(&s.config) { // Expiry makes some room on a full disk within that time.
-		disk = substitute
-	}
-	s.capacity.diskBytes.Store(disk.CapacityBytes)
-	return disk
-}
-
 func computeWriteLatency(before, after replica.Status) time.Duration {
 	return (after.ReplicationTime - before.ReplicationTime) / time.Duration(max(1, after.Replications-before.Replications))
 }

@@ -31,8 +31,8 @@ type neighborReports struct {
 }
 
 func (s *server) buildNeighborReport(context.Context, struct{}) (neighborReport, error) {
-	capacityBytes, err := s.measureDiskCapacity()
-	return neighborReport{Disk: diskLoad{capacityBytes, s.diskWriteRate.computeMean()}, CertificateExpiry: s.tls.getPeerCertificateExpiry()}, err
+	disk, err := s.describeDisk()
+	return neighborReport{Disk: disk, CertificateExpiry: s.tls.getPeerCertificateExpiry()}, err
 }
 
 // pollNeighbors keeps s.neighbors current until ctx ends.

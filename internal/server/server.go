@@ -81,7 +81,7 @@ type server struct {
 	neighbors     neighborReports
 	conflicts     conflictingKeys
 	diskWriteRate rateWindow
-	diskFullAt    time.Time // When measureLoad last found the disk full.
+	diskFullAt    atomic.Pointer[time.Time] // When measureLoad last found the disk full.
 
 	// lifetime outlasts the request to stop, so that the server can hand over its work.
 	lifetime context.Context

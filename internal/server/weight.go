@@ -36,11 +36,8 @@ func (s *server) adjustWeight(ctx context.Context) {
 			published = derating
 			s.membership.SetDerating(derating)
 		}
-		view, _ := s.membership.GetView()
-		for index, weight := range view.ListEffectiveWeights() {
-			if view.Servers[index].ID == view.Self && weight > 0 {
-				s.steering.SetWeight(weight, controller.HasRelapsed())
-			}
+		if view, _ := s.membership.GetView(); view.GetSelf().IsEligible() {
+			s.steering.SetWeight(view.GetOwnEffectiveWeight(), controller.HasRelapsed())
 		}
 	}
 }

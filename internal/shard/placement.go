@@ -18,6 +18,8 @@ const (
 	rebalanceDelay = 2 * media.TargetDuration
 	// rebalanceInterval lets workers follow the shards.
 	rebalanceInterval = 2 * timing.Heartbeat
+	// minReceiverWeight keeps shards from a server whose weight has yet to rise from the minimum.
+	minReceiverWeight = 0.075
 	// pauseThreshold is the delay of the placement loop that means that the process did not run.
 	pauseThreshold = timing.Failure
 )
@@ -42,7 +44,7 @@ func (m *Manager) runPlacement(ctx context.Context) {
 			nextRebalanceAt = now + rebalanceDelay
 		}
 		previousRun = now
-		mayRebalance := now >= nextRebalanceAt && view.GetSelf().Derating < cluster.MaxDerating
+		mayRebalance := now >= nextRebalanceAt && view.GetOwnEffectiveWeight() > minReceiverWeight
 		if claims, owners, epochs := m.reconcile(view, mayRebalance); len(claims) > 0 && view.HasQuorum && now >= firstClaimAt {
 			if err := m.claimShards(ctx, view, claims, owners, epochs); err != nil && ctx.Err() == nil {
 				m.options.Logger.Warn("claiming shards failed", "shards", claims, "error", err)

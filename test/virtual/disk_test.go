@@ -157,12 +157,24 @@ func TestDisksThatAreAllSmallRefuseBroadcasts(t *testing.T) {
 	})
 }
 
-// It would otherwise fill up in plain use, and leave one writable disk after a crash.
-func TestSmallDiskThatWasNeverFullLimitsItsServersAdmission(t *testing.T) {
+// It would otherwise fill up after a crash, and leave one writable disk.
+func TestSmallDiskThatWasNeverFullLimitsTheAdmissionOfThreeServers(t *testing.T) {
 	t.Parallel()
 	Test(t, Options{}, func(t *testing.T, c *Cluster) {
 		restartWithCapacities(c, 1<<30, 1<<30, smallDiskBytes)
-		require.Less(t, startPublishers(c, 90, 0), 90)
+		require.InDelta(t, 21, startPublishers(c, 90, 0), 3)
+	})
+}
+
+func TestSmallDiskAmongSixLimitsNoAdmission(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{ServerCount: 6}, func(t *testing.T, c *Cluster) {
+		for _, s := range c.Servers {
+			s.Disk.SetCapacity(10 * smallDiskBytes)
+		}
+		c.Servers[2].Disk.SetCapacity(smallDiskBytes)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 150, startPublishers(c, 150, 0))
 	})
 }
 
@@ -197,7 +209,7 @@ func TestDiskWithTooLittleRateCostsNoEntry(t *testing.T) {
 	})
 }
 
-// The small disk cannot hold even the sources that follow the crash. See journal/bugs/one-full-disk-refuses-starts.md.
+// Admission counts a disk with under 1% of the median space as failed. It cannot hold even the sources that follow the crash. See journal/bugs/one-full-disk-refuses-starts.md.
 func TestThreeServersAdmitOnlyWhatTheirSmallestDiskHolds(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, `source_late|viewers stalled for \d{2}`, func(t *testing.T) {

@@ -34,7 +34,6 @@ type Server struct {
 
 	cluster     *Cluster
 	syncLatency atomic.Int64
-	diskRate    atomic.Int64 // Bytes per second, or 0.
 	diskError   atomic.Pointer[error]
 	stop        context.CancelFunc
 	stopped     chan struct{}
@@ -48,7 +47,7 @@ func (s *Server) Start() {
 	environment := server.Environment{
 		Listen:        func(address string, _ int) (net.Listener, error) { return process.Listen(address) },
 		DialContext:   process.DialContext,
-		OpenDirectory: func(string) (vfs.Directory, error) { return throttledDirectory{disk, &s.diskRate}, nil },
+		OpenDirectory: func(string) (vfs.Directory, error) { return disk, nil },
 		ReadFile:      func(string) ([]byte, error) { return nil, fs.ErrNotExist },
 		ReplaceFile:   func(string, []byte) error { return nil },
 		OpenMetadata: func(options etcd.Options) (server.Metadata, error) {
