@@ -75,6 +75,7 @@ paths:
                 viewers: {type: integer, minimum: 0, maximum: 1000000000, description: "Among equal priorities, channels with fewer viewers are shed first."}
                 priority: {type: integer, minimum: -1000000, maximum: 1000000, description: A higher value loses each rendition later.}
                 protected: {type: boolean, description: Is shed only after all unprotected channels have only their lowest rendition. 409 during an upgrade from 0.2.}
+                latency_mode: {type: string, enum: [standard, low, default], description: "From the next broadcast on. `default` follows the servers' setting, as a new channel does. Any other value gets 409 during an upgrade from 0.3."}
                 disabled: {type: boolean, description: Disconnects the publisher and stops playback.}
                 stream_key: {type: string, pattern: '^[A-Za-z0-9_-][A-Za-z0-9_.~-]{7,127}$', description: "Generated if absent at creation. Choose a random one, since it is stored as an unsalted SHA-256. 409 if another channel has it."}
       responses:
@@ -334,8 +335,9 @@ paths:
         description: >-
           All list a fallback for each gap. Only `index.m3u8` marks it with `EXT-X-GAP`. The last two are for Chromium's
           native player: `aligned.m3u8` ends at the same entry in every rendition, and `start.m3u8` one entry earlier. They ignore `_HLS_msn`.
-          With the prefix `bN-`, as in `master.m3u8`, the playlist is that of one broadcast. Without it, it follows the newest.
-        schema: {type: string, pattern: '^(b[1-9][0-9]*-)?(index|filled|aligned|start)\.m3u8$'}
+          With the prefix `bN-`, as in `master.m3u8`, the playlist is that of one broadcast. Without it, it follows the newest,
+          and the source's `index.m3u8` and `filled.m3u8` have parts in low latency mode. `bN-SEQUENCE.PART.ts` is such a part. A request for the hinted one waits for it.
+        schema: {type: string, pattern: '^((b[1-9][0-9]*-)?(index|filled|aligned|start)\.m3u8|b[1-9][0-9]*-[0-9]+\.[0-9]+\.ts)$'}
     get:
       operationId: getMediaPlaylist
       tags: [playback]
@@ -344,6 +346,7 @@ paths:
       parameters:
         - {name: _HLS_msn, in: query, description: Blocks until this sequence number is listed., schema: {type: integer, minimum: 0}}
         - {name: Sparecast-Wait-Limit, in: header, description: "For proxies, on any playlist: the milliseconds after which a request that still waits gets 425.", schema: {type: integer, minimum: 1, maximum: 65535}}
+        - {name: _HLS_part, in: query, description: "With `_HLS_msn`, blocks only until this part of that segment is listed.", schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         "425": {description: The request has reached its `Sparecast-Wait-Limit`. Repeat it.}
@@ -786,7 +789,7 @@ components:
         sequence: {type: integer, description: The segment's sequence number in every playlist.}
     Channel:
       type: object
-      required: [name, id, viewers, priority, protected, disabled, live]
+      required: [name, id, viewers, priority, protected, disabled, live, latency_mode]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         id: {type: string, description: Random; a recreated channel has another.}
@@ -795,6 +798,7 @@ components:
         protected: {type: boolean}
         disabled: {type: boolean}
         live: {type: boolean}
+        latency_mode: {type: string, enum: [standard, low], description: "Of the next broadcast: the channel's own, or else the servers' setting."}
         stream_key: {type: string, description: Only in the response to the request that set it.}
         srt_passphrase: {type: string, description: "Comes with stream_key, and changes with it. The credential of encrypted SRT, whose stream ID is the channel's name."}
     ChannelDetail:
@@ -840,6 +844,7 @@ components:
         keyframe_interval_seconds: {type: number}
         keyframe_interval_is_minimum: {type: boolean, description: No whole GOP of that length has been seen yet.}
         slow_arrival_rate: {type: number, description: Seconds of media that arrive in a second; present while that is below 0.9.}
+        latency_mode: {type: string, enum: [standard, low], description: "Of the newest segment. If the broadcast was to have low latency, a warning says why it has not."}
         warnings: {type: array, items: {type: string}}
     Segment:
       type: object
@@ -902,6 +907,7 @@ components:
               priority: {type: integer}
               protected: {type: boolean}
               disabled: {type: boolean}
+              latency_mode: {type: string, enum: [standard, low]}
               stream_key_sha256: {type: string}
         pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}

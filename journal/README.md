@@ -16,6 +16,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [encrypted-srt](encrypted-srt.md): SRT without a secret in the stream ID
 - [ingest-cpu](ingest-cpu.md): the CPU cost of RTMP, SRT and MPEG-TS
 - [channel-isolation](channel-isolation.md): keeping one channel from hurting another
+- [parts](parts.md): low latency; segments that are stored and listed while they grow
 
 ## Storage and the servers' cost
 

@@ -55,6 +55,8 @@ type Channel struct {
 	// Protected channels are shed only after every other channel has lost all but its lowest rendition.
 	Protected bool
 	Disabled  bool
+	// LatencyMode applies from the next broadcast on. It is empty if the channel follows the cluster's default.
+	LatencyMode LatencyMode
 	// BanEndRevision is the revision at which the latest ban was lifted, or 0. Older objects stay hidden.
 	BanEndRevision int64
 	// KeyHash is the hexadecimal SHA-256 of the stream key.
@@ -74,8 +76,10 @@ type InputStatus struct {
 	// IsKeyframeIntervalMinimum is set while no whole GOP of that length has been seen.
 	IsKeyframeIntervalMinimum bool `json:"keyframe_interval_is_minimum,omitempty"`
 	// SlowArrivalRate is the seconds of media that arrive in a second, if that is below 0.9, and otherwise 0.
-	SlowArrivalRate float64  `json:"slow_arrival_rate,omitempty"`
-	Warnings        []string `json:"warnings,omitempty"`
+	SlowArrivalRate float64 `json:"slow_arrival_rate,omitempty"`
+	// LatencyMode is that of the newest segment. If it is not the broadcast's, a warning says why.
+	LatencyMode LatencyMode `json:"latency_mode,omitempty"`
+	Warnings    []string    `json:"warnings,omitempty"`
 }
 
 // Disconnect says why a publisher was last disconnected or refused.

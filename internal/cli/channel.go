@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 )
@@ -51,8 +52,12 @@ func newChannelPutCommand(verb, summary string, putChannel putChannelFunction) *
 	viewers := flags.Int("viewers", 0, "viewer count; among equal priorities, channels with fewer viewers are shed first")
 	priority := flags.Int("priority", 0, "channels with a higher priority lose each rendition later")
 	isProtected := flags.Bool("protected", false, "shed this channel only after all others have only their lowest rendition; --protected=false ends that")
+	latencyMode := flags.String("latency-mode", "", "`mode` from the next broadcast on: standard, low, or default for the servers' latency_mode")
 	return newOperatorCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
 		var update registry.ChannelUpdate
+		if flags.Changed("latency-mode") {
+			update.LatencyMode = new(channel.LatencyMode(*latencyMode))
+		}
 		if flags.Changed("protected") {
 			update.Protected = isProtected
 		}

@@ -47,6 +47,9 @@ func printChannel(w io.Writer, channel admin.Channel) {
 func printChannelWithState(w io.Writer, channel admin.Channel, state string) {
 	fmt.Fprintf(w, "Channel\t%s\nState\t%s\nViewers\t%d\nPriority\t%d\nProtected\t%t\n",
 		channel.Name, state, channel.Viewers, channel.Priority, channel.Protected)
+	if channel.LatencyMode != "" { // Servers of release 0.3 have none.
+		fmt.Fprintf(w, "Latency mode\t%s\n", escapeText(string(channel.LatencyMode)))
+	}
 	if channel.StreamKey != "" {
 		fmt.Fprintf(w, "Stream key\t%s (shown only now)\n", channel.StreamKey)
 	}

@@ -84,7 +84,7 @@ func getHTTPStatus(err error) int {
 		return http.StatusGone
 	case hasType[*timeline.IndexConflictError](err):
 		return http.StatusConflict
-	case errors.Is(err, timeline.ErrPrerollExpired):
+	case errors.Is(err, timeline.ErrPrerollExpired), errors.Is(err, timeline.ErrPartRefused):
 		return http.StatusPreconditionFailed
 	case errors.Is(err, timeline.ErrRateExceeded):
 		return http.StatusTooManyRequests

@@ -115,7 +115,7 @@ func (b *backend) Write(_ context.Context, request replica.WriteRequest) (object
 }
 
 // OpenSession commits nothing, so the saved sources can be given to any timeline.Channel.
-func (b *backend) OpenSession(context.Context, channel.ID, string, string, bool) (int64, error) {
+func (b *backend) OpenSession(context.Context, channel.ID, string, string, bool, channel.LatencyMode) (int64, error) {
 	return 0, nil
 }
 

@@ -62,7 +62,7 @@ type Router interface {
 	AppendSource(context.Context, timeline.Source) (timeline.Receipt, error)
 	DescribeChannel(context.Context, channel.ID) (timeline.Description, error)
 	// OpenSession returns epoch 0 if the cluster has no sessions yet.
-	OpenSession(ctx context.Context, id channel.ID, broadcast, keyID string, isTakeover bool) (epoch int64, err error)
+	OpenSession(ctx context.Context, id channel.ID, broadcast, keyID string, isTakeover bool, mode channel.LatencyMode) (epoch int64, err error)
 	// ReportSessions is for channels that have one owner.
 	ReportSessions(context.Context, []timeline.Report) ([]timeline.Ruling, error)
 	EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error
@@ -87,6 +87,8 @@ type Options struct {
 	WaitForCore func(isStart bool)
 	// DerivePassphrase, if set, returns the passphrase of a channel's encrypted SRT callers.
 	DerivePassphrase func(channel.Channel) string
+	// LatencyMode is that of the channels that set none.
+	LatencyMode channel.LatencyMode
 	// AllowOpaque accepts segments that are not MPEG-TS. Only the synthetic encoder can process them.
 	AllowOpaque bool
 	// MaxConnections bounds the continuous streams, and separately the handshakes in progress.

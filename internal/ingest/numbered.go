@@ -101,7 +101,7 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if !receipt.IsDuplicate {
 		status = http.StatusCreated
 		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, u.receiveTime)
-		s.recordUpload(p.channel.ID, &u, receipt)
+		s.recordUpload(p.channel, &u, receipt)
 	}
 	s.measureLateness(r, p, status)
 	httpapi.WriteJSON(w, status, struct {

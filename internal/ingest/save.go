@@ -11,6 +11,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -33,6 +34,7 @@ func getSegmentBuffer() []byte { return (*segmentBuffers.Get().(*[]byte))[:0] }
 
 type queuedSegment struct {
 	segmenter.Segment
+	cutIndex   int64 // The number of the session's earlier segments.
 	cutTime    time.Time
 	shiftTicks int64 // Already added to the timestamps.
 }
@@ -45,7 +47,7 @@ func (s *session) enqueueSegment(segment segmenter.Segment) error {
 	if s.queueSpace.Acquire(s.saveContext, getQueueWeight(len(segment.Data))) != nil {
 		return context.Cause(s.saveContext)
 	}
-	s.queue <- queuedSegment{Segment: segment, cutTime: cutTime}
+	s.queue <- queuedSegment{Segment: segment, cutIndex: s.cutCount - 1, cutTime: cutTime}
 	return nil
 }
 
@@ -58,14 +60,32 @@ func (s *session) saveSegments() {
 		s.abort(err)
 		return
 	}
-	for segment := range s.queue {
-		weight := getQueueWeight(len(segment.Data))
-		if err := s.saveSegment(&segment); err != nil {
-			s.abort(err)
-			return
-		}
-		s.queueSpace.Release(weight)
+	var err error
+	for isOpen := true; isOpen && err == nil; {
+		isOpen, err = s.saveNext()
 	}
+	if err != nil {
+		s.abort(err)
+	}
+}
+
+// saveNext waits for a segment or for parts, and saves them. isOpen is false once the queue is closed and empty.
+func (s *session) saveNext() (isOpen bool, err error) {
+	select {
+	case segment, isOpen := <-s.queue:
+		if !isOpen {
+			return false, nil
+		}
+		if err := s.saveSegment(&segment); err != nil {
+			return false, err
+		}
+		s.queueSpace.Release(getQueueWeight(len(segment.Data)))
+	case <-s.parts.hasNewest:
+	}
+	if len(s.queue) > 0 { // That segment includes the parts, or precedes them.
+		return true, nil
+	}
+	return true, s.saveParts()
 }
 
 // saveSegment commits a segment, and updates the channel's status. It skips one that needs the keyframe of ended playlists.
@@ -74,7 +94,11 @@ func (s *session) saveSegment(segment *queuedSegment) error {
 	if err := service.checkLimits(size, segment.Info); err != nil {
 		return err
 	}
+	segment.shiftTimestamps(s.shiftTicks)
 	receipt, err := s.commitSegment(segment)
+	if !errors.Is(err, timeline.ErrChannelBusy) {
+		s.parts.finishParts(segment)
+	}
 	if errors.Is(err, timeline.ErrPrerollExpired) {
 		return nil
 	} else if err != nil {
@@ -90,10 +114,9 @@ func (s *session) saveSegment(segment *queuedSegment) error {
 
 // commitSegment stores the bytes once and retries the commit, unless the owner finds them too old, or they have to be shifted.
 func (s *session) commitSegment(segment *queuedSegment) (receipt timeline.Receipt, err error) {
-	segment.shiftTimestamps(s.shiftTicks)
 	source := timeline.Source{
 		Broadcast: s.broadcast, Index: s.savedCount.Load(), Discontinuity: segment.Discontinuity, PrerollDuration: segment.PrerollDuration,
-		Epoch: s.epoch, HasSession: s.isCommitted, IsTakeover: s.mayTakeOver(),
+		Epoch: s.epoch, HasSession: s.isCommitted, IsTakeover: s.mayTakeOver(), Parts: segment.Parts, IsOpen: segment.IsOpen,
 	}
 	var refusal error // The owner's latest answer.
 	var wasPaced bool
@@ -111,15 +134,16 @@ func (s *session) commitSegment(segment *queuedSegment) (receipt timeline.Receip
 			shiftCount++
 		}
 		if errors.Is(refusal, timeline.ErrTimelineAdvanced) || errors.Is(refusal, timeline.ErrStaleObject) {
-			source.Object, refusal = object.Ref{}, nil
+			source.Object, s.parts.chain, refusal = object.Ref{}, object.Chain{}, nil
 		}
 		if source.Object.Size == 0 {
-			if source.Object, err = s.storeSegment(ctx, segment.Data); err != nil {
+			if source.Object, err = s.storeSegment(ctx, segment); err != nil {
 				source.Object = object.Ref{}
 				return err
 			}
 		}
 		source.Info, source.MustContinue = segment.Info, source.Index == 0 && shiftCount < maxShiftCount
+		source.Info.StartTicks = (segment.Info.StartTicks + s.shiftTicks - segment.shiftTicks) & media.TimestampMask // An open segment is not shifted in place.
 		receipt, refusal = s.service.appendSource(ctx, s.publisher, source)
 		if errors.Is(refusal, timeline.ErrChannelBusy) {
 			return &statusError{http.StatusConflict, refusal} // startBroadcast waits for the turn again.
@@ -131,7 +155,14 @@ func (s *session) commitSegment(segment *queuedSegment) (receipt timeline.Receip
 	return receipt, err
 }
 
-func (s *session) storeSegment(ctx context.Context, data []byte) (object.Ref, error) {
+func (s *session) storeSegment(ctx context.Context, segment *queuedSegment) (object.Ref, error) {
+	if segment.IsOpen || s.parts.chain.GetRef().Size > 0 {
+		return s.storeChunk(ctx, segment)
+	}
+	return s.storeObject(ctx, segment.Data)
+}
+
+func (s *session) storeObject(ctx context.Context, data []byte) (object.Ref, error) {
 	options := &s.service.options
 	return options.Objects.Write(ctx, replica.WriteRequest{
 		Channel: s.channel.ID, Body: bytes.NewReader(data), Size: len(data), Preferred: options.Router.GetOwner(s.channel.ID),

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
 	"github.com/pocket-arena/sparecast/internal/codec/h264"
 
@@ -55,6 +56,7 @@ type session struct {
 	epoch       int64
 	isCommitted bool
 	isTakeover  bool
+	latencyMode channel.LatencyMode
 	// isConnected is set for a protocol whose client sends without waiting for the acceptance; see confirmConnection.
 	isConnected func() bool
 	latency     atomic.Int64 // The time.Duration for which the protocol holds the stream back. It is not idle time.
@@ -70,6 +72,7 @@ type session struct {
 	segmenter   *segmenter.Segmenter
 	queue       chan queuedSegment
 	queueSpace  *semaphore.Weighted
+	parts       partSaver
 	cutCount    int64
 	shiftTicks  int64        // Added to the segmenter's timestamps by the goroutine that saves.
 	monitor     inputMonitor // Only that goroutine uses it.
@@ -90,18 +93,20 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 		return nil, err
 	}
 	opened := &session{
-		publisher: p, service: s, protocol: protocol, isTakeover: isTakeover,
+		publisher: p, service: s, protocol: protocol, isTakeover: isTakeover, latencyMode: s.getLatencyMode(p.channel),
 		broadcast: protocol + "-" + strings.ToLower(rand.Text()),
 		queue:     make(chan queuedSegment, queueLength), queueSpace: semaphore.NewWeighted(maxQueuedBytes), done: make(chan struct{}),
 	}
 	opened.logger = s.options.Logger.With("channel", p.channel.Name, "protocol", protocol, "broadcast", opened.broadcast)
-	var err error
-	if opened.segmenter, err = segmenter.New(segmenter.Options{
-		OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious, GetTime: monotonic.Now,
-	}); err != nil {
+	err := opened.commitSession(ctx)
+	if err != nil {
 		return nil, err
 	}
-	if err := opened.commitSession(ctx); err != nil {
+	options := segmenter.Options{OnSegment: opened.enqueueSegment, GetBuffer: getSegmentBuffer, FindPrevious: opened.findPrevious, GetTime: monotonic.Now}
+	if opened.isCommitted && opened.latencyMode == channel.LatencyLow {
+		options.OnPart, opened.parts.hasNewest = opened.offerPart, make(chan struct{}, 1)
+	}
+	if opened.segmenter, err = segmenter.New(options); err != nil {
 		return nil, err
 	}
 	opened.saveContext, opened.abort = context.WithCancelCause(ctx)
@@ -119,7 +124,7 @@ func (s *Service) openSession(ctx context.Context, p publisher, protocol string,
 func (s *session) commitSession(ctx context.Context) (err error) {
 	options := &s.service.options
 	for deadline := time.Now().Add(handshakeTimeout / 2); ; {
-		s.epoch, err = options.Router.OpenSession(ctx, s.channel.ID, s.broadcast, s.channel.GetKeyID(), s.isTakeover)
+		s.epoch, err = options.Router.OpenSession(ctx, s.channel.ID, s.broadcast, s.channel.GetKeyID(), s.isTakeover, s.latencyMode)
 		if !errors.Is(err, timeline.ErrTooManyStandbys) {
 			break
 		} else if time.Now().After(deadline) || !monotonic.Sleep(ctx, timeline.ReportInterval) {

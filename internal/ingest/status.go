@@ -29,6 +29,10 @@ const (
 	warningPause        = "the video paused for more than 4 s, which can stall viewers; repeat the picture at least once a second (FFmpeg: -fps_mode cfr)"
 	warningAudioTracks  = "the stream has more than one audio track; only the first AAC track is used, so mix or select the tracks at the source"
 	warningRepaired     = "a segment was remuxed because of stray bytes, unaligned PES packets, wrong timestamps, or missing or changing audio"
+
+	warningStandardInput  = "low latency needs an IDR keyframe at least every 4 s and at least 10 fps, so the stream plays in standard mode"
+	warningStandardUpload = "low latency needs a continuous stream (RTMP, SRT or HTTP), so numbered segments play in standard mode"
+	warningStandardFormat = "the broadcast began before every server was upgraded, so it plays in standard mode"
 )
 
 // maxUnreportedSilence is what an encoder's restart causes in a segment.
@@ -43,6 +47,9 @@ type savedSegment struct {
 	arrivedAt time.Time
 	keyframes keyframeInterval
 	receipt   timeline.Receipt
+	// hasParts is set in low latency mode. Otherwise latencyWarning says why, if that mode was selected.
+	hasParts       bool
+	latencyWarning string
 
 	hasExtraAudio, hasSilence, isRepaired, followsSegmentGap bool
 }
@@ -66,7 +73,7 @@ type inputMonitor struct {
 	latest   savedSegment
 	arrivals arrivalMeter
 	gops     gopMeter
-	warnings []string // They last for the broadcast, but for warningTooSlow.
+	warnings []string // They last for the broadcast, but for warningTooSlow and those about the latency mode.
 }
 
 func (m *inputMonitor) describeInput(protocol, serverName string, segment savedSegment) channel.InputStatus {
@@ -76,8 +83,13 @@ func (m *inputMonitor) describeInput(protocol, serverName string, segment savedS
 		KeyframeIntervalSeconds: roundToHundredths(segment.keyframes.duration.Seconds()), IsKeyframeIntervalMinimum: segment.keyframes.isMinimum,
 		SlowArrivalRate: roundToHundredths(m.arrivals.addSegment(segment)), Warnings: m.warnings,
 	}
+	if status.LatencyMode = channel.LatencyStandard; segment.hasParts {
+		status.LatencyMode = channel.LatencyLow
+	} else if segment.latencyWarning != "" {
+		status.Warnings = slices.Concat([]string{segment.latencyWarning}, status.Warnings)
+	}
 	if status.SlowArrivalRate > 0 {
-		status.Warnings = slices.Concat([]string{warningTooSlow}, m.warnings)
+		status.Warnings = slices.Concat([]string{warningTooSlow}, status.Warnings)
 	}
 	return status
 }
@@ -87,8 +99,15 @@ func roundToHundredths(value float64) float64 { return math.Round(value*100) / 1
 // recordInput updates the channel's status with a segment of a stream.
 func (s *session) recordInput(segment *queuedSegment, size int, receipt timeline.Receipt) {
 	options := &s.service.options
+	var latencyWarning string
+	if s.latencyMode == channel.LatencyLow {
+		if latencyWarning = warningStandardInput; !s.isCommitted || receipt.RefusesParts {
+			latencyWarning = warningStandardFormat
+		}
+	}
 	status := s.monitor.describeInput(s.protocol, options.ServerName, savedSegment{
 		Irregularities: segment.Irregularities, info: segment.Info, size: size, arrivedAt: segment.cutTime, receipt: receipt,
+		hasParts: len(segment.Parts) > 0 && !segment.Info.EndsInGOP && !receipt.RefusesParts, latencyWarning: latencyWarning,
 		keyframes:     s.monitor.gops.acceptInterval(segment.KeyframeInterval, segment.Info),
 		hasExtraAudio: segment.AudioTrackCount > 1, hasSilence: segment.AudioTrackCount > 0 && segment.Silence > maxUnreportedSilence,
 	})
@@ -111,8 +130,8 @@ type uploadMonitor struct {
 }
 
 // recordUpload updates the channel's status with a numbered segment. Other servers may have saved the previous ones.
-func (s *Service) recordUpload(id channel.ID, u *upload, receipt timeline.Receipt) {
-	monitors := &s.uploadMonitors
+func (s *Service) recordUpload(target channel.Channel, u *upload, receipt timeline.Receipt) {
+	id, monitors := target.ID, &s.uploadMonitors
 	monitors.mutex.Lock()
 	defer monitors.mutex.Unlock()
 	if monitors.byChannel == nil {
@@ -130,6 +149,9 @@ func (s *Service) recordUpload(id channel.ID, u *upload, receipt timeline.Receip
 	segment := savedSegment{
 		Irregularities: u.Irregularities, info: info, index: u.source.Index, size: u.source.Object.Size, arrivedAt: u.receiveTime, receipt: receipt,
 		hasExtraAudio: u.hasExtraAudio, isRepaired: u.isRepaired,
+	}
+	if s.getLatencyMode(target) == channel.LatencyLow {
+		segment.latencyWarning = warningStandardUpload
 	}
 	previous := monitor.latest
 	isNext := !previous.arrivedAt.IsZero() && segment.index == previous.index+1 && !u.source.Discontinuity

@@ -174,7 +174,7 @@ func (s *server) buildHandlers() (err error) {
 	if err != nil {
 		return err
 	}
-	s.admin, err = admin.NewHandler(admin.Options{DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder, Logger: s.logger})
+	s.admin, err = admin.NewHandler(admin.Options{DerivePassphrase: s.deriveSRTPassphrase, Registry: s.registry, Describer: s.router, CollectRuns: s.collectOutcomeRuns, Ladder: s.config.Ladder, LatencyMode: s.config.LatencyMode, Logger: s.logger})
 	return err
 }
 

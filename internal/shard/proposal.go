@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -42,6 +43,11 @@ func (m *Manager) propose(s *shard, now time.Duration, allowsSnapshot bool) (p *
 	hasNewFloor := m.raiseFloor(s, now)
 	created := m.proposeRequests(p, now)
 	for _, state := range s.channels {
+		if state.log.IsSealing() {
+			settings, _ := m.options.Registry.GetChannel(state.id) // Without it, the channel is about to be deleted.
+			settings.ID = state.id
+			p.records = append(p.records, state.log.ProposeSeal(now, m.newJobSelector(settings, state.log.GetNewestInfo())))
+		}
 		p.records = state.log.Propose(p.records, now)
 	}
 	p.records = slices.DeleteFunc(p.records, func(r timeline.Record) bool { return s.channels[r.Channel].isDeleted })
@@ -112,7 +118,7 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		case r.checkAccess() != nil: // The router's retry gets the final answer.
 			r.err = fmt.Errorf("%w: the channel's ban or stream key changed while the request waited", ErrNotOwner)
 		case r.session != nil:
-			records, r.err = state.log.ProposeSession(r.session.Broadcast, r.session.IsTakeover, now)
+			records, r.err = state.log.ProposeSession(r.session.Broadcast, r.session.IsTakeover, r.session.LatencyMode, now)
 		case state.log.PrepareWithdrawal(r.channel.BanEndRevision), r.source == nil && !state.log.PrepareClose(r.closedBroadcast):
 			hasRecord[state.id] = true // The channel's later requests stay behind this one.
 			return false
@@ -121,9 +127,10 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		case r.source.Object.Revision < max(s.head.floor, r.channel.BanEndRevision):
 			r.err = timeline.ErrStaleObject
 		default:
-			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, func(outputs []media.Output) job.Selection {
-				return m.options.Dispatcher.SelectJobs(r.channel, r.source.Info, outputs)
-			})
+			r.receipt, records, r.err = state.log.ProposeSource(*r.source, now, m.newJobSelector(r.channel, r.source.Info))
+			if hasRecord[state.id] = errors.Is(r.err, timeline.ErrSealing); hasRecord[state.id] {
+				return false
+			}
 		}
 		if hasRecord[state.id] = len(records) > 0; len(records) > 0 && !isKnown {
 			s.channels[state.id], created = state, append(created, state)
@@ -132,6 +139,12 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		return true
 	})
 	return created
+}
+
+func (m *Manager) newJobSelector(settings channel.Channel, info media.SegmentInfo) timeline.SelectFunc {
+	return func(outputs []media.Output) job.Selection {
+		return m.options.Dispatcher.SelectJobs(settings, info, outputs)
+	}
 }
 
 // proposeEvents writes the live index and the outbox in the transaction that changes them, so an

@@ -27,7 +27,7 @@ const (
 var (
 	ErrOffline          = errors.New("channel is offline")
 	ErrWindowExpired    = errors.New("broadcast has ended; load master.m3u8 for the current one")
-	ErrSequenceTooLarge = errors.New("_HLS_msn is more than two segments ahead of the playlist")
+	ErrSequenceTooLarge = errors.New("_HLS_msn is more than two segments ahead of the playlist, or _HLS_part more than 3 s")
 )
 
 var errConfirmedByCommit = errors.New("a commit has confirmed the epoch")
@@ -41,6 +41,8 @@ type Query struct {
 	Window timeline.WindowID
 	// BanEndRevision is that of the channel. The owner may not know it yet.
 	BanEndRevision int64
+	// MinPartCount is the _HLS_part of a blocking reload plus 1, or 0. It is sent from format version 4.
+	MinPartCount int
 }
 
 // CodeFields implements wire.Message.
@@ -51,6 +53,7 @@ func (q *Query) CodeFields(c *wire.Codec) {
 	if c.Version() >= 4 {
 		wire.Int(c, &q.Window)
 		wire.Int(c, &q.BanEndRevision)
+		wire.Int(c, &q.MinPartCount)
 	}
 }
 
@@ -217,6 +220,9 @@ func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Dur
 		return nil, nil, ErrWindowExpired
 	case window != c.log:
 		return hls.RenderMedia(window, query.Rendition, query.View), nil, nil
+	}
+	if query.Window == 0 && query.View <= timeline.ViewFilled && c.log.HasParts(query.Rendition) {
+		return c.readPartPlaylist(query, minSequence)
 	}
 	switch isReady := c.log.IsReady(query.Rendition, query.View); {
 	case !isReady && minSequence < 0:

@@ -14,7 +14,8 @@ type SessionRequest struct {
 	Broadcast string
 	KeyID     string // As in timeline.Source.
 	// IsTakeover only admits the session beyond the limit of standbys.
-	IsTakeover bool `json:",omitempty"`
+	IsTakeover  bool                `json:",omitempty"`
+	LatencyMode channel.LatencyMode `json:",omitempty"` // As in timeline.Session.
 }
 
 // OpenSession commits a stream's session, and returns its epoch. A retry returns the same epoch.

@@ -51,7 +51,9 @@ func (m *Manager) AppendSource(ctx context.Context, source timeline.Source) (tim
 	if err := m.submit(ctx, source.Object.Channel, r); err != nil {
 		return timeline.Receipt{}, err
 	}
-	m.metrics.saveSeconds.Observe((m.options.Now() - startedAt).Seconds())
+	if !source.IsOpen {
+		m.metrics.saveSeconds.Observe((m.options.Now() - startedAt).Seconds())
+	}
 	return r.receipt, nil
 }
 

@@ -26,5 +26,6 @@ func (c *Channel) proposeWithdrawal(records []Record) []Record {
 
 func (c *Channel) applyWithdrawal() {
 	c.applyTrim(c.GetNextSequence())
+	c.open, c.isSealing = nil, false
 	c.nextDueSequence, c.endedWindows, c.isHeld, c.isWithdrawing = c.firstSequence, nil, false, false
 }

@@ -38,11 +38,14 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	case isCurrent && source.Index < c.broadcast.nextIndex:
 		receipt, err := c.findReceipt(&source)
 		return receipt, nil, err
-	case source.MustContinue && !c.IsOffline() && hasTimestampJump(&c.broadcast.lastInfo, &source.Info):
+	case source.MustContinue && !c.IsOffline() && hasTimestampJump(new(c.GetNewestInfo()), &source.Info):
 		return Receipt{}, nil, ErrTimelineAdvanced
 	case c.hasEndTag() && (source.NeedsPreroll || isCurrent && !source.Info.IsDecodingStart()):
 		c.refusedIndex = max(c.refusedIndex, source.Index)
 		return Receipt{}, nil, ErrPrerollExpired
+	}
+	if isRetry, err := c.checkParts(&source); isRetry || err != nil {
+		return Receipt{Sequence: c.GetNextSequence()}, nil, err
 	}
 	isAhead, err := c.checkRate(&source, now)
 	if err != nil {
@@ -52,28 +55,40 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 
 	sequence, startsWindow := c.GetNextSequence(), c.hasEndTag()
 	source.Discontinuity = sequence > 0 && (source.Discontinuity || startsWindow || !isCurrent || isDiscontinuous(&c.broadcast.lastInfo, &source.Info))
+	if c.open != nil {
+		source.Discontinuity = c.open.Discontinuity // It is listed.
+	}
 	record := &sourceRecord{Source: Source{
-		Broadcast: source.Broadcast, Index: source.Index, Object: source.Object, Info: source.Info, Discontinuity: source.Discontinuity,
-	}}
+		Broadcast: source.Broadcast, Index: source.Index, Object: source.Object, Info: source.Info, Discontinuity: source.Discontinuity, Parts: source.Parts,
+	}, date: c.computeDate(&source)}
 	if source.Index == 0 {
 		record.Epoch = source.Epoch
 	}
-	record.resultTimeout, record.date = c.computeResultTimeout(&source, now), c.computeDate(&source)
 	if prerollDuration := c.measurePreroll(&source); prerollDuration > maxPrerollDuration {
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
-	if outputs := c.fitLadder(source.Broadcast, &source.Info); len(outputs) > 0 {
-		selection := selectJobs(outputs)
-		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
-		c.extendTiming(record, selection.Extension)
-		record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
+	c.hasRequestRecord, c.isSealing, c.wakeAt = true, false, 0
+	receipt := Receipt{Sequence: sequence, IsAhead: isAhead, RefusesParts: len(source.Parts) > 0 && c.windowID == 0 && !startsWindow}
+	if source.IsOpen {
+		return receipt, []Record{c.newPartRecord(record)}, nil
 	}
 	records := c.proposeImplicitSession(&source)
 	if startsWindow {
 		records = append(records, c.proposeWindow(&source)...)
 	}
-	c.hasRequestRecord, c.wakeAt = true, 0
-	return Receipt{Sequence: sequence, IsAhead: isAhead}, append(records, Record{Kind: KindSource, Channel: c.id, Sequence: sequence, source: record}), nil
+	return receipt, append(records, c.newSourceRecord(record, now, selectJobs)), nil
+}
+
+// newSourceRecord adds the jobs and the deadline to the next segment.
+func (c *Channel) newSourceRecord(record *sourceRecord, now time.Duration, selectJobs SelectFunc) Record {
+	record.resultTimeout = c.computeResultTimeout(&record.Source, now)
+	if outputs := c.fitLadder(record.Broadcast, &record.Info); len(outputs) > 0 {
+		selection := selectJobs(outputs)
+		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
+		c.extendTiming(record, selection.Extension)
+		record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
+	}
+	return Record{Kind: KindSource, Channel: c.id, Sequence: c.GetNextSequence(), source: record}
 }
 
 // checkSession refuses a source whose session may not publish now, or that skips an index.
@@ -138,8 +153,12 @@ func (c *Channel) findReceipt(source *Source) (Receipt, error) {
 }
 
 // PrepareClose reports whether ProposeClose may follow. Otherwise the next Propose announces the named
-// broadcast, which would end without events although its playlists are served.
+// broadcast, which would end without events although its playlists are served, or its open segment is sealed.
 func (c *Channel) PrepareClose(name string) (isReady bool) {
+	if name == c.broadcast.name && c.open != nil {
+		c.isSealing = true
+		return false
+	}
 	if name != c.broadcast.name || c.isEnded || c.isAnnounced {
 		return true
 	}
@@ -169,6 +188,9 @@ func (c *Channel) proposeLifecycle(records []Record, now time.Duration) []Record
 		windowEnd = c.findDisconnectInstant() + c.settings.ReconnectWindow
 	}
 	if c.hasReached(max(windowEnd, min(c.sessions.findConnectedUntil(), windowEnd+maxFirstSegmentDelay)), now) {
+		if c.isSealing = c.open != nil; c.isSealing {
+			return records
+		}
 		if !c.isAnnounced { // It would end without events although its playlists are served.
 			return append(records, Record{Kind: KindAnnounce, Channel: c.id})
 		}

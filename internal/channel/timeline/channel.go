@@ -53,6 +53,7 @@ type Channel struct {
 	firstSequence         int64 // Sequence number of segments[0], or of the next segment.
 	discontinuitySequence int64 // Discontinuities that have left the window.
 	segments              []*segment
+	open                  *openSegment // Nil between segments, and without parts; see parts.go.
 	broadcast             broadcast
 	sessions              sessions
 	closedBroadcasts      []uint64 // Hashes of names, oldest first.
@@ -84,6 +85,8 @@ type Channel struct {
 	isClosing bool
 	// isWithdrawing is set from PrepareWithdrawal until KindWithdraw.
 	isWithdrawing bool
+	// isSealing is set from a request or timeout that needs the open segment complete, until that changes.
+	isSealing bool
 	// hasRequestRecord is set from ProposeSource or ProposeClose until the next Propose.
 	hasRequestRecord bool
 	pacing           alignedPacing
@@ -109,6 +112,8 @@ type segment struct {
 	savedAt time.Duration
 	// savedAtError is by how much a successor's savedAt may be too early.
 	savedAtError time.Duration
+	// sealDelay is how long before savedAt a sealed segment got its last part. It is not stored.
+	sealDelay time.Duration
 	// minResultTimeout postpones the deadline after a failover. It is not stored.
 	minResultTimeout time.Duration
 	// isSourceReleased is set once this owner has reached sourceHold after savedAt. It is not stored.
@@ -155,6 +160,7 @@ func (c *Channel) CodeFields(codec *wire.Codec) {
 	if codec.Version() >= 4 {
 		c.codeWindows(codec)
 		c.sessions.codeFields(codec)
+		codeOptional(codec, &c.open, (*openSegment).codeFields)
 	}
 	if count := len(c.broadcast.peakBitrates) - 1; codec.IsDecoding() && count != len(c.settings.Ladder) {
 		codec.Fail("channel %s has %d renditions, but the ladder has %d", c.id, count, len(c.settings.Ladder))
@@ -191,6 +197,9 @@ func (c *Channel) GetNextSequence() int64 { return c.firstSequence + int64(len(c
 func (c *Channel) FindOldestRevision(limit int64) int64 {
 	for _, ended := range c.endedWindows {
 		limit = ended.FindOldestRevision(limit)
+	}
+	if c.open != nil {
+		limit = min(limit, c.open.Object.Revision)
 	}
 	for _, ref := range c.firstPreroll {
 		limit = min(limit, ref.Revision)

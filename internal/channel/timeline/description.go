@@ -54,7 +54,7 @@ func (c *Channel) GetSilence(now time.Duration) time.Duration { return now - c.a
 // Describe returns the committed state of the window.
 func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
-	description.EndTicks, description.Format = getEndTicks(&c.broadcast.lastInfo), c.broadcast.lastInfo.Format
+	description.EndTicks, description.Format = getEndTicks(new(c.GetNewestInfo())), c.GetNewestInfo().Format
 	description.EarlierFormats, description.NewestEpoch = map[int64]media.Format{}, c.GetNewestEpoch()
 	for _, standby := range c.sessions.standbys {
 		if standby.claim.exists && standby.activity != ActivityClosed && description.Live {

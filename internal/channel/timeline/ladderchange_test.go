@@ -60,7 +60,7 @@ func TestBroadcastFromBeforeTheUpgradeGetsASession(t *testing.T) {
 }
 
 func TestSessionWithUnknownFieldsIsRead(t *testing.T) {
-	text := `{"broadcast":"a","epoch":7,"latency_mode":"low"}`
+	text := `{"broadcast":"a","epoch":7,"later_field":"low"}`
 	var decoded session
 	data := wire.Append(nil, SessionVersion, messageFunc(func(codec *wire.Codec) { wire.Bytes(codec, &text) }))
 	require.NoError(t, wire.Decode(data, SessionVersion, messageFunc(decoded.codeFields)))

@@ -3,6 +3,7 @@ package timeline
 import (
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -14,7 +15,8 @@ type ListedEntry struct {
 	Gap           GapReason
 	Object        *object.Ref  // For a gap, its fallback.
 	Preroll       []object.Ref // Must be joined with Object, oldest first.
-	NeedsIDR      bool         // The joined segment may start at a recovery point, at which browsers cannot start decoding.
+	Parts         []media.Part
+	NeedsIDR      bool // The joined segment may start at a recovery point, at which browsers cannot start decoding.
 }
 
 // GetListingVersion returns a number that changes whenever a media playlist may have.
@@ -23,11 +25,15 @@ func (c *Channel) GetListingVersion() uint64 { return c.listingVersion }
 // GetDiscontinuitySequence returns the number of discontinuities that have left the window.
 func (c *Channel) GetDiscontinuitySequence() int64 { return c.discontinuitySequence }
 
+// GetLadder returns the cluster's renditions, lowest first.
+func (c *Channel) GetLadder() media.Ladder { return c.settings.Ladder }
+
 // GetListedEntry returns the entry of a rendition, or of SourceIndex. sequence must be within its Position.
 func (c *Channel) GetListedEntry(sequence int64, rendition int) ListedEntry {
 	s := c.findSegment(sequence)
 	listed := ListedEntry{Duration: s.Info.Duration, Discontinuity: s.Discontinuity, Date: s.date, Object: s.getObject(rendition)}
 	if rendition == SourceIndex {
+		listed.Parts = s.Parts
 		return listed
 	}
 	listed.Gap = s.entries[rendition].gap

@@ -31,17 +31,20 @@ const (
 
 	KindOpenSession RecordKind = 13 // Adds a standby.
 	KindDropSession RecordKind = 14 // Closes a standby.
+
+	KindPart RecordKind = 15 // Opens the source segment at Sequence, or appends parts to it.
 )
 
 // Record is one decision in a shard's log.
 type Record struct {
 	Kind         RecordKind
 	Channel      channel.ID
-	Sequence     int64 // For KindSource, KindEntry, KindTrim and KindDue; a WindowID for KindOpenWindow and KindDropWindow.
+	Sequence     int64 // For KindSource, KindPart, KindEntry, KindTrim and KindDue; a WindowID for KindOpenWindow and KindDropWindow.
 	Rendition    int   // For KindEntry.
 	source       *sourceRecord
 	decision     *decision
 	session      *Session
+	part         *partRecord
 	isApplicable bool // For KindEntry; not stored.
 }
 
@@ -79,6 +82,11 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 		}
 		wire.Int(codec, &r.Rendition)
 		r.decision.codeFields(codec)
+	case KindPart:
+		if codec.IsDecoding() {
+			r.part = new(partRecord)
+		}
+		r.part.codeFields(codec)
 	case KindOpenSession, KindDropSession:
 		if codec.IsDecoding() {
 			r.session = new(Session)
@@ -107,6 +115,9 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 	}
 	if codec.Version() >= 3 && s.Index == 0 {
 		wire.Int(codec, &s.Epoch)
+	}
+	if codec.Version() >= 4 {
+		wire.Slice(codec, &s.Parts, (*media.Part).CodeFields)
 	}
 }
 
@@ -142,6 +153,10 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 			return fmt.Errorf("channel %s: source has sequence %d, expected %d", c.id, record.Sequence, c.GetNextSequence())
 		}
 		c.applySource(record.source, commit)
+	case KindPart:
+		if err := c.applyPart(record, commit); err != nil {
+			return err
+		}
 	case KindEntry:
 		if record.Rendition < 0 || record.Rendition >= len(c.settings.Ladder) || c.findSegment(record.Sequence) == nil ||
 			record.Sequence != c.firstSequence+int64(c.countCommittedEntries(record.Rendition)) {
@@ -219,13 +234,19 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 		clear(c.broadcast.peakBitrates)
 	}
 	c.broadcast.nextIndex, c.broadcast.lastInfo = source.Index+1, source.Info
-	c.isEnded, c.activeAt, c.refusedIndex = false, commit.ConfirmedAt, 0
+	if c.isEnded, c.refusedIndex = false, 0; !c.isSealing { // A seal is no sign of the publisher.
+		c.activeAt = commit.ConfirmedAt
+	}
 	c.advanceMediaClock(&source.Source, commit.SentAt)
 
 	s := &segment{
 		sourceRecord: *source, sequence: c.GetNextSequence(), savedRevision: commit.Revision,
 		savedAt: commit.ConfirmedAt, entries: make([]entry, len(c.settings.Ladder)),
 	}
+	if c.isSealing && c.open.savedAt != 0 {
+		s.sealDelay = s.savedAt - c.open.savedAt
+	}
+	c.open, c.isSealing = nil, false
 	switch {
 	case source.resultTimeout == 0:
 		c.nextDueSequence = s.sequence + 1

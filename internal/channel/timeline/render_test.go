@@ -10,7 +10,7 @@ import (
 // Each channel has a cache, as in a shard, so a change without a new listing version fails the tests.
 func init() {
 	var caches sync.Map
-	timeline.RenderMultivariant = hls.RenderMultivariant
+	timeline.RenderMultivariant, timeline.RenderParts = hls.RenderMultivariant, hls.RenderParts
 	timeline.RenderMedia = func(c *timeline.Channel, rendition int, view timeline.View) []byte {
 		cache, _ := caches.LoadOrStore(c, new(hls.Cache))
 		return cache.(*hls.Cache).RenderMedia(c, rendition, view)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
@@ -34,6 +35,8 @@ type Session struct {
 	IsStream bool  `json:"stream,omitempty"`
 	// Ladder applies to the whole broadcast, whatever a later owner has configured.
 	Ladder media.Ladder `json:"ladder,omitempty"`
+	// LatencyMode also applies to the whole broadcast. Only a stream has one.
+	LatencyMode channel.LatencyMode `json:"latency_mode,omitempty"`
 }
 
 // session adds what this owner has heard about the publisher, which is not stored.
@@ -133,7 +136,7 @@ func (c *Channel) getLadder(broadcast string) media.Ladder {
 }
 
 // ProposeSession opens the session of a stream. GetEpoch is valid once the records are committed; a retry has none.
-func (c *Channel) ProposeSession(broadcast string, isTakeover bool, now time.Duration) (records []Record, err error) {
+func (c *Channel) ProposeSession(broadcast string, isTakeover bool, mode channel.LatencyMode, now time.Duration) (records []Record, err error) {
 	switch {
 	case c.isClosed(broadcast):
 		return nil, fmt.Errorf("broadcast %q: %w", broadcast, ErrBroadcastClosed)
@@ -152,7 +155,7 @@ func (c *Channel) ProposeSession(broadcast string, isTakeover bool, now time.Dur
 	if len(records) < excessCount {
 		return nil, fmt.Errorf("%w: the limit is %d", ErrTooManyStandbys, maxStandbyCount)
 	}
-	return append(records, c.newOpenRecord(Session{Broadcast: broadcast, IsStream: true})), nil
+	return append(records, c.newOpenRecord(Session{Broadcast: broadcast, IsStream: true, LatencyMode: mode})), nil
 }
 
 // proposeImplicitSession returns the record that must precede source, if its broadcast has no session yet.
@@ -212,5 +215,7 @@ func (c *Channel) applyIncumbent(source *Source, commit Commit) {
 	if c.sessions.claimant.Broadcast == source.Broadcast {
 		c.sessions.claimant = session{}
 	}
-	c.sessions.incumbent.progressedAt = commit.ConfirmedAt
+	if !c.isSealing {
+		c.sessions.incumbent.progressedAt = commit.ConfirmedAt
+	}
 }

@@ -49,6 +49,10 @@ type Source struct {
 	Object        object.Ref
 	Info          media.SegmentInfo
 	Discontinuity bool
+	// Parts divides the segment, from format version 4. IsOpen is set while more will follow: Object and Info then
+	// cover those so far, and a later Source with the same Index repeats them. See parts.go.
+	Parts  []media.Part `json:",omitempty"`
+	IsOpen bool         `json:",omitempty"`
 	// Epoch is that of the broadcast's session if HasSession is set. Otherwise index 0 opens a session with this epoch:
 	// a revision from before the broadcast began, or 0 for Object.Revision. Servers of release 0.3 know the JSON name.
 	Epoch      int64 `json:"ArrivalRevision,omitempty"`
@@ -75,4 +79,6 @@ type Receipt struct {
 	IsDuplicate bool
 	// IsAhead is set if the channel sends faster than real time, and is or will be paced.
 	IsAhead bool `json:",omitempty"`
+	// RefusesParts is set for a source with parts in a window that was opened before format version 4, which cannot name them.
+	RefusesParts bool `json:",omitempty"`
 }

@@ -75,7 +75,7 @@ func (c *Channel) IsChangedBy(record *Record, rendition int) bool {
 	switch record.Kind {
 	case KindWithdraw:
 		return true
-	case KindSource:
+	case KindSource, KindPart:
 		return rendition == SourceIndex
 	case KindEntry:
 		return (rendition == record.Rendition && record.Sequence < c.nextDueSequence) || c.isEnded
@@ -120,7 +120,7 @@ func (c *Channel) isSourceHeld() bool {
 
 func (c *Channel) followsLongAbsence(s *segment) bool {
 	previous := c.findSegment(s.sequence - 1)
-	return previous != nil && s.savedAt-s.Info.Duration-(previous.savedAt+previous.savedAtError) >= minLongAbsence
+	return previous != nil && s.savedAt-s.Info.Duration-(previous.savedAt-previous.sealDelay+previous.savedAtError) >= minLongAbsence
 }
 
 // proposeRelease ends the hold of a broadcast's first segment. A new window is held until

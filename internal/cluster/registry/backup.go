@@ -116,6 +116,11 @@ func (r *Registry) Restore(ctx context.Context, backup Backup, options RestoreOp
 	if err := cmp.Or(backup.validate(), r.checkSpace()); err != nil {
 		return RestoreResult{}, err
 	}
+	if index := slices.IndexFunc(backup.Channels, func(s ChannelSettings) bool { return s.LatencyMode != "" }); index >= 0 {
+		if err := r.checkLatencyMode(backup.Channels[index].LatencyMode); err != nil {
+			return RestoreResult{}, err
+		}
+	}
 	var steps []func(*restoration)
 	plan := restorePlan{RestoreOptions: options, nonce: rand.Text(), channelNames: map[string]bool{}}
 	// Pools come first, so that a repeated restore, which finds channels, has no seeded pool left to replace.

@@ -20,6 +20,9 @@ func (d *draft) updateChannel(name string, update ChannelUpdate) (PutResult, err
 	assignIfSet(&settings.Priority, update.Priority)
 	assignIfSet(&settings.Protected, update.Protected)
 	assignIfSet(&settings.Disabled, update.Disabled)
+	if assignIfSet(&settings.LatencyMode, update.LatencyMode); settings.LatencyMode == channel.LatencyDefault {
+		settings.LatencyMode = ""
+	}
 	if update.StreamKey != nil {
 		result.StreamKey, settings.KeyHash = *update.StreamKey, hashSecret(*update.StreamKey)
 		if !streamKeyPattern.MatchString(result.StreamKey) {

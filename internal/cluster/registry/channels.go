@@ -39,6 +39,8 @@ type ChannelUpdate struct {
 	Protected *bool   `json:"protected,omitempty"`
 	Disabled  *bool   `json:"disabled,omitempty"`
 	StreamKey *string `json:"stream_key,omitempty"`
+	// LatencyMode may also be channel.LatencyDefault.
+	LatencyMode *channel.LatencyMode `json:"latency_mode,omitempty"`
 	// MustExist refuses to create the channel.
 	MustExist bool `json:"-"`
 	// Precondition is required to create a deleted channel again, to lift a ban and to change the key.
@@ -47,7 +49,7 @@ type ChannelUpdate struct {
 
 // isViewerCountOnly reports whether the update leaves the version of an existing channel unchanged.
 func (u ChannelUpdate) isViewerCountOnly() bool {
-	return u.Viewers != nil && u.Priority == nil && u.Protected == nil && u.Disabled == nil && u.StreamKey == nil && !u.Precondition.isSet()
+	return u.Viewers != nil && u.Priority == nil && u.Protected == nil && u.Disabled == nil && u.StreamKey == nil && u.LatencyMode == nil && !u.Precondition.isSet()
 }
 
 // PutResult is the outcome of PutChannel.
@@ -79,6 +81,9 @@ func (s ChannelSettings) validate() error {
 	if s.Priority < -maxPriority || s.Priority > maxPriority {
 		return fmt.Errorf("%w: priority of channel %.80q is %d, expected %d to %d", ErrInvalidArgument, s.Name, s.Priority, -maxPriority, maxPriority)
 	}
+	if err := s.LatencyMode.Validate(); s.LatencyMode != "" && err != nil {
+		return fmt.Errorf("%w: channel %.80q: %w", ErrInvalidArgument, s.Name, err)
+	}
 	return validateName("channel", s.Name)
 }
 
@@ -98,6 +103,11 @@ func writeChannel[T any](ctx context.Context, r *Registry, name string, mutate f
 
 // PutChannel creates or updates a channel.
 func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUpdate) (PutResult, error) {
+	if mode := update.LatencyMode; mode != nil && *mode != channel.LatencyDefault {
+		if err := r.checkLatencyMode(*mode); err != nil {
+			return PutResult{}, err
+		}
+	}
 	errFull := r.checkSpace()
 	return writeChannel(ctx, r, name, func(d *draft) (PutResult, error) {
 		if exists := d.channels.getDrafted(d, name).exists(); !exists && update.MustExist {
@@ -107,6 +117,16 @@ func (r *Registry) PutChannel(ctx context.Context, name string, update ChannelUp
 		}
 		return d.updateChannel(name, update)
 	})
+}
+
+// checkLatencyMode reports whether a channel may get its own mode.
+func (r *Registry) checkLatencyMode(mode channel.LatencyMode) error {
+	if err := mode.Validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	} else if version := r.options.Format.GetVersion(); version < 4 {
+		return fmt.Errorf("%w: latency_mode needs format version 4, and the cluster has %d; upgrade every server first", ErrConflict, version)
+	}
+	return nil
 }
 
 func (r *Registry) checkSpace() error {

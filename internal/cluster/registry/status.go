@@ -75,7 +75,7 @@ func (previous *recordedInput) isOutdated(b channel.InputStatus, now time.Time) 
 	hasDrifted := !isSimilar(float64(a.Bitrate), float64(b.Bitrate)) || !isSimilar(a.FrameRate, b.FrameRate) ||
 		!isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) || !isSimilar(a.SlowArrivalRate, b.SlowArrivalRate) || !slices.Equal(a.Warnings, b.Warnings)
 	a.FrameRate = b.FrameRate
-	return a.Protocol != b.Protocol || a.Server != b.Server || a.Format != b.Format || len(a.Warnings) != len(b.Warnings) ||
+	return a.Protocol != b.Protocol || a.Server != b.Server || a.Format != b.Format || a.LatencyMode != b.LatencyMode || len(a.Warnings) != len(b.Warnings) ||
 		a.IsKeyframeIntervalMinimum != b.IsKeyframeIntervalMinimum && !isSimilar(a.KeyframeIntervalSeconds, b.KeyframeIntervalSeconds) ||
 		a.IsKeyframeIntervalMinimum && !b.IsKeyframeIntervalMinimum || (hasDrifted && now.Sub(previous.queuedAt) >= inputRefreshInterval)
 }

@@ -6,13 +6,12 @@ import "github.com/pocket-arena/sparecast/internal/channel/timeline"
 type Cache struct {
 	listingVersion uint64
 	texts          [][timeline.ViewCount][]byte // By ladder index + 1 and view.
+	partTexts      [timeline.ViewFilled + 1][]byte
 }
 
 // RenderMedia is the function of that name. The caller must not modify the result.
 func (cache *Cache) RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte {
-	if cache.listingVersion != c.GetListingVersion() {
-		*cache = Cache{listingVersion: c.GetListingVersion()}
-	}
+	cache.dropOutdated(c)
 	for len(cache.texts) <= rendition+1 {
 		cache.texts = append(cache.texts, [timeline.ViewCount][]byte{})
 	}
@@ -21,4 +20,20 @@ func (cache *Cache) RenderMedia(c *timeline.Channel, rendition int, view timelin
 		*text = RenderMedia(c, rendition, view)
 	}
 	return *text
+}
+
+// RenderParts is the function of that name. The caller must not modify the result.
+func (cache *Cache) RenderParts(c *timeline.Channel, view timeline.View) []byte {
+	cache.dropOutdated(c)
+	text := &cache.partTexts[view]
+	if *text == nil {
+		*text = RenderParts(c, view)
+	}
+	return *text
+}
+
+func (cache *Cache) dropOutdated(c *timeline.Channel) {
+	if cache.listingVersion != c.GetListingVersion() {
+		*cache = Cache{listingVersion: c.GetListingVersion()}
+	}
 }

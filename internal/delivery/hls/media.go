@@ -20,11 +20,10 @@ func RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte 
 		// With HOLD-BACK, Media3 would adjust its speed to the dates, which lag after a reconnect.
 		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}
-	text = strconv.AppendInt(append(text, "#EXT-X-MEDIA-SEQUENCE:"...), position.FirstSequence, 10)
-	text = strconv.AppendInt(append(text, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...), c.GetDiscontinuitySequence(), 10)
-	text = append(text, '\n')
+	text = appendSequenceTags(text, c, position)
 	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {
-		text = appendEntry(text, c.GetListedEntry(sequence, rendition), view)
+		entry := c.GetListedEntry(sequence, rendition)
+		text = appendSegment(appendEntryTags(text, &entry, view), &entry)
 	}
 	if position.IsEnded {
 		text = append(text, "#EXT-X-ENDLIST\n"...)
@@ -32,7 +31,14 @@ func RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte 
 	return text
 }
 
-func appendEntry(text []byte, entry timeline.ListedEntry, view timeline.View) []byte {
+func appendSequenceTags(text []byte, c *timeline.Channel, position timeline.Position) []byte {
+	text = strconv.AppendInt(append(text, "#EXT-X-MEDIA-SEQUENCE:"...), position.FirstSequence, 10)
+	text = strconv.AppendInt(append(text, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...), c.GetDiscontinuitySequence(), 10)
+	return append(text, '\n')
+}
+
+// appendEntryTags appends the tags that precede a segment's parts.
+func appendEntryTags(text []byte, entry *timeline.ListedEntry, view timeline.View) []byte {
 	if entry.Discontinuity {
 		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 	}
@@ -47,11 +53,19 @@ func appendEntry(text []byte, entry timeline.ListedEntry, view timeline.View) []
 		text = append(append(text, "#EXT-X-SPARECAST-GAP:REASON="...), entry.Gap.String()...)
 		text = append(text, '\n')
 	}
+	return text
+}
+
+func appendDuration(text []byte, duration time.Duration) []byte {
 	decimalCount := 3
-	if entry.Duration%time.Millisecond != 0 {
+	if duration%time.Millisecond != 0 {
 		decimalCount = 6 // Players add up the durations, and with them the rounding errors.
 	}
-	text = strconv.AppendFloat(append(text, "#EXTINF:"...), entry.Duration.Seconds(), 'f', decimalCount, 64)
+	return strconv.AppendFloat(text, duration.Seconds(), 'f', decimalCount, 64)
+}
+
+func appendSegment(text []byte, entry *timeline.ListedEntry) []byte {
+	text = appendDuration(append(text, "#EXTINF:"...), entry.Duration)
 	text = append(text, ",\n../"+SegmentDirectory+"/"...)
 	if entry.NeedsIDR {
 		text = append(text, IDRPrefix...)

@@ -8,9 +8,10 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 )
 
-// The URLs under /hls/CHANNEL/ are master.m3u8, RENDITION/[bWINDOW-]VIEW.m3u8 and segments/[idr.]OBJECT[~OBJECT...].ts.
+// The URLs under /hls/CHANNEL/ are master.m3u8, RENDITION/[bWINDOW-]VIEW.m3u8, RENDITION/bWINDOW-SEQUENCE.PART.ts and
+// segments/[idr.]OBJECT[~OBJECT...].ts.
 // Every URI in a playlist is relative, and no rendition's name has a tilde. journal/url-scheme.md shows where
-// playback tokens, holders and parts go.
+// playback tokens and holders go.
 const (
 	// SegmentDirectory is the path element between a channel's name and an object token in a segment URI.
 	SegmentDirectory = "segments"
@@ -19,6 +20,8 @@ const (
 	PrerollSeparator = "~"
 	// IDRPrefix asks the origin to start such a segment with an IDR picture, also if its keyframe is a recovery point.
 	IDRPrefix = "idr."
+	// PartSuffix tells a part from a playlist.
+	PartSuffix = ".ts"
 
 	windowPrefix, windowSuffix = "b", "-"
 )
@@ -44,4 +47,22 @@ func ParseFileName(name string) (window timeline.WindowID, view timeline.View, i
 	}
 	index := slices.Index(viewFileNames[:], viewName)
 	return window, timeline.View(index), index >= 0 && FormatFileName(window, timeline.View(index)) == name
+}
+
+// AppendPartName appends the last path element of a part.
+func AppendPartName(text []byte, window timeline.WindowID, position timeline.PartPosition) []byte {
+	text = strconv.AppendInt(append(text, windowPrefix...), int64(window), 10)
+	text = strconv.AppendInt(append(text, windowSuffix...), position.Sequence, 10)
+	return append(strconv.AppendInt(append(text, '.'), int64(position.Index), 10), PartSuffix...)
+}
+
+// ParsePartName is the inverse of AppendPartName, and also accepts one spelling only.
+func ParsePartName(name string) (window timeline.WindowID, position timeline.PartPosition, isValid bool) {
+	windowText, rest, _ := strings.Cut(strings.TrimPrefix(strings.TrimSuffix(name, PartSuffix), windowPrefix), windowSuffix)
+	sequenceText, indexText, _ := strings.Cut(rest, ".")
+	id, _ := strconv.ParseUint(windowText, 10, 63) // The comparison below detects an error.
+	sequence, _ := strconv.ParseUint(sequenceText, 10, 62)
+	index, _ := strconv.ParseUint(indexText, 10, 16)
+	window, position = timeline.WindowID(id), timeline.PartPosition{Sequence: int64(sequence), Index: int(index)}
+	return window, position, id != 0 && string(AppendPartName(nil, window, position)) == name
 }

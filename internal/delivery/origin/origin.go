@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -41,6 +42,7 @@ type Playlists interface {
 	// ReadPlaylist returns no text for a playlist that is not ready.
 	ReadPlaylist(ctx context.Context, query shard.Query) ([]byte, error)
 	WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error)
+	FindPart(ctx context.Context, query shard.PartQuery) (timeline.PartLocation, error)
 }
 
 // Objects reads stored segments from any server that has them.
@@ -84,8 +86,8 @@ type Origin struct {
 	transfers, joinedTransfers transferSet
 	joins                      chan struct{} // Semaphore.
 
-	playlistCount, segmentCount, segmentBytes prometheus.Counter
-	errorCounts                               *prometheus.CounterVec
+	playlistCount, segmentCount, partCount, segmentBytes prometheus.Counter
+	errorCounts                                          *prometheus.CounterVec
 }
 
 // New returns an origin.
@@ -97,7 +99,7 @@ func New(options Options) (*Origin, error) {
 		return nil, fmt.Errorf("MaxConnections %d, MaxRequests %d and MaxSegmentBytes %d must be positive", options.MaxConnections, options.MaxRequests, options.MaxSegmentBytes)
 	}
 	factory := promauto.With(options.Registerer)
-	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists and segments served."}, []string{"kind"})
+	responses := factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_responses_total", Help: "Playlists, segments and parts served."}, []string{"kind"})
 	return &Origin{
 		options:         options,
 		connections:     socket.Quota{Limit: int64(options.MaxConnections)},
@@ -106,7 +108,8 @@ func New(options Options) (*Origin, error) {
 		joins:           make(chan struct{}, maxConcurrentJoins),
 		playlistCount:   responses.WithLabelValues("playlist"),
 		segmentCount:    responses.WithLabelValues("segment"),
-		segmentBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments served."}),
+		partCount:       responses.WithLabelValues("part"),
+		segmentBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "sparecast_origin_segment_bytes_total", Help: "Size of the segments and parts served."}),
 		errorCounts:     factory.NewCounterVec(prometheus.CounterOpts{Name: "sparecast_origin_errors_total", Help: "Error responses under /hls/."}, []string{"status"}),
 	}, nil
 }
@@ -205,7 +208,7 @@ func (o *Origin) writeError(w http.ResponseWriter, err error) {
 	case errors.Is(err, shard.ErrOffline):
 		w.Header()["Cache-Control"] = shortLivedRule
 		status = http.StatusNotFound
-	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound), errors.Is(err, shard.ErrWindowExpired):
+	case errors.Is(err, errNotFound), errors.Is(err, channel.ErrNotFound), errors.Is(err, shard.ErrWindowExpired), errors.Is(err, timeline.ErrPartNotFound):
 		status = http.StatusNotFound
 	case errors.Is(err, channel.ErrGone):
 		status = http.StatusGone

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -54,6 +55,10 @@ func (b *backend) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, er
 		return nil, nil
 	}
 	return fmt.Appendf(nil, "#EXTINF %d %d", query.Rendition, query.View), nil
+}
+
+func (b *backend) FindPart(context.Context, shard.PartQuery) (timeline.PartLocation, error) {
+	return timeline.PartLocation{}, timeline.ErrPartNotFound
 }
 
 func (b *backend) WaitForPlaylist(_ context.Context, _ shard.Query, minSequence int64) ([]byte, error) {

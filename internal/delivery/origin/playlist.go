@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
@@ -35,12 +36,15 @@ func (o *Origin) serveMultivariant(listsGaps bool) channelHandler {
 }
 
 func (o *Origin) serveMedia(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
+	if strings.HasSuffix(r.PathValue("playlist"), hls.PartSuffix) {
+		return o.servePart(w, r, target)
+	}
 	query, err := o.parseQuery(r, target)
 	if err != nil {
 		return err
 	}
-	minSequence, err := parseMinSequence(r)
-	if err != nil {
+	var minSequence int64
+	if minSequence, query.MinPartCount, err = parseBlockingReload(r); err != nil {
 		return err
 	}
 	if minSequence < 0 && isForChromium(r, query.View) {
@@ -108,23 +112,29 @@ func (o *Origin) parseQuery(r *http.Request, target channel.Channel) (shard.Quer
 	return query, nil
 }
 
-// parseMinSequence returns the _HLS_msn parameter of a blocking reload, or -1.
-func parseMinSequence(r *http.Request) (int64, error) {
+// parseBlockingReload returns the _HLS_msn parameter, or -1, and the _HLS_part parameter plus 1, or 0.
+func parseBlockingReload(r *http.Request) (minSequence int64, minPartCount int, err error) {
 	if r.URL.RawQuery == "" {
-		return -1, nil
+		return -1, 0, nil
 	}
 	query := r.URL.Query()
-	values, isPresent := query["_HLS_msn"]
-	if !isPresent && query.Has("_HLS_part") {
-		return 0, fmt.Errorf("%w: _HLS_part requires _HLS_msn", errInvalidRequest)
-	} else if !isPresent {
-		return -1, nil
+	hasSequence, hasPart := query.Has("_HLS_msn"), query.Has("_HLS_part")
+	if !hasSequence && hasPart {
+		return 0, 0, fmt.Errorf("%w: _HLS_part requires _HLS_msn", errInvalidRequest)
+	} else if !hasSequence {
+		return -1, 0, nil
 	}
-	sequence, err := strconv.ParseUint(values[0], 10, 62)
+	sequence, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 62)
 	if err != nil {
-		return 0, fmt.Errorf("%w: _HLS_msn is %.32q, expected a sequence number", errInvalidRequest, values[0])
+		return 0, 0, fmt.Errorf("%w: _HLS_msn is %.32q, expected a sequence number", errInvalidRequest, query.Get("_HLS_msn"))
+	} else if !hasPart {
+		return int64(sequence), 0, nil
 	}
-	return int64(sequence), nil
+	index, err := strconv.ParseUint(query.Get("_HLS_part"), 10, 30)
+	if err != nil {
+		return 0, 0, fmt.Errorf("%w: _HLS_part is %.32q, expected a part index", errInvalidRequest, query.Get("_HLS_part"))
+	}
+	return int64(sequence), int(index) + 1, nil
 }
 
 func setPlaylistTag(w http.ResponseWriter, text []byte) {

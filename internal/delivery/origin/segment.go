@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,21 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 		}
 		stored.Release() // It stays in the cache, and a response that waits holds no memory.
 	}
-	if err := o.options.Pacer.Wait(r.Context(), sumSizes(refs)); err != nil {
+	return o.sendMedia(w, r, mediaResponse{refs: refs, needsIDR: needsIDR, tag: strconv.FormatUint(refs[len(refs)-1].Checksum, 16)})
+}
+
+// mediaResponse is a segment or a part whose refs are verified or committed.
+type mediaResponse struct {
+	refs     []object.Ref
+	needsIDR bool
+	// offset and size select a part. size is 0 for a segment.
+	offset, size int
+	tag          string
+}
+
+func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response mediaResponse) error {
+	refs, needsIDR := response.refs, response.needsIDR
+	if err := o.options.Pacer.Wait(r.Context(), cmp.Or(response.size, sumSizes(refs))); err != nil {
 		return err
 	}
 	controller := http.NewResponseController(w) // Both HTTP versions support its deadlines.
@@ -77,19 +92,23 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 		return err
 	}
 	defer segment.Release()
+	data, responseCount := segment.Bytes(), o.segmentCount
+	if response.size > 0 {
+		data, responseCount = data[response.offset:][:response.size], o.partCount
+	}
 
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"], header["Accept-Ranges"] = segmentType, immutableRule, byteRanges
 	header["Access-Control-Expose-Headers"] = exposedHeaders
-	header["Etag"] = []string{`"` + strconv.FormatUint(refs[len(refs)-1].Checksum, 16) + `"`}
+	header["Etag"] = []string{`"` + response.tag + `"`}
 	if isPartialOrConditional(r) {
-		http.ServeContent(&errorRewriter{ResponseWriter: w}, r, "", time.Time{}, bytes.NewReader(segment.Bytes()))
+		http.ServeContent(&errorRewriter{ResponseWriter: w}, r, "", time.Time{}, bytes.NewReader(data))
 	} else {
 		// ServeContent would copy the bytes and send them 32 KiB at a time.
-		_ = socket.WriteBody(w, r, segment.Bytes()) // A failure means that the client has disconnected.
+		_ = socket.WriteBody(w, r, data) // A failure means that the client has disconnected.
 	}
-	o.segmentCount.Inc()
-	o.segmentBytes.Add(float64(len(segment.Bytes())))
+	responseCount.Inc()
+	o.segmentBytes.Add(float64(len(data)))
 	return nil
 }
 

@@ -65,15 +65,14 @@ func (s *Segmenter) planFrames(isFinal bool, heldCount int) {
 		s.still.delayFrame(frame)
 		if open := s.getOpenFrames(); len(open) > 0 {
 			last := open[len(open)-1]
-			if (last.isRepeated || frame.DTS-last.DTS >= maxSegmentTicks) && !continuesRun(open, *frame) {
+			if (last.isRepeated || frame.DTS-last.DTS >= s.getMaxStep()) && !continuesRun(open, *frame) {
 				s.repeatPictureUntil(frame.DTS)
 			}
 		}
 		s.plannedCount++
 		open := s.getOpenFrames()
 		h264.SortLastDTS(len(open), func(index int) *int64 { return &open[index].DTS })
-		s.fitNewestFrame()
-		s.cutAtKeyframe()
+		s.cutOpenFrames()
 	}
 }
 
@@ -85,6 +84,7 @@ func continuesRun(earlier []queuedFrame, frame queuedFrame) bool {
 // fitNewestFrame ends segments until the open one spans less than maxSegmentTicks. A job cannot see the frames after its
 // segment, so a run of B-frames stays in one segment, however long it lasts.
 func (s *Segmenter) fitNewestFrame() {
+	s.cutParts()
 	for open := s.getOpenFrames(); open[len(open)-1].DTS-open[0].DTS >= maxSegmentTicks; open = s.getOpenFrames() {
 		lastIndex := len(open) - 1
 		newest, earlier := open[lastIndex], open[:lastIndex]
@@ -175,17 +175,17 @@ func (s *Segmenter) cutAtEnd() {
 	if s.clock.shorterStep > maxJitter { // frameTicks does not follow such a low frame rate.
 		lastTicks = s.clock.shorterStep
 	}
-	if excess := audioEnd - findHighestPTS(open); excess > open[0].DTS+maxSegmentTicks-lastDTS+maxAudioCutDelay {
+	if excess := audioEnd - findHighestPTS(open); excess > s.getEndLimit()-lastDTS+maxAudioCutDelay {
 		s.repeatPictureUntil(lastDTS + excess)
 		open = s.getOpenFrames()
 		lastDTS, lastTicks = open[len(open)-1].DTS, s.clock.frameTicks
 	}
 	endDelay, startDelay := max(0, findHighestPTS(open)-lastDTS), slices.MinFunc(open, comparePTS).PTS-open[0].DTS
 	// The time of B-frames that never arrived counts, or the next broadcast's first PTS would precede the last one here.
-	endDTS := min(lastDTS+lastTicks+max(0, endDelay-max(0, startDelay)), open[0].DTS+maxSegmentTicks)
+	endDTS := min(lastDTS+lastTicks+max(0, endDelay-max(0, startDelay)), s.getEndLimit())
 	endPTS := min(lastDTS+lastTicks, endDTS+maxAudioCutDelay) + endDelay
 	if count := s.audio.mappedCount; count > 0 && s.audio.frames[count-1].PTS >= endPTS {
-		endDTS, endPTS = min(endDTS+s.audio.end-endPTS, open[0].DTS+maxSegmentTicks), s.audio.end
+		endDTS, endPTS = min(endDTS+s.audio.end-endPTS, s.getEndLimit()), s.audio.end
 	}
 	s.cuts = append(s.cuts, cut{frameCount: len(open), endDTS: endDTS, endPTS: endPTS})
 	s.openIndex += len(open)
@@ -195,6 +195,9 @@ func (s *Segmenter) cutAtEnd() {
 // audio configuration. A discontinuity is possible only there.
 func (s *Segmenter) cutAtAudioChange() {
 	frames, endPTS := s.video.frames[:s.cuts[0].frameCount], s.cuts[0].endPTS
+	if frames[0].role != startsSegment { // The change waits for the next segment.
+		return
+	}
 	config := s.audio.findConfig(frames[0].PTS, endPTS)
 	for index, frame := range frames {
 		if index > 0 && frame.picture.IsRandomAccess() && s.audio.findConfig(frame.PTS, endPTS) != config {

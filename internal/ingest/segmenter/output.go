@@ -46,7 +46,7 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 	for len(s.cuts) > 0 && s.prepareOldestCut(isFinal) {
 		s.cutAtAudioChange()
 		// An encoder counts its refresh in frames, so one that spans a gap says nothing about its settings.
-		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint && !hasVideoGap(s.video.frames[:s.plannedCount])
+		startsRefresh := s.video.frames[0].picture.IsRecoveryPoint && s.video.frames[0].role == startsSegment && !hasVideoGap(s.video.frames[:s.plannedCount])
 		segment := s.buildSegment(s.cuts[0], isFinal && len(s.cuts) == 1)
 		s.cuts = s.cuts[1:]
 		if len(segment.Data) > media.MaxSegmentSize {
@@ -54,7 +54,9 @@ func (s *Segmenter) emitReadySegments(isFinal bool) error {
 			s.video.discard(len(s.video.frames))
 			return errSegmentTooLarge
 		}
-		if err := s.options.OnSegment(segment); err != nil {
+		if segment.IsOpen {
+			s.options.OnPart(segment)
+		} else if err := s.options.OnSegment(segment); err != nil {
 			return err
 		}
 		// A segment in which the picture does not recover cannot end the preroll of later jobs.
@@ -132,7 +134,7 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	info.FrameRate = frameRate
 	info.Duration, info.StartTicks, info.EndsInGOP = media.ConvertToDuration(durationTicks), output.startTicks&media.TimestampMask, c.endsInGOP
 	// The format changes only where a discontinuity is possible.
-	if !first.picture.IsRandomAccess() {
+	if !first.picture.IsRandomAccess() || first.role == startsLaterPart {
 		info.Interlaced = output.format.Interlaced
 	} else if !output.isVideoOnly || s.audioTrackCount > 0 {
 		output.audioConfig = cmp.Or(s.audio.findConfig(first.PTS, c.endPTS), output.audioConfig, s.audio.findFirstConfig(), s.declaredAudio, aac.DefaultAudioConfig)
@@ -141,16 +143,17 @@ func (s *Segmenter) buildSegment(c cut, isLast bool) Segment {
 	audio := output.fillAudio(inputAudio, min(startPTS, first.DTS+maxAudioCutDelay+ptsOffset), c.endPTS+ptsOffset)
 
 	segment := Segment{
-		Data: mpegts.Mux(s.options.GetBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
+		Data: mpegts.Mux(s.getOutputBuffer(), mpegts.Stream{Layout: mpegts.NewLayout(output.index, info.AudioCodec != ""), Video: video, Audio: audio.Frames}),
 		Info: info, Discontinuity: output.index > 0 && (first.followsJump && !first.keepsReferences || !isSameFormat(info.Format, output.format)),
 		KeyframeInterval: min(MaxKeyframeInterval, media.ConvertToDuration(max(s.previousGOPTicks, s.clock.getTime()-s.keyframeTime))),
 		Silence:          media.ConvertToDuration(audio.SilenceTicks),
 		AudioTrackCount:  s.audioTrackCount, Irregularities: output.gaps.Irregularities,
 	}
 	output.preroll.addSegment(&segment, video, pictures)
+	segment = s.joinPart(segment, c, video, pictures)
 	output.index++
 	output.startTicks += durationTicks
-	output.format = info.Format
+	output.format = segment.Info.Format
 	s.video.discard(c.frameCount)
 	s.openIndex, s.plannedCount, s.mappedCount = s.openIndex-c.frameCount, s.plannedCount-c.frameCount, s.mappedCount-c.frameCount
 	s.audio.discard(s.countAudioBefore(c.endPTS))

@@ -27,6 +27,7 @@ type queuedFrame struct {
 	// keepsReferences is set with followsJump at a recovery point whose leading pictures can still be decoded.
 	// It gets no discontinuity, because its job would then get no preroll.
 	keepsReferences bool
+	role            partRole
 }
 
 func findHighestPTS(frames []queuedFrame) int64 { return slices.MaxFunc(frames, comparePTS).PTS }

@@ -56,6 +56,9 @@ type Segment struct {
 	Silence time.Duration
 	// AudioTrackCount is the number of audio tracks that the input has declared or sent.
 	AudioTrackCount int
+	// Parts is empty if the segment has none. IsOpen is set if more will follow; see parts.go.
+	Parts  []media.Part
+	IsOpen bool
 }
 
 // Previous describes the end of a channel's earlier broadcast.
@@ -71,6 +74,8 @@ type Previous struct {
 type Options struct {
 	// OnSegment receives the segments in order. Its error is returned by the call that caused it.
 	OnSegment func(Segment) error
+	// OnPart, if set, turns parts on. It receives the open segment after each part but the last, and must not modify its Data.
+	OnPart func(Segment)
 	// GetBuffer, if set, supplies the memory to which each Segment.Data is appended.
 	GetBuffer func() []byte
 	// FindPrevious, if set, is called before the first segment. It may return a broadcast to continue.
@@ -115,6 +120,7 @@ type Segmenter struct {
 	audioTrackCount int
 
 	output outputState
+	parts  partState
 }
 
 // New returns a Segmenter for one broadcast.

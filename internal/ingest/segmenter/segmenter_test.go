@@ -30,12 +30,14 @@ type checkedSegmenter struct {
 	segments []segmenter.Segment
 	streams  []mpegts.Stream
 	now      time.Duration // The real time.
+	open     segmenter.Segment
 }
 
 func newCheckedSegmenter(t *testing.T) *checkedSegmenter {
 	checked := &checkedSegmenter{}
 	var err error
-	checked.Segmenter, err = segmenter.New(segmenter.Options{GetTime: func() time.Duration { return checked.now }, OnSegment: func(segment segmenter.Segment) error {
+	checked.Segmenter, err = segmenter.New(segmenter.Options{GetTime: func() time.Duration { return checked.now }, OnPart: checked.selectPartHandler(t), OnSegment: func(segment segmenter.Segment) error {
+		checked.checkParts(t, segment)
 		info := segment.Info
 		inspection, err := mpegts.Inspect(segment.Data, info.Duration)
 		require.NoError(t, err)

@@ -21,6 +21,8 @@ type Channel struct {
 	Protected bool   `json:"protected"`
 	Disabled  bool   `json:"disabled"`
 	Live      bool   `json:"live"`
+	// LatencyMode is that of the next broadcast: the channel's own, or else the cluster's default.
+	LatencyMode channel.LatencyMode `json:"latency_mode"`
 	// StreamKey and SRTPassphrase are present only in the response to the request that set the key.
 	StreamKey     string `json:"stream_key,omitempty"`
 	SRTPassphrase string `json:"srt_passphrase,omitempty"`
@@ -60,7 +62,7 @@ func (h *Handler) convertChannel(c channel.Channel, streamKey string) Channel {
 	if streamKey != "" && h.derivePassphrase != nil {
 		passphrase = h.derivePassphrase(c)
 	}
-	return Channel{c.Name, c.ID.String(), c.Viewers, c.Priority, c.Protected, c.Disabled, h.isLive(c), streamKey, passphrase}
+	return Channel{c.Name, c.ID.String(), c.Viewers, c.Priority, c.Protected, c.Disabled, h.isLive(c), cmp.Or(c.LatencyMode, h.latencyMode, channel.LatencyStandard), streamKey, passphrase}
 }
 
 func (h *Handler) putChannel(r *http.Request) (int, any, error) {

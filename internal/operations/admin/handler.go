@@ -49,6 +49,7 @@ type Options struct {
 	Describer   Describer
 	CollectRuns RunCollector
 	Ladder      media.Ladder
+	LatencyMode channel.LatencyMode // The cluster's default.
 	Logger      *slog.Logger
 	// DerivePassphrase, if set, returns a channel's SRT passphrase.
 	DerivePassphrase func(channel.Channel) string
@@ -60,6 +61,7 @@ type Handler struct {
 	describer   Describer
 	collectRuns RunCollector
 	ladder      media.Ladder
+	latencyMode channel.LatencyMode
 	logger      *slog.Logger
 
 	derivePassphrase func(channel.Channel) string
@@ -70,7 +72,7 @@ func NewHandler(options Options) (*Handler, error) {
 	if options.Registry == nil || options.Describer == nil || options.CollectRuns == nil || options.Logger == nil {
 		return nil, errors.New("admin options Registry, Describer, CollectRuns and Logger are required")
 	}
-	return &Handler{options.Registry, options.Describer, options.CollectRuns, options.Ladder, options.Logger, options.DerivePassphrase}, nil
+	return &Handler{options.Registry, options.Describer, options.CollectRuns, options.Ladder, options.LatencyMode, options.Logger, options.DerivePassphrase}, nil
 }
 
 // route returns the status and the JSON body of a success. A versionedBody also counts beside an error.

@@ -9,7 +9,7 @@ import (
 )
 
 // clusterWideKeyPattern matches the keys that must be equal on all servers, except during a rolling restart.
-var clusterWideKeyPattern = regexp.MustCompile(`^(encoder\..*|ladder|retention|reconnect_window|commit_interval|master_lists_gaps|members|webhook\..*)$`)
+var clusterWideKeyPattern = regexp.MustCompile(`^(encoder\..*|ladder|retention|reconnect_window|commit_interval|latency_mode|master_lists_gaps|members|webhook\..*)$`)
 
 // DescribeClusterWideSettings returns a short text for each such key, which is equal for equal values. A list, a secret
 // or a URL, which may hold a credential, is given as a keyed digest.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
@@ -19,30 +20,31 @@ const Version = 1
 
 // Config is the configuration of one server.
 type Config struct {
-	Version         int           `yaml:"version"`
-	Name            string        `yaml:"name"`
-	Zone            string        `yaml:"zone"`
-	MetadataOnly    bool          `yaml:"metadata_only"`
-	DataDirectory   string        `yaml:"data_directory"`
-	ClusterID       string        `yaml:"cluster_id"`
-	ShardCount      int           `yaml:"shard_count"`
-	Encoder         Encoder       `yaml:"encoder"`
-	Ladder          media.Ladder  `yaml:"ladder"`
-	Retention       time.Duration `yaml:"retention"`
-	ReconnectWindow time.Duration `yaml:"reconnect_window"`
-	CommitInterval  time.Duration `yaml:"commit_interval"`
-	MasterListsGaps bool          `yaml:"master_lists_gaps"`
-	Members         []Member      `yaml:"members"`
-	Listen          Listen        `yaml:"listen"`
-	Advertise       Advertise     `yaml:"advertise"`
-	Storage         Storage       `yaml:"storage"`
-	Limits          Limits        `yaml:"limits"`
-	TLS             TLS           `yaml:"tls"`
-	AllowPlaintext  bool          `yaml:"allow_plaintext"`
-	Secrets         SecretFiles   `yaml:"secrets"`
-	Webhook         Webhook       `yaml:"webhook"`
-	DrainTimeout    time.Duration `yaml:"drain_timeout"`
-	Log             Log           `yaml:"log"`
+	Version         int                 `yaml:"version"`
+	Name            string              `yaml:"name"`
+	Zone            string              `yaml:"zone"`
+	MetadataOnly    bool                `yaml:"metadata_only"`
+	DataDirectory   string              `yaml:"data_directory"`
+	ClusterID       string              `yaml:"cluster_id"`
+	ShardCount      int                 `yaml:"shard_count"`
+	Encoder         Encoder             `yaml:"encoder"`
+	Ladder          media.Ladder        `yaml:"ladder"`
+	Retention       time.Duration       `yaml:"retention"`
+	ReconnectWindow time.Duration       `yaml:"reconnect_window"`
+	CommitInterval  time.Duration       `yaml:"commit_interval"`
+	LatencyMode     channel.LatencyMode `yaml:"latency_mode"`
+	MasterListsGaps bool                `yaml:"master_lists_gaps"`
+	Members         []Member            `yaml:"members"`
+	Listen          Listen              `yaml:"listen"`
+	Advertise       Advertise           `yaml:"advertise"`
+	Storage         Storage             `yaml:"storage"`
+	Limits          Limits              `yaml:"limits"`
+	TLS             TLS                 `yaml:"tls"`
+	AllowPlaintext  bool                `yaml:"allow_plaintext"`
+	Secrets         SecretFiles         `yaml:"secrets"`
+	Webhook         Webhook             `yaml:"webhook"`
+	DrainTimeout    time.Duration       `yaml:"drain_timeout"`
+	Log             Log                 `yaml:"log"`
 }
 
 // Encoder selects what workers run.
@@ -159,6 +161,7 @@ func NewDefault() Config {
 		Ladder:          media.NewDefaultLadder(),
 		Retention:       2 * time.Minute,
 		ReconnectWindow: 30 * time.Second,
+		LatencyMode:     channel.LatencyStandard,
 		CommitInterval:  100 * time.Millisecond,
 		Members:         []Member{},
 		Listen:          PortRange{Host: "127.0.0.1", BasePort: DefaultBasePort}.BuildListen(false),

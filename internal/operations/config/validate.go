@@ -30,7 +30,7 @@ func requireRange[T ~int | ~int64](v *validator, key string, value, minimum, max
 
 // Validate reports every invalid value, one per line. It reads no files.
 func (c Config) Validate() error {
-	v := &validator{errs: []error{channel.ValidateName("server", c.Name), c.Ladder.Validate()}}
+	v := &validator{errs: []error{channel.ValidateName("server", c.Name), c.Ladder.Validate(), c.LatencyMode.Validate()}}
 	v.require(c.ClusterID != "", "cluster_id is required; 'sparecast init' writes a complete configuration")
 	v.require(c.DataDirectory != "", "data_directory is required")
 	v.require(c.Encoder.Kind == encoder.KindFFmpeg || c.Encoder.Kind == encoder.KindSynthetic,

@@ -68,13 +68,13 @@ func (g *Grant) IsTrial() bool { return !g.IsCheck() && g.Bundle.Sequence >= Min
 // CodeFields implements wire.Message.
 func (g *Grant) CodeFields(c *wire.Codec) {
 	g.Bundle.CodeFields(c)
-	g.Source.CodeFields(c)
-	wire.Slice(c, &g.Preroll, (*object.Ref).CodeFields)
+	codeWithoutTail(&g.Source, c)
+	wire.Slice(c, &g.Preroll, codeWithoutTail)
 	g.Info.CodeFields(c)
 	wire.Slice(c, &g.Outputs, (*media.Output).CodeFields)
 	wire.Int(c, &g.Threads)
 	wire.Bytes(c, &g.Holder.Pool)
-	wire.Bytes(c, &g.Holder.Name)
+	g.codeHolderName(c)
 	wire.Fixed(c, &g.Holder.Instance)
 	if g.IsCheck() {
 		g.Result.CodeFields(c)

@@ -21,6 +21,7 @@ var sentinels = []error{
 	timeline.ErrPrerollExpired,
 	timeline.ErrChannelBusy, timeline.ErrTooManyStandbys, channel.ErrInvalidKey,
 	shard.ErrWindowExpired,
+	timeline.ErrPartRefused, timeline.ErrPartNotFound,
 }
 
 // failure is an error on the wire.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/batch"
@@ -58,6 +59,19 @@ func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequ
 		return err
 	})
 	return text, err
+}
+
+var findPart = procedure[shard.PartQuery, timeline.PartLocation]{
+	"find-part", blockingTimeout,
+	func(query shard.PartQuery) channel.ID { return query.Channel },
+	func(ctx context.Context, m *shard.Manager, query shard.PartQuery) (timeline.PartLocation, error) {
+		return m.FindPart(ctx, query)
+	},
+}
+
+// FindPart returns where a part is stored. It waits for the part that a playlist hints at.
+func (r *Router) FindPart(ctx context.Context, query shard.PartQuery) (timeline.PartLocation, error) {
+	return findPart.call(ctx, r, query)
 }
 
 // ReadPlaylist returns a playlist that is no older than any that was served, by any server, before

@@ -86,6 +86,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	acceptResult.register(procedures, r.manager)
 	describeChannel.register(procedures, r.manager)
 	waitForPlaylist.register(procedures, r.manager)
+	findPart.register(procedures, r.manager)
 	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
 	router.HandleFunc("POST "+readPlaylistsPath, r.serveReadBatch)
 }

@@ -50,11 +50,11 @@ var (
 )
 
 // OpenSession commits a stream's session, and returns its epoch. That is 0 while the cluster's format has no sessions.
-func (r *Router) OpenSession(ctx context.Context, id channel.ID, broadcast, keyID string, isTakeover bool) (epoch int64, err error) {
+func (r *Router) OpenSession(ctx context.Context, id channel.ID, broadcast, keyID string, isTakeover bool, mode channel.LatencyMode) (epoch int64, err error) {
 	if r.manager.GetFormatVersion() < timeline.SessionVersion {
 		return 0, nil
 	}
-	return openSession.call(ctx, r, shard.SessionRequest{Channel: id, Broadcast: broadcast, KeyID: keyID, IsTakeover: isTakeover})
+	return openSession.call(ctx, r, shard.SessionRequest{Channel: id, Broadcast: broadcast, KeyID: keyID, IsTakeover: isTakeover, LatencyMode: mode})
 }
 
 // ReportSessions returns one ruling for each of the reports, which go to the owner of the first in one call.

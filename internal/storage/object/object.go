@@ -37,15 +37,29 @@ type Ref struct {
 	Checksum uint64 // See ComputeChecksum.
 	// Holders stored the object durably when it was written. Repair may add copies elsewhere.
 	Holders [2]cluster.ServerID
+	Tail    Tail
 }
 
-// CodeFields implements wire.Message.
+// CodeFields implements wire.Message. A negative size marks a chained Ref, which exists from format version 4.
 func (r *Ref) CodeFields(c *wire.Codec) {
 	wire.Int(c, &r.Holders[0])
 	wire.Int(c, &r.Holders[1])
 	r.Key.CodeFields(c)
-	wire.Int(c, &r.Size)
+	size := r.Size
+	if r.IsChained() {
+		size = -size
+	}
+	wire.Int(c, &size)
 	wire.Fixed(c, &r.Checksum)
+	if size < 0 {
+		r.Tail.CodeFields(c)
+	}
+	if !c.IsDecoding() {
+		return
+	}
+	if r.Size = max(size, -size); size < 0 && (r.Size < 0 || r.Tail.Size <= 0 || r.Tail.RevisionOffset < 0) {
+		c.Fail("chained object of %d bytes has tail %+v", r.Size, r.Tail)
+	}
 }
 
 // ComputeChecksum returns the 64-bit XXH3 hash of data.

@@ -189,6 +189,9 @@ type fetch struct {
 // fetchObject asks the holders, and then the servers that may have a repaired copy. The result is
 // ErrNotFound only if every registered holder and every live server has denied having the object.
 func (r *Replica) fetchObject(ref object.Ref, class streamClass, shared *sharedFetch) (*buffer.Buffer, error) {
+	if ref.IsChained() {
+		return r.joinChunks(ref, class)
+	}
 	set, start := r.getTargets(), monotonic.Now()
 	f := &fetch{
 		ref: ref, class: class, shared: shared, pool: r.pool,

@@ -1,0 +1,133 @@
+package timeline
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// In a broadcast with channel.LatencyLow, a source segment passes through two committed states:
+//
+//	open      KindPart has committed its first parts, and each further KindPart appends some. It has the next sequence
+//	          number and no entries. There is at most one, it belongs to the live incumbent, and it is never index 0.
+//	complete  KindSource has committed it with all parts of the open state, and possibly more.
+//
+// If its publisher cannot complete it, the owner seals it: it commits the open state as the complete segment. That precedes
+// the next broadcast's first segment and the end of this one. Only a ban discards it, with its window.
+
+var (
+	// ErrPartRefused refuses an open source. The segment may still be saved once it is complete.
+	ErrPartRefused = errors.New("segment can be saved only when it is complete")
+	// ErrSealing makes the caller of ProposeSource repeat the call after the next commit.
+	ErrSealing = errors.New("previous broadcast's open segment must be sealed first")
+)
+
+// openSegment is the committed part of the next segment.
+type openSegment struct {
+	sourceRecord
+	savedAt time.Duration // Of its newest part. It is not stored.
+}
+
+// partRecord appends parts to the open segment.
+type partRecord struct {
+	// first is set if the record opens the segment, and then replaces the other fields.
+	first                 *sourceRecord
+	object                object.Ref // Of the whole segment so far, as are frameCount and videoSize.
+	frameCount, videoSize int
+	addedParts            []media.Part
+}
+
+func (p *partRecord) codeFields(codec *wire.Codec) {
+	if codeOptional(codec, &p.first, (*sourceRecord).codeFields); p.first == nil {
+		p.object.CodeFields(codec)
+		wire.Int(codec, &p.frameCount)
+		wire.Int(codec, &p.videoSize)
+		wire.Slice(codec, &p.addedParts, (*media.Part).CodeFields)
+	}
+}
+
+func codeOptional[T any](codec *wire.Codec, value **T, codeValue func(*T, *wire.Codec)) {
+	isPresent := *value != nil
+	if wire.Bool(codec, &isPresent); !isPresent {
+		return
+	}
+	if codec.IsDecoding() {
+		*value = new(T)
+	}
+	codeValue(*value, codec)
+}
+
+// checkParts refuses a source whose parts do not add up to it, or that contradicts the open segment.
+// isRetry is set if those of an open source are all committed.
+func (c *Channel) checkParts(source *Source) (isRetry bool, err error) {
+	if sum := media.SumParts(source.Parts); len(source.Parts) > media.MaxPartCount ||
+		(source.IsOpen || len(source.Parts) > 0) && sum != (media.Part{Duration: source.Info.Duration, Size: source.Object.Size}) {
+		return false, fmt.Errorf("index %d has %d parts with %v and %d bytes, expected at most %d with %v and %d bytes",
+			source.Index, len(source.Parts), sum.Duration, sum.Size, media.MaxPartCount, source.Info.Duration, source.Object.Size)
+	}
+	isCurrent := source.Broadcast == c.broadcast.name
+	switch {
+	case source.IsOpen && (!isCurrent || c.isEnded || c.windowID == 0 || c.sessions.incumbent.LatencyMode != channel.LatencyLow):
+		return false, ErrPartRefused
+	case c.open == nil:
+		return false, nil
+	case !isCurrent:
+		c.isSealing = true
+		return false, ErrSealing
+	}
+	commonCount := min(len(source.Parts), len(c.open.Parts))
+	isRetry = source.IsOpen && commonCount == len(source.Parts)
+	if source.Index != c.open.Index || commonCount < len(c.open.Parts) && !isRetry || !slices.Equal(source.Parts[:commonCount], c.open.Parts[:commonCount]) ||
+		len(source.Parts) == len(c.open.Parts) && source.Object.Checksum != c.open.Object.Checksum {
+		return false, &IndexConflictError{Index: source.Index, ExpectedIndex: c.open.Index + 1}
+	}
+	return isRetry, nil
+}
+
+// newPartRecord returns the record that makes source the open segment.
+func (c *Channel) newPartRecord(source *sourceRecord) Record {
+	part := &partRecord{first: source}
+	if c.open != nil {
+		part = &partRecord{object: source.Object, frameCount: source.Info.FrameCount, videoSize: source.Info.VideoSize, addedParts: source.Parts[len(c.open.Parts):]}
+	}
+	return Record{Kind: KindPart, Channel: c.id, Sequence: c.GetNextSequence(), part: part}
+}
+
+func (c *Channel) applyPart(record *Record, commit Commit) error {
+	part := record.part
+	if record.Sequence != c.GetNextSequence() || (part.first == nil) == (c.open == nil) {
+		return fmt.Errorf("channel %s: part of sequence %d does not continue sequence %d", c.id, record.Sequence, c.GetNextSequence())
+	}
+	if part.first != nil {
+		c.open = &openSegment{sourceRecord: *part.first}
+	} else {
+		c.open.Object, c.open.Parts = part.object, slices.Concat(c.open.Parts, part.addedParts)
+		c.open.Info.Duration, c.open.Info.FrameCount, c.open.Info.VideoSize = media.SumParts(c.open.Parts).Duration, part.frameCount, part.videoSize
+	}
+	c.open.savedAt, c.activeAt, c.sessions.incumbent.progressedAt = commit.ConfirmedAt, commit.ConfirmedAt, commit.ConfirmedAt
+	return nil
+}
+
+// IsSealing reports whether ProposeSeal must precede the next Propose.
+func (c *Channel) IsSealing() bool { return c.isSealing && !c.hasRequestRecord && !c.isWithdrawing }
+
+// ProposeSeal completes the open segment as it is, and calls selectJobs for it.
+func (c *Channel) ProposeSeal(now time.Duration, selectJobs SelectFunc) Record {
+	record := c.open.sourceRecord
+	c.hasRequestRecord, c.wakeAt = true, 0
+	return c.newSourceRecord(&record, now, selectJobs)
+}
+
+// GetNewestInfo describes the open segment, or else the newest complete one.
+func (c *Channel) GetNewestInfo() media.SegmentInfo {
+	if c.open != nil {
+		return c.open.Info
+	}
+	return c.broadcast.lastInfo
+}

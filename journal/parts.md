@@ -1,0 +1,3 @@
+# Parts
+
+To be completed with the measurements.

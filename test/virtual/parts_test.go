@@ -1,0 +1,262 @@
+package virtual
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster/registry"
+	"github.com/pocket-arena/sparecast/internal/operations/config"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+)
+
+const sourceDirectory = "/hls/news/source/"
+
+var (
+	partPattern = regexp.MustCompile(`#EXT-X-PART:DURATION=[\d.]+,URI="(b\d+-(\d+)\.(\d+)\.ts)"|\n(\.\./segments/.*)`)
+	hintPattern = regexp.MustCompile(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="(b\d+-(\d+)\.(\d+)\.ts)"`)
+)
+
+func setLatencyMode(c *Cluster, mode channel.LatencyMode) (streamKey string) {
+	updated, err := c.Admin.PutChannel(c.t.Context(), "news", registry.ChannelUpdate{LatencyMode: &mode})
+	require.NoError(c.t, err)
+	return updated.StreamKey
+}
+
+func fetchFromAny(c *Cluster, path string) (status int, body string) {
+	return (&partViewer{Cluster: c}).fetchPath(path)
+}
+
+// fetchPath asks a random server, and avoids the one that has failed last, as a load balancer does.
+func (v *partViewer) fetchPath(path string) (status int, body string) {
+	for range 100 {
+		s := v.SelectAny()
+		if s == v.failedServer {
+			continue
+		}
+		if status, body = v.FetchURL(s.URL+path, 1500*time.Millisecond); status != 0 && status != http.StatusServiceUnavailable {
+			break
+		}
+		v.failedServer = s
+		time.Sleep(50 * time.Millisecond)
+	}
+	return status, body
+}
+
+// partViewer follows the source by blocking reloads, and compares everything that it is given.
+type partViewer struct {
+	*Cluster
+	contents map[string]string // By URI.
+	names    []string          // Of the parts, in the order of their first listing.
+	query    string
+
+	failedServer *Server
+}
+
+func newPartViewer(c *Cluster) *partViewer {
+	c.WaitUntil("the source is listed", func() bool {
+		status, _ := fetchFromAny(c, sourceDirectory+"filled.m3u8")
+		return status == http.StatusOK
+	})
+	return &partViewer{Cluster: c, contents: map[string]string{}}
+}
+
+func (v *partViewer) fetchOnce(uri string) (content string, isNew bool) {
+	if content, exists := v.contents[uri]; exists {
+		return content, false
+	}
+	status, content := v.fetchPath(strings.Replace(sourceDirectory+uri, "source/../", "", 1))
+	require.Equal(v.t, http.StatusOK, status, "%s: %s", uri, content)
+	v.contents[uri] = content
+	return content, true
+}
+
+// watchFor also returns at the end of the broadcast. It requires that each segment is its parts.
+func (v *partViewer) watchFor(duration time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end); {
+		status, text := v.fetchPath(sourceDirectory + "filled.m3u8" + v.query)
+		require.Equal(v.t, http.StatusOK, status, text)
+		var joined string
+		for _, match := range partPattern.FindAllStringSubmatch(text, -1) {
+			content, isNew := v.fetchOnce(match[1] + match[4])
+			if match[1] == "" {
+				require.True(v.t, joined == "" || joined == content, "%s differs from its parts", match[4])
+				joined = ""
+			} else if joined += content; isNew {
+				v.names = append(v.names, match[1])
+			}
+		}
+		hint := hintPattern.FindStringSubmatch(text)
+		if hint == nil {
+			require.Contains(v.t, text, "#EXT-X-ENDLIST")
+			return
+		}
+		query := fmt.Sprintf("?_HLS_msn=%s&_HLS_part=%s", hint[2], hint[3])
+		require.NotEqual(v.t, v.query, query, "a blocking reload has returned without its part")
+		v.query = query
+	}
+}
+
+// requireContinuity returns the names of the publishers whose frames the parts hold, in order.
+func (v *partViewer) requireContinuity() (encoders string) {
+	var nextDTS int64
+	var nextIndex int
+	for _, name := range v.names {
+		part, err := mpegts.Demux([]byte(v.contents[name]))
+		require.NoError(v.t, err)
+		var encoder byte
+		var frameIndex int
+		first := part.Video[0]
+		_, err = fmt.Sscanf(string(first.Data[bytes.LastIndexByte(first.Data, '<'):]), frameLabelFormat, &encoder, &frameIndex)
+		require.NoError(v.t, err)
+		if encoders != "" {
+			require.InDelta(v.t, nextDTS, first.DTS, 1, "DTS of %s", name)
+		}
+		if strings.HasSuffix(encoders, string(encoder)) {
+			require.Equal(v.t, nextIndex, frameIndex, "first frame of %s", name)
+		} else {
+			require.True(v.t, first.IsKeyframe && strings.HasSuffix(name, ".0.ts"), "%s starts a broadcast", name)
+			encoders += string(encoder)
+		}
+		nextDTS, nextIndex = first.DTS+int64(len(part.Video))*3000, frameIndex+len(part.Video)
+	}
+	return encoders
+}
+
+// requireRecentParts fetches the newest parts again, now that their segments are complete.
+func (v *partViewer) requireRecentParts() {
+	for _, name := range v.names[len(v.names)-30:] {
+		status, content := v.fetchPath(sourceDirectory + name)
+		require.True(v.t, status == http.StatusOK && content == v.contents[name], "%s has status %d or other bytes", name, status)
+	}
+}
+
+func TestPartsContinueThroughTheFailureOfAnotherServer(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []Fault{Crash, EmptyDisk, Pause, PeerPartition, DuplicateCommits} {
+		t.Run(fault.Name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				upload := primaryEncoder.startEncoder(c, c.Servers[0], "news", setLatencyMode(c, channel.LatencyLow), time.Hour)
+				viewer := newPartViewer(c)
+				for _, s := range c.Servers[1:] {
+					viewer.watchFor(5300 * time.Millisecond)
+					revert := fault.Inject(c, s)
+					viewer.watchFor(8 * time.Second)
+					revert()
+					repaired, cancel := context.WithCancel(t.Context())
+					go func() { defer cancel(); c.WaitUntilRepaired() }()
+					for repaired.Err() == nil {
+						viewer.watchFor(time.Second)
+					}
+				}
+				viewer.watchFor(5 * time.Second)
+				require.Empty(t, upload.answer)
+				require.Equal(t, "p", viewer.requireContinuity())
+				viewer.requireRecentParts()
+			})
+		})
+	}
+}
+
+func TestPartsOfAnIncompleteSegmentSurviveTheirPublisher(t *testing.T) {
+	t.Parallel()
+	for name, path := range map[string]string{"crash with a standby": "news", "takeover": "news?takeover=true"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				streamKey := setLatencyMode(c, channel.LatencyLow)
+				primaryEncoder.startEncoder(c, c.Servers[0], "news", streamKey, time.Hour)
+				viewer := newPartViewer(c)
+				viewer.watchFor(2 * time.Second)
+				backupEncoder.startEncoder(c, c.Servers[1], path, streamKey, 30*time.Second)
+				viewer.watchFor(8 * time.Second)
+				if path == "news" {
+					c.Servers[0].Kill()
+				}
+				viewer.watchFor(time.Minute)
+				require.Equal(t, "pb", viewer.requireContinuity())
+				viewer.requireRecentParts()
+			})
+		})
+	}
+}
+
+func TestHintedPartIsServedOnceItIsCommittedAndHiddenByABan(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		primaryEncoder.startEncoder(c, c.Servers[0], "news", setLatencyMode(c, channel.LatencyLow), time.Hour)
+		newPartViewer(c).watchFor(9 * time.Second)
+		var hint []string
+		for _, s := range c.Servers {
+			_, text := c.FetchURL(s.URL+sourceDirectory+"index.m3u8", time.Second)
+			hint = hintPattern.FindStringSubmatch(text)
+			status, _ := c.FetchURL(s.URL+sourceDirectory+hint[1], 3*time.Second)
+			require.Equal(t, http.StatusOK, status)
+			_, text = c.FetchURL(s.URL+sourceDirectory+"index.m3u8", time.Second)
+			require.Contains(t, text, hint[1]+`"`)
+			require.NotEqual(t, hint[1], hintPattern.FindStringSubmatch(text)[1], "a part was served before its listing")
+		}
+		sequence, _ := strconv.Atoi(hint[2])
+		for path, expected := range map[string]int{
+			sourceDirectory + strings.Replace(hint[1], "-"+hint[2], fmt.Sprint("-", sequence+5), 1): http.StatusNotFound,
+			sourceDirectory + strings.Replace(hint[1], "-", "-0", 1):                                http.StatusNotFound,
+			"/hls/news/160p30/" + hint[1]:                                                           http.StatusNotFound,
+			sourceDirectory + fmt.Sprintf("index.m3u8?_HLS_msn=%d&_HLS_part=0", sequence+5):         http.StatusBadRequest,
+			sourceDirectory + "index.m3u8?_HLS_msn=0&_HLS_part=-1":                                  http.StatusBadRequest,
+		} {
+			status, _ := fetchFromAny(c, path)
+			require.Equal(t, expected, status, path)
+		}
+		_, master := fetchFromAny(c, "/hls/news/master.m3u8")
+		_, variant := fetchFromAny(c, "/hls/news/"+regexp.MustCompile(`source/.*`).FindString(master))
+		require.Contains(t, variant, "#EXTINF")
+		require.NotContains(t, variant, "PART", "variants without parts would stall a player that switches")
+
+		for _, isDisabled := range []bool{true, false} {
+			_, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{Disabled: &isDisabled})
+			require.NoError(t, err)
+			time.Sleep(2 * time.Second)
+			status, _ := fetchFromAny(c, sourceDirectory+hint[1])
+			require.Equal(t, http.StatusGone, status)
+		}
+	})
+}
+
+func TestLatencyModeAppliesFromTheNextBroadcast(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{Configure: func(c *config.Config) { c.LatencyMode = channel.LatencyLow }}, func(t *testing.T, c *Cluster) {
+		streamKey := createChannel(c, "news")
+		requireMode := func(expected channel.LatencyMode, expectedWarning string) {
+			t.Helper()
+			time.Sleep(14 * time.Second)
+			_, text := fetchFromAny(c, sourceDirectory+"index.m3u8")
+			require.Equal(t, expected == channel.LatencyLow, strings.Contains(text, "PART"), text)
+			detail, err := c.Admin.GetChannel(t.Context(), "news")
+			require.NoError(t, err)
+			require.Equal(t, expected, detail.Input.LatencyMode)
+			require.Equal(t, expectedWarning, regexp.MustCompile(`low latency needs \w+ \w+`).FindString(strings.Join(detail.Input.Warnings, " ")))
+		}
+		primaryEncoder.startEncoder(c, c.Servers[0], "news", streamKey, time.Hour)
+		requireMode(channel.LatencyLow, "")
+		setLatencyMode(c, channel.LatencyStandard)
+		requireMode(channel.LatencyLow, "")
+		backupEncoder.startEncoder(c, c.Servers[1], "news?takeover=true", streamKey, time.Hour)
+		requireMode(channel.LatencyStandard, "")
+		setLatencyMode(c, channel.LatencyDefault)
+		testEncoder{name: 'l', keyframeInterval: 10 * time.Second}.startEncoder(c, c.Servers[2], "news?takeover=true", streamKey, time.Hour)
+		requireMode(channel.LatencyStandard, "low latency needs an IDR")
+
+		_, err := c.Admin.PutChannel(t.Context(), "news", registry.ChannelUpdate{LatencyMode: new(channel.LatencyMode("fast"))})
+		require.ErrorContains(t, err, `latency_mode is "fast"`)
+	})
+}
