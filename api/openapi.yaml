@@ -1020,6 +1020,7 @@ components:
             shed_share: {type: number, description: The part of that rendition's demand that is shed.}
             priority: {type: integer, description: Of the highest-ranked channels that lose it; no meaning if `shed_share` is 0 or 1.}
             viewers: {type: integer, description: Of the same channels.}
+            bottleneck: {type: string, enum: [cpu, disk_or_link], description: "Present while this resource of the servers, rather than the workers, limits the work."}
         renditions: {$ref: "#/components/schemas/RenditionCounts", description: The sum over `servers`.}
         pools:
           type: array
@@ -1051,6 +1052,7 @@ components:
         under_replicated: {type: integer, description: "Objects that lack copies in two hosts and zones, on servers that are not draining."}
         segment_prefix: {type: string, description: Starts the names of the segments that an edge cache should fetch from this server.}
         disk_failing: {type: boolean}
+        bottleneck: {type: string, enum: [cpu, disk_or_link], description: Present while requests queue for this resource of the server.}
         disk_full: {type: boolean}
         unresponsive: {type: array, items: {type: string}, description: "The servers that this one's writes do not wait for, although they would add a zone."}
         expiring_certificates:

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster/etcd"
 	"github.com/pocket-arena/sparecast/internal/cluster/membership"
@@ -17,12 +18,14 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/ffmpeg"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/operations/webhook"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/scheduling/controller"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/shard/routing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -123,13 +126,17 @@ func (s *server) buildScheduling() (err error) {
 		Membership: s.membership, Pools: s.registry, Objects: s.replica, MaxWorkers: s.config.Limits.Workers,
 		BufferBytes: int(s.capacity.bufferBytes), MaxSpooledBytes: int(min(s.capacity.heapBytes/8, s.capacity.bufferBytes)),
 		HasEconomy: s.hasEconomy, HasClusterStatus: func() bool { return s.controller.HasStatus() },
-		IsOverloaded: s.admission.IsOverloaded, Logger: s.logger, Registerer: s.metrics,
+		IsProtected: func(id channel.ID) bool {
+			settings, _ := s.registry.GetChannel(id)
+			return settings.Protected
+		},
+		GetBottleneck: s.getBottleneck, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err
 	}
 	s.controller, err = controller.New(controller.Options{
-		Membership: s.membership, Client: s.peerClient, Dispatcher: s.dispatcher, IsSaturated: s.admission.IsSaturated,
+		Membership: s.membership, Client: s.peerClient, Dispatcher: s.dispatcher, Ladder: s.config.Ladder,
 		Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
@@ -138,6 +145,16 @@ func (s *server) buildScheduling() (err error) {
 // minShardsPerServer lets placement even out the load, and divides a failed server's channels among as many
 // successors. More would cost etcd a transaction each in every commit (journal/shard-splits.md).
 const minShardsPerServer = 4
+
+func (s *server) getBottleneck() shedding.Bottleneck {
+	switch resource, isSaturated := s.admission.FindBottleneck(); {
+	case !isSaturated:
+		return ""
+	case resource == admission.CPUQueue:
+		return shedding.BottleneckCPU
+	}
+	return shedding.BottleneckWrites
+}
 
 func (s *server) buildShards() (err error) {
 	s.shards, err = shard.NewManager(shard.Options{

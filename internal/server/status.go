@@ -28,6 +28,7 @@ type serverReport struct {
 	UnderReplicated int
 	DiskFailing     bool
 	DiskFull        bool
+	Bottleneck      string
 	Unresponsive    []string
 	Certificates    []admin.ExpiringCertificate
 	Settings        map[string]string // The cluster-wide ones; nil from a server of release 0.3.
@@ -40,7 +41,7 @@ var getServerReport = peer.Method[struct{}, serverReport]("/peer/v1/server/repor
 func (s *server) buildReport(context.Context, struct{}) (serverReport, error) {
 	storage := s.replica.GetStatus()
 	return serverReport{
-		Certificates: s.tls.listExpiringCertificates(), Settings: s.config.DescribeClusterWideSettings(s.secrets),
+		Bottleneck: string(s.getBottleneck()), Certificates: s.tls.listExpiringCertificates(), Settings: s.config.DescribeClusterWideSettings(s.secrets),
 		FailedShards: s.shards.ListFailures(), Verifiers: s.dispatcher.ListVerifiers(), Disputes: s.dispatcher.ListDisputes(),
 		Shards: s.shards.GetStatistics(), WorkerCount: s.dispatcher.GetStatus().SessionCount, PublisherCount: s.ingest.CountPublishers(),
 		UnderReplicated: storage.UnderReplicated, DiskFailing: storage.Failing, DiskFull: storage.Full, Unresponsive: storage.Unresponsive,
@@ -74,9 +75,10 @@ func (s *server) collectStatus(ctx context.Context) admin.Status {
 	status.CutLine = admin.CutLine{
 		IsProtected: load.Line.Rank.IsProtected, Priority: load.Line.Rank.Priority, Viewers: load.Line.Rank.Viewers,
 		ProtectedChannelCount: load.ProtectedChannelCount, EconomyChannelCount: load.EconomyChannelCount, HasEconomy: s.hasEconomy(),
+		Bottleneck: string(load.Bottleneck),
 	}
-	if load.Line.Rendition > 0 {
-		status.CutLine.Rendition, status.CutLine.ShedShare = s.config.Ladder.GetName(load.Line.Rendition), load.ShedShare
+	if rendition := load.Line.FindRendition(s.config.Ladder); rendition > 0 {
+		status.CutLine.Rendition, status.CutLine.ShedShare = s.config.Ladder.GetName(rendition), load.ShedShare
 	}
 	status.CutLine.Description = status.DescribeCutLine()
 	for _, pool := range s.registry.GetPools() {
@@ -142,6 +144,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 			reports[index], status.ExpiringCertificates = report, report.Certificates
 			status.Renditions, status.DiskFailing = s.convertOutcomes(report.Shards.Renditions), report.DiskFailing
 			status.FailedShards, status.DiskFull, status.Unresponsive = report.FailedShards, report.DiskFull, report.Unresponsive
+			status.Bottleneck = report.Bottleneck
 			status.WorkerCount, status.PublisherCount, status.UnderReplicated = report.WorkerCount, report.PublisherCount, report.UnderReplicated
 		})
 	}

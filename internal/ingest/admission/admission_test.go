@@ -223,14 +223,16 @@ func TestWriteQueueRaisesTheLevelsInOrder(t *testing.T) {
 	for _, step := range []struct {
 		duration time.Duration
 		latency  float64
-		expected [3]bool
+		expected [2]bool
 	}{
-		{2 * SampleInterval, 5, [3]bool{}}, {SampleInterval, 0, [3]bool{}}, {time.Minute, 0.2, [3]bool{}}, {3 * SampleInterval, 0.3, [3]bool{true}},
-		{time.Second, 1.5, [3]bool{true}}, {SampleInterval, 0.3, [3]bool{true, false, true}}, {SampleInterval, 0.4, [3]bool{true, false, true}},
-		{SampleInterval, 0.3, [3]bool{true, true, true}}, {SampleInterval, 0.05, [3]bool{}},
+		{2 * SampleInterval, 5, [2]bool{}}, {SampleInterval, 0, [2]bool{}}, {time.Minute, 0.2, [2]bool{}}, {3 * SampleInterval, 0.3, [2]bool{true}},
+		{time.Second, 1.5, [2]bool{true}}, {SampleInterval, 0.3, [2]bool{true, true}}, {SampleInterval, 0.4, [2]bool{true, true}},
+		{SampleInterval, 0.3, [2]bool{true, true}}, {SampleInterval, 0.05, [2]bool{}},
 	} {
 		m.advance(step.duration, Usage{WriteLatency: step.latency})
-		require.Equal(t, step.expected, [3]bool{m.IsCongested(), m.IsSaturated(), m.IsOverloaded()}, step)
+		bottleneck, isSaturated := m.FindBottleneck()
+		require.Equal(t, step.expected, [2]bool{m.IsCongested(), isSaturated}, step)
+		require.Equal(t, isSaturated, bottleneck == WriteLatency, step)
 	}
 }
 

@@ -12,6 +12,9 @@ func ComputeLatencyShare(latency time.Duration) float64 {
 	return latency.Seconds() / writelatency.Limit.Seconds()
 }
 
+// minCPUQueueShare of the write latency is the wait for a core from which the CPU is the bottleneck.
+const minCPUQueueShare = 1.0 / 16
+
 // minStarvedShare of the cores must go to others before a CPU queue counts as the machine's fault.
 const minStarvedShare = 1.0 / 3
 
@@ -34,14 +37,16 @@ func (c *Controller) RefusesHedges(areAllServersEligible bool) bool {
 	return c.IsCongested() || areAllServersEligible && c.hasLatencyAbove(writelatency.Queued, writelatency.CongestionDuration)
 }
 
-// IsSaturated reports whether the writes wait so long that renditions must be shed.
-func (c *Controller) IsSaturated() bool {
-	return c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration)
-}
-
-// IsOverloaded reports whether the writes wait so long that the jobs in progress endanger the sources.
-func (c *Controller) IsOverloaded() bool {
-	return c.hasLatencyAbove(writelatency.Congested, writelatency.OverloadDuration)
+// FindBottleneck reports whether the writes wait so long that renditions endanger the sources. The resource is
+// CPUQueue or WriteLatency. A write's own steps also wait for a core, so a standing CPU queue explains its latency.
+func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
+	if !c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration) {
+		return 0, false
+	}
+	if c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool { return m.usage[CPUQueue] > minCPUQueueShare*m.usage[WriteLatency] }) {
+		return CPUQueue, true
+	}
+	return WriteLatency, true
 }
 
 func (c *Controller) hasLatencyAbove(threshold, duration time.Duration) bool {

@@ -64,8 +64,9 @@ func TestStandingCPUQueueRefusesAndSheds(t *testing.T) {
 	require.True(t, m.RefusesHedges(false))
 	require.False(t, m.HasSpareCPU())
 	m.addSamples(2*time.Second, queued)
-	require.True(t, m.IsOverloaded())
-	require.True(t, m.IsSaturated())
+	bottleneck, isSaturated := m.FindBottleneck()
+	require.True(t, isSaturated)
+	require.Equal(t, CPUQueue, bottleneck)
 	require.False(t, m.IsStarved(), "the load is the server's own, and would overload its successor too")
 	queued.ForeignCPU = 0.5
 	m.addSamples(time.Second, queued)

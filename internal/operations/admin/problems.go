@@ -65,6 +65,13 @@ func joinNames(names []string) string {
 	return english.WordSeries(names, "and")
 }
 
+func describeBottleneck(bottleneck string) string {
+	if bottleneck == "cpu" {
+		return "CPU"
+	}
+	return "disks or links"
+}
+
 func (d *diagnosis) checkMetadata() {
 	switch {
 	case d.IsStarting:
@@ -104,6 +111,7 @@ func (s ServerStatus) isDown() bool { return !s.Live || s.Error != "" }
 func (d *diagnosis) checkServers() {
 	var downNames, unresponsiveNames []string
 	var objectCount int
+	saturatedNames := map[string][]string{}
 	// Without a quorum or a peer, a server cannot distinguish a fault of its own links from the others' failure.
 	isCutOff := !d.HasQuorum || d.hasNoPeer()
 	for _, server := range d.Servers {
@@ -112,6 +120,9 @@ func (d *diagnosis) checkServers() {
 		}
 		if server.Slow && server.Live && !isCutOff {
 			d.addProblem(SeverityWarning, "Server slow", "The links of %s are slow or lossy, or its peer URL is wrong, so the others have its work.", server.Name)
+		}
+		if server.Bottleneck != "" {
+			saturatedNames[server.Bottleneck] = append(saturatedNames[server.Bottleneck], server.Name)
 		}
 		if server.DiskFailing {
 			d.addProblem(SeverityCritical, "Disk failing", "Writes fail on %s; its disk is broken or hangs.", server.Name)
@@ -123,6 +134,11 @@ func (d *diagnosis) checkServers() {
 		if server.UnderReplicated > 0 { // Otherwise the verdict may be from its last write, long ago.
 			unresponsiveNames = append(unresponsiveNames, server.Unresponsive...)
 		}
+	}
+	for _, bottleneck := range slices.Sorted(maps.Keys(saturatedNames)) {
+		names := saturatedNames[bottleneck]
+		d.addProblem(SeverityWarning, english.Plural(len(names), "server", "")+" saturated", "Requests queue for the %s of %s, so renditions are given up to keep the sources on time.",
+			describeBottleneck(bottleneck), joinNames(names))
 	}
 	if slices.SortFunc(unresponsiveNames, CompareNames); len(unresponsiveNames) > 0 {
 		d.addProblem(SeverityWarning, "Copies slow", "The disk or link of %s is slow, so new segments have both copies in one zone until they are repaired.", joinNames(slices.Compact(unresponsiveNames)))
@@ -169,6 +185,9 @@ func (d *diagnosis) checkCapacity() {
 	case d.Channels.Live == 0:
 	case d.Capacity == 0 && workerCount == 0: // A worker that is moving between servers is attached to none, but counts as capacity.
 		d.addProblem(SeverityCritical, "No workers", consequence)
+	case line.Bottleneck != "" && (line.Rendition != "" || line.IsProtected || line.EconomyChannelCount > 0):
+		d.addProblem(SeverityWarning, "Servers limit the work", "The bottleneck is the servers' %s, so more workers would not help. Quality returns within 30 s once the servers keep up. Shed: %s.",
+			describeBottleneck(line.Bottleneck), d.DescribeCutLine())
 	case d.Capacity == 0 && d.CountWorkersWithoutSlots() == workerCount:
 		d.addProblem(SeverityCritical, "No slots", "None of the workers offers a slot: other work keeps their hosts' cores busy, or they are stopping or suspended. "+consequence)
 	case len(d.Renditions) > 1 && line.Rendition == d.Renditions[1].Name && line.ShedShare >= 1 && d.Admitted > d.Capacity &&

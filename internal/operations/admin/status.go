@@ -105,6 +105,8 @@ type ServerStatus struct {
 	DiskFull        bool `json:"disk_full,omitempty"`
 	// Unresponsive names the servers that this one's writes do not wait for, although they would add a zone.
 	Unresponsive []string `json:"unresponsive,omitempty"`
+	// Bottleneck is "cpu" or "disk_or_link" while the server is saturated.
+	Bottleneck string `json:"bottleneck,omitempty"`
 	// Renditions counts the entries that this server has listed since it started.
 	Renditions []RenditionStatus `json:"renditions,omitempty"`
 	// FailedShards says, by index, why the server cannot load or commit a shard that it owns.
@@ -132,6 +134,8 @@ type CutLine struct {
 	// a Rendition, that have economy settings. They have no meaning if that applies to all channels or none.
 	Priority int `json:"priority"`
 	Viewers  int `json:"viewers"`
+	// Bottleneck is set while the servers, rather than the workers, limit the work. It has a value of ServerStatus.Bottleneck.
+	Bottleneck string `json:"bottleneck,omitempty"`
 }
 
 // RenditionStatus counts playlist entries, summed over the running servers since each started.

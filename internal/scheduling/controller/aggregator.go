@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
@@ -18,11 +19,15 @@ import (
 // then been paused or without a quorum, and another may have moved the line meanwhile.
 const maxReportGap = 8 * shedding.ReportInterval
 
+// statusCacheTime is short because a quarantine spreads with the status.
+const statusCacheTime = shedding.ReportInterval / 4
+
 var errNotController = errors.New("server is not the controller, or has no metadata quorum")
 
 // aggregator is the receiving side, which has state only while this server is the controller.
 type aggregator struct {
 	membership cluster.Membership
+	ladder     media.Ladder
 	// isClusterSaturated is from the last directive that this server has received.
 	isClusterSaturated atomic.Bool
 
@@ -30,6 +35,9 @@ type aggregator struct {
 	shedder        *shedding.Controller
 	lastReportTime time.Duration
 	servers        map[cluster.ServerID]dispatch.Status
+	// status is rebuilt at most once per statusCacheTime, so that its cost does not grow with the square of the server count.
+	status          *statusMessage
+	statusExpiresAt time.Duration
 }
 
 func (a *aggregator) handleReport(_ context.Context, request reportRequest) (response reportResponse, err error) {
@@ -49,17 +57,24 @@ func (a *aggregator) handleReport(_ context.Context, request reportRequest) (res
 		a.servers = make(map[cluster.ServerID]dispatch.Status)
 	}
 	a.lastReportTime = now
-	response.Directive = a.shedder.HandleReport(now, request.Report)
+	response.Directive = encodeDirective(a.shedder.HandleReport(now, request.Report.decode(a.ladder)), a.ladder)
 	if request.Status != nil {
 		a.servers[request.Report.Server] = *request.Status
-		maps.DeleteFunc(a.servers, func(id cluster.ServerID, _ dispatch.Status) bool {
-			server, _ := view.FindServer(id)
-			return !server.IsLive()
-		})
-		response.Status = buildStatus(view, a.shedder.GetStatus(), a.servers)
-		response.Status.Controller = elected.Name
+		response.Status = a.getStatus(now, view)
 	}
 	return response, nil
+}
+
+// getStatus requires the mutex.
+func (a *aggregator) getStatus(now time.Duration, view *cluster.View) *statusMessage {
+	if now >= a.statusExpiresAt {
+		maps.DeleteFunc(a.servers, func(id cluster.ServerID, _ dispatch.Status) bool {
+			server, _ := view.FindServer(id)
+			return !server.IsLive() || !a.shedder.HasServer(id)
+		})
+		a.status, a.statusExpiresAt = encodeStatus(buildStatus(view, a.shedder.GetStatus(), a.servers), a.ladder), now+statusCacheTime
+	}
+	return a.status
 }
 
 // resign discards the state, so that a later term starts from the lines that the servers report.

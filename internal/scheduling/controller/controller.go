@@ -17,6 +17,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -27,7 +28,7 @@ import (
 const (
 	// reportTimeout also bounds the age of a directive that a server applies.
 	reportTimeout = 2 * shedding.ReportInterval
-	// statusInterval separates exchanges of the cluster status, whose size grows with the cluster.
+	// statusInterval separates exchanges of the cluster status.
 	statusInterval = 4*shedding.ReportInterval - shedding.ReportInterval/2
 )
 
@@ -36,14 +37,14 @@ var errNoController = errors.New("no server is eligible as controller")
 const reportMethod = peer.Method[reportRequest, reportResponse]("/peer/v1/controller/report")
 
 type reportRequest struct {
-	Report shedding.Report `json:"report"`
+	Report reportMessage `json:"report"`
 	// Status is set if the sender expects reportResponse.Status in return.
 	Status *dispatch.Status `json:"status,omitempty"`
 }
 
 type reportResponse struct {
-	Directive shedding.Directive `json:"directive"`
-	Status    *Status            `json:"status,omitempty"`
+	Directive directiveMessage `json:"directive"`
+	Status    *statusMessage   `json:"status,omitempty"`
 }
 
 // Dispatcher is this server's source of reports and target of directives.
@@ -60,10 +61,9 @@ type Options struct {
 	Membership cluster.Membership
 	Client     *http.Client // For peer calls.
 	Dispatcher Dispatcher
-	// IsSaturated, if set, reports whether this server's writes stand in a queue.
-	IsSaturated func() bool
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	Ladder     media.Ladder // The configured one.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Controller reports for this server, and answers all servers' reports while it is elected.
@@ -80,13 +80,13 @@ type receivedStatus struct {
 
 // New validates the options and returns a controller.
 func New(options Options) (*Controller, error) {
-	if options.Membership == nil || options.Client == nil || options.Dispatcher == nil {
-		return nil, errors.New("options Membership, Client and Dispatcher are required")
+	if options.Membership == nil || options.Client == nil || options.Dispatcher == nil || len(options.Ladder) == 0 {
+		return nil, errors.New("options Membership, Client, Dispatcher and Ladder are required")
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Controller{options: options, aggregator: aggregator{membership: options.Membership}}
+	c := &Controller{options: options, aggregator: aggregator{membership: options.Membership, ladder: options.Ladder}}
 	c.status.Store(&receivedStatus{receiveTime: monotonic.Now()})
 	c.registerMetrics()
 	return c, nil
@@ -136,9 +136,8 @@ func (c *Controller) Run(ctx context.Context) {
 }
 
 func (c *Controller) sendReport(ctx context.Context) error {
-	dispatcher := c.options.Dispatcher
-	request := reportRequest{Report: dispatcher.BuildReport()}
-	request.Report.IsSaturated = c.options.IsSaturated != nil && c.options.IsSaturated()
+	dispatcher, ladder := c.options.Dispatcher, c.options.Ladder
+	request := reportRequest{Report: encodeReport(dispatcher.BuildReport(), ladder)}
 	if previous := c.status.Load(); previous.Controller == "" || monotonic.Now()-previous.receiveTime >= statusInterval {
 		request.Status = new(dispatcher.GetStatus())
 	}
@@ -146,12 +145,12 @@ func (c *Controller) sendReport(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	dispatcher.ApplyDirective(response.Directive)
+	dispatcher.ApplyDirective(response.Directive.decode(ladder))
 	c.aggregator.isClusterSaturated.Store(response.Directive.IsSaturated)
 	if response.Status != nil {
 		dispatcher.SetRemoteQuarantine(response.Status.Quarantined)
 		dispatcher.AdoptQuarantines(response.Status.Quarantines)
-		c.status.Store(&receivedStatus{Status: *response.Status, receiveTime: monotonic.Now()})
+		c.status.Store(&receivedStatus{Status: response.Status.decode(ladder), receiveTime: monotonic.Now()})
 	}
 	return nil
 }

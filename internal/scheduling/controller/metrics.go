@@ -18,7 +18,7 @@ func (c *Controller) registerMetrics() {
 	addGauge("sparecast_cluster_admitted", "The part of the demand that is not shed.",
 		func(s Status) float64 { return s.Admitted })
 	addGauge("sparecast_cluster_cut_line_rendition", "Ladder index that the cut line runs through; 0 if nothing is shed.",
-		func(s Status) float64 { return float64(s.Line.Rendition) })
+		func(s Status) float64 { return float64(s.Line.FindRendition(c.options.Ladder)) })
 	addGauge("sparecast_cluster_economy_channels", "Live channels that are encoded with economy settings.",
 		func(s Status) float64 { return float64(s.EconomyChannelCount) })
 	addGauge("sparecast_cluster_workers", "Usable workers on all servers.",

@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
@@ -67,8 +68,10 @@ type Options struct {
 
 	// HasEconomy reports whether channels may be switched to the encoder's economy settings.
 	HasEconomy func() bool
-	// IsOverloaded reports whether this server must give up the jobs of all but the lowest rendition.
-	IsOverloaded func() bool
+	// GetBottleneck names what saturates this server, if anything. The server then sheds, and gives up running jobs.
+	GetBottleneck func() shedding.Bottleneck
+	// IsProtected reports whether a channel, of any owner, is shed after the others.
+	IsProtected func(channel.ID) bool
 	// HasClusterStatus reports whether a server that has just started knows the quarantines, and may admit workers.
 	HasClusterStatus func() bool
 	// BufferBytes is the memory of Objects. Incomplete uploads may reserve an eighth of it, and the slices of

@@ -5,11 +5,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 )
 
+func getCPUBottleneck() shedding.Bottleneck { return shedding.BottleneckCPU }
+
+func TestOverloadedServerKeepsTheJobsOfProtectedChannels(t *testing.T) {
+	c := startCluster(t, func(o *dispatch.Options) {
+		o.GetBottleneck, o.IsProtected = getCPUBottleneck, func(channel.ID) bool { return true }
+	})
+	c.startWorker("one", &testWorker{})
+	c.requireResult(c.addJobs(c.servers[0], 2)[1], "one")
+}
+
 func TestOverloadedServerGivesUpAllButTheLowestRendition(t *testing.T) {
-	c := startCluster(t, func(o *dispatch.Options) { o.IsOverloaded = func() bool { return true } })
+	c := startCluster(t, func(o *dispatch.Options) { o.GetBottleneck = getCPUBottleneck })
 	server := c.servers[0]
 	w := c.startWorker("one", &testWorker{})
 	higher, lowest := c.createJobs(server, 2)[1], c.createJobs(server, 1)[0]

@@ -36,7 +36,9 @@ func TestOverloadedServerConfirmsACommittedResult(t *testing.T) {
 	serverCount := 0
 	c := startCluster(t, func(o *dispatch.Options) {
 		isOverloaded := serverCount > 0
-		o.IsOverloaded, serverCount = func() bool { return isOverloaded }, serverCount+1
+		if serverCount++; isOverloaded {
+			o.GetBottleneck = getCPUBottleneck
+		}
 	})
 	jobs := c.addJobs(c.servers[0], 2)[1:]
 	c.servers[0].uploadSlice(t, jobs, media.Slice{End: 8}, 0)

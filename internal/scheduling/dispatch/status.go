@@ -45,15 +45,21 @@ func (d *Dispatcher) GetStatus() Status {
 // shedding.ReportInterval even without a controller, because it also sheds locally.
 func (d *Dispatcher) BuildReport() shedding.Report {
 	view, _ := d.options.Membership.GetView()
+	condition := shedding.Condition{Draining: checkAvailability(view) != nil, Bottleneck: d.getBottleneck(), Weight: view.GetSelf().GetWeight()}
 	d.mutex.Lock()
 	load := d.scheduler.GetLoad(monotonic.Now())
 	d.mutex.Unlock()
 	d.trackerMutex.Lock()
 	defer d.trackerMutex.Unlock()
 	d.tracker.SetEconomyAvailable(d.options.HasEconomy != nil && d.options.HasEconomy())
-	report := d.tracker.BuildReport(monotonic.Now(), view.Self, load)
-	report.Draining = checkAvailability(view) != nil
-	return report
+	return d.tracker.BuildReport(monotonic.Now(), view.Self, condition, load)
+}
+
+func (d *Dispatcher) getBottleneck() shedding.Bottleneck {
+	if d.options.GetBottleneck == nil {
+		return ""
+	}
+	return d.options.GetBottleneck()
 }
 
 // ApplyDirective adopts the controller's cut line and starts its worker moves.

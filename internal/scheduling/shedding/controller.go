@@ -75,6 +75,8 @@ func NewDefaultTuning() Tuning {
 type serverState struct {
 	Report
 	reportedAt time.Duration
+	// saturatedSince is the time of the first of the consecutive reports with a Bottleneck.
+	saturatedSince time.Duration
 	// incoming is the capacity that other servers have released to this one.
 	incoming float64
 	// abandonedWork and missedWork have accumulated since the last decision.
@@ -150,12 +152,12 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	}
 	if now < c.startupEndsAt {
 		c.delegate = cmp.Or(c.delegate, report.Delegate)
-		return Directive{Line: c.line, Delegate: report.Delegate, IsSaturated: c.saturation.isActive || c.saturation.isInherited}
+		return Directive{Line: c.line, Delegate: report.Delegate, IsSaturated: c.saturation.isClusterSaturated()}
 	}
 	if c.delegate.Server != 0 {
 		c.selectDelegate(now) // This report may show that the pool has grown.
 	}
-	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate, IsSaturated: c.saturation.isActive || c.saturation.isInherited}
+	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate, IsSaturated: c.saturation.isClusterSaturated()}
 	if server.moves = nil; c.delegate.Server != 0 {
 		directive.Moves = c.planDelegateMoves(server)
 	}
@@ -187,6 +189,9 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	if report.Server == c.delegate.Server {
 		c.pathSearch.recordLoad(now, report.Server, &server.Load, &report.Load)
 	}
+	if !found || server.Bottleneck == "" {
+		server.saturatedSince = now
+	}
 	server.abandonedWork += max(0, report.Load.AbandonedWork-server.Load.AbandonedWork)
 	server.missedWork += max(0, report.Load.MissedWork-server.Load.MissedWork)
 	server.Report, server.reportedAt = report, now
@@ -211,6 +216,12 @@ func (c *Controller) holdLineForSilentWorkers(now time.Duration, silent *serverS
 	if c.line.isBeyond(silent.lineBeforeLoss) && !c.saturation.isActive {
 		c.line = silent.lineBeforeLoss
 	}
+}
+
+// HasServer reports whether the server has reported within serverTimeout.
+func (c *Controller) HasServer(id cluster.ServerID) bool {
+	_, found := c.findServer(id)
+	return found
 }
 
 func (c *Controller) findServer(id cluster.ServerID) (index int, found bool) {
@@ -277,12 +288,11 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 	if !mustShed && !mayRestore {
 		return
 	}
-	var groups []DemandGroup
+	var demand demandTable
 	for _, server := range c.servers {
-		groups = append(groups, server.Groups...)
+		demand.addReport(&server.Report)
 	}
-	slices.SortStableFunc(groups, func(a, b DemandGroup) int { return a.Rank.Compare(b.Rank) })
-	line := findLine(groups, budget.target)
+	line := demand.findLine(budget.target)
 	if line == c.line || line.isBeyond(c.line) != mustShed {
 		return
 	}

@@ -30,6 +30,7 @@ type testServer struct {
 	isSilent, isDraining bool
 	// maxWork, if not 0, is the admitted work above which the server is saturated.
 	maxWork float64
+	weight  float64
 	moves   []Move
 }
 
@@ -67,9 +68,11 @@ func (c *testCluster) advance(interval time.Duration) {
 				id := index*len(c.servers) + serverIndex
 				countSelectedJobs(server.Tracker, now, id, id)
 			}
-			report := server.BuildReport(now, server.id, newLoad(server.capacity, server.backlog))
-			report.Draining, report.Load.WorkerCount = server.isDraining, cmp.Or(server.workerCount, report.Load.WorkerCount)
-			report.IsSaturated = server.maxWork > 0 && report.Admitted > server.maxWork
+			report := server.BuildReport(now, server.id, Condition{Draining: server.isDraining, Weight: server.weight}, newLoad(server.capacity, server.backlog))
+			report.Load.WorkerCount = cmp.Or(server.workerCount, report.Load.WorkerCount)
+			if server.maxWork > 0 && report.Admitted > server.maxWork {
+				report.Bottleneck = BottleneckCPU
+			}
 			server.backlog = min(max(0, server.backlog+(report.Admitted-server.capacity)*ReportInterval.Seconds()), 3*server.capacity)
 			if !server.isSilent {
 				directive := c.controller.HandleReport(now, report)
@@ -99,7 +102,7 @@ func TestLineFollowsALossAndItsEndOnSixtyServers(t *testing.T) {
 	c.advance(time.Second)
 	require.InDelta(t, 0.59, c.getAdmittedShare(), 0.01)
 	status := c.controller.GetStatus()
-	require.Equal(t, 3, status.Line.Rendition)
+	require.Equal(t, 3, status.Line.FindRendition(testLadder))
 	require.InDelta(t, 0.41/0.73, status.ShedShare, 0.02)
 	c.advance(21 * time.Second)
 	c.setCapacity(1.25)

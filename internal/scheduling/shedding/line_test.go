@@ -10,8 +10,45 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
+
+func findTestLine(groups []DemandGroup, budget float64) Line {
+	report := Report{Groups: groups, PixelRates: testRates}
+	return report.findLine(budget)
+}
+
+func TestRenditionsOfDifferentLaddersAreShedByPixelRate(t *testing.T) {
+	ladders := []media.Ladder{
+		testLadder,
+		{testLadder[2], {Name: "1080p30", Width: 1920, Height: 1080, FrameRate: 30}},
+		{testLadder[0], {Name: "540p30", Width: 960, Height: 540, FrameRate: 30}, {Name: "540p30-high", Width: 960, Height: 540, FrameRate: 30}},
+	}
+	// The first two channels share a server.
+	first, second := NewTracker(), NewTracker()
+	trackers := []*Tracker{first, first, second}
+	selectJobs := func(index int) int {
+		ladder := ladders[index]
+		return trackers[index].SelectJobs(0, channel.Channel{ID: channel.ID(index)}, ladder, testInfo, testOutputs[:len(ladder)]).Count
+	}
+	counts := []int{selectJobs(0), selectJobs(1), selectJobs(2)}
+	var demand demandTable
+	for _, tracker := range []*Tracker{first, second} {
+		demand.addReport(new(tracker.BuildReport(0, 1, Condition{}, newLoad(0, 0))))
+	}
+	var shedNames []string
+	for budget := 3.0 * channelWork; budget >= 0; budget-- {
+		for index, tracker := range trackers {
+			tracker.ApplyDirective(Directive{Line: demand.findLine(budget)})
+			if count := selectJobs(index); count != counts[index] {
+				counts[index], shedNames = count, append(shedNames, ladders[index][count].Name)
+			}
+		}
+	}
+	require.Equal(t, []string{"1080p30", "720p60", "540p30-high", "540p30", "480p30", "360p30"}, shedNames)
+	require.Equal(t, []int{1, 1, 1}, counts)
+}
 
 func TestStepsFollowThePlannedOrder(t *testing.T) {
 	newGroup := func(rank Rank) DemandGroup {
@@ -23,7 +60,7 @@ func TestStepsFollowThePlannedOrder(t *testing.T) {
 	for budget := 102.0; budget >= 0; budget-- {
 		state := ""
 		for _, group := range groups {
-			selection := findLine(groups, budget).selectJobs(group.Rank, 3)
+			selection := findTestLine(groups, budget).selectJobs(group.Rank, testRates[:3])
 			state += string(rune('0'+selection.Count)) + map[bool]string{false: "F", true: "E"}[selection.IsEconomy]
 		}
 		actual = append(actual, state)
@@ -47,12 +84,12 @@ func TestLineAdmitsAtMostTheBudgetAndOnlyAdvances(t *testing.T) {
 		}
 		slices.SortFunc(groups, func(a, b DemandGroup) int { return a.Rank.Compare(b.Rank) })
 		budget := rapid.Float64Range(0, 800).Draw(t, "budget")
-		line := findLine(groups, budget)
-		require.False(t, line.isBeyond(findLine(groups, budget-10)))
-		require.False(t, line.IsEconomy && !hasEconomy)
+		line := findTestLine(groups, budget)
+		require.False(t, line.isBeyond(findTestLine(groups, budget-10)))
+		require.False(t, line.Action == ActionEconomy && !hasEconomy)
 		var admitted, minimum float64
 		for _, group := range groups {
-			selection, work := line.selectJobs(group.Rank, len(group.Work)), group.Work
+			selection, work := line.selectJobs(group.Rank, testRates[:len(group.Work)]), group.Work
 			if selection.IsEconomy {
 				work = group.getCheapestWork()
 			}
@@ -75,18 +112,18 @@ func TestEconomyPrecedesSheddingOnlyIfTheEncoderHasIt(t *testing.T) {
 		require.Zero(t, c.lineMoves)
 		status, tracker := c.controller.GetStatus(), c.servers[0].Tracker
 		require.InDelta(t, 0.84, c.getAdmittedShare(), 0.01)
-		require.Equal(t, hasEconomy, status.Line.IsEconomy)
+		require.Equal(t, hasEconomy, status.Line.Action == ActionEconomy)
 		require.Equal(t, hasEconomy, status.EconomyChannelCount > 0)
 		expected := map[bool]job.Selection{false: {Count: 3}, true: {Count: 4, IsEconomy: true}}[hasEconomy]
-		require.Equal(t, expected, tracker.SelectJobs(c.now, channel.Channel{ID: 1}, testInfo, testOutputs))
-		require.Equal(t, job.Selection{Count: 4}, tracker.SelectJobs(c.now, channel.Channel{ID: 2, Viewers: 1000}, testInfo, testOutputs))
+		require.Equal(t, expected, tracker.SelectJobs(c.now, channel.Channel{ID: 1}, testLadder, testInfo, testOutputs))
+		require.Equal(t, job.Selection{Count: 4}, tracker.SelectJobs(c.now, channel.Channel{ID: 2, Viewers: 1000}, testLadder, testInfo, testOutputs))
 	}
 }
 
 func TestProtectedChannelKeepsItsLadderUntilTheOthersHaveOnlyTheLowest(t *testing.T) {
 	c := newTestCluster(t, 3, 100)
 	selectProtected := func() job.Selection {
-		return c.servers[0].SelectJobs(c.now, channel.Channel{ID: 7, Protected: true}, testInfo, testOutputs)
+		return c.servers[0].SelectJobs(c.now, channel.Channel{ID: 7, Protected: true}, testLadder, testInfo, testOutputs)
 	}
 	// The lowest renditions need 2% of the demand, and the protected channel 0.33%.
 	for _, step := range []struct {

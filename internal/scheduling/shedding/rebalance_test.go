@@ -49,9 +49,11 @@ func (f *moveFixture) collectMoves(interval time.Duration) map[cluster.ServerID]
 
 func TestNothingPostponesMovesToAServerWithoutWorkers(t *testing.T) {
 	for name, postponeRebalancing := range map[string]func(*moveFixture){
-		"recent move":    func(f *moveFixture) { f.controller.nextRebalanceAt = f.now + rebalanceInterval },
-		"supply change":  func(f *moveFixture) { f.reports[0].Load.Capacity *= 1.2 },
-		"unapplied line": func(f *moveFixture) { f.reports[0].Line = Line{Rendition: 3, Rank: getTopRank(false)} },
+		"recent move":   func(f *moveFixture) { f.controller.nextRebalanceAt = f.now + rebalanceInterval },
+		"supply change": func(f *moveFixture) { f.reports[0].Load.Capacity *= 1.2 },
+		"unapplied line": func(f *moveFixture) {
+			f.reports[0].Line = Line{Action: ActionShed, PixelRate: testRates[3], Rank: getTopRank(false)}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newMoveFixture(t, 4, 4, 4)

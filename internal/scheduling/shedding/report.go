@@ -1,6 +1,8 @@
 package shedding
 
 import (
+	"cmp"
+
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
@@ -10,16 +12,24 @@ import (
 // ReportInterval is the period at which every server builds and sends a Report.
 const ReportInterval = timing.Report
 
+// Condition is the state of a server apart from its channels and workers.
+type Condition struct {
+	// Draining has the server's workers moved away.
+	Draining   bool       `json:"draining,omitempty"`
+	Bottleneck Bottleneck `json:"bottleneck,omitempty"`
+	// Weight is cluster.Server.GetWeight. 0 stands for 1.
+	Weight float64 `json:"weight,omitempty"`
+}
+
+func (c Condition) getWeight() float64 { return cmp.Or(c.Weight, 1) }
+
 // Report is one server's message to the controller. Its size does not depend on the number of
 // channels. It is complete, so a new controller needs nothing from its predecessor.
 type Report struct {
 	Server cluster.ServerID `json:"server"`
-	// Draining is set by the caller to have the server's workers moved away.
-	Draining bool `json:"draining,omitempty"`
-	// IsSaturated is set by the caller while the server's writes stand in a queue.
-	IsSaturated bool           `json:"saturated,omitempty"`
-	Load        scheduler.Load `json:"load"`
-	// Line is the line in force on the server.
+	Condition
+	Load scheduler.Load `json:"load"`
+	// Line is the controller's line as the server has it.
 	Line         Line     `json:"line"`
 	Delegate     Delegate `json:"delegate,omitzero"` // In force on the server.
 	ChannelCount int      `json:"channel_count"`
@@ -30,6 +40,8 @@ type Report struct {
 	Demand   float64       `json:"demand"`
 	Admitted float64       `json:"admitted"`
 	Groups   []DemandGroup `json:"groups"` // Sorted by rank.
+	// PixelRates is the sorted union of ListPixelRates over the channels' ladders.
+	PixelRates []int64 `json:"pixel_rates,omitempty"`
 }
 
 // Directive is the controller's answer to a Report.
@@ -41,7 +53,7 @@ type Directive struct {
 	Substitute cluster.ServerID `json:"substitute,omitempty"`
 	// SuspendedChannels are the delegate's or the substitute's Load.SuspendedChannels.
 	SuspendedChannels []channel.ID `json:"suspended_channels,omitempty"`
-	// IsSaturated is set while the servers, rather than the workers, limit the admitted work.
+	// IsSaturated is set while at least half of the servers limit the admitted work, so that moving shards cannot help.
 	IsSaturated bool `json:"saturated,omitempty"`
 }
 

@@ -1,16 +1,63 @@
 package shedding
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel"
 )
 
-func TestLineFollowsSaturatedServersButNotOne(t *testing.T) {
+func TestLineFollowsOneSaturatedServerThatKeepsItsShards(t *testing.T) {
+	c := newTestCluster(t, 6, 100)
+	c.servers[3].maxWork = 1
+	c.advance(localShedDuration)
+	require.False(t, c.controller.line.IsActive())
+	c.advance(2*time.Second - localShedDuration)
+	require.True(t, c.servers[5].GetLine().IsActive())
+	require.Equal(t, BottleneckCPU, c.controller.GetStatus().Bottleneck)
+}
+
+func TestSaturatedServerShedsAtOnceFromTheTopAndOnlyBriefly(t *testing.T) {
+	tracker, protected := NewTracker(), channel.Channel{ID: 1, Protected: true}
+	var counts []int
+	for now := time.Duration(0); now < 2*saturationHold; now += ReportInterval {
+		require.Equal(t, 4, tracker.SelectJobs(now, protected, testLadder, testInfo, testOutputs).Count)
+		for id := 2; id < 100; id++ {
+			countSelectedJobs(tracker, now, id, id)
+		}
+		condition := Condition{Bottleneck: BottleneckWrites}
+		if now == time.Second*3 { // The signal comes and goes.
+			condition = Condition{}
+		}
+		require.Zero(t, tracker.BuildReport(now, 1, condition, newLoad(1e6, 0)).Line)
+		tracker.ApplyDirective(Directive{})
+		counts = append(counts, countSelectedJobs(tracker, now, 2, 2))
+		require.Equal(t, now > saturationHold, tracker.GivesUpProtectedJobs(now))
+	}
+	require.Equal(t, []int{3, 2, 1, 4}, slices.Compact(slices.Clone(counts)))
+	require.EqualValues(t, localShedDuration/ReportInterval, slices.Index(counts, 4))
+}
+
+func TestLadderReturnsWithin30SecondsOfEverySaturation(t *testing.T) {
+	c := newTestCluster(t, 3, 100)
+	for _, recoveryTime := range []time.Duration{19 * time.Second, 29 * time.Second} {
+		c.servers[0].maxWork, c.servers[1].maxWork = 1, 1
+		c.advance(20 * time.Second)
+		require.Less(t, c.getAdmittedShare(), 0.03)
+		c.servers[0].maxWork, c.servers[1].maxWork = 0, 0
+		c.advance(recoveryTime)
+		require.False(t, c.controller.line.IsActive())
+		require.Empty(t, c.controller.GetStatus().Bottleneck)
+	}
+}
+
+func TestLineFollowsSaturatedServersButNotOneThatGivesShardsAway(t *testing.T) {
 	const channelCount, carriedShare = 100, 0.4
 	c := newTestCluster(t, 3, channelCount)
-	c.servers[0].maxWork = carriedShare * channelWork * channelCount
+	c.servers[0].maxWork, c.servers[0].weight = carriedShare*channelWork*channelCount, 0.5
 	c.advance(10 * time.Second)
 	require.False(t, c.controller.line.IsActive())
 

@@ -18,7 +18,7 @@ func TestLineIsHeldOnlyWhileTheOtherServersKeepTheirWorkers(t *testing.T) {
 			for index, tracker := range trackers {
 				countSelectedJobs(tracker, now, index+1, 0)
 				load := newLoad(capacities[index], max(0, channelWork-capacities[index]))
-				tracker.ApplyDirective(c.HandleReport(now, tracker.BuildReport(now, cluster.ServerID(index+1), load)))
+				tracker.ApplyDirective(c.HandleReport(now, tracker.BuildReport(now, cluster.ServerID(index+1), Condition{}, load)))
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func newSurvivorReport() Report {
 	return Report{
 		Server: 2, Delegate: Delegate{Server: 1}, Load: scheduler.Load{Backlog: 10}, ChannelCount: 1, Demand: 3, Admitted: 3,
-		Groups: []DemandGroup{{Rank: Rank{IsProtected: true}, Work: []float32{1, 2}}},
+		Groups: []DemandGroup{{Rank: Rank{IsProtected: true}, Work: []float32{1, 2}}}, PixelRates: testRates,
 	}
 }
 
@@ -31,7 +31,7 @@ func TestLineOfAReturningControllerIsNotAdopted(t *testing.T) {
 	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += ReportInterval {
 		c.HandleReport(time.Hour+elapsed, newSurvivorReport())
 	}
-	returning := Report{Server: 1, Draining: true, Line: Line{Rendition: 1, Rank: getTopRank(true)}}
+	returning := Report{Server: 1, Condition: Condition{Draining: true}, Line: Line{Action: ActionShed, PixelRate: testRates[1], Rank: getTopRank(true)}}
 	require.Zero(t, c.HandleReport(time.Hour+time.Second, returning).Line)
 }
 

@@ -37,6 +37,8 @@ type channelDemand struct {
 	// info and outputs are those of the latest segment, so a burst of segments does not inflate the demand.
 	info    media.SegmentInfo
 	outputs []media.Output
+	// pixelRates has an element for each output.
+	pixelRates []int64
 }
 
 // Tracker applies the cut line on one server and measures its demand. It is not safe for concurrent use.
@@ -44,6 +46,7 @@ type Tracker struct {
 	channelsByID map[channel.ID]*channelDemand
 	channels     []*channelDemand // Sorted by rank in BuildReport.
 	line         Line
+	saturation   localSaturation
 	delegate     Delegate
 	substitute   cluster.ServerID
 	hasEconomy   bool
@@ -61,7 +64,18 @@ func NewTracker() *Tracker { return &Tracker{channelsByID: map[channel.ID]*chann
 func (t *Tracker) SetEconomyAvailable(hasEconomy bool) { t.hasEconomy = hasEconomy }
 
 // GetLine returns the line in force.
-func (t *Tracker) GetLine() Line { return t.line }
+func (t *Tracker) GetLine() Line {
+	if t.saturation.line.isBeyond(t.line) {
+		return t.saturation.line
+	}
+	return t.line
+}
+
+// GivesUpProtectedJobs reports whether a saturated server gives up the running jobs of protected channels too.
+// It does once the line has reached them, or if giving up the others has not ended the saturation.
+func (t *Tracker) GivesUpProtectedJobs(now time.Duration) bool {
+	return t.GetLine().Rank.IsProtected || now < t.saturation.nextStartAt && now-t.saturation.startedAt > saturationHold
+}
 
 // GetDelegate returns the server that schedules all jobs, or 0 if each server schedules its own.
 func (t *Tracker) GetDelegate() cluster.ServerID { return t.delegate.Server }
@@ -70,7 +84,8 @@ func (t *Tracker) GetDelegate() cluster.ServerID { return t.delegate.Server }
 func (t *Tracker) GetSubstitute() cluster.ServerID { return t.substitute }
 
 // SelectJobs records a new source segment, and decides on its jobs. It selects at least one, unless there are no outputs.
-func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, info media.SegmentInfo, outputs []media.Output) job.Selection {
+// The outputs correspond to a prefix of ladder.
+func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, ladder media.Ladder, info media.SegmentInfo, outputs []media.Output) job.Selection {
 	viewers := min(max(settings.Viewers, 0), math.MaxInt32)
 	c := t.channelsByID[settings.ID]
 	if c == nil {
@@ -84,8 +99,8 @@ func (t *Tracker) SelectJobs(now time.Duration, settings channel.Channel, info m
 	if now-c.rankedAt >= rankHold && float64(max(viewers, c.rank.Viewers)) > rankChangeFactor*float64(min(viewers, c.rank.Viewers)) {
 		c.rank.Viewers, c.rankedAt = viewers, now
 	}
-	c.info, c.outputs = info, append(c.outputs[:0], outputs...)
-	selection := t.applyLine(c)
+	c.info, c.outputs, c.pixelRates = info, append(c.outputs[:0], outputs...), ListPixelRates(ladder)[:len(outputs)]
+	selection := t.applyLine(t.GetLine(), c)
 	selection.Extension = t.computeExtension(c)
 	return selection
 }
@@ -102,8 +117,8 @@ func (t *Tracker) computeExtension(c *channelDemand) time.Duration {
 	return min(max(time.Duration(min(seconds, 60)*float64(time.Second))-unextendedSliceTime, 0), job.MaxExtension)
 }
 
-func (t *Tracker) applyLine(c *channelDemand) job.Selection {
-	selection := t.line.selectJobs(c.rank, len(c.outputs))
+func (t *Tracker) applyLine(line Line, c *channelDemand) job.Selection {
+	selection := line.selectJobs(c.rank, c.pixelRates)
 	selection.IsEconomy = selection.IsEconomy && t.hasEconomy
 	return selection
 }
@@ -131,7 +146,7 @@ func (t *Tracker) ApplyDirective(directive Directive) {
 
 // BuildReport summarizes the server's state. The caller calls it every ReportInterval, also while
 // no controller answers.
-func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load scheduler.Load) Report {
+func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, condition Condition, load scheduler.Load) Report {
 	t.channels = slices.DeleteFunc(t.channels, func(c *channelDemand) bool {
 		isExpired := now > c.expiresAt
 		if isExpired {
@@ -145,7 +160,10 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load sch
 		load.Costs, load.SlotSpeed = t.delegate.Costs, t.delegate.SlotSpeed
 	}
 	t.load = load
-	report := Report{Server: self, Load: load, Line: t.line, Delegate: t.delegate, ChannelCount: len(t.channels)}
+	report := Report{Server: self, Condition: condition, Load: load, Line: t.line, Delegate: t.delegate, ChannelCount: len(t.channels)}
+	for _, c := range t.channels {
+		report.PixelRates = mergePixelRates(report.PixelRates, c.pixelRates)
+	}
 	protectedStart, _ := slices.BinarySearchFunc(t.channels, Rank{IsProtected: true}, func(c *channelDemand, r Rank) int { return compareProtection(c.rank, r) })
 	report.ProtectedChannelCount = len(t.channels) - protectedStart
 	for _, class := range [][]*channelDemand{t.channels[:protectedStart], t.channels[protectedStart:]} {
@@ -157,6 +175,7 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, load sch
 	if t.unansweredCount++; t.unansweredCount > int(controllerTimeout/ReportInterval) {
 		t.shedLocally(&report)
 	}
+	t.saturation.update(now, &report)
 	return report
 }
 
@@ -167,12 +186,13 @@ func (t *Tracker) addGroup(report *Report, members []*channelDemand) {
 		if slices.Contains(report.Load.SuspendedChannels, c.id) || slices.Contains(t.suspendedByDelegate, c.id) {
 			continue
 		}
-		selection := t.applyLine(c)
+		selection := t.applyLine(t.line, c)
 		addWork := func(sums []float32, isEconomy bool) []float32 {
 			work := c.estimateWork(buffer[:0], &report.Load, isEconomy)
-			sums = append(sums, make([]float32, max(0, len(work)-len(sums)))...)
 			for rendition, value := range work {
-				sums[rendition] += float32(value)
+				index, _ := slices.BinarySearch(report.PixelRates, c.pixelRates[rendition])
+				sums = append(sums, make([]float32, max(0, index+1-len(sums)))...)
+				sums[index] += float32(value)
 			}
 			if !isEconomy {
 				report.Demand += sumWork(work)
@@ -214,13 +234,11 @@ func (t *Tracker) shedLocally(report *Report) {
 	if report.Admitted <= capacity || report.Load.Backlog <= capacity*minBacklog.Seconds() {
 		return
 	}
-	limit := Line{Rendition: t.line.Rendition, Rank: getTopRank(t.line.Rank.IsProtected)}
-	if limit.Rendition == 0 {
-		for _, group := range report.Groups {
-			limit.Rendition = max(limit.Rendition, len(group.Work)-1)
-		}
+	limit := Line{Action: ActionShed, PixelRate: t.line.PixelRate, Rank: getTopRank(t.line.Rank.IsProtected)}
+	if t.line.Action != ActionShed && len(report.PixelRates) > 0 {
+		limit.PixelRate = slices.Max(report.PixelRates)
 	}
-	line := findLine(report.Groups, localUtilization*capacity)
+	line := report.findLine(localUtilization * capacity)
 	if line.isBeyond(limit) {
 		line = limit
 	}

@@ -17,6 +17,8 @@ import (
 const channelWork = 100
 
 var (
+	testLadder  = media.NewDefaultLadder()
+	testRates   = ListPixelRates(testLadder)
 	testInfo    = media.SegmentInfo{Duration: media.TargetDuration, FrameCount: 4}
 	testOutputs = []media.Output{
 		{Width: 2, Height: 1, FrameDivisor: 1}, {Width: 9, Height: 1, FrameDivisor: 1},
@@ -29,22 +31,22 @@ func newLoad(capacity, backlog float64) scheduler.Load {
 }
 
 func countSelectedJobs(tracker *Tracker, now time.Duration, id, viewers int) int {
-	return tracker.SelectJobs(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testInfo, testOutputs).Count
+	return tracker.SelectJobs(now, channel.Channel{ID: channel.ID(id) << 32, Viewers: viewers}, testLadder, testInfo, testOutputs).Count
 }
 
 func TestPriorityOutranksViewers(t *testing.T) {
 	tracker := NewTracker()
-	tracker.ApplyDirective(Directive{Line: Line{Rendition: 2, Rank: Rank{Viewers: 100}}})
+	tracker.ApplyDirective(Directive{Line: Line{Action: ActionShed, PixelRate: testRates[2], Rank: Rank{Viewers: 100}}})
 	require.Equal(t, 2, countSelectedJobs(tracker, 0, 1, 99))
 	require.Equal(t, 3, countSelectedJobs(tracker, 0, 2, 101))
-	require.Equal(t, 3, tracker.SelectJobs(0, channel.Channel{ID: 3, Priority: 1}, testInfo, testOutputs).Count)
-	require.Equal(t, 2, tracker.SelectJobs(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testInfo, testOutputs).Count)
-	require.Equal(t, 1, tracker.SelectJobs(0, channel.Channel{ID: 5, Priority: 1}, testInfo, testOutputs[:1]).Count)
+	require.Equal(t, 3, tracker.SelectJobs(0, channel.Channel{ID: 3, Priority: 1}, testLadder, testInfo, testOutputs).Count)
+	require.Equal(t, 2, tracker.SelectJobs(0, channel.Channel{ID: 4, Priority: -1, Viewers: 1e6}, testLadder, testInfo, testOutputs).Count)
+	require.Equal(t, 1, tracker.SelectJobs(0, channel.Channel{ID: 5, Priority: 1}, testLadder, testInfo, testOutputs[:1]).Count)
 }
 
 func TestViewerChangesDoNotFlapAChannel(t *testing.T) {
 	tracker := NewTracker()
-	tracker.ApplyDirective(Directive{Line: Line{Rendition: 3, Rank: Rank{Viewers: 100}}})
+	tracker.ApplyDirective(Directive{Line: Line{Action: ActionShed, PixelRate: testRates[3], Rank: Rank{Viewers: 100}}})
 	for index := range 20 {
 		require.Equal(t, 3, countSelectedJobs(tracker, time.Duration(index)*4*time.Second, 1, 92+index%2*16))
 	}
@@ -62,7 +64,7 @@ func TestChannelThatTheDelegateHasSuspendedIsNoDemand(t *testing.T) {
 	var report Report
 	for now := time.Duration(0); now < 2*time.Second; now += ReportInterval {
 		controller.HandleReport(now, Report{Server: 2, Load: delegateLoad})
-		report = tracker.BuildReport(now, 1, scheduler.Load{Costs: scheduler.NewPixelCosts()})
+		report = tracker.BuildReport(now, 1, Condition{}, scheduler.Load{Costs: scheduler.NewPixelCosts()})
 		tracker.ApplyDirective(controller.HandleReport(now, report))
 	}
 	require.InDelta(t, channelWork, report.Demand, 0.01)
@@ -74,18 +76,18 @@ func TestDemandIgnoresBurstsAndEndsWithTheChannel(t *testing.T) {
 		countSelectedJobs(tracker, 0, 1, 0)
 	}
 	countSelectedJobs(tracker, 0, 2, 0)
-	require.InDelta(t, 2*channelWork, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand, 0.01)
+	require.InDelta(t, 2*channelWork, tracker.BuildReport(0, 1, Condition{}, newLoad(0, 0)).Demand, 0.01)
 	tracker.RemoveChannel(2 << 32)
-	require.InDelta(t, channelWork, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand, 0.01)
-	require.Zero(t, tracker.BuildReport(demandTimeout+1, 1, newLoad(0, 0)).Demand)
+	require.InDelta(t, channelWork, tracker.BuildReport(0, 1, Condition{}, newLoad(0, 0)).Demand, 0.01)
+	require.Zero(t, tracker.BuildReport(demandTimeout+1, 1, Condition{}, newLoad(0, 0)).Demand)
 }
 
 func TestMovedChannelCountsUntilItsNextSegment(t *testing.T) {
 	tracker := NewTracker()
 	countSelectedJobs(tracker, 0, 1, 0)
 	tracker.ReleaseChannel(1 << 32)
-	require.InDelta(t, channelWork, tracker.BuildReport(testInfo.Duration, 1, newLoad(0, 0)).Demand, 0.01)
-	require.Zero(t, tracker.BuildReport(testInfo.Duration+1, 1, newLoad(0, 0)).Demand)
+	require.InDelta(t, channelWork, tracker.BuildReport(testInfo.Duration, 1, Condition{}, newLoad(0, 0)).Demand, 0.01)
+	require.Zero(t, tracker.BuildReport(testInfo.Duration+1, 1, Condition{}, newLoad(0, 0)).Demand)
 }
 
 func TestMoveDoesNotReviveAnEndedChannel(t *testing.T) {
@@ -93,7 +95,7 @@ func TestMoveDoesNotReviveAnEndedChannel(t *testing.T) {
 	countSelectedJobs(tracker, 0, 1, 0)
 	tracker.RemoveChannel(1 << 32)
 	tracker.ReleaseChannel(1 << 32)
-	require.Zero(t, tracker.BuildReport(0, 1, newLoad(0, 0)).Demand)
+	require.Zero(t, tracker.BuildReport(0, 1, Condition{}, newLoad(0, 0)).Demand)
 }
 
 func TestReportIsSmallAndSurvivesJSON(t *testing.T) {
@@ -101,7 +103,7 @@ func TestReportIsSmallAndSurvivesJSON(t *testing.T) {
 	for id := range 10_000 {
 		countSelectedJobs(tracker, 0, id, id)
 	}
-	report := tracker.BuildReport(0, 1, newLoad(1, 0))
+	report := tracker.BuildReport(0, 1, Condition{}, newLoad(1, 0))
 	data, err := json.Marshal(report)
 	require.NoError(t, err)
 	require.Less(t, len(data), 8<<10)
@@ -119,7 +121,7 @@ func TestLocalSheddingStaysWithinOneRendition(t *testing.T) {
 		} else {
 			require.Equal(t, 3, selectedCount)
 		}
-		tracker.BuildReport(now, 1, newLoad(1, 1000))
+		tracker.BuildReport(now, 1, Condition{}, newLoad(1, 1000))
 	}
 }
 
@@ -129,7 +131,7 @@ func TestOnlySlowWorkersExtendTheDeadline(t *testing.T) {
 	for ladderSeconds, expected := range map[float64]time.Duration{5: 0, 6.6: 500 * time.Millisecond, 20: job.MaxExtension} {
 		tracker := NewTracker()
 		load.SlotSpeed = sumWork(load.Costs.EstimateWork(nil, info, outputs)) / ladderSeconds
-		tracker.BuildReport(0, 1, load)
-		require.InDelta(t, expected, tracker.SelectJobs(0, channel.Channel{ID: 1}, info, outputs).Extension, float64(time.Millisecond))
+		tracker.BuildReport(0, 1, Condition{}, load)
+		require.InDelta(t, expected, tracker.SelectJobs(0, channel.Channel{ID: 1}, testLadder, info, outputs).Extension, float64(time.Millisecond))
 	}
 }

@@ -20,9 +20,7 @@ const (
 const (
 	// CongestionDuration, for Queued and Congested, outlasts the failure of one holder.
 	CongestionDuration = 750 * time.Millisecond
-	// After OverloadDuration of Congested, the running jobs of all but the lowest rendition are given up. It
+	// After SaturationDuration of Congested, renditions are shed, and the running jobs of all but the lowest are given up. It
 	// also outlasts the burst of channels whose segments are aligned, on a server that has room for them.
-	OverloadDuration = 2 * time.Second
-	// After SaturationDuration of Congested, renditions are shed.
-	SaturationDuration = 2500 * time.Millisecond
+	SaturationDuration = 2 * time.Second
 )

@@ -133,7 +133,7 @@ func (v *server) selectJobs(c *simulatedChannel, info media.SegmentInfo, outputs
 	if v.baseline != nil {
 		return job.Selection{Count: v.baseline.selectJobs(float64(c.Rank)/float64(s.plan.RankCount+1), info, outputs)}
 	}
-	return v.tracker.SelectJobs(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, info, outputs)
+	return v.tracker.SelectJobs(v.now, channel.Channel{ID: c.id, Protected: c.IsProtected, Viewers: s.plan.CountViewers(c.Rank, v.now)}, s.plan.Ladder, info, outputs)
 }
 
 func (v *server) sendReport() {
@@ -142,7 +142,7 @@ func (v *server) sendReport() {
 		return
 	}
 	v.scheduleAt(v.now+shedding.ReportInterval, v.sendReport)
-	report := v.tracker.BuildReport(v.now, v.id, v.scheduler.GetLoad(v.now))
+	report := v.tracker.BuildReport(v.now, v.id, shedding.Condition{}, v.scheduler.GetLoad(v.now))
 	v.deferToBarrier(func() {
 		defer v.updateDelegate()
 		if !s.controllerServer.isRunning {
@@ -159,8 +159,7 @@ func (v *server) sendReport() {
 // reportDrain is the last report of a server that stops gracefully. It runs at a barrier.
 func (v *server) reportDrain() {
 	if s := v.sim; v.scheduler != nil && s.controllerServer.isRunning {
-		report := v.tracker.BuildReport(v.now, v.id, scheduler.Load{})
-		report.Draining = true
+		report := v.tracker.BuildReport(v.now, v.id, shedding.Condition{Draining: true}, scheduler.Load{})
 		s.controllerServer.controller.HandleReport(v.now, report)
 	}
 }
