@@ -54,6 +54,9 @@ func (w *Worker) join(ctx context.Context) (*session, error) {
 				return nil, err
 			}
 			w.hasJoined = true
+			for _, other := range welcome.Others {
+				session.route.otherServers = append(session.route.otherServers, w.directory.locateServer(other))
+			}
 			return session, nil
 		}
 		if err := findPermanentRefusal(failures); err != nil && !w.isAwaitingRestore(err) {

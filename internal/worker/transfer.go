@@ -26,10 +26,21 @@ const (
 	maxTransferBackoff = timing.Failure
 )
 
-// route is where transfers go: the server of the current session. The control stream thereby
-// detects a silent server for the transfers too, without mistaking a slow link for one.
+// direction separates the fetches from the uploads, because a fault of the network may affect only one.
+type direction int
+
+const (
+	directionFetch direction = iota
+	directionUpload
+	directionCount
+)
+
+// route is the server of the current session, to which transfers go unless their path has a detour. The
+// control stream thereby detects a silent server for the transfers too.
 type route struct {
 	endpoint
+	otherServers []endpoint
+	paths        [directionCount]*path
 	// ctx is cancelled if the session fails. After a move, transfers in progress complete.
 	ctx     context.Context
 	abandon context.CancelCauseFunc
@@ -41,7 +52,7 @@ func (w *Worker) setRoute(current *route) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if current != nil {
-		current.ended = make(chan struct{})
+		current.ended, current.paths = make(chan struct{}), [directionCount]*path{newPath(current), newPath(current)}
 		close(w.routeReady)
 	} else {
 		close(w.route.ended)
@@ -66,33 +77,36 @@ func (w *Worker) waitForRoute(ctx context.Context) (*route, error) {
 	return nil, ctx.Err()
 }
 
-// retryTransfer runs transfer on the current route until it succeeds or a server answers with 4xx.
-func (w *Worker) retryTransfer(ctx context.Context, transfer func(context.Context, *route) error) error {
+// retryTransfer runs transfer on the current route until it succeeds or a server answers with 4xx. It returns that route.
+func retryTransfer[Result any](ctx context.Context, w *Worker, direction direction,
+	transfer func(ctx context.Context, server, session endpoint) (Result, error),
+) (result Result, current *route, err error) {
 	for tryCount, backoff := 1, minTransferBackoff; ; tryCount, backoff = tryCount+1, min(2*backoff, maxTransferBackoff) {
-		current, err := w.waitForRoute(ctx)
-		if err != nil {
-			return err
+		if current, err = w.waitForRoute(ctx); err != nil {
+			return result, nil, err
 		}
 		requestCtx, cancel := context.WithTimeout(ctx, workerproto.TransferTimeout)
-		stop := context.AfterFunc(current.ctx, cancel)
-		err = transfer(requestCtx, current)
-		stop()
+		result, err = runHedged(requestCtx, current.paths[direction], func(ctx context.Context, server endpoint) (Result, error) {
+			return transfer(ctx, server, current.endpoint)
+		})
 		cancel()
-		if err == nil || httpapi.GetErrorStatus(err)/100 == 4 || tryCount == maxTransferTries {
-			return err
+		if err == nil || isFinalAnswer(err) || tryCount == maxTransferTries {
+			return result, current, err
 		}
 		sleepUpTo(ctx, backoff)
 	}
 }
 
+func isFinalAnswer(err error) bool { return httpapi.GetErrorStatus(err)/100 == 4 }
+
 func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int) (data []byte, err error) {
-	err = w.retryTransfer(ctx, func(ctx context.Context, server *route) error {
+	data, _, err = retryTransfer(ctx, w, directionFetch, func(ctx context.Context, server, _ endpoint) (data []byte, err error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, server.url+workerproto.InputPath+strconv.Itoa(index), nil)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		request.Header = newRequestHeader(server.endpoint, a.capability)
-		return w.doRequest(request, func(response *http.Response) error {
+		request.Header = newRequestHeader(server, a.capability)
+		err = w.doRequest(request, func(response *http.Response) error {
 			if response.ContentLength < 0 || response.ContentLength > int64(maxSize) {
 				return fmt.Errorf("input has Content-Length %d, expected 0 to %d", response.ContentLength, maxSize)
 			}
@@ -106,6 +120,7 @@ func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int)
 			}
 			return nil
 		})
+		return data, err
 	})
 	return data, err
 }
@@ -118,29 +133,31 @@ func (w *Worker) uploadResults(ctx context.Context, a *attempt, results [][]byte
 		manifest.Results = append(manifest.Results, workerproto.Digest{Size: len(result), Checksum: object.ComputeChecksum(result)})
 		size += len(result)
 	}
-	err = w.retryTransfer(ctx, func(ctx context.Context, server *route) error {
+	receipt, current, err := retryTransfer(ctx, w, directionUpload, func(ctx context.Context, server, session endpoint) (receipt workerproto.Receipt, err error) {
 		body := net.Buffers(slices.Clone(results))
 		request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.url+workerproto.ResultPath, &body)
 		if err != nil {
-			return err
+			return receipt, err
 		}
-		request.Header, request.ContentLength = newRequestHeader(server.endpoint, a.capability), int64(size)
+		request.Header, request.ContentLength = newRequestHeader(server, a.capability), int64(size)
+		if server != session {
+			request.Header.Set(workerproto.SessionServerHeader, session.name)
+		}
 		manifest.SetHeaders(request.Header)
 		if isRepeated { // Most of these jobs are complete, and the cluster has just lost a link.
 			request.Header.Set("Expect", "100-continue")
 		}
 		upload := Upload{Server: server.name, Start: time.Now()}
-		var receipt workerproto.Receipt
 		err = w.doRequest(request, func(response *http.Response) error { return json.NewDecoder(response.Body).Decode(&receipt) })
 		upload.End, upload.Status = time.Now(), httpapi.GetErrorStatus(err)
 		if !a.grant.IsTrial() {
 			w.observeUpload(upload, a.grant.Bundle, manifest.Results, receipt.Outcomes)
 		}
-		if slices.ContainsFunc(receipt.Outcomes, func(o workerproto.Outcome) bool { return o.Status == http.StatusAccepted }) {
-			holder = server
-		}
-		return err
+		return receipt, err
 	})
+	if slices.ContainsFunc(receipt.Outcomes, func(o workerproto.Outcome) bool { return o.Status == http.StatusAccepted }) {
+		holder = current
+	}
 	return holder, err
 }
 

@@ -28,6 +28,8 @@ const (
 	WorkerHeader = "Sparecast-Worker"
 	// ServerHeader names the server that a load balancer should select. Any other server forwards results to it.
 	ServerHeader = "Sparecast-Server"
+	// SessionServerHeader names the server of the worker's session in an upload to another server, which passes it on.
+	SessionServerHeader = "Sparecast-Session-Server"
 	// UnreachableHeader names the server to which the worker was last moved, if it has repeatedly failed to join that.
 	UnreachableHeader = "Sparecast-Unreachable"
 	// NewWorkerHeader is sent by a process that has never been assigned a job. It may be given a trial first.

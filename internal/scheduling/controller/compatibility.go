@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"cmp"
+
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 )
@@ -29,14 +32,35 @@ func (m lineMessage) decode(ladder media.Ladder) shedding.Line {
 	return m.Line
 }
 
+// assignmentMessage is an Assignment in release 0.3, which has one field for a sole scheduler and one for any other.
+type assignmentMessage struct {
+	Delegate   shedding.Assignment `json:"delegate,omitzero"`
+	Substitute cluster.ServerID    `json:"substitute,omitempty"`
+}
+
+func encodeAssignment(assignment shedding.Assignment) assignmentMessage {
+	if assignment.IsSole {
+		return assignmentMessage{Delegate: assignment}
+	}
+	return assignmentMessage{Substitute: assignment.Server}
+}
+
+func (m assignmentMessage) decodeAssignment() shedding.Assignment {
+	if m.Delegate.IsSole = m.Delegate.Server != 0; m.Delegate.IsSole {
+		return m.Delegate
+	}
+	return shedding.Assignment{Server: m.Substitute}
+}
+
 type reportMessage struct {
 	shedding.Report
 	Line        lineMessage `json:"line"`
 	IsSaturated bool        `json:"saturated,omitempty"`
+	assignmentMessage
 }
 
 func encodeReport(report shedding.Report, ladder media.Ladder) reportMessage {
-	return reportMessage{Report: report, Line: encodeLine(report.Line, ladder), IsSaturated: report.Bottleneck != ""}
+	return reportMessage{Report: report, Line: encodeLine(report.Line, ladder), IsSaturated: report.Bottleneck != "", assignmentMessage: encodeAssignment(report.Scheduler)}
 }
 
 func (m reportMessage) decode(ladder media.Ladder) shedding.Report {
@@ -44,6 +68,7 @@ func (m reportMessage) decode(ladder media.Ladder) shedding.Report {
 	if report.Line = m.Line.decode(ladder); report.PixelRates == nil {
 		report.PixelRates = shedding.ListPixelRates(ladder)
 	}
+	report.Scheduler = cmp.Or(report.Scheduler, m.decodeAssignment())
 	if m.IsSaturated && report.Bottleneck == "" {
 		report.Bottleneck = shedding.BottleneckWrites
 	}
@@ -53,15 +78,16 @@ func (m reportMessage) decode(ladder media.Ladder) shedding.Report {
 type directiveMessage struct {
 	shedding.Directive
 	Line lineMessage `json:"line"`
+	assignmentMessage
 }
 
 func encodeDirective(directive shedding.Directive, ladder media.Ladder) directiveMessage {
-	return directiveMessage{Directive: directive, Line: encodeLine(directive.Line, ladder)}
+	return directiveMessage{Directive: directive, Line: encodeLine(directive.Line, ladder), assignmentMessage: encodeAssignment(directive.Scheduler)}
 }
 
 func (m directiveMessage) decode(ladder media.Ladder) shedding.Directive {
 	directive := m.Directive
-	directive.Line = m.Line.decode(ladder)
+	directive.Line, directive.Scheduler = m.Line.decode(ladder), cmp.Or(directive.Scheduler, m.decodeAssignment())
 	return directive
 }
 

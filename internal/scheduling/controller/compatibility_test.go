@@ -57,6 +57,19 @@ func TestSaturationIsExchangedWithServersOfTheEarlierRelease(t *testing.T) {
 	require.True(t, convertJSON[earlierMessage](t, encodeReport(report, testLadder)).IsSaturated)
 }
 
+func TestSchedulerIsExchangedWithServersOfTheEarlierRelease(t *testing.T) {
+	type earlierDirective struct {
+		Delegate   struct{ Server cluster.ServerID } `json:"delegate"`
+		Substitute cluster.ServerID                  `json:"substitute"`
+	}
+	for assignment, expected := range map[shedding.Assignment][2]cluster.ServerID{{}: {}, {Server: 2}: {0, 2}, {Server: 3, IsSole: true}: {3, 0}} {
+		earlier := convertJSON[earlierDirective](t, encodeDirective(shedding.Directive{Scheduler: assignment}, testLadder))
+		require.Equal(t, expected, [2]cluster.ServerID{earlier.Delegate.Server, earlier.Substitute})
+		require.Equal(t, assignment, convertJSON[directiveMessage](t, earlier).decode(testLadder).Scheduler)
+		require.Equal(t, assignment, convertJSON[reportMessage](t, earlier).decode(testLadder).Scheduler)
+	}
+}
+
 func TestSizeOfTheStatusDoesNotGrowWithTheServerCount(t *testing.T) {
 	measureStatus := func(serverCount int) int {
 		shedder, err := shedding.NewController(shedding.Options{})

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/scheduling/shedding"
 )
 
 // delegateMethod adds jobs to the receiver's scheduler. No message closes them: a closed job's
@@ -48,14 +48,14 @@ func (d *Dispatcher) addDelegatedJobs(_ context.Context, request delegateRequest
 	return struct{}{}, nil
 }
 
-// findDelegate returns the other server that schedules this one's jobs, or the zero Server. That is a small
-// pool's delegate, or this server's substitute. If it has failed, or if this server has no worker, it is the controller's server: all
+// findDelegate returns the other server that schedules this one's jobs, or the zero Server. If a sole scheduler has
+// failed, or if this server has neither a scheduler nor a worker, it is the controller's server: all
 // servers know that one from their view, without waiting for a message. The caller holds the mutex.
 func (d *Dispatcher) findDelegate(view *cluster.View) cluster.Server {
-	named := d.getNamedDelegate()
-	delegate, _ := view.FindServer(cmp.Or(named, d.getSubstitute()))
+	assignment := d.getAssignment()
+	delegate, _ := view.FindServer(assignment.Server)
 	if !delegate.IsEligible() {
-		if delegate = (cluster.Server{}); named != 0 || len(d.sessions) == 0 {
+		if delegate = (cluster.Server{}); assignment.IsSole || len(d.sessions) == 0 {
 			delegate, _ = view.FindController()
 		}
 	}
@@ -65,16 +65,10 @@ func (d *Dispatcher) findDelegate(view *cluster.View) cluster.Server {
 	return delegate
 }
 
-func (d *Dispatcher) getNamedDelegate() cluster.ServerID {
+func (d *Dispatcher) getAssignment() shedding.Assignment {
 	d.trackerMutex.Lock()
 	defer d.trackerMutex.Unlock()
-	return d.tracker.GetDelegate()
-}
-
-func (d *Dispatcher) getSubstitute() cluster.ServerID {
-	d.trackerMutex.Lock()
-	defer d.trackerMutex.Unlock()
-	return d.tracker.GetSubstitute()
+	return d.tracker.GetScheduler()
 }
 
 // takeDelegation returns the request that is due for the delegate, or nil.

@@ -15,7 +15,7 @@ import (
 )
 
 func (s *testServer) setDelegate(delegate *testServer) {
-	s.ApplyDirective(shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}})
+	s.ApplyDirective(shedding.Directive{Scheduler: shedding.Assignment{Server: delegate.identity.ID, IsSole: true}})
 }
 
 func TestDelegateRunsJobsOfServerWithoutWorkers(t *testing.T) {
@@ -67,7 +67,7 @@ func TestRunningJobMovesToTheDelegateWithItsWorker(t *testing.T) {
 	w := c.startBlockedWorker("one", &testWorker{})
 	added := c.addJob(owner)
 	c.waitForEncodes(w, 1)
-	directive := shedding.Directive{Delegate: shedding.Delegate{Server: delegate.identity.ID}}
+	directive := shedding.Directive{Scheduler: shedding.Assignment{Server: delegate.identity.ID, IsSole: true}}
 	delegate.ApplyDirective(directive)
 	directive.Moves = []shedding.Move{{To: delegate.identity.ID, Capacity: scheduler.AllCapacity}}
 	owner.ApplyDirective(directive)

@@ -33,10 +33,18 @@ var forwardedRefusals = map[int]error{
 // routeResults receives a request here, or forwards it to the server that needs it.
 func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt workerproto.Receipt, err error) {
 	var findTarget func(*cluster.View) cluster.Server
-	switch grant := u.grant; {
+	view, _ := d.options.Membership.GetView()
+	switch grant, session := u.grant, findNamedServer(view, u.request, workerproto.SessionServerHeader); {
+	case session.ID != 0 && session.ID != view.Self:
+		u.request.Header.Set(workerproto.ServerHeader, session.Name)
+		findTarget = func(view *cluster.View) cluster.Server {
+			return findNamedServer(view, u.request, workerproto.SessionServerHeader)
+		}
 	case grant.Bundle.Slice.IsWhole():
 		// Only the server with the worker's session can check the result, credit it, or end a trial.
-		findTarget = func(view *cluster.View) cluster.Server { return findRequestedServer(view, u.request) }
+		findTarget = func(view *cluster.View) cluster.Server {
+			return findNamedServer(view, u.request, workerproto.ServerHeader)
+		}
 	case d.hasSegment(grant.Bundle.SegmentID):
 		return d.receiveResults(ctx, u)
 	default:
@@ -48,7 +56,7 @@ func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt worke
 			return receipt, err
 		}
 	}
-	view, _ := d.options.Membership.GetView()
+	view, _ = d.options.Membership.GetView()
 	target := findTarget(view)
 	if target.ID == 0 || target.ID == view.Self {
 		return d.receiveResults(ctx, u)
@@ -64,10 +72,10 @@ func (d *Dispatcher) routeResults(ctx context.Context, u *upload) (receipt worke
 	return d.forwardResults(ctx, u, target)
 }
 
-// findRequestedServer returns the live server that workerproto.ServerHeader names, or the zero Server.
-// It is not the request's receiver if a load balancer ignores that header.
-func findRequestedServer(view *cluster.View, r *http.Request) cluster.Server {
-	name := r.Header.Get(workerproto.ServerHeader)
+// findNamedServer returns the live server that header names, or the zero Server. That of
+// workerproto.ServerHeader is not the request's receiver if a load balancer ignores the header.
+func findNamedServer(view *cluster.View, r *http.Request, header string) cluster.Server {
+	name := r.Header.Get(header)
 	for _, server := range view.Servers {
 		if server.Name == name && server.IsLive() {
 			return server
@@ -124,14 +132,20 @@ func (d *Dispatcher) waitForOtherTarget(ctx context.Context, target cluster.Serv
 	}
 }
 
+// serveForwardedResults treats an upload that took a detour as one from the worker. Any other is not forwarded again.
 func (d *Dispatcher) serveForwardedResults(w http.ResponseWriter, r *http.Request) {
-	d.answerResults(w, r, r.Header.Get(capabilityHeader), d.receiveResults)
+	handle := d.receiveResults
+	if r.Header.Get(workerproto.SessionServerHeader) != "" {
+		r.Header.Del(workerproto.SessionServerHeader)
+		handle = d.routeResults
+	}
+	d.answerResults(w, r, r.Header.Get(capabilityHeader), handle)
 }
 
 // findScheduler returns the server that probably schedules a channel's jobs, or the zero Server.
 func (d *Dispatcher) findScheduler(view *cluster.View, id channel.ID) cluster.Server {
 	owner, _ := view.FindServer(d.owner.GetOwner(id))
-	if d.getNamedDelegate() == 0 {
+	if !d.getAssignment().IsSole {
 		return owner
 	}
 	d.mutex.Lock()

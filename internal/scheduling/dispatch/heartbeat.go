@@ -107,8 +107,6 @@ func (d *Dispatcher) recordHeartbeat(s *session, heartbeat *workerproto.Heartbea
 			s.endTrialAttempt(attempt.Bundle, object.Ref{})
 		}
 		switch attempt.State {
-		case workerproto.StateWaiting:
-			d.scheduler.RecordWaiting(now, s.id, attempt.Bundle)
 		case workerproto.StateFailed:
 			d.scheduler.FailAttempt(now, s.id, attempt.Bundle, scheduler.FailureWorker)
 		case workerproto.StateInvalidInput:

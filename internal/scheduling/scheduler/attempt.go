@@ -40,10 +40,9 @@ type attempt struct {
 	// isFirstTry is set if no loss or long wait had shortened the time for the attempt.
 	isFirstTry bool
 	// hadFreeSlot is set if only the transfer of the source delayed the encode.
-	hadFreeSlot       bool
-	isTransferCounted bool
-	meterStart        meterReading
-	usage             usage
+	hadFreeSlot bool
+	meterStart  meterReading
+	usage       usage
 }
 
 // Completion names a job whose slices have all been delivered.
@@ -206,7 +205,6 @@ func (s *Scheduler) RecordDelivery(now time.Duration, workerID WorkerID, bundle 
 		if a := w.findAttempt(bundle); a != nil {
 			if s.finishEncode(a, encodeTime); a.segment != nil {
 				s.recordSuccess(a)
-				s.countTransfer(a, true)
 			}
 			s.endAttempt(a)
 			s.updateWorker(w)

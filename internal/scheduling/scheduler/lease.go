@@ -44,11 +44,6 @@ func (s *Scheduler) RecordHeartbeat(now time.Duration, id WorkerID, running []Pr
 			s.recordProgress(a, progress.Fraction)
 		}
 	}
-	for _, a := range w.attempts {
-		if a.phase == uploading {
-			s.countTransfer(a, false)
-		}
-	}
 	s.reviewAttempts(w)
 }
 

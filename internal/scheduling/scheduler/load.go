@@ -19,8 +19,6 @@ type Load struct {
 	Outgoing map[cluster.ServerID]float64 `json:"outgoing,omitempty"`
 	// Unreachable has, for each other server, the slots of the usable workers that have failed to move to it.
 	Unreachable map[cluster.ServerID]int `json:"unreachable,omitempty"`
-	// Transfers only grow.
-	Transfers TransferCounts `json:"transfers,omitzero"`
 	// Backlog is the work of the jobs that wait for a worker.
 	Backlog float64 `json:"backlog"`
 	// AbandonedWork is the total work for which no worker had room before its deadline. It only grows.
@@ -79,7 +77,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 	s.advanceClock(now)
 	load := Load{
 		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs, SlotSpeed: s.model.typicalSpeed,
-		OpenJobCount: s.openJobCount, Unreachable: map[cluster.ServerID]int{}, Transfers: s.transferCounts,
+		OpenJobCount: s.openJobCount, Unreachable: map[cluster.ServerID]int{},
 	}
 	var total PoolStatus
 	var leavingCapacity float64

@@ -103,7 +103,6 @@ type Scheduler struct {
 	oversizedSegments []*segment // Whose lowest rendition is undecided.
 	suspendedChannels []*contentCost
 
-	transferCounts TransferCounts
 	// sizingCount counts the calls of sizeSlice, which take most of the time of a match.
 	sizingCount int
 	budgets     budgets

@@ -15,7 +15,7 @@ import (
 const (
 	// serverTimeout is the time without a report after which a server counts as failed.
 	serverTimeout = 4 * ReportInterval
-	// startupHold is how long a new controller collects reports before it changes the line or the delegate, or moves a worker.
+	// startupHold is how long a new controller collects reports before it changes the line or a scheduler, or moves a worker.
 	startupHold = 2 * ReportInterval
 	// failoverHold is how long the line stays while a failed or draining server's workers and shards move.
 	failoverHold = timing.Failover + serverTimeout
@@ -81,20 +81,19 @@ type serverState struct {
 	incoming float64
 	// abandonedWork and missedWork have accumulated since the last decision.
 	abandonedWork, missedWork float64
-	// demandWeight is the extra share of capacity that the server needs for its work; see updateDemandWeights.
-	demandWeight float64
-	moves        []Move // To be sent with the next directive.
-	// nextStarvationMoveAt is when the workers that planStarvationMoves sent to this server should have arrived.
-	nextStarvationMoveAt time.Duration
-	// excludedSlotCount is the most slots that could not reach this server while it was the delegate, last at excludedAt.
+	moves                     []Move // To be sent with the next directive.
+	// nextFirstMoveAt is when the worker that planFirstMove sent to this server should have arrived.
+	nextFirstMoveAt time.Duration
+	// excludedSlotCount is the most slots that could not reach this server while it was the sole scheduler, last at excludedAt.
 	excludedSlotCount int
 	excludedAt        time.Duration
 	// lineBeforeLoss is the line of the latest report in which the server's capacity did not fall.
 	lineBeforeLoss     Line
 	capacityBeforeLoss float64 // Of the same report.
-	// isUnreachable is set while workers cannot reach the server, and substitute then schedules its jobs.
-	isUnreachable bool
-	substitute    *serverState
+	// scheduler is the other server that schedules this one's jobs in a divided pool, or nil.
+	scheduler *serverState
+	// assignedWork is the admitted work of the servers without workers whose scheduler this one is.
+	assignedWork float64
 }
 
 // Controller computes the cluster's cut line and worker moves. All its state is soft.
@@ -105,20 +104,20 @@ type Controller struct {
 	line       Line
 	budget     budgetState
 	saturation saturationLimit
-	delegate   Delegate
-	pathSearch pathSearch
+	// soleScheduler has all workers of a small pool, and schedules the jobs of all servers. It is 0 in a divided pool.
+	soleScheduler cluster.ServerID
 
-	hasDecided                        bool
-	startupEndsAt                     time.Duration
-	delegateHoldUntil, nextHandoverAt time.Duration
-	holdUntil, nextSilenceHoldAt      time.Duration
-	silenceHoldUntil                  time.Duration // Applies while the capacity is at least minHeldCapacity.
-	minHeldCapacity                   float64
-	decidedAt                         time.Duration
-	nextRebalanceAt                   time.Duration
-	shedAt, restoredAt, nextRestoreAt time.Duration
-	budgetUsedAt                      time.Duration // The last decision without room for a restore.
-	previousSupply                    float64
+	hasDecided                         bool
+	startupEndsAt                      time.Duration
+	selectionHoldUntil, nextHandoverAt time.Duration
+	holdUntil, nextSilenceHoldAt       time.Duration
+	silenceHoldUntil                   time.Duration // Applies while the capacity is at least minHeldCapacity.
+	minHeldCapacity                    float64
+	decidedAt                          time.Duration
+	nextRebalanceAt                    time.Duration
+	shedAt, restoredAt, nextRestoreAt  time.Duration
+	budgetUsedAt                       time.Duration // The last decision without room for a restore.
+	previousSupply                     float64
 }
 
 // NewController returns a controller that continues from the lines that the servers report.
@@ -151,22 +150,17 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 		c.decide(now)
 	}
 	if now < c.startupEndsAt {
-		c.delegate = cmp.Or(c.delegate, report.Delegate)
-		return Directive{Line: c.line, Delegate: report.Delegate, IsSaturated: c.saturation.isClusterSaturated()}
+		if report.Scheduler.IsSole {
+			c.soleScheduler = cmp.Or(c.soleScheduler, report.Scheduler.Server)
+		}
+		return Directive{Line: c.line, Scheduler: report.Scheduler, IsSaturated: c.saturation.isClusterSaturated()}
 	}
-	if c.delegate.Server != 0 {
-		c.selectDelegate(now) // This report may show that the pool has grown.
+	if c.soleScheduler != 0 && server.Load.WorkerCount > 0 {
+		c.selectSoleScheduler(now) // This report may show that the pool has grown.
 	}
-	directive := Directive{Line: c.line, Moves: server.moves, Delegate: c.delegate, IsSaturated: c.saturation.isClusterSaturated()}
-	if server.moves = nil; c.delegate.Server != 0 {
-		directive.Moves = c.planDelegateMoves(server)
-	}
-	if index, found := c.findServer(c.delegate.Server); found {
-		directive.SuspendedChannels = c.servers[index].Load.SuspendedChannels
-	}
-	if server.substitute != nil {
-		directive.Substitute, directive.SuspendedChannels = server.substitute.Server, server.substitute.Load.SuspendedChannels
-	}
+	directive := Directive{Line: c.line, Moves: server.moves, IsSaturated: c.saturation.isClusterSaturated()}
+	server.moves = nil
+	c.describeAssignment(&directive, server)
 	return directive
 }
 
@@ -183,11 +177,7 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	if report.Load.Capacity >= server.Load.Capacity {
 		server.lineBeforeLoss, server.capacityBeforeLoss = report.Line, report.Load.Capacity
 	} else if report.Load.Capacity == 0 && report.Load.WorkerCount > 0 {
-		server.isUnreachable = true
 		c.holdLineForSilentWorkers(now, server)
-	}
-	if report.Server == c.delegate.Server {
-		c.pathSearch.recordLoad(now, report.Server, &server.Load, &report.Load)
 	}
 	if !found || server.Bottleneck == "" {
 		server.saturatedSince = now
@@ -205,11 +195,11 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 func (c *Controller) holdLineForSilentWorkers(now time.Duration, silent *serverState) {
 	var otherCapacity, minCapacity float64
 	for _, other := range c.servers {
-		if other != silent && c.delegate.Server == 0 {
+		if other != silent && c.soleScheduler == 0 {
 			otherCapacity, minCapacity = otherCapacity+other.Load.Capacity, minCapacity+minHeldCapacityShare*other.capacityBeforeLoss
 		}
 	}
-	if now < c.nextSilenceHoldAt || silent.Server != c.delegate.Server && otherCapacity <= minCapacity {
+	if now < c.nextSilenceHoldAt || silent.Server != c.soleScheduler && otherCapacity <= minCapacity {
 		return
 	}
 	c.silenceHoldUntil, c.minHeldCapacity, c.nextSilenceHoldAt = now+failoverHold, minCapacity, now+timing.Session
@@ -238,18 +228,19 @@ func (c *Controller) decide(now time.Duration) {
 		}
 		return hasFailed
 	})
-	c.updateDemandWeights(elapsed)
 	total := c.sumReports()
-	// Until every server has reported, a delegate's workers look like a large pool. The delegate and the
+	// Until every server has reported, a sole scheduler's workers look like a large pool. The schedulers and the
 	// moves do not wait for failoverHold, because some server may have no worker.
 	hasAllReports := now >= c.startupEndsAt
 	if c.tuning.Delegation && hasAllReports {
-		c.selectDelegate(now)
+		c.selectSoleScheduler(now)
 	}
-	if hasAllReports && !c.hasDecided && c.delegate.Server != 0 && total.workerCount == 0 { // The delegate has failed together with the predecessor.
+	if hasAllReports && !c.hasDecided && c.soleScheduler != 0 && total.workerCount == 0 { // The sole scheduler has failed together with the predecessor.
 		c.holdUntil = max(c.holdUntil, c.startupEndsAt-startupHold+failoverHold)
 	}
-	c.selectSubstitutes(total)
+	if hasAllReports {
+		c.assignSchedulers(total)
+	}
 	if c.saturation.isInherited && hasAllReports {
 		c.saturation.inheritLimit(now, total)
 	}
@@ -269,11 +260,8 @@ func (c *Controller) decide(now time.Duration) {
 		c.nextRebalanceAt = max(c.nextRebalanceAt, now+ReportInterval*3/2)
 	}
 	c.previousSupply = supply
-	if c.tuning.Rebalancing && c.delegate.Server == 0 && hasAllReports {
-		c.planStarvationMoves(now, total)
-		if now >= c.nextRebalanceAt {
-			c.planMoves(now, total)
-		}
+	if c.tuning.Rebalancing && c.soleScheduler == 0 && hasAllReports {
+		c.planMoves(now, total)
 	}
 }
 

@@ -279,23 +279,6 @@ func TestServerWithJobsAndNoWorkerGetsOne(t *testing.T) {
 	require.Equal(t, []Move{{To: 2, Capacity: 500}}, moves)
 }
 
-func TestWorkersMoveToTheOnlyServerThatMissesDeadlines(t *testing.T) {
-	for _, isEveryServerMissing := range []bool{false, true} {
-		controller, err := NewController(Options{})
-		require.NoError(t, err)
-		healthy, slow := Report{Server: 1, Load: newLoad(1000, 0), Admitted: 990}, Report{Server: 2, Load: newLoad(1000, 0), Admitted: 990}
-		var moves []Move
-		for now := time.Duration(0); now < 5*time.Second; now += ReportInterval {
-			if slow.Load.MissedWork += 10; isEveryServerMissing {
-				healthy.Load.MissedWork += 10
-			}
-			require.Empty(t, controller.HandleReport(now, slow).Moves)
-			moves = append(moves, controller.HandleReport(now, healthy).Moves...)
-		}
-		require.Equal(t, isEveryServerMissing, len(moves) == 0)
-	}
-}
-
 func TestReversedRestoreIsNotRepeatedAtOnce(t *testing.T) {
 	c := newTestCluster(t, 3, 30)
 	c.setCapacity(0.3)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
-	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 const (
@@ -24,17 +23,9 @@ const (
 	// A server with ampleSupplyRatio times the capacity that it needs gets no more, whatever its share.
 	// Otherwise the first few broadcasts of an idle cluster would each attract thousands of workers.
 	ampleSupplyRatio = 1.5
-	// maxStarvationShare is the largest part of a server's workers that goes to one server without workers.
-	maxStarvationShare = 0.4
 	// maxSlotRatio bounds a server's slots per admitted work, relative to the cluster's. slotRatioNoise widens
 	// that, by the inverse root of a server's workers, for small pools of unequal workers.
 	maxSlotRatio, slotRatioNoise = 1.05, 3
-	// demandWeightGain is the demand weight per second of its admitted work that a server has missed.
-	demandWeightGain = 1.0
-	maxDemandWeight  = 0.3
-	// maxDemandWeightRate is the fastest increase per second.
-	maxDemandWeightRate = 0.02
-	demandWeightMemory  = timing.Housekeeping
 )
 
 // planMoves gives every server capacity in proportion to its admitted demand. One line applies to
@@ -50,17 +41,25 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	if minNeed*total.workerCount < total.admitted+minNeed*float64(len(c.servers)-1) {
 		minNeed = 0
 	}
+	for _, server := range c.servers {
+		if server.needsWorker() || !server.Draining && minNeed > 0 {
+			c.planFirstMove(now, server)
+		}
+	}
+	if now < c.nextRebalanceAt {
+		return
+	}
 	getNeed := func(server *serverState) float64 {
-		if server.Draining || server.isFullySubstituted() {
+		if server.Draining || !server.hasWorkers() {
 			return 0
 		}
-		return max(minNeed, c.sumScheduledWork(server)*(1+server.demandWeight)+server.Load.Backlog/backlogHorizon.Seconds())
+		return max(minNeed, server.Admitted+server.assignedWork+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	// An overloaded server measures little capacity in its workers, and misses deadlines. More workers would
 	// overload it further, and be lost to the other servers (journal/scaling.md). So its slots count anyway.
 	minSlotSpeed := total.slotSpeed / (maxSlotRatio + slotRatioNoise*math.Sqrt(float64(len(c.servers))/max(1, total.workerCount)))
 	getSupply := func(server *serverState) float64 {
-		return max(server.getSupply(), float64(server.Load.UsableSlotCount)*minSlotSpeed*(1+server.demandWeight)+server.incoming)
+		return max(server.getSupply(), float64(server.Load.UsableSlotCount)*minSlotSpeed+server.incoming)
 	}
 	var totalNeed, totalSupply float64
 	for _, server := range c.servers {
@@ -112,41 +111,13 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 	}
 }
 
-// updateDemandWeights shifts workers to a server that misses deadlines while others do not. Its slow disk
-// or processor makes transfers slow, so it gets less from the same workers. Otherwise the budget's
-// feedback would shed on all servers until that one has relief.
-func (c *Controller) updateDemandWeights(elapsed time.Duration) {
-	lowest := maxDemandWeight
-	for _, server := range c.servers {
-		if server.Admitted > 0 {
-			server.demandWeight += min(demandWeightGain*server.missedWork/server.Admitted, maxDemandWeightRate*elapsed.Seconds())
-		}
-		lowest = min(lowest, server.demandWeight)
-	}
-	for _, server := range c.servers {
-		server.demandWeight = min(server.demandWeight-lowest, maxDemandWeight) * math.Exp(-elapsed.Seconds()/demandWeightMemory.Seconds())
-	}
-}
-
-// planStarvationMoves gives each server that needs a worker and has none its share of the largest
-// server's workers, and at least one. Nothing that postpones planMoves applies here: an inexact move
-// costs a reconnect, but a server without a worker misses even the lowest rendition.
-func (c *Controller) planStarvationMoves(now time.Duration, total totals) {
-	for _, starved := range c.servers {
-		if !starved.needsWorker() || starved.Load.WorkerCount > 0 || starved.incoming > 0 || now < starved.nextStarvationMoveAt {
-			continue
-		}
-		donor := slices.MaxFunc(c.servers, func(a, b *serverState) int { return cmp.Compare(a.countRemainingWorkers(), b.countRemainingWorkers()) })
-		// A server's last worker would only move back and forth, and a pool that small is about to get a delegate.
-		if remainingCount := donor.countRemainingWorkers(); remainingCount == 0 || remainingCount == 1 && c.tuning.Delegation {
-			continue
-		}
-		share := max(1/float64(donor.Load.WorkerCount), min(starved.Admitted/max(total.admitted, 1), maxStarvationShare))
-		if starved.isFullySubstituted() { // One worker suffices to notice that the server is reachable again.
-			share = 1 / float64(donor.Load.WorkerCount)
-		}
-		donor.moves = append(donor.moves, Move{To: starved.Server, Capacity: share * (donor.Load.Capacity + donor.Load.UnprovenCapacity)})
-		starved.nextStarvationMoveAt, c.nextRebalanceAt = now+rebalanceInterval, now+rebalanceInterval
+// planFirstMove sends one worker to a server without any. The others follow once that one has shown that the server is reachable.
+func (c *Controller) planFirstMove(now time.Duration, recipient *serverState) {
+	donor := slices.MaxFunc(c.servers, func(a, b *serverState) int { return cmp.Compare(a.countRemainingWorkers(), b.countRemainingWorkers()) })
+	// A server's last worker would only move back and forth.
+	if !recipient.hasWorkers() && donor.hasWorkers() && recipient.incoming == 0 && now >= recipient.nextFirstMoveAt && donor.countRemainingWorkers() > 1 {
+		donor.moves = append(donor.moves, Move{To: recipient.Server, Capacity: (donor.Load.Capacity + donor.Load.UnprovenCapacity) / float64(donor.Load.WorkerCount)})
+		recipient.nextFirstMoveAt = now + rebalanceInterval
 	}
 }
 

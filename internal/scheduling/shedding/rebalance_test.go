@@ -47,7 +47,7 @@ func (f *moveFixture) collectMoves(interval time.Duration) map[cluster.ServerID]
 	return capacities
 }
 
-func TestNothingPostponesMovesToAServerWithoutWorkers(t *testing.T) {
+func TestServerWithoutWorkersGetsASchedulerAndOneWorkerAtOnce(t *testing.T) {
 	for name, postponeRebalancing := range map[string]func(*moveFixture){
 		"recent move":   func(f *moveFixture) { f.controller.nextRebalanceAt = f.now + rebalanceInterval },
 		"supply change": func(f *moveFixture) { f.reports[0].Load.Capacity *= 1.2 },
@@ -62,11 +62,42 @@ func TestNothingPostponesMovesToAServerWithoutWorkers(t *testing.T) {
 			f.setWorkerCount(2, 0)
 			postponeRebalancing(f)
 			capacities := f.collectMoves(2 * ReportInterval)
-			require.InDelta(t, 4*workerCapacity, capacities[2], workerCapacity)
-			require.InDelta(t, 4*workerCapacity, capacities[3], workerCapacity)
+			for _, report := range f.reports[1:] {
+				require.InDelta(t, workerCapacity, capacities[report.Server], workerCapacity/4)
+				require.EqualValues(t, 1, f.controller.HandleReport(f.now, report).Scheduler.Server)
+			}
 			require.Empty(t, f.collectMoves(time.Second), "the moves are not repeated while the workers may be on their way")
 		})
 	}
+}
+
+func TestServerGetsItsShareAndItsJobsAfterItsFirstWorker(t *testing.T) {
+	f := newMoveFixture(t, 10, 10, 10)
+	f.setWorkerCount(0, 20)
+	f.setWorkerCount(1, 0)
+	require.Equal(t, map[cluster.ServerID]float64{2: 7 * workerCapacity}, f.collectMoves(10*time.Second), "one worker per attempt")
+	f.setWorkerCount(0, 19)
+	f.setWorkerCount(1, 1)
+	require.InDelta(t, 9*workerCapacity, f.collectMoves(rebalanceInterval)[2], 1)
+	require.EqualValues(t, 1, f.controller.HandleReport(f.now, f.reports[1]).Scheduler.Server)
+	f.reports[0].Load.Outgoing = map[cluster.ServerID]float64{2: 9 * workerCapacity}
+	f.collectMoves(2 * ReportInterval)
+	require.Zero(t, f.controller.HandleReport(f.now, f.reports[1]).Scheduler)
+}
+
+func TestWeakServerSchedulesNoOtherServersJobs(t *testing.T) {
+	f := newMoveFixture(t, 10, 10, 12)
+	f.reports[2].Weight = 0.4
+	f.collectMoves(ReportInterval)
+	f.setWorkerCount(0, 0)
+	f.collectMoves(2 * ReportInterval)
+	require.EqualValues(t, 2, f.controller.HandleReport(f.now, f.reports[0]).Scheduler.Server)
+
+	f = newMoveFixture(t, 0, 0, 3)
+	require.EqualValues(t, 3, f.controller.soleScheduler)
+	f.reports[0].Weight, f.reports[2].Weight = 0.9, 0.4
+	f.collectMoves(2 * ReportInterval)
+	require.EqualValues(t, 2, f.controller.soleScheduler)
 }
 
 func TestNewOwnerGetsAWorkerBeforeItCountsDemand(t *testing.T) {
@@ -106,7 +137,7 @@ func TestOverloadedServerDoesNotAttractTheOthersWorkers(t *testing.T) {
 		}
 		f.now += ReportInterval
 	}
-	require.Greater(t, counts[0], workerCount)
+	require.GreaterOrEqual(t, counts[0], workerCount)
 	require.Less(t, counts[0], workerCount*3/2)
 }
 
@@ -117,5 +148,5 @@ func TestOnlyWorkerStaysUntilItsServerIsTheDelegate(t *testing.T) {
 	}
 	f.setWorkerCount(1, 1)
 	require.Empty(t, f.collectMoves(3*time.Second))
-	require.EqualValues(t, 2, f.controller.delegate.Server)
+	require.EqualValues(t, 2, f.controller.soleScheduler)
 }

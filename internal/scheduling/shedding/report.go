@@ -30,9 +30,9 @@ type Report struct {
 	Condition
 	Load scheduler.Load `json:"load"`
 	// Line is the controller's line as the server has it.
-	Line         Line     `json:"line"`
-	Delegate     Delegate `json:"delegate,omitzero"` // In force on the server.
-	ChannelCount int      `json:"channel_count"`
+	Line         Line       `json:"line"`
+	Scheduler    Assignment `json:"scheduler,omitzero"` // In force on the server.
+	ChannelCount int        `json:"channel_count"`
 	// ProtectedChannelCount and EconomyChannelCount are parts of ChannelCount.
 	ProtectedChannelCount int `json:"protected_channel_count,omitempty"`
 	EconomyChannelCount   int `json:"economy_channel_count,omitempty"`
@@ -46,24 +46,13 @@ type Report struct {
 
 // Directive is the controller's answer to a Report.
 type Directive struct {
-	Line     Line     `json:"line"`
-	Moves    []Move   `json:"moves,omitempty"`
-	Delegate Delegate `json:"delegate,omitzero"`
-	// Substitute schedules the jobs of this server while the workers of a divided pool cannot reach it; otherwise it is 0.
-	Substitute cluster.ServerID `json:"substitute,omitempty"`
-	// SuspendedChannels are the delegate's or the substitute's Load.SuspendedChannels.
+	Line      Line       `json:"line"`
+	Moves     []Move     `json:"moves,omitempty"`
+	Scheduler Assignment `json:"scheduler,omitzero"`
+	// SuspendedChannels are the scheduler's Load.SuspendedChannels.
 	SuspendedChannels []channel.ID `json:"suspended_channels,omitempty"`
 	// IsSaturated is set while at least half of the servers limit the admitted work, so that moving shards cannot help.
 	IsSaturated bool `json:"saturated,omitempty"`
-}
-
-// Delegate names the server that has all workers of a small pool, and schedules the jobs of all
-// servers. In the zero value, each server schedules its own.
-type Delegate struct {
-	Server cluster.ServerID `json:"server"`
-	// Costs are the delegate's Load.Costs, which give demand the same unit as capacity.
-	Costs     scheduler.Costs `json:"cost_model"`
-	SlotSpeed float64         `json:"slot_speed"`
 }
 
 // Move asks the reporting server to release workers to another server.

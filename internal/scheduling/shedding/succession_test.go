@@ -12,7 +12,7 @@ import (
 // newSurvivorReport returns the report of a server whose jobs wait, because its controller and delegate has failed.
 func newSurvivorReport() Report {
 	return Report{
-		Server: 2, Delegate: Delegate{Server: 1}, Load: scheduler.Load{Backlog: 10}, ChannelCount: 1, Demand: 3, Admitted: 3,
+		Server: 2, Scheduler: Assignment{Server: 1, IsSole: true}, Load: scheduler.Load{Backlog: 10}, ChannelCount: 1, Demand: 3, Admitted: 3,
 		Groups: []DemandGroup{{Rank: Rank{IsProtected: true}, Work: []float32{1, 2}}}, PixelRates: testRates,
 	}
 }
@@ -39,7 +39,7 @@ func TestLineIsHeldOnceWhenAllWorkersOfTheDelegateMissAHeartbeat(t *testing.T) {
 	c, err := NewController(Options{})
 	require.NoError(t, err)
 	now, report := time.Hour, newSurvivorReport()
-	report.Server, report.Load.WorkerCount = report.Delegate.Server, 4
+	report.Server, report.Load.WorkerCount = report.Scheduler.Server, 4
 	reportCapacity := func(capacity float64, duration time.Duration) (isShedding bool) {
 		report.Load.Capacity = capacity
 		for end := now + duration; now < end; now += ReportInterval {

@@ -27,7 +27,7 @@ func (c *Controller) sumReports() totals {
 	}
 	for _, server := range c.servers {
 		total.capacity += server.Load.Capacity + server.incoming
-		if server.Load.Unreachable[c.delegate.Server] == 0 { // Otherwise its workers are idle because they get no job.
+		if server.Load.Unreachable[c.soleScheduler] == 0 { // Otherwise its workers are idle because they get no job.
 			total.unprovenCapacity += server.Load.UnprovenCapacity
 			total.workerCount += float64(server.Load.WorkerCount)
 		}

@@ -47,12 +47,11 @@ type Tracker struct {
 	channels     []*channelDemand // Sorted by rank in BuildReport.
 	line         Line
 	saturation   localSaturation
-	delegate     Delegate
-	substitute   cluster.ServerID
+	scheduler    Assignment
 	hasEconomy   bool
 	load         scheduler.Load // Of the latest report.
-	// suspendedByDelegate is Directive.SuspendedChannels.
-	suspendedByDelegate []channel.ID
+	// suspendedByScheduler is Directive.SuspendedChannels.
+	suspendedByScheduler []channel.ID
 	// unansweredCount is the number of reports since the last directive.
 	unansweredCount int
 }
@@ -77,11 +76,8 @@ func (t *Tracker) GivesUpProtectedJobs(now time.Duration) bool {
 	return t.GetLine().Rank.IsProtected || now < t.saturation.nextStartAt && now-t.saturation.startedAt > saturationHold
 }
 
-// GetDelegate returns the server that schedules all jobs, or 0 if each server schedules its own.
-func (t *Tracker) GetDelegate() cluster.ServerID { return t.delegate.Server }
-
-// GetSubstitute returns the latest Directive.Substitute.
-func (t *Tracker) GetSubstitute() cluster.ServerID { return t.substitute }
+// GetScheduler returns the latest Directive.Scheduler.
+func (t *Tracker) GetScheduler() Assignment { return t.scheduler }
 
 // SelectJobs records a new source segment, and decides on its jobs. It selects at least one, unless there are no outputs.
 // The outputs correspond to a prefix of ladder.
@@ -138,10 +134,10 @@ func (t *Tracker) ReleaseChannel(id channel.ID) {
 	}
 }
 
-// ApplyDirective adopts the controller's line and delegate. The caller passes the moves to the scheduler.
+// ApplyDirective adopts the controller's line and assignment. The caller passes the moves to the scheduler.
 func (t *Tracker) ApplyDirective(directive Directive) {
-	t.line, t.delegate, t.unansweredCount = directive.Line, directive.Delegate, 0
-	t.substitute, t.suspendedByDelegate = directive.Substitute, directive.SuspendedChannels
+	t.line, t.scheduler, t.unansweredCount = directive.Line, directive.Scheduler, 0
+	t.suspendedByScheduler = directive.SuspendedChannels
 }
 
 // BuildReport summarizes the server's state. The caller calls it every ReportInterval, also while
@@ -156,11 +152,11 @@ func (t *Tracker) BuildReport(now time.Duration, self cluster.ServerID, conditio
 	})
 	slices.SortFunc(t.channels, func(a, b *channelDemand) int { return a.rank.Compare(b.rank) })
 
-	if t.delegate.Server != self && t.delegate.Costs != (scheduler.Costs{}) {
-		load.Costs, load.SlotSpeed = t.delegate.Costs, t.delegate.SlotSpeed
+	if t.scheduler.Server != self && t.scheduler.Costs != (scheduler.Costs{}) {
+		load.Costs, load.SlotSpeed = t.scheduler.Costs, t.scheduler.SlotSpeed
 	}
 	t.load = load
-	report := Report{Server: self, Condition: condition, Load: load, Line: t.line, Delegate: t.delegate, ChannelCount: len(t.channels)}
+	report := Report{Server: self, Condition: condition, Load: load, Line: t.line, Scheduler: t.scheduler, ChannelCount: len(t.channels)}
 	for _, c := range t.channels {
 		report.PixelRates = mergePixelRates(report.PixelRates, c.pixelRates)
 	}
@@ -183,7 +179,7 @@ func (t *Tracker) addGroup(report *Report, members []*channelDemand) {
 	group := DemandGroup{Rank: members[len(members)/2].rank}
 	var buffer [media.MaxRenditionCount]float64
 	for _, c := range members {
-		if slices.Contains(report.Load.SuspendedChannels, c.id) || slices.Contains(t.suspendedByDelegate, c.id) {
+		if slices.Contains(report.Load.SuspendedChannels, c.id) || slices.Contains(t.suspendedByScheduler, c.id) {
 			continue
 		}
 		selection := t.applyLine(t.line, c)

@@ -114,9 +114,9 @@ func (v *server) runPolicy() {
 // updateDelegate runs at a barrier.
 func (v *server) updateDelegate() {
 	delegate := v
-	if id := v.tracker.GetDelegate(); id != 0 && v.sim.servers[id-1].isRunning {
-		delegate = v.sim.servers[id-1]
-	} else if id != 0 || v.scheduler.GetLoad(v.now).WorkerCount == 0 {
+	if assignment := v.tracker.GetScheduler(); assignment.Server != 0 && v.sim.servers[assignment.Server-1].isRunning {
+		delegate = v.sim.servers[assignment.Server-1]
+	} else if assignment.IsSole || v.scheduler.GetLoad(v.now).WorkerCount == 0 {
 		delegate = v.sim.controllerServer
 	}
 	if delegate == v || !delegate.isRunning {

@@ -25,13 +25,13 @@ func TestLineIsHeldOnlyWhileTheOtherServersKeepTheirWorkers(t *testing.T) {
 	reportCapacities(2*time.Second, 110, 110, 120)
 	reportCapacities(time.Second, 0, 110, 120)
 	require.False(t, trackers[0].GetLine().IsActive())
-	require.EqualValues(t, 3, trackers[0].GetSubstitute())
+	require.EqualValues(t, 3, trackers[0].GetScheduler().Server)
 
 	reportCapacities(2*ReportInterval, 0, 50, 50)
 	require.True(t, trackers[0].GetLine().IsActive())
 
 	reportCapacities(time.Second, 5, 160, 160)
-	require.EqualValues(t, 3, trackers[0].GetSubstitute(), "one worker has returned")
+	require.EqualValues(t, 3, trackers[0].GetScheduler().Server, "one worker has returned")
 	reportCapacities(time.Second, 100, 110, 120)
-	require.Zero(t, trackers[0].GetSubstitute())
+	require.Zero(t, trackers[0].GetScheduler().Server)
 }

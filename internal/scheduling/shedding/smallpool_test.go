@@ -29,10 +29,10 @@ func (f *poolFixture) reportWorkers(interval time.Duration, workerCounts ...int)
 	for end := f.now + interval; f.now < end; f.now += ReportInterval {
 		for index, workerCount := range workerCounts {
 			if workerCount >= 0 {
-				report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Delegate: f.directives[index].Delegate}
+				report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Scheduler: f.directives[index].Scheduler}
 				report.Load.WorkerCount, report.Load.SlotCount = workerCount, workerCount*f.slotsPerWorker
 				f.directives[index] = f.controller.HandleReport(f.now, report)
-				delegate = f.directives[index].Delegate.Server
+				delegate = f.directives[index].Scheduler.Server
 			}
 		}
 	}
@@ -82,7 +82,7 @@ func TestSuccessorKeepsTheDelegate(t *testing.T) {
 	f.controller = newPoolFixture(t).controller
 	for range 8 {
 		f.reportWorkers(ReportInterval, 2, 0, 1)
-		require.EqualValues(t, 3, f.directives[0].Delegate.Server)
+		require.EqualValues(t, 3, f.directives[0].Scheduler.Server)
 	}
 }
 
@@ -97,28 +97,28 @@ func TestSuccessorKeepsTheDelegateWhicheverServerReportsFirst(t *testing.T) {
 			for range 8 {
 				require.EqualValues(t, 2, f.reportWorkers(ReportInterval, 0, 12, 0))
 			}
-			require.EqualValues(t, 2, f.directives[0].Delegate.Server)
+			require.EqualValues(t, 2, f.directives[0].Scheduler.Server)
 		})
 	}
 }
 
 func TestOutdatedDelegateMovesNoWorkerOfALargePool(t *testing.T) {
 	f := newPoolFixture(t)
-	f.directives[0].Delegate.Server = 1
+	f.directives[0].Scheduler = Assignment{Server: 1, IsSole: true}
 	for range 8 {
 		require.Zero(t, f.reportWorkers(ReportInterval, 5, 1000, 1000))
 		require.Empty(t, f.directives[1].Moves)
 	}
-	require.Zero(t, f.directives[0].Delegate.Server)
+	require.Zero(t, f.directives[0].Scheduler.Server)
 }
 
 // reportSites runs a pool whose sites have one worker per slot. Each site is at the delegate if it can reach that, and
 // otherwise at the first server that it can. It returns each new delegate.
 func (f *poolFixture) reportSites(interval time.Duration, queuedJobCount int, sites map[int][]cluster.ServerID) (delegates []cluster.ServerID) {
 	for end := f.now + interval; f.now < end; f.now += ReportInterval {
-		delegate := f.directives[0].Delegate
+		delegate := f.directives[0].Scheduler
 		for index := range f.directives {
-			report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Delegate: delegate}
+			report := Report{Server: cluster.ServerID(index + 1), ChannelCount: 1, Scheduler: delegate}
 			report.Load.QueuedJobCount, report.Load.Unreachable = queuedJobCount, map[cluster.ServerID]int{}
 			for slotCount, reachable := range sites {
 				if isReachable := slices.Contains(reachable, delegate.Server); isReachable && report.Server == delegate.Server {
@@ -130,7 +130,7 @@ func (f *poolFixture) reportSites(interval time.Duration, queuedJobCount int, si
 			}
 			f.directives[index] = f.controller.HandleReport(f.now, report)
 		}
-		if next := f.directives[0].Delegate.Server; next != delegate.Server {
+		if next := f.directives[0].Scheduler.Server; next != delegate.Server {
 			delegates = append(delegates, next)
 		}
 	}

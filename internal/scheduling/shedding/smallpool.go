@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
-	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
 const (
@@ -14,19 +13,21 @@ const (
 	// than minDividedWorkerCount workers per server. Below minEvenWorkerCount in all, the division still
 	// costs several percent, so one server takes the pool if it has under maxDelegatedSlotCount slots.
 	minDividedWorkerCount, minEvenWorkerCount, maxDelegatedSlotCount = 4, 40, 400
-	// delegationHysteresis multiplies those limits while there is a delegate, so that workers
+	// delegationHysteresis multiplies those limits while there is a sole scheduler, so that workers
 	// cannot reach them by being counted twice while they move.
 	delegationHysteresis = 2
 	// delegationHold distinguishes a small pool from a large one that is connecting.
 	delegationHold = 2 * ReportInterval
+	// handoverWeightRatio is the advantage in weight for which a sole scheduler is replaced.
+	handoverWeightRatio = 1.25
 	// exclusionMemory is how long a server is known as one that some workers cannot reach.
 	exclusionMemory = 10 * timing.Housekeeping
 )
 
-// selectDelegate sets the server that schedules the jobs of all servers, or none if the pool is
+// selectSoleScheduler sets the server that schedules the jobs of all servers, or none if the pool is
 // large enough to divide. It prefers the current one, because a change repeats jobs. A failed one
 // stays named until another server has a worker, so that the pool stays undivided.
-func (c *Controller) selectDelegate(now time.Duration) {
+func (c *Controller) selectSoleScheduler(now time.Duration) {
 	var workerCount, slotCount, channelCount int
 	var current, largest *serverState
 	for _, server := range c.servers {
@@ -37,53 +38,50 @@ func (c *Controller) selectDelegate(now time.Duration) {
 	if len(candidates) > 0 {
 		largest = slices.MaxFunc(candidates, func(a, b *serverState) int { return cmp.Compare(a.Load.WorkerCount, b.Load.WorkerCount) })
 	}
-	if index, found := c.findServer(c.delegate.Server); found && !c.servers[index].Draining {
+	if index, found := c.findServer(c.soleScheduler); found && !c.servers[index].Draining {
 		current = c.servers[index]
 	}
 	factor := 1
-	if c.delegate.Server != 0 {
+	if c.soleScheduler != 0 {
 		factor = delegationHysteresis
 	}
 	isSmall := workerCount < factor*minDividedWorkerCount*len(c.servers) || workerCount < factor*minEvenWorkerCount && slotCount < factor*maxDelegatedSlotCount
 	switch {
-	case !isSmall, c.delegate.Server == 0 && min(workerCount, channelCount) == 0:
-		c.delegate, c.delegateHoldUntil = Delegate{}, now+delegationHold
-	case now < c.delegateHoldUntil:
+	case !isSmall, c.soleScheduler == 0 && min(workerCount, channelCount) == 0:
+		c.soleScheduler, c.selectionHoldUntil = 0, now+delegationHold
+	case now < c.selectionHoldUntil:
 	case current != nil && (current.Load.WorkerCount > 0 || current.incoming > 0 || largest.Load.WorkerCount == 0):
-		selected := c.selectReachableDelegate(now, current, candidates)
-		if selected == current {
-			selected = c.selectFasterDelegate(now, current, candidates)
-		}
+		selected := c.selectBetterScheduler(now, current, candidates)
 		if selected != current { // The successor may have no worker yet.
-			c.delegateHoldUntil, c.nextHandoverAt = now+serverTimeout, now+timing.Session
+			c.selectionHoldUntil, c.nextHandoverAt = now+serverTimeout, now+timing.Session
 		}
-		c.delegate = describeDelegate(selected)
+		c.soleScheduler = selected.Server
 	case largest != nil && largest.Load.WorkerCount > 0:
-		if c.delegate.Server != 0 { // The successor has to measure all workers.
+		if c.soleScheduler != 0 { // The successor has to measure all workers.
 			c.holdUntil = now + failoverHold
 		}
-		c.delegate = describeDelegate(largest)
+		c.soleScheduler = largest.Server
 	}
 }
 
-// selectReachableDelegate returns current, unless work waits or is shed while workers cannot reach it. Then it returns
-// the candidate that has excluded the fewest slots. An untried one has excluded none, so each is tried at most once.
-func (c *Controller) selectReachableDelegate(now time.Duration, current *serverState, candidates []*serverState) *serverState {
+// selectBetterScheduler returns the candidate that has excluded the fewest slots, if work waits or is shed while workers cannot
+// reach current. An untried one has excluded none, so each is tried at most once. Among equals it prefers a much greater weight.
+func (c *Controller) selectBetterScheduler(now time.Duration, current *serverState, candidates []*serverState) *serverState {
 	excludedSlotCount := 0
 	for _, server := range c.servers {
 		excludedSlotCount += server.Load.Unreachable[current.Server]
 	}
-	if excludedSlotCount == 0 {
-		return current
+	if excludedSlotCount > 0 {
+		current.excludedSlotCount, current.excludedAt = max(current.getExcludedSlots(now), excludedSlotCount), now
 	}
-	current.excludedSlotCount, current.excludedAt = max(current.getExcludedSlots(now), excludedSlotCount), now
 	best := slices.MinFunc(candidates, func(a, b *serverState) int {
-		return cmp.Or(cmp.Compare(a.getExcludedSlots(now), b.getExcludedSlots(now)), cmp.Compare(b.Load.WorkerCount, a.Load.WorkerCount))
+		return cmp.Or(cmp.Compare(a.getExcludedSlots(now), b.getExcludedSlots(now)), cmp.Compare(b.getWeight(), a.getWeight()), cmp.Compare(b.Load.WorkerCount, a.Load.WorkerCount))
 	})
-	if now < c.nextHandoverAt || best.getExcludedSlots(now) == current.getExcludedSlots(now) || !c.line.IsActive() && current.Load.QueuedJobCount == 0 {
-		return current
+	isMoreReachable := excludedSlotCount > 0 && best.getExcludedSlots(now) < current.getExcludedSlots(now) && (c.line.IsActive() || current.Load.QueuedJobCount > 0)
+	if now >= c.nextHandoverAt && (isMoreReachable || best.getWeight() > handoverWeightRatio*current.getWeight()) {
+		return best
 	}
-	return best
+	return current
 }
 
 func (s *serverState) getExcludedSlots(now time.Duration) int {
@@ -91,16 +89,4 @@ func (s *serverState) getExcludedSlots(now time.Duration) int {
 		return 0
 	}
 	return s.excludedSlotCount
-}
-
-func describeDelegate(server *serverState) Delegate {
-	return Delegate{Server: server.Server, Costs: server.Load.Costs, SlotSpeed: server.Load.SlotSpeed}
-}
-
-// planDelegateMoves returns the move of all of a server's workers to the delegate.
-func (c *Controller) planDelegateMoves(server *serverState) []Move {
-	if server.Server == c.delegate.Server || server.Load.WorkerCount == 0 {
-		return nil
-	}
-	return []Move{{To: c.delegate.Server, Capacity: scheduler.AllCapacity}}
 }
