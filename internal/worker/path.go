@@ -16,7 +16,7 @@ import (
 // another server, and if that is faster, the later transfers take the same detour.
 const (
 	// minHedgeDelay leaves a bundle the time for a second fetch and a second upload.
-	minHedgeDelay = 3 * timing.Failure / 5
+	minHedgeDelay = timing.Failure / 2
 	// maxHedgeCount is the number of servers that one comparison tries, in sequence.
 	maxHedgeCount = 2
 	// winningMargin distinguishes a faster path from two requests that have waited for the same commit.
@@ -64,6 +64,9 @@ func runHedged[Result any](ctx context.Context, p *path, transfer func(context.C
 	startedAt, hedged, hedgeDone := monotonic.Now(), make(chan Result, 1), make(chan struct{})
 	timer := time.AfterFunc(hedgeDelay, func() {
 		defer close(hedgeDone)
+		if hedgeDelay > 0 && !p.route.waitForMessage(ctx, startedAt+hedgeDelay/2) {
+			return
+		}
 		var result Result
 		p.compareServers(ctx, server, func(ctx context.Context, other endpoint) (err error) {
 			result, err = transfer(ctx, other)

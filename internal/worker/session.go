@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/notify"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
@@ -27,12 +29,17 @@ type session struct {
 	stream      *workerproto.Stream
 	route       *route
 	silentTicks atomic.Int32 // Since the last message from the server.
+	needsReply  atomic.Bool  // Set until the next heartbeat.
 }
 
 // run serves the stream until it fails, or until the server moves the worker, which is no error.
 // Attempts run under ctx and outlive the session.
 func (s *session) run(ctx context.Context) error {
 	s.route.ctx, s.route.abandon = context.WithCancelCause(context.Background())
+	s.route.requestReply = func() {
+		s.needsReply.Store(true)
+		notify.Send(s.worker.heartbeatDue)
+	}
 	s.worker.setRoute(s.route)
 	defer s.worker.dataClient.CloseIdleConnections()
 	defer s.worker.setRoute(nil)
@@ -62,6 +69,7 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 			return err
 		}
 		s.silentTicks.Store(0)
+		s.route.heardAt.Store(int64(monotonic.Now()))
 		for _, bundle := range update.Cancellations {
 			w.cancelAttempt(bundle)
 		}
@@ -85,7 +93,7 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 	var heartbeat workerproto.Heartbeat
 	for {
 		s.worker.fillHeartbeat(&heartbeat)
-		heartbeat.RequestsReply = s.silentTicks.Load() >= replyRequestTicks
+		heartbeat.RequestsReply = s.needsReply.Swap(false) || s.silentTicks.Load() >= replyRequestTicks
 		if s.stream.Send(&heartbeat) != nil {
 			return
 		}

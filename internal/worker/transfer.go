@@ -10,9 +10,11 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
@@ -46,6 +48,23 @@ type route struct {
 	abandon context.CancelCauseFunc
 	// ended is closed when the session ends for any reason.
 	ended chan struct{}
+	// heardAt is the monotonic time of the server's latest message, and requestReply asks for another.
+	heardAt      atomic.Int64
+	requestReply func()
+}
+
+// waitForMessage reports whether the server has sent a message after since, before ctx ends. If it has failed or is
+// starved, its workers must not add connections to the others: the end of the session moves their transfers.
+func (r *route) waitForMessage(ctx context.Context, since time.Duration) bool {
+	for isRequested := false; time.Duration(r.heardAt.Load()) < since; isRequested = true {
+		if !isRequested {
+			r.requestReply()
+		}
+		if !monotonic.Sleep(ctx, timing.Tick/2) {
+			return false
+		}
+	}
+	return true
 }
 
 func (w *Worker) setRoute(current *route) {

@@ -1,0 +1,94 @@
+package worker
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+)
+
+// pathFixture has a session with server a, and the other servers b and c.
+type pathFixture struct {
+	route    *route
+	isSilent bool
+
+	mutex         sync.Mutex
+	durations     map[string]time.Duration // Of a transfer, by server.
+	requestCounts map[string]int
+}
+
+func newPathFixture(t *testing.T, durations map[string]time.Duration) *pathFixture {
+	time.Sleep(time.Hour - monotonic.Now()) // A bubble's clock begins long before this process did.
+	f := &pathFixture{durations: durations, requestCounts: map[string]int{}}
+	f.route = &route{endpoint: endpoint{name: "a"}, otherServers: []endpoint{{name: "b"}, {name: "c"}}, ctx: t.Context()}
+	f.route.paths = [directionCount]*path{newPath(f.route), newPath(f.route)}
+	f.route.requestReply = func() {
+		if !f.isSilent {
+			f.route.heardAt.Store(int64(monotonic.Now()))
+		}
+	}
+	return f
+}
+
+// runTransfer returns the server that completed it, and its duration.
+func (f *pathFixture) runTransfer(t *testing.T, direction direction) (string, time.Duration) {
+	start := time.Now()
+	name, err := runHedged(t.Context(), f.route.paths[direction], func(ctx context.Context, server endpoint) (string, error) {
+		f.mutex.Lock()
+		f.requestCounts[server.name]++
+		duration := f.durations[server.name]
+		f.mutex.Unlock()
+		monotonic.Sleep(ctx, duration)
+		return server.name, ctx.Err()
+	})
+	require.NoError(t, err)
+	return name, time.Since(start)
+}
+
+func TestTransfersTakeTheFasterPathUntilTheDirectOneRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPathFixture(t, map[string]time.Duration{"a": time.Hour, "b": time.Hour, "c": 10 * time.Millisecond})
+		server, elapsed := f.runTransfer(t, directionFetch)
+		require.Equal(t, "c", server)
+		require.Less(t, elapsed, 1200*time.Millisecond)
+		for range 200 {
+			for direction := range directionCount {
+				server, elapsed = f.runTransfer(t, direction)
+				require.Equal(t, "c", server)
+				require.Less(t, elapsed, 100*time.Millisecond)
+			}
+			time.Sleep(time.Second)
+		}
+		f.durations["a"] = 20 * time.Millisecond
+		time.Sleep(2 * detourDuration)
+		for range 3 {
+			server, _ = f.runTransfer(t, directionFetch)
+			require.Equal(t, "a", server)
+		}
+	})
+}
+
+func TestWorkersOwnSlowLinkCausesOneComparison(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPathFixture(t, map[string]time.Duration{"a": 2 * time.Second, "b": 2 * time.Second, "c": 2 * time.Second})
+		for range 100 {
+			server, _ := f.runTransfer(t, directionUpload)
+			require.Equal(t, "a", server)
+		}
+		require.Equal(t, map[string]int{"a": 100, "b": 1, "c": 1}, f.requestCounts)
+	})
+}
+
+func TestSilentServerCausesNoHedge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPathFixture(t, map[string]time.Duration{"a": 2 * time.Second})
+		f.isSilent = true
+		f.runTransfer(t, directionFetch)
+		require.Equal(t, map[string]int{"a": 1}, f.requestCounts)
+	})
+}
