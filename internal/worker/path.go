@@ -62,6 +62,7 @@ func runHedged[Result any](ctx context.Context, p *path, transfer func(context.C
 	defer cancel()
 	defer context.AfterFunc(pathCtx, cancel)()
 	startedAt, hedged, hedgeDone := monotonic.Now(), make(chan Result, 1), make(chan struct{})
+	var wasHedged bool
 	timer := time.AfterFunc(hedgeDelay, func() {
 		defer close(hedgeDone)
 		if hedgeDelay > 0 && !p.route.waitForMessage(ctx, startedAt+hedgeDelay/2) {
@@ -69,6 +70,7 @@ func runHedged[Result any](ctx context.Context, p *path, transfer func(context.C
 		}
 		var result Result
 		p.compareServers(ctx, server, func(ctx context.Context, other endpoint) (err error) {
+			wasHedged = true
 			result, err = transfer(ctx, other)
 			return err
 		}, func() { hedged <- result })
@@ -76,15 +78,14 @@ func runHedged[Result any](ctx context.Context, p *path, transfer func(context.C
 	result, err := transfer(ctx, server)
 	elapsed, isCanceled := monotonic.Now()-startedAt, ctx.Err() != nil
 	cancel()
-	wasSlow := !timer.Stop()
-	if wasSlow {
+	if !timer.Stop() {
 		<-hedgeDone
 	}
 	if len(hedged) > 0 {
 		return <-hedged, nil
 	}
 	if !isCanceled {
-		p.recordTransfer(server, elapsed, wasSlow && hedgeDelay > 0, err)
+		p.recordTransfer(server, elapsed, wasHedged && hedgeDelay > 0, err)
 	}
 	return result, err
 }
@@ -109,7 +110,7 @@ func (p *path) suggestDetour(server endpoint) {
 	}
 }
 
-func (p *path) recordTransfer(server endpoint, elapsed time.Duration, wasSlow bool, err error) {
+func (p *path) recordTransfer(server endpoint, elapsed time.Duration, wasHedged bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -117,8 +118,9 @@ func (p *path) recordTransfer(server endpoint, elapsed time.Duration, wasSlow bo
 	case err != nil && !isFinalAnswer(err):
 		p.current = p.route.endpoint
 	case err != nil:
-	case wasSlow:
-		p.suggestion, p.usualTime, p.lastTime = endpoint{}, elapsed, elapsed
+	case wasHedged:
+		p.usualTime, p.lastTime = elapsed, elapsed
+		p.postponeHedges()
 	default:
 		p.suggestion, p.lastTime = endpoint{}, elapsed
 		p.usualTime -= max(0, p.usualTime-elapsed) / usualTimeWeight
@@ -134,21 +136,24 @@ func (p *path) compareServers(ctx context.Context, slow endpoint, hedge func(con
 			return
 		}
 	}
+	defer p.endComparison()
 	for _, other := range others {
 		hedgeCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := hedge(hedgeCtx, other)
 		if cancel(); err == nil && monotonic.Sleep(ctx, winningMargin) {
 			onFaster()
-			p.endComparison(other)
+			p.replaceServer(other)
 			for _, sibling := range p.route.paths {
 				sibling.suggestDetour(other)
 			}
 			return
-		} else if ctx.Err() != nil {
-			break
+		} else if ctx.Err() != nil || isFinalAnswer(err) {
+			return
 		}
 	}
-	p.endComparison(endpoint{})
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.postponeHedges()
 }
 
 // startComparison returns the servers to try and the timeout of each, or no server if no comparison may start now.
@@ -169,19 +174,25 @@ func (p *path) startComparison(slow endpoint) (others []endpoint, timeout time.D
 	return others, max(minHedgeDelay, 2*p.lastTime)
 }
 
-// endComparison takes the faster server, or the zero endpoint.
-func (p *path) endComparison(faster endpoint) {
+func (p *path) endComparison() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, wasRepeated := monotonic.Now(), p.suggestion != (endpoint{})
-	p.isComparing, p.suggestion = false, endpoint{}
-	switch {
-	case faster != (endpoint{}):
-		p.cancel()
-		p.ctx, p.cancel = context.WithCancel(p.route.ctx)
-		p.current, p.detourEndsAt, p.backoff, p.usualTime = faster, now+detourDuration/2+rand.N(detourDuration), 0, 0
-	case !wasRepeated:
-		p.backoff = min(max(2*p.backoff, minHedgeBackoff), maxHedgeBackoff)
+	p.isComparing = false
+}
+
+func (p *path) replaceServer(faster endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancel()
+	p.ctx, p.cancel = context.WithCancel(p.route.ctx)
+	p.current, p.suggestion, p.backoff, p.usualTime = faster, endpoint{}, 0, 0
+	p.detourEndsAt = monotonic.Now() + detourDuration/2 + rand.N(detourDuration)
+}
+
+// postponeHedges follows a slow transfer that no other server has made faster. It requires the mutex.
+func (p *path) postponeHedges() {
+	if now := monotonic.Now(); now >= p.nextHedgeAt {
+		p.suggestion, p.backoff = endpoint{}, min(max(2*p.backoff, minHedgeBackoff), maxHedgeBackoff)
 		p.nextHedgeAt = now + p.backoff/2 + rand.N(p.backoff/2)
 	}
 }
