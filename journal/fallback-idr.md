@@ -26,6 +26,13 @@ A window keeps the references of one trimmed preroll, so that a URI never change
 
 **Rejected.** Rewriting the I picture as IDR avoids the gray, but intra refresh has no I picture, so it would be a second mechanism.
 
-**Failed, for five B-frames in a row** (Shaka and native still stall for the segment; hls.js and video.js play; two and three B-frames play everywhere):
-removing the SPS and recovery point that make the I picture look like a keyframe; spreading the preroll's time over eight frames instead of two; hiding the leading pictures in the preroll.
-It also fails without a preroll, and no DTS step exceeds 1.74 times its frame's duration. The cause is unknown.
+## Five B-frames
+
+Shaka and the native player froze for each fallback with five or more B-frames in a row (8.0 s in the case `five-b-frames`). Both give MPEG-TS to Chromium's parser.
+It behaves as if it looked only five frames ahead for the PTS that ends a frame, and otherwise took the previous frame's duration: four B-frames played, and five did not.
+The segment's first frame thus lasted 31 ticks, like the preroll's last. Its DTS step of 1,719 ticks was a discontinuity, after which everything up to the next IDR picture is discarded.
+
+That step is now as short as the preroll's, and `LimitDTSSteps` spreads the rest. Both players played static playlists of fallbacks with 1, 2, 3, 4, 5, 6, 8 and 16 B-frames; hls.js and video.js were tried with six of those.
+
+**Failed:** removing the SPS and recovery point that make the I picture look like a keyframe; spreading the preroll's time over eight frames instead of two; hiding the leading pictures in the preroll.
+Spreading the steps without the first frame's PTS broke one and two B-frames.

@@ -5,4 +5,4 @@
 - **Cause.** The fallback changed the resolution without an IDR picture, and its first pictures referred to frames that the player never had.
 - **Fix.** The origin [generates an IDR picture](../fallback-idr.md), and adds the previous GOP's reference frames.
 - **Tests.** `TestFallbackAtARecoveryPointStartsWithAnIDRPicture`; the cases `recovery-points` of `make test-players`.
-- **Still open.** With five B-frames in a row, Shaka and the native player freeze for each such fallback and then continue. The case `five-b-frames` expects that.
+- **Five B-frames in a row** froze Shaka and the native player for longer, by [another cause](../fallback-idr.md#five-b-frames). The case `five-b-frames` covers it.

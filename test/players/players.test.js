@@ -250,7 +250,7 @@ const matrix = [
   ['dropped-last-frames', 53, fastWorkers, {videoFilter: "select='lt(mod(n,23),20)'"}],
   ['recovery-points', 60, fastWorkers, {x264Parameters: 'open-gop=1:b-adapt=0', suffix: '-open'}],
   ['recovery-points', 60, fastWorkers, {x264Parameters: 'intra-refresh=1', suffix: '-refresh'}],
-  ['recovery-points', 60, fastWorkers, {x264Parameters: 'open-gop=1:b-adapt=0:bframes=5', suffix: '-five-b-frames', expectedFailure: /^(shaka|native)-/}],
+  ['recovery-points', 60, fastWorkers, {x264Parameters: 'open-gop=1:b-adapt=0:bframes=5', suffix: '-five-b-frames'}],
   // The highest rendition has the source's size, so it exists only because the source is not offered.
   ['worker-killed', 250, slowWorkers, {size: highest, suffix: '-source-size'}],
 ];

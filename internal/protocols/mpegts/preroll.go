@@ -114,6 +114,12 @@ func JoinPreroll(preroll [][]byte, segment []byte, needsIDR bool) ([]byte, error
 		frame.PTS = max(frame.PTS, frame.DTS, firstPTS+getOffset(prerollCount+rank))
 		frames = append(frames, frame)
 	}
+	// Chromium looks only five frames ahead for the end of a frame. Before a longer run of B-frames, the segment's
+	// first frame gets the duration of the preroll's last, so the step after it must be as short.
+	if own := frames[prerollCount:]; needsIDR && len(own) > 2 && own[1].PTS < own[0].PTS {
+		own[1].DTS = own[0].DTS + stepTicks
+		h264.LimitDTSSteps(own)
+	}
 	stream.Video = frames
 	return Mux(nil, stream), nil
 }

@@ -19,10 +19,26 @@ func decodeStrictly(t *testing.T, data []byte) [][]byte {
 	return regexp.MustCompile(`(?m)\b[0-9a-f]{32}$`).FindAll(output, -1)
 }
 
+// requireNoDiscontinuityInChromium requires each DTS step to be at most twice its frame's duration. Chromium ends a frame
+// at the next PTS among the five frames on either side, or else gives it the duration of the previous one.
+func requireNoDiscontinuityInChromium(t *testing.T, frames []media.Sample) {
+	const historyLength = 5
+	var duration int64
+	for index, frame := range frames[:len(frames)-1] {
+		neighbors := slices.Clone(frames[max(0, index-historyLength):min(len(frames), index+1+historyLength)])
+		if later := slices.DeleteFunc(neighbors, func(other media.Sample) bool { return other.PTS <= frame.PTS }); len(later) > 0 {
+			duration = slices.MinFunc(later, media.ComparePTS).PTS - frame.PTS
+		}
+		require.LessOrEqual(t, frames[index+1].DTS-frame.DTS, 2*duration, "DTS step after frame %d", index)
+	}
+}
+
 func TestFallbackAtARecoveryPointStartsWithAnIDRPicture(t *testing.T) {
 	for name, options := range map[string]string{
 		"open GOP":        "open-gop=1:b-adapt=0",
 		"many references": "open-gop=1:b-adapt=0:ref=8:bframes=5:slices=2:weightp=2",
+		"one B-frame":     "open-gop=1:b-adapt=0:bframes=1",
+		"eleven B-frames": "open-gop=1:b-adapt=0:bframes=11",
 		"CAVLC":           "open-gop=1:b-adapt=0:cabac=0:b-pyramid=none:bframes=2 -profile:v main",
 		"interlaced":      "open-gop=1:b-adapt=0:tff=1:weightp=0",
 		"4:4:4":           "open-gop=1:b-adapt=0 -pix_fmt yuv444p",
@@ -50,6 +66,7 @@ func TestFallbackAtARecoveryPointStartsWithAnIDRPicture(t *testing.T) {
 				result := mpegtstest.ReadFrames(t, joined).Video
 				require.True(t, h264.IsKeyframe(result[0].Data))
 				require.Equal(t, []int64{frames[start].DTS, slices.MinFunc(frames[start:end], media.ComparePTS).PTS}, []int64{result[0].DTS, result[0].PTS})
+				requireNoDiscontinuityInChromium(t, result)
 				pictures := decodeStrictly(t, joined)
 				require.Len(t, pictures, len(result))
 				require.Equal(t, expected[start:end], pictures[len(pictures)-(end-start):], "frames %d to %d", start, end)
