@@ -72,6 +72,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 ## Playback
 
 - [url-scheme](url-scheme.md): URLs with room for broadcasts, tokens, holders and parts
+- [still-b-frames](still-b-frames.md): a still screen whose picture is a B-frame
 - [fallback-idr](fallback-idr.md): a fallback from a source without IDR pictures
 - [hls-gaps](hls-gaps.md): gaps and fallbacks in HLS
 - [deadline](deadline.md): one deadline per segment

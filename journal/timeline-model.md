@@ -18,13 +18,13 @@ Of 26,000 simulated valid streams, 3,099 still [lost or moved sound](bugs/late-a
 | 10 s of media once, then only the track's last lag | Together with a fault in the test, 28 of 200 valid streams failed. Sound was lost where a track returned later than it had left. |
 | 10 s of media, or 2 s (audio) and 4 s (video) in which the other track arrives alone and in real time | Chosen. A backlog never times out, so FFmpeg, which holds the video during a dropout and then sends it at once, loses nothing. |
 
-What remains has the same bytes at the same times as a dropout: audio alone that is held back for over 2 s in mid-stream loses the frames of published segments.
+What remains has the same bytes at the same times as a dropout: audio alone that is held back for over 2 s in mid-stream loses the frames of published segments (`TestWithheldAudioIsDroppedOnlyFromPublishedSegments`).
 
 ## Still screens
 
 A segment needs a picture, so the segmenter generates one: a P slice of skipped macroblocks, about 30 bytes, that no picture refers to. Later pictures decode as before. It has its own PPS, so it needs no CABAC encoder.
 One picture in each segment left holes in the buffer of hls.js, and the watch page stood still for most of a still screen of 40 s. With four a second, it played through without a stall (one run each).
-Frames that [B-frames put before their still screen](bugs/repeated-picture-and-b-frames.md) are held behind the repeated pictures.
+Frames that [B-frames put before their still screen](bugs/repeated-picture-and-b-frames.md) are held behind the repeated pictures, or [copied](still-b-frames.md).
 Consecutive pictures share a picture order count, which H.264 does not allow, but shifting the later counts would change the weights of B-frames. FFmpeg decodes them exactly in `TestSoundOfALongPauseIsKept`. No hardware decoder was tried.
 
 A GOP can then outlast the playlists' window, which is all that a job gets as its preroll.
@@ -34,13 +34,18 @@ A GOP can then outlast the playlists' window, which is all that a job gets as it
 | Cut the sound beyond 19 s | A loss. |
 | Replay the GOP in each segment | Not built: its keyframe would flash. |
 | Keep older segments for the preroll | Not built: one still screen would hold its whole shard's objects on disk. |
-| Put the GOP's reference frames into null packets of a segment, every 16 s | Chosen. Players discard them, and the owner needs no change. The segmenter keeps a copy of the references of a GOP that spans segments, up to 16 MiB and 1,200 frames. |
+| Put the GOP's reference frames into null packets of a segment, every 16 s | Chosen. Players discard them, and the owner needs no change. The segmenter keeps a copy of the references of a GOP that spans segments, up to 28 MiB and 1,200 frames. |
 
 Above that size, the owner disconnects the publisher once the GOP has lasted 19 s. A worker of release 0.3.1 does not read checkpoints, and fails those jobs.
 
 ## Overlapping audio
 
 `overlap.go` delays a frame until its predecessor has ended, which spreads bursts without looking ahead. Working every remaining delay off at 3% put 5 of 40 streams with large PES packets out of sync; the delay of one packet now stays.
+
+## A jump of the video alone next to a gap
+
+Seven of 100 seeds left the sound 0.2 to 1.9 s off, beyond a margin of 0.2 s in one of the test's two assertions; the other allowed 2.1 s. In each, the video's clock alone jumped by over 10 s next to a gap.
+Only the arrival dates that frame, and MPEG-TS delivers a frame when the next one starts, so a late frame equals one after a longer gap. The margin is now that gap's length, as the manual says.
 
 ## Wrong guesses
 

@@ -17,7 +17,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func omitAudio(start, end float64) string {
@@ -223,10 +222,10 @@ func TestSoundOfALongPauseIsKept(t *testing.T) {
 	}
 }
 
-// The GOP outlasts the playlists' window, so its jobs start at a checkpoint.
+// The GOP outlasts the playlists' window, so its jobs start at a checkpoint. No still picture here is a B-frame.
 func TestStillScreenOfAMinuteKeepsItsSoundAndRenditions(t *testing.T) {
 	t.Parallel()
-	for _, options := range []string{"-g 20 -bf 0", "-g 80 -bf 3", "-g 20 -bf 3" + openGOPOptions, "-g 20 -tune zerolatency -intra-refresh 1"} {
+	for _, options := range []string{"-g 20 -bf 0", "-g 80 -bf 4", "-g 20 -bf 4" + openGOPOptions, "-g 20 -tune zerolatency -intra-refresh 1"} {
 		t.Run(options, func(t *testing.T) {
 			t.Parallel()
 			input := encodeNoise(t, 10, 70, options+omitVideo(6.55, 66)+lumaStepOptions)
@@ -271,12 +270,15 @@ func TestSoundBeforeADropoutIsKept(t *testing.T) {
 	require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
 }
 
-func TestSoundBeforeALongDropoutIsKept(t *testing.T) {
+// FFmpeg sends that group when the dropout ends, over 10 s after its video. Until then the bytes are those of a
+// stream without the group, whose segments must not wait.
+func TestLongDropoutCostsOnlyTheAudioThatFFmpegWithholds(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
-		input := encodeNoise(t, 10, 34, "-g 20"+omitAudio(7, 30))
-		require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
-	})
+	input := encodeNoise(t, 10, 34, "-g 20"+omitAudio(7, 30))
+	require.LessOrEqual(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), 0.4, "seconds of sound are missing")
+	for protocol, server := range publishOver(t, "mpegts rtmp", muxSentFrames(listSentFrames(t, input))) {
+		require.Zero(t, requireSameMedia(t, input, server), "%s, with that group on time", protocol)
+	}
 }
 
 // Each audio frame has a timestamp of its own, as in RTMP, so no single step goes back far.

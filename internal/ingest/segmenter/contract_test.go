@@ -130,6 +130,33 @@ func TestSegmentsContinueThroughAnAudioDropout(t *testing.T) {
 	}
 }
 
+// Until such audio arrives, the stream equals one with a dropout, whose segments must continue.
+func TestWithheldAudioIsDroppedOnlyFromPublishedSegments(t *testing.T) {
+	t.Parallel()
+	const timeout = 2 * second
+	for _, holdTicks := range []int64{timeout - second/10, 3 * second, 6 * second, 9 * second} {
+		for start := int64(12 * second); start < 16*second; start += second / 3 {
+			frames := newStalledModel(30, 0, false, false)
+			for index, frame := range frames {
+				if frame.isAudio && frame.captureTime >= start {
+					frames[index].sendTime = max(frame.sendTime, start+holdTicks)
+				}
+			}
+			checked, maxHold := sendInRealTime(t, frames)
+			audio, video := checked.listModelFrames()
+			require.Len(t, listOffsets(audio, video), 1)
+			require.LessOrEqual(t, maxHold, 2300*time.Millisecond)
+			// Each segment that ends before this time has been published when the audio returns.
+			publishedEnd := start
+			if holdTicks > timeout {
+				publishedEnd = max(start, (start+holdTicks-second/2)/(4*second)*(4*second))
+			}
+			require.LessOrEqual(t, int64(len(frames)-len(audio)-len(video)), (publishedEnd-start+mpegtstest.AudioFrameTicks-1)/mpegtstest.AudioFrameTicks,
+				"lost frames, %d ticks withheld from %d", holdTicks, start)
+		}
+	}
+}
+
 func TestSegmentsContinueThroughAStillScreen(t *testing.T) {
 	t.Parallel()
 	for start := int64(8 * second); start < 12*second; start += second / 3 {

@@ -169,6 +169,7 @@ func (s *Segmenter) cutAtEnd() {
 	}
 	s.mapAudio(s.clock.getTime(), true)
 	audioEnd := s.mapAudioWithoutVideo(math.MaxInt64 / 2)
+	s.appendLookaheadCopies(audioEnd)
 	s.planFrames(true, 0)
 	open := s.getOpenFrames()
 	lastDTS, lastTicks := open[len(open)-1].DTS, s.clock.frameTicks

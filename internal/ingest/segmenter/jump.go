@@ -40,6 +40,7 @@ func (s *Segmenter) mapVideo(isFinal bool) error {
 			return err
 		}
 		s.mappedCount++
+		s.insertLookaheadCopies(s.mappedCount - 1)
 		s.planFrames(false, 0)
 		s.mapAudio(s.clock.getTime(), false)
 	}
@@ -153,6 +154,11 @@ func (s *Segmenter) moveEarlierFrames(frame *queuedFrame, dts, shift int64) {
 			if shift != 0 && keyframeIndex < 0 && canMarkJump(other.picture) && !other.isUndecodable {
 				keyframeIndex = index
 			}
+		}
+	}
+	for index := range s.lookahead {
+		if dts > s.clock.getTime() {
+			s.lookahead[index].PTS, isInEncoderInput = s.lookahead[index].PTS+shift, true
 		}
 	}
 	isPause := frame.DTS-s.clock.getTime() > maxFrameGap

@@ -12,8 +12,9 @@ import (
 const (
 	// MaxPrerollDuration is the most earlier media that a channel's owner gives to a job.
 	MaxPrerollDuration = 19 * time.Second
-	// maxCheckpointSize leaves room for the segment's own frames. A GOP that needs more cannot outlast MaxPrerollDuration.
-	maxCheckpointSize = media.MaxSegmentSize / 2
+	// maxCheckpointSize fills a segment of repeated pictures, with 9% for two layers of packet headers and the rest for
+	// its audio. A GOP that needs more cannot outlast MaxPrerollDuration.
+	maxCheckpointSize = media.MaxSegmentSize * 7 / 8
 )
 
 // prerollTracker follows what must be decoded before the next segment, which media.SegmentInfo cannot describe.

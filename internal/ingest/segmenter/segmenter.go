@@ -104,12 +104,13 @@ type Segmenter struct {
 	clock             videoClock
 	loneStep          offsetChange // At the previous frame, if the audio has not stepped with it.
 	still             stillScreen
-	hasJumped         bool         // Since the latest keyframe or recovery point.
-	mayLackReferences bool         // Encoded frames may be missing at one of those jumps.
-	hasLongLoss       bool         // Encoded frames may be missing in a pause since then.
-	isDecoding        bool         // A keyframe or recovery point has arrived.
-	isFrameQueued     bool         // The latest frame is the last in video, and has its data.
-	lastPresented     h264.Picture // The last so far in presentation order.
+	lookahead         []queuedFrame // Those that await their copy, in presentation order and without data.
+	hasJumped         bool          // Since the latest keyframe or recovery point.
+	mayLackReferences bool          // Encoded frames may be missing at one of those jumps.
+	hasLongLoss       bool          // Encoded frames may be missing in a pause since then.
+	isDecoding        bool          // A keyframe or recovery point has arrived.
+	isFrameQueued     bool          // The latest frame is the last in video, and has its data.
+	lastPresented     h264.Picture  // The last so far in presentation order.
 	// startPicture is the recovery point at which the stream began, until a frame follows it in
 	// presentation order. Those that precede it refer to pictures that were never sent.
 	startPicture *h264.Picture

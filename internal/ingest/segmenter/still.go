@@ -1,19 +1,13 @@
 package segmenter
 
 import (
+	"math"
 	"slices"
-
-	"github.com/pocket-arena/sparecast/internal/codec/h264"
 )
 
-// Durations in ticks.
-const (
-	// maxAnnouncedGap is the longest gap inside a run of B-frames for whose end the segments wait.
-	maxAnnouncedGap = 60 * second
-	// repeatTicks is the step between repeated pictures. hls.js gives a segment's last frame the duration of the
-	// previous one, so one picture in each segment would leave holes in its buffer.
-	repeatTicks = second / 4
-)
+// repeatTicks is the step between repeated pictures. hls.js gives a segment's last frame the duration of the
+// previous one, so one picture in each segment would leave holes in its buffer.
+const repeatTicks = second / 4
 
 // stillScreen describes the latest time for which the picture was repeated after the video had timed out.
 type stillScreen struct {
@@ -21,12 +15,16 @@ type stillScreen struct {
 	endDTS, endPTS int64 // Of the latest repeated picture, or 0.
 }
 
-// delayFrame moves a frame that was overdue behind the repeated picture. It keeps the order of such frames.
+// delayFrame moves a frame that was overdue behind the repeated picture. It keeps the order of such frames, which are
+// near the start of the still screen if an encoder has held them, or near its end if they are late.
 func (s *stillScreen) delayFrame(frame *queuedFrame) {
-	const compression = 64
+	const compression, startTicks, endTicks = 64, 16 * second, maxTrackSkew + 2*second // In sum, less than lagMargin.
+	compress := func(time, end int64) int64 {
+		return end + (min(max(0, time-s.videoTime), startTicks)+max(0, time-max(s.videoTime+startTicks, end-endTicks)))/compression
+	}
 	if s.endPTS != 0 {
-		frame.DTS = max(frame.DTS, s.endDTS+min(max(0, frame.DTS-s.videoTime), lagMargin*compression/2)/compression)
-		frame.PTS = max(frame.PTS, frame.DTS, s.endPTS+min(max(0, frame.PTS-s.videoTime), lagMargin*compression/2)/compression)
+		frame.DTS = max(frame.DTS, compress(frame.DTS, s.endDTS))
+		frame.PTS = max(frame.PTS, frame.DTS, compress(frame.PTS, s.endPTS))
 	}
 }
 
@@ -46,10 +44,14 @@ func (s *Segmenter) continueStillScreen() {
 		}
 	}
 	dueTime, offset := max(endTime-maxFrameGap, s.clock.getTime()+maxCommonGap), s.clock.offset
-	heldCount, canRepeat := s.holdFrames(dueTime)
+	count, canRepeat := s.findStillRun(dueTime)
 	if !canRepeat {
 		return
 	}
+	if count > 0 {
+		s.planStillRun(count, dueTime)
+	}
+	heldCount := s.holdFrames(dueTime)
 	endTime = s.mapAudioWithoutVideo(endTime)
 	s.planFrames(true, heldCount)
 	videoTime := s.clock.getTime()
@@ -60,22 +62,45 @@ func (s *Segmenter) continueStillScreen() {
 			endTime = min(endTime, frame.PTS-lagMargin)
 		}
 	}
-	if s.repeatPictureUntil(endTime) {
+	for index := range s.lookahead {
+		s.lookahead[index].PTS += s.clock.offset - offset
+		endTime = min(endTime, s.lookahead[index].PTS-lagMargin)
+	}
+	if s.repeatPictureUntil(endTime) || count > 0 {
 		last := s.video.frames[s.plannedCount-1]
 		s.still = stillScreen{videoTime: videoTime, endDTS: last.DTS + s.clock.frameTicks, endPTS: last.PTS + s.clock.frameTicks}
 		s.isFrameQueued, s.output.gaps.HasVideoPause = false, true
 	}
 }
 
+// findStillRun returns the number of unplanned frames up to the last that dueTime has reached, if a lookahead frame is
+// among them. canRepeat is false while the rest of their run is due soon.
+func (s *Segmenter) findStillRun(dueTime int64) (count int, canRepeat bool) {
+	frames := s.video.frames[s.plannedCount:]
+	stillPTS, nextPTS := int64(0), int64(math.MaxInt64)
+	for index, frame := range frames {
+		if frame.PTS > dueTime {
+			nextPTS = min(nextPTS, frame.PTS)
+		} else if stillPTS = max(stillPTS, frame.PTS); nextPTS != math.MaxInt64 {
+			count = index + 1
+		}
+	}
+	if count > 0 && nextPTS-stillPTS <= maxFrameGap {
+		return 0, false
+	}
+	// A job that starts at a recovery point could not decode the repetitions of its leading picture.
+	if slices.ContainsFunc(frames[:count], func(frame queuedFrame) bool { return frame.PTS > dueTime && frame.picture.IsRandomAccess() }) {
+		return 0, true
+	}
+	return count, true
+}
+
 // holdFrames returns how many of the last frames must follow the repeated pictures, and leaves them unplanned.
 // Those are the frames from the first with a PTS after dueTime, or else a run of B-frames that may be incomplete.
-func (s *Segmenter) holdFrames(dueTime int64) (heldCount int, canRepeat bool) {
+func (s *Segmenter) holdFrames(dueTime int64) (heldCount int) {
 	now, frames := s.clock.getTime(), s.video.frames
-	isDue := func(frame queuedFrame) bool { return frame.PTS <= dueTime }
-	if index := slices.IndexFunc(frames[s.plannedCount:], func(frame queuedFrame) bool { return !isDue(frame) }); index >= 0 {
-		// If the gap is inside a run, its picture can be shown only with the whole run, which arrives after the gap.
-		held := frames[s.plannedCount+index:]
-		return len(held), !slices.ContainsFunc(held, isDue) || findHighestPTS(held)-now >= maxAnnouncedGap
+	if index := slices.IndexFunc(frames[s.plannedCount:], func(frame queuedFrame) bool { return frame.PTS > dueTime }); index >= 0 {
+		return len(frames) - s.plannedCount - index
 	}
 	runIndex := len(frames) - 1
 	for index := runIndex; index >= s.openIndex && !frames[index].isRepeated; index-- {
@@ -86,10 +111,10 @@ func (s *Segmenter) holdFrames(dueTime int64) (heldCount int, canRepeat bool) {
 	// The PTS of a complete run are within the reorder delay of its last DTS.
 	first, delay := frames[runIndex], s.clock.keyframeDelay
 	if runIndex <= s.openIndex || first.isRepeated || first.IsKeyframe || delay == 0 || first.PTS <= now+delay+s.clock.frameTicks/2 {
-		return 0, true
+		return 0
 	}
 	s.plannedCount = min(s.plannedCount, runIndex)
-	return len(frames) - runIndex, true
+	return len(frames) - runIndex
 }
 
 // mapAudioWithoutVideo maps the audio up to endTime, before which no more video is expected, and returns how far it got.
@@ -115,23 +140,20 @@ func (s *Segmenter) repeatPictureUntil(nextDTS int64) (hasRepeated bool) {
 	for {
 		open := s.getOpenFrames()
 		last, shown := open[len(open)-1], slices.MaxFunc(open, comparePTS)
-		frame := queuedFrame{parameters: last.parameters, isRepeated: true}
-		frame.DTS = last.DTS + repeatTicks
-		frame.PTS = max(frame.DTS+s.clock.keyframeDelay, shown.PTS+s.clock.frameTicks)
+		dts := last.DTS + repeatTicks
+		pts := max(dts+s.clock.keyframeDelay, shown.PTS+s.clock.frameTicks)
 		if shown.PTS+s.clock.frameTicks >= nextDTS {
 			// The gap is inside a run of B-frames, which is presented up to the next frame. Only its segments need a frame.
 			if nextDTS-open[0].DTS < maxSegmentTicks {
 				return hasRepeated
 			}
-			frame.DTS = max(open[0].DTS+targetTicks, last.DTS+1)
-			frame.PTS = max(frame.DTS, shown.PTS+s.clock.frameTicks/32)
-		} else if frame.PTS+s.clock.frameTicks >= nextDTS {
+			dts = max(open[0].DTS+targetTicks, last.DTS+1)
+			pts = max(dts, shown.PTS+s.clock.frameTicks/32)
+		} else if pts+s.clock.frameTicks >= nextDTS {
 			return hasRepeated
 		}
-		frame.Data, frame.picture = h264.RepeatPicture(last.parameters.annexB, last.Data, last.picture, shown.picture)
-		frame.Data = slices.Concat(accessUnitDelimiter, frame.Data)
-		s.video.insert(s.plannedCount, frame)
-		s.plannedCount, s.mappedCount, hasRepeated = s.plannedCount+1, s.mappedCount+1, true
+		s.insertRepetition(s.plannedCount, shown.picture, pts, dts)
+		s.plannedCount, hasRepeated = s.plannedCount+1, true
 		if s.fitNewestFrame(); shown.PTS+s.clock.frameTicks >= nextDTS && len(s.getOpenFrames()) > 1 {
 			s.cutBefore(len(s.getOpenFrames()) - 1)
 		}

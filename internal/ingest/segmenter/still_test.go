@@ -44,14 +44,18 @@ func newReorderedModel(stillIndex, stillTicks int64) (frames []modelFrame) {
 // lastIndexOfRun is that of a P-frame in the fifth GOP of newReorderedModel.
 const lastIndexOfRun = 4*61 + 32
 
-// requirePictureOrder requires all frames in their order, and each repeated picture between the same frames in both orders.
-func requirePictureOrder(t *testing.T, checked *checkedSegmenter, frames []modelFrame) {
-	audio, video := checked.listModelFrames()
-	require.Equal(t, len(frames), len(audio)+len(video), "frame count")
+func requireCaptureOrder(t *testing.T, video []outputFrame) {
 	slices.SortFunc(video, func(a, b outputFrame) int { return cmp.Compare(a.captureTime, b.captureTime) })
 	for index, frame := range video[1:] {
 		require.Greater(t, frame.captureTime+frame.delay, video[index].captureTime+video[index].delay, "PTS of the frame captured at %d", frame.captureTime)
 	}
+}
+
+// requirePictureOrder requires all frames in their order, and each repeated picture between the same frames in both orders.
+func requirePictureOrder(t *testing.T, checked *checkedSegmenter, frames []modelFrame) {
+	audio, video := checked.listModelFrames()
+	require.Equal(t, len(frames), len(audio)+len(video), "frame count")
+	requireCaptureOrder(t, video)
 	var highestPTS, repeatedPTS int64
 	for _, stream := range checked.streams {
 		for _, frame := range stream.Video {
@@ -80,52 +84,69 @@ func TestSegmentsContinueThroughAStillScreenThatAPTSAnnounces(t *testing.T) {
 	}
 }
 
-func TestLongStillScreenInsideARunOfBFramesShowsNoLaterPicture(t *testing.T) {
+// The ingest package checks the pictures of the copies, with a real decoder.
+func TestSegmentsContinueThroughAStillScreenInsideARunOfBFrames(t *testing.T) {
 	t.Parallel()
+	const maxLookaheadCount = 2 // The model's reorder depth.
 	for stillIndex := int64(lastIndexOfRun - 3); stillIndex < lastIndexOfRun; stillIndex++ {
-		frames := newReorderedModel(stillIndex, 70*second)
-		checked, maxHold := sendInRealTime(t, frames)
-		requirePictureOrder(t, checked, frames)
-		audio, video := checked.listModelFrames()
-		timely := slices.DeleteFunc(video, func(frame outputFrame) bool {
-			return frame.captureTime > (lastIndexOfRun-4)*frameTicks && frame.captureTime <= stillIndex*frameTicks
-		})
-		require.Len(t, listOffsets(audio, timely), 1, "still picture %d", stillIndex)
-		require.LessOrEqual(t, maxHold, 4500*time.Millisecond)
+		for _, stillTicks := range []int64{9 * second, 25 * second, 70 * second} {
+			t.Run(fmt.Sprint(stillIndex, stillTicks/second), func(t *testing.T) {
+				frames := newReorderedModel(stillIndex, stillTicks)
+				checked, maxHold := sendInRealTime(t, frames)
+				require.LessOrEqual(t, maxHold, 4500*time.Millisecond, "longest hold of a segment")
+				audio, video := checked.listModelFrames()
+				require.Equal(t, len(frames), len(audio)+len(video), "frame count")
+				timely, stillEnd := video[:0:0], (stillIndex+1)*frameTicks+video[0].delay
+				for _, frame := range video {
+					if frame.delay == video[0].delay {
+						timely = append(timely, frame)
+						continue
+					}
+					require.Greater(t, frame.captureTime, stillTicks+stillIndex*frameTicks-1, "only a lookahead frame moves")
+					require.InDelta(t, stillEnd, frame.captureTime+frame.delay, maxLookaheadCount*second/1000)
+				}
+				require.LessOrEqual(t, len(video)-len(timely), maxLookaheadCount)
+				require.Len(t, listOffsets(audio, timely), 1)
+			})
+		}
 	}
 }
 
-func TestSegmentsContinueThroughAStillScreenInsideARunOfBFrames(t *testing.T) {
+// The run may start a segment or a GOP. checkedSegmenter verifies the segments.
+func TestStillScreenAtAnyFrameKeepsEveryFrame(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "longest hold of a segment", func(t *testing.T) {
-		frames := newReorderedModel(lastIndexOfRun-2, 25*second)
-		checked, maxHold := sendInRealTime(t, frames)
-		requireIntactFrames(t, checked, frames)
-		require.LessOrEqual(t, maxHold, 4500*time.Millisecond, "longest hold of a segment")
-	})
-}
-
-func TestLongStillScreenInsideARunOfBFramesShowsItsOwnPicture(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, `should have 1 item`, func(t *testing.T) {
-		frames := newReorderedModel(lastIndexOfRun-2, 70*second)
-		checked, _ := sendInRealTime(t, frames)
-		requireIntactFrames(t, checked, frames)
-	})
-}
-
-func TestLateEndOfAStillScreenInsideARunOfBFramesKeepsTheOrder(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "PTS of the frame captured at", func(t *testing.T) {
-		frames := newReorderedModel(74, 20*second)
-		for index, frame := range frames {
-			if !frame.isAudio && frame.sendTime > 20*second {
-				frames[index].sendTime = max(frame.sendTime, 30*second)
-			}
+	for stillIndex := int64(115); stillIndex < 145; stillIndex++ {
+		frames := newReorderedModel(stillIndex, 12*second)
+		for index := range frames { // Only the duration ends a segment.
+			frames[index].isKeyframe = frames[index].isKeyframe && index%(4*61) == 0
 		}
 		checked, _ := sendInRealTime(t, frames)
-		requirePictureOrder(t, checked, frames)
-	})
+		audio, video := checked.listModelFrames()
+		require.Equal(t, len(frames), len(audio)+len(video), "frame count, still picture %d", stillIndex)
+		require.Len(t, listOffsets(audio, video[:1]), 1, "still picture %d", stillIndex)
+	}
+}
+
+func TestLateEndOfAStillScreenKeepsTheOrder(t *testing.T) {
+	t.Parallel()
+	for stillIndex := int64(73); stillIndex <= 77; stillIndex++ {
+		for _, stillTicks := range []int64{20 * second, 50 * second} {
+			t.Run(fmt.Sprint(stillIndex, stillTicks/second), func(t *testing.T) {
+				frames := newReorderedModel(stillIndex, stillTicks)
+				for index, frame := range frames {
+					if !frame.isAudio && frame.sendTime > stillTicks {
+						frames[index].sendTime = max(frame.sendTime, stillTicks+10*second)
+					}
+				}
+				checked, _ := sendInRealTime(t, frames)
+				audio, video := checked.listModelFrames()
+				require.Equal(t, len(frames), len(audio)+len(video), "frame count")
+				video = slices.DeleteFunc(video, func(frame outputFrame) bool { return frame.delay < video[0].delay }) // Lookahead frames.
+				require.LessOrEqual(t, len(frames)-len(audio)-len(video), 2)
+				requireCaptureOrder(t, video)
+			})
+		}
+	}
 }
 
 func TestRepeatedPictureDividesNoRunOfBFrames(t *testing.T) {
@@ -173,20 +194,28 @@ func TestSegmentsOfSparseVideoContinueThroughAnAudioDropout(t *testing.T) {
 	}
 }
 
-// The owner refuses a segment whose preroll exceeds MaxPrerollDuration. This GOP has 20 MiB.
+// requireShortPrerolls sends a GOP of gopSize bytes and a still screen. The owner refuses a segment whose preroll exceeds MaxPrerollDuration.
+func requireShortPrerolls(t *testing.T, gopSize int) {
+	const frameCount = 400
+	checked := newCheckedSegmenter(t)
+	for pts := int64(0); pts < 40*second; pts += mpegtstest.AudioFrameTicks {
+		if pts < frameCount*mpegtstest.AudioFrameTicks {
+			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(pts, pts, pts == 0, gopSize/frameCount-1000)))
+		}
+		require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, 1500)))
+	}
+	require.NoError(t, checked.Flush())
+	for index, segment := range checked.segments {
+		require.LessOrEqual(t, segment.PrerollDuration, segmenter.MaxPrerollDuration, "preroll of segment %d", index)
+	}
+}
+
 func TestLargeGOPOutlastsAStillScreen(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "preroll of segment", func(t *testing.T) {
-		checked := newCheckedSegmenter(t)
-		for pts := int64(0); pts < 40*second; pts += mpegtstest.AudioFrameTicks {
-			if pts < 200*mpegtstest.AudioFrameTicks {
-				require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(pts, pts, pts == 0, 20<<20/200)))
-			}
-			require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, 20)))
-		}
-		require.NoError(t, checked.Flush())
-		for index, segment := range checked.segments {
-			require.LessOrEqual(t, segment.PrerollDuration, segmenter.MaxPrerollDuration, "preroll of segment %d", index)
-		}
-	})
+	requireShortPrerolls(t, 28<<20)
+}
+
+func TestGOPLargerThanASegmentOutlastsAStillScreen(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "preroll of segment", func(t *testing.T) { requireShortPrerolls(t, 40<<20) })
 }

@@ -230,6 +230,14 @@ func measureMaxAudioLag(frames []modelFrame) (maxLag int64) {
 	return maxLag
 }
 
+// measureGapAtFault returns the longer video gap next to the first frame after faultTicks. If the video's clock alone jumps
+// there, only the arrival dates that frame, and it arrives the same way if it is late by the second gap or ends a longer first.
+func measureGapAtFault(frames []modelFrame) int64 {
+	video := slices.DeleteFunc(slices.Clone(frames), func(frame modelFrame) bool { return frame.isAudio })
+	index := slices.IndexFunc(video, func(frame modelFrame) bool { return frame.captureTime >= faultTicks })
+	return max(video[index].captureTime-video[index-1].captureTime, video[index+1].captureTime-video[index].captureTime)
+}
+
 func TestRandomPublishersStayInSync(t *testing.T) {
 	t.Parallel()
 	const exact, twoFrames = 0, 2 * second / 10 // At the lowest frame rate.
@@ -302,6 +310,9 @@ func TestRandomPublishersStayInSync(t *testing.T) {
 				}
 				expected, actual := getExpectedSyncError(kept), measureSyncError(t, kept)
 				followed, margin := getLastStepDifference(kept), min(c.maxError, twoFrames)
+				if c.isVariable && c.maxError == oneGap && max(followed, -followed) > maxTrackSkew {
+					margin += measureGapAtFault(kept)
+				}
 				// The audio's latency can take a followed jump beyond maxTrackSkew. That audio is dated by its arrival.
 				if lag := measureMaxAudioLag(kept); expected < 0 && lag > maxTrackSkew && actual >= 0 {
 					assert.LessOrEqual(t, actual, lag+expected+twoFrames, "seed %d, %+v", seed, fault)

@@ -1,0 +1,112 @@
+package ingest_test
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
+)
+
+// timedPicture is a decoded picture. Its time is in ticks after the first picture.
+type timedPicture struct{ time, luma float64 }
+
+// listTimedPictures returns the pictures in the order of the PTS that they had in the decoder's input.
+func listTimedPictures(t *testing.T, data []byte) (pictures []timedPicture) {
+	video := mpegtstest.ReadFrames(t, data).Video
+	for index := range video { // FFmpeg would use increasing DTS instead of PTS that its decoder returns out of order.
+		video[index].DTS = video[0].DTS
+	}
+	data = mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
+	output := mpegtstest.RunFFmpeg(t, data, "-err_detect explode -threads 1 -copyts -f mpegts -i - "+
+		"-vf signalstats,metadata=print:key=lavfi.signalstats.YAVG:file=-,setpts=N/TB -fps_mode passthrough -enc_time_base:v 1:1000 -f null -")
+	for _, match := range regexp.MustCompile(`pts:(\d+) .*\n.*YAVG=(\S+)`).FindAllStringSubmatch(string(output), -1) {
+		time, _ := strconv.ParseFloat(match[1], 64)
+		luma, _ := strconv.ParseFloat(match[2], 64)
+		pictures = append(pictures, timedPicture{time, luma})
+	}
+	require.Len(t, pictures, len(video), "decoded picture count")
+	slices.SortFunc(pictures, func(a, b timedPicture) int { return cmp.Compare(a.time, b.time) })
+	for index := range slices.Backward(pictures) {
+		pictures[index].time -= pictures[0].time
+	}
+	return pictures
+}
+
+// requireSamePicturesAtAllTimes compares what a player shows in the middle of every frame interval at 10 fps.
+func requireSamePicturesAtAllTimes(t *testing.T, expected, actual []timedPicture) {
+	findLuma := func(pictures []timedPicture, time float64) float64 {
+		count, _ := slices.BinarySearchFunc(pictures, time, func(picture timedPicture, time float64) int { return cmp.Compare(picture.time, time) })
+		return pictures[count-1].luma
+	}
+	for time := float64(second / 20); time < expected[len(expected)-1].time+second/10; time += second / 10 {
+		require.InDelta(t, findLuma(expected, time), findLuma(actual, time), 3, "picture at %.2f s", time/second)
+	}
+}
+
+// requireSameSound requires every audio frame, at the same distance from the first picture.
+func requireSameSound(t *testing.T, input, output []byte) {
+	expected, actual := mpegtstest.ReadFrames(t, input), mpegtstest.ReadFrames(t, output)
+	actualTimes := map[string]int64{}
+	for _, frame := range actual.Audio {
+		actualTimes[string(frame.Data[aac.ADTSHeaderSize:])] = frame.PTS - actual.Video[0].PTS
+	}
+	for _, frame := range expected.Audio {
+		if time := frame.PTS - expected.Video[0].PTS; time >= 0 {
+			require.InDelta(t, time, actualTimes[string(frame.Data[aac.ADTSHeaderSize:])], 300, "time of an audio frame")
+		}
+	}
+}
+
+// requireSamePlayback publishes a recording, and compares its source and a rendition with it.
+func requireSamePlayback(t *testing.T, seconds int, options string) {
+	input := muxSentFrames(listSentFrames(t, encodeNoise(t, 10, seconds, "-g 20 "+options+lumaStepOptions+" -qmax 10")))
+	servers, expected := publishOver(t, "http rtmp", input), listTimedPictures(t, input)
+	for _, server := range servers {
+		source := slices.Concat(server.getSegments()...)
+		require.Equal(t, slices.Compact(hashPictures(t, input)), slices.Compact(hashPictures(t, source)))
+		requireSameSound(t, input, source)
+		requireSamePicturesAtAllTimes(t, expected, listTimedPictures(t, source))
+	}
+	_, renditions := transcodeSegments(t, servers["rtmp"])
+	requireSamePicturesAtAllTimes(t, expected, listTimedPictures(t, slices.Concat(renditions[0]...)))
+}
+
+func TestStillScreenInsideARunOfBFramesShowsItsOwnPicture(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		seconds int
+		options string
+	}{
+		"first B-frame":       {seconds: 17, options: "-bf 3" + omitVideo(2.15, 15)},
+		"reference B-frame":   {seconds: 17, options: "-bf 3" + omitVideo(2.25, 15)},
+		"last B-frame":        {seconds: 17, options: "-bf 3" + omitVideo(2.35, 15)},
+		"one B-frame":         {seconds: 17, options: "-bf 1" + omitVideo(2.15, 15)},
+		"no pyramid":          {seconds: 17, options: "-bf 3 -b-pyramid none" + omitVideo(2.25, 15)},
+		"seven B-frames":      {seconds: 17, options: "-bf 7" + omitVideo(2.65, 15)},
+		"two in one run":      {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.15\\,14)+between(t\\,14.15\\,27))"},
+		"then its lookahead":  {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.35\\,14)+between(t\\,14.15\\,27))"},
+		"at the stream's end": {seconds: 17, options: "-bf 3 -vf select=lt(t\\,2.35)+between(t\\,16.85\\,17)"},
+		"long GOP, a minute":  {seconds: 70, options: "-g 80 -bf 3" + omitVideo(6.55, 66)},
+		"open GOP, a minute":  {seconds: 70, options: "-bf 3" + openGOPOptions + omitVideo(6.55, 66)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireSamePlayback(t, c.seconds, c.options)
+		})
+	}
+}
+
+func TestStillScreenAmongLeadingPicturesShowsItsOwnPicture(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "picture at 3.[78]5 s", func(t *testing.T) {
+		requireSamePlayback(t, 22, "-bf 3"+openGOPOptions+omitVideo(3.85, 20))
+	})
+}
