@@ -21,7 +21,7 @@ func setOptionalFlags(dumpHandshake func() string) {
 		return
 	}
 	type closure struct {
-		code      uintptr
+		_         uintptr // The address of the code.
 		handshake *packet.CIFHandshake
 	}
 	if extension := (*(**closure)(unsafe.Pointer(&dumpHandshake))).handshake.SRTHS; extension != nil {
