@@ -19,8 +19,8 @@ const (
 	spaceReportVersion = 1
 	// comparisonInterval is the least time between two comparisons of the disks.
 	comparisonInterval = timing.Poll
-	// A disk with less than 1/spaceTolerance of the median free space loses copies that would be cheapest on it.
-	spaceTolerance = 2
+	// A disk with less than minNormalRatio of the median free space loses copies that would be cheapest on it.
+	minNormalRatio = 0.5
 	// The bounds of a space ratio. Above the upper one, a large disk would get more than its link's share.
 	minSpaceRatio, maxSpaceRatio = 1e-6, 2
 )
@@ -88,14 +88,15 @@ func (s *targetSet) compareSpace() {
 		if freeBytes := t.state.space.freeBytes.Load(); freeBytes != nil && medianFreeBytes > 0 {
 			ratio = min(max(float64(*freeBytes)/float64(medianFreeBytes), minSpaceRatio), maxSpaceRatio)
 		}
-		if t.state.space.ratio.Store(math.Float64bits(ratio)); ratio*spaceTolerance < 1 && t.IsEligible() {
+		if t.state.space.ratio.Store(math.Float64bits(ratio)); ratio < minNormalRatio && t.IsEligible() {
 			t.sampleDistance(sampleInterval) // It may get no put that would cause a sample.
 		}
 	}
 }
 
-// declinesObject reports whether ref is outside the share of objects that t's free space allows.
+// declinesObject reports whether ref is outside the share of objects that t's free space allows. That share is 1 at
+// minNormalRatio, and approaches the ratio itself, at which a small disk fills no sooner than the others.
 func (t *target) declinesObject(ref object.Ref) bool {
-	share := t.state.space.getRatio() * spaceTolerance
-	return share < 1 && t.hashObject(ref) > share
+	ratio := t.state.space.getRatio()
+	return ratio < minNormalRatio && t.hashObject(ref) > ratio/(1-ratio)
 }

@@ -39,7 +39,7 @@ func writeEvenly(t *testing.T, nodes []*replicatest.Node, count, size int, inter
 }
 
 func TestSmallDiskDoesNotFill(t *testing.T) {
-	const capacityBytes, size = 32 << 20, 40 << 10
+	const capacityBytes, size = 80 << 20, 28 << 10
 	replicatest.Run(t, replicatest.Options{NodeCount: 6}, func(t *testing.T, c *replicatest.Cluster) {
 		for _, node := range c.Nodes[1:] {
 			node.Disk.SetCapacity(capacityBytes)
