@@ -15,6 +15,9 @@ var ErrNoQuorum = errors.New("this server cannot reach a quorum of the metadata 
 // ErrSlow refuses a request while this server is slow.
 var ErrSlow = errors.New("this server's links to the other servers or to etcd are slow or lossy; retry on another server")
 
+// ErrCutOff refuses a publisher while Server.CanSaveSegments is false.
+var ErrCutOff = errors.New("this server is cut off from another server; retry on another server")
+
 // ServerID is the compact form of a server's name. It is never 0.
 type ServerID uint32
 

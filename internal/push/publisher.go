@@ -179,12 +179,18 @@ func New(options Options) (*Publisher, error) {
 }
 
 // orderServers returns the servers in the order of the attempts. The quotient of firstIndex selects the
-// second one, so that the publishers of a failed server spread over all others.
+// second one, so that the publishers of a failed server spread over all others. The rest alternate between the
+// two halves of the list, because the servers of one zone fail together, and are often listed together.
 func orderServers(servers []string, firstIndex int) []string {
 	index, quotient := firstIndex%len(servers), firstIndex/len(servers)
 	others := slices.Concat(servers[index+1:], servers[:index])
 	offset := quotient % max(1, len(others))
-	return slices.Concat(servers[index:index+1], others[offset:], others[:offset])
+	others = slices.Concat(others[offset:], others[:offset])
+	ordered := []string{servers[index]}
+	for position := range others {
+		ordered = append(ordered, others[position/2+position%2*((len(others)+1)/2)])
+	}
+	return ordered
 }
 
 // GetNextIndex returns the index under which Publish sends the next segment.

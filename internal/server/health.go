@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -9,12 +11,13 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/peer"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 func (s *server) buildHealth() error {
 	s.health = health.New(health.Options{
-		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.listProbedPeers,
-		ListRelayablePeers: s.listRelayablePeers,
+		Self: cluster.ComputeServerID(s.config.Name), Client: peer.NewStreamClient(s.credentials.NewDataClient()), ListPeers: s.newPeerLister(),
+		FindDistantPeer: s.findDistantPeer, CanConnect: s.credentials.CanConnect,
 		IsSilent: func(id cluster.ServerID) bool {
 			view, _ := s.membership.GetView()
 			return view.IsDown(id) && view.HasQuorum && view.GetSelf().IsEligible()
@@ -44,19 +47,28 @@ func (s *server) newStarvationCheck() func() bool {
 	}
 }
 
-// buildDialer follows the components that judge the direct links, which are the probes and etcd.
+// buildDialer follows the components that observe their links themselves, which are the probes and etcd.
 func (s *server) buildDialer() error {
-	s.dialer = peer.NewDialer(peer.DialerOptions{
-		Credentials: s.credentials, Membership: s.membership, IsLinkFailed: s.health.IsLinkFailed, OnUnreachable: s.health.ReconnectProbes, Logger: s.logger,
-	})
+	s.dialer = peer.NewDialer(s.credentials)
 	s.credentials = s.credentials.WithDialer(s.dialer.DialContext)
 	s.peerClient = s.credentials.NewCallClient()
 	return nil
 }
 
+// newPeerLister returns health.Options.ListPeers, which reads all servers only when the view has changed.
+func (s *server) newPeerLister() func() map[cluster.ServerID]string {
+	var knownView *cluster.View
+	var peerURLs map[cluster.ServerID]string
+	return func() map[cluster.ServerID]string {
+		if view, _ := s.membership.GetView(); view != knownView {
+			knownView, peerURLs = view, s.listProbedPeers(view)
+		}
+		return peerURLs
+	}
+}
+
 // listProbedPeers adds the other etcd members to a member's neighbors, because only they can replace a slow leader.
-func (s *server) listProbedPeers() map[cluster.ServerID]string {
-	view, _ := s.membership.GetView()
+func (s *server) listProbedPeers(view *cluster.View) map[cluster.ServerID]string {
 	peerURLs := map[cluster.ServerID]string{}
 	if _, isMember := s.config.FindMember(); isMember {
 		for _, member := range s.config.Members {
@@ -70,17 +82,53 @@ func (s *server) listProbedPeers() map[cluster.ServerID]string {
 	return peerURLs
 }
 
-// listRelayablePeers omits the links whose silence a fault of either server explains.
-func (s *server) listRelayablePeers() map[cluster.ServerID]string {
+func (s *server) observeLinks(ctx context.Context) {
+	s.dialer.Run(ctx, s.membership, s.health.VerifyLink)
+}
+
+// findDistantPeer implements health.Options.FindDistantPeer.
+func (s *server) findDistantPeer(id cluster.ServerID) string {
 	view, _ := s.membership.GetView()
-	if !view.GetSelf().IsResponsive() {
-		return nil
+	isHealthy := func(server cluster.Server) bool {
+		return server.IsResponsive() || server.Reason == cluster.ReasonFailedLink
 	}
-	peerURLs := map[cluster.ServerID]string{}
-	for _, other := range view.Servers {
-		if other.ID != view.Self && other.IsResponsive() {
-			peerURLs[other.ID] = other.PeerURL
+	if other, _ := view.FindServer(id); isHealthy(other) && isHealthy(view.GetSelf()) {
+		return other.PeerURL
+	}
+	return ""
+}
+
+// isCutOff reports whether this server cannot reach the owners of some shards.
+func (s *server) isCutOff() bool {
+	view, _ := s.membership.GetView()
+	return !view.GetSelf().CanSaveSegments()
+}
+
+// refusesPublishers is false without a quorum, because no other server may be able to take them.
+func (s *server) refusesPublishers() bool {
+	view, _ := s.membership.GetView()
+	return view.HasQuorum && s.isCutOff()
+}
+
+// cutOffRouter refuses the requests of its routes at once, instead of after a timeout, if an owner may be unreachable.
+type cutOffRouter struct {
+	httpapi.Router
+	server *server
+}
+
+func (c cutOffRouter) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	c.Router.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if c.server.refusesPublishers() {
+			httpapi.WriteError(w, http.StatusServiceUnavailable, cluster.ErrCutOff)
+		} else {
+			handler(w, r)
 		}
-	}
-	return peerURLs
+	})
+}
+
+// isMemberSlow implements etcd.Options.IsSlow. After a partition between two zones, each hears only its own
+// accusations. The cluster's verdict then keeps one of them from taking the leadership back.
+func (s *server) isMemberSlow(id cluster.ServerID) bool {
+	view, _ := s.membership.GetView()
+	return s.health.IsSlow(id) || id == view.Self && view.HasQuorum && view.GetSelf().IsSlow()
 }

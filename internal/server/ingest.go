@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/ingest"
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
@@ -29,7 +30,7 @@ func (s *server) buildIngest() (err error) {
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
 		GetRevision: s.membership.GetRevision, RefusesHedges: s.newHedgeFilter(),
 		WaitForCore: s.waitForCore,
-		IsIsolated:  s.membership.IsIsolated, Logger: s.logger, Registerer: s.metrics,
+		IsIsolated:  s.isCutOff, Logger: s.logger, Registerer: s.metrics,
 	})
 	return err
 }
@@ -49,6 +50,8 @@ func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isS
 		return errors.New("server is starting")
 	case isStream && s.drain.isActive():
 		return errDraining
+	case s.refusesPublishers():
+		return cluster.ErrCutOff
 	case s.registry.IsLive(target.ID):
 		return nil
 	case segmentSize < 0:

@@ -21,7 +21,6 @@ func (s *server) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.metadata.RegisterPeerRoutes(mux)
 	s.health.RegisterPeerRoutes(mux)
-	s.dialer.RegisterPeerRoutes(mux)
 	s.replica.RegisterPeerRoutes(mux)
 	s.router.RegisterPeerRoutes(mux)
 	s.controller.RegisterPeerRoutes(mux)
@@ -69,7 +68,7 @@ func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWrite
 func (s *server) registerPublicRoutes(router httpapi.Router) {
 	s.registerProbes(router)
 	s.registerPlaybackRoutes(playbackRouter{router, s})
-	s.ingest.RegisterRoutes(publisherRouter{router, s.steering})
+	s.ingest.RegisterRoutes(publisherRouter{cutOffRouter{router, s}, s.steering})
 	s.dispatcher.RegisterRoutes(workerRouter{router, s.pacer})
 	s.admin.RegisterRoutes(router)
 	dashboard.RegisterRoutes(router)

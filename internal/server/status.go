@@ -128,7 +128,7 @@ func (s *server) collectServerStatuses(ctx context.Context, view *cluster.View) 
 	for index, server := range view.Servers {
 		status := &statuses[index]
 		*status = admin.ServerStatus{
-			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.IsLive(), Draining: server.IsDraining(), Slow: server.IsSlow(),
+			Name: server.Name, Zone: server.Zone, URL: server.PublicURL, Live: server.IsLive(), Draining: server.IsDraining(), Slow: server.IsSlow(), Reason: server.Reason,
 			ShardCount: len(shards[server.ID]), Shards: shards[server.ID], SegmentPrefix: object.FormatHolderPrefix(server.ID),
 		}
 		if !server.IsLive() {
@@ -167,11 +167,11 @@ func (s *server) describeMetadata() admin.MetadataStatus {
 }
 
 // isLiveAtAnotherAddress reports whether a member has moved from the configured address, at which this server polls it,
-// to one that this server reaches.
+// to one that the others reach.
 func (s *server) isLiveAtAnotherAddress(name string) bool {
 	view, _ := s.membership.GetView()
 	registered, _ := view.FindServer(cluster.ComputeServerID(name))
-	return view.HasQuorum && registered.IsResponsive() && s.hasMemberMoved(registered) && !s.health.IsLinkFailed(registered.ID)
+	return view.HasQuorum && registered.IsResponsive() && view.GetSelf().IsResponsive() && s.hasMemberMoved(registered)
 }
 
 func getEtcdRole(status etcd.Status, name string) string {

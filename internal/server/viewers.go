@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
+	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
 // connUse says what a connection carries. A load balancer uses one for viewers and for other clients.
@@ -45,6 +47,9 @@ func (s *server) markViewers(next http.Handler) http.Handler {
 // link full for seconds, and each refusal would wait behind them. All other requests continue.
 func (s *server) resetViewersWhenSlow(ctx context.Context) {
 	cluster.WatchCondition(ctx, s.membership, func(view *cluster.View) bool { return view.GetSelf().IsSlow() }, func() {
+		if view, _ := s.membership.GetView(); !view.HasQuorum { // The waiting requests are getting their 503.
+			monotonic.Sleep(ctx, timing.Poll)
+		}
 		for conn, value := range s.clients.Range {
 			if use := value.(*connUse); use.hasServedViewer.Load() && use.otherRequestCount.Load() == 0 {
 				_ = socket.ResetOnClose(conn.(net.Conn)).Close() // It fails only if it is closed already.

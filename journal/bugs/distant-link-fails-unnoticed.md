@@ -15,3 +15,5 @@ A check in the dialer would have repeated the monitor's padding, its protection 
 **Cost.** Above five servers, each further pair exchanges ten probes and 36 KiB a second.
 
 **Tests.** `TestDistantServersNoticeAFailedLinkAsSoonAsNeighbors` and `TestLinkThatDropsOnlyLargePacketsFails`.
+
+**Replaced.** That cost grew with the square of the cluster. Such links are now probed [only after unanswered traffic](../server-state.md). The first test is now `TestDistantServersNoticeAFailedLinkAtItsFirstUse`.

@@ -15,3 +15,5 @@ Draining one end was the alternative. It gives up a healthy server, does nothing
 **Cost.** The relay carries the pair's traffic, and each change of route fails the calls in progress. A relay of an earlier release refuses tunnels. Padding adds 36 KiB/s to each probed link.
 
 **Tests.** `TestServersReachEachOtherAroundAFailedLink` and `TestLinkThatDropsOnlyLargePacketsFails`.
+
+**Replaced.** One end of the link now [becomes slow](../server-state.md), and the relays are gone. The first test is now `TestOneEndOfAFailedLinkHandsOverItsWork`.

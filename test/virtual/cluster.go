@@ -146,10 +146,12 @@ func (c *Cluster) close() {
 	c.tasks.Wait()
 }
 
-// ListURLs returns the public URLs of all servers.
+// ListURLs returns the public URLs of all servers that accept clients.
 func (c *Cluster) ListURLs() (urls []string) {
 	for _, s := range c.Servers {
-		urls = append(urls, s.URL)
+		if !s.Config.MetadataOnly {
+			urls = append(urls, s.URL)
+		}
 	}
 	return urls
 }

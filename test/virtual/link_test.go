@@ -11,7 +11,6 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/operations/admin"
 	"github.com/pocket-arena/sparecast/internal/platform/nettest"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func countShards(c *Cluster, s *Server) int {
@@ -19,8 +18,17 @@ func countShards(c *Cluster, s *Server) int {
 	return servers[slices.IndexFunc(servers, func(status admin.ServerStatus) bool { return status.Name == s.Name })].ShardCount
 }
 
+func requireOneEndUnready(t *testing.T, c *Cluster, first, other *Server) (ready, unready *Server) {
+	t.Helper()
+	if !c.IsReady(first) {
+		first, other = other, first
+	}
+	require.Equal(t, []string{other.Name}, listUnready(c))
+	return first, other
+}
+
 // Of seven servers, those at a distance of three are not neighbors.
-func TestServersReachEachOtherAroundAFailedLink(t *testing.T) {
+func TestOneEndOfAFailedLinkHandsOverItsWork(t *testing.T) {
 	for serverCount, distance := range map[int]int{3: 1, 7: 3} {
 		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
 			t.Parallel()
@@ -34,24 +42,24 @@ func TestServersReachEachOtherAroundAFailedLink(t *testing.T) {
 				missedCount := c.GetStatus().Renditions[0].Missed
 				page, err := c.Admin.ListChannels(t.Context(), admin.ChannelQuery{})
 				require.NoError(t, err)
+				ready, unready := requireOneEndUnready(t, c, first, other)
 				for _, channel := range page.Channels {
-					for _, s := range []*Server{first, other} {
-						status, text := c.FetchURL(s.URL+"/hls/"+channel.Name+"/source/index.m3u8", time.Second)
-						require.Equal(t, http.StatusOK, status, text)
-					}
+					status, text := c.FetchURL(ready.URL+"/hls/"+channel.Name+"/source/index.m3u8", time.Second)
+					require.Equal(t, http.StatusOK, status, text)
 				}
-				requireUnready(t, c, 10*time.Second)
+				requireUnready(t, c, 10*time.Second, unready.Name)
 				revert()
 				recordRecovery()
 				time.Sleep(10 * time.Second)
 				require.Equal(t, missedCount, c.GetStatus().Renditions[0].Missed)
 				require.NoError(t, r.WaitForResult().Err())
+				c.WaitUntilRepaired()
 			})
 		})
 	}
 }
 
-func TestDistantServersNoticeAFailedLinkAsSoonAsNeighbors(t *testing.T) {
+func TestDistantServersNoticeAFailedLinkAtItsFirstUse(t *testing.T) {
 	t.Parallel()
 	Test(t, Options{ServerCount: 7}, func(t *testing.T, c *Cluster) {
 		const channelCount = 40
@@ -59,18 +67,22 @@ func TestDistantServersNoticeAFailedLinkAsSoonAsNeighbors(t *testing.T) {
 			createChannel(c, fmt.Sprint("c", index))
 		}
 		first, other := c.Servers[3], c.Servers[6]
-		requireOwnersAnswer := func() {
+		requireOwnersAnswer := func(servers ...*Server) {
 			for index := range channelCount {
-				for _, s := range []*Server{first, other} {
+				for _, s := range servers {
 					status, text := c.FetchURL(fmt.Sprint(s.URL, "/hls/c", index, "/source/index.m3u8"), 100*time.Millisecond)
 					require.Equal(t, http.StatusNotFound, status, text)
 				}
 			}
 		}
-		requireOwnersAnswer()
+		requireOwnersAnswer(first, other)
 		c.Network.AddRules(nettest.Rule{From: first.Host, To: other.Host, LossShare: 1})
-		time.Sleep(1500 * time.Millisecond)
-		requireOwnersAnswer()
+		for index := range channelCount {
+			go c.FetchURL(fmt.Sprint(first.URL, "/hls/c", index, "/source/index.m3u8"), time.Second)
+		}
+		time.Sleep(1700 * time.Millisecond)
+		ready, _ := requireOneEndUnready(t, c, first, other)
+		requireOwnersAnswer(ready)
 	})
 }
 
@@ -130,15 +142,13 @@ func TestBlockedDialsOfAllServersDrainNone(t *testing.T) {
 
 func TestServerThatOpensNoNewConnectionServesAllChannelsOrNone(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a ready server fails a live playlist", func(t *testing.T) {
-		Test(t, Options{}, func(t *testing.T, c *Cluster) {
-			faulty := c.Servers[1]
-			defer blockDials(c, func(from, _ *Server) bool { return from == faulty })()
-			time.Sleep(14 * time.Second)
-			for index := range 30 {
-				status, _ := c.FetchURL(fmt.Sprint(faulty.URL, "/hls/channel-", index, "/source/index.m3u8"), time.Second)
-				require.True(t, status == http.StatusOK || !c.IsReady(faulty), "a ready server fails a live playlist")
-			}
-		})
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		faulty := c.Servers[1]
+		defer blockDials(c, func(from, _ *Server) bool { return from == faulty })()
+		time.Sleep(14 * time.Second)
+		for index := range 30 {
+			status, _ := c.FetchURL(fmt.Sprint(faulty.URL, "/hls/channel-", index, "/source/index.m3u8"), time.Second)
+			require.True(t, status == http.StatusOK || !c.IsReady(faulty), "a ready server fails a live playlist")
+		}
 	})
 }

@@ -73,7 +73,9 @@ func (c *Cluster) StartLoad(load Load) *Run {
 	coordinatorEnd, partEnd := net.Pipe()
 	var servers []bench.Server
 	for _, s := range c.Servers {
-		servers = append(servers, bench.Server{Name: s.Name, URL: s.URL})
+		if !s.Config.MetadataOnly {
+			servers = append(servers, bench.Server{Name: s.Name, URL: s.URL})
+		}
 	}
 	workers := c.Clients
 	if load.WorkerHost != nil {

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,9 +14,16 @@ import (
 )
 
 // testInZones runs test on one server for each letter of zones, with roundTrip between different zones.
+// Zone "w" has only a witness. Zones with one have five etcd members.
 func testInZones(t *testing.T, zones string, roundTrip time.Duration, test func(*testing.T, *Cluster)) {
-	assignZone := func(c *config.Config) { c.Zone = string(zones[c.Name[1]-'1']) }
-	Test(t, Options{ServerCount: len(zones), Configure: assignZone}, func(t *testing.T, c *Cluster) {
+	options := Options{ServerCount: len(zones), Configure: func(c *config.Config) {
+		c.Zone = string(zones[c.Name[1]-'1'])
+		c.MetadataOnly = c.Zone == "w"
+	}}
+	if strings.Contains(zones, "w") {
+		options.MemberCount = 5
+	}
+	Test(t, options, func(t *testing.T, c *Cluster) {
 		for _, from := range c.Servers {
 			for _, to := range c.Servers {
 				if from.Config.Zone != to.Config.Zone {
@@ -54,5 +62,49 @@ func TestFailureOfAZonesOnlyServerKeepsThePromises(t *testing.T) {
 				require.LessOrEqual(t, r.RequirePromises().SourcePublishMsMax, int64(maxSourceMs))
 			})
 		})
+	}
+}
+
+// zoneLossScenario loses a third of its workers at zoneLossTime. The others can carry all but the highest rendition.
+const (
+	zoneLossTime     = 20 * time.Second
+	zoneLossScenario = `
+duration: 50s
+load: 0.8
+channels: [{name: streams, count: 36}]
+workers:
+  - {name: lost, count: 20, speed: [0.6, 1.4]}
+  - {name: remaining, count: 40, speed: [0.6, 1.4]}
+viewers: {count: 72, link_mbps: [2, 30]}
+events: [{at: 20s, action: kill, target: lost}]
+`
+)
+
+func TestLossOfAZoneWithItsWorkersKeepsThePromises(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []string{"abcabc", "abcaabbcc", "aabbw"} {
+		for role, hasLeader := range map[string]bool{"leader": true, "followers": false} {
+			t.Run(zones+"/"+role, func(t *testing.T) {
+				t.Parallel()
+				testInZones(t, zones, 40*time.Millisecond, func(t *testing.T, c *Cluster) {
+					r := c.StartLoad(Load{Scenario: zoneLossScenario})
+					leaderZone := c.FindLeader().Config.Zone
+					lostZone := c.Servers[slices.IndexFunc(c.Servers, func(s *Server) bool { return (s.Config.Zone == leaderZone) == hasLeader })].Config.Zone
+					time.Sleep(time.Until(r.StartTime.Add(zoneLossTime)))
+					for _, s := range c.Servers {
+						if s.Config.Zone == lostZone {
+							if !s.Config.MetadataOnly {
+								r.RecordFault(s.URL, PowerLoss.Name)
+							}
+							s.LosePower()
+						}
+					}
+					result := r.WaitForResult()
+					t.Logf("%-70s slowest source %5d ms, longest append interval %5d ms", t.Name(), result.SourcePublishMsMax, result.AppendIntervalMsMax)
+					require.NoError(t, result.Err())
+					require.LessOrEqual(t, result.SourcePublishMsMax, int64(4000))
+				})
+			})
+		}
 	}
 }

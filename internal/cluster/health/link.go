@@ -20,19 +20,38 @@ const (
 	stallTicks = tick(timing.Failure / timing.Tick)
 	// silenceTicks exceeds the time between two probes of a peer, however slow its link is.
 	silenceTicks = tick(timing.Failure / 2 / timing.Tick)
+	// failureTicks is twice the longest pause of a healthy server, for a garbage collection or for other processes.
+	failureTicks = silenceTicks + 2
 	// minAccusationTicks outlasts the replacement of the connections that a fault has left in TCP's backoff.
 	minAccusationTicks = tick(timing.Failover / timing.Tick)
 	maxAccusationTicks = 32 * minAccusationTicks
+	// relapseTicks covers the time in which a server that has returned gets its shards, workers and viewers back.
+	relapseTicks = tick(timing.Housekeeping / timing.Tick)
 	// Avoidance stays short, because some requests to a busy server are late by chance.
 	minAvoidanceTicks = tick(timing.Failure / timing.Tick)
 	maxAvoidanceTicks = 4 * minAvoidanceTicks
+	// maxDialFailureCount lets all servers notice a first failure before any acts, if the cause is common to all.
+	maxDialFailureCount = 3
 )
+
+var (
+	accusationPolicy = holdPolicy{minAccusationTicks, maxAccusationTicks, relapseTicks}
+	avoidancePolicy  = holdPolicy{minAvoidanceTicks, maxAvoidanceTicks, minAvoidanceTicks}
+)
+
+// dialFailures counts the consecutive new connections to a peer that failed while an established one worked.
+type dialFailures int
+
+func (d dialFailures) isBlocked() bool { return d >= maxDialFailureCount }
 
 // link is the state of one peer.
 type link struct {
+	peerURL    string
 	isProbing  bool
 	lateTicks  [maxLateCount]tick // Of the latest late probes, newest first; 0 for none.
 	lateSince  tick               // Of the first late probe after the latest timely one; 0 for none.
+	missedAt   tick               // Of the latest probe without a timely response.
+	dials      dialFailures       // While they are blocked, every probe counts as late.
 	accusation hold
 	// isFailed lasts from a stall to the end of its accusation, unless either end is found to be at fault.
 	isFailed bool
@@ -57,8 +76,11 @@ func (l *link) addTimelyProbe() { l.lateSince = 0 }
 // isStalled reports whether every probe for stallTicks was late, which no burst explains.
 func (l *link) isStalled(now tick) bool { return l.lateSince > 0 && now-l.lateSince >= stallTicks }
 
+// isUnanswered reports whether the peer has neither answered in time nor sent a probe for failureTicks.
+func (l *link) isUnanswered(now tick) bool { return l.lateSince > 0 && now-l.heardAt >= failureTicks }
+
 func (l *link) isClean(now tick) bool {
-	return l.countLateProbes(now) == 0 && (l.lateTicks[0] <= l.explainedAt || now-l.lateTicks[0] >= cleanTicks)
+	return l.dials == 0 && l.countLateProbes(now) == 0 && (l.lateTicks[0] <= l.explainedAt || now-l.lateTicks[0] >= cleanTicks)
 }
 
 func (l *link) countLateProbes(now tick) (count int) {
@@ -71,18 +93,25 @@ func (l *link) countLateProbes(now tick) (count int) {
 }
 
 // hold keeps a state active for some time after its cause. A slow link or disk looks healthy as soon
-// as it has no load, so that time doubles whenever the cause returns right after a hold.
+// as it has no load, so that time doubles whenever the cause returns soon after a hold.
 type hold struct{ end, duration tick }
+
+// holdPolicy bounds a hold's duration. A cause is a relapse until that duration plus relapseWindow after its end.
+type holdPolicy struct{ minDuration, maxDuration, relapseWindow tick }
 
 func (h hold) isActive(now tick) bool { return now < h.end }
 
-func (h *hold) extend(now, minDuration, maxDuration tick) {
+func (h hold) isRecent(now, relapseWindow tick) bool {
+	return h.duration > 0 && now < h.end+h.duration+relapseWindow
+}
+
+func (h *hold) extend(now tick, policy holdPolicy) {
 	switch {
 	case h.isActive(now):
-	case now < h.end+h.duration+minDuration && h.duration > 0:
-		h.duration = min(2*h.duration, maxDuration)
+	case h.isRecent(now, policy.relapseWindow):
+		h.duration = min(2*h.duration, policy.maxDuration)
 	default:
-		h.duration = minDuration
+		h.duration = policy.minDuration
 	}
 	h.end = now + h.duration
 }

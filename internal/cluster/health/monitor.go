@@ -3,7 +3,8 @@
 // A server accuses a peer whose probes are late while most of its other links are clean, or that
 // answers none in time while those work. A faulty server sees all of its links as bad, and so does
 // every server of an overloaded cluster: neither accuses anyone. Two accusers make a server slow.
-// The verdict is a hint; only the time limits depend on it.
+// A stalled link with healthy ends makes one of them slow. Package membership limits the number of verdicts.
+// A verdict is a hint; only the time limits depend on it.
 package health
 
 import (
@@ -28,8 +29,10 @@ type Options struct {
 	Client *peer.StreamClient
 	// ListPeers returns the peer URL of each server to probe. Those servers must probe this one too.
 	ListPeers func() map[cluster.ServerID]string
-	// ListRelayablePeers, if set, returns the peer URL of each further server for which IsLinkFailed must have an answer.
-	ListRelayablePeers func() map[cluster.ServerID]string
+	// FindDistantPeer, if set, returns the peer URL for VerifyLink. It is empty if a fault of either server explains a silence.
+	FindDistantPeer func(cluster.ServerID) string
+	// CanConnect, if set, reports whether a new connection to peerURL succeeds.
+	CanConnect func(ctx context.Context, peerURL string) bool
 	// IsSilent, if set, reports whether a server's heartbeats are missing. It is then accused too, because
 	// without the metadata store only a probe can tell it that it has lost its work.
 	IsSilent func(cluster.ServerID) bool
@@ -41,23 +44,6 @@ type Options struct {
 	// OnReport receives the state after every tick.
 	OnReport func(Report)
 	Logger   *slog.Logger
-}
-
-// Report is what a server knows from its probes and from those that it has received.
-type Report struct {
-	// Accusations holds the accused servers by accuser, this server included. It is nil if there are none.
-	Accusations map[cluster.ServerID][]cluster.ServerID
-	// IsIsolated is set while nothing arrives from any of at least two peers.
-	IsIsolated bool
-	// IsSelfAtFault is set while most links of this server are bad, and most links of each peer are clean.
-	// Accusations must cross the bad links, so two may not arrive together for seconds.
-	IsSelfAtFault bool
-	// IsEgressBlocked is set, with IsSelfAtFault, while the peers' probes arrive but no peer responds, not even late.
-	IsEgressBlocked bool
-	// IsAccusationConfirmed is set while most links of this server are bad, and one peer accuses it.
-	IsAccusationConfirmed bool
-	// IsAccused is set while MinAccuserCount peers accuse this server although most of its links are clean.
-	IsAccused bool
 }
 
 // Monitor probes this server's peers and answers their probes. It implements cluster.Health.
@@ -107,17 +93,15 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 			if m.now%paddingTicks == 0 {
 				probes.Go(func() { m.sendPadding(ctx, peerURLs[id]) })
-				if report.IsSelfAtFault {
+				probes.Go(func() { m.checkDial(ctx, peerURLs[id], &l.dials, func(start tick) bool { return l.missedAt < start }) })
+				if report.IsSelfAtFault && !l.dials.isBlocked() {
 					probes.Go(func() { m.checkEgress(ctx, id, peerURLs[id]) })
 				}
 			}
 		}
-		isDistantProbeDue := m.now%distantProbeTicks == 0
+		m.probeDistantPeers(ctx, &probes)
 		m.mutex.Unlock()
 		m.options.OnReport(report)
-		if isDistantProbeDue && m.options.ListRelayablePeers != nil {
-			m.probeDistantPeers(ctx, &probes, m.options.ListRelayablePeers())
-		}
 	})
 }
 
@@ -127,14 +111,16 @@ func (m *Monitor) updateLinks(peerURLs map[cluster.ServerID]string) {
 			delete(m.links, id)
 		}
 	}
-	for id := range peerURLs {
+	for id, peerURL := range peerURLs {
 		if m.links[id] == nil {
 			m.links[id] = &link{heardAt: m.now}
 		}
+		m.links[id].peerURL = peerURL
 	}
 }
 
 func (m *Monitor) updateReport() {
+	hasSilentLink := false
 	serverCount, cleanCount, workingCount, heardCount := 1, 1, 1, 0 // The first three include this server.
 	for id, l := range m.links {
 		if m.now-l.heardAt < silenceTicks {
@@ -144,6 +130,7 @@ func (m *Monitor) updateReport() {
 			continue
 		}
 		serverCount++
+		hasSilentLink = hasSilentLink || m.now-l.heardAt >= silenceTicks
 		if l.isClean(m.now) {
 			cleanCount++
 		}
@@ -157,11 +144,12 @@ func (m *Monitor) updateReport() {
 		m.workedAt = m.now
 	}
 	isRecent := func(at tick) bool { return at > 0 && m.now-at < windowTicks }
-	report := Report{
+	report := Report{OwnLinks: OwnLinks{
+		HasSilentLink:         hasSilentLink,
 		IsIsolated:            len(m.links) >= MinAccuserCount && heardCount == 0,
 		IsAccusationConfirmed: m.workedAt < m.now && isRecent(m.accusedAt),
 		IsSelfAtFault:         m.now-m.workedAt >= silenceTicks && !isRecent(m.peerHadLateLinksAt),
-	}
+	}}
 	if report.IsIsolated {
 		m.isolatedAt = m.now // After a partition, the connections of one direction may recover first.
 	}
@@ -173,41 +161,35 @@ func (m *Monitor) updateReport() {
 		if isExplained {
 			l.explainedAt = m.now
 		}
-		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks || l.isStalled(m.now) && workingCount >= majority) {
-			l.accusation.extend(m.now, minAccusationTicks, maxAccusationTicks)
+		if l.countLateProbes(m.now) >= maxLateCount && (wasAccused || !m.hasLateLinks || (l.isStalled(m.now) || l.isUnanswered(m.now)) && workingCount >= majority) {
+			l.accusation.extend(m.now, accusationPolicy)
 			if !wasAccused {
 				m.options.Logger.Warn("probes of a peer are late", "peer", id, "timeout", probeTimeout)
 			}
 		}
-		l.isFailed = l.accusation.isActive(m.now) && !isExplained && (l.isFailed || l.isStalled(m.now))
+		wasFailed := l.isFailed
+		if l.isFailed = l.accusation.isActive(m.now) && !isExplained && (l.isFailed || l.isStalled(m.now)); l.isFailed && !wasFailed {
+			m.options.Logger.Warn("the link to a peer has failed", "peer_url", l.peerURL)
+		}
 		if l.accusation.isActive(m.now) && workingCount >= majority || m.options.IsSilent != nil && m.options.IsSilent(id) {
 			report.addAccusations(m.options.Self, id)
+		}
+		if l.isFailed && workingCount >= majority {
+			report.FailedLinks = append(report.FailedLinks, id)
 		}
 		if m.now-l.heardAt < silenceTicks {
 			report.addAccusations(id, l.accused...)
 		}
 	}
+	for id, l := range m.distantLinks {
+		if l.failure.isActive(m.now) {
+			report.FailedLinks = append(report.FailedLinks, id)
+		}
+	}
+	slices.Sort(report.FailedLinks)
 	slices.Sort(report.Accusations[m.options.Self])
 	report.IsAccused = report.countAccusers(m.options.Self) >= MinAccuserCount && !m.hasLateLinks
 	m.report = report
-}
-
-func (r *Report) addAccusations(accuser cluster.ServerID, accused ...cluster.ServerID) {
-	for _, id := range accused {
-		if r.Accusations == nil {
-			r.Accusations = map[cluster.ServerID][]cluster.ServerID{}
-		}
-		r.Accusations[accuser] = append(r.Accusations[accuser], id)
-	}
-}
-
-func (r *Report) countAccusers(id cluster.ServerID) (count int) {
-	for _, accused := range r.Accusations {
-		if slices.Contains(accused, id) {
-			count++
-		}
-	}
-	return count
 }
 
 // IsSlow reports whether enough neighbors accuse the server. Unlike the view, it needs no metadata store.
@@ -215,17 +197,6 @@ func (m *Monitor) IsSlow(id cluster.ServerID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.report.countAccusers(id) >= MinAccuserCount
-}
-
-// IsLinkFailed reports whether the link to the server has stalled, while neither end is at fault.
-func (m *Monitor) IsLinkFailed(id cluster.ServerID) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if l := m.links[id]; l != nil {
-		return l.isFailed
-	}
-	l := m.distantLinks[id]
-	return l != nil && l.failure.isActive(m.now)
 }
 
 // IsSuspect implements cluster.Health.
@@ -252,7 +223,8 @@ func (m *Monitor) ReportLate(id cluster.ServerID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if avoidance := m.avoidance[id]; !avoidance.isActive(m.now) {
-		avoidance.extend(m.now, minAvoidanceTicks, maxAvoidanceTicks)
+		avoidance.extend(m.now, avoidancePolicy)
 		m.avoidance[id] = avoidance
+		m.verifyLink(id, true)
 	}
 }

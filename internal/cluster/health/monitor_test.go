@@ -23,7 +23,9 @@ func newTestMonitor() *Monitor {
 // runTicks reports whether the faulty server is accused after count ticks.
 func (m *Monitor) runTicks(count tick, isLate bool) bool {
 	for range count {
-		if m.now++; isLate {
+		m.now++
+		m.links[faulty].heardAt, m.links[healthy].heardAt = m.now, m.now
+		if isLate {
 			m.links[faulty].addLateProbe(m.now)
 		} else {
 			m.links[faulty].addTimelyProbe()
@@ -55,6 +57,19 @@ func TestStalledLinkIsAccusedWhileTheOthersWork(t *testing.T) {
 	require.True(t, m.runTicks(1, true))
 }
 
+func TestSilentPeerIsAccusedBeforeItsLinkHasStalled(t *testing.T) {
+	m := newTestMonitor()
+	m.runTicks(1, false)
+	m.links[healthy].addLateProbe(m.now)
+	for count := range failureTicks {
+		require.Empty(t, m.report.Accusations, "after %d ticks", count)
+		m.now++
+		m.links[faulty].addLateProbe(m.now)
+		m.updateReport()
+	}
+	require.Equal(t, []cluster.ServerID{faulty}, m.report.Accusations[self])
+}
+
 func TestAccusationLastsLongerAfterEachRelapse(t *testing.T) {
 	m := newTestMonitor()
 	measureAccusation := func() (duration tick) {
@@ -67,7 +82,7 @@ func TestAccusationLastsLongerAfterEachRelapse(t *testing.T) {
 	for _, factor := range []tick{1, 2, 4, 8, 16, 32, 32} {
 		require.InDelta(t, int64(factor*minAccusationTicks), int64(measureAccusation()), 2*maxLateCount)
 	}
-	m.runTicks(2*maxAccusationTicks, false)
+	m.runTicks(2*maxAccusationTicks+relapseTicks, false)
 	require.InDelta(t, int64(minAccusationTicks), int64(measureAccusation()), 2*maxLateCount)
 }
 

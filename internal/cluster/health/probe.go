@@ -80,13 +80,6 @@ func (m *Monitor) CheckOwnURL(ctx context.Context, peerURL string) error {
 	return nil
 }
 
-// ReconnectProbes makes the probes of a server depend on a new connection, so that they fail if only established ones work.
-func (m *Monitor) ReconnectProbes(server cluster.Server) {
-	if !m.HasLateProbes(server.ID) { // On a slow link dials time out too, and the peer must still hear this server.
-		m.options.Client.CloseStream(server.PeerURL + probePath)
-	}
-}
-
 func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL string, l *link, request []byte) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -99,6 +92,9 @@ func (m *Monitor) sendProbe(ctx context.Context, id cluster.ServerID, peerURL st
 	}
 	l.isMisdirected = isMisdirected
 	if l.isProbing = false; err != nil {
+		l.missedAt = m.now
+	}
+	if err != nil || l.dials.isBlocked() {
 		l.addLateProbe(m.now)
 	} else {
 		l.addTimelyProbe()
@@ -110,6 +106,25 @@ func (m *Monitor) sendPadding(ctx context.Context, peerURL string) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	_, _ = m.options.Client.Call(ctx, peerURL+probePath, paddingProcedure, make([]byte, paddingSize)) // Only the probes count.
+}
+
+// checkDial finds a firewall that passes only established connections, such as the probes'. A failure counts only if
+// haveProbesPassed, which runs under the mutex, confirms that those worked since the tick at which the dial began.
+func (m *Monitor) checkDial(ctx context.Context, peerURL string, failures *dialFailures, haveProbesPassed func(start tick) bool) {
+	if m.options.CanConnect == nil {
+		return
+	}
+	m.mutex.Lock()
+	start := m.now
+	m.mutex.Unlock()
+	canConnect := m.options.CanConnect(ctx, peerURL)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if canConnect {
+		*failures = 0
+	} else if haveProbesPassed(start) {
+		*failures++
+	}
 }
 
 // checkEgress waits longer than a probe, because a server with slow links can still save segments.

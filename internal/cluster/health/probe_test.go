@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,16 +65,18 @@ func testLargePacketLoss(t *testing.T, isNeighbor bool) {
 		if !isNeighbor {
 			delete(neighborURLs, faulty)
 		}
+		var latest atomic.Pointer[Report]
 		m := New(Options{
-			Self: self, Client: peer.NewStreamClient(credentials.NewDataClient()), OnReport: func(Report) {}, Logger: slog.New(slog.DiscardHandler),
-			ListPeers:          func() map[cluster.ServerID]string { return neighborURLs },
-			ListRelayablePeers: func() map[cluster.ServerID]string { return peerURLs },
+			Self: self, Client: peer.NewStreamClient(credentials.NewDataClient()), Logger: slog.New(slog.DiscardHandler),
+			OnReport:        func(report Report) { latest.Store(&report) },
+			ListPeers:       func() map[cluster.ServerID]string { return neighborURLs },
+			FindDistantPeer: func(id cluster.ServerID) string { return peerURLs[id] },
 		})
 		go m.Run(t.Context())
+		m.ReportLate(faulty)
 		time.Sleep(3 * time.Second)
 		for range 100 {
-			require.True(t, m.IsLinkFailed(faulty))
-			require.False(t, m.IsLinkFailed(healthy))
+			require.Equal(t, []cluster.ServerID{faulty}, latest.Load().FailedLinks)
 			time.Sleep(100 * time.Millisecond)
 		}
 	})

@@ -6,11 +6,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-// recordFailureLocked takes a server's last record before a silence or before its next process.
-func (t *Tracker) recordFailureLocked(last record) {
-	if last.revision != 0 && !last.hasLeft && !last.endsSilence {
-		t.failureRevisions[last.server.ID] = last.revision
+// storeRecordLocked replaces the record under key.
+func (t *Tracker) storeRecordLocked(key string, stored record) {
+	if previous := t.records[key]; stored.failureRevision != previous.failureRevision {
+		t.earlierFailures[stored.server.ID] = previous.failureRevision
 	}
+	t.records[key] = stored
 }
 
 // ListFailureInstants returns the monotonic instants by which servers had stopped their heartbeats without
@@ -25,9 +26,9 @@ func (t *Tracker) ListFailureInstants() (instants []time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, stored := range t.records {
-		addFailure(t.failureRevisions[stored.server.ID])
-		if !stored.hasLeft && stored.revision < t.horizon {
-			addFailure(stored.revision)
+		addFailure(stored.failureRevision)
+		if stored.isSilent {
+			addFailure(t.earlierFailures[stored.server.ID])
 		}
 	}
 	return instants

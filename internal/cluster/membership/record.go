@@ -1,9 +1,9 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/kv"
@@ -15,22 +15,53 @@ const keyPrefix = "servers/"
 // formatKey keys a record by ID, so that colliding names compete for the same key.
 func formatKey(name string) string { return keyPrefix + cluster.ComputeServerID(name).String() }
 
-// record is the value of a server's key. Every heartbeat rewrites it.
+// record is the value of a server's key, which all servers watch. It is rewritten only when it changes:
+// by its server, or by another that has found it silent.
 type record struct {
 	server     cluster.Server // State and Reason are not stored.
 	processID  uint64         // Random; identifies the writes of one process.
 	hasLeft    bool
 	isDraining bool
+	isSilent   bool // Set by another server, and cleared by this one; see silence.go.
+	// failureRevision is that of the last heartbeat before the server's latest silence or crash, or 0.
+	failureRevision int64
 	// hasSeenOneKernel is set if all servers ran on the writer's kernel; see kernel.go.
 	hasSeenOneKernel bool
-	// horizon is the revision of one of the writer's heartbeats, at least silentIntervalCount
-	// intervals ago. A server whose record is older than any horizon is silent.
-	horizon  int64
-	accused  []cluster.ServerID // See package health. It includes the writer while that finds itself at fault.
-	revision int64              // Revision of the entry; not stored.
-	// endsSilence is set by the watch on a process's first heartbeat after it was silent; not stored.
-	endsSilence bool
+	complaints       []complaint
+	horizon          int64 // See format3.go.
+
+	// Of the entry; not stored.
+	revision int64
+	version  byte
 }
+
+// complaint is a finding of the writer's probes; see package health.
+type complaint struct {
+	// subject is the writer itself while that finds itself at fault.
+	subject cluster.ServerID
+	// isFailedLink is set if only the link to subject has failed. Otherwise subject is accused.
+	isFailedLink bool
+	// revision is that of the commit that first published the complaint. That commit itself has 0 here.
+	revision int64
+}
+
+func (c *complaint) codeFields(codec *wire.Codec) {
+	wire.Int(codec, &c.subject)
+	wire.Bool(codec, &c.isFailedLink)
+	wire.Int(codec, &c.revision)
+}
+
+// findComplaint returns the revision of the stored complaint that equals c otherwise, or 0.
+func (r *record) findComplaint(c complaint) int64 {
+	for _, stored := range r.complaints {
+		if stored.subject == c.subject && stored.isFailedLink == c.isFailedLink {
+			return stored.revision
+		}
+	}
+	return 0
+}
+
+func (r *record) isLive() bool { return r.revision != 0 && !r.hasLeft && !r.isSilent }
 
 func (r *record) CodeFields(c *wire.Codec) {
 	wire.Bytes(c, &r.server.Name)
@@ -43,19 +74,17 @@ func (r *record) CodeFields(c *wire.Codec) {
 	wire.Fixed(c, &r.processID)
 	wire.Bool(c, &r.hasLeft)
 	wire.Int(c, &r.horizon)
-	if c.Version() < 2 {
-		wire.Int(c, new(int64)) // The latency of the writer's heartbeats.
+	if r.version = c.Version(); r.version < heartbeatKeyVersion {
+		r.codeAccusations(c)
 		return
 	}
-	wire.Slice(c, &r.accused, func(id *cluster.ServerID, c *wire.Codec) { wire.Int(c, id) })
-	if c.Version() >= 4 {
-		wire.Fixed(c, &r.server.BootID)
-		wire.Bool(c, &r.hasSeenOneKernel)
-		wire.Int(c, &r.server.Derating)
-	}
+	wire.Bool(c, &r.isSilent)
+	wire.Int(c, &r.failureRevision)
+	wire.Slice(c, &r.complaints, (*complaint).codeFields)
+	wire.Fixed(c, &r.server.BootID)
+	wire.Bool(c, &r.hasSeenOneKernel)
+	wire.Int(c, &r.server.Derating)
 }
-
-func (r *record) accusesItself() bool { return slices.Contains(r.accused, r.server.ID) }
 
 // decodeRecord returns the zero record for an absent entry.
 func decodeRecord(entry kv.Entry) (record, error) {
@@ -69,6 +98,9 @@ func decodeRecord(entry kv.Entry) (record, error) {
 	r.server.ID = cluster.ComputeServerID(r.server.Name)
 	if r.server.StartRevision == 0 { // The registering write cannot contain its own revision.
 		r.server.StartRevision = entry.Revision
+	}
+	for index, c := range r.complaints {
+		r.complaints[index].revision = cmp.Or(c.revision, entry.Revision)
 	}
 	return r, nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +26,8 @@ func TestOneAccuserConvincesAServerOnlyInASmallCluster(t *testing.T) {
 			change.Entries = append(change.Entries, kv.Entry{Key: formatKey(stored.server.Name), Value: wire.Append(nil, wire.LatestVersion, &stored), Revision: 1})
 		}
 		tracker.applyChange(change)
-		tracker.SetHealth(health.Report{IsAccusationConfirmed: true})
+		tracker.confirmQuorum(time.Now())
+		tracker.SetHealth(health.Report{OwnLinks: health.OwnLinks{IsAccusationConfirmed: true}})
 		view, _ := tracker.GetView()
 		require.Equal(t, isSlow, view.GetSelf().IsSlow(), "%d servers", serverCount)
 	}
@@ -34,13 +36,13 @@ func TestOneAccuserConvincesAServerOnlyInASmallCluster(t *testing.T) {
 // Its outgoing connections are blocked, so the others' probes succeed, and no one accuses it.
 func TestOthersLearnThatAServerFindsItselfAtFault(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		servers[0].SetHealth(health.Report{IsSelfAtFault: true})
+		servers[0].SetHealth(health.Report{OwnLinks: health.OwnLinks{IsSelfAtFault: true}})
 		require.True(t, servers[1].getSettledView().Servers[0].IsSlow())
 		servers[0].SetHealth(health.Report{})
 		require.True(t, servers[1].getSettledView().Servers[0].IsEligible())
 
 		for _, server := range servers {
-			server.SetHealth(health.Report{IsSelfAtFault: true})
+			server.SetHealth(health.Report{OwnLinks: health.OwnLinks{IsSelfAtFault: true}})
 		}
 		require.False(t, servers[1].getSettledView().Servers[0].IsSlow(), "no server could take over")
 	})

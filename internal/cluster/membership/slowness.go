@@ -1,107 +1,127 @@
 package membership
 
 import (
-	"maps"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/health"
 	"github.com/pocket-arena/sparecast/internal/platform/notify"
-	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-// SetHealth takes the latest result of the probes. The heartbeats carry this server's accusations to
-// the servers that are not its neighbors, and its verdict on itself to all.
+// SetHealth takes the latest result of the probes, and publishes this server's complaints if they have changed.
 func (t *Tracker) SetHealth(report health.Report) {
-	t.update(func() {
-		t.health = report
-		accused := report.Accusations[t.view.Self]
-		if t.isSelfAtFaultLocked() {
-			accused = append(slices.Clip(accused), t.view.Self)
-		}
-		if !slices.Equal(accused, t.self.accused) {
-			t.self.accused = accused
-			notify.Send(t.wake)
-		}
-		// An election also delays heartbeats, but it leaves the other servers audible.
-		if report.IsIsolated && time.Since(t.confirmedAt) > isolationTimeout {
-			t.hasQuorum = false
-		}
-	})
-}
-
-// IsIsolated reports whether this server lacks a quorum because of its own links (it hears no other server, most
-// links are bad and a peer accuses it, or peers accuse it of missing heartbeats), or cannot connect to any server
-// while they are healthy, or hears none and is called slow by them. An election is none of these.
-func (t *Tracker) IsIsolated() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return (t.health.IsIsolated || t.health.IsAccusationConfirmed || t.health.IsAccused) && !t.hasQuorum || t.health.IsEgressBlocked ||
-		t.health.IsIsolated && t.view.GetSelf().IsSlow()
-}
-
-func (t *Tracker) isSelfAtFaultLocked() bool {
-	// Only a neighbor of all servers can tell a fault from a busy cluster; see countSlowAccusersLocked.
-	return t.health.IsSelfAtFault || t.health.IsAccusationConfirmed && len(t.records) <= 1+cluster.MaxNeighborCount
-}
-
-// isSlowLocked takes a server's word that it is at fault, because it has then given up its workers and
-// viewers, while the others' probes may succeed. Some server must remain to take over its shards.
-func (t *Tracker) isSlowLocked(stored record, accuserCounts map[cluster.ServerID]int) bool {
-	if accuserCounts[stored.server.ID] < health.MinAccuserCount && !stored.accusesItself() {
-		return false
+	isChanged := !report.Equals(t.health)
+	t.health = report
+	var complaints []complaint
+	for _, id := range report.Accusations[t.view.Self] {
+		complaints = append(complaints, complaint{subject: id})
 	}
-	for _, other := range t.records {
-		if t.isLiveLocked(other) && !other.isDraining && !other.accusesItself() && accuserCounts[other.server.ID] < health.MinAccuserCount {
-			return t.isLiveLocked(stored)
+	for _, id := range report.FailedLinks {
+		complaints = append(complaints, complaint{subject: id, isFailedLink: true})
+	}
+	// Only a neighbor of all servers can tell from one accuser that the cause is not a busy cluster.
+	if report.IsSelfAtFault || report.IsAccusationConfirmed && len(t.records) <= 1+cluster.MaxNeighborCount {
+		complaints = append(complaints, complaint{subject: t.view.Self})
+	}
+	if !slices.Equal(complaints, t.self.complaints) {
+		t.self.complaints, isChanged = complaints, true
+		notify.Send(t.wake)
+	}
+	// An election also delays heartbeats, but it leaves the other servers audible.
+	if t.hasQuorum && report.IsIsolated && time.Since(t.confirmedAt) > isolationTimeout {
+		t.hasQuorum, isChanged = false, true
+	}
+	if isChanged {
+		t.updateViewLocked()
+	}
+}
+
+// refineOwnReasonLocked adds to the cluster's verdict what only this server knows. The limit does not apply to a
+// server without a quorum or with late heartbeats, which loses its work in any case.
+func (t *Tracker) refineOwnReasonLocked(stored record, verdict cluster.Reason) cluster.Reason {
+	switch report := t.health; {
+	case !t.hasQuorum && (report.IsIsolated || report.IsAccusationConfirmed || report.IsAccused || report.IsEgressBlocked):
+		return cluster.ReasonIsolated
+	case (verdict != "" || stored.isSilent) && (report.HasSilentLink || report.IsEgressBlocked):
+		if verdict != cluster.ReasonFailedLink {
+			return cluster.ReasonIsolated
 		}
+	case stored.isSilent:
+		return cluster.ReasonSilent
+	case !t.hasQuorum && report.IsSelfAtFault:
+		return cluster.ReasonLateProbes
 	}
-	return false
+	return verdict
 }
 
-// countAccusersLocked returns the number of accusers by server. Only live ones count, so at least two
-// other servers remain to hold each object.
-func (t *Tracker) countAccusersLocked() (counts map[cluster.ServerID]int) {
+// finding is evidence against one of up to two servers.
+type finding struct {
+	revision int64 // From which the evidence was sufficient.
+	subject  cluster.ServerID
+	reporter cluster.ServerID // The other end of a failed link, a subject that accuses itself, or 0.
+}
+
+func compareFindings(a, b finding) int {
+	return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.subject, b.subject), cmp.Compare(a.reporter, b.reporter))
+}
+
+// listFindingsLocked returns the servers that have enough accusers or accuse themselves, and the failed links, each
+// oldest first. Only live servers count as accusers, so at least two other servers remain to hold each object.
+func (t *Tracker) listFindingsLocked() (accused, links []finding) {
+	accusationRevisions := map[cluster.ServerID][]int64{}
 	for _, stored := range t.records {
-		// A probe needs no commit, so it is the first to bring an accusation.
-		accused := t.health.Accusations[stored.server.ID]
-		if accused == nil {
-			accused = stored.accused
-		}
-		if len(accused) == 0 || !t.isLiveLocked(stored) {
+		if !stored.isLive() {
 			continue
 		}
-		if counts == nil {
-			counts = map[cluster.ServerID]int{}
+		// A probe needs no commit, so it is the first to bring an accusation. That ranks last until it is committed.
+		complaints, writer := slices.Clip(stored.complaints), stored.server.ID
+		for _, id := range t.health.Accusations[writer] {
+			if c := (complaint{subject: id, revision: math.MaxInt64}); stored.findComplaint(c) == 0 {
+				complaints = append(complaints, c)
+			}
 		}
-		for _, id := range accused {
-			if id != stored.server.ID {
-				counts[id]++
+		if c := (complaint{subject: writer, revision: math.MaxInt64}); writer == t.view.Self && slices.Contains(t.self.complaints, complaint{subject: writer}) {
+			complaints = append(complaints, c)
+		}
+		for _, c := range complaints {
+			switch {
+			case c.isFailedLink:
+				links = append(links, finding{c.revision, c.subject, writer})
+			case c.subject == writer:
+				accused = append(accused, finding{c.revision, writer, writer})
+			default:
+				accusationRevisions[c.subject] = append(accusationRevisions[c.subject], c.revision)
 			}
 		}
 	}
-	return counts
-}
-
-// countSlowAccusersLocked is countAccusersLocked, but returns nil if two servers have been accused within
-// timing.Session. The cause is then the cluster's load: each server that drained would add its channels,
-// workers and repairs to that of the others, and make the next one slow. In a cluster whose servers are
-// all neighbors, the accusers know that themselves.
-func (t *Tracker) countSlowAccusersLocked() map[cluster.ServerID]int {
-	counts := t.countAccusersLocked()
-	if counts == nil || len(t.records) <= 1+cluster.MaxNeighborCount {
-		return counts
-	}
-	now := time.Now()
-	for _, stored := range t.records {
-		if counts[stored.server.ID] >= health.MinAccuserCount && t.isLiveLocked(stored) {
-			t.accusedAt[stored.server.ID] = now
+	for id, revisions := range accusationRevisions {
+		if slices.Sort(revisions); len(revisions) >= health.MinAccuserCount {
+			accused = append(accused, finding{revision: revisions[health.MinAccuserCount-1], subject: id})
 		}
 	}
-	maps.DeleteFunc(t.accusedAt, func(_ cluster.ServerID, at time.Time) bool { return now.Sub(at) >= timing.Session })
-	if len(t.accusedAt) > 1 {
+	slices.SortFunc(accused, compareFindings)
+	slices.SortFunc(links, compareFindings)
+	return accused, links
+}
+
+// selectSlowServersLocked applies the findings in the order of their commits, as far as the limit allows. So all
+// servers select the same ones, and a later finding replaces no earlier one, except that of a failed link.
+func (t *Tracker) selectSlowServersLocked() map[cluster.ServerID]cluster.Reason {
+	accused, links := t.listFindingsLocked()
+	if len(accused)+len(links) == 0 {
 		return nil
 	}
-	return counts
+	selection := newSlowSelection(t.records, accused)
+	for _, f := range accused {
+		selection.tryAdd(f.subject, cluster.ReasonLateProbes)
+	}
+	for _, f := range links {
+		selection.coverLink(f.subject, f.reporter)
+	}
+	return selection.reasons
 }

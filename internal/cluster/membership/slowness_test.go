@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,42 +14,88 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-func TestServerIsSlowOnlyWhileNoOtherIsAccused(t *testing.T) {
-	runCluster(t, 12, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
-		getID := func(index int) cluster.ServerID { return servers[index].getSettledView().Self }
-		setAccusations := func(index int, accused ...cluster.ServerID) {
-			for _, neighbor := range []int{index - 1, index + 1} {
-				servers[neighbor].SetHealth(health.Report{Accusations: map[cluster.ServerID][]cluster.ServerID{getID(neighbor): accused}})
-			}
-			time.Sleep(timing.Heartbeat)
-		}
-		requireSlow := func(expected ...string) {
-			t.Helper()
-			for _, observer := range servers {
-				var names []string
-				for _, server := range observer.getSettledView().Servers {
-					if server.IsSlow() {
-						names = append(names, server.Name)
-					}
-				}
-				require.Equal(t, expected, names)
+// requireSlow checks that every server's view has exactly the expected slow servers, by index.
+func requireSlow(t *testing.T, servers []*testServer, expected ...int) {
+	t.Helper()
+	for _, observer := range servers {
+		var indexes []int
+		for index, server := range observer.getSettledView().Servers {
+			if server.IsSlow() {
+				indexes = append(indexes, index)
 			}
 		}
-		setAccusations(2, getID(2))
-		requireSlow("server-02")
-		setAccusations(8, getID(8))
-		requireSlow()
-		setAccusations(2)
-		time.Sleep(timing.Session - time.Second)
-		requireSlow()
-		time.Sleep(time.Second)
-		requireSlow("server-08")
+		require.Equal(t, expected, indexes)
+	}
+}
+
+// setAccused makes two neighbors of a server accuse it, or ends that.
+func setAccused(servers []*testServer, index int, isAccused bool) {
+	for _, accuser := range []*testServer{servers[index-1], servers[index+1]} {
+		var report health.Report
+		if isAccused {
+			report.Accusations = map[cluster.ServerID][]cluster.ServerID{accuser.getSettledView().Self: {servers[index].getSettledView().Self}}
+		}
+		accuser.SetHealth(report)
+	}
+	time.Sleep(timing.Heartbeat)
+}
+
+func reportFailedLinks(servers []*testServer, reporter int, subjects ...int) {
+	var report health.Report
+	for _, index := range subjects {
+		report.FailedLinks = append(report.FailedLinks, servers[index].getSettledView().Self)
+	}
+	servers[reporter].SetHealth(report)
+	time.Sleep(timing.Heartbeat)
+}
+
+func TestOnlyTheFirstAccusedServersAreSlow(t *testing.T) {
+	runCluster(t, 21, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		for _, index := range []int{14, 2, 10, 6} {
+			setAccused(servers, index, true)
+		}
+		servers[18].SetHealth(health.Report{OwnLinks: health.OwnLinks{IsSelfAtFault: true}})
+		requireSlow(t, servers, 2, 14)
+		setAccused(servers, 2, false)
+		requireSlow(t, servers, 10, 14)
 
 		// A server that has failed stays accused, and must not hide a slow one.
-		servers[8].crash()
-		time.Sleep(timing.Session + 2*time.Second)
-		servers = append(servers[:8:8], servers[9:]...)
-		setAccusations(2, getID(2))
-		requireSlow("server-02")
+		servers[14].crash()
+		time.Sleep(2 * time.Second)
+		requireSlow(t, slices.Delete(servers, 14, 15), 6, 10)
+	})
+}
+
+func TestWholeZoneCanBeSlow(t *testing.T) {
+	runZones(t, strings.Split("abcabcabc", ""), nil, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		for _, index := range []int{1, 4, 7} {
+			setAccused(servers, index, true)
+		}
+		servers[1].SetHealth(health.Report{FailedLinks: []cluster.ServerID{servers[0].getSettledView().Self}})
+		servers[0].SetHealth(health.Report{Accusations: servers[0].health.Accusations, OwnLinks: health.OwnLinks{IsSelfAtFault: true}})
+		requireSlow(t, servers, 1, 4, 7)
+	})
+}
+
+func TestOneEndOfAFailedLinkIsSlow(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		reportFailedLinks(servers, 2, 1)
+		reportFailedLinks(servers, 1, 2)
+		requireSlow(t, servers, 1)
+		require.Equal(t, cluster.ReasonFailedLink, servers[1].getSettledView().GetSelf().Reason)
+		servers[2].SetDraining(true)
+		requireSlow(t, servers, 2)
+		reportFailedLinks(servers, 1)
+		reportFailedLinks(servers, 2)
+		requireSlow(t, servers)
+	})
+}
+
+func TestFailedLinksBetweenTwoZonesCostOneZone(t *testing.T) {
+	runZones(t, strings.Split("abcabc", ""), nil, func(t *testing.T, _ *kvtest.Store, servers []*testServer) {
+		reportFailedLinks(servers, 0, 1)
+		reportFailedLinks(servers, 4, 0, 3)
+		reportFailedLinks(servers, 1, 0, 3)
+		requireSlow(t, servers, 1, 4)
 	})
 }

@@ -1,9 +1,8 @@
 // Package membership tracks which servers are live, through heartbeats in the metadata store.
 //
-// Silence is measured in the store's own progress, never by a timer: a server is silent once another
-// server has committed a second's worth of heartbeats after its last one. An election, a pause of
-// the observer or a lagging watch therefore never makes a peer appear silent, and all servers
-// that have watched a server's last two heartbeats derive the same view from the same revision.
+// A heartbeat reaches only the store, where the server's neighbors read it. All servers watch the records,
+// which change rarely, and derive the same states from them. So the traffic grows linearly with the cluster.
+// silence.go decides which servers are down, and slowness.go which are slow.
 package membership
 
 import (
@@ -52,18 +51,21 @@ type Tracker struct {
 	format *wire.Format
 	wake   chan struct{} // Requests a write ahead of the next heartbeat.
 
+	suspicion chan struct{} // Requests a search for silent servers.
+
 	mutex     sync.Mutex
 	self      record            // What the next heartbeat writes.
 	records   map[string]record // As seen by the watch.
-	horizon   int64             // Maximum over all records seen.
+	horizon   int64             // Maximum over all records seen; see format3.go.
 	hasQuorum bool
 	health    health.Report
-	accusedAt map[cluster.ServerID]time.Time // When each server last had enough accusers.
+	beats     beatWindow
 	view      *cluster.View
 	replaced  chan struct{}
+	neighbors []string // The keys of the records of the view's live neighbors.
 
-	// failureRevisions holds the last heartbeat before each server's latest silence or crash from which it has returned.
-	failureRevisions map[cluster.ServerID]int64
+	// earlierFailures holds each server's failureRevision before its current silence.
+	earlierFailures map[cluster.ServerID]int64
 
 	confirmedAt time.Time // No later than the last heartbeat's commit.
 }
@@ -85,11 +87,11 @@ func New(options Options) (*Tracker, error) {
 		wake:      make(chan struct{}, 1),
 		self:      record{server: server, processID: rand.Uint64()},
 		records:   map[string]record{},
-		accusedAt: map[cluster.ServerID]time.Time{},
+		suspicion: make(chan struct{}, 1),
 		view:      &cluster.View{Self: cluster.ComputeServerID(options.Name)},
 		replaced:  make(chan struct{}),
 
-		failureRevisions: map[cluster.ServerID]int64{},
+		earlierFailures: map[cluster.ServerID]int64{},
 	}, nil
 }
 
@@ -97,10 +99,11 @@ func New(options Options) (*Tracker, error) {
 // any failure of the store, and returns an error only if another process holds the server's ID.
 func (t *Tracker) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var watch sync.WaitGroup
-	defer watch.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer cancel()
-	watch.Go(func() { t.store.Watch(ctx, keyPrefix, t.applyChange) })
+	tasks.Go(func() { t.store.Watch(ctx, keyPrefix, t.applyChange) })
+	tasks.Go(func() { t.runSilenceSearches(ctx) })
 	return t.sendHeartbeats(ctx)
 }
 
@@ -125,7 +128,7 @@ func (t *Tracker) SetDraining(isDraining bool) {
 // Run must still be running.
 func (t *Tracker) Leave(ctx context.Context) error {
 	t.announce(func() { t.self.hasLeft = true })
-	return t.waitForRecord(ctx, func(stored record) bool { return !t.isLiveLocked(stored) })
+	return t.waitForRecord(ctx, func(stored record) bool { return !stored.isLive() })
 }
 
 // RemoveServer forgets a server that is not live, and waits until the view agrees.
@@ -134,7 +137,7 @@ func (t *Tracker) RemoveServer(ctx context.Context, name string) error {
 	key := formatKey(name)
 	t.mutex.Lock()
 	stored, isKnown := t.records[key]
-	isLive := t.isLiveLocked(stored)
+	isLive := stored.isLive()
 	t.mutex.Unlock()
 	if !isKnown || stored.server.Name != name {
 		return fmt.Errorf("remove server %q: %w", name, ErrUnknownServer)
@@ -142,7 +145,7 @@ func (t *Tracker) RemoveServer(ctx context.Context, name string) error {
 	if !isLive {
 		results, _, err := t.store.Commit(ctx, kv.Transaction{
 			Conditions: []kv.Condition{{Key: key, Revision: stored.revision}},
-			Deletes:    []kv.Range{{Start: key}},
+			Deletes:    []kv.Range{{Start: key}, {Start: formatHeartbeatKey(key)}},
 		})
 		if err != nil {
 			return fmt.Errorf("remove server %q: %w", name, err)
@@ -191,14 +194,14 @@ func (t *Tracker) applyChange(change kv.Change) {
 				delete(t.records, entry.Key)
 			default:
 				previous := t.records[entry.Key]
-				stored.endsSilence = previous.processID == stored.processID && previous.revision < t.horizon
-				if stored.endsSilence || previous.processID != stored.processID {
-					t.recordFailureLocked(previous)
+				if stored.version < heartbeatKeyVersion {
+					t.inheritSilenceLocked(&stored, previous)
 				}
-				t.records[entry.Key] = stored
+				t.storeRecordLocked(entry.Key, stored)
 				t.horizon = max(t.horizon, stored.horizon)
 			}
 		}
+		t.applyHorizonLocked()
 	})
 }
 
@@ -208,46 +211,51 @@ func (t *Tracker) hasQuorumLocked() bool {
 	return t.hasQuorum && t.records[t.key].processID == t.self.processID
 }
 
-// isLiveLocked requires two timely heartbeats after a silence. Otherwise each late heartbeat of a
-// server with slow links would make it eligible, and the controller, for another second.
-func (t *Tracker) isLiveLocked(stored record) bool {
-	return !stored.hasLeft && !stored.endsSilence && stored.revision >= t.horizon
-}
-
 // update runs modify under the mutex, and replaces the view if that changed it.
 func (t *Tracker) update(modify func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	modify()
-	accuserCounts := t.countSlowAccusersLocked()
-	if t.isViewCurrentLocked(accuserCounts) {
-		return
-	}
-	view := &cluster.View{Self: t.view.Self, HasQuorum: t.hasQuorumLocked()}
+	t.updateViewLocked()
+}
+
+func (t *Tracker) updateViewLocked() {
+	view := &cluster.View{Self: t.view.Self, HasQuorum: t.hasQuorumLocked(), Servers: make([]cluster.Server, 0, len(t.records))}
+	slowReasons := t.selectSlowServersLocked()
 	for _, stored := range t.records {
-		view.Servers = append(view.Servers, t.describeLocked(stored, accuserCounts))
+		view.Servers = append(view.Servers, t.describeLocked(stored, slowReasons[stored.server.ID]))
 	}
 	slices.SortFunc(view.Servers, func(a, b cluster.Server) int { return strings.Compare(a.Name, b.Name) })
-	if isSlow := view.GetSelf().IsSlow(); isSlow != t.view.GetSelf().IsSlow() {
+	if view.HasQuorum == t.view.HasQuorum && slices.Equal(view.Servers, t.view.Servers) {
+		return
+	}
+	if self := view.GetSelf(); self.IsSlow() != t.view.GetSelf().IsSlow() {
 		t.self.server.RecoveryRevision = t.GetRevision() // Another server has become the controller.
-		t.logger.Warn("slowness changed; the others take over the work of a slow server", "slow", isSlow)
+		t.logger.Warn("slowness changed; the others take over the work of a slow server", "slow", self.IsSlow(), "reason", self.Reason)
+	}
+	t.neighbors = nil
+	for _, neighbor := range view.ListNeighbors() {
+		if neighbor.IsLive() {
+			t.neighbors = append(t.neighbors, formatKey(neighbor.Name))
+		}
 	}
 	close(t.replaced)
 	t.view, t.replaced = view, make(chan struct{})
 }
 
-func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.ServerID]int) cluster.Server {
-	server, isLive := stored.server, t.isLiveLocked(stored)
-	server.BootID = stored.getBootID(isLive)
-	isSelf := stored.processID == t.self.processID && !stored.hasLeft
+// describeLocked derives a server's state. slowReason is empty unless the cluster counts the server as slow.
+func (t *Tracker) describeLocked(stored record, slowReason cluster.Reason) cluster.Server {
+	server := stored.server
+	server.BootID = stored.getBootID(stored.isLive())
+	if stored.processID == t.self.processID && !stored.hasLeft {
+		slowReason = t.refineOwnReasonLocked(stored, slowReason)
+	}
 	switch {
-	case isSelf && !isLive: // This process runs, so its heartbeats are late.
-		server.State, server.Reason = cluster.StateSlow, cluster.ReasonSilent
-	case t.isSlowLocked(stored, accuserCounts) || isSelf && t.isSelfAtFaultLocked():
-		server.State, server.Reason = cluster.StateSlow, cluster.ReasonLateProbes
-	case isLive && stored.isDraining:
+	case slowReason != "":
+		server.State, server.Reason = cluster.StateSlow, slowReason
+	case stored.isLive() && stored.isDraining:
 		server.State, server.Reason = cluster.StateDraining, cluster.ReasonDrain
-	case isLive:
+	case stored.isLive():
 		server.State = cluster.StateServing
 	case stored.isDraining:
 		server.Reason = cluster.ReasonDrain
@@ -255,20 +263,4 @@ func (t *Tracker) describeLocked(stored record, accuserCounts map[cluster.Server
 		server.Reason = cluster.ReasonSilent
 	}
 	return server
-}
-
-// isViewCurrentLocked runs for every heartbeat of every server, so it does not allocate.
-func (t *Tracker) isViewCurrentLocked(accuserCounts map[cluster.ServerID]int) bool {
-	if t.view.HasQuorum != t.hasQuorumLocked() || len(t.view.Servers) != len(t.records) {
-		return false
-	}
-	for _, stored := range t.records {
-		index, found := slices.BinarySearchFunc(t.view.Servers, stored.server.Name, func(s cluster.Server, name string) int {
-			return strings.Compare(s.Name, name)
-		})
-		if !found || t.view.Servers[index] != t.describeLocked(stored, accuserCounts) {
-			return false
-		}
-	}
-	return true
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster/kv/kvtest"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 )
 
 type testServer struct {
@@ -31,9 +33,14 @@ func startServer(t *testing.T, store *kvtest.Store, name string) *testServer {
 }
 
 func startServerWithClient(t *testing.T, client *kvtest.Client, name string) *testServer {
+	return startServerWithOptions(t, client, Options{Name: name, Zone: "zone"})
+}
+
+func startServerWithOptions(t *testing.T, client *kvtest.Client, options Options) *testServer {
+	options.Store, options.PeerURL, options.PublicURL, options.History, options.Logger = client, "peer", "public", time.Minute, slog.New(slog.DiscardHandler)
 	s := &testServer{client: client, result: make(chan error, 1)}
 	var err error
-	s.Tracker, err = New(Options{Store: s.client, Name: name, Zone: "zone", PeerURL: "peer", PublicURL: "public", History: time.Minute, Logger: slog.New(slog.DiscardHandler)})
+	s.Tracker, err = New(options)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	s.crash = cancel
@@ -44,11 +51,16 @@ func startServerWithClient(t *testing.T, client *kvtest.Client, name string) *te
 
 // runCluster runs test in virtual time on registered servers whose heartbeats are out of phase.
 func runCluster(t *testing.T, count int, test func(*testing.T, *kvtest.Store, []*testServer)) {
+	runZones(t, slices.Repeat([]string{"zone"}, count), nil, test)
+}
+
+// runZones is runCluster with one server for each element of zones.
+func runZones(t *testing.T, zones []string, format *wire.Format, test func(*testing.T, *kvtest.Store, []*testServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvtest.NewStore()
 		var servers []*testServer
-		for index := range count {
-			servers = append(servers, startServer(t, store, fmt.Sprintf("server-%02d", index)))
+		for index, zone := range zones {
+			servers = append(servers, startServerWithOptions(t, store.NewClient(), Options{Name: fmt.Sprintf("server-%02d", index), Zone: zone, Format: format}))
 			require.NoError(t, servers[index].WaitUntilRegistered(t.Context()))
 			time.Sleep(7 * time.Millisecond)
 		}
@@ -201,8 +213,11 @@ func TestClockErrsTowardThePast(t *testing.T) {
 		})
 		require.Zero(t, servers[0].GetRevisionAt(time.Minute))
 		time.Sleep(3 * time.Minute)
+		earlierRevision := store.GetRevision()
+		time.Sleep(3 * timing.Heartbeat) // A call takes up to two.
 		synctest.Wait()
-		require.Equal(t, store.GetRevision(), servers[0].GetRevision())
+		require.Greater(t, servers[0].GetRevision(), earlierRevision)
+		require.LessOrEqual(t, servers[0].GetRevision(), store.GetRevision())
 		for age := time.Duration(0); age <= time.Minute; age += 100 * time.Millisecond {
 			revision := servers[0].GetRevisionAt(age)
 			stored, _ := commitInstants.Load(revision)

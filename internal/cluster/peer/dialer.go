@@ -2,13 +2,10 @@ package peer
 
 import (
 	"context"
-	"errors"
-	"log/slog"
-	"maps"
 	"net"
-	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
@@ -16,163 +13,111 @@ import (
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 )
 
-// DialerOptions configure a Dialer.
-type DialerOptions struct {
-	Credentials Credentials // For direct connections.
-	Membership  cluster.Membership
-	// IsLinkFailed reports whether the probes of a server fail, although they succeed from the others.
-	IsLinkFailed func(cluster.ServerID) bool
-	// OnUnreachable, if set, receives a responsive server to which no new connection succeeds, not even through a reachable relay.
-	OnUnreachable func(cluster.Server)
-	Logger        *slog.Logger
+// The states of the traffic to one address. Each is worse than the previous one, and any received byte resets it.
+const (
+	trafficAnswered   int32 = iota
+	trafficUnanswered       // Something was sent since the last check.
+	trafficOverdue          // It was unanswered at the last check too.
+)
+
+// traffic is shared by all connections to one address.
+type traffic struct {
+	state         atomic.Int32
+	hasDialFailed atomic.Bool
 }
 
-// Dialer connects to other servers: directly, or through a third server while only the link between
-// the two has failed. Neither end of such a link is at fault, so both keep their work.
+func (t *traffic) recordSend() {
+	if t.state.Load() == trafficAnswered {
+		t.state.CompareAndSwap(trafficAnswered, trafficUnanswered)
+	}
+}
+
+// Dialer connects to other servers, and notices from their traffic which links may have failed.
 type Dialer struct {
-	options DialerOptions
-	client  *http.Client
-
-	mutex  sync.Mutex
-	routes map[string]*route // By address.
+	credentials Credentials
+	byAddress   sync.Map // To *traffic.
 }
 
-// route is guarded by Dialer.mutex.
-type route struct {
-	relay                 cluster.Server // The zero Server stands for a direct connection.
-	conns                 map[*routedConn]struct{}
-	hasFailed, isChecking bool // A dial has failed since the last check; a check is in progress.
-}
-
-// NewDialer returns a dialer that connects directly until Run finds a failed link.
-func NewDialer(options DialerOptions) *Dialer {
-	return &Dialer{options: options, client: options.Credentials.NewDataClient(), routes: map[string]*route{}}
-}
+// NewDialer returns a dialer that connects as credentials does.
+func NewDialer(credentials Credentials) *Dialer { return &Dialer{credentials: credentials} }
 
 // DialContext fits Credentials.WithDialer.
-func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
-	d.mutex.Lock()
-	r := d.getRoute(address)
-	relay := r.relay
-	d.mutex.Unlock()
-
-	conn, err := d.connect(ctx, address, relay.PeerURL)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	switch {
-	case err != nil:
-		r.hasFailed = true
+func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	value, _ := d.byAddress.LoadOrStore(address, new(traffic))
+	t := value.(*traffic)
+	t.recordSend()
+	conn, err := d.credentials.dial(ctx, network, address)
+	if err != nil {
+		t.hasDialFailed.Store(true)
 		return nil, err
-	case r.relay.ID != relay.ID:
-		return nil, errors.Join(errors.New("the route has changed during the dial"), conn.Close())
 	}
-	routed := &routedConn{conn, d, r}
-	r.conns[routed] = struct{}{}
-	return routed, nil
+	return &observedConn{conn, t}, nil
 }
 
-// getRoute requires the mutex.
-func (d *Dialer) getRoute(address string) *route {
-	if d.routes[address] == nil {
-		d.routes[address] = &route{conns: map[*routedConn]struct{}{}}
-	}
-	return d.routes[address]
-}
-
-// connect uses no relay if relayURL is empty.
-func (d *Dialer) connect(ctx context.Context, address, relayURL string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	if relayURL == "" {
-		return d.options.Credentials.dial(ctx, "tcp", address)
-	}
-	return d.openTunnel(ctx, relayURL+tunnelPath+url.PathEscape(address))
-}
-
-func (d *Dialer) canConnect(ctx context.Context, address, relayURL string) bool {
-	conn, err := d.connect(ctx, address, relayURL)
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil
-}
-
-// Run keeps the routes current until ctx ends.
-func (d *Dialer) Run(ctx context.Context) {
-	var checks sync.WaitGroup
-	defer checks.Wait()
+// Run calls onOverdue for each server that has sent nothing in response to a write or a dial, until ctx ends.
+// That is no proof of a fault, because a call may wait for an event.
+func (d *Dialer) Run(ctx context.Context, membership cluster.Membership, onOverdue func(id cluster.ServerID, hasDialFailed bool)) {
+	var knownView *cluster.View
+	ids := map[string]cluster.ServerID{}
 	monotonic.Repeat(ctx, timing.Heartbeat, func() {
-		view, _ := d.options.Membership.GetView()
-		failedLinks := map[string]bool{}
-		for _, server := range view.Servers {
-			if d.options.IsLinkFailed(server.ID) {
-				failedLinks[getPeerAddress(server)] = true
+		if view, _ := membership.GetView(); view != knownView {
+			knownView = view
+			clear(ids)
+			for _, server := range view.Servers {
+				ids[getAddress(server.PeerURL)] = server.ID
 			}
 		}
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		for address, r := range d.routes {
-			if current := r.relay.ID; !r.isChecking && (r.hasFailed || current != 0 || failedLinks[address]) {
-				r.hasFailed, r.isChecking = false, true
-				checks.Go(func() { d.setRoute(address, r, d.findRelay(ctx, address, current)) })
+		for address, value := range d.byAddress.Range {
+			t := value.(*traffic)
+			isOverdue, hasDialFailed := t.state.CompareAndSwap(trafficOverdue, trafficAnswered), t.hasDialFailed.Swap(false)
+			t.state.CompareAndSwap(trafficUnanswered, trafficOverdue)
+			if id := ids[address.(string)]; id != 0 && (isOverdue || hasDialFailed) {
+				onOverdue(id, hasDialFailed)
 			}
 		}
 	})
 }
 
-// findRelay returns the zero Server if the direct connection works, or no relay helps.
-func (d *Dialer) findRelay(ctx context.Context, address string, current cluster.ServerID) cluster.Server {
-	view, _ := d.options.Membership.GetView()
-	target := findServerAt(view, address)
-	if !target.IsResponsive() || !d.options.IsLinkFailed(target.ID) && d.canConnect(ctx, address, "") {
-		return cluster.Server{}
+// CanConnect reports whether a new TCP connection to peerURL succeeds.
+func (c Credentials) CanConnect(ctx context.Context, peerURL string) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := c.dial(ctx, "tcp", getAddress(peerURL))
+	if err == nil {
+		socket.ResetOnClose(conn).Close()
 	}
-	view, _ = d.options.Membership.GetView() // A failed dial takes as long as the detection of a failed server.
-	relay, isFound := selectRelay(view, target.ID, current)
-	if !isFound || !view.GetSelf().IsResponsive() || !findServerAt(view, address).IsResponsive() {
-		return cluster.Server{}
-	}
-	if !d.canConnect(ctx, address, relay.PeerURL) {
-		if d.options.OnUnreachable != nil && d.canConnect(ctx, getPeerAddress(relay), "") {
-			d.options.OnUnreachable(target)
-		}
-		return cluster.Server{}
-	}
-	return relay
+	return err == nil
 }
 
-// setRoute resets the connections of the previous route. Their calls fail at once, and are repeated.
-func (d *Dialer) setRoute(address string, r *route, relay cluster.Server) {
-	d.mutex.Lock()
-	previous, conns := r.relay, maps.Clone(r.conns)
-	r.relay, r.isChecking = relay, false
-	d.mutex.Unlock()
-	if relay.ID == previous.ID {
-		return
+func getAddress(peerURL string) string {
+	parsed, err := url.Parse(peerURL)
+	if err != nil {
+		return ""
 	}
-	for conn := range conns {
-		socket.ResetOnClose(conn)
-		conn.Close()
+	port := parsed.Port()
+	if port == "" {
+		port = map[string]string{"http": "80", "https": "443"}[parsed.Scheme]
 	}
-	if relay.ID == 0 {
-		d.options.Logger.Info("connecting to a peer directly again", "address", address)
-	} else {
-		d.options.Logger.Warn("the link to a peer has failed; connecting through another server", "address", address, "relay", relay.Name)
-	}
+	return net.JoinHostPort(parsed.Hostname(), port)
 }
 
-type routedConn struct {
+type observedConn struct {
 	net.Conn
-	dialer *Dialer
-	route  *route
+	traffic *traffic
 }
 
 // NetConn lets package socket find the TCP connection.
-func (c *routedConn) NetConn() net.Conn { return c.Conn }
+func (c *observedConn) NetConn() net.Conn { return c.Conn }
 
-func (c *routedConn) Close() error {
-	c.dialer.mutex.Lock()
-	delete(c.route.conns, c)
-	c.dialer.mutex.Unlock()
-	return c.Conn.Close()
+func (c *observedConn) Write(data []byte) (int, error) {
+	c.traffic.recordSend()
+	return c.Conn.Write(data)
+}
+
+func (c *observedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 && c.traffic.state.Load() != trafficAnswered {
+		c.traffic.state.Store(trafficAnswered)
+	}
+	return count, err
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/pocket-arena/sparecast/internal/platform/budget"
 	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
@@ -25,16 +26,17 @@ const (
 
 // Credentials authenticate the servers of one cluster to each other.
 type Credentials struct {
-	token string
-	tls   *tls.Config
-	dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	token      string
+	tls        *tls.Config
+	handshakes *budget.Budget // Shared by all data clients.
+	dial       func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // NewCredentials derives the peer token from the cluster secret. clientTLS is nil for plaintext.
 func NewCredentials(clusterSecret string, clientTLS *tls.Config) Credentials {
 	mac := hmac.New(sha256.New, []byte(clusterSecret))
 	mac.Write([]byte("sparecast peer token v1"))
-	return Credentials{token: hex.EncodeToString(mac.Sum(nil)), tls: clientTLS, dial: new(socket.Dialer).DialContext}
+	return Credentials{token: hex.EncodeToString(mac.Sum(nil)), tls: clientTLS, dial: new(socket.Dialer).DialContext, handshakes: budget.New(responsesPerHandshake, reservedHandshakeCount)}
 }
 
 // WithDialer returns credentials whose clients open their connections with dial.
@@ -65,7 +67,15 @@ func (c Credentials) NewCallClient() *http.Client {
 func (c Credentials) NewDataClient() *http.Client {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return &http.Client{Transport: &authenticator{c.newTransport(&protocols), "Bearer " + c.token}}
+	transport := c.newTransport(&protocols)
+	dial, limiter := transport.DialContext, &handshakeLimiter{RoundTripper: &authenticator{transport, "Bearer " + c.token}, budget: c.handshakes}
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if err := limiter.waitForDial(ctx, address); err != nil {
+			return nil, err
+		}
+		return dial(ctx, network, address)
+	}
+	return &http.Client{Transport: limiter}
 }
 
 func (c Credentials) newTransport(protocols *http.Protocols) *http.Transport {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/cluster/registry"
 	"github.com/pocket-arena/sparecast/internal/scheduling/verification"
 )
@@ -88,15 +89,16 @@ type ServerStatus struct {
 	Zone string `json:"zone,omitempty"`
 	URL  string `json:"url"`
 	// SegmentPrefix starts the names of the segments that an edge cache should fetch from this server.
-	SegmentPrefix string `json:"segment_prefix"`
-	State         string `json:"state"` // The result of Status.DescribeServerState.
-	Live          bool   `json:"live"`
-	Draining      bool   `json:"draining"`
-	Slow          bool   `json:"slow,omitempty"` // Implies Draining.
-	EtcdRole      string `json:"etcd_role,omitempty"`
-	ShardCount    int    `json:"shard_count"`
-	Shards        []int  `json:"shards,omitempty"` // Indexes of the owned shards.
-	WorkerCount   int    `json:"worker_count"`
+	SegmentPrefix string         `json:"segment_prefix"`
+	State         string         `json:"state"` // The result of Status.DescribeServerState.
+	Live          bool           `json:"live"`
+	Draining      bool           `json:"draining"`
+	Slow          bool           `json:"slow,omitempty"`   // Implies Draining.
+	Reason        cluster.Reason `json:"reason,omitempty"` // Why the server is draining, slow or down.
+	EtcdRole      string         `json:"etcd_role,omitempty"`
+	ShardCount    int            `json:"shard_count"`
+	Shards        []int          `json:"shards,omitempty"` // Indexes of the owned shards.
+	WorkerCount   int            `json:"worker_count"`
 	// PublisherCount counts the connected streams (RTMP, SRT and continuous MPEG-TS).
 	PublisherCount int `json:"publisher_count"`
 	// UnderReplicated counts the server's objects that lack copies in two hosts and zones, on servers that are not draining.

@@ -1,0 +1,36 @@
+# One server state, and one limit
+
+## The problem
+
+Release 0.3.1 had three booleans per server, a private test for isolation, and relays around a failed link. Each had its own rule against acting too often, and a server's verdict on itself had none.
+At 72 servers that gave [626 changes of slowness](unmerged.md#scaling) in one run. The relays needed probes between all pairs.
+
+## The state
+
+A server is serving, draining, slow or down, with a reason (`cluster/state.go`). Probes produce only evidence. Each server publishes its complaints in its record, and every server derives the states with one function.
+
+| Option for the limit | Finding |
+| --- | --- |
+| No slow server while two were accused within 10 s (0.3.1) | A second accusation brought the first server back, and self-verdicts bypassed it. |
+| One committed key with all verdicts | Not built. It is exact, but a server behind a bad link must act before it can read the key, and a rolling upgrade needs the derived form anyway. |
+| **Rank complaints by the revision that first published them, and admit them up to a limit** | Chosen. All servers agree, and an earlier verdict stays. A complaint that has only arrived by probe ranks last, so it acts at once while there is room. |
+
+The limit is a tenth of the live servers, at least one. One zone may exceed it, up to half of the servers. Servers that are down do not count: silence is proof, and no limit can keep them.
+Before format version 4, complaints rank by server ID, and failed links are not published.
+
+## A failed link
+
+| Option | Finding |
+| --- | --- |
+| Relays (0.3.1) | No capacity is lost. They need a tunnel protocol, a route per peer, and a failed attempt at each change of route. |
+| **One end becomes slow** | Chosen. It reuses the takeover. It costs one server, for which admission leaves room, and that server's publishers reconnect. |
+
+The subject of the first report goes, or a draining end, or the end in the zone that is slow already. A second failed link beyond the limit is not covered, which relays could do.
+
+A link between servers that are not neighbors is probed only after a write or dial got no byte back for 0.2 to 0.4 s, or a copy was late. So its failure is noticed about 1.4 s after its first use, instead of 1.2 s after its beginning.
+
+## Handshakes
+
+A transfer that finds no idle connection dials, so slow responses cause handshakes. The data clients of a server now share a budget of one dial per ten responses, with a reserve of 1,024.
+Beyond it, each client dials a peer at most every 50 ms, and a dial is dropped once its request has another connection. The etcd client's retries use the same type, `platform/budget`.
+In `TestHandshakesAreAShareOfTheResponses`, 3,072 simultaneous requests open under 1,420 connections instead of one each. The gain on real servers was not measured by itself.
