@@ -1,0 +1,30 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// One of six servers has 40% of the link that it needs. The first takeover from it counts as a failure.
+func TestWeakServerCostsNoRendition(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{Seed: *firstSeed, ServerCount: 6}, func(t *testing.T, c *Cluster) {
+		const firstCountedSecond = 26
+		r := c.StartLoad(Load{Duration: 80 * time.Second, ChannelCount: 48, WorkerCount: 48, SlotsPerWorker: 4, PayloadScale: 0.03})
+		fault := NewSlowLink(4e6)
+		r.RecordFault(c.Servers[4].URL, fault.Name)
+		fault.Inject(c, c.Servers[4])
+		result := r.RequirePromises()
+		var entryCount, gapCount int64
+		for _, row := range result.Timeline[firstCountedSecond:] {
+			for index, name := range result.RenditionNames {
+				counts := row.Renditions[name]
+				require.False(t, index == 0 && counts.Missed > 0 || counts.Shed > 0, "%s in second %d: %+v", name, row.Second, counts)
+				entryCount, gapCount = entryCount+counts.Published+counts.Missed, gapCount+counts.Missed
+			}
+		}
+		require.Less(t, 1000*gapCount, entryCount, "%d gaps", gapCount)
+	})
+}
