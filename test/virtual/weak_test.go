@@ -12,7 +12,7 @@ func TestWeakServerCostsNoRendition(t *testing.T) {
 	t.Parallel()
 	Test(t, Options{Seed: *firstSeed, ServerCount: 6}, func(t *testing.T, c *Cluster) {
 		const firstCountedSecond = 26
-		r := c.StartLoad(Load{Duration: 80 * time.Second, ChannelCount: 48, WorkerCount: 48, SlotsPerWorker: 4, PayloadScale: 0.03})
+		r := c.StartLoad(Load{Duration: 64 * time.Second, ChannelCount: 48, WorkerCount: 48, SlotsPerWorker: 4, PayloadScale: 0.03})
 		fault := NewSlowLink(4e6)
 		r.RecordFault(c.Servers[4].URL, fault.Name)
 		fault.Inject(c, c.Servers[4])

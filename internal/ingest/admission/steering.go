@@ -4,31 +4,27 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // minViewerWeight is the weight below which a server refuses a part of its viewers. Above it, shards and
 // copies relieve the server, without an error for viewers who know no other server.
 const minViewerWeight = 0.5
 
-// Viewers get this many bytes, per second and at once, at any weight. So a few of them see no error.
-const guaranteedByteRate, guaranteedBurstSize = 64 << 10, 512 << 10
+// minRefusedSize is the size of a response below which an error and a retry would save nothing.
+const minRefusedSize = 8 << 10
 
 var errLowWeight = errors.New("this server has less capacity than the others; retry on another server")
 
 // Steering applies a server's weight to the clients, who choose their servers themselves.
 type Steering struct {
-	state           atomic.Pointer[steeringState]
-	guaranteedBytes *rate.Limiter
+	state atomic.Pointer[steeringState]
 }
 
 type steeringState struct{ weight, viewerShare float64 }
 
 // NewSteering returns the steering of a server with full weight.
 func NewSteering() *Steering {
-	s := &Steering{guaranteedBytes: rate.NewLimiter(guaranteedByteRate, guaranteedBurstSize)}
+	s := new(Steering)
 	s.SetWeight(1, false)
 	return s
 }
@@ -50,8 +46,7 @@ func (s *Steering) RefusesViewers() bool { return s.state.Load().viewerShare < 1
 
 // AdmitViewerBytes returns an error if another server should send a segment of size bytes.
 func (s *Steering) AdmitViewerBytes(size int) error {
-	share := s.state.Load().viewerShare
-	if share < 1 && rand.Float64() >= share && !s.guaranteedBytes.AllowN(time.Now(), size) {
+	if size >= minRefusedSize && rand.Float64() >= s.state.Load().viewerShare {
 		return errLowWeight
 	}
 	return nil
