@@ -86,6 +86,8 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [admission](admission.md): refusing broadcasts from measured load
 - [overload](overload.md): saturated disks and links
 - [scaling](scaling.md): from the peak to ten times the peak
+- [placement](placement.md): shards by load and weight, and how a server finds its weight
+- [shard-splits](shard-splits.md): growing beyond the initial shard count
 - [certificates](certificates.md): SNI, expiry and name constraints
 - [operator-views](operator-views.md): what the dashboard and `status` show
 
