@@ -34,12 +34,24 @@ func (c *Controller) GetPressure() (pressure Pressure) {
 		if latency := m.usage[WriteLatency] + m.usage[CPUQueue]; latency > 0 {
 			latencies = append(latencies, latency)
 		}
-		pressure.CPUShare += max(0, m.usage[CPU]-m.viewerCPU) / max(minAvailableShare, 1-m.foreignCPU) / float64(len(samples))
+		pressure.CPUShare += m.computeCPUShare() / float64(len(samples))
 	}
 	if slices.Sort(latencies); len(latencies) >= minLatencySampleCount {
 		pressure.Latency = time.Duration(latencies[len(latencies)/4] * float64(writelatency.Limit))
 	}
 	return pressure
+}
+
+func (m *measurement) computeCPUShare() float64 {
+	return max(0, m.usage[CPU]-m.viewerCPU) / max(minAvailableShare, 1-m.foreignCPU)
+}
+
+// IsCPUBusy reports whether the latest sample leaves no CPU time for work that can wait. Latency cannot
+// tell that in time: once it has risen, clients add hedges and handshakes.
+func (c *Controller) IsCPUBusy() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.model.listSamples(SampleInterval)[0].computeCPUShare() > targetShare
 }
 
 // IsHigh reports whether the server may be a bottleneck.

@@ -200,11 +200,13 @@ func (p *repairer) copyObjects(ctx context.Context, deficits []placement, t *tar
 	return remaining, err
 }
 
-// waitForBudget limits repair to a share of the useful work while this server's writes are congested. It returns false if ctx has ended.
+// waitForBudget limits repair to a share of the useful work while this server's writes are congested or its cores are busy. It returns false if ctx has ended.
 func (p *repairer) waitForBudget(ctx context.Context) bool {
 	r := p.replica
-	for r.writeHedging[classWrite][priority.Highest].getMeanLatency() > writelatency.Congested && !r.budgets.isIdle() &&
-		!r.budgets.trySpend(expenseRepair, sheddableAllowance) {
+	lacksRoom := func() bool {
+		return r.writeHedging[classWrite][priority.Highest].getMeanLatency() > writelatency.Congested || r.options.IsCPUBusy != nil && r.options.IsCPUBusy()
+	}
+	for lacksRoom() && !r.budgets.isIdle() && !r.budgets.trySpend(expenseRepair, sheddableAllowance) {
 		if !monotonic.Sleep(ctx, timing.Poll) {
 			return false
 		}

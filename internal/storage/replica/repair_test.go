@@ -6,7 +6,9 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -209,4 +211,28 @@ func TestConfirmedWritesSurvivePowerLossAndLossOfOneDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRepairYieldsToWritesWhileTheCoresAreBusy(t *testing.T) {
+	var isBusy atomic.Bool
+	options := replicatest.Options{NodeCount: 3, Configure: func(_ int, options *replica.Options) { options.IsCPUBusy = isBusy.Load }}
+	replicatest.Run(t, options, func(t *testing.T, c *replicatest.Cluster) {
+		const objectCount, writeCount = 1000, 50
+		c.Nodes[2].UpdateServer(markDead)
+		for index := range objectCount {
+			writeObject(t, c.Nodes[0], generateData(index, 100), c.Nodes[1].ID)
+		}
+		c.Nodes[2].UpdateServer(func(server *cluster.Server) { server.State = cluster.StateServing })
+		isBusy.Store(true)
+		c.Nodes[1].Stop()
+		c.Nodes[1].UpdateServer(markDead)
+		for index := range writeCount {
+			writeObject(t, c.Nodes[0], generateData(objectCount+index, 100), c.Nodes[2].ID)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Greater(t, c.Nodes[2].GetStatus().Objects, writeCount)
+		require.Less(t, c.Nodes[2].GetStatus().Objects, objectCount/2)
+		isBusy.Store(false)
+		waitUntilStored(t, c.Nodes[2], objectCount+writeCount)
+	})
 }

@@ -46,6 +46,8 @@ type Options struct {
 	RepairBytesPerSecond int64
 	Membership           cluster.Membership
 	Health               cluster.Health
+	// IsCPUBusy, if set, reports whether this server has no CPU time to spare for repair.
+	IsCPUBusy func() bool
 	// Client reaches the peers' routes over HTTP/1.1. Its Timeout must be 0.
 	Client *http.Client
 	// GetRevision returns the newest known metadata revision.
