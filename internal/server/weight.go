@@ -31,7 +31,8 @@ func (s *server) adjustWeight(ctx context.Context) {
 			if derating > published {
 				pressure := s.admission.GetPressure()
 				s.logger.Warn("lowering this server's weight; the others take part of its work",
-					"weight", cluster.Server{Derating: derating}.GetWeight(), "write_latency", pressure.Latency, "cpu_share", pressure.CPUShare)
+					"weight", cluster.Server{Derating: derating}.GetWeight(), "write_latency", pressure.Latency, "cpu_share", pressure.CPUShare,
+					"fullness", pressure.Fullness)
 			}
 			published = derating
 			s.membership.SetDerating(derating)

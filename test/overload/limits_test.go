@@ -1,16 +1,19 @@
 package overload
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pocket-arena/sparecast/internal/tools/localcluster"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -31,8 +34,11 @@ func mountDisk(t *testing.T) string {
 // controlGroup is the directory of a cgroup v1.
 type controlGroup string
 
-// createControlGroup moves the servers into a new group of the controller.
-func (r *loadRun) createControlGroup(controller string) controlGroup {
+// createControlGroup moves servers, or all if there are none, into a new group of the controller.
+func (r *loadRun) createControlGroup(controller string, servers ...*localcluster.Server) controlGroup {
+	if len(servers) == 0 {
+		servers = r.GetServers()
+	}
 	directory, err := os.MkdirTemp(filepath.Join("/sys/fs/cgroup", controller), "sparecast-test-")
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() {
@@ -40,7 +46,7 @@ func (r *loadRun) createControlGroup(controller string) controlGroup {
 		require.NoError(r.t, os.Remove(directory))
 	})
 	group := controlGroup(directory)
-	for _, server := range r.GetServers() {
+	for _, server := range servers {
 		group.writeSetting(r.t, "cgroup.procs", strconv.Itoa(server.GetPID()))
 	}
 	return group
@@ -57,6 +63,20 @@ func (r *loadRun) limitDisks(group controlGroup, megabytesPerSecond int) {
 		require.NoError(r.t, unix.Stat(server.Config.DataDirectory, &status))
 		group.writeSetting(r.t, "blkio.throttle.write_bps_device", fmt.Sprintf("%d:%d %d", unix.Major(status.Dev), unix.Minor(status.Dev), megabytesPerSecond*1e6))
 	}
+}
+
+// readCPUTime returns the user and system time of a process.
+func readCPUTime(t *testing.T, pid int) time.Duration {
+	const clockTick, userIndex = 10 * time.Millisecond, 11 // The index counts from the field after the name.
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	require.NoError(t, err)
+	var total time.Duration
+	for _, field := range strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))[userIndex : userIndex+2] {
+		tickCount, err := strconv.Atoi(field)
+		require.NoError(t, err)
+		total += time.Duration(tickCount) * clockTick
+	}
+	return total
 }
 
 // readPeakMemory returns the peak resident bytes of a process, without its present file mappings:

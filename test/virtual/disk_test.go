@@ -83,7 +83,7 @@ func startPublishers(c *Cluster, channelCount int, interval time.Duration) (admi
 		}
 		time.Sleep(interval)
 		if err := uploadSegment(0); err != nil {
-			require.ErrorContains(c.t, err, "disk_space")
+			require.Regexp(c.t, "disk_space|write_rate", err.Error())
 			continue
 		}
 		admittedCount++

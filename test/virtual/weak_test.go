@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/operations/config"
 )
 
 // One of six servers has 40% of the link that it needs. The first takeover from it counts as a failure.
@@ -26,5 +28,20 @@ func TestWeakServerCostsNoRendition(t *testing.T) {
 			}
 		}
 		require.Less(t, 1000*gapCount, entryCount, "%d gaps", gapCount)
+	})
+}
+
+// With an equal share, the last server would refuse over half of its channels, a tenth of all.
+func TestServerWithALowWriteRateLimitGivesItsShardsAway(t *testing.T) {
+	t.Parallel()
+	const channelCount, channelRate = 200, 10_000 // Both copies, in bytes per second.
+	limitLastServer := func(c *config.Config) {
+		if c.Name == "s6" {
+			c.Limits.WriteRate = channelCount * channelRate / 10 // Admission uses two thirds, which is 40% of an equal share.
+		}
+	}
+	Test(t, Options{Seed: *firstSeed, ServerCount: 6, Configure: limitLastServer}, func(t *testing.T, c *Cluster) {
+		time.Sleep(10 * time.Second)
+		require.GreaterOrEqual(t, startPublishers(c, channelCount, time.Second/4), channelCount*95/100)
 	})
 }

@@ -170,8 +170,12 @@ func (c *Controller) GetUsage() Usage {
 	return c.model.predictUsage(c.liveEstimate)
 }
 
+func (c *Controller) computeLimit() float64 {
+	return c.options.MaxUtilization * c.layout.computeUsableShare()
+}
+
 func (c *Controller) describeExcess(usage Usage, priority int) string {
-	limit := c.options.MaxUtilization * c.layout.computeUsableShare()
+	limit := c.computeLimit()
 	// The factor rises strictly with the priority, so a lower one is always refused first.
 	limit *= 1 + priorityRange*float64(priority)/(math.Abs(float64(priority))+1)
 	for resource, share := range usage {

@@ -12,8 +12,10 @@ const (
 	pressureDuration = 2 * time.Second
 	// minLatencySampleCount is the number of samples with a write that a standing latency needs.
 	minLatencySampleCount = 4
-	// A server is a bottleneck if its latency or its CPU share is above the others' by these factors.
-	latencyExcessFactor, cpuExcessFactor = 2, 1.25
+	// highFullness lets shards leave a small server before it refuses their channels.
+	highFullness = 0.9
+	// A server is a bottleneck if a measure of its pressure is above the others' by these factors.
+	latencyExcessFactor, cpuExcessFactor, fullnessExcessFactor = 2, 1.25, 1.5
 )
 
 // Pressure says how near a server has been to its capacity during pressureDuration.
@@ -22,6 +24,8 @@ type Pressure struct {
 	Latency time.Duration
 	// CPUShare is the share in use of the cores that others leave, without what pacing can take back from viewers.
 	CPUShare float64
+	// Fullness is 1 where admission begins to refuse the server's channels for its CPU or its write rate.
+	Fullness float64
 }
 
 // GetPressure returns this server's pressure.
@@ -39,6 +43,9 @@ func (c *Controller) GetPressure() (pressure Pressure) {
 	if slices.Sort(latencies); len(latencies) >= minLatencySampleCount {
 		pressure.Latency = time.Duration(latencies[len(latencies)/4] * float64(writelatency.Limit))
 	}
+	if limit, usage := c.computeLimit(), c.model.predictUsage(c.totalEstimate); limit > 0 {
+		pressure.Fullness = max(usage[CPU], usage[WriteRate]) / limit
+	}
 	return pressure
 }
 
@@ -55,15 +62,18 @@ func (c *Controller) IsCPUBusy() bool {
 }
 
 // IsHigh reports whether the server may be a bottleneck.
-func (p Pressure) IsHigh() bool { return p.Latency > writelatency.Queued || p.CPUShare > targetShare }
+func (p Pressure) IsHigh() bool {
+	return p.Latency > writelatency.Queued || p.CPUShare > targetShare || p.Fullness > highFullness
+}
 
 // IsBottleneck reports whether the pressure is high, and clearly above that of most others, which have room.
 func (p Pressure) IsBottleneck(others []Pressure) bool {
 	lowerCount := 0
 	for _, other := range others {
-		hasLowerLatency := p.Latency > max(writelatency.Queued, latencyExcessFactor*other.Latency)
+		isLower := p.Latency > max(writelatency.Queued, latencyExcessFactor*other.Latency) ||
+			p.CPUShare > max(targetShare, cpuExcessFactor*other.CPUShare) || p.Fullness > max(highFullness, fullnessExcessFactor*other.Fullness)
 		hasRoom := other.Latency <= writelatency.Congested && other.CPUShare <= targetShare
-		if hasRoom && (hasLowerLatency || p.CPUShare > max(targetShare, cpuExcessFactor*other.CPUShare)) {
+		if hasRoom && isLower {
 			lowerCount++
 		}
 	}

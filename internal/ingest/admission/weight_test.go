@@ -71,6 +71,8 @@ func TestOnlyAServerThatStandsOutIsABottleneck(t *testing.T) {
 		"all disks are slow": {queued, []Pressure{queued, queued}, false},
 		"others lack room":   {congested, []Pressure{{Latency: 300 * time.Millisecond}, {CPUShare: 0.9}}, false},
 		"others are as busy": {Pressure{CPUShare: 0.9}, []Pressure{{CPUShare: 0.8}}, false},
+		"a small server":     {Pressure{Fullness: 0.95}, []Pressure{{Fullness: 0.4}}, true},
+		"all are full":       {Pressure{Fullness: 1.05}, []Pressure{{Fullness: 0.9}}, false},
 		"no answer":          {congested, nil, false},
 	} {
 		require.Equal(t, test.expected, test.own.IsBottleneck(test.others), name)
