@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
