@@ -110,7 +110,7 @@ func (f *pushFlags) publishInput(ctx context.Context, broadcast *push.Publisher,
 			return fmt.Errorf("--bitrate-mbps %v gives segments of %.0f bytes, expected 1 to %d", f.bitrateMbps, size, media.MaxSegmentSize)
 		}
 		broadcast.FetchTimeline(ctx)
-		return broadcast.Run(ctx, &push.SyntheticSource{Source: f.source, SegmentSize: int(size), Seed: rand.Uint64()})
+		return broadcast.Run(ctx, &push.SyntheticSource{Source: f.source, SegmentSize: int(size), Seed: rand.Uint64(), NeedsParts: broadcast.AcceptsParts})
 	case path == "-" && f.loop:
 		return errors.New("--loop cannot repeat standard input")
 	case path == "-":
@@ -151,7 +151,7 @@ func newAttemptPrinter(output, diagnostics io.Writer) func(push.Attempt) {
 		switch {
 		case attempt.Err == nil && attempt.Method == http.MethodDelete:
 			fmt.Fprintln(output, "broadcast ended")
-		case attempt.Err == nil && attempt.Method == http.MethodPut:
+		case attempt.Err == nil && attempt.Method == http.MethodPut && !attempt.IsOpen:
 			delete(lastFailures, attempt.Server)
 			fmt.Fprintf(output, "segment %d saved as sequence %d by %s in %v\n",
 				attempt.Index, attempt.Sequence, attempt.Server, attempt.EndTime.Sub(attempt.StartTime).Round(time.Millisecond))

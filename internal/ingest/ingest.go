@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
@@ -68,12 +69,20 @@ type Router interface {
 	EndBroadcast(ctx context.Context, id channel.ID, broadcast string) error
 }
 
+// PartReader finds and reads the saved parts of a numbered segment.
+type PartReader interface {
+	FindSource(ctx context.Context, id channel.ID, broadcast string, index int64) (timeline.SavedSource, error)
+	ReadInput(context.Context, object.Ref) (*buffer.Buffer, error)
+}
+
 // Options configures a Service. A zero limit selects its default.
 type Options struct {
 	ServerName string
 	Registry   Registry
 	Objects    ObjectWriter
 	Router     Router
+	// PartReader is needed only for numbered segments that arrive in several requests.
+	PartReader PartReader
 	// AdmitBroadcast, if set, may refuse a new broadcast. The publisher gets its error with status 503.
 	// isStream is set if the broadcast depends on one connection to this server. segmentSize is -1 if unknown.
 	AdmitBroadcast func(ctx context.Context, target channel.Channel, isStream bool, segmentSize int) error
@@ -113,6 +122,7 @@ type Service struct {
 	pending        pendingSegments
 	failures       failedAttempts
 	uploadMonitors uploadMonitors
+	openUploads    openUploads
 	receiver       spool.Receiver
 
 	mutex         sync.Mutex

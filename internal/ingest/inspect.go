@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 	request.Validate = func(data []byte, _ uint64) error {
 		onReceipt()
 		if u.source.Info.Opaque {
-			return s.checkLimits(len(data), u.source.Info)
+			return cmp.Or(newInputError(u.checkWholeParts(data)), s.checkLimits(len(data), u.source.Info))
 		}
 		inspection, err := mpegts.InspectUpload(data, u.exactDuration)
 		listedGap, findErr := s.findListedGap(ctx, request.Channel, u, inspection.LeadingGap)
@@ -38,7 +39,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 		u.HasTrackGap = u.HasTrackGap || inspection.HasTrackGap && u.exactDuration == 0 // push has filled the audio, and says it.
 		u.hasExtraAudio = u.hasExtraAudio || inspection.AudioTrackCount > 1
 		if !errors.Is(err, mpegts.ErrIrregular) && previousAudio == (aac.AudioConfig{}) {
-			return newInputError(s.acceptInspection(u, len(data), inspection, err))
+			return newInputError(cmp.Or(s.acceptInspection(u, len(data), inspection, err), u.checkWholeParts(data)))
 		}
 		if repaired, err = mpegts.Repair(data, previousAudio, listedGap, u.exactDuration); err != nil {
 			return newInputError(err)
@@ -52,7 +53,7 @@ func (s *Service) writeUpload(ctx context.Context, u *upload, request replica.Wr
 	if err := s.acceptInspection(u, len(repaired), inspection, err); err != nil {
 		return newInputError(err)
 	}
-	u.isRepaired = true
+	u.isRepaired, u.source.Parts = true, nil
 	request.Body, request.Size, request.Validate = bytes.NewReader(repaired), len(repaired), nil
 	u.source.Object, err = s.options.Objects.Write(ctx, request)
 	return err

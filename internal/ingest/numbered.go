@@ -25,6 +25,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
+	"github.com/pocket-arena/sparecast/internal/storage/spool"
 )
 
 const (
@@ -51,6 +52,8 @@ type upload struct {
 	// startRevision is the value of httpapi.StartRevisionHeader, or 0.
 	startRevision int64
 	keyframes     mpegts.KeyframeSpans
+	// firstPartIndex is that of source.Parts[0] in its segment, until the body is saved.
+	firstPartIndex int
 	segmenter.Irregularities
 }
 
@@ -68,6 +71,12 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	request := replica.WriteRequest{Channel: p.channel.ID, Preferred: s.options.Router.GetOwner(p.channel.ID)}
 	var verdict timeline.Verdict
 	if u.source.Index == 0 {
+		if u.isChunk() {
+			return timeline.ErrPartRefused
+		}
+		if mode := s.getLatencyMode(p.channel); mode == channel.LatencyLow {
+			u.source.LatencyMode = mode
+		}
 		if err := s.admitBroadcast(context.WithoutCancel(r.Context()), p, false, int(r.ContentLength)); err != nil {
 			return err
 		}
@@ -78,9 +87,41 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	// A complete upload is saved even if its client has left, as FFmpeg's muxers do.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), uploadTimeout+commitTimeout)
 	defer cancel()
-	if err := s.storeUpload(ctx, w, r, &u, request); err != nil {
+	var receipt timeline.Receipt
+	err = s.receiveUpload(w, r, p.channel.ID, func(body spool.Body) (err error) {
+		if u.isChunk() {
+			receipt, err = s.saveChunk(ctx, p, &u, body.Reader)
+			return err
+		}
+		request.Body, request.Size = body.Reader, body.Size
+		return s.writeUpload(ctx, &u, request, func() {
+			body.Release()
+			u.receiveTime = time.Now()
+		})
+	})
+	if err == nil && !u.isChunk() {
+		receipt, err = s.commitUpload(ctx, r, p, &u, verdict)
+	}
+	if err != nil {
 		return err
 	}
+	status := http.StatusCreated
+	if receipt.IsDuplicate {
+		status = http.StatusOK
+	} else if !u.source.IsOpen {
+		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, u.receiveTime)
+		s.recordUpload(p.channel.ID, &u, receipt)
+	}
+	s.measureLateness(r, p, status)
+	httpapi.WriteJSON(w, status, struct {
+		Sequence     int64 `json:"sequence"`
+		AcceptsParts bool  `json:"accepts_parts,omitempty"`
+	}{receipt.Sequence, receipt.AcceptsParts})
+	return nil
+}
+
+// commitUpload commits a whole segment that is stored. verdict is the result of checkTurn, if it is the first.
+func (s *Service) commitUpload(ctx context.Context, r *http.Request, p publisher, u *upload, verdict timeline.Verdict) (timeline.Receipt, error) {
 	if u.source.Index == 0 {
 		u.completeStart(r)
 	}
@@ -94,28 +135,15 @@ func (s *Service) putSegment(w http.ResponseWriter, r *http.Request, p publisher
 	if receipt.IsDuplicate || err != nil && getHTTPStatus(err) != http.StatusServiceUnavailable {
 		s.quotas.recordWaste(p.channel.ID, u.source.Object.Size)
 	}
-	if err != nil {
-		return err
-	}
-	status := http.StatusOK
-	if !receipt.IsDuplicate {
-		status = http.StatusCreated
-		s.metrics.countSegment(protocolNumbered, u.source.Object.Size, u.receiveTime)
-		s.recordUpload(p.channel, &u, receipt)
-	}
-	s.measureLateness(r, p, status)
-	httpapi.WriteJSON(w, status, struct {
-		Sequence int64 `json:"sequence"`
-	}{receipt.Sequence})
-	return nil
+	return receipt, err
 }
 
-// storeUpload completes request with the body, and u with the stored object.
-func (s *Service) storeUpload(ctx context.Context, w http.ResponseWriter, r *http.Request, u *upload, request replica.WriteRequest) error {
-	if err := s.quotas.beginUpload(request.Channel); err != nil {
+// receiveUpload calls store with the body, within the channel's quota and the server's memory.
+func (s *Service) receiveUpload(w http.ResponseWriter, r *http.Request, id channel.ID, store func(spool.Body) error) error {
+	if err := s.quotas.beginUpload(id); err != nil {
 		return err
 	}
-	defer s.quotas.endUpload(request.Channel)
+	defer s.quotas.endUpload(id)
 	controller := http.NewResponseController(w)
 	if err := controller.SetReadDeadline(time.Now().Add(uploadTimeout)); err != nil {
 		return err
@@ -127,11 +155,7 @@ func (s *Service) storeUpload(ctx context.Context, w http.ResponseWriter, r *htt
 		return err
 	}
 	defer body.Release()
-	request.Body, request.Size = body.Reader, body.Size
-	return s.writeUpload(ctx, u, request, func() {
-		body.Release()
-		u.receiveTime = time.Now()
-	})
+	return store(body)
 }
 
 func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
@@ -161,7 +185,7 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 	for name, flag := range map[string]*bool{
 		"discontinuity": &u.source.Discontinuity, "ends_in_gop": &u.source.Info.EndsInGOP, "extra_audio": &u.hasExtraAudio,
 		"video_pause": &u.HasVideoPause, "shortened_pause": &u.HasVideoPause, "track_gap": &u.HasTrackGap, "audio_overlap": &u.HasAudioOverlap,
-		"needs_preroll": &u.source.NeedsPreroll, "must_continue": &u.source.MustContinue, "takeover": &u.source.IsTakeover,
+		"needs_preroll": &u.source.NeedsPreroll, "must_continue": &u.source.MustContinue, "takeover": &u.source.IsTakeover, "open": &u.source.IsOpen,
 	} {
 		if !query.Has(name) {
 			continue
@@ -188,6 +212,9 @@ func (s *Service) parseUpload(r *http.Request) (u upload, err error) {
 			u.keyframeInterval = cmp.Or(u.keyframeInterval, opaqueKeyframeInterval)
 			u.source.Info, err = parseOpaqueInfo(query, u.keyframeInterval)
 		}
+	}
+	if err == nil {
+		err = u.parseParts(query)
 	}
 	return u, err
 }
@@ -224,14 +251,20 @@ func parseOpaqueInfo(query url.Values, keyframeInterval time.Duration) (media.Se
 	if height < minHeight || height > maxHeight || frameRate < 1 || frameRate > media.MaxFrameRate {
 		return media.SegmentInfo{}, fmt.Errorf("parameter source %q must have %d to %d lines and 1 to %d frames per second", match[0], minHeight, maxHeight, media.MaxFrameRate)
 	}
-	frameCount := max(1, int(math.Round(duration.Seconds()*frameRate)))
-	gopLength := max(1, int(math.Round(keyframeInterval.Seconds()*frameRate)))
-	return media.SegmentInfo{
-		Keyframes: media.SelectKeyframes(frameCount, func(index int) bool { return index%gopLength == 0 }),
+	info := media.SegmentInfo{
 		Format: media.Format{
 			Width: (height * 16 / 9) &^ 1, Height: height, FrameRate: frameRate,
 			VideoCodec: opaqueVideoCodec, AudioCodec: aac.DefaultAudioCodec,
 		},
-		Duration: duration, FrameCount: frameCount, Opaque: true,
-	}, nil
+		Duration: duration, Opaque: true,
+	}
+	setOpaqueFrames(&info, keyframeInterval)
+	return info, nil
+}
+
+// setOpaqueFrames derives FrameCount and Keyframes from the duration and the frame rate.
+func setOpaqueFrames(info *media.SegmentInfo, keyframeInterval time.Duration) {
+	gopLength := max(1, int(math.Round(keyframeInterval.Seconds()*info.FrameRate)))
+	info.FrameCount = max(1, int(math.Round(info.Duration.Seconds()*info.FrameRate)))
+	info.Keyframes = media.SelectKeyframes(info.FrameCount, func(index int) bool { return index%gopLength == 0 })
 }

@@ -61,7 +61,7 @@ func TestNumberedSegments(t *testing.T) {
 	require.Equal(t, [][]byte{first, second, first}, server.getSegments())
 	require.Equal(t, []string{"b"}, state.ended)
 	require.Equal(t, channel.InputStatus{
-		Protocol: "http", Server: "server-1", Bitrate: len(first) * 2, KeyframeIntervalSeconds: 2,
+		Protocol: "http", LatencyMode: channel.LatencyStandard, Server: "server-1", Bitrate: len(first) * 2, KeyframeIntervalSeconds: 2,
 		Format: media.Format{Width: 160, Height: 90, FrameRate: 60, VideoCodec: "avc1.64000b", AudioCodec: "mp4a.40.2", SampleRate: 48000, ChannelCount: 2},
 	}, state.status)
 }

@@ -25,9 +25,10 @@ type partSaver struct {
 	hasNewest chan struct{}
 
 	// Only the goroutine that saves uses the other fields. They describe the segment with nextCutIndex.
-	nextCutIndex int64
-	chain        object.Chain
-	isRefused    bool
+	nextCutIndex  int64
+	chain         object.Chain
+	savedChecksum uint64
+	isRefused     bool
 }
 
 func (s *Service) getLatencyMode(target channel.Channel) channel.LatencyMode {
@@ -58,7 +59,7 @@ func (s *session) saveParts() error {
 
 // finishParts follows the save of a complete segment.
 func (p *partSaver) finishParts(saved *queuedSegment) {
-	p.nextCutIndex, p.chain, p.isRefused = saved.cutIndex+1, object.Chain{}, false
+	p.nextCutIndex, p.chain, p.savedChecksum, p.isRefused = saved.cutIndex+1, object.Chain{}, 0, false
 }
 
 // storeChunk stores the bytes of segment that its chain lacks, and returns the Ref of all of them.
@@ -69,6 +70,6 @@ func (s *session) storeChunk(ctx context.Context, segment *queuedSegment) (objec
 	if ticks := s.shiftTicks - segment.shiftTicks; ticks != 0 {
 		mpegts.ShiftTimestamps(data, ticks)
 	}
-	err := chain.Extend(data, func(content []byte) (object.Ref, error) { return s.storeObject(ctx, content) })
+	err := chain.Extend(data, func(content []byte) (object.Ref, error) { return s.service.storeObject(ctx, s.channel.ID, content) })
 	return chain.GetRef(), err
 }

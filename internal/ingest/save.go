@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -116,7 +117,7 @@ func (s *session) saveSegment(segment *queuedSegment) error {
 func (s *session) commitSegment(segment *queuedSegment) (receipt timeline.Receipt, err error) {
 	source := timeline.Source{
 		Broadcast: s.broadcast, Index: s.savedCount.Load(), Discontinuity: segment.Discontinuity, PrerollDuration: segment.PrerollDuration,
-		Epoch: s.epoch, HasSession: s.isCommitted, IsTakeover: s.mayTakeOver(), Parts: segment.Parts, IsOpen: segment.IsOpen,
+		Epoch: s.epoch, HasSession: s.isCommitted, IsTakeover: s.mayTakeOver(), Parts: segment.Parts, IsOpen: segment.IsOpen, BaseChecksum: s.parts.savedChecksum,
 	}
 	var refusal error // The owner's latest answer.
 	var wasPaced bool
@@ -151,7 +152,9 @@ func (s *session) commitSegment(segment *queuedSegment) (receipt timeline.Receip
 		wasPaced = wasPaced || errors.Is(refusal, timeline.ErrRateExceeded)
 		return refusal
 	})
-	receipt.IsAhead = receipt.IsAhead || wasPaced
+	if receipt.IsAhead = receipt.IsAhead || wasPaced; err == nil {
+		s.parts.savedChecksum = source.Object.Checksum
+	}
 	return receipt, err
 }
 
@@ -159,13 +162,13 @@ func (s *session) storeSegment(ctx context.Context, segment *queuedSegment) (obj
 	if segment.IsOpen || s.parts.chain.GetRef().Size > 0 {
 		return s.storeChunk(ctx, segment)
 	}
-	return s.storeObject(ctx, segment.Data)
+	return s.service.storeObject(ctx, s.channel.ID, segment.Data)
 }
 
-func (s *session) storeObject(ctx context.Context, data []byte) (object.Ref, error) {
-	options := &s.service.options
+func (s *Service) storeObject(ctx context.Context, id channel.ID, data []byte) (object.Ref, error) {
+	options := &s.options
 	return options.Objects.Write(ctx, replica.WriteRequest{
-		Channel: s.channel.ID, Body: bytes.NewReader(data), Size: len(data), Preferred: options.Router.GetOwner(s.channel.ID),
+		Channel: id, Body: bytes.NewReader(data), Size: len(data), Preferred: options.Router.GetOwner(id),
 	})
 }
 

@@ -31,7 +31,7 @@ const (
 	warningRepaired     = "a segment was remuxed because of stray bytes, unaligned PES packets, wrong timestamps, or missing or changing audio"
 
 	warningStandardInput  = "low latency needs an IDR keyframe at least every 4 s and at least 10 fps, so the stream plays in standard mode"
-	warningStandardUpload = "low latency needs a continuous stream (RTMP, SRT or HTTP), so numbered segments play in standard mode"
+	warningStandardUpload = "low latency needs a stream, or segments with parts as from push, with an IDR keyframe at least every 4 s and at least 10 fps; these play in standard mode"
 	warningStandardFormat = "the broadcast began before every server was upgraded, so it plays in standard mode"
 )
 
@@ -101,13 +101,13 @@ func (s *session) recordInput(segment *queuedSegment, size int, receipt timeline
 	options := &s.service.options
 	var latencyWarning string
 	if s.latencyMode == channel.LatencyLow {
-		if latencyWarning = warningStandardInput; !s.isCommitted || receipt.RefusesParts {
+		if latencyWarning = warningStandardInput; !receipt.AcceptsParts {
 			latencyWarning = warningStandardFormat
 		}
 	}
 	status := s.monitor.describeInput(s.protocol, options.ServerName, savedSegment{
 		Irregularities: segment.Irregularities, info: segment.Info, size: size, arrivedAt: segment.cutTime, receipt: receipt,
-		hasParts: len(segment.Parts) > 0 && !segment.Info.EndsInGOP && !receipt.RefusesParts, latencyWarning: latencyWarning,
+		hasParts: len(segment.Parts) > 0 && !segment.Info.EndsInGOP && receipt.AcceptsParts, latencyWarning: latencyWarning,
 		keyframes:     s.monitor.gops.acceptInterval(segment.KeyframeInterval, segment.Info),
 		hasExtraAudio: segment.AudioTrackCount > 1, hasSilence: segment.AudioTrackCount > 0 && segment.Silence > maxUnreportedSilence,
 	})
@@ -130,8 +130,8 @@ type uploadMonitor struct {
 }
 
 // recordUpload updates the channel's status with a numbered segment. Other servers may have saved the previous ones.
-func (s *Service) recordUpload(target channel.Channel, u *upload, receipt timeline.Receipt) {
-	id, monitors := target.ID, &s.uploadMonitors
+func (s *Service) recordUpload(id channel.ID, u *upload, receipt timeline.Receipt) {
+	monitors := &s.uploadMonitors
 	monitors.mutex.Lock()
 	defer monitors.mutex.Unlock()
 	if monitors.byChannel == nil {
@@ -150,7 +150,7 @@ func (s *Service) recordUpload(target channel.Channel, u *upload, receipt timeli
 		Irregularities: u.Irregularities, info: info, index: u.source.Index, size: u.source.Object.Size, arrivedAt: u.receiveTime, receipt: receipt,
 		hasExtraAudio: u.hasExtraAudio, isRepaired: u.isRepaired,
 	}
-	if s.getLatencyMode(target) == channel.LatencyLow {
+	if segment.hasParts = receipt.AcceptsParts && len(u.source.Parts) > 0 && !info.EndsInGOP; receipt.AcceptsParts {
 		segment.latencyWarning = warningStandardUpload
 	}
 	previous := monitor.latest

@@ -135,7 +135,9 @@ func (s *Service) getTimeline(w http.ResponseWriter, r *http.Request, p publishe
 		IsVideoOnly  bool   `json:"video_only,omitempty"`
 		SampleRate   int    `json:"sample_rate,omitempty"`
 		ChannelCount int    `json:"channel_count,omitempty"`
+		AcceptsParts bool   `json:"accepts_parts,omitempty"`
 	}
+	timeline.AcceptsParts = description.CanNameParts && s.getLatencyMode(p.channel) == channel.LatencyLow
 	if previous, exists := getPrevious(description); exists {
 		timeline.EndTicks, timeline.IsVideoOnly = &previous.EndTicks, previous.IsVideoOnly
 		var format media.Format

@@ -31,6 +31,7 @@ type Attempt struct {
 	Method    string // PUT for a segment, DELETE for the end of the broadcast, GET for its first timestamp.
 	Broadcast string
 	Index     int64
+	IsOpen    bool   // The PUT has parts, and more will follow.
 	Number    int    // Counts from 0 for each segment. Attempts may overlap and finish out of order.
 	Server    string // An element of Options.Servers.
 	StartTime time.Time
@@ -62,6 +63,7 @@ func (e *RefusedError) Error() string {
 type request struct {
 	method, path, contentType string
 	body                      []byte
+	isOpen                    bool
 	startRevision             string
 	// isStandby is set once the channel was found busy. The body is then sent only if the server asks for it.
 	isStandby bool
@@ -73,6 +75,7 @@ type timelineFields struct {
 	IsVideoOnly  bool   `json:"video_only"`
 	SampleRate   int    `json:"sample_rate"`
 	ChannelCount int    `json:"channel_count"`
+	AcceptsParts bool   `json:"accepts_parts"` // Also in a receipt.
 
 	startRevision string // From the response's header.
 }

@@ -32,7 +32,7 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 	defer stopReading()
 	var tasks sync.WaitGroup
 	prefetch := p.newTimelinePrefetch(uploadContext, &tasks)
-	source, err := NewStreamSource(cancellableReader{readContext, reader, prefetch.startOnce}, nil, prefetch.findPrevious)
+	source, err := newStreamSource(cancellableReader{readContext, reader, prefetch.startOnce}, nil, prefetch.findPrevious, p.AcceptsParts)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 		defer close(queue)
 		for paced := newPacedSource(readContext, source); readErr == nil; {
 			var segment Segment
-			if segment, readErr = paced.ReadSegment(); readErr == nil {
+			if segment, readErr = paced.ReadSegment(); readErr == nil && (!segment.IsOpen || len(queue) == 0) {
 				queue <- segment
 			}
 		}
@@ -54,6 +54,8 @@ func (p *Publisher) RunLive(ctx context.Context, reader io.Reader) error {
 			case segment, isOpen := <-queue:
 				if !isOpen {
 					return first, errStandbyEnded
+				} else if segment.IsOpen {
+					continue
 				} else if taken = append(taken, segment); !segment.NeedsPreroll {
 					first, taken = segment, nil
 				}

@@ -13,11 +13,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
@@ -82,11 +84,15 @@ type Segment struct {
 	AudioTrackCount int
 	// Irregularities are those of the input from which Data was cut.
 	segmenter.Irregularities
+	// Parts, if set, divides Data and Duration. IsOpen is set if more will follow; see parts.go.
+	Parts  []media.Part
+	IsOpen bool
 
 	// mustContinue is set for a first segment that continues the channel's timestamps at startTicks.
-	mustContinue bool
-	isTakeover   bool
-	startTicks   int64
+	mustContinue   bool
+	isTakeover     bool
+	startTicks     int64
+	firstPartIndex int
 }
 
 // encodeQuery returns "" or a query with its question mark.
@@ -103,6 +109,7 @@ func (s Segment) encodeQuery() string {
 	} else {
 		setSeconds("exact_duration", s.Duration)
 	}
+	s.encodeParts(query)
 	setSeconds("keyframe_interval", s.KeyframeInterval)
 	setSeconds("preroll_duration", s.PrerollDuration)
 	if s.Discontinuity {
@@ -133,10 +140,13 @@ func (s Segment) encodeQuery() string {
 
 // Publisher is one broadcast. It is not safe for concurrent use.
 type Publisher struct {
-	options     Options
-	nextIndex   int64
-	serverIndex int
-	latency     time.Duration // Of the attempt that was last answered.
+	options   Options
+	nextIndex int64
+	// savedPartCount is that of the segment at nextIndex.
+	savedPartCount int
+	acceptsParts   atomic.Bool
+	serverIndex    int
+	latency        time.Duration // Of the attempt that was last answered.
 	// startRevision is the value of httpapi.StartRevisionHeader, or empty.
 	startRevision string
 	endTicks      *int64    // Of the latest timeline.
@@ -198,8 +208,19 @@ func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
 
 // Publish uploads the next segment and returns its sequence number once it is saved. It fails only
 // with a *RefusedError or because ctx has ended; the index then stays the same. segment.Data may be
-// reused when Publish returns.
+// reused when Publish returns. segment must be complete.
 func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int64, err error) {
+	if sequence, err = p.uploadSegment(ctx, segment); p.skipSealedSegment(err) {
+		sequence, err = p.uploadSegment(ctx, segment)
+	}
+	if err == nil {
+		p.nextIndex, p.savedPartCount = p.nextIndex+1, 0
+	}
+	return sequence, err
+}
+
+func (p *Publisher) uploadSegment(ctx context.Context, segment Segment) (sequence int64, err error) {
+	segment = segment.dropSavedParts(p.savedPartCount)
 	segment.mustContinue = segment.mustContinue && p.nextIndex == 0 // It may be repeated as a preroll.
 	segment.isTakeover = p.options.IsTakeover && p.nextIndex == 0
 	upload := request{
@@ -207,6 +228,7 @@ func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int6
 		path:        p.getBroadcastPath() + "/" + strconv.FormatInt(p.nextIndex, 10) + segment.encodeQuery(),
 		contentType: "video/mp2t",
 		body:        segment.Data,
+		isOpen:      segment.IsOpen,
 	}
 	if segment.OpaqueSource != "" {
 		upload.contentType = "application/octet-stream"
@@ -218,7 +240,7 @@ func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int6
 	if err != nil {
 		return 0, fmt.Errorf("publish segment %d of channel %q: %w", p.nextIndex, p.options.Channel, err)
 	}
-	p.nextIndex++
+	p.acceptsParts.Store(attempt.timeline.AcceptsParts)
 	return attempt.Sequence, nil
 }
 
@@ -301,7 +323,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 				newest = body
 			}
 			attempt := Attempt{
-				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, Number: attemptCount,
+				Method: r.method, Broadcast: p.options.Broadcast, Index: p.nextIndex, IsOpen: r.isOpen, Number: attemptCount,
 				Server: p.options.Servers[nextServer], serverIndex: nextServer,
 				isHedge: hasProgress || len(running) > 1 && len(r.body) > 0 && time.Now().Before(hedgePeriodEnd),
 			}

@@ -41,7 +41,11 @@ func (p *Publisher) Run(ctx context.Context, source Source) error {
 		if p.nextIndex == 1 && !p.standbyTime.IsZero() {
 			paced.dueTime = time.Now() // The wait for another publisher is no delay to catch up with.
 		}
-		return paced.ReadSegment()
+		segment, err := paced.ReadSegment()
+		for err == nil && segment.IsOpen && !paced.isLive && time.Since(paced.dueTime) > media.PartTargetDuration { // The next one has its parts too.
+			segment, err = paced.ReadSegment()
+		}
+		return segment, err
 	})
 	if ctx.Err() != nil && p.nextIndex > 0 && errors.Is(err, context.Cause(ctx)) {
 		err = nil
@@ -68,6 +72,9 @@ type pacedSource struct {
 	source     Source
 	dueTime    time.Time
 	hasSegment bool
+	// openDuration is that of the previous result if it was open, and isLive is set if the source took half as long as its new media.
+	openDuration time.Duration
+	isLive       bool
 }
 
 func newPacedSource(ctx context.Context, source Source) *pacedSource {
@@ -80,11 +87,15 @@ func (s *pacedSource) ReadSegment() (Segment, error) {
 	if err != nil {
 		return segment, err
 	}
+	duration := segment.Duration - s.openDuration
+	if s.openDuration, s.isLive = 0, time.Since(startTime) > duration/2; segment.IsOpen {
+		s.openDuration = segment.Duration
+	}
 	if s.hasSegment {
-		s.dueTime = s.dueTime.Add(segment.Duration)
+		s.dueTime = s.dueTime.Add(duration)
 	}
 	// A live input paces itself, and must not be blocked when its clock has gained on this one.
-	if isLive := time.Since(startTime).Seconds() >= segment.Duration.Seconds()*(1-maxClockDrift); isLive && s.dueTime.After(startTime) {
+	if isLive := time.Since(startTime).Seconds() >= duration.Seconds()*(1-maxClockDrift); isLive && s.dueTime.After(startTime) {
 		s.dueTime = startTime
 	}
 	monotonic.Sleep(s.ctx, time.Until(s.dueTime))
@@ -106,13 +117,19 @@ func (p *Publisher) publishAll(ctx context.Context, readSegment func() (Segment,
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case !segment.NeedsPreroll || gopDuration > maxRepeatedDuration:
+		case shiftTicks != 0:
+			mpegts.ShiftTimestamps(segment.Data, shiftTicks)
+		}
+		if segment.IsOpen {
+			if err := p.PublishParts(ctx, segment); err != nil {
+				return err
+			}
+			continue
+		}
+		if !segment.NeedsPreroll || gopDuration > maxRepeatedDuration {
 			gop, gopDuration = nil, 0
 		}
 		gopDuration += segment.Duration
-		if shiftTicks != 0 {
-			mpegts.ShiftTimestamps(segment.Data, shiftTicks)
-		}
 		if gop = append(gop, segment); segment.mustContinue {
 			shiftTicks, err = p.publishFirstOrNewer(ctx, &gop[0])
 		} else {
@@ -161,23 +178,33 @@ func (p *Publisher) publishLast(ctx context.Context, gop []Segment) error {
 	return nil
 }
 
+// syntheticPartCount parts make a segment of a SyntheticSource.
+const syntheticPartCount = 8
+
 // SyntheticSource is an endless Source of opaque 4-second segments. Their bytes are a function of
 // Seed and the segment's index, and do not compress.
 type SyntheticSource struct {
 	Source      string // Such as 1080p60.
 	SegmentSize int    // Bytes.
 	Seed        uint64
+	// NeedsParts, if set, is asked for each segment whether it has parts.
+	NeedsParts func() bool
 
 	nextIndex int64
-	buffer    []byte
+	segment   Segment
+	partCount int // Of segment, that ReadSegment has returned.
 }
 
 // ReadSegment implements Source.
 func (s *SyntheticSource) ReadSegment() (Segment, error) {
-	segment := s.GenerateSegment(s.buffer, s.nextIndex)
-	s.buffer = segment.Data
-	s.nextIndex++
-	return segment, nil
+	if s.partCount >= len(s.segment.Parts) {
+		s.segment, s.partCount = s.GenerateSegment(s.segment.Data, s.nextIndex), 0
+		if s.nextIndex++; s.nextIndex == 1 { // A broadcast's first segment is saved whole.
+			s.partCount = syntheticPartCount
+		}
+	}
+	s.partCount++
+	return s.segment.TakeParts(s.partCount), nil
 }
 
 // GenerateSegment returns the segment at index. It overwrites buffer if that is large enough.
@@ -190,7 +217,13 @@ func (s *SyntheticSource) GenerateSegment(buffer []byte, index int64) Segment {
 		state += 0xa0761d6478bd642f
 		binary.LittleEndian.PutUint64(buffer[offset:], mixBits(state))
 	}
-	return Segment{Data: buffer[:s.SegmentSize], OpaqueSource: s.Source, Duration: media.TargetDuration}
+	segment := Segment{Data: buffer[:s.SegmentSize], OpaqueSource: s.Source, Duration: media.TargetDuration}
+	if s.NeedsParts != nil && s.NeedsParts() && s.SegmentSize >= syntheticPartCount {
+		for partIndex := range syntheticPartCount {
+			segment.Parts = append(segment.Parts, media.Part{Duration: media.TargetDuration / syntheticPartCount, Size: (s.SegmentSize + partIndex) / syntheticPartCount})
+		}
+	}
+	return segment
 }
 
 // mixBits folds a 128-bit product, so that every input bit affects every output bit.

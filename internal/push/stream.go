@@ -29,22 +29,33 @@ type StreamSource struct {
 // there and reading starts again, after a discontinuity. The timestamps continue those in the
 // channel's playlists, which the source asks for with ctx before its first segment.
 func (p *Publisher) NewStreamSource(ctx context.Context, reader io.Reader, rewind func() error) (*StreamSource, error) {
-	return NewStreamSource(reader, rewind, func() (segmenter.Previous, bool) { return p.FetchTimeline(ctx) })
+	return newStreamSource(reader, rewind, func() (segmenter.Previous, bool) { return p.FetchTimeline(ctx) }, p.AcceptsParts)
 }
 
 // NewStreamSource is Publisher.NewStreamSource without a channel. findPrevious may be nil.
 func NewStreamSource(reader io.Reader, rewind func() error, findPrevious func() (segmenter.Previous, bool)) (*StreamSource, error) {
+	return newStreamSource(reader, rewind, findPrevious, func() bool { return false })
+}
+
+func newStreamSource(reader io.Reader, rewind func() error, findPrevious func() (segmenter.Previous, bool), needsParts func() bool) (*StreamSource, error) {
 	source := &StreamSource{reader: reader, rewind: rewind, buffer: make([]byte, 64<<10)}
+	addSegment := func(segment segmenter.Segment) {
+		if segment.IsOpen && !source.hasSegment { // A broadcast's first segment is saved whole.
+			return
+		}
+		source.ready = append(source.ready, Segment{
+			Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
+			EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, Irregularities: segment.Irregularities,
+			NeedsPreroll: !segment.Info.IsDecodingStart(), PrerollDuration: segment.PrerollDuration, mustContinue: findPrevious != nil && !source.hasSegment, startTicks: segment.Info.StartTicks,
+			Parts: segment.Parts, IsOpen: segment.IsOpen,
+		})
+		source.hasSegment = true
+	}
 	var err error
 	source.segmenter, err = segmenter.New(segmenter.Options{
-		FindPrevious: findPrevious, GetTime: monotonic.Now,
+		FindPrevious: findPrevious, GetTime: monotonic.Now, OnPart: addSegment, NeedsParts: needsParts,
 		OnSegment: func(segment segmenter.Segment) error {
-			source.ready = append(source.ready, Segment{
-				Data: segment.Data, Duration: segment.Info.Duration, Discontinuity: segment.Discontinuity, KeyframeInterval: segment.KeyframeInterval,
-				EndsInGOP: segment.Info.EndsInGOP, AudioTrackCount: segment.AudioTrackCount, Irregularities: segment.Irregularities,
-				NeedsPreroll: !segment.Info.IsDecodingStart(), PrerollDuration: segment.PrerollDuration, mustContinue: findPrevious != nil && !source.hasSegment, startTicks: segment.Info.StartTicks,
-			})
-			source.hasSegment = true
+			addSegment(segment)
 			return nil
 		},
 	})

@@ -27,7 +27,7 @@ const prefetchTimeout = media.TargetDuration / 2
 func (p *Publisher) FetchTimeline(ctx context.Context) (previous segmenter.Previous, exists bool) {
 	fields := p.requestTimeline(ctx)
 	p.startRevision, p.endTicks, p.timelineTime = fields.startRevision, fields.EndTicks, time.Now()
-	if fields.EndTicks == nil {
+	if p.acceptsParts.Store(fields.AcceptsParts); fields.EndTicks == nil {
 		return previous, false
 	}
 	previous = segmenter.Previous{EndTicks: *fields.EndTicks, IsVideoOnly: fields.IsVideoOnly}

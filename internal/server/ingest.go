@@ -13,6 +13,8 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/admission"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
 	"github.com/pocket-arena/sparecast/internal/protocols/srt"
+	"github.com/pocket-arena/sparecast/internal/shard/routing"
+	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
 const (
@@ -22,10 +24,15 @@ const (
 	defaultSegmentSize = 3_000_000
 )
 
+type partReader struct {
+	*routing.Router
+	*replica.Replica
+}
+
 func (s *server) buildIngest() (err error) {
 	s.ingest, err = ingest.New(ingest.Options{
 		ServerName: s.config.Name, Registry: s.registry, Objects: startupAwareWriter{s}, Router: s.router, AdmitBroadcast: s.admitBroadcast,
-		DerivePassphrase: s.deriveSRTPassphrase, LatencyMode: s.config.LatencyMode,
+		DerivePassphrase: s.deriveSRTPassphrase, LatencyMode: s.config.LatencyMode, PartReader: partReader{s.router, s.replica},
 		AllowOpaque: s.config.Encoder.Kind == encoder.KindSynthetic, MaxConnections: s.capacity.connections,
 		MaxReservedBytes: int(s.capacity.bufferBytes / 4), MaxSpooledBytes: int(min(s.capacity.heapBytes/4, s.capacity.bufferBytes)),
 		GetRevision: s.membership.GetRevision, RefusesHedges: s.newHedgeFilter(),

@@ -82,3 +82,16 @@ func (c *channelState) readPartPlaylist(query Query, minSequence int64) ([]byte,
 	}
 	return nil, c.getChanged(query.Rendition), nil
 }
+
+// FindSource returns what is saved of one index of a broadcast.
+func (c Confirmation) FindSource(id channel.ID, broadcast string, index int64) (timeline.SavedSource, error) {
+	s, err := c.lockShard(id)
+	if err != nil {
+		return timeline.SavedSource{}, err
+	}
+	defer s.mutex.Unlock()
+	if state := s.channels[id]; state != nil {
+		return state.log.FindSource(broadcast, index)
+	}
+	return timeline.SavedSource{}, nil
+}

@@ -255,5 +255,5 @@ func (c Confirmation) DescribeChannel(id channel.ID) (timeline.Description, erro
 		description.Silence = state.log.GetSilence(c.manager.options.Now())
 		return description, nil
 	}
-	return timeline.Description{Segments: []timeline.SegmentDescription{}}, nil
+	return timeline.Description{Segments: []timeline.SegmentDescription{}, CanNameParts: c.manager.GetFormatVersion() >= timeline.SessionVersion}, nil
 }

@@ -32,6 +32,7 @@ type Load struct {
 	WorkerCount    int     // Default: enough for one job each.
 	SlotsPerWorker int     // Default: 1.
 	PayloadScale   float64 // Default: 0.001.
+	LatencyMode    string  // Default: standard.
 	// Scenario, if set, is a scenario file that replaces the fields above, except PayloadScale.
 	Scenario string
 	// WorkerHost, if set, runs the workers apart from the other clients.
@@ -44,10 +45,10 @@ func (l Load) formatScenario(seed uint64) string {
 duration: %v
 seed: %d
 load: 0.6
-channels: [{name: streams, count: %d}]
+channels: [{name: streams, count: %d, latency_mode: %q}]
 workers: [{name: runners, count: %d, slots: %d, speed: [0.6, 1.4]}]
 viewers: {count: %[3]d, link_mbps: [2, 30]}
-`, l.Duration, seed, channelCount, cmp.Or(l.WorkerCount, 4*channelCount), cmp.Or(l.SlotsPerWorker, 1)))
+`, l.Duration, seed, channelCount, l.LatencyMode, cmp.Or(l.WorkerCount, 4*channelCount), cmp.Or(l.SlotsPerWorker, 1)))
 }
 
 // Run is a load on a cluster.

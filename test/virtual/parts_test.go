@@ -260,3 +260,40 @@ func TestLatencyModeAppliesFromTheNextBroadcast(t *testing.T) {
 		require.ErrorContains(t, err, `latency_mode is "fast"`)
 	})
 }
+
+func TestPartsKeepThePromisesThroughAFailureOfEachServer(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []Fault{PowerLoss, Pause} {
+		t.Run(fault.Name, func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{}, func(t *testing.T, c *Cluster) {
+				r := c.StartLoad(Load{Duration: 80 * time.Second, ChannelCount: 6, LatencyMode: "low"})
+				for _, s := range c.Servers {
+					r.RunFault(fault, s, 5*time.Second)
+				}
+				result := r.RequirePromises()
+				require.Greater(t, result.Coverage.PartCount, 7*result.Coverage.SegmentCount)
+			})
+		})
+	}
+}
+
+// A publisher that exits leaves an open segment, which the next broadcast or the end of the reconnect window completes.
+func TestPartsKeepThePromisesWhenPublishersExit(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		result := c.StartLoad(Load{Scenario: `
+duration: 90s
+load: 0.5
+channels: [{name: streams, count: 8, latency_mode: low}]
+workers: [{name: runners, count: 48}]
+viewers: {count: 16, link_mbps: [20, 30]}
+events:
+  - {at: 18s, action: restart, target: streams, fraction: 0.5, duration: 5s, ramp: 3s}
+  - {at: 41s, action: kill, target: streams, fraction: 0.25, ramp: 2s}
+  - {at: 46s, action: kill, target: streams, fraction: 0.25, ramp: 2s, exit: notice}
+`}).RequirePromises()
+		require.Positive(t, result.Coverage.PartCount)
+		require.Less(t, result.ViewerDelayMsP50, int64(8000))
+	})
+}

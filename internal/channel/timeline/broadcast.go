@@ -45,7 +45,7 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		return Receipt{}, nil, ErrPrerollExpired
 	}
 	if isRetry, err := c.checkParts(&source); isRetry || err != nil {
-		return Receipt{Sequence: c.GetNextSequence()}, nil, err
+		return Receipt{Sequence: c.GetNextSequence(), IsDuplicate: isRetry && source.Object.Key != c.open.Object.Key, AcceptsParts: true}, nil, err
 	}
 	isAhead, err := c.checkRate(&source, now)
 	if err != nil {
@@ -68,7 +68,10 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 		return Receipt{}, nil, fmt.Errorf("index %d: %w for %v; the limit is %v", source.Index, ErrKeyframeOverdue, prerollDuration, maxPrerollDuration)
 	}
 	c.hasRequestRecord, c.isSealing, c.wakeAt = true, false, 0
-	receipt := Receipt{Sequence: sequence, IsAhead: isAhead, RefusesParts: len(source.Parts) > 0 && c.windowID == 0 && !startsWindow}
+	receipt := Receipt{Sequence: sequence, IsAhead: isAhead, AcceptsParts: c.acceptsParts(&source)}
+	if !receipt.AcceptsParts {
+		record.Parts = nil
+	}
 	if source.IsOpen {
 		return receipt, []Record{c.newPartRecord(record)}, nil
 	}
@@ -146,10 +149,11 @@ func (c *Channel) findReceipt(source *Source) (Receipt, error) {
 	switch {
 	case saved == nil:
 		return Receipt{}, fmt.Errorf("index %d: %w", source.Index, ErrIndexExpired)
+	case source.IsOpen && len(source.Parts) < len(saved.Parts): // A delayed attempt. Nothing can be built on its bytes.
 	case saved.Object.Checksum != source.Object.Checksum || saved.Object.Size != source.Object.Size:
 		return Receipt{}, &IndexConflictError{Index: source.Index, ExpectedIndex: c.broadcast.nextIndex}
 	}
-	return Receipt{Sequence: saved.sequence, IsDuplicate: saved.Object.Key != source.Object.Key}, nil
+	return Receipt{Sequence: saved.sequence, IsDuplicate: saved.Object.Key != source.Object.Key, AcceptsParts: c.acceptsParts(source)}, nil
 }
 
 // PrepareClose reports whether ProposeClose may follow. Otherwise the next Propose announces the named

@@ -25,6 +25,8 @@ type Description struct {
 	NewestEpoch int64 `json:"first_revision,omitempty"`
 	// StandbyCount is the number of streams that have a first segment and wait for their turn.
 	StandbyCount int `json:"standby_count,omitempty"`
+	// CanNameParts is the result of that method.
+	CanNameParts bool `json:"can_name_parts,omitempty"`
 	// Silence is the result of GetSilence, which the owner adds.
 	Silence time.Duration `json:"silence,omitempty"`
 }
@@ -56,6 +58,7 @@ func (c *Channel) Describe() Description {
 	description := Description{Live: !c.isEnded, Broadcast: c.broadcast.name, Segments: make([]SegmentDescription, len(c.segments))}
 	description.EndTicks, description.Format = getEndTicks(new(c.GetNewestInfo())), c.GetNewestInfo().Format
 	description.EarlierFormats, description.NewestEpoch = map[int64]media.Format{}, c.GetNewestEpoch()
+	description.CanNameParts = c.CanNameParts()
 	for _, standby := range c.sessions.standbys {
 		if standby.claim.exists && standby.activity != ActivityClosed && description.Live {
 			description.StandbyCount++

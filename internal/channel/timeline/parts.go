@@ -63,6 +63,47 @@ func codeOptional[T any](codec *wire.Codec, value **T, codeValue func(*T, *wire.
 	codeValue(*value, codec)
 }
 
+// CanNameParts reports whether the window of the next source has an ID, which the URL of a part needs.
+func (c *Channel) CanNameParts() bool {
+	return c.hasSessions() && (c.windowID != 0 || c.hasEndTag())
+}
+
+// acceptsParts reports whether the broadcast of source has low latency, or would have with its first segment.
+func (c *Channel) acceptsParts(source *Source) bool {
+	mode := source.LatencyMode
+	if standby := c.findStandby(source.Broadcast); standby != nil {
+		mode = standby.LatencyMode
+	} else if source.Broadcast == c.broadcast.name {
+		mode = c.sessions.incumbent.LatencyMode
+	}
+	return mode == channel.LatencyLow && c.CanNameParts()
+}
+
+// SavedSource is what the log has of one index of the newest broadcast. Its Source is zero if that is nothing.
+type SavedSource struct {
+	Source
+	Sequence  int64
+	NextIndex int64 // That of the first segment that is not complete.
+}
+
+// FindSource returns an open or complete segment of the newest broadcast.
+func (c *Channel) FindSource(broadcast string, index int64) (SavedSource, error) {
+	saved := SavedSource{Sequence: c.GetNextSequence() - (c.broadcast.nextIndex - index), NextIndex: c.broadcast.nextIndex}
+	switch s := c.findSegment(saved.Sequence); {
+	case c.isClosed(broadcast):
+		return saved, fmt.Errorf("broadcast %q: %w", broadcast, ErrBroadcastClosed)
+	case broadcast != c.broadcast.name:
+		return SavedSource{}, nil
+	case s != nil:
+		saved.Source = s.Source
+	case index < saved.NextIndex:
+		return saved, fmt.Errorf("index %d: %w", index, ErrIndexExpired)
+	case c.open != nil && c.open.Index == index:
+		saved.Source, saved.IsOpen = c.open.Source, true
+	}
+	return saved, nil
+}
+
 // checkParts refuses a source whose parts do not add up to it, or that contradicts the open segment.
 // isRetry is set if those of an open source are all committed.
 func (c *Channel) checkParts(source *Source) (isRetry bool, err error) {
@@ -73,7 +114,7 @@ func (c *Channel) checkParts(source *Source) (isRetry bool, err error) {
 	}
 	isCurrent := source.Broadcast == c.broadcast.name
 	switch {
-	case source.IsOpen && (!isCurrent || c.isEnded || c.windowID == 0 || c.sessions.incumbent.LatencyMode != channel.LatencyLow):
+	case source.IsOpen && (!isCurrent || c.isEnded || !c.acceptsParts(source)):
 		return false, ErrPartRefused
 	case c.open == nil:
 		return false, nil
@@ -84,8 +125,9 @@ func (c *Channel) checkParts(source *Source) (isRetry bool, err error) {
 	commonCount := min(len(source.Parts), len(c.open.Parts))
 	isRetry = source.IsOpen && commonCount == len(source.Parts)
 	if source.Index != c.open.Index || commonCount < len(c.open.Parts) && !isRetry || !slices.Equal(source.Parts[:commonCount], c.open.Parts[:commonCount]) ||
-		len(source.Parts) == len(c.open.Parts) && source.Object.Checksum != c.open.Object.Checksum {
-		return false, &IndexConflictError{Index: source.Index, ExpectedIndex: c.open.Index + 1}
+		len(source.Parts) == len(c.open.Parts) && source.Object.Checksum != c.open.Object.Checksum ||
+		len(source.Parts) > len(c.open.Parts) && source.BaseChecksum != c.open.Object.Checksum {
+		return false, &IndexConflictError{Index: source.Index, ExpectedIndex: c.open.Index}
 	}
 	return isRetry, nil
 }

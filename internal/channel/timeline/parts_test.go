@@ -22,6 +22,9 @@ func (o *owner) newPartSource(broadcast string, index int64, partCount int) Sour
 	source.Parts, source.IsOpen = slices.Repeat([]media.Part{testPart}, partCount), partCount < 8
 	sum := media.SumParts(source.Parts)
 	source.Info.Duration, source.Info.FrameCount, source.Object.Size, source.Object.Checksum = sum.Duration, 30*partCount, sum.Size, uint64(partCount)
+	if o.open != nil {
+		source.BaseChecksum = o.open.Object.Checksum
+	}
 	return source
 }
 
@@ -77,9 +80,11 @@ func TestCommittedPartsNeverChange(t *testing.T) {
 	otherParts.Parts[0].Size++
 	otherParts.Parts[1].Size--
 	whole.Parts = nil
+	otherBase := o.newPartSource("a", 1, 4)
+	otherBase.BaseChecksum++
 	shorter := o.newPartSource("a", 1, 2)
 	shorter.IsOpen = false
-	for _, source := range []Source{otherBytes, otherParts, whole, shorter, o.newPartSource("a", 2, 1)} {
+	for _, source := range []Source{otherBytes, otherBase, otherParts, whole, shorter, o.newPartSource("a", 2, 1)} {
 		_, err := o.upload(source, 4)
 		require.ErrorAs(t, err, new(*IndexConflictError))
 	}

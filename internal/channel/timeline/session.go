@@ -35,7 +35,7 @@ type Session struct {
 	IsStream bool  `json:"stream,omitempty"`
 	// Ladder applies to the whole broadcast, whatever a later owner has configured.
 	Ladder media.Ladder `json:"ladder,omitempty"`
-	// LatencyMode also applies to the whole broadcast. Only a stream has one.
+	// LatencyMode also applies to the whole broadcast. The zero value is channel.LatencyStandard.
 	LatencyMode channel.LatencyMode `json:"latency_mode,omitempty"`
 }
 
@@ -163,7 +163,9 @@ func (c *Channel) proposeImplicitSession(source *Source) []Record {
 	if !c.hasSessions() || source.Broadcast == c.sessions.incumbent.Broadcast || c.findStandby(source.Broadcast) != nil {
 		return nil
 	}
-	return []Record{c.newOpenRecord(Session{Broadcast: source.Broadcast, Epoch: cmp.Or(c.GetEpoch(source.Broadcast), source.getEpoch())})}
+	return []Record{c.newOpenRecord(Session{
+		Broadcast: source.Broadcast, Epoch: cmp.Or(c.GetEpoch(source.Broadcast), source.getEpoch()), LatencyMode: source.LatencyMode,
+	})}
 }
 
 func (c *Channel) newOpenRecord(opened Session) Record {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -32,6 +33,9 @@ type IndexConflictError struct {
 }
 
 func (e *IndexConflictError) Error() string {
+	if e.Index == e.ExpectedIndex {
+		return fmt.Sprintf("index %d does not continue its saved parts", e.Index)
+	}
 	if e.Index < e.ExpectedIndex {
 		return fmt.Sprintf("index %d is already saved with different bytes; expected index %d", e.Index, e.ExpectedIndex)
 	}
@@ -53,6 +57,10 @@ type Source struct {
 	// cover those so far, and a later Source with the same Index repeats them. See parts.go.
 	Parts  []media.Part `json:",omitempty"`
 	IsOpen bool         `json:",omitempty"`
+	// BaseChecksum is the Object.Checksum of the open segment that Object extends, if there is one. It is not stored.
+	BaseChecksum uint64 `json:",omitempty"`
+	// LatencyMode is for the session that index 0 opens if it has none. It is not stored.
+	LatencyMode channel.LatencyMode `json:",omitempty"`
 	// Epoch is that of the broadcast's session if HasSession is set. Otherwise index 0 opens a session with this epoch:
 	// a revision from before the broadcast began, or 0 for Object.Revision. Servers of release 0.3 know the JSON name.
 	Epoch      int64 `json:"ArrivalRevision,omitempty"`
@@ -79,6 +87,6 @@ type Receipt struct {
 	IsDuplicate bool
 	// IsAhead is set if the channel sends faster than real time, and is or will be paced.
 	IsAhead bool `json:",omitempty"`
-	// RefusesParts is set for a source with parts in a window that was opened before format version 4, which cannot name them.
-	RefusesParts bool `json:",omitempty"`
+	// AcceptsParts is set if the broadcast has low latency.
+	AcceptsParts bool `json:",omitempty"`
 }

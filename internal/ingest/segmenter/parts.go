@@ -97,13 +97,23 @@ func (s *Segmenter) cutOpenFrames() {
 	if s.getOpenFrames()[0].role == startsSegment {
 		s.cutAtKeyframe()
 	}
-	open, gops := s.getOpenFrames(), &s.parts.gops
-	if newest := &open[len(open)-1]; s.options.OnPart != nil && open[0].role == startsSegment && newest.IsKeyframe && gops.distrustTicks == 0 && !gops.isSparse {
-		if len(open) > 1 {
-			s.cutBefore(len(open) - 1)
-		}
-		newest.role, s.parts.endDTS = startsFirstPart, newest.DTS+maxSegmentTicks
+	open := s.getOpenFrames()
+	newest := &open[len(open)-1]
+	if open[0].role != startsSegment || !newest.IsKeyframe || !s.canStartParts() {
+		return
 	}
+	if len(open) > 1 { // A segment without parts would end here only in retrospect, too late for the next one to have them.
+		if newest.DTS-open[0].DTS+s.parts.gops.estimateInterval() <= maxSegmentTicks {
+			return
+		}
+		s.cutBefore(len(open) - 1)
+	}
+	newest.role, s.parts.endDTS = startsFirstPart, newest.DTS+maxSegmentTicks
+}
+
+func (s *Segmenter) canStartParts() bool {
+	gops := &s.parts.gops
+	return s.options.OnPart != nil && gops.distrustTicks == 0 && !gops.isSparse && (s.options.NeedsParts == nil || s.options.NeedsParts())
 }
 
 // getEndLimit returns the latest DTS at which the open frames may end.

@@ -46,6 +46,8 @@ func (c *checkedSegmenter) checkParts(t *testing.T, segment segmenter.Segment) {
 	}
 	part, err := mpegts.Demux(segment.Data[len(previous.Data):])
 	require.NoError(t, err)
+	_, err = mpegts.Inspect(segment.Data[len(previous.Data):], segment.Parts[len(previous.Parts)].Duration)
+	require.NoError(t, err, "a server accepts the parts of push")
 	require.True(t, h264.HasParameterSet(part.Video[0]))
 }
 

@@ -76,6 +76,8 @@ type Options struct {
 	OnSegment func(Segment) error
 	// OnPart, if set, turns parts on. It receives the open segment after each part but the last, and must not modify its Data.
 	OnPart func(Segment)
+	// NeedsParts, if set, is asked at the start of each segment whether OnPart applies to it.
+	NeedsParts func() bool
 	// GetBuffer, if set, supplies the memory to which each Segment.Data is appended.
 	GetBuffer func() []byte
 	// FindPrevious, if set, is called before the first segment. It may return a broadcast to continue.

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
@@ -18,6 +19,12 @@ type empty = struct{}
 type endRequest struct {
 	Channel   channel.ID
 	Broadcast string
+}
+
+type sourceRequest struct {
+	Channel   channel.ID
+	Broadcast string
+	Index     int64
 }
 
 func getJobChannel(id job.ID) channel.ID { return id.Channel }
@@ -60,6 +67,17 @@ var (
 			return empty{}, m.AcceptResult(ctx, result)
 		},
 	}
+	findSource = procedure[sourceRequest, timeline.SavedSource]{
+		"find-source", failoverTimeout,
+		func(request sourceRequest) channel.ID { return request.Channel },
+		func(ctx context.Context, m *shard.Manager, request sourceRequest) (timeline.SavedSource, error) {
+			confirmation, err := m.Confirm(ctx)
+			if err != nil {
+				return timeline.SavedSource{}, err
+			}
+			return confirmation.FindSource(request.Channel, request.Broadcast, request.Index)
+		},
+	}
 	describeChannel = procedure[channel.ID, timeline.Description]{
 		"describe-channel", failoverTimeout,
 		func(id channel.ID) channel.ID { return id },
@@ -87,6 +105,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	describeChannel.register(procedures, r.manager)
 	waitForPlaylist.register(procedures, r.manager)
 	findPart.register(procedures, r.manager)
+	findSource.register(procedures, r.manager)
 	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
 	router.HandleFunc("POST "+readPlaylistsPath, r.serveReadBatch)
 }
@@ -94,6 +113,9 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 // AppendSource saves a stored segment. Errors other than those of package playlist and
 // channel.ErrGone leave the outcome unknown; a retry is safe.
 func (r *Router) AppendSource(ctx context.Context, source timeline.Source) (timeline.Receipt, error) {
+	if source.Object.IsChained() && r.manager.GetFormatVersion() < timeline.SessionVersion {
+		return timeline.Receipt{}, timeline.ErrPartRefused // An owner of release 0.3 would take it for a whole segment.
+	}
 	return appendSource.call(ctx, r, source)
 }
 
@@ -125,6 +147,14 @@ func (r *Router) RejectInput(ctx context.Context, id job.ID) error {
 func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
 	_, err := acceptResult.call(ctx, r, result)
 	return err
+}
+
+// FindSource returns what is saved of one index of a broadcast. Below format version 4 it has no parts, and the owner may lack the call.
+func (r *Router) FindSource(ctx context.Context, id channel.ID, broadcast string, index int64) (timeline.SavedSource, error) {
+	if r.manager.GetFormatVersion() < timeline.SessionVersion {
+		return timeline.SavedSource{}, fmt.Errorf("parts need format version %d, which this server does not write yet", timeline.SessionVersion)
+	}
+	return findSource.call(ctx, r, sourceRequest{id, broadcast, index})
 }
 
 // DescribeChannel returns a channel's recent segments.

@@ -118,3 +118,11 @@ func (c *Chain) Extend(data []byte, write func(content []byte) (Ref, error)) err
 	}
 	return nil
 }
+
+// ResumeChain continues a chained Ref, given its content and that of its last chunk.
+func ResumeChain(ref Ref, content, lastContent []byte) (Chain, error) {
+	chunks, err := ref.ListChunks(lastContent)
+	chain := Chain{chunks: chunks, hasher: xxh3.New(), ref: ref}
+	_, _ = chain.hasher.Write(content) // It cannot fail.
+	return chain, err
+}

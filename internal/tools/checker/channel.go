@@ -28,10 +28,12 @@ type channel struct {
 	stripe  *stripe
 	name    string
 
-	playlists []playlistState
-	segments  map[int64]*segment
-	uploads   []*upload
-	objects   map[uint64]*object // By the hash of the path.
+	playlists     []playlistState
+	segments      map[int64]*segment
+	uploads       []*upload
+	uploadedParts map[uploadKey]*uploadedParts
+	listedParts   map[int64]*listedParts // Of the source, by sequence number.
+	objects       map[uint64]*object     // By the hash of the path.
 	// pathHashes is a ring of the latest published paths; pathCount counts all of them.
 	pathHashes []uint64
 	pathCount  int
@@ -97,13 +99,15 @@ func (l listing) findLateness(limit time.Duration) (absentAt time.Duration, isCo
 
 func newChannel(c *Checker, s *stripe, name string) *channel {
 	return &channel{
-		checker:   c,
-		stripe:    s,
-		name:      name,
-		playlists: make([]playlistState, len(c.playlistNames)),
-		segments:  map[int64]*segment{},
-		objects:   map[uint64]*object{},
-		shedRuns:  make([]shedRun, len(c.shedding.steps)),
+		checker:       c,
+		stripe:        s,
+		name:          name,
+		playlists:     make([]playlistState, len(c.playlistNames)),
+		segments:      map[int64]*segment{},
+		uploadedParts: map[uploadKey]*uploadedParts{},
+		listedParts:   map[int64]*listedParts{},
+		objects:       map[uint64]*object{},
+		shedRuns:      make([]shedRun, len(c.shedding.steps)),
 	}
 }
 
@@ -151,6 +155,7 @@ func (ch *channel) settleSegment(s *segment, isEndOfRun bool) {
 		return
 	}
 	ch.checkSource(s)
+	ch.checkParts(s)
 	ch.checkWindow(s)
 	ch.checkObjects(s)
 	ch.checkRenditionEntries(s)
@@ -205,7 +210,9 @@ func (ch *channel) evictState(now time.Duration) {
 		}
 		return now-u.latestEnd > stateLifetime
 	})
+	maps.DeleteFunc(ch.listedParts, func(sequence int64, _ *listedParts) bool { return sequence < ch.settledBelow-keptSegmentCount })
 	if now >= ch.nextEvictionAt {
+		maps.DeleteFunc(ch.uploadedParts, func(_ uploadKey, u *uploadedParts) bool { return now-u.latestEnd > stateLifetime })
 		ch.nextEvictionAt = now + settleDelay
 		maps.DeleteFunc(ch.objects, func(_ uint64, o *object) bool { return now-o.firstSeenAt > stateLifetime })
 	}

@@ -68,7 +68,7 @@ func (ch *channel) checkObjects(s *segment) {
 			continue
 		}
 		if o.failure != nil {
-			ch.checkAvailability(s, index, o)
+			ch.checkAvailability(s, index, o, s.upload.firstStart, s.entries[index].listedAt)
 		}
 		if o.isRead {
 			ch.stripe.coverage.ObjectCount++
@@ -77,10 +77,10 @@ func (ch *channel) checkObjects(s *segment) {
 	}
 }
 
-func (ch *channel) checkAvailability(s *segment, index int, o *object) {
-	if denial := o.failure.denial; denial != nil && denial.End < s.upload.firstStart+minAvailability {
+func (ch *channel) checkAvailability(s *segment, index int, o *object, uploadedAt, listedAt time.Duration) {
+	if denial := o.failure.denial; denial != nil && denial.End < uploadedAt+minAvailability {
 		ch.reportViolation(objectMissing, index, s.sequence, denial.End,
-			"%s answered %d for %s, which was listed by %v", denial.Server, denial.Status, denial.Path, s.entries[index].listedAt)
+			"%s answered %d for %s, which was listed by %v", denial.Server, denial.Status, denial.Path, listedAt)
 	} else if !o.isRead && o.failure.latestStart-o.failure.firstEnd > promiseLimit {
 		ch.reportViolation(objectUnread, index, s.sequence, o.failure.latestStart,
 			"healthy servers failed every fetch from %v to %v", o.failure.firstEnd, o.failure.latestStart)

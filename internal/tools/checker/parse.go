@@ -23,6 +23,14 @@ type parsedPlaylist struct {
 	firstSequence int64
 	isEnded       bool
 	entries       []parsedEntry
+	partTarget    time.Duration
+	parts         []parsedPart
+	open          parsedEntry // Has the tags and parts that follow the last URI.
+}
+
+type parsedPart struct {
+	uri      []byte
+	duration time.Duration
 }
 
 type parsedEntry struct {
@@ -33,13 +41,16 @@ type parsedEntry struct {
 	discontinuitySequence int64
 	state                 history.State
 	hasGapTag             bool
+	partStart, partEnd    int // In parsedPlaylist.parts.
 }
+
+func (p *parsedPlaylist) getParts(e *parsedEntry) []parsedPart { return p.parts[e.partStart:e.partEnd] }
 
 func (p *parsedPlaylist) getNextSequence() int64 { return p.firstSequence + int64(len(p.entries)) }
 
 // parse replaces p with the playlist in body. It does not allocate once entries has grown.
 func (p *parsedPlaylist) parse(body []byte, isFilled bool) error {
-	*p = parsedPlaylist{entries: p.entries[:0]}
+	*p = parsedPlaylist{entries: p.entries[:0], parts: p.parts[:0]}
 	rest, hasHeader := bytes.CutPrefix(body, []byte("#EXTM3U\n"))
 	if !hasHeader || !bytes.HasSuffix(body, []byte("\n")) {
 		return fmt.Errorf("body %.40q must start with #EXTM3U and end with a newline", body)
@@ -61,13 +72,13 @@ func (p *parsedPlaylist) parse(body []byte, isFilled bool) error {
 		default:
 			pending.uri = line
 			p.entries = append(p.entries, pending)
-			pending = parsedEntry{state: history.Published, discontinuitySequence: pending.discontinuitySequence}
+			pending = parsedEntry{state: history.Published, discontinuitySequence: pending.discontinuitySequence, partStart: len(p.parts), partEnd: len(p.parts)}
 		}
 		if err != nil {
 			return fmt.Errorf("line %.120q: %w", line, err)
 		}
 	}
-	if p.targetSeconds == 0 || pending.duration != 0 {
+	if p.open = pending; p.targetSeconds == 0 || pending.duration != 0 {
 		return errors.New("EXT-X-TARGETDURATION, or the URI of the last EXTINF, is missing")
 	}
 	return nil
@@ -78,11 +89,16 @@ func (p *parsedPlaylist) parseTag(line []byte, pending *parsedEntry) (err error)
 	switch string(name) {
 	case "#EXTINF":
 		value, _, _ = bytes.Cut(value, []byte(","))
-		seconds, err := strconv.ParseFloat(string(value), 64)
-		if err != nil || !(seconds > 0 && seconds < 3600) {
-			return errors.New("duration is not a number between 0 and 3600")
+		pending.duration, err = parseDuration(value)
+	case "#EXT-X-PART-INF":
+		p.partTarget, err = parseDuration(findAttribute(value, "PART-TARGET="))
+	case "#EXT-X-PART":
+		part := parsedPart{uri: bytes.Trim(findAttribute(value, "URI="), `"`)}
+		if part.duration, err = parseDuration(findAttribute(value, "DURATION=")); p.partTarget == 0 || len(part.uri) == 0 || pending.duration != 0 {
+			return errors.New("part needs a URI and an EXT-X-PART-INF, and must precede its segment's EXTINF")
 		}
-		pending.duration = time.Duration(math.Round(seconds * float64(time.Second)))
+		p.parts = append(p.parts, part)
+		pending.partEnd++
 	case "#EXT-X-PROGRAM-DATE-TIME":
 		pending.date = value
 	case "#EXT-X-GAP":
@@ -103,6 +119,24 @@ func (p *parsedPlaylist) parseTag(line []byte, pending *parsedEntry) (err error)
 		pending.discontinuitySequence, err = p.parseHeaderNumber(value)
 	}
 	return err
+}
+
+func parseDuration(text []byte) (time.Duration, error) {
+	seconds, err := strconv.ParseFloat(string(text), 64)
+	if err != nil || !(seconds > 0 && seconds < 3600) {
+		return 0, errors.New("duration is not a number between 0 and 3600")
+	}
+	return time.Duration(math.Round(seconds * float64(time.Second))), nil
+}
+
+// findAttribute returns the value that follows prefix in a list of attributes without quoted commas, or nil.
+func findAttribute(list []byte, prefix string) []byte {
+	for attribute := range bytes.SplitSeq(list, []byte(",")) {
+		if value, isFound := bytes.CutPrefix(attribute, []byte(prefix)); isFound {
+			return value
+		}
+	}
+	return nil
 }
 
 func (p *parsedPlaylist) parseHeaderNumber(value []byte) (int64, error) {

@@ -32,6 +32,8 @@ type playlistState struct {
 	endedBelow  int64
 	nextAbsence absence // Applies to every entry from nextSequence on.
 	polledUntil time.Duration
+	// listedPart is the end of the longest response, and savedPart that of the newest acknowledged parts.
+	listedPart, savedPart newestPart
 }
 
 func (ch *channel) addResponse(index int, response *history.PlaylistResponse) {
@@ -58,6 +60,7 @@ func (ch *channel) addResponse(index int, response *history.PlaylistResponse) {
 	for offset := range parsed.entries {
 		ch.addEntry(index, parsed.firstSequence+int64(offset), &parsed.entries[offset], response)
 	}
+	ch.addParts(index, parsed, response)
 	ch.addWindowLength(parsed, response)
 	ch.checkEndTag(index, parsed, response)
 	if !response.IsCached {
@@ -147,23 +150,29 @@ func (ch *channel) checkNewEntry(index int, s *segment, uri string) {
 	if target := ch.playlists[index].targetSeconds; int64(e.duration.Round(time.Second)/time.Second) > target {
 		ch.reportViolation(targetDuration, index, s.sequence, e.listedAt, "duration %v exceeds the target duration %d", e.duration, target)
 	}
+	e.pathHash = ch.checkURI(index, s.sequence, e.listedAt, uri, e.state == history.Published)
+}
+
+// checkURI tests the URI of a new entry or part, and returns the hash of its path. A gap repeats that of its fallback.
+func (ch *channel) checkURI(index int, sequence int64, listedAt time.Duration, uri string, isPublished bool) (pathHash uint64) {
 	prefix := "/hls/" + ch.name + "/"
 	resolved := path.Join(prefix, ch.checker.playlistNames[index], uri)
 	if !strings.HasPrefix(resolved, prefix) || uri[0] == '/' || strings.Contains(uri, "://") {
-		ch.reportViolation(playlistSyntax, index, s.sequence, e.listedAt, "URI %s is not a relative reference below %s", uri, prefix)
+		ch.reportViolation(playlistSyntax, index, sequence, listedAt, "URI %s is not a relative reference below %s", uri, prefix)
 	}
-	e.pathHash = maphash.String(ch.checker.seed, resolved)
-	if e.state != history.Published {
-		return
+	pathHash = maphash.String(ch.checker.seed, resolved)
+	if !isPublished {
+		return pathHash
 	}
-	if slices.Contains(ch.pathHashes, e.pathHash) {
-		ch.reportViolation(uriReused, index, s.sequence, e.listedAt, "another entry was published as %s", resolved)
+	if slices.Contains(ch.pathHashes, pathHash) {
+		ch.reportViolation(uriReused, index, sequence, listedAt, "another entry was published as %s", resolved)
 	}
 	if len(ch.pathHashes) < keptPathCount {
 		ch.pathHashes = append(ch.pathHashes, 0)
 	}
-	ch.pathHashes[ch.pathCount%keptPathCount] = e.pathHash
+	ch.pathHashes[ch.pathCount%keptPathCount] = pathHash
 	ch.pathCount++
+	return pathHash
 }
 
 // checkRecency tests that the response is not older than one that ended before its request began.

@@ -19,6 +19,7 @@ type upload struct {
 	duration    time.Duration
 	pixels      []int64
 	isProtected bool
+	partCount   int
 
 	firstStart     time.Duration // Start of the first attempt. The save is later.
 	uploadedAt     time.Duration // End of the first attempt's body, or of the attempt if it sent less.
@@ -27,6 +28,13 @@ type upload struct {
 	isCreated      bool          // An attempt returned 201.
 	hasSequence    bool
 	sequence       int64
+}
+
+func newUpload(attempt *history.Upload, firstStart time.Duration) *upload {
+	return &upload{
+		broadcast: attempt.Broadcast, index: attempt.Index, hash: attempt.Hash, size: attempt.Size, duration: attempt.Duration,
+		pixels: attempt.Pixels, isProtected: attempt.IsProtected, partCount: len(attempt.Parts), firstStart: firstStart,
+	}
 }
 
 func (ch *channel) findUpload(matches func(*upload) bool) *upload {
@@ -38,14 +46,17 @@ func (ch *channel) findUpload(matches func(*upload) bool) *upload {
 
 func (ch *channel) addUpload(attempt *history.Upload) {
 	ch.stripe.coverage.UploadCount++
+	if len(attempt.Parts) > 0 {
+		ch.addPartUpload(attempt)
+	}
+	if attempt.IsOpen {
+		return
+	}
 	u := ch.findUpload(func(u *upload) bool {
 		return u.index == attempt.Index && u.hash == attempt.Hash && u.broadcast == attempt.Broadcast
 	})
 	if u == nil {
-		u = &upload{
-			broadcast: attempt.Broadcast, index: attempt.Index, hash: attempt.Hash, size: attempt.Size,
-			duration: attempt.Duration, pixels: attempt.Pixels, isProtected: attempt.IsProtected, firstStart: endOfRun,
-		}
+		u = newUpload(attempt, endOfRun)
 		ch.uploads = append(ch.uploads, u)
 	}
 	if attempt.Start < u.firstStart {
@@ -116,10 +127,13 @@ func (ch *channel) matchUnacknowledgedUpload(s *segment, isEndOfRun bool) {
 		return
 	}
 	fetched := ch.objects[source.pathHash]
-	s.upload = ch.findUpload(func(u *upload) bool {
+	mayMatch := func(u *upload) bool {
 		return !u.hasSequence && u.firstStart < source.listedAt && ch.isInOrder(u, s.sequence) &&
 			(fetched == nil || !fetched.isRead || fetched.hash == u.hash)
-	})
+	}
+	if s.upload = ch.findSealedUpload(s, mayMatch); s.upload == nil {
+		s.upload = ch.findUpload(mayMatch)
+	}
 	if s.upload != nil {
 		s.upload.hasSequence, s.upload.sequence = true, s.sequence
 		return

@@ -29,6 +29,7 @@ var (
 	targetDuration = kind{"append-only", "target_duration"}
 	windowShort    = kind{"append-only", "window_short"}
 	entryChanged   = kind{"append-only", "entry_changed"}
+	partChanged    = kind{"append-only", "part_changed"}
 	entryMismatch  = kind{"append-only", "entry_mismatch"}
 	uriReused      = kind{"append-only", "uri_reused"}
 	objectMissing  = kind{"append-only", "object_missing"}

@@ -13,7 +13,7 @@ import "time"
 const SourceName = "source"
 
 // Event is an Upload, BroadcastEnd, PlaylistResponse, ObjectFetch, JobStart, ResultUpload,
-// ViewerStall, ServerFault or WorkerFault, passed by value.
+// ViewerStall, ViewerPlayback, ServerFault or WorkerFault, passed by value.
 type Event interface {
 	getKind() byte
 }
@@ -50,6 +50,17 @@ type Upload struct {
 	BodyEnd     time.Duration // When the last byte was handed to the transport; 0 if it never was.
 	Status      int
 	Sequence    int64 // Valid if Status is 200 or 201.
+	// Parts, if set, holds the segment's parts up to the last of this attempt. IsOpen is set if more will follow;
+	// Hash, Size and Duration then cover those parts.
+	Parts  []UploadedPart
+	IsOpen bool
+}
+
+// UploadedPart is one part of a source segment.
+type UploadedPart struct {
+	Hash     uint64
+	Size     int
+	Duration time.Duration
 }
 
 // IsAcknowledged reports whether the server confirmed the save.
@@ -68,13 +79,14 @@ type PlaylistResponse struct {
 	IsCached           bool // A cache answered, so the response may be older than the request.
 	IsBlocking         bool // The request had _HLS_msn=BlockingSequence.
 	BlockingSequence   int64
+	BlockingPartCount  int // The request also had _HLS_part, which is one less, unless this is 0.
 	Server             string
 	Start, End         time.Duration
 	Status             int
 	Body               []byte
 }
 
-// ObjectFetch is one request for a whole segment that a playlist listed.
+// ObjectFetch is one request for a whole segment or part that a playlist listed.
 type ObjectFetch struct {
 	Channel    string
 	Path       string // The entry's URI resolved against the playlist's: /hls/{channel}/...
@@ -117,6 +129,13 @@ type ViewerStall struct {
 	Weight     float64 // The number of viewers that this one represents; 0 means 1.
 }
 
+// ViewerPlayback says when a modelled viewer shows the first picture of a segment.
+type ViewerPlayback struct {
+	Channel  string
+	Sequence int64
+	Time     time.Duration
+}
+
 // ServerFault is recorded just before a fault is injected, and again, with IsRecovery, when it is
 // reverted. Every part of a split run records every fault.
 type ServerFault struct {
@@ -152,6 +171,7 @@ const (
 	kindViewerStall
 	kindServerFault
 	kindWorkerFault
+	kindViewerPlayback
 )
 
 func (Upload) getKind() byte           { return kindUpload }
@@ -163,3 +183,4 @@ func (ResultUpload) getKind() byte     { return kindResultUpload }
 func (ViewerStall) getKind() byte      { return kindViewerStall }
 func (ServerFault) getKind() byte      { return kindServerFault }
 func (WorkerFault) getKind() byte      { return kindWorkerFault }
+func (ViewerPlayback) getKind() byte   { return kindViewerPlayback }

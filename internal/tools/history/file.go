@@ -57,6 +57,7 @@ var decodersByKind = map[byte]func(*gob.Decoder) (Event, error){
 	kindJobStart:         decodeEvent[JobStart],
 	kindResultUpload:     decodeEvent[ResultUpload],
 	kindViewerStall:      decodeEvent[ViewerStall],
+	kindViewerPlayback:   decodeEvent[ViewerPlayback],
 	kindServerFault:      decodeEvent[ServerFault],
 	kindWorkerFault:      decodeEvent[WorkerFault],
 }

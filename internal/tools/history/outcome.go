@@ -80,6 +80,7 @@ type Coverage struct {
 	ResultCount    int64 `json:"result_uploads"`
 	SegmentCount   int64 `json:"segments_checked"`
 	ObjectCount    int64 `json:"objects_checked"`
+	PartCount      int64 `json:"parts_checked"`
 	ViolationCount int64 `json:"violations"`
 	// InconclusiveCount counts entries that were first seen after their time limit, or never, while
 	// no request showed that they were absent at the limit.
@@ -94,6 +95,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.ResultCount += other.ResultCount
 	c.SegmentCount += other.SegmentCount
 	c.ObjectCount += other.ObjectCount
+	c.PartCount += other.PartCount
 	c.ViolationCount += other.ViolationCount
 	c.InconclusiveCount += other.InconclusiveCount
 }

@@ -29,6 +29,8 @@ type Accumulator struct {
 	totals          *Totals
 	latestByChannel map[string]*history.SegmentOutcome
 	ownerFailures   map[string][]time.Duration // By channel.
+	// playbacks holds, by channel, those of the segments that have no outcome yet.
+	playbacks map[string][]history.ViewerPlayback
 }
 
 // NewAccumulator returns an empty Accumulator.
@@ -40,10 +42,11 @@ func NewAccumulator(options Options) (*Accumulator, error) {
 		totals:          newTotals(options.RenditionNames, options.Duration),
 		latestByChannel: map[string]*history.SegmentOutcome{},
 		ownerFailures:   map[string][]time.Duration{},
+		playbacks:       map[string][]history.ViewerPlayback{},
 	}, nil
 }
 
-// Record implements history.Recorder. It counts upload attempts, stalls and faults.
+// Record implements history.Recorder. It counts upload attempts, stalls, playbacks and faults.
 func (a *Accumulator) Record(event history.Event) {
 	switch event := event.(type) {
 	case history.Upload:
@@ -60,6 +63,10 @@ func (a *Accumulator) Record(event history.Event) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.totals.StallSeconds += event.Weight * (event.End - event.Start).Seconds()
+	case history.ViewerPlayback:
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.playbacks[event.Channel] = append(a.playbacks[event.Channel], event)
 	case history.WorkerFault:
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -97,6 +104,7 @@ func (a *Accumulator) AddOutcome(outcome history.SegmentOutcome) {
 		a.totals.addAppendIntervals(previous, &outcome)
 	}
 	a.totals.addLatencies(&outcome)
+	a.addViewerDelays(&outcome)
 	if index := int(outcome.SavedAt / time.Second); index >= 0 && index < len(a.totals.Seconds) {
 		a.totals.Seconds[index].addOutcome(previous, &outcome)
 		if a.hasLowestGapWithoutOwnerFailure(&outcome) {
@@ -105,6 +113,18 @@ func (a *Accumulator) AddOutcome(outcome history.SegmentOutcome) {
 	}
 	outcome.Entries = append(previous.Entries[:0], outcome.Entries...)
 	*previous = outcome
+}
+
+// addViewerDelays dates a segment's first picture one duration before the upload of its end.
+func (a *Accumulator) addViewerDelays(outcome *history.SegmentOutcome) {
+	if playbacks := a.playbacks[outcome.Channel]; len(playbacks) > 0 {
+		a.playbacks[outcome.Channel] = slices.DeleteFunc(playbacks, func(playback history.ViewerPlayback) bool {
+			if playback.Sequence == outcome.Sequence {
+				a.totals.ViewerDelay.add(playback.Time - outcome.UploadedAt + outcome.Duration)
+			}
+			return playback.Sequence <= outcome.Sequence
+		})
+	}
 }
 
 // GetTotals returns the sums. The Accumulator must not be used afterwards.

@@ -129,6 +129,8 @@ func buildClusterFigures(totals *Totals, run Run) *ClusterFigures {
 		ResultListingMsP99:     totals.ResultListing.findQuantile(0.99),
 		ResultListingMsMax:     totals.ResultListing.findQuantile(1),
 		LowestGapCount:         totals.LowestGapCount,
+		ViewerDelayMsP50:       totals.ViewerDelay.findQuantile(0.5),
+		ViewerDelayMsP99:       totals.ViewerDelay.findQuantile(0.99),
 		StallSeconds:           totals.StallSeconds,
 		StorageWritesPerSecond: divide(float64(usage.StorageWriteCount), (usage.To - usage.From).Seconds()),
 		ServerCPUMsPerSegment:  divide(usage.CPUTime.Seconds()*1000, float64(totals.sumSeconds(from, to).SegmentCount)),

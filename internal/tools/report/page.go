@@ -26,6 +26,8 @@ var explanations = map[string]string{
 	"source_publish_ms_max":             "The longest such time. The promise is 8,000 ms.",
 	"result_listing_ms_p99":             "From a result's upload to its listing, 99th percentile.",
 	"stall_seconds":                     "Time that all viewers together waited for video.",
+	"viewer_delay_ms_p50":               "Median time from the capture of a picture to its display, without the encoder of the publisher.",
+	"viewer_delay_ms_p99":               "The same for the slowest 1% of the segments that viewers played.",
 	"lowest_gaps_without_owner_failure": "Gaps in the lowest rendition that no server fault explains.",
 	"failed_upload_attempts":            "Source uploads that a server refused or did not answer.",
 	"storage_writes_per_second":         "Object copies written by all servers.",

@@ -51,6 +51,8 @@ func (r *Report) listFigures() []figure {
 		{"source_publish_ms_max", fmt.Sprint(r.SourcePublishMsMax)},
 		{"result_listing_ms_p99", fmt.Sprint(r.ResultListingMsP99)},
 		{"stall_seconds", fmt.Sprintf("%.1f", r.StallSeconds)},
+		{"viewer_delay_ms_p50", fmt.Sprint(r.ViewerDelayMsP50)},
+		{"viewer_delay_ms_p99", fmt.Sprint(r.ViewerDelayMsP99)},
 		{"lowest_gaps_without_owner_failure", fmt.Sprint(r.LowestGapCount)},
 		{"failed_upload_attempts", fmt.Sprintf("%d of %d", r.FailedUploadCount, r.UploadAttemptCount)},
 		{"storage_writes_per_second", fmt.Sprintf("%.0f", r.StorageWritesPerSecond)},

@@ -69,6 +69,7 @@ type Totals struct {
 	SourcePublish     Histogram
 	RenditionPublish  []Histogram
 	ResultListing     Histogram
+	ViewerDelay       Histogram
 	MaxAppendInterval time.Duration
 	StallSeconds      float64
 	LowestGapCount    int64 // Gaps of the lowest rendition, except around a failure of the channel's owner.
@@ -87,6 +88,7 @@ func newTotals(renditionNames []string, duration time.Duration) *Totals {
 		Seconds:            make([]SecondTotals, (duration+time.Second-1)/time.Second),
 		SourcePublish:      Histogram{},
 		ResultListing:      Histogram{},
+		ViewerDelay:        Histogram{},
 		FailedUploadCounts: map[int]int64{},
 	}
 	for index := range t.Seconds {
@@ -112,6 +114,7 @@ func (t *Totals) Merge(part *Totals) error {
 	}
 	addCounts(t.SourcePublish, part.SourcePublish)
 	addCounts(t.ResultListing, part.ResultListing)
+	addCounts(t.ViewerDelay, part.ViewerDelay)
 	addCounts(t.FailedUploadCounts, part.FailedUploadCounts)
 	t.MaxAppendInterval = max(t.MaxAppendInterval, part.MaxAppendInterval)
 	t.StallSeconds += part.StallSeconds

@@ -122,7 +122,7 @@ func (p *Plan) expandChannels(s *Scenario) (initialDemand float64, err error) {
 		for index, m := range members.members {
 			c := Channel{
 				Name: fmt.Sprintf("%s-%d", group.Name, index), Group: group.Name, Rank: firstRank + m.position,
-				Source: group.Source, Format: format, Outputs: outputs, IsProtected: group.Protected,
+				Source: group.Source, Format: format, Outputs: outputs, IsProtected: group.Protected, HasLowLatency: group.LatencyMode == latencyLow,
 				KeyframeInterval: cmp.Or(time.Duration(group.KeyframeInterval), defaultKeyframeInterval), DecodeCost: s.DecodeCost,
 				Bitrate: group.BitrateMbps.draw(members.random) * 1e6, Jitter: time.Duration(group.Jitter),
 			}

@@ -54,6 +54,7 @@ type Channel struct {
 	Bitrate          float64        // Source bits per second.
 	Jitter           time.Duration  // Mean delay of an upload.
 	IsProtected      bool
+	HasLowLatency    bool
 	KeyframeInterval time.Duration
 	DecodeCost       float64 // That of the plan.
 	// Broadcasts has at least one element; each restart adds one.

@@ -81,6 +81,8 @@ type ChannelGroup struct {
 	// KeyframeInterval is that of the source; 0 selects 2 s.
 	KeyframeInterval Duration `yaml:"keyframe_interval"`
 	Protected        bool     `yaml:"protected"`
+	// LatencyMode is standard if it is empty.
+	LatencyMode string `yaml:"latency_mode"`
 }
 
 // WorkerPool describes workers that are drawn from the same distributions.
@@ -170,3 +172,9 @@ func Parse(data []byte) (*Scenario, error) {
 	}
 	return s, nil
 }
+
+// Values of ChannelGroup.LatencyMode.
+const (
+	latencyStandard = "standard"
+	latencyLow      = "low"
+)

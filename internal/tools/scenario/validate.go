@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -86,6 +87,7 @@ func (s *Scenario) Validate() error {
 		v.require(isKnown, "source is %q; expected 1080p60, 720p60 or 720p30", group.Source)
 		v.requireRange("bitrate_mbps", group.BitrateMbps, 64)
 		requireOneOf(v, "phase", group.Phase, phaseUniform, phaseAligned)
+		requireOneOf(v, "latency_mode", cmp.Or(group.LatencyMode, latencyStandard), latencyStandard, latencyLow)
 		requireBetween(v, "jitter", group.Jitter, 0, maxDuration)
 		requireBetween(v, "keyframe_interval", group.KeyframeInterval, 0, Duration(media.TargetDuration))
 	}

@@ -45,6 +45,7 @@ type Audience struct {
 	// reloads holds the HTTP/2 transports for blocking reloads; new observers use the last.
 	reloads       []*http.Transport
 	observerCount int
+	partReloads   *http.Transport // For the viewers of parts.
 }
 
 // New returns an Audience. It sends nothing until ProbeServers, an observer or a viewer runs.
@@ -60,12 +61,13 @@ func New(options Options) (*Audience, error) {
 		a.servers = append(a.servers, newServer(url, options.AdminToken))
 	}
 	a.transfers = a.newTransport(max(8, MaxTransferConnections/len(a.servers)), false)
+	a.partReloads = a.newTransport(maxPartViewerConnections, true)
 	return a, nil
 }
 
 // Close closes the connections. All observers and viewers must have returned.
 func (a *Audience) Close() {
-	for _, transport := range append(a.reloads, a.transfers) {
+	for _, transport := range append(a.reloads, a.transfers, a.partReloads) {
 		transport.CloseIdleConnections()
 	}
 }

@@ -47,6 +47,11 @@ func (a *Audience) fetchPlaylist(ctx context.Context, r request, event history.P
 	r.path = getPlaylistDirectory(event.Channel, event.Rendition) + fileName
 	if event.IsBlocking {
 		r.path += "?_HLS_msn=" + strconv.FormatInt(event.BlockingSequence, 10)
+	} else {
+		event.BlockingPartCount = 0
+	}
+	if event.BlockingPartCount > 0 {
+		r.path += "&_HLS_part=" + strconv.Itoa(event.BlockingPartCount-1)
 	}
 	event.Server, event.Start = r.server.url, a.options.Clock.Now()
 	event.Body, event.Status = fetchText(ctx, r)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,6 +80,7 @@ func (o *Observer) followPlaylist(ctx context.Context, rendition string) {
 	a := o.audience
 	event := history.PlaylistResponse{Channel: o.channel, Rendition: rendition}
 	r := request{transport: o.reloads, timeout: reloadTimeout}
+	var position partPosition
 	for hasFailed := false; ctx.Err() == nil; {
 		start := a.options.Clock.Now()
 		r.server = a.selectServer(r.server)
@@ -86,9 +88,11 @@ func (o *Observer) followPlaylist(ctx context.Context, rendition string) {
 		if status == http.StatusOK || status/100 == 4 {
 			event.IsBlocking = status == http.StatusOK
 		}
-		if playlist.getNextSequence() > event.BlockingSequence {
-			o.processListing(ctx, rendition, playlist.listFrom(event.BlockingSequence), r.server)
-			event.BlockingSequence, hasFailed = playlist.getNextSequence(), false
+		if items := playlist.listPartsFrom(position); len(items) > 0 || playlist.getNextSequence() > position.sequence {
+			parts := slices.DeleteFunc(items, func(e entry) bool { return !e.isPart })
+			o.processListing(ctx, rendition, append(parts, playlist.listFrom(position.sequence)...), r.server)
+			position, hasFailed = playlist.getNextPart(), false
+			playlist.awaitNext(&event)
 			continue
 		}
 		if hasFailed { // The first retry is immediate, so that it adds nothing to the measured latency.

@@ -15,12 +15,18 @@ import (
 type mediaPlaylist struct {
 	firstSequence int64
 	entries       []entry
+	partHoldBack  time.Duration // 0 without parts.
+	openParts     []entry       // They follow the last entry.
 }
 
+// entry is a segment or a part.
 type entry struct {
+	sequence               int64
 	uri                    string
 	duration               time.Duration
 	isGap, isDiscontinuity bool
+	isPart, isLaterPart    bool
+	parts                  []entry
 }
 
 func (p mediaPlaylist) getNextSequence() int64 { return p.firstSequence + int64(len(p.entries)) }
@@ -49,12 +55,27 @@ func parseMediaPlaylist(text string) mediaPlaylist {
 		case tag == "#EXTINF":
 			seconds, _, _ := strings.Cut(value, ",")
 			next.duration, _ = time.ParseDuration(seconds + "s")
+		case tag == "#EXT-X-SERVER-CONTROL":
+			p.partHoldBack, _ = time.ParseDuration(findAttribute(value, "PART-HOLD-BACK=") + "s")
+		case tag == "#EXT-X-PART":
+			part := entry{sequence: p.getNextSequence(), uri: strings.Trim(findAttribute(value, "URI="), `"`), isPart: true, isLaterPart: len(next.parts) > 0}
+			part.duration, _ = time.ParseDuration(findAttribute(value, "DURATION=") + "s")
+			part.isDiscontinuity = next.isDiscontinuity && !part.isLaterPart
+			next.parts = append(next.parts, part)
 		case line[0] != '#':
-			next.uri = line
+			next.sequence, next.uri = p.getNextSequence(), line
 			p.entries, next = append(p.entries, next), entry{}
 		}
 	}
+	p.openParts = next.parts
 	return p
+}
+
+// findAttribute returns the value that follows prefix in a list of attributes, or "".
+func findAttribute(list, prefix string) string {
+	_, rest, _ := strings.Cut(list, prefix)
+	value, _, _ := strings.Cut(rest, ",")
+	return value
 }
 
 // variantPattern captures the bandwidth, the rendition and the view of a variant.

@@ -36,6 +36,7 @@ type player struct {
 	isPlaying    bool
 	nextSequence int64         // Of the next segment to download.
 	bufferEnd    time.Duration // When the buffer will be empty.
+	startOffset  time.Duration // The media that is still to be downloaded before the first picture.
 }
 
 // Watch waits for a channel, plays it until ctx ends, and records each stall. The wait for a
@@ -58,6 +59,8 @@ func (a *Audience) Watch(ctx context.Context, viewer Viewer) {
 		switch {
 		case status != http.StatusOK:
 			reloadTime = loadTime + retryDelay
+		case playlist.partHoldBack > 0:
+			p.playParts(ctx, event, playlist)
 		case p.playEntries(ctx, playlist, selected.rendition):
 			reloadTime = loadTime + media.TargetDuration
 		default:
@@ -88,9 +91,16 @@ func (p *player) playEntries(ctx context.Context, playlist mediaPlaylist, rendit
 	if !p.isPlaying {
 		p.nextSequence = playlist.getNextSequence() - startSegmentCount
 	}
-	a := p.audience
 	entries := playlist.listFrom(p.nextSequence)
-	for _, e := range entries {
+	p.playItems(ctx, entries, rendition)
+	p.nextSequence = max(p.nextSequence, playlist.getNextSequence())
+	return len(entries) > 0
+}
+
+// playItems downloads segments or parts into the buffer.
+func (p *player) playItems(ctx context.Context, items []entry, rendition string) {
+	a := p.audience
+	for _, e := range items {
 		start := a.options.Clock.Now()
 		fetch := a.fetchObject(ctx, p.Channel, e.resolvePath(p.Channel, rendition), a.selectServer(nil))
 		if fetch.Status != http.StatusOK { // The player skips it, and its buffer drains.
@@ -101,6 +111,10 @@ func (p *player) playEntries(ctx context.Context, playlist mediaPlaylist, rendit
 		if !a.options.Clock.SleepUntil(ctx, start+linkTime) {
 			break
 		}
+		skipped := min(p.startOffset, e.duration)
+		if p.startOffset -= skipped; skipped == e.duration {
+			continue
+		}
 		if e.isDiscontinuity && p.isPlaying {
 			p.bufferEnd = max(p.bufferEnd, a.options.Clock.Now()+decoderStartTime)
 		} else {
@@ -109,10 +123,11 @@ func (p *player) playEntries(ctx context.Context, playlist mediaPlaylist, rendit
 		if !p.isPlaying {
 			p.isPlaying, p.bufferEnd = true, a.options.Clock.Now()+decoderStartTime
 		}
-		p.bufferEnd += e.duration
+		if !e.isLaterPart && skipped == 0 {
+			a.options.Recorder.Record(history.ViewerPlayback{Channel: p.Channel, Sequence: e.sequence, Time: p.bufferEnd})
+		}
+		p.bufferEnd += e.duration - skipped
 	}
-	p.nextSequence = max(p.nextSequence, playlist.getNextSequence())
-	return len(entries) > 0
 }
 
 // recordStall records the time since the buffer became empty, if it is.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/link"
 	"github.com/pocket-arena/sparecast/internal/tools/bench/runclock"
 	"github.com/pocket-arena/sparecast/internal/tools/history"
@@ -74,16 +75,21 @@ func (b *Broadcaster) publishBroadcast(parent context.Context, channel Channel, 
 	ctx, cancel := context.WithCancel(parent)
 	var uploads sync.WaitGroup
 	uploads.Go(func() {
+		var lastDue time.Duration
 		for upload := range plan.ListUploads(channel.Planned, index) {
-			if !clock.SleepUntil(ctx, upload.At) {
-				return
-			}
-			if sendErr := s.sendSegment(ctx); sendErr != nil {
+			lastDue = upload.Due
+			if sendErr := s.sendSegment(ctx, upload.At); sendErr != nil {
 				if ctx.Err() == nil {
 					err = sendErr
 				}
 				return
 			}
+		}
+		if channel.Planned.HasLowLatency && lastDue > 0 && broadcast.End < plan.Duration {
+			// The publisher exits inside its next segment. A refusal is legitimate, as at the end.
+			ctx, cancel := clock.WithDeadline(ctx, broadcast.End)
+			defer cancel()
+			_ = s.sendSegment(ctx, max(lastDue+media.TargetDuration, broadcast.End+time.Second/10))
 		}
 	})
 	if clock.SleepUntil(parent, min(broadcast.End, plan.Duration)) {

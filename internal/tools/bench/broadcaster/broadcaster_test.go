@@ -87,11 +87,12 @@ func TestOnlyTheAttemptsOfADroppedSegmentAreNotRecorded(t *testing.T) {
 	defer server.Close()
 	var statuses statusLog
 	options := &Options{Servers: []string{server.URL}, Clock: runclock.New(), Recorder: &statuses, OnOverload: func() {}}
+	options.Clock.Start()
 	target := Channel{Planned: &scenario.Channel{Source: "1080p60"}, Name: "c", StreamKey: "key", OnFirstAttempt: func() {}}
 	sender, err := newSegmentSender(options, target, "first", link.New(link.Options{}))
 	require.NoError(t, err)
-	require.NoError(t, sender.sendSegment(t.Context()))
+	require.NoError(t, sender.sendSegment(t.Context(), 0))
 	require.Empty(t, statuses)
-	require.NoError(t, sender.sendSegment(t.Context()))
+	require.NoError(t, sender.sendSegment(t.Context(), 0))
 	require.Equal(t, statusLog{http.StatusServiceUnavailable, http.StatusOK}, statuses)
 }

@@ -44,6 +44,7 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 			Source:      planned.Source,
 			SegmentSize: max(minSegmentSize, int(planned.Bitrate/8*media.TargetDuration.Seconds()*options.PayloadScale)),
 			Seed:        xxh3.HashString(channel.Name + "/" + broadcast),
+			NeedsParts:  func() bool { return planned.HasLowLatency },
 		},
 		upload: history.Upload{Channel: channel.Name, Broadcast: broadcast, Duration: media.TargetDuration, IsProtected: planned.IsProtected},
 	}
@@ -64,16 +65,40 @@ func newSegmentSender(options *Options, channel Channel, broadcast string, netwo
 	return s, err
 }
 
-// sendSegment drops a segment that is refused for overload; the broadcast then starts with a later one.
-func (s *segmentSender) sendSegment(ctx context.Context) error {
-	index := s.publisher.GetNextIndex()
+// sendSegment uploads a segment at endTime, and its parts in the time before. It drops a segment that is refused for
+// overload; the broadcast then starts with a later one.
+func (s *segmentSender) sendSegment(ctx context.Context, endTime time.Duration) error {
+	index, startTime := s.publisher.GetNextIndex(), endTime
+	if s.channel.Planned.HasLowLatency && index > 0 {
+		startTime -= media.TargetDuration
+	}
+	if !s.options.Clock.SleepUntil(ctx, startTime) {
+		return ctx.Err()
+	}
 	ctx, s.abandonSegment = context.WithCancelCause(ctx)
 	defer s.abandonSegment(nil)
 	buffer := segmentBuffers.Get().(*[]byte)
 	defer segmentBuffers.Put(buffer)
 	segment := s.source.GenerateSegment(*buffer, index)
 	*buffer, segment.KeyframeInterval = segment.Data, s.channel.Planned.KeyframeInterval
-	s.upload.Index, s.upload.Hash, s.upload.Size = index, xxh3.Hash(segment.Data), len(segment.Data)
+	s.upload.Index, s.upload.Parts = index, nil
+	for count := 1; count < len(segment.Parts) && index > 0; count++ {
+		open := segment.TakeParts(count)
+		if s.options.Clock.Now() > startTime+segment.TakeParts(count+1).Duration { // The next upload has this part too.
+			continue
+		}
+		if !s.options.Clock.SleepUntil(ctx, startTime+open.Duration) {
+			return ctx.Err()
+		}
+		s.describeUpload(open)
+		if err := s.publisher.PublishParts(ctx, open); err != nil {
+			return err
+		}
+	}
+	if !s.options.Clock.SleepUntil(ctx, endTime) {
+		return ctx.Err()
+	}
+	s.describeUpload(segment)
 	_, err := s.publisher.Publish(ctx, segment)
 	if errors.Is(context.Cause(ctx), channel.ErrOverloaded) {
 		// The later segment has the same index and bytes, so the checker would time it from these attempts.
@@ -82,6 +107,16 @@ func (s *segmentSender) sendSegment(ctx context.Context) error {
 	}
 	s.recordFailedStarts()
 	return err
+}
+
+// describeUpload precedes the attempts of a segment, each time with more of its parts.
+func (s *segmentSender) describeUpload(segment push.Segment) {
+	u := &s.upload
+	u.Hash, u.Size, u.Duration, u.IsOpen = xxh3.Hash(segment.Data), len(segment.Data), segment.Duration, segment.IsOpen
+	for _, part := range segment.Parts[len(u.Parts):] {
+		data := segment.Data[media.SumParts(segment.Parts[:len(u.Parts)]).Size:][:part.Size]
+		u.Parts = append(u.Parts, history.UploadedPart{Hash: xxh3.Hash(data), Size: part.Size, Duration: part.Duration})
+	}
 }
 
 func (s *segmentSender) endBroadcast(ctx context.Context) error { return s.publisher.End(ctx) }
@@ -96,6 +131,7 @@ func (s *segmentSender) recordAttempt(attempt push.Attempt) {
 		return
 	}
 	upload := CompleteUpload(s.upload, attempt, s.options.Clock)
+	upload.Index = attempt.Index // After an outage, the cluster may have completed the earlier parts as a segment.
 	if upload.Index == 0 && !upload.IsAcknowledged() {
 		s.failedStarts = append(s.failedStarts, upload)
 	} else {

@@ -39,7 +39,7 @@ func (l *activityLog) takeActivity() Activity {
 
 // Record implements history.Recorder. It counts acknowledgements.
 func (l *activityLog) Record(event history.Event) {
-	if upload, isUpload := event.(history.Upload); isUpload && upload.IsAcknowledged() {
+	if upload, isUpload := event.(history.Upload); isUpload && upload.IsAcknowledged() && !upload.IsOpen {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.activity.UploadsByServer[upload.Server]++

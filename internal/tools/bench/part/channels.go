@@ -1,6 +1,7 @@
 package part
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -70,6 +71,13 @@ func (p *Part) createChannels() (ChannelDirectory, error) {
 		created, err := client.PutChannel(ctx, c.name, registry.ChannelUpdate{Viewers: &c.viewerCount, StreamKey: &c.streamKey})
 		if err == nil && created.Protected != c.planned.IsProtected { // Only then, so that an earlier release can be loaded too.
 			_, err = client.PutChannel(ctx, c.name, registry.ChannelUpdate{Protected: &c.planned.IsProtected})
+		}
+		mode := channel.LatencyStandard
+		if c.planned.HasLowLatency {
+			mode = channel.LatencyLow
+		}
+		if err == nil && cmp.Or(created.LatencyMode, channel.LatencyStandard) != mode {
+			_, err = client.PutChannel(ctx, c.name, registry.ChannelUpdate{LatencyMode: &mode})
 		}
 		if err != nil {
 			return fmt.Errorf("create channel %q: %w", c.name, err)
