@@ -18,6 +18,10 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 func Repeat(ctx context.Context, interval time.Duration, step func()) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
+	repeatOnTicks(ctx, ticker, step)
+}
+
+func repeatOnTicks(ctx context.Context, ticker *time.Ticker, step func()) {
 	for {
 		select {
 		case <-ticker.C:

@@ -117,7 +117,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.staged == nil {
 		return c.Conn.Write(data)
 	}
-	if len(data) < directSize && len(c.staged)+len(data) <= stagingSize {
+	if len(data) < directSize {
+		if len(c.staged)+len(data) > stagingSize { // With data, the call would exceed two packets of 64 KiB by a few bytes.
+			_, err := c.Conn.Write(c.staged)
+			if c.staged = c.staged[:0]; err != nil {
+				return 0, err
+			}
+		}
 		c.staged = append(c.staged, data...)
 		return len(data), nil
 	}

@@ -18,8 +18,9 @@ import (
 
 const (
 	sampleInterval = 200 * time.Millisecond
-	// historyLength is the number of samples for which a peak keeps its processors.
-	historyLength = 50
+	// A peak keeps its processors for peakLength samples. A load that has needed them in sustainedCount of the latest
+	// historyLength samples keeps them too. A second processor costs about 6% of a light load's CPU time, and four cost 12%.
+	peakLength, sustainedCount, historyLength = 5, 10, 50
 	// One processor never wakes another, which saves up to a fifth of a lightly loaded server's CPU time. It is
 	// enough below both limits. The wait also shows a processor that is held by disk calls, or whose
 	// thread gets too little of a shared core.
@@ -49,14 +50,14 @@ func ScaleProcessors(ctx context.Context) {
 }
 
 type scaler struct {
-	limit       int
-	counts      [historyLength]int
-	sampleCount int
+	limit                     int
+	counts                    [historyLength]int
+	sampleCount, currentCount int
 }
 
 // addSample returns the number of processors to use.
 func (s *scaler) addSample(busyCores float64, meanWait time.Duration) int {
-	if busyCores >= maxSingleBusyCores && slices.Max(s.counts[:]) == 1 {
+	if busyCores >= maxSingleBusyCores && s.currentCount == 1 {
 		busyCores *= 2 // A burst then takes one sample less to get its processors.
 	}
 	count := 1
@@ -65,7 +66,14 @@ func (s *scaler) addSample(busyCores float64, meanWait time.Duration) int {
 	}
 	s.counts[s.sampleCount%historyLength] = count
 	s.sampleCount++
-	return min(s.limit, slices.Max(s.counts[:]))
+	sorted := s.counts
+	slices.Sort(sorted[:])
+	count = sorted[historyLength-sustainedCount]
+	for age := range min(peakLength, s.sampleCount) {
+		count = max(count, s.counts[(s.sampleCount-1-age)%historyLength])
+	}
+	s.currentCount = min(s.limit, count)
+	return s.currentCount
 }
 
 // waitMeter measures how long runnable goroutines wait for a processor.

@@ -19,13 +19,17 @@ func TestSaturatedProcessReachesLimitWithinFourSamples(t *testing.T) {
 	require.Equal(t, 64, count)
 }
 
-func TestPeakKeepsItsProcessorsForHistoryLength(t *testing.T) {
-	s := scaler{limit: 32}
-	require.Equal(t, 10, s.addSample(4, 0))
-	for range historyLength - 1 {
-		require.Equal(t, 10, s.addSample(0.1, 0))
+func TestLoadKeepsItsProcessorsLongerThanAPeak(t *testing.T) {
+	for _, test := range []struct{ busyCount, keptCount int }{{busyCount: 1, keptCount: peakLength - 1}, {busyCount: sustainedCount, keptCount: historyLength - sustainedCount}} {
+		s := scaler{limit: 32}
+		for range test.busyCount {
+			require.Equal(t, 10, s.addSample(4, 0))
+		}
+		for range test.keptCount {
+			require.Equal(t, 10, s.addSample(0.1, 0))
+		}
+		require.Equal(t, 1, s.addSample(0.1, 0))
 	}
-	require.Equal(t, 1, s.addSample(0.1, 0))
 }
 
 func TestWaitingGoroutinesGetASecondProcessor(t *testing.T) {

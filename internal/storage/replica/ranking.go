@@ -42,6 +42,12 @@ func (t *target) computeScore(ref object.Ref) float64 {
 	return -math.Log(t.hashObject(ref)) / (t.GetWeight() * t.state.space.getRatio())
 }
 
+// computeReadScore orders an object's holders by their weights. It is independent of computeScore, by which they became holders.
+func (t *target) computeReadScore(ref object.Ref) float64 {
+	ref.Nonce = ^ref.Nonce
+	return -math.Log(t.hashObject(ref)) / t.GetWeight()
+}
+
 // affinity orders servers by the bytes and connections that a copy on them saves.
 type affinity int
 

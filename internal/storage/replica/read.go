@@ -144,8 +144,12 @@ func (r *Replica) listHolders(set *targetSet, ref object.Ref) (holders []*target
 			holders, unresponsive = nil, holders
 		}
 	}
-	for index := range copyCount {
-		switch t := set.targets[ref.Holders[(uint64(index)+ref.Nonce>>1)%uint64(copyCount)]]; {
+	first, second := set.targets[ref.Holders[0]], set.targets[ref.Holders[1]]
+	if first != nil && second != nil && second.computeReadScore(ref) < first.computeReadScore(ref) {
+		first, second = second, first
+	}
+	for _, t := range []*target{first, second} {
+		switch {
 		case t == nil || t.client == nil:
 		case t.IsLive() && !t.IsSlow() && !t.isSuspect():
 			holders = append(holders, t)
