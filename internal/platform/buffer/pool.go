@@ -6,7 +6,10 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
@@ -25,6 +28,10 @@ const (
 // maxSkipCount bounds the referenced buffers that one allocation passes before it uses overflow.
 const maxSkipCount = 256
 
+// The cursor starts its next pass early after cacheLifetime and minPassSize bytes. Workers and edge caches have
+// read an object by then, so a longer ring would only be resident memory.
+const cacheLifetime, minPassSize = 3 * media.TargetDuration, 64 << 20
+
 // Pool is an allocator and a first-in, first-out cache.
 //
 // Three quarters of its memory are a ring. A cursor moves around it, evicts the unreferenced buffers
@@ -39,6 +46,8 @@ type Pool struct {
 
 	mutex  sync.Mutex
 	cursor int
+	// passStartedAt is when the cursor was last at 0. It is a value of monotonic.Now.
+	passStartedAt time.Duration
 	// head and tail delimit the list of the ring's buffers, in the order in which the cursor reaches them.
 	head, tail *Buffer
 	// A reference count rises from 0 only through cache, under mutex, so eviction cannot race with it.
@@ -54,7 +63,7 @@ func NewPool(maxBytes int64) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pool{ring: ring, overflowLimit: maxBytes / 4, cache: map[object.Key]*Buffer{}}
+	p := &Pool{ring: ring, overflowLimit: maxBytes / 4, cache: map[object.Key]*Buffer{}, passStartedAt: monotonic.Now()}
 	runtime.AddCleanup(p, UnmapMemory, ring) // Every buffer points to its pool.
 	return p, nil
 }
@@ -103,8 +112,8 @@ func (p *Pool) insertIntoRing(b *Buffer, size, capacity int) bool {
 			} else if p.cache[oldest.key] == oldest {
 				delete(p.cache, oldest.key)
 			}
-		case end > len(p.ring):
-			p.cursor = 0
+		case end > len(p.ring), p.isPassComplete():
+			p.cursor, p.passStartedAt = 0, monotonic.Now()
 		default:
 			b.offset, b.data = p.cursor, p.ring[p.cursor:p.cursor+size:end]
 			p.pushTail(b)
@@ -113,6 +122,11 @@ func (p *Pool) insertIntoRing(b *Buffer, size, capacity int) bool {
 		}
 	}
 	return false
+}
+
+// isPassComplete reports whether the cursor is beyond all buffers, and has been on its way for long enough.
+func (p *Pool) isPassComplete() bool {
+	return p.cursor >= minPassSize && p.head != nil && p.head.offset < p.cursor && monotonic.Now()-p.passStartedAt >= cacheLifetime
 }
 
 func (p *Pool) popHead() *Buffer {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -81,4 +83,25 @@ func TestReadersCannotStarveWrites(t *testing.T) {
 		require.Nil(t, pool.FindCached(ref), "a reader must not acquire the memory reserved for writes")
 		b.Release()
 	}
+}
+
+func TestRingHoldsOnlyRecentObjects(t *testing.T) {
+	const size, interval = 1 << 20, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		pool, err := buffer.NewPool(1 << 30)
+		require.NoError(t, err)
+		addresses := map[*byte]bool{}
+		for index := range uint64(1000) {
+			time.Sleep(interval)
+			b, err := pool.Allocate(size, buffer.ForWrite)
+			require.NoError(t, err)
+			addresses[&b.Bytes()[0]] = true
+			pool.AddToCache(object.Ref{Key: object.Key{Nonce: index}, Size: size}, b)
+			b.Release()
+			recent := pool.FindCached(object.Ref{Key: object.Key{Nonce: index - min(index, uint64(10*time.Second/interval))}, Size: size})
+			require.NotNil(t, recent)
+			recent.Release()
+		}
+		require.InDelta(t, 120, len(addresses), 2)
+	})
 }
