@@ -63,7 +63,7 @@ func (t *Tracker) sendHeartbeats(ctx context.Context) error {
 	var next <-chan time.Time
 	for isPeriodic := true; ; {
 		if isPeriodic { // The interval restarts with each write, so heartbeats never burst after a stall.
-			next = time.After(timing.Heartbeat)
+			next = time.After(monotonic.AlignDelay(timing.Heartbeat))
 		}
 		if t.isInOutage() {
 			// A controller that returns must not take the role back: its state is outdated.
