@@ -38,7 +38,7 @@ func requireSameMedia(t *testing.T, input []byte, server *testServer) (lostSecon
 	requirePresentationOrder(t, input, server.getSegments())
 	requireRepeatsOnlyWithAGap(t, input, server.getSegments())
 	expected, actual := mpegtstest.ReadFrames(t, input), mpegtstest.ReadFrames(t, data)
-	actual.Video = omitRepeatedPictures(actual.Video)
+	actual.Video = listOriginalFrames(t, data)
 	actualTimes := map[string]int64{}
 	for _, frame := range actual.Audio {
 		actualTimes[string(frame.Data[aac.ADTSHeaderSize:])] = frame.PTS
@@ -133,7 +133,7 @@ func requireOrderedRenditions(t *testing.T, server *testServer) {
 
 func TestRenditionsOfADividedBFrameRunShowTheirOwnPictures(t *testing.T) {
 	t.Parallel()
-	const ramp = ",geq=lum=T*12:cb=128:cr=128"
+	const ramp = ",geq=lum=T*12:cb=128:cr=128 -crf -1 -b:v 200k -maxrate 200k -bufsize 200k -nal-hrd cbr"
 	for _, options := range []string{"-g 4 -bf 1" + omitVideo(8.6, 14.1), "-g 8 -bf 2" + omitVideo(8.6, 12.8)} {
 		requireSourcePictures(t, publishOver(t, "mpegts", encodeNoise(t, 2, 18, options+ramp))["mpegts"])
 	}
@@ -143,14 +143,14 @@ func TestRenditionsOfADividedBFrameRunShowTheirOwnPictures(t *testing.T) {
 func requireSourcePictures(t *testing.T, server *testServer) {
 	source := slices.Concat(server.getSegments()...)
 	_, renditions := transcodeSegments(t, server)
-	expected, video := map[int64]byte{}, mpegtstest.ReadFrames(t, source).Video
-	lumas := listLumas(t, source)
-	for index, rank := range h264.RankByPTS(video) {
-		expected[video[index].PTS] = lumas[rank]
+	expected, lumas := map[int64]byte{}, listLumas(t, source)
+	for index, picture := range decodeTimedPictures(t, source) {
+		expected[picture.pts] = lumas[index]
 	}
 	for _, segment := range renditions[0] {
 		video, lumas := mpegtstest.ReadFrames(t, segment).Video, listLumas(t, segment)
 		for index, rank := range h264.RankByPTS(video) {
+			require.Contains(t, expected, video[index].PTS)
 			require.InDelta(t, expected[video[index].PTS], lumas[rank], 2, "PTS %d", video[index].PTS)
 		}
 	}

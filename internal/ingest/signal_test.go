@@ -160,7 +160,10 @@ func requireFollowedJump(t testing.TB, segments [][]byte, delaySeconds float64) 
 
 // omitRepeatedPictures returns the frames without those that the segmenter has generated, which have a PPS with ID 255.
 func omitRepeatedPictures(video []media.Sample) []media.Sample {
-	return slices.DeleteFunc(slices.Clone(video), func(frame media.Sample) bool {
+	isResent := func(a, b media.Sample) bool { // A segment's first frame has gained parameter sets.
+		return !a.IsKeyframe && (bytes.HasSuffix(a.Data, h264.TrimDelimiter(b.Data)) || bytes.HasSuffix(b.Data, h264.TrimDelimiter(a.Data)))
+	}
+	return slices.DeleteFunc(slices.CompactFunc(slices.Clone(video), isResent), func(frame media.Sample) bool {
 		return !frame.IsKeyframe && bytes.Contains(frame.Data, []byte{0, 0, 1, 0x68, 0, 0x80})
 	})
 }
@@ -179,7 +182,7 @@ func requireRepeatsOnlyWithAGap(t testing.TB, input []byte, segments [][]byte) {
 // requirePresentationOrder checks that the PTS order the frames as those of the intact input do.
 func requirePresentationOrder(t testing.TB, input []byte, segments [][]byte) {
 	video := mpegtstest.ReadFrames(t, slices.Concat(segments...)).Video
-	require.Equal(t, h264.RankByPTS(mpegtstest.ReadFrames(t, input).Video), h264.RankByPTS(omitRepeatedPictures(video)))
+	require.Equal(t, h264.RankByPTS(mpegtstest.ReadFrames(t, input).Video), h264.RankByPTS(listOriginalFrames(t, slices.Concat(segments...))))
 	for index, frame := range video {
 		require.True(t, frame.PTS >= frame.DTS && (index == 0 || frame.DTS > video[index-1].DTS), "frame %d has PTS %d and DTS %d", index, frame.PTS, frame.DTS)
 	}

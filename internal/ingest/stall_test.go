@@ -222,10 +222,10 @@ func TestSoundOfALongPauseIsKept(t *testing.T) {
 	}
 }
 
-// The GOP outlasts the playlists' window, so its jobs start at a checkpoint. No still picture here is a B-frame.
+// The GOP outlasts the playlists' window, so its jobs start at a checkpoint.
 func TestStillScreenOfAMinuteKeepsItsSoundAndRenditions(t *testing.T) {
 	t.Parallel()
-	for _, options := range []string{"-g 20 -bf 0", "-g 80 -bf 4", "-g 20 -bf 4" + openGOPOptions, "-g 20 -tune zerolatency -intra-refresh 1"} {
+	for _, options := range []string{"-g 20 -bf 0", "-g 80 -bf 3", "-g 20 -bf 3" + openGOPOptions, "-g 20 -tune zerolatency -intra-refresh 1"} {
 		t.Run(options, func(t *testing.T) {
 			t.Parallel()
 			input := encodeNoise(t, 10, 70, options+omitVideo(6.55, 66)+lumaStepOptions)

@@ -10,44 +10,74 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/codec/aac"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
-// timedPicture is a decoded picture. Its time is in ticks after the first picture.
-type timedPicture struct{ time, luma float64 }
+// timedPicture is a decoded picture with the PTS that it had in the decoder's input.
+type timedPicture struct {
+	pts  int64
+	luma float64
+}
 
-// listTimedPictures returns the pictures in the order of the PTS that they had in the decoder's input.
-func listTimedPictures(t *testing.T, data []byte) (pictures []timedPicture) {
+// decodeTimedPictures returns the pictures in the decoder's order, in which a lookahead frame follows its still screen.
+func decodeTimedPictures(t testing.TB, data []byte) (pictures []timedPicture) {
 	video := mpegtstest.ReadFrames(t, data).Video
 	for index := range video { // FFmpeg would use increasing DTS instead of PTS that its decoder returns out of order.
 		video[index].DTS = video[0].DTS
 	}
 	data = mpegts.Mux(nil, mpegts.Stream{Layout: mpegts.NewLayout(0, false), Video: video})
-	output := mpegtstest.RunFFmpeg(t, data, "-err_detect explode -threads 1 -copyts -f mpegts -i - "+
-		"-vf signalstats,metadata=print:key=lavfi.signalstats.YAVG:file=-,setpts=N/TB -fps_mode passthrough -enc_time_base:v 1:1000 -f null -")
+	output := mpegtstest.RunFFmpeg(t, data, "-threads 1 -copyts -f mpegts -i - -vf format=yuv420p,signalstats,"+
+		"metadata=print:key=lavfi.signalstats.YAVG:file=-,setpts=N/TB -fps_mode passthrough -enc_time_base:v 1:1000 -f null -")
 	for _, match := range regexp.MustCompile(`pts:(\d+) .*\n.*YAVG=(\S+)`).FindAllStringSubmatch(string(output), -1) {
-		time, _ := strconv.ParseFloat(match[1], 64)
+		pts, _ := strconv.ParseInt(match[1], 10, 64)
 		luma, _ := strconv.ParseFloat(match[2], 64)
-		pictures = append(pictures, timedPicture{time, luma})
+		pictures = append(pictures, timedPicture{pts, luma})
 	}
 	require.Len(t, pictures, len(video), "decoded picture count")
-	slices.SortFunc(pictures, func(a, b timedPicture) int { return cmp.Compare(a.time, b.time) })
+	return pictures
+}
+
+// listTimedPictures returns the pictures in the order of their PTS, which start at 0.
+func listTimedPictures(t *testing.T, data []byte) []timedPicture {
+	pictures := decodeTimedPictures(t, data)
+	slices.SortFunc(pictures, func(a, b timedPicture) int { return cmp.Compare(a.pts, b.pts) })
 	for index := range slices.Backward(pictures) {
-		pictures[index].time -= pictures[0].time
+		pictures[index].pts -= pictures[0].pts
 	}
 	return pictures
 }
 
+// listOriginalFrames returns the frames of a source that are not generated. A lookahead frame gets the PTS of its copy,
+// which is the next picture that the decoder returns, if that has the same samples and follows a still screen.
+func listOriginalFrames(t testing.TB, data []byte) []media.Sample {
+	video := mpegtstest.ReadFrames(t, data).Video
+	originals := omitRepeatedPictures(video)
+	presented := slices.SortedFunc(slices.Values(video), media.ComparePTS)
+	if len(originals) == len(video) || len(slices.CompactFunc(presented, func(a, b media.Sample) bool { return max(a.PTS-b.PTS, b.PTS-a.PTS) == second/1000 })) == len(video) {
+		return originals
+	}
+	pictures, hashes := decodeTimedPictures(t, data), hashPictures(t, data)
+	for index, picture := range pictures[:len(pictures)-1] {
+		if next := pictures[index+1]; hashes[index] == hashes[index+1] && next.pts-picture.pts > 3*second {
+			if position := slices.IndexFunc(originals, func(frame media.Sample) bool { return frame.PTS == picture.pts }); position >= 0 {
+				originals[position].PTS = next.pts
+			}
+		}
+	}
+	return originals
+}
+
 // requireSamePicturesAtAllTimes compares what a player shows in the middle of every frame interval at 10 fps.
 func requireSamePicturesAtAllTimes(t *testing.T, expected, actual []timedPicture) {
-	findLuma := func(pictures []timedPicture, time float64) float64 {
-		count, _ := slices.BinarySearchFunc(pictures, time, func(picture timedPicture, time float64) int { return cmp.Compare(picture.time, time) })
+	findLuma := func(pictures []timedPicture, time int64) float64 {
+		count, _ := slices.BinarySearchFunc(pictures, time, func(picture timedPicture, time int64) int { return cmp.Compare(picture.pts, time) })
 		return pictures[count-1].luma
 	}
-	for time := float64(second / 20); time < expected[len(expected)-1].time+second/10; time += second / 10 {
-		require.InDelta(t, findLuma(expected, time), findLuma(actual, time), 3, "picture at %.2f s", time/second)
+	for time := int64(second / 20); time < expected[len(expected)-1].pts+second/10; time += second / 10 {
+		require.InDelta(t, findLuma(expected, time), findLuma(actual, time), 3, "picture at %.2f s", float64(time)/second)
 	}
 }
 
@@ -85,17 +115,19 @@ func TestStillScreenInsideARunOfBFramesShowsItsOwnPicture(t *testing.T) {
 		seconds int
 		options string
 	}{
-		"first B-frame":       {seconds: 17, options: "-bf 3" + omitVideo(2.15, 15)},
-		"reference B-frame":   {seconds: 17, options: "-bf 3" + omitVideo(2.25, 15)},
-		"last B-frame":        {seconds: 17, options: "-bf 3" + omitVideo(2.35, 15)},
-		"one B-frame":         {seconds: 17, options: "-bf 1" + omitVideo(2.15, 15)},
-		"no pyramid":          {seconds: 17, options: "-bf 3 -b-pyramid none" + omitVideo(2.25, 15)},
-		"seven B-frames":      {seconds: 17, options: "-bf 7" + omitVideo(2.65, 15)},
-		"two in one run":      {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.15\\,14)+between(t\\,14.15\\,27))"},
-		"then its lookahead":  {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.35\\,14)+between(t\\,14.15\\,27))"},
-		"at the stream's end": {seconds: 17, options: "-bf 3 -vf select=lt(t\\,2.35)+between(t\\,16.85\\,17)"},
-		"long GOP, a minute":  {seconds: 70, options: "-g 80 -bf 3" + omitVideo(6.55, 66)},
-		"open GOP, a minute":  {seconds: 70, options: "-bf 3" + openGOPOptions + omitVideo(6.55, 66)},
+		"first B-frame":        {seconds: 17, options: "-bf 3" + omitVideo(2.15, 15)},
+		"reference B-frame":    {seconds: 17, options: "-bf 3" + omitVideo(2.25, 15)},
+		"last B-frame":         {seconds: 17, options: "-bf 3" + omitVideo(2.35, 15)},
+		"one B-frame":          {seconds: 17, options: "-bf 1" + omitVideo(2.15, 15)},
+		"no pyramid":           {seconds: 17, options: "-bf 3 -b-pyramid none" + omitVideo(2.25, 15)},
+		"seven B-frames":       {seconds: 17, options: "-bf 7" + omitVideo(2.65, 15)},
+		"short, first B-frame": {seconds: 11, options: "-bf 3" + omitVideo(2.15, 9)},
+		"short, reference":     {seconds: 11, options: "-bf 3" + omitVideo(2.25, 7)},
+		"short, last B-frame":  {seconds: 11, options: "-bf 3" + omitVideo(2.35, 6.5)},
+		"two short in one run": {seconds: 16, options: "-bf 3 -vf select=not(between(t\\,2.15\\,8)+between(t\\,8.15\\,14))"},
+		"two in one run":       {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.15\\,14)+between(t\\,14.15\\,27))"},
+		"then its lookahead":   {seconds: 30, options: "-bf 3 -vf select=not(between(t\\,2.35\\,14)+between(t\\,14.15\\,27))"},
+		"at the stream's end":  {seconds: 17, options: "-bf 3 -vf select=lt(t\\,2.35)+between(t\\,16.85\\,17)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -62,6 +62,12 @@ func (s *Segmenter) planFrames(isFinal bool, heldCount int) {
 		if frame.PTS-now > maxFinalDelay && (!isFinal || frame.PTS > s.audio.end+maxFrameGap) {
 			frame.PTS = frame.DTS + s.clock.keyframeDelay // The order of presentation is restored later.
 		}
+		if stillPTS, exists := s.findStillPTS(heldCount); exists {
+			if count, _ := s.findStillRun(stillPTS); count > 0 {
+				s.planStillRun(count, stillPTS)
+				continue
+			}
+		}
 		s.still.delayFrame(frame)
 		if open := s.getOpenFrames(); len(open) > 0 {
 			last := open[len(open)-1]

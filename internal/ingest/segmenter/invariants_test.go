@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 )
 
@@ -47,4 +48,38 @@ func TestArbitraryTimestampsLeaveValidSegments(t *testing.T) {
 			require.Less(t, duration, 10*time.Minute, "the samples last about 1 minute, so long steps were kept")
 		})
 	}
+}
+
+// Still screens fall anywhere in runs of B-frames, also several in one run, and the video is late at times.
+func TestArbitraryStillScreensLoseNoFrame(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 43))
+			var stills []stillPicture
+			for index := 1 + random.Int64N(200); len(stills) < 5; index += 1 + random.Int64N(1<<random.IntN(7)) {
+				stills = append(stills, stillPicture{index: index, ticks: 4*second + 1 + random.Int64N(second<<random.IntN(6))})
+			}
+			frames, lateStart := newStillModel(stills...), random.Int64N(35*second)
+			lateEnd := lateStart + random.Int64N(9*second)
+			for index, frame := range frames {
+				if !frame.isAudio && frame.sendTime > lateStart {
+					frames[index].sendTime = max(frame.sendTime, lateEnd)
+				}
+			}
+			checked := newCheckedSegmenter(t)
+			isRealTime := random.IntN(2) == 0
+			audio, video := checked.sendModel(t, frames, func(frame modelFrame) {
+				if isRealTime {
+					checked.now = media.ConvertToDuration(frame.sendTime)
+				}
+			}).listModelFrames()
+			require.Equal(t, len(frames), len(audio)+len(video), "frame count")
+			require.Len(t, listOffsets(audio, video[len(video)-20:]), 1)
+		})
+	}
+}
+
+func TestPartsOfArbitraryStillScreensLoseNoFrame(t *testing.T) {
+	TestArbitraryStillScreensLoseNoFrame(t)
 }

@@ -12,6 +12,32 @@ import (
 
 const lookaheadTicks = second / 1000
 
+func isLookahead(frame queuedFrame) bool { return frame.isLookahead }
+
+// countPacedFrames returns the number of leading frames whose DTS steps are those of the input.
+func countPacedFrames(frames []queuedFrame) int {
+	if index := slices.IndexFunc(frames, isLookahead); index >= 0 {
+		return index + 1
+	}
+	return len(frames)
+}
+
+// findStillPTS returns the PTS at which a still screen starts between the next unplanned frame and the later ones that
+// are presented before it. It ignores the last heldCount frames.
+func (s *Segmenter) findStillPTS(heldCount int) (stillPTS int64, exists bool) {
+	frames := s.video.frames[s.plannedCount : s.mappedCount-heldCount]
+	if frames[0].PTS-frames[0].DTS <= maxFrameGap {
+		return 0, false
+	}
+	presented := slices.SortedFunc(slices.Values(frames), comparePTS)
+	for index, frame := range presented[1:] {
+		if frame.PTS <= frames[0].PTS && frame.PTS-presented[index].PTS > maxFrameGap {
+			return presented[index].PTS, true
+		}
+	}
+	return 0, false
+}
+
 // planStillRun plans the next count frames, of which those after dueTime are lookahead frames. It ends the segment
 // after them, and starts the next with a repetition of the still picture.
 func (s *Segmenter) planStillRun(count int, dueTime int64) {
@@ -21,13 +47,14 @@ func (s *Segmenter) planStillRun(count int, dueTime int64) {
 	still := presented[dueCount-1]
 	for rank, frame := range presented[dueCount:] {
 		index := slices.IndexFunc(run, func(other queuedFrame) bool { return other.PTS == frame.PTS })
-		run[index].PTS = still.PTS + s.clock.frameTicks + int64(rank)*lookaheadTicks
+		run[index].PTS, run[index].isLookahead = still.PTS+s.clock.frameTicks+int64(rank)*lookaheadTicks, true
 		if frame.Data = nil; frame.picture.IsReference() {
 			s.lookahead = append(s.lookahead, frame)
 		}
 	}
+	slices.SortStableFunc(s.lookahead, comparePTS)
 	// Media Source Extensions discard the GOP after a DTS step of over twice a frame's duration.
-	for index := slices.IndexFunc(run, func(frame queuedFrame) bool { return frame.PTS > still.PTS }) + 1; index < count; index++ {
+	for index := countPacedFrames(run); index < count; index++ {
 		run[index].DTS = run[index-1].DTS + lookaheadTicks
 	}
 	s.planFrames(true, s.mappedCount-s.plannedCount-count)

@@ -22,6 +22,7 @@ type queuedFrame struct {
 	parameters    *activeParameters
 	isReordered   bool // It is presented before an earlier picture.
 	isRepeated    bool // It is generated, and shows the previous picture.
+	isLookahead   bool // It is presented before its still screen, and a copy after it.
 	isUndecodable bool // It has no data, and only advances the clock.
 	followsJump   bool // It is the first frame since a jump that canMarkJump accepts.
 	// keepsReferences is set with followsJump at a recovery point whose leading pictures can still be decoded.

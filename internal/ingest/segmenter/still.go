@@ -76,7 +76,7 @@ func (s *Segmenter) continueStillScreen() {
 // findStillRun returns the number of unplanned frames up to the last that dueTime has reached, if a lookahead frame is
 // among them. canRepeat is false while the rest of their run is due soon.
 func (s *Segmenter) findStillRun(dueTime int64) (count int, canRepeat bool) {
-	frames := s.video.frames[s.plannedCount:]
+	frames := s.video.frames[s.plannedCount:s.mappedCount]
 	stillPTS, nextPTS := int64(0), int64(math.MaxInt64)
 	for index, frame := range frames {
 		if frame.PTS > dueTime {

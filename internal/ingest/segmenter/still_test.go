@@ -16,13 +16,23 @@ import (
 
 // newReorderedModel returns 30 fps with three B-frames and x264's DTS, sent in DTS order with continuous audio.
 // The picture at stillIndex lasts stillTicks. It ends a run of B-frames if its index is a multiple of 4.
-func newReorderedModel(stillIndex, stillTicks int64) (frames []modelFrame) {
+func newReorderedModel(stillIndex, stillTicks int64) []modelFrame {
+	return newStillModel(stillPicture{index: stillIndex, ticks: stillTicks})
+}
+
+type stillPicture struct{ index, ticks int64 }
+
+// newStillModel is newReorderedModel with any number of still pictures.
+func newStillModel(stills ...stillPicture) (frames []modelFrame) {
 	const frameCount, gopLength, reorderDepth = 17 * 61, 61, 2
 	getTime := func(index int64) int64 {
-		if index > stillIndex {
-			return (index-1)*frameTicks + stillTicks
+		time := index * frameTicks
+		for _, still := range stills {
+			if index > still.index {
+				time += still.ticks - frameTicks
+			}
 		}
-		return index * frameTicks
+		return time
 	}
 	for index := range int64(frameCount) {
 		rank := index
