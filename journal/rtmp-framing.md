@@ -26,4 +26,5 @@ The cost is within the noise: in three alternating runs of `BenchmarkStreams/rtm
 ## Not done
 
 - Several raw AAC frames in one message stay in one ADTS frame. Finding their ends needs the Huffman decoder of the spectral data (`TestJoinedRawAACFramesAreSeparated`).
+  FLV allows one frame per message. The one Go decoder that was examined, tphakala/go-aac, is LGPL, which a static MIT binary cannot take in. Cutting where bits resemble a frame's start would damage valid streams. Neither was built.
 - AAC Main, LTP, 960-sample frames and custom multichannel layouts stay refused with a reason. They are other profiles, not framings.

@@ -47,6 +47,11 @@ Above that size, the owner disconnects the publisher once the GOP has lasted 19 
 Seven of 100 seeds left the sound 0.2 to 1.9 s off, beyond a margin of 0.2 s in one of the test's two assertions; the other allowed 2.1 s. In each, the video's clock alone jumped by over 10 s next to a gap.
 Only the arrival dates that frame, and MPEG-TS delivers a frame when the next one starts, so a late frame equals one after a longer gap. The margin is now that gap's length, as the manual says.
 
+## A test that requires the input's frames
+
+An independent script of release 0.3 pauses the video for 6 s, and requires the source's pictures to equal the input's. It now fails, because 24 repeated pictures keep the segments and the sound going.
+That requirement contradicts K9's fix, so the product stays. With consecutive equal pictures counted once, it finds 479 of 479 frames, and 22.0 of 22 s of audio at their pictures.
+
 ## Wrong guesses
 
 - A jump of both tracks was first removed only above 4 s. An outage of 2.5 s would then lengthen a GOP of 2 s beyond a segment, so the limit of 1 s stayed.
