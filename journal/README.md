@@ -36,6 +36,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 ## Metadata and failover
 
 - [commit-log](commit-log.md): the commit log and shard ownership
+- [viewer-counts](viewer-counts.md): pages of viewer counts, and who samples the status
 - [registry](registry.md): serving channels and tokens from memory
 - [conditional-writes](conditional-writes.md): ordering admin writes by versions
 - [first-tokens](first-tokens.md): the tokens of an empty cluster

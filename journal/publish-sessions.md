@@ -52,3 +52,16 @@ Until the cluster's format version is 4, no session is stored, and the latest br
 | The unsaved end of a stream whose server is cut off for over 2 s | That server's crash, after which the successor must not wait | The end is lost, and the stream gets 410. |
 
 The audit tests that the first evicts nobody, and `test/virtual` the third. The second has no test.
+
+## How soon a standby takes over
+
+The target was 2.5 s from the failure to the listing of the standby's first segment. The times are virtual, polled every 0.1 s, with the failing server as owner, as etcd's leader or as neither.
+
+| Failure | Change | Before | After, 120 runs each |
+| --- | --- | --- | --- |
+| The incumbent's server crashes or pauses | The session names its server. If that was the failed owner, the successor waits 1 s for a report instead of a new 2 s. | Not measured; by the timeouts, the takeover and 2 s | 1.2 to 2.24 s |
+| The publisher's path is cut | The eighth idle report counts even if it arrives early. Jitter had decided between it and the ninth. | 2.17 to 2.51 s in 24 runs | 2.15 to 2.34 s |
+| The incumbent's server is drained | Reports say so, and the incumbent yields to a standby that delivers through another server. | `drain_timeout`, 5 minutes | Under 2.5 s in 40 runs |
+
+A shorter timeout for every incumbent after a takeover was not tried: one on a healthy server would lose its unsaved end for another server's failure.
+The first version of the drain's rule trusted the standby's own report. A new owner heard the incumbent first, and made it yield to a standby on the same drained server; the sessions' servers are now compared.

@@ -90,6 +90,8 @@ type Options struct {
 	GetRevision func() int64
 	// IsIsolated, if set, reports whether this server cannot reach any other server.
 	IsIsolated func() bool
+	// IsDraining, if set, reports whether this server is being drained.
+	IsDraining func() bool
 	// RefusesHedges, if set, reports whether a hedged upload of the segment would only add to a congestion.
 	RefusesHedges func(context.Context, SegmentID) bool
 	// WaitForCore, if set, delays an HTTP request while this server has a backlog. isStart is set for a first segment.

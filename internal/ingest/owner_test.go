@@ -43,7 +43,7 @@ func (r *ownerRouter) commit(records []timeline.Record) {
 func (r *ownerRouter) OpenSession(_ context.Context, _ channel.ID, broadcast, _ string, isTakeover bool, mode channel.LatencyMode) (int64, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	records, err := r.log.ProposeSession(broadcast, isTakeover, mode, monotonic.Now())
+	records, err := r.log.ProposeSession(timeline.Session{Broadcast: broadcast, LatencyMode: mode}, isTakeover, monotonic.Now())
 	r.commit(records)
 	return r.log.GetEpoch(broadcast), err
 }

@@ -42,6 +42,8 @@ func (s *Service) removeSession(closed *session) {
 	}
 }
 
+func (s *Service) isDraining() bool { return s.options.IsDraining != nil && s.options.IsDraining() }
+
 // reportBatch is one call to one owner.
 type reportBatch struct {
 	sessions []*session
@@ -88,7 +90,7 @@ func (s *Service) collectReports() map[cluster.ServerID]reportBatch {
 func (s *session) newReport(hasNewMedia bool) timeline.Report {
 	report := timeline.Report{
 		Channel: s.channel.ID, Broadcast: s.broadcast, Epoch: s.epoch, HasSession: s.isCommitted,
-		IsClaiming: s.isClaiming.Load(), IsTakeover: s.mayTakeOver(),
+		IsClaiming: s.isClaiming.Load(), IsTakeover: s.mayTakeOver(), IsLeaving: s.service.isDraining(),
 	}
 	switch {
 	case s.saveContext.Err() != nil:
@@ -107,6 +109,9 @@ func (s *session) newReport(hasNewMedia bool) timeline.Report {
 func (s *session) followVerdict(verdict timeline.Verdict) {
 	switch {
 	case s.hasCleanEnd.Load():
+	case verdict == timeline.VerdictYield && s.service.isDraining():
+		s.isReplaced.Store(true)
+		s.stopReading(errDraining)
 	case verdict == timeline.VerdictYield:
 		s.isReplaced.Store(true)
 		s.stopReading(errReplaced)

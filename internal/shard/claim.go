@@ -68,7 +68,7 @@ func (m *Manager) claimShards(ctx context.Context, view *cluster.View, indexes [
 				isFailover, head := earlyLogs[position] != nil, results[len(results)-1].Actual[position]
 				s, err := m.readShard(ctx, index, owner.Revision, head, earlyLogs[position])
 				if s != nil {
-					m.serveShard(s, isFailover)
+					m.serveShard(s, owners[index].server, isFailover)
 				}
 				m.recordOutcome(index, err)
 				return err
@@ -148,17 +148,21 @@ func (m *Manager) readShard(ctx context.Context, index int, epoch int64, head kv
 }
 
 // serveShard resumes the jobs and publishers of a shard that was read.
-func (m *Manager) serveShard(s *shard, isFailover bool) {
+func (m *Manager) serveShard(s *shard, previousOwner cluster.ServerID, isFailover bool) {
 	// The shard is published first, so that a result that arrives at once finds it.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	m.shards[s.index].Store(s)
+	view, _ := m.options.Membership.GetView()
 	now := m.options.Now()
 	if m.options.Admission != nil {
 		m.options.Admission.AddLiveChannels(now, s.appendLiveChannels(nil))
 	}
 	for _, state := range s.channels {
 		s.addJobs(m.options.Dispatcher, state.log.Recover(now, isFailover, m.options.Membership.GetInstantBefore))
+		if isFailover && previousOwner != view.Self {
+			state.log.RecordServerFailure(uint32(previousOwner), now)
+		}
 		if m.failures[s.index].Load() == nil {
 			state.log.ResumeSilence(now, timing.Failover, m.getServedTime)
 		}

@@ -118,7 +118,7 @@ func (m *Manager) proposeRequests(p *proposal, now time.Duration) (created []*ch
 		case r.checkAccess() != nil: // The router's retry gets the final answer.
 			r.err = fmt.Errorf("%w: the channel's ban or stream key changed while the request waited", ErrNotOwner)
 		case r.session != nil:
-			records, r.err = state.log.ProposeSession(r.session.Broadcast, r.session.IsTakeover, r.session.LatencyMode, now)
+			records, r.err = state.log.ProposeSession(r.session.toSession(), r.session.IsTakeover, now)
 		case state.log.PrepareWithdrawal(r.channel.BanEndRevision), r.source == nil && !state.log.PrepareClose(r.closedBroadcast):
 			hasRecord[state.id] = true // The channel's later requests stay behind this one.
 			return false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/cluster"
 )
 
 // SessionRequest asks for the publish session of a stream.
@@ -16,6 +17,11 @@ type SessionRequest struct {
 	// IsTakeover only admits the session beyond the limit of standbys.
 	IsTakeover  bool                `json:",omitempty"`
 	LatencyMode channel.LatencyMode `json:",omitempty"` // As in timeline.Session.
+	Server      cluster.ServerID    `json:",omitempty"`
+}
+
+func (r *SessionRequest) toSession() timeline.Session {
+	return timeline.Session{Broadcast: r.Broadcast, Server: uint32(r.Server), LatencyMode: r.LatencyMode}
 }
 
 // OpenSession commits a stream's session, and returns its epoch. A retry returns the same epoch.

@@ -15,11 +15,14 @@ import (
 //
 // A publisher claims the channel once it has a first segment, and has the turn when neither the incumbent nor
 // an earlier standby delivers or drains. A silent incumbent is first asked to save what it has received.
-// A takeover asks any incumbent, and waits for at most silenceTimeout.
+// A takeover asks any incumbent, and waits for at most silenceTimeout. An incumbent whose server is being drained
+// is asked as soon as a standby on another server delivers.
 
 const (
 	// ReportInterval is the period of a stream's Report.
 	ReportInterval = timing.Report
+	// reportJitter lets the Report that completes a silenceTimeout count, even if it arrives a little early.
+	reportJitter = ReportInterval / 2
 	// silenceTimeout without media or without a Report ends a stream's precedence.
 	silenceTimeout = 2 * timing.Failure
 	// segmentTimeout after a save, a publisher has missed a segment.
@@ -52,6 +55,8 @@ type Report struct {
 	Activity   Activity
 	// IsClaiming is set while a first segment waits for VerdictPublish, and IsTakeover if that may replace a live broadcast.
 	IsClaiming, IsTakeover bool
+	// IsLeaving is set while the stream's server is being drained.
+	IsLeaving bool
 }
 
 // CodeFields implements wire.Message.
@@ -63,6 +68,7 @@ func (r *Report) CodeFields(codec *wire.Codec) {
 	wire.Int(codec, &r.Activity)
 	wire.Bool(codec, &r.IsClaiming)
 	wire.Bool(codec, &r.IsTakeover)
+	wire.Bool(codec, &r.IsLeaving)
 }
 
 // Verdict answers a Report. The values are sent between servers.
@@ -175,6 +181,7 @@ func (c *Channel) ReportSession(report Report, now time.Duration) Verdict {
 	if now >= c.getExpiry(standby) {
 		report.Activity = ActivityClosed
 	}
+	standby.isLeaving = report.IsLeaving
 	standby.hasLapsed = standby.hasLapsed || now >= standby.reportedAt+silenceTimeout
 	if standby.recordActivity(report.Activity, now); standby.activity == ActivityClosed {
 		c.wakeAt = 0
@@ -213,12 +220,20 @@ func (c *Channel) reportIncumbent(report *Report, now time.Duration) Verdict {
 		if !challenger.claim.isValid(now) || challenger.activity == ActivityClosed {
 			return false
 		}
-		return c.isTakeover(&challenger) || report.Activity == ActivityEnded || c.getIncumbentLiveness(&challenger, now) == silent
+		if report.IsLeaving && challenger.canOutlast(&c.sessions.incumbent, now) {
+			return true
+		}
+		return c.isTakeover(&challenger) || report.Activity == ActivityEnded || c.getIncumbentLiveness(&challenger, now+reportJitter) == silent
 	}
 	if mustYieldTo(c.sessions.claimant) || slices.ContainsFunc(c.sessions.standbys, mustYieldTo) {
 		return VerdictYield
 	}
 	return VerdictPublish
+}
+
+// canOutlast reports whether a standby delivers through another server than incumbent, which is not being drained.
+func (s *session) canOutlast(incumbent *session, now time.Duration) bool {
+	return s.IsStream && s.Server != incumbent.Server && !s.isLeaving && s.getLiveness(now) == delivering
 }
 
 // reportClaimant judges a publisher without a session. Nothing shows that it has been waiting, so it cannot follow a later one.
@@ -300,6 +315,14 @@ func (s *sessions) restartTimeouts(now time.Duration) {
 	s.incumbent.reportedAt, s.incumbent.progressedAt = now, now
 	for index := range s.standbys {
 		s.standbys[index].reportedAt, s.standbys[index].progressedAt = now, now
+	}
+}
+
+// RecordServerFailure follows Recover after a failover. An incumbent on the failed owner has been unreported since
+// the failure, so the time of the takeover counts toward its silenceTimeout.
+func (c *Channel) RecordServerFailure(server uint32, now time.Duration) {
+	if incumbent := &c.sessions.incumbent; incumbent.IsStream && incumbent.Server == server {
+		incumbent.reportedAt = now - silenceTimeout + timing.Failure
 	}
 }
 

@@ -29,7 +29,7 @@ func (o *owner) newPartSource(broadcast string, index int64, partCount int) Sour
 }
 
 func (o *owner) openStream(broadcast string, mode channel.LatencyMode) {
-	records, err := o.ProposeSession(broadcast, true, mode, o.now)
+	records, err := o.ProposeSession(Session{Broadcast: broadcast, LatencyMode: mode}, true, o.now)
 	require.NoError(o.t, err)
 	o.commit(records)
 }

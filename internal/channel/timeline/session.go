@@ -33,6 +33,8 @@ type Session struct {
 	// Epoch orders the sessions of a channel. That of a stream is the revision that committed its session.
 	Epoch    int64 `json:"epoch,omitempty"`
 	IsStream bool  `json:"stream,omitempty"`
+	// Server is the ID of the server that receives a stream.
+	Server uint32 `json:"server,omitempty"`
 	// Ladder applies to the whole broadcast, whatever a later owner has configured.
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// LatencyMode also applies to the whole broadcast. The zero value is channel.LatencyStandard.
@@ -49,6 +51,8 @@ type session struct {
 	sendingUntil time.Duration
 	// hasLapsed is set if a standby went unreported for silenceTimeout. Its publisher may have left meanwhile.
 	hasLapsed bool
+	// isLeaving is as in the latest Report.
+	isLeaving bool
 	claim     claim
 }
 
@@ -136,11 +140,12 @@ func (c *Channel) getLadder(broadcast string) media.Ladder {
 }
 
 // ProposeSession opens the session of a stream. GetEpoch is valid once the records are committed; a retry has none.
-func (c *Channel) ProposeSession(broadcast string, isTakeover bool, mode channel.LatencyMode, now time.Duration) (records []Record, err error) {
+func (c *Channel) ProposeSession(opened Session, isTakeover bool, now time.Duration) (records []Record, err error) {
+	opened.IsStream = true
 	switch {
-	case c.isClosed(broadcast):
-		return nil, fmt.Errorf("broadcast %q: %w", broadcast, ErrBroadcastClosed)
-	case c.GetEpoch(broadcast) != 0:
+	case c.isClosed(opened.Broadcast):
+		return nil, fmt.Errorf("broadcast %q: %w", opened.Broadcast, ErrBroadcastClosed)
+	case c.GetEpoch(opened.Broadcast) != 0:
 		return nil, nil
 	}
 	excessCount := len(c.sessions.standbys) + 1 - maxStandbyCount
@@ -155,7 +160,7 @@ func (c *Channel) ProposeSession(broadcast string, isTakeover bool, mode channel
 	if len(records) < excessCount {
 		return nil, fmt.Errorf("%w: the limit is %d", ErrTooManyStandbys, maxStandbyCount)
 	}
-	return append(records, c.newOpenRecord(Session{Broadcast: broadcast, IsStream: true, LatencyMode: mode})), nil
+	return append(records, c.newOpenRecord(opened)), nil
 }
 
 // proposeImplicitSession returns the record that must precede source, if its broadcast has no session yet.

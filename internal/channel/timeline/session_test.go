@@ -111,7 +111,7 @@ func (s *sessionScenario) runAction(p *scenarioPublisher, action string) (outcom
 		p.report.Epoch = s.revision
 		return "ok"
 	case action == "opens":
-		records, err := s.ProposeSession(name, p.report.IsTakeover, "", s.now)
+		records, err := s.ProposeSession(Session{Broadcast: name}, p.report.IsTakeover, s.now)
 		s.commit(records)
 		p.report.Epoch, p.report.HasSession, p.isReporting = s.GetEpoch(name), true, err == nil
 		return describeError(err)

@@ -54,7 +54,10 @@ func (r *Router) OpenSession(ctx context.Context, id channel.ID, broadcast, keyI
 	if r.manager.GetFormatVersion() < timeline.SessionVersion {
 		return 0, nil
 	}
-	return openSession.call(ctx, r, shard.SessionRequest{Channel: id, Broadcast: broadcast, KeyID: keyID, IsTakeover: isTakeover, LatencyMode: mode})
+	view, _ := r.membership.GetView()
+	return openSession.call(ctx, r, shard.SessionRequest{
+		Channel: id, Broadcast: broadcast, KeyID: keyID, IsTakeover: isTakeover, LatencyMode: mode, Server: view.Self,
+	})
 }
 
 // ReportSessions returns one ruling for each of the reports, which go to the owner of the first in one call.
