@@ -223,7 +223,11 @@ func (w *heartbeatWriter) buildRecordLocked() record {
 		next.server.StartRevision, next.isSilent = w.stored.server.StartRevision, w.stored.isSilent && !w.hasRecovered
 		next.complaints = slices.Clone(next.complaints)
 		for index, c := range next.complaints {
-			next.complaints[index].revision = w.stored.findComplaint(c)
+			// A complaint that outlasts the start of its subject by a second is published again, for the new process.
+			revision, startRevision := w.stored.findComplaint(c), w.getStartRevisionLocked(c.subject)
+			if revision >= startRevision || startRevision > w.beats.getMinimumHorizon() {
+				next.complaints[index].revision = revision
+			}
 		}
 	}
 	return next

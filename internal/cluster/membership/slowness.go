@@ -90,6 +90,7 @@ func (t *Tracker) listFindingsLocked() (accused, links []finding) {
 		}
 		for _, c := range complaints {
 			switch {
+			case stored.version >= heartbeatKeyVersion && c.revision < t.getStartRevisionLocked(c.subject): // Of an earlier process.
 			case c.isFailedLink:
 				links = append(links, finding{c.revision, c.subject, writer})
 			case c.subject == writer:
@@ -107,6 +108,10 @@ func (t *Tracker) listFindingsLocked() (accused, links []finding) {
 	slices.SortFunc(accused, compareFindings)
 	slices.SortFunc(links, compareFindings)
 	return accused, links
+}
+
+func (t *Tracker) getStartRevisionLocked(id cluster.ServerID) int64 {
+	return t.records[keyPrefix+id.String()].server.StartRevision
 }
 
 // selectSlowServersLocked applies the findings in the order of their commits, as far as the limit allows. So all

@@ -99,3 +99,15 @@ func TestFailedLinksBetweenTwoZonesCostOneZone(t *testing.T) {
 		requireSlow(t, servers, 1, 4)
 	})
 }
+
+func TestNewProcessIsSlowOnlyIfTheAccusationsContinue(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, store *kvtest.Store, servers []*testServer) {
+		setAccused(servers, 1, true)
+		servers[1].crash()
+		servers[1] = startServer(t, store, "server-01")
+		time.Sleep(timing.Failure / 2)
+		requireSlow(t, servers)
+		time.Sleep(timing.Failure + 2*timing.Heartbeat)
+		requireSlow(t, servers, 1)
+	})
+}
