@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/platform/socket"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -69,7 +70,7 @@ func (s *server) buildAdmission() (err error) {
 	s.pacer, s.steering = admission.NewPacer(s.environment.Machine.GetCores()), admission.NewSteering()
 	if s.tls.public != nil { // The hook runs before the key exchange and the signature. Peers are never delayed.
 		s.tls.public.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, s.pacer.WaitForHandshake(hello.Context())
+			return nil, s.pacer.WaitForHandshake(hello.Context(), func() bool { return socket.IsClosedByPeer(hello.Conn) })
 		}
 	}
 	s.admission, err = admission.NewController(admission.Options{

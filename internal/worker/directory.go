@@ -82,6 +82,11 @@ func (d *directory) locateServer(server workerproto.Server) endpoint {
 	return endpoint{url: server.URL, name: server.Name}
 }
 
+// isOwnURL reports whether only the named server answers at the URL of target.
+func (d *directory) isOwnURL(target endpoint) bool {
+	return slices.Contains(d.servers, workerproto.Server{Name: target.name, URL: target.url})
+}
+
 // markJoined records the Welcome that arrived from source.
 //
 // A single configured URL that is not the answering server's own is taken for a load balancer,

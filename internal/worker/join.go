@@ -114,9 +114,13 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 	if !w.hasReceivedJob {
 		header.Set(workerproto.NewWorkerHeader, "true")
 	}
+	client := w.controlClient
+	if !w.directory.isOwnURL(target) {
+		client = w.balancerClient
+	}
 	//nolint:bodyclose // Dial closes the body.
 	connection, response, err := websocket.Dial(ctx, target.url+workerproto.SessionPath,
-		&websocket.DialOptions{HTTPClient: w.controlClient, HTTPHeader: header})
+		&websocket.DialOptions{HTTPClient: client, HTTPHeader: header})
 	if err != nil {
 		if response != nil {
 			err = httpapi.ReadError(response)

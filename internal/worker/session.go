@@ -41,7 +41,6 @@ func (s *session) run(ctx context.Context) error {
 		notify.Send(s.worker.heartbeatDue)
 	}
 	s.worker.setRoute(s.route)
-	defer s.worker.dataClient.CloseIdleConnections()
 	defer s.worker.setRoute(nil)
 
 	sessionCtx, cancel := context.WithCancel(ctx)
@@ -58,7 +57,12 @@ func (s *session) run(ctx context.Context) error {
 	if err != nil {
 		s.route.abandon(err)
 	}
-	return context.Cause(s.route.ctx)
+	// A server that has ended the session itself may soon have the worker again, and its connections still work.
+	cause := context.Cause(s.route.ctx)
+	if cause == nil || errors.Is(cause, errServerSilent) || !s.worker.directory.isOwnURL(s.route.endpoint) {
+		s.worker.dataClient.CloseIdleConnections()
+	}
+	return cause
 }
 
 func (s *session) receiveUpdates(ctx context.Context) error {

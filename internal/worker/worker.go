@@ -21,11 +21,13 @@ import (
 
 // Worker encodes the jobs that servers assign to it.
 type Worker struct {
-	options       Options
-	instance      uint64
-	logger        *slog.Logger
-	controlClient *http.Client
-	dataClient    *http.Client
+	options  Options
+	instance uint64
+	logger   *slog.Logger
+	// controlClient shares the connections of dataClient, so a refused or late join costs its server no second TLS handshake.
+	controlClient, dataClient *http.Client
+	// balancerClient opens a connection for each join, which a load balancer may send to another server.
+	balancerClient *http.Client
 	// heartbeatDue requests a heartbeat before the next periodic one.
 	heartbeatDue chan struct{}
 	// stopDue is signalled when a worker under notice has no job left or its grace period is over, and after encoderFailure.
@@ -58,19 +60,20 @@ func New(options Options) (*Worker, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	controlTransport := options.newTransport()
-	controlTransport.DisableKeepAlives = true
+	transport, balancerTransport := options.newTransport(), options.newTransport()
+	balancerTransport.DisableKeepAlives = true
 	return &Worker{
-		options:       options,
-		instance:      rand.Uint64(),
-		logger:        options.Logger,
-		controlClient: &http.Client{Transport: pki.WebSocketTransport{Transport: controlTransport}},
-		dataClient:    &http.Client{Transport: options.newTransport()},
-		heartbeatDue:  make(chan struct{}, 1),
-		stopDue:       make(chan struct{}, 1),
-		directory:     newDirectory(options.Servers),
-		slots:         options.Slots,
-		routeReady:    make(chan struct{}),
+		options:        options,
+		instance:       rand.Uint64(),
+		logger:         options.Logger,
+		controlClient:  &http.Client{Transport: pki.WebSocketTransport{Transport: transport}},
+		balancerClient: &http.Client{Transport: pki.WebSocketTransport{Transport: balancerTransport}},
+		dataClient:     &http.Client{Transport: transport},
+		heartbeatDue:   make(chan struct{}, 1),
+		stopDue:        make(chan struct{}, 1),
+		directory:      newDirectory(options.Servers),
+		slots:          options.Slots,
+		routeReady:     make(chan struct{}),
 	}, nil
 }
 

@@ -20,7 +20,6 @@ const (
 	// ClassStart is the first segment of a broadcast. A flood of them must not delay the live channels.
 	ClassStart
 	classViewer
-	classHandshake
 	classCount
 )
 
@@ -46,11 +45,13 @@ func (g *gate) addSample(busyShare float64) {
 	}
 }
 
+func (g *gate) isActive() bool { return int64(monotonic.Now()) < g.activeUntil.Load() }
+
 // WaitForCore returns when a request may start. It must yield to the runnable goroutines first, and
 // one request per class and core does so at a time. So the longer the run queue is, the fewer start.
 func (p *Pacer) WaitForCore(class Class) {
 	g, startedAt := &p.gate, monotonic.Now()
-	if int64(startedAt) >= g.activeUntil.Load() {
+	if !g.isActive() {
 		return
 	}
 	g.semaphores[class] <- struct{}{}
