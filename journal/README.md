@@ -59,6 +59,9 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [shedding](shedding.md): the cut line
 - [borrowed-capacity](borrowed-capacity.md): using all of the borrowed cores
 - [small-pools](small-pools.md): pools with a few workers
+- [scheduler-assignment](scheduler-assignment.md): one scheduler per server, and transfers by measured time
+- [line-order](line-order.md): the cut line's key, and a saturated server
+- [line-trend](line-trend.md): a trend measured by the controller alone, not kept
 - [false-claims](false-claims.md): workers that overstate their speed or slots
 - [worker-protocol](worker-protocol.md): the control stream and capabilities
 - [guest-worker](guest-worker.md): yielding to the host's own work

@@ -112,6 +112,8 @@ at the same moment, which hid that. A drain now holds the line for 4 s, as a fai
 
 ## The rules as built
 
+These are the rules of release 0.3.1. [Saturation](line-order.md) and [the assignment](scheduler-assignment.md) have changed since.
+
 Every 250 ms each server reports its capacity, backlog and demand to one controller. The line gives jobs to all of the capacity,
 rounded to the nearest channel by at most 3%. A short queue absorbs the fluctuation.
 

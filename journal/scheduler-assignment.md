@@ -1,0 +1,39 @@
+# One scheduler per server, and transfers by measured time
+
+## The problem
+
+Five mechanisms chose where workers and jobs went: a small pool's delegate, a substitute for an unreachable server, a search for a faster delegate, starvation moves, and extra workers for a server that missed deadlines.
+None helped a divided pool with a [degraded path](bugs/degraded-worker-path.md), and the search harmed a pool whose own link was full.
+
+## The decision
+
+**Jobs go where the workers are.** Each server has one scheduler: itself, or another while it has no workers. A server without workers gets one worker, and its share only once that one has arrived. It takes its jobs back when half of its share has arrived or is on its way.
+So "unreachable" is no state any more. A small pool is the case in which all servers have the same scheduler. Weights decide who schedules for others.
+
+**The worker routes its bytes.** A fetch or upload that takes 0.5 s is hedged through another server, which passes an upload to the session's server over the peer link. If the hedge wins, that direction stays on the detour for about 30 s, and the other direction compares at once.
+
+| Rule | Reason |
+| --- | --- |
+| A hedge must win by 50 ms | Two uploads that wait for one commit end together. |
+| No hedge unless the session's server has answered since the transfer began | A failed or starved server's workers would each open connections to all others. |
+| After a lost comparison, none for 10 to 60 s, and only beyond twice that transfer's time | The worker's own slow link then costs one comparison. |
+| A canceled or refused comparison is not lost | The first version paused after those too. Two of three runs of the divided pool then had gaps later than 14 s; afterwards none of six. |
+
+## Numbers
+
+In virtual time, gaps in 160p30:
+
+| Case | Before | Now |
+| --- | --- | --- |
+| Small pool, black hole or 400 ms each way | Gaps for up to 14 s, or 20 s with two such servers | None from the first second |
+| Divided pool, black hole | Until the server was drained | None in five of six runs, and one in the first 12 s of the sixth |
+| Four workers on a full link of 4.5 Mbit/s | 14 to 47 | 0, 6 and 8 |
+
+In 21 simulated scenarios at scale 0.1, `capacity_share` moved by -0.0025 to +0.0023, together with the bound on matching.
+
+## Limits
+
+- The control stream takes no detour. With 400 ms each way, a small pool at load 0.6 sheds part of 720p60 for about 20 s, and keeps 0.87 of its measured capacity. The search moved it away instead.
+- Workers of release 0.3.1 take no detour, and no longer have the search.
+- A change of scheduler still repeats the open jobs. Leaving them with the previous one would lose them if that then failed.
+- A pool is divided among all servers or none. Several schedulers for a pool of middle size, such as 300 workers on 100 servers, were not built.
