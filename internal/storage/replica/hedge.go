@@ -59,9 +59,12 @@ func (t *target) estimateTransferTime(size int) time.Duration {
 // sampleDistance measures the round trip to a peer and gets its spaceReport, unless it has done so within interval.
 func (t *target) sampleDistance(interval time.Duration) {
 	if t.client != nil && t.state.distance.claimSample(interval) {
-		start := monotonic.Now()
-		// That stream has the shortest queue, and a query needs no disk.
-		t.startQuery(classLowest, nil, func(report []byte) {
+		// A query needs no disk, and this stream has the shortest queue. Outside the copyset it would be one more connection.
+		start, class := monotonic.Now(), classLowest
+		if !t.isInCopyset {
+			class = classWrite
+		}
+		t.startQuery(class, nil, func(report []byte) {
 			t.state.distance.addSample(monotonic.Now() - start)
 			t.state.space.recordReport(report)
 		})
