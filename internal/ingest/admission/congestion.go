@@ -40,7 +40,9 @@ func (c *Controller) RefusesHedges(areAllServersEligible bool) bool {
 // FindBottleneck reports whether the writes wait so long that renditions endanger the sources. The resource is
 // CPUQueue or WriteLatency. A write's own steps also wait for a core, so a standing CPU queue explains its latency.
 func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
-	if !c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration) {
+	// A burst passes only if there is CPU time to work it off. The survivors of a failure have little, and their clients'
+	// retries would use that up within SaturationDuration.
+	if !c.IsCongested() || !c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration) && c.GetPressure().PredictedCPUShare <= maxCPUShareWithRoom {
 		return 0, false
 	}
 	if c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool { return m.usage[CPUQueue] > minCPUQueueShare*m.usage[WriteLatency] }) {

@@ -12,6 +12,8 @@ const (
 	pressureDuration = 2 * time.Second
 	// minLatencySampleCount is the number of samples with a write that a standing latency needs.
 	minLatencySampleCount = 4
+	// maxCPUShareWithRoom is the most at which a server can absorb a burst, or another's shards.
+	maxCPUShareWithRoom = 0.75
 	// highFullness lets shards leave a small server before it refuses their channels.
 	highFullness = 0.9
 	// A server is a bottleneck if a measure of its pressure is above the others' by these factors.
@@ -24,6 +26,8 @@ type Pressure struct {
 	Latency time.Duration
 	// CPUShare is the share in use of the cores that others leave, without what pacing can take back from viewers.
 	CPUShare float64
+	// PredictedCPUShare is what admission expects of the channels, also of those that the server has just taken over.
+	PredictedCPUShare float64
 	// Fullness is 1 where admission begins to refuse the server's channels for its CPU or its write rate.
 	Fullness float64
 }
@@ -43,7 +47,9 @@ func (c *Controller) GetPressure() (pressure Pressure) {
 	if slices.Sort(latencies); len(latencies) >= minLatencySampleCount {
 		pressure.Latency = time.Duration(latencies[len(latencies)/4] * float64(writelatency.Limit))
 	}
-	if limit, usage := c.computeLimit(), c.model.predictUsage(c.totalEstimate); limit > 0 {
+	usage := c.model.predictUsage(c.totalEstimate)
+	pressure.PredictedCPUShare = usage[CPU]
+	if limit := c.computeLimit(); limit > 0 {
 		pressure.Fullness = max(usage[CPU], usage[WriteRate]) / limit
 	}
 	return pressure
@@ -72,7 +78,7 @@ func (p Pressure) IsBottleneck(others []Pressure) bool {
 	for _, other := range others {
 		isLower := p.Latency > max(writelatency.Queued, latencyExcessFactor*other.Latency) ||
 			p.CPUShare > max(targetShare, cpuExcessFactor*other.CPUShare) || p.Fullness > max(highFullness, fullnessExcessFactor*other.Fullness)
-		hasRoom := other.Latency <= writelatency.Congested && other.CPUShare <= targetShare
+		hasRoom := other.Latency <= writelatency.Congested && max(other.CPUShare, other.PredictedCPUShare) <= maxCPUShareWithRoom
 		if hasRoom && isLower {
 			lowerCount++
 		}

@@ -73,6 +73,7 @@ func TestOnlyAServerThatStandsOutIsABottleneck(t *testing.T) {
 		"others are as busy": {Pressure{CPUShare: 0.9}, []Pressure{{CPUShare: 0.8}}, false},
 		"a small server":     {Pressure{Fullness: 0.95}, []Pressure{{Fullness: 0.4}}, true},
 		"all are full":       {Pressure{Fullness: 1.05}, []Pressure{{Fullness: 0.9}}, false},
+		"after a takeover":   {congested, []Pressure{{CPUShare: 0.6, PredictedCPUShare: 0.8}}, false},
 		"no answer":          {congested, nil, false},
 	} {
 		require.Equal(t, test.expected, test.own.IsBottleneck(test.others), name)
