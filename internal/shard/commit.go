@@ -118,6 +118,7 @@ func (m *Manager) applyProposal(p *proposal, commit timeline.Commit) error {
 		if m.options.OnRecord != nil {
 			m.options.OnRecord(record, commit.ConfirmedAt)
 		}
+		m.feedJobs(s, record)
 		switch record.Kind {
 		case timeline.KindSource:
 			s.addJobs(m.options.Dispatcher, s.channels[record.Channel].log.GetJobs(record.Sequence))

@@ -81,7 +81,9 @@ type Options struct {
 	Membership Membership
 	Registry   Registry
 	Dispatcher Dispatcher
-	Admission  *admission.Controller // If nil, every broadcast is admitted.
+	// PartDispatcher is optional, and turns timeline.Settings.HasPartJobs on.
+	PartDispatcher PartDispatcher
+	Admission      *admission.Controller // If nil, every broadcast is admitted.
 	// OnRecord, if set, receives each record that this server has committed. It must not block.
 	OnRecord func(record *timeline.Record, confirmedAt time.Duration)
 	// Now reads the monotonic clock that Membership and Dispatcher use.
@@ -119,7 +121,7 @@ func NewManager(options Options) (*Manager, error) {
 	if err := options.Settings.Ladder.Validate(); err != nil {
 		return nil, err
 	}
-	options.Settings.GetDate = time.Now
+	options.Settings.GetDate, options.Settings.HasPartJobs = time.Now, options.PartDispatcher != nil
 	m := &Manager{options: options, shards: make([]atomic.Pointer[shard], MaxCount), directory: newDirectory(options.ShardCount)}
 	m.claims = make([]atomic.Pointer[<-chan struct{}], MaxCount)
 	m.failures = make([]atomic.Pointer[failure], MaxCount)

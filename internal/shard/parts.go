@@ -3,22 +3,66 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
-// PartQuery selects a part of a channel's source.
+// PartDispatcher runs the jobs of the segments whose renditions have parts. Its methods are called with a shard locked.
+type PartDispatcher interface {
+	// FeedSegment follows each save of a segment's parts, and a takeover. Results go to Manager.AcceptPartResult.
+	FeedSegment(feed job.Feed)
+	// CloseFeed ends one rendition's job, which may never have existed. Dispatcher.RemoveChannel and ReleaseChannel end all of a channel.
+	CloseFeed(id job.ID)
+}
+
+// feedJobs follows the application of a record.
+func (m *Manager) feedJobs(s *shard, record *timeline.Record) {
+	switch {
+	case m.options.PartDispatcher == nil:
+	case record.Kind == timeline.KindEntry:
+		m.options.PartDispatcher.CloseFeed(record.GetJobID())
+	case record.Kind == timeline.KindPart || record.Kind == timeline.KindSource:
+		if feed, exists := s.channels[record.Channel].log.GetFeed(record.Sequence); exists {
+			m.options.PartDispatcher.FeedSegment(feed)
+		}
+	}
+}
+
+// resumeFeeds follows the recovery of a channel.
+func (m *Manager) resumeFeeds(state *channelState) {
+	if m.options.PartDispatcher != nil {
+		for _, feed := range state.log.ListFeeds() {
+			m.options.PartDispatcher.FeedSegment(feed)
+		}
+	}
+}
+
+// AcceptPartResult offers the parts that an attempt has stored so far. It does not wait for their commit.
+func (m *Manager) AcceptPartResult(result job.PartResult) error {
+	return m.useJobChannel(result.ID, func(s *shard, state *channelState) error {
+		if result.Object.Revision < s.head.floor {
+			return fmt.Errorf("%w: %w", job.ErrClosed, timeline.ErrStaleObject)
+		}
+		return state.log.AcceptPartResult(result)
+	})
+}
+
+// PartQuery selects a part.
 type PartQuery struct {
-	Channel channel.ID
-	Window  timeline.WindowID
+	Channel   channel.ID
+	Rendition int // A ladder index or timeline.SourceIndex.
+	Window    timeline.WindowID
 	timeline.PartPosition
 }
 
 // CodeFields implements wire.Message.
 func (q *PartQuery) CodeFields(c *wire.Codec) {
 	wire.Fixed(c, &q.Channel)
+	wire.Int(c, &q.Rendition)
 	wire.Int(c, &q.Window)
 	wire.Int(c, &q.Sequence)
 	wire.Int(c, &q.Index)
@@ -26,57 +70,62 @@ func (q *PartQuery) CodeFields(c *wire.Codec) {
 
 // FindPart returns where a part is stored, and waits for the part that a playlist hints at. A committed part never
 // changes, so only its absence needs a confirmed epoch: a deposed owner lacks what its successor has listed.
-func (m *Manager) FindPart(ctx context.Context, query PartQuery) (timeline.PartLocation, error) {
-	location, err := waitForPart(ctx, query, m.lockShard)
+func (m *Manager) FindPart(ctx context.Context, query PartQuery) (timeline.Piece, error) {
+	if query.Rendition < timeline.SourceIndex || query.Rendition >= len(m.options.Settings.Ladder) {
+		return timeline.Piece{}, fmt.Errorf("query %+v is out of range", query)
+	}
+	piece, err := waitForPart(ctx, query, m.lockShard)
 	if !errors.Is(err, timeline.ErrPartNotFound) {
-		return location, err
+		return piece, err
 	}
 	confirmation, err := m.Confirm(ctx)
 	if err != nil {
-		return location, err
+		return piece, err
 	}
 	return waitForPart(ctx, query, confirmation.lockShard)
 }
 
-func waitForPart(ctx context.Context, query PartQuery, lockShard func(channel.ID) (*shard, error)) (timeline.PartLocation, error) {
+func waitForPart(ctx context.Context, query PartQuery, lockShard func(channel.ID) (*shard, error)) (timeline.Piece, error) {
 	for {
 		s, err := lockShard(query.Channel)
 		if err != nil {
-			return timeline.PartLocation{}, err
+			return timeline.Piece{}, err
 		}
-		location, changed, err := s.channels[query.Channel].findPart(query)
+		piece, changed, err := s.channels[query.Channel].findPart(query)
 		s.mutex.Unlock()
 		if changed == nil {
-			return location, err
+			return piece, err
 		}
 		if err := s.wait(ctx, changed); err != nil {
-			return timeline.PartLocation{}, err
+			return timeline.Piece{}, err
 		}
 	}
 }
 
 // findPart returns the part, or a channel to wait on before trying again.
-func (c *channelState) findPart(query PartQuery) (timeline.PartLocation, <-chan struct{}, error) {
+func (c *channelState) findPart(query PartQuery) (timeline.Piece, <-chan struct{}, error) {
 	if c == nil || c.log.FindWindow(query.Window) == nil {
-		return timeline.PartLocation{}, nil, timeline.ErrPartNotFound
+		return timeline.Piece{}, nil, timeline.ErrPartNotFound
 	}
-	location, err := c.log.FindWindow(query.Window).FindPart(query.PartPosition)
+	piece, err := c.log.FindWindow(query.Window).FindPart(query.Rendition, query.PartPosition)
 	if errors.Is(err, timeline.ErrPartPending) {
-		return location, c.getChanged(timeline.SourceIndex), nil
+		return piece, c.getChanged(query.Rendition), nil
 	}
-	return location, nil, err
+	return piece, nil, err
 }
 
-// readPartPlaylist is readPlaylist for a playlist with parts. That is never held, since PART-HOLD-BACK gives players their buffer.
-func (c *channelState) readPartPlaylist(query Query, minSequence int64) ([]byte, <-chan struct{}, error) {
-	position := c.log.GetPosition(query.Rendition, query.View)
+// readPartPlaylist is readPlaylist for a playlist with parts. That has no hold at a start, since PART-HOLD-BACK gives players their buffer.
+func (c *channelState) readPartPlaylist(p timeline.PartPlaylist, query Query, minSequence int64) ([]byte, <-chan struct{}, error) {
+	position := p.GetPosition()
 	isListed, isTooFar := minSequence < position.NextSequence, minSequence >= position.NextSequence+maxSequenceLead
 	if query.MinPartCount > 0 {
-		isListed, isTooFar = c.log.ComparePart(timeline.PartPosition{Sequence: minSequence, Index: query.MinPartCount - 1})
+		isListed, isTooFar = p.ComparePart(timeline.PartPosition{Sequence: minSequence, Index: query.MinPartCount - 1})
 	}
-	switch {
-	case isListed || position.IsEnded:
-		return c.playlists.RenderParts(c.log, query.View), nil, nil
+	switch isEmpty := position.NextSequence == position.FirstSequence; {
+	case isEmpty && minSequence < 0: // Players need one complete segment.
+		return nil, nil, nil
+	case !isEmpty && isListed || position.IsEnded:
+		return c.playlists.RenderParts(p, query.View), nil, nil
 	case isTooFar:
 		return nil, nil, ErrSequenceTooLarge
 	}

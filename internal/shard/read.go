@@ -221,8 +221,8 @@ func (c *channelState) readPlaylist(query Query, minSequence int64, now time.Dur
 	case window != c.log:
 		return hls.RenderMedia(window, query.Rendition, query.View), nil, nil
 	}
-	if query.Window == 0 && query.View <= timeline.ViewFilled && c.log.HasParts(query.Rendition) {
-		return c.readPartPlaylist(query, minSequence)
+	if p := c.log.GetPartPlaylist(query.Rendition, query.Window); query.Rendition != timeline.MultivariantIndex && query.View <= timeline.ViewFilled && p.HasParts() {
+		return c.readPartPlaylist(p, query, minSequence)
 	}
 	switch isReady := c.log.IsReady(query.Rendition, query.View); {
 	case !isReady && minSequence < 0:

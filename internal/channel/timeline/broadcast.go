@@ -71,9 +71,11 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 	receipt := Receipt{Sequence: sequence, IsAhead: isAhead, AcceptsParts: c.acceptsParts(&source)}
 	if !receipt.AcceptsParts {
 		record.Parts = nil
+	} else if len(record.Parts) > 0 && c.findSession(&source).HasVariantParts {
+		record.variants = new(variantParts)
 	}
 	if source.IsOpen {
-		return receipt, []Record{c.newPartRecord(record)}, nil
+		return receipt, []Record{c.newPartRecord(record, selectJobs)}, nil
 	}
 	records := c.proposeImplicitSession(&source)
 	if startsWindow {
@@ -84,14 +86,22 @@ func (c *Channel) ProposeSource(source Source, now time.Duration, selectJobs Sel
 
 // newSourceRecord adds the jobs and the deadline to the next segment.
 func (c *Channel) newSourceRecord(record *sourceRecord, now time.Duration, selectJobs SelectFunc) Record {
-	record.resultTimeout = c.computeResultTimeout(&record.Source, now)
+	if record.resultTimeout = c.computeResultTimeout(&record.Source, now); c.open != nil && c.open.variants != nil { // Its jobs are running.
+		record.variants, record.outputCount, record.selectedCount = new(variantParts), c.open.outputCount, c.open.selectedCount
+		record.isEconomy, record.isProtected = c.open.isEconomy, c.open.isProtected
+	} else {
+		c.selectOutputs(record, selectJobs)
+	}
+	return Record{Kind: KindSource, Channel: c.id, Sequence: c.GetNextSequence(), source: record}
+}
+
+func (c *Channel) selectOutputs(record *sourceRecord, selectJobs SelectFunc) {
 	if outputs := c.fitLadder(record.Broadcast, &record.Info); len(outputs) > 0 {
 		selection := selectJobs(outputs)
 		record.outputCount, record.selectedCount = len(outputs), min(selection.Count, len(outputs))
 		c.extendTiming(record, selection.Extension)
 		record.isEconomy, record.isProtected = selection.IsEconomy, selection.IsProtected
 	}
-	return Record{Kind: KindSource, Channel: c.id, Sequence: c.GetNextSequence(), source: record}
 }
 
 // checkSession refuses a source whose session may not publish now, or that skips an index.

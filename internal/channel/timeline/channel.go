@@ -40,6 +40,9 @@ type Settings struct {
 	Timing Timing
 	// GetDate reads the wall clock for EXT-X-PROGRAM-DATE-TIME, and for nothing else. If it is nil, segments have no date.
 	GetDate func() time.Time
+	// HasPartJobs gives the renditions of new broadcasts with channel.LatencyLow parts, and so the variants of the multivariant
+	// playlist. It is off because no dispatcher runs a job.Feed yet, so all would be gaps; see journal/parts.md.
+	HasPartJobs bool
 	// Format says which fields a commit stores. A record must leave the others zero, or a successor would replay a different log.
 	Format *wire.Format
 }
@@ -199,13 +202,13 @@ func (c *Channel) FindOldestRevision(limit int64) int64 {
 		limit = ended.FindOldestRevision(limit)
 	}
 	if c.open != nil {
-		limit = min(limit, c.open.Object.Revision)
+		limit = c.open.variants.findOldestRevision(min(limit, c.open.Object.Revision))
 	}
 	for _, ref := range c.firstPreroll {
 		limit = min(limit, ref.Revision)
 	}
 	for _, s := range c.segments {
-		limit = min(limit, s.Object.Revision)
+		limit = s.variants.findOldestRevision(min(limit, s.Object.Revision))
 		for index := range s.entries {
 			if e := &s.entries[index]; e.hasResult() {
 				limit = min(limit, e.object.Revision)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
@@ -70,19 +71,30 @@ type entry struct {
 
 func (e *entry) hasResult() bool { return e.state != open && e.gap == NoGap }
 
-// GetJobs returns the open jobs of one segment.
+// listSelectedOutputs returns the outputs of the renditions that have a job, lowest first.
+func (c *Channel) listSelectedOutputs(s *sourceRecord) []media.Output {
+	outputs := c.getLadder(s.Broadcast).FitUpToSource(s.Info.Format)
+	outputs = outputs[:min(s.selectedCount, len(outputs))]
+	for rendition, output := range outputs {
+		outputs[rendition] = c.limitBitrate(output, &s.Info)
+		outputs[rendition].IsEconomy = s.isEconomy
+	}
+	return outputs
+}
+
+// GetJobs returns the open jobs of one segment. If its renditions have parts, it has a job.Feed instead.
 func (c *Channel) GetJobs(sequence int64) []job.Job {
 	s := c.findSegment(sequence)
+	if s.variants != nil {
+		return nil
+	}
 	var preroll []object.Ref
 	for _, earlier := range c.findJobPreroll(s) {
 		preroll = append(preroll, earlier.Object)
 	}
-	outputs := c.getLadder(s.Broadcast).FitUpToSource(s.Info.Format)
 	jobs := make([]job.Job, 0, s.selectedCount)
-	for rendition, output := range outputs[:min(s.selectedCount, len(outputs))] {
+	for rendition, output := range c.listSelectedOutputs(&s.sourceRecord) {
 		if e := &s.entries[rendition]; e.state == open {
-			output = c.limitBitrate(output, &s.Info)
-			output.IsEconomy = s.isEconomy
 			jobs = append(jobs, job.Job{
 				ID:     job.ID{Channel: c.id, Sequence: sequence, Rendition: rendition},
 				Source: s.Object, Preroll: preroll, Info: s.Info, Output: output, IsProtected: s.isProtected, Deadline: c.getDeadline(s),
@@ -95,7 +107,7 @@ func (c *Channel) GetJobs(sequence int64) []job.Job {
 // findOpenEntry returns the entry of a job that may still deliver a result.
 func (c *Channel) findOpenEntry(id job.ID, now time.Duration) (*entry, error) {
 	s := c.findSegment(id.Sequence)
-	if s == nil || id.Rendition < 0 || id.Rendition >= s.selectedCount {
+	if s == nil || s.variants != nil || id.Rendition < 0 || id.Rendition >= s.selectedCount {
 		return nil, fmt.Errorf("%w: %s has expired", job.ErrClosed, id)
 	}
 	e, deadline := &s.entries[id.Rendition], c.getDeadline(s)

@@ -4,7 +4,7 @@ package timeline
 var (
 	RenderMedia        func(c *Channel, rendition int, view View) []byte
 	RenderMultivariant func(c *Channel, view View) []byte
-	RenderParts        func(c *Channel, view View) []byte
+	RenderParts        func(p PartPlaylist, view View) []byte
 )
 
 func (c *Channel) RenderMedia(rendition int, view View) []byte {

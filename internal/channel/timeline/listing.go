@@ -15,8 +15,8 @@ type ListedEntry struct {
 	Gap           GapReason
 	Object        *object.Ref  // For a gap, its fallback.
 	Preroll       []object.Ref // Must be joined with Object, oldest first.
-	Parts         []media.Part
-	NeedsIDR      bool // The joined segment may start at a recovery point, at which browsers cannot start decoding.
+	Pieces        []Piece      // If set, they replace Object.
+	NeedsIDR      bool         // The joined segment may start at a recovery point, at which browsers cannot start decoding.
 }
 
 // GetListingVersion returns a number that changes whenever a media playlist may have.
@@ -33,11 +33,15 @@ func (c *Channel) GetListedEntry(sequence int64, rendition int) ListedEntry {
 	s := c.findSegment(sequence)
 	listed := ListedEntry{Duration: s.Info.Duration, Discontinuity: s.Discontinuity, Date: s.date, Object: s.getObject(rendition)}
 	if rendition == SourceIndex {
-		listed.Parts = s.Parts
 		return listed
 	}
 	listed.Gap = s.entries[rendition].gap
-	if listed.Object == &s.Object {
+	if s.variants != nil {
+		pieces := s.listPieces(rendition)
+		if listed.Object = &pieces[0].Object; len(pieces) > 1 || pieces[0].Size != listed.Object.Size {
+			listed.Pieces = pieces
+		}
+	} else if listed.Object == &s.Object {
 		listed.Preroll = c.listFallbackPreroll(s)
 		listed.NeedsIDR = c.windowID != 0 && (len(listed.Preroll) > 0 || s.Info.Recovers)
 	}

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -9,12 +10,12 @@ import (
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
-// Only the source has parts. A player stalls when it switches between variants with and without them, so they are
-// listed only in the source's playlists that no multivariant playlist refers to.
-
 const (
-	// PartHoldBack is how far behind the last part players stay. It covers the takeover of a failed server's shards.
+	// PartHoldBack is how far behind the last part players stay. It covers PartResultTimeout or the takeover of a
+	// failed server's shards, and a player's reload and download.
 	PartHoldBack = 4 * time.Second
+	// PartResultTimeout is the time from a part's save to the deadline of its results.
+	PartResultTimeout = 1500 * time.Millisecond
 	// partListingDuration is how far from its end a playlist lists parts.
 	partListingDuration = 3 * media.TargetDuration
 	// maxPartLead is the Advance Part Limit of HLS.
@@ -33,80 +34,166 @@ type PartPosition struct {
 	Index    int
 }
 
-// PartLocation is the range of a part in the object of its segment.
-type PartLocation struct {
+// Piece is a range of an object that holds consecutive parts.
+type Piece struct {
 	Object       object.Ref
 	Offset, Size int
+	// JoinSize, unless it is 0, is the size of the first part. A player has not decoded the bytes before Offset,
+	// so those are that part's preroll.
+	JoinSize int
 }
 
 // CodeFields implements wire.Message.
-func (l *PartLocation) CodeFields(codec *wire.Codec) {
-	l.Object.CodeFields(codec)
-	wire.Int(codec, &l.Offset)
-	wire.Int(codec, &l.Size)
+func (p *Piece) CodeFields(codec *wire.Codec) {
+	p.Object.CodeFields(codec)
+	wire.Int(codec, &p.Offset)
+	wire.Int(codec, &p.Size)
+	wire.Int(codec, &p.JoinSize)
 }
 
-// HasParts reports whether the playlist of a rendition, or of SourceIndex, can list parts up to its end. A segment
-// that ends inside a GOP is followed by one without parts.
-func (c *Channel) HasParts(rendition int) bool {
-	if rendition != SourceIndex || c.windowID == 0 {
+// locatePart returns the bytes that a rendition, or SourceIndex, lists for a committed part.
+func (s *sourceRecord) locatePart(rendition, index int) Piece {
+	supplier := rendition
+	if rendition != SourceIndex {
+		supplier = s.variants.renditions[rendition].suppliers[index]
+	}
+	piece := Piece{Object: s.Object, Offset: media.SumParts(s.Parts[:index]).Size, Size: s.Parts[index].Size}
+	if supplier != SourceIndex {
+		for _, run := range s.variants.renditions[supplier].runs {
+			if run.FirstIndex <= index && index < run.FirstIndex+len(run.Sizes) {
+				piece = Piece{Object: run.Object, Size: run.Sizes[index-run.FirstIndex]}
+				for _, size := range run.Sizes[:index-run.FirstIndex] {
+					piece.Offset += size
+				}
+			}
+		}
+	}
+	if rendition != SourceIndex && piece.Offset > 0 && !s.Info.Opaque && s.variants.renditions[rendition].suppliers[index-1] != supplier {
+		piece.JoinSize = piece.Size
+	}
+	return piece
+}
+
+// listPieces returns the bytes of a complete rendition with parts.
+func (s *sourceRecord) listPieces(rendition int) (pieces []Piece) {
+	for index := range s.Parts {
+		piece := s.locatePart(rendition, index)
+		if last := len(pieces) - 1; last >= 0 && pieces[last].Object == piece.Object && pieces[last].Offset+pieces[last].Size == piece.Offset {
+			pieces[last].Size += piece.Size
+		} else {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
+}
+
+// PartPlaylist is a media playlist that may have parts. A player stalls when it switches between variants with and
+// without them, so a variant of the multivariant playlist lists a part only once all of them have it. The source's own
+// playlist lists each as soon as it is saved.
+type PartPlaylist struct {
+	*Channel
+	Rendition int // A ladder index or SourceIndex.
+	IsVariant bool
+}
+
+// GetPartPlaylist returns the playlist whose URL has a window's ID, or else 0. A rendition's is always a variant.
+func (c *Channel) GetPartPlaylist(rendition int, window WindowID) PartPlaylist {
+	return PartPlaylist{Channel: c, Rendition: rendition, IsVariant: rendition != SourceIndex || window != 0}
+}
+
+// GetPosition returns the playlist's complete segments.
+func (p PartPlaylist) GetPosition() Position {
+	position := p.Channel.GetPosition(p.Rendition, ViewGaps)
+	if p.Rendition == SourceIndex && p.IsVariant {
+		incomplete := p.segments[p.countCompleteSegments():]
+		if index := slices.IndexFunc(incomplete, func(s *segment) bool { return s.variants != nil }); index >= 0 {
+			position.NextSequence = incomplete[index].sequence
+		}
+	}
+	return position
+}
+
+// findSource returns the segment at sequence if the playlist lists its parts, or will. Otherwise it returns nil.
+func (p PartPlaylist) findSource(sequence int64) *sourceRecord {
+	if source := p.findSourceRecord(sequence); source != nil && len(source.Parts) > 0 && p.windowID != 0 && (source.variants != nil || !p.IsVariant) {
+		return source
+	}
+	return nil
+}
+
+// ListParts returns the committed parts of the segment at sequence. Their sizes are the source's.
+func (p PartPlaylist) ListParts(sequence int64) []media.Part {
+	switch source := p.findSource(sequence); {
+	case source == nil:
+		return nil
+	case p.IsVariant:
+		return source.Parts[:source.variants.getCount()]
+	default:
+		return source.Parts
+	}
+}
+
+// HasParts reports whether the playlist can list parts up to its end. A segment that ends inside a GOP is followed by one without parts.
+func (p PartPlaylist) HasParts() bool {
+	if p.IsVariant && !p.hasVariantParts() {
 		return false
 	}
-	newest := c.findSegment(c.GetNextSequence() - 1)
-	return c.open != nil || newest != nil && len(newest.Parts) > 0 && !newest.Info.EndsInGOP
+	sequence := p.GetPosition().NextSequence
+	newest := p.findSource(sequence - 1)
+	return p.findSource(sequence) != nil || newest != nil && !newest.Info.EndsInGOP && p.findSourceRecord(sequence) == nil
+}
+
+func (c *Channel) hasVariantParts() bool {
+	return c.open != nil && c.open.variants != nil || slices.ContainsFunc(c.segments, func(s *segment) bool { return s.variants != nil })
 }
 
 // FindFirstPartSequence returns the first of the segments whose parts a playlist with HasParts lists.
-func (c *Channel) FindFirstPartSequence() int64 {
-	sequence, duration := c.GetNextSequence(), time.Duration(0)
-	if c.open != nil {
-		duration = c.open.Info.Duration
-	}
-	for s := c.findSegment(sequence - 1); s != nil && len(s.Parts) > 0 && duration < partListingDuration; s = c.findSegment(sequence - 1) {
+func (p PartPlaylist) FindFirstPartSequence() int64 {
+	sequence := p.GetPosition().NextSequence
+	duration := media.SumParts(p.ListParts(sequence)).Duration
+	for s := p.findSource(sequence - 1); s != nil && duration < partListingDuration; s = p.findSource(sequence - 1) {
 		sequence, duration = sequence-1, duration+s.Info.Duration
 	}
 	return sequence
 }
 
-// GetOpenEntry returns the open segment. It has no Parts if there is none.
-func (c *Channel) GetOpenEntry() ListedEntry {
-	if c.open == nil {
+// GetOpenEntry returns the tags of the segment that follows the complete ones. It is zero until a part of that is listed.
+func (p PartPlaylist) GetOpenEntry() ListedEntry {
+	next := p.GetNextPart()
+	if next.Index == 0 {
 		return ListedEntry{}
 	}
-	return ListedEntry{Discontinuity: c.open.Discontinuity, Date: c.open.date, Parts: c.open.Parts}
+	source := p.findSource(next.Sequence)
+	return ListedEntry{Discontinuity: source.Discontinuity, Date: source.date}
 }
 
-// GetNextPart returns the position of the part that will be committed next, unless the open segment is sealed.
-func (c *Channel) GetNextPart() PartPosition {
-	return PartPosition{Sequence: c.GetNextSequence(), Index: len(c.GetOpenEntry().Parts)}
+// GetNextPart returns the position of the part that will be listed next, unless its segment is sealed.
+func (p PartPlaylist) GetNextPart() PartPosition {
+	sequence := p.GetPosition().NextSequence
+	return PartPosition{Sequence: sequence, Index: len(p.ListParts(sequence))}
 }
 
 // ComparePart reports whether a blocking reload of a playlist with HasParts has what it waits for, and otherwise
 // whether it asks for more than HLS allows. An index past a segment's end stands for the next segment's first part.
-func (c *Channel) ComparePart(awaited PartPosition) (isListed, isTooFar bool) {
-	if s := c.findSegment(awaited.Sequence); s != nil && awaited.Index >= len(s.Parts) {
+func (p PartPlaylist) ComparePart(awaited PartPosition) (isListed, isTooFar bool) {
+	next := p.GetNextPart()
+	if awaited.Sequence < next.Sequence && awaited.Index >= len(p.ListParts(awaited.Sequence)) {
 		awaited = PartPosition{Sequence: awaited.Sequence + 1}
 	}
-	next := c.GetNextPart()
 	if awaited.Sequence == next.Sequence {
 		return awaited.Index < next.Index, awaited.Index >= next.Index+maxPartLead
 	}
 	return awaited.Sequence < next.Sequence, awaited.Sequence > next.Sequence+1
 }
 
-// FindPart returns where a part of the source is stored. Only the part that a playlist hints at gets ErrPartPending.
-func (c *Channel) FindPart(position PartPosition) (PartLocation, error) {
-	var source *sourceRecord
-	if s := c.findSegment(position.Sequence); s != nil {
-		source = &s.sourceRecord
-	} else if c.open != nil && position.Sequence == c.GetNextSequence() {
-		source = &c.open.sourceRecord
-	}
+// FindPart returns where a part of a rendition, or of SourceIndex, is stored. Only the part that a playlist hints at gets ErrPartPending.
+func (c *Channel) FindPart(rendition int, position PartPosition) (Piece, error) {
+	p := c.GetPartPlaylist(rendition, 0)
 	switch {
-	case source != nil && position.Index >= 0 && position.Index < len(source.Parts):
-		return PartLocation{Object: source.Object, Offset: media.SumParts(source.Parts[:position.Index]).Size, Size: source.Parts[position.Index].Size}, nil
-	case position == c.GetNextPart() && c.HasParts(SourceIndex) && !c.hasEndTag():
-		return PartLocation{}, ErrPartPending
+	case position.Index >= 0 && position.Index < len(p.ListParts(position.Sequence)):
+		return p.findSource(position.Sequence).locatePart(rendition, position.Index), nil
+	case position == p.GetNextPart() && p.HasParts() && !c.hasEndTag():
+		return Piece{}, ErrPartPending
 	}
-	return PartLocation{}, ErrPartNotFound
+	return Piece{}, ErrPartNotFound
 }

@@ -68,15 +68,19 @@ func (c *Channel) CanNameParts() bool {
 	return c.hasSessions() && (c.windowID != 0 || c.hasEndTag())
 }
 
-// acceptsParts reports whether the broadcast of source has low latency, or would have with its first segment.
-func (c *Channel) acceptsParts(source *Source) bool {
-	mode := source.LatencyMode
+// findSession returns the session of source, or the one that it would open.
+func (c *Channel) findSession(source *Source) *Session {
 	if standby := c.findStandby(source.Broadcast); standby != nil {
-		mode = standby.LatencyMode
+		return &standby.Session
 	} else if source.Broadcast == c.broadcast.name {
-		mode = c.sessions.incumbent.LatencyMode
+		return &c.sessions.incumbent.Session
 	}
-	return mode == channel.LatencyLow && c.CanNameParts()
+	return c.newOpenRecord(Session{LatencyMode: source.LatencyMode}).session
+}
+
+// acceptsParts reports whether the broadcast of source has low latency.
+func (c *Channel) acceptsParts(source *Source) bool {
+	return c.findSession(source).LatencyMode == channel.LatencyLow && c.CanNameParts()
 }
 
 // SavedSource is what the log has of one index of the newest broadcast. Its Source is zero if that is nothing.
@@ -133,9 +137,11 @@ func (c *Channel) checkParts(source *Source) (isRetry bool, err error) {
 }
 
 // newPartRecord returns the record that makes source the open segment.
-func (c *Channel) newPartRecord(source *sourceRecord) Record {
+func (c *Channel) newPartRecord(source *sourceRecord, selectJobs SelectFunc) Record {
 	part := &partRecord{first: source}
-	if c.open != nil {
+	if c.open == nil && source.variants != nil {
+		c.selectOutputs(source, selectJobs)
+	} else if c.open != nil {
 		part = &partRecord{object: source.Object, frameCount: source.Info.FrameCount, videoSize: source.Info.VideoSize, addedParts: source.Parts[len(c.open.Parts):]}
 	}
 	return Record{Kind: KindPart, Channel: c.id, Sequence: c.GetNextSequence(), part: part}
@@ -147,13 +153,29 @@ func (c *Channel) applyPart(record *Record, commit Commit) error {
 		return fmt.Errorf("channel %s: part of sequence %d does not continue sequence %d", c.id, record.Sequence, c.GetNextSequence())
 	}
 	if part.first != nil {
-		c.open = &openSegment{sourceRecord: *part.first}
+		opened := &openSegment{sourceRecord: *part.first}
+		c.applyVariants(&opened.sourceRecord, commit)
+		c.open = opened
 	} else {
 		c.open.Object, c.open.Parts = part.object, slices.Concat(c.open.Parts, part.addedParts)
 		c.open.Info.Duration, c.open.Info.FrameCount, c.open.Info.VideoSize = media.SumParts(c.open.Parts).Duration, part.frameCount, part.videoSize
+		c.applyVariants(&c.open.sourceRecord, commit)
 	}
 	c.open.savedAt, c.activeAt, c.sessions.incumbent.progressedAt = commit.ConfirmedAt, commit.ConfirmedAt, commit.ConfirmedAt
 	return nil
+}
+
+// applyVariants gives the next segment the state of its renditions' parts, if they have any, with a deadline for each new part.
+func (c *Channel) applyVariants(next *sourceRecord, commit Commit) {
+	switch {
+	case next.variants == nil:
+		return
+	case c.open != nil:
+		next.variants = c.open.variants
+	default:
+		next.variants = &variantParts{renditions: make([]renditionParts, len(c.settings.Ladder))}
+	}
+	next.variants.addDeadlines(next.Parts, commit.ConfirmedAt)
 }
 
 // IsSealing reports whether ProposeSeal must precede the next Propose.

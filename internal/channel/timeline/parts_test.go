@@ -57,21 +57,21 @@ func TestPartsAreListedByEverySuccessor(t *testing.T) {
 	o := newOwnerWithOpenSegment(t)
 	restored := NewChannel(o.settings, 1)
 	require.NoError(t, wire.Decode(wire.Append(nil, wire.LatestVersion, o.Channel), wire.LatestVersion, restored))
-	text := string(RenderParts(o.Channel, ViewGaps))
+	text := string(RenderParts(o.GetPartPlaylist(SourceIndex, 0), ViewGaps))
 	require.Contains(t, text, "#EXT-X-PART:DURATION=0.500,URI=\"b2-1.0.ts\",INDEPENDENT=YES\n#EXT-X-PART:DURATION=0.500,URI=\"b2-1.1.ts\"\n"+
 		"#EXT-X-PART:DURATION=0.500,URI=\"b2-1.2.ts\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"b2-1.3.ts\"\n")
-	require.NotContains(t, string(o.RenderMedia(SourceIndex, ViewFilled)), "PART", "a variant of master.m3u8 has no parts")
+	require.False(t, o.GetPartPlaylist(SourceIndex, o.windowID).HasParts(), "a variant of master.m3u8 has no parts")
 	for _, successor := range []*Channel{o.follower, restored} {
-		require.Equal(t, text, string(RenderParts(successor, ViewGaps)))
-		location, err := successor.FindPart(PartPosition{Sequence: 1, Index: 2})
+		require.Equal(t, text, string(RenderParts(successor.GetPartPlaylist(SourceIndex, 0), ViewGaps)))
+		location, err := successor.FindPart(SourceIndex, PartPosition{Sequence: 1, Index: 2})
 		require.NoError(t, err)
-		require.Equal(t, PartLocation{Object: o.open.Object, Offset: 2000, Size: 1000}, location)
+		require.Equal(t, Piece{Object: o.open.Object, Offset: 2000, Size: 1000}, location)
 	}
 }
 
 func TestCommittedPartsNeverChange(t *testing.T) {
 	o := newOwnerWithOpenSegment(t)
-	expected := RenderParts(o.Channel, ViewGaps)
+	expected := RenderParts(o.GetPartPlaylist(SourceIndex, 0), ViewGaps)
 	for _, partCount := range []int{1, 3} {
 		o.save(o.newPartSource("a", 1, partCount), 4)
 	}
@@ -92,7 +92,7 @@ func TestCommittedPartsNeverChange(t *testing.T) {
 	inconsistent.Object.Size++
 	_, err := o.upload(inconsistent, 4)
 	require.ErrorContains(t, err, "4 parts")
-	require.Equal(t, expected, RenderParts(o.Channel, ViewGaps))
+	require.Equal(t, expected, RenderParts(o.GetPartPlaylist(SourceIndex, 0), ViewGaps))
 }
 
 func TestPartsNeedTheLiveIncumbentInLowLatencyMode(t *testing.T) {
@@ -135,9 +135,9 @@ func TestOpenSegmentIsSealedBeforeItsBroadcastEnds(t *testing.T) {
 			endBroadcast(t, o)
 			for _, c := range []*Channel{o.Channel, o.follower} {
 				entry := c.GetListedEntry(1, SourceIndex)
-				require.Equal(t, []any{expected, 3, 1500 * time.Millisecond}, []any{*entry.Object, len(entry.Parts), entry.Duration})
+				require.Equal(t, []any{expected, 3, 1500 * time.Millisecond}, []any{*entry.Object, len(c.findSegment(1).Parts), entry.Duration})
 				require.Equal(t, []int{4, 90}, []int{c.findSegment(1).selectedCount, c.findSegment(1).Info.FrameCount})
-				_, err := c.FindPart(PartPosition{Sequence: 1, Index: 3})
+				_, err := c.FindPart(SourceIndex, PartPosition{Sequence: 1, Index: 3})
 				require.ErrorIs(t, err, ErrPartNotFound)
 			}
 		})
@@ -153,7 +153,7 @@ func TestOpenSegmentHoldsTheFloorUntilABanWithdrawsIt(t *testing.T) {
 	require.True(t, o.PrepareWithdrawal(o.revision))
 	o.advanceAndSeal(time.Second)
 	require.Equal(t, int64(100), o.FindOldestRevision(100))
-	_, err := o.follower.FindPart(PartPosition{Sequence: 1})
+	_, err := o.follower.FindPart(SourceIndex, PartPosition{Sequence: 1})
 	require.ErrorIs(t, err, ErrPartNotFound)
 }
 
@@ -173,12 +173,12 @@ func TestBlockingReloadByPart(t *testing.T) {
 		{sequence: 2, index: 0},
 		{sequence: 3, index: 0, isTooFar: true},
 	} {
-		isListed, isTooFar := o.ComparePart(PartPosition{Sequence: test.sequence, Index: test.index})
+		isListed, isTooFar := o.GetPartPlaylist(SourceIndex, 0).ComparePart(PartPosition{Sequence: test.sequence, Index: test.index})
 		require.Equal(t, []bool{test.isListed, test.isTooFar}, []bool{isListed, isTooFar}, "%+v", test)
 	}
 	o.save(o.newPartSource("a", 1, 8), 4)
-	isListed, _ := o.ComparePart(PartPosition{Sequence: 1, Index: 8})
+	isListed, _ := o.GetPartPlaylist(SourceIndex, 0).ComparePart(PartPosition{Sequence: 1, Index: 8})
 	require.False(t, isListed, "an index past the segment's end waits for the next segment's first part")
-	_, err := o.FindPart(PartPosition{Sequence: 2})
+	_, err := o.FindPart(SourceIndex, PartPosition{Sequence: 2})
 	require.ErrorIs(t, err, ErrPartPending)
 }

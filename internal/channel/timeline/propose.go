@@ -27,6 +27,9 @@ func (c *Channel) Propose(records []Record, now time.Duration) []Record {
 	records = c.proposeTrim(c.proposeWindowDrops(records, now), now)
 	records = c.proposeSessionDrops(records, now)
 	incomplete := c.segments[c.countCompleteSegments():]
+	for sequence := c.GetNextSequence() - int64(len(incomplete)); sequence <= c.GetNextSequence(); sequence++ {
+		records = c.proposeVariantParts(records, sequence, now)
+	}
 	c.decideGaps(incomplete, now)
 	records = c.proposeEntries(records, incomplete)
 	records = c.proposeDue(records, now)
@@ -55,7 +58,7 @@ func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
 				highestOverdue = max(highestOverdue, rendition)
 			}
 			switch {
-			case e.state != open:
+			case e.state != open, s.variants != nil: // Its parts decide it.
 			case rendition >= s.outputCount:
 				e.gap, e.state = GapInput, decided
 			case rendition >= s.selectedCount:
@@ -73,7 +76,7 @@ func (c *Channel) decideGaps(segments []*segment, now time.Duration) {
 // No entry closes before it is due.
 func (c *Channel) CloseEntriesEarly(now, deadlineLeadTime, appendLeadTime time.Duration) {
 	for _, s := range c.segments[c.countCompleteSegments():] {
-		if now < c.getDueTime(s) {
+		if now < c.getDueTime(s) || s.variants != nil {
 			continue
 		}
 		closesAll := appendLeadTime > 0 && c.exceedsAppendInterval(s, now+appendLeadTime)

@@ -32,20 +32,23 @@ const (
 	KindOpenSession RecordKind = 13 // Adds a standby.
 	KindDropSession RecordKind = 14 // Closes a standby.
 
-	KindPart RecordKind = 15 // Opens the source segment at Sequence, or appends parts to it.
+	KindPart        RecordKind = 15 // Opens the source segment at Sequence, or appends parts to it.
+	KindVariantPart RecordKind = 16 // Commits one part of the segment at Sequence in every rendition.
 )
 
 // Record is one decision in a shard's log.
 type Record struct {
-	Kind         RecordKind
-	Channel      channel.ID
-	Sequence     int64 // For KindSource, KindPart, KindEntry, KindTrim and KindDue; a WindowID for KindOpenWindow and KindDropWindow.
-	Rendition    int   // For KindEntry.
-	source       *sourceRecord
-	decision     *decision
-	session      *Session
-	part         *partRecord
-	isApplicable bool // For KindEntry; not stored.
+	Kind          RecordKind
+	Channel       channel.ID
+	Sequence      int64 // For KindSource, KindPart, KindVariantPart, KindEntry, KindTrim and KindDue; a WindowID for KindOpenWindow and KindDropWindow.
+	Rendition     int   // For KindEntry.
+	source        *sourceRecord
+	decision      *decision
+	session       *Session
+	part          *partRecord
+	partIndex     int
+	partDecisions []partDecision // By ladder index.
+	isApplicable  bool           // For KindEntry; not stored.
 }
 
 // sourceRecord is a source segment with the decisions made when it was saved. Storing them makes
@@ -63,6 +66,8 @@ type sourceRecord struct {
 	// negative one in the first segment after one of version 1.
 	extension time.Duration
 	date      int64 // Of the segment's start, in Unix nanoseconds, or 0.
+	// variants is set if the renditions have parts. A record only says so: Apply gives the segment its state.
+	variants *variantParts
 }
 
 // CodeFields implements wire.Message.
@@ -87,6 +92,9 @@ func (r *Record) CodeFields(codec *wire.Codec) {
 			r.part = new(partRecord)
 		}
 		r.part.codeFields(codec)
+	case KindVariantPart:
+		wire.Int(codec, &r.partIndex)
+		codePartDecisions(&r.partDecisions, codec)
 	case KindOpenSession, KindDropSession:
 		if codec.IsDecoding() {
 			r.session = new(Session)
@@ -118,6 +126,9 @@ func (s *sourceRecord) codeFields(codec *wire.Codec) {
 	}
 	if codec.Version() >= 4 {
 		wire.Slice(codec, &s.Parts, (*media.Part).CodeFields)
+		if len(s.Parts) > 0 {
+			codeOptional(codec, &s.variants, (*variantParts).codeFields)
+		}
 	}
 }
 
@@ -155,6 +166,10 @@ func (c *Channel) Apply(record *Record, commit Commit) error {
 		c.applySource(record.source, commit)
 	case KindPart:
 		if err := c.applyPart(record, commit); err != nil {
+			return err
+		}
+	case KindVariantPart:
+		if err := c.applyVariantPart(record); err != nil {
 			return err
 		}
 	case KindEntry:
@@ -246,6 +261,7 @@ func (c *Channel) applySource(source *sourceRecord, commit Commit) {
 	if c.isSealing && c.open.savedAt != 0 {
 		s.sealDelay = s.savedAt - c.open.savedAt
 	}
+	c.applyVariants(&s.sourceRecord, commit)
 	c.open, c.isSealing = nil, false
 	switch {
 	case source.resultTimeout == 0:

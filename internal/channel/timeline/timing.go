@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/media"
@@ -67,6 +68,9 @@ func (c *Channel) getDeadline(s *segment) time.Duration {
 }
 
 func (c *Channel) getDueTime(s *segment) time.Duration {
+	if s.variants != nil { // Its parts are listed already.
+		return s.savedAt
+	}
 	return s.savedAt + c.getTiming().ListingOffset + s.extension
 }
 
@@ -132,6 +136,12 @@ func (c *Channel) Recover(now time.Duration, isFailover bool, findInstant FindIn
 		}
 		if now < c.getDeadline(s) {
 			jobs = append(jobs, c.GetJobs(s.sequence)...)
+		}
+	}
+	// Viewers have used some of their buffer in the failover, so the attempts get time only to repeat their results.
+	for sequence := c.firstSequence; sequence <= c.GetNextSequence(); sequence++ {
+		if source := c.findSourceRecord(sequence); source != nil && source.variants != nil {
+			source.variants.deadlines = slices.Repeat([]time.Duration{now + PartResultTimeout/3}, len(source.Parts))
 		}
 	}
 	return jobs

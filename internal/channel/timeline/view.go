@@ -73,14 +73,14 @@ func (c *Channel) hasEndTag() bool { return c.isEnded && c.countCompleteSegments
 // rendition or of SourceIndex, in ViewGaps and ViewFilled.
 func (c *Channel) IsChangedBy(record *Record, rendition int) bool {
 	switch record.Kind {
-	case KindWithdraw:
+	case KindWithdraw, KindVariantPart:
 		return true
 	case KindSource, KindPart:
-		return rendition == SourceIndex
+		return rendition == SourceIndex || c.hasVariantParts()
 	case KindEntry:
-		return (rendition == record.Rendition && record.Sequence < c.nextDueSequence) || c.isEnded
+		return (rendition == record.Rendition && record.Sequence < c.nextDueSequence) || c.isEnded || c.hasVariantParts()
 	case KindDue:
-		return rendition != SourceIndex || c.isEnded
+		return rendition != SourceIndex || c.isEnded || c.hasVariantParts()
 	}
 	return record.Kind == KindDelete || c.isEnded
 }
@@ -96,7 +96,7 @@ func (c *Channel) IsReady(rendition int, view View) bool {
 	case c.hasEndTag():
 		return true
 	case rendition == MultivariantIndex:
-		return !isStarting
+		return !isStarting || view <= ViewFilled && c.GetPartPlaylist(SourceIndex, c.windowID).HasParts()
 	case view == ViewGaps:
 		return true
 	}

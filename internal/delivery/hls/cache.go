@@ -6,7 +6,7 @@ import "github.com/pocket-arena/sparecast/internal/channel/timeline"
 type Cache struct {
 	listingVersion uint64
 	texts          [][timeline.ViewCount][]byte // By ladder index + 1 and view.
-	partTexts      [timeline.ViewFilled + 1][]byte
+	partTexts      map[partKey][]byte
 }
 
 // RenderMedia is the function of that name. The caller must not modify the result.
@@ -23,13 +23,20 @@ func (cache *Cache) RenderMedia(c *timeline.Channel, rendition int, view timelin
 }
 
 // RenderParts is the function of that name. The caller must not modify the result.
-func (cache *Cache) RenderParts(c *timeline.Channel, view timeline.View) []byte {
-	cache.dropOutdated(c)
-	text := &cache.partTexts[view]
-	if *text == nil {
-		*text = RenderParts(c, view)
+func (cache *Cache) RenderParts(p timeline.PartPlaylist, view timeline.View) []byte {
+	if cache.dropOutdated(p.Channel); cache.partTexts == nil {
+		cache.partTexts = map[partKey][]byte{}
 	}
-	return *text
+	key := partKey{p, view}
+	if cache.partTexts[key] == nil {
+		cache.partTexts[key] = RenderParts(p, view)
+	}
+	return cache.partTexts[key]
+}
+
+type partKey struct {
+	playlist timeline.PartPlaylist
+	view     timeline.View
 }
 
 func (cache *Cache) dropOutdated(c *timeline.Channel) {

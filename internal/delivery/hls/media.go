@@ -23,7 +23,11 @@ func RenderMedia(c *timeline.Channel, rendition int, view timeline.View) []byte 
 	text = appendSequenceTags(text, c, position)
 	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {
 		entry := c.GetListedEntry(sequence, rendition)
-		text = appendSegment(appendEntryTags(text, &entry, view), &entry)
+		// Chromium continues with the entry whose date is within 1 s of its buffer's end. It would repeat a shorter last entry, and fail.
+		if view > timeline.ViewFilled {
+			entry.Date = 0
+		}
+		text = appendSegment(appendEntryTags(text, &entry), &entry, view)
 	}
 	if position.IsEnded {
 		text = append(text, "#EXT-X-ENDLIST\n"...)
@@ -38,20 +42,12 @@ func appendSequenceTags(text []byte, c *timeline.Channel, position timeline.Posi
 }
 
 // appendEntryTags appends the tags that precede a segment's parts.
-func appendEntryTags(text []byte, entry *timeline.ListedEntry, view timeline.View) []byte {
+func appendEntryTags(text []byte, entry *timeline.ListedEntry) []byte {
 	if entry.Discontinuity {
 		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 	}
-	// Chromium continues with the entry whose date is within 1 s of its buffer's end. It would repeat a shorter last entry, and fail.
-	if entry.Date != 0 && view <= timeline.ViewFilled {
+	if entry.Date != 0 {
 		text = time.Unix(0, entry.Date).UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
-	}
-	if entry.Gap != timeline.NoGap {
-		if view == timeline.ViewGaps {
-			text = append(text, "#EXT-X-GAP\n"...)
-		}
-		text = append(append(text, "#EXT-X-SPARECAST-GAP:REASON="...), entry.Gap.String()...)
-		text = append(text, '\n')
 	}
 	return text
 }
@@ -64,9 +60,19 @@ func appendDuration(text []byte, duration time.Duration) []byte {
 	return strconv.AppendFloat(text, duration.Seconds(), 'f', decimalCount, 64)
 }
 
-func appendSegment(text []byte, entry *timeline.ListedEntry) []byte {
+func appendSegment(text []byte, entry *timeline.ListedEntry, view timeline.View) []byte {
+	if entry.Gap != timeline.NoGap {
+		if view == timeline.ViewGaps {
+			text = append(text, "#EXT-X-GAP\n"...)
+		}
+		text = append(append(text, "#EXT-X-SPARECAST-GAP:REASON="...), entry.Gap.String()...)
+		text = append(text, '\n')
+	}
 	text = appendDuration(append(text, "#EXTINF:"...), entry.Duration)
 	text = append(text, ",\n../"+SegmentDirectory+"/"...)
+	if entry.Pieces != nil {
+		return append(appendPieces(text, entry.Pieces), '\n')
+	}
 	if entry.NeedsIDR {
 		text = append(text, IDRPrefix...)
 	}

@@ -10,38 +10,56 @@ import (
 var partHeader = mediaHeader + fmt.Sprintf("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%.3f\n",
 	timeline.PartHoldBack.Seconds(), media.PartTargetDuration.Seconds())
 
-// RenderParts returns the source's playlist with its parts. The channel must have them; see timeline.Channel.HasParts.
-func RenderParts(c *timeline.Channel, view timeline.View) []byte {
-	position, firstPartSequence := c.GetPosition(timeline.SourceIndex, view), c.FindFirstPartSequence()
-	text := make([]byte, 0, 640+(position.NextSequence-position.FirstSequence)*168+(position.NextSequence-firstPartSequence+1)*512)
-	text = appendSequenceTags(append(text, partHeader...), c, position)
+// RenderParts returns a playlist for which HasParts holds, in timeline.ViewGaps or timeline.ViewFilled.
+func RenderParts(p timeline.PartPlaylist, view timeline.View) []byte {
+	position, firstPartSequence := p.GetPosition(), p.FindFirstPartSequence()
+	text := make([]byte, 0, 768+(position.NextSequence-position.FirstSequence)*168+(position.NextSequence-firstPartSequence+1)*512)
+	text = appendSequenceTags(append(text, partHeader...), p.Channel, position)
 	for sequence := position.FirstSequence; sequence < position.NextSequence; sequence++ {
-		entry := c.GetListedEntry(sequence, timeline.SourceIndex)
-		if text = appendEntryTags(text, &entry, view); sequence >= firstPartSequence {
-			text = appendParts(text, c.GetWindowID(), sequence, entry.Parts)
+		entry := p.GetListedEntry(sequence, p.Rendition)
+		if text = appendEntryTags(text, &entry); sequence >= firstPartSequence {
+			text = appendParts(text, p, sequence)
 		}
-		text = appendSegment(text, &entry)
+		text = appendSegment(text, &entry, view)
 	}
 	if position.IsEnded {
 		return append(text, "#EXT-X-ENDLIST\n"...)
 	}
-	open := c.GetOpenEntry()
-	text = appendParts(appendEntryTags(text, &open, view), c.GetWindowID(), position.NextSequence, open.Parts)
-	text = append(AppendPartName(append(text, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`...), c.GetWindowID(), c.GetNextPart()), "\"\n"...)
-	for index, rendition := range c.GetLadder() {
-		if other := c.GetPosition(index, view); other.NextSequence > other.FirstSequence {
-			text = fmt.Appendf(text, "#EXT-X-RENDITION-REPORT:URI=\"../%s/%s\",LAST-MSN=%d\n", rendition.Name, FormatFileName(0, view), other.NextSequence-1)
+	text = appendParts(appendEntryTags(text, new(p.GetOpenEntry())), p, position.NextSequence)
+	text = append(AppendPartName(append(text, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`...), p.GetWindowID(), p.GetNextPart()), "\"\n"...)
+	return appendRenditionReports(text, p, view)
+}
+
+// appendParts gives no part GAP=YES, with which players lose more time than with its fallback.
+func appendParts(text []byte, p timeline.PartPlaylist, sequence int64) []byte {
+	for index, part := range p.ListParts(sequence) {
+		text = appendDuration(append(text, "#EXT-X-PART:DURATION="...), part.Duration)
+		text = append(AppendPartName(append(text, `,URI="`...), p.GetWindowID(), timeline.PartPosition{Sequence: sequence, Index: index}), '"')
+		if index == 0 { // hls.js stalls after a switch if a later part has the attribute.
+			text = append(text, ",INDEPENDENT=YES"...)
 		}
+		text = append(text, '\n')
 	}
 	return text
 }
 
-func appendParts(text []byte, window timeline.WindowID, sequence int64, parts []media.Part) []byte {
-	for index, part := range parts {
-		text = appendDuration(append(text, "#EXT-X-PART:DURATION="...), part.Duration)
-		text = append(AppendPartName(append(text, `,URI="`...), window, timeline.PartPosition{Sequence: sequence, Index: index}), '"')
-		if index == 0 { // hls.js stalls after a switch if a later part has the attribute.
-			text = append(text, ",INDEPENDENT=YES"...)
+func appendRenditionReports(text []byte, p timeline.PartPlaylist, view timeline.View) []byte {
+	var window timeline.WindowID
+	if p.IsVariant {
+		window = p.GetWindowID()
+	}
+	for rendition := timeline.SourceIndex; rendition < len(p.GetLadder()); rendition++ {
+		other := p.GetPartPlaylist(rendition, window)
+		if position := other.GetPosition(); rendition == p.Rendition || position.NextSequence == position.FirstSequence {
+			continue
+		}
+		last := other.GetNextPart()
+		if last.Index == 0 {
+			last = timeline.PartPosition{Sequence: last.Sequence - 1, Index: len(other.ListParts(last.Sequence - 1))}
+		}
+		text = fmt.Appendf(text, `#EXT-X-RENDITION-REPORT:URI="../%s/%s",LAST-MSN=%d`, p.GetLadder().GetName(rendition), FormatFileName(window, view), last.Sequence)
+		if last.Index > 0 {
+			text = fmt.Appendf(text, ",LAST-PART=%d", last.Index-1)
 		}
 		text = append(text, '\n')
 	}

@@ -1,11 +1,14 @@
 package hls
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
 
 // The URLs under /hls/CHANNEL/ are master.m3u8, RENDITION/[bWINDOW-]VIEW.m3u8, RENDITION/bWINDOW-SEQUENCE.PART.ts and
@@ -65,4 +68,35 @@ func ParsePartName(name string) (window timeline.WindowID, position timeline.Par
 	index, _ := strconv.ParseUint(indexText, 10, 16)
 	window, position = timeline.WindowID(id), timeline.PartPosition{Sequence: int64(sequence), Index: int(index)}
 	return window, position, id != 0 && string(AppendPartName(nil, window, position)) == name
+}
+
+// PiecesPrefix starts the name of a segment that consists of pieces, each as OBJECT.OFFSET.SIZE.JOIN_SIZE.
+const PiecesPrefix = "pieces."
+
+func appendPieces(text []byte, pieces []timeline.Piece) []byte {
+	text = append(text, PiecesPrefix...)
+	for _, piece := range pieces {
+		text = fmt.Appendf(piece.Object.AppendToken(text), ".%d.%d.%d.", piece.Offset, piece.Size, piece.JoinSize)
+	}
+	return append(text, "ts"...)
+}
+
+// ParsePieces returns the pieces in a segment's name. Each is within its object, and all are within the size of a segment.
+func ParsePieces(name string) (pieces []timeline.Piece, isValid bool) {
+	const fieldCount = 4
+	fields, totalSize := strings.Split(strings.TrimPrefix(name, PiecesPrefix), "."), 0
+	for ; len(fields) > fieldCount && len(pieces) < media.MaxPartCount; fields = fields[fieldCount:] {
+		ref, err := object.ParseToken(fields[0])
+		var numbers [fieldCount - 1]int
+		for index := range numbers {
+			number, _ := strconv.ParseUint(fields[1+index], 10, 30) // The comparison below detects an error.
+			numbers[index] = int(number)
+		}
+		piece := timeline.Piece{Object: ref, Offset: numbers[0], Size: numbers[1], JoinSize: numbers[2]}
+		if totalSize += piece.Size; err != nil || piece.Size == 0 || piece.Offset+piece.Size > ref.Size || piece.JoinSize > piece.Size || max(ref.Size, totalSize) > media.MaxSegmentSize {
+			return nil, false
+		}
+		pieces = append(pieces, piece)
+	}
+	return pieces, len(pieces) > 0 && string(appendPieces(nil, pieces)) == name
 }

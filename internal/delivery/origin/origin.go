@@ -42,7 +42,7 @@ type Playlists interface {
 	// ReadPlaylist returns no text for a playlist that is not ready.
 	ReadPlaylist(ctx context.Context, query shard.Query) ([]byte, error)
 	WaitForPlaylist(ctx context.Context, query shard.Query, minSequence int64) ([]byte, error)
-	FindPart(ctx context.Context, query shard.PartQuery) (timeline.PartLocation, error)
+	FindPart(ctx context.Context, query shard.PartQuery) (timeline.Piece, error)
 }
 
 // Objects reads stored segments from any server that has them.

@@ -57,8 +57,8 @@ func (b *backend) ReadPlaylist(_ context.Context, query shard.Query) ([]byte, er
 	return fmt.Appendf(nil, "#EXTINF %d %d", query.Rendition, query.View), nil
 }
 
-func (b *backend) FindPart(context.Context, shard.PartQuery) (timeline.PartLocation, error) {
-	return timeline.PartLocation{}, timeline.ErrPartNotFound
+func (b *backend) FindPart(context.Context, shard.PartQuery) (timeline.Piece, error) {
+	return timeline.Piece{}, timeline.ErrPartNotFound
 }
 
 func (b *backend) WaitForPlaylist(_ context.Context, _ shard.Query, minSequence int64) ([]byte, error) {
@@ -125,6 +125,7 @@ func TestResponses(t *testing.T) {
 		{formatSegmentPath("live", 1), "200", "public, max-age=300, immutable", "0123456789"},
 		{formatSegmentPath("live", 2), "404", "no-store", "expired"},
 		{formatSegmentPath("offline", 1), "404", "no-store", "has no segment"},
+		{strings.Replace(formatSegmentPath("live", 1), "segments/", "segments/idr.", 1), "404", "no-store", "not found"},
 		{"live/segments/AAAA.ts", "404", "no-store", "has no segment"},
 		{strings.TrimSuffix(formatSegmentPath("live", 1), ".ts") + "~AAAA.ts", "404", "no-store", "has no segment"},
 	} {

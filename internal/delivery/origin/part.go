@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
 	"github.com/pocket-arena/sparecast/internal/channel/timeline"
 	"github.com/pocket-arena/sparecast/internal/delivery/hls"
-	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/shard"
 	"github.com/pocket-arena/sparecast/internal/storage/object"
 )
@@ -16,43 +19,91 @@ import (
 // servePart asks the owner where a part is stored, since its URL precedes its bytes.
 func (o *Origin) servePart(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
 	name := r.PathValue("playlist")
+	rendition, err := o.parseRendition(r)
 	window, position, isValid := hls.ParsePartName(name)
 	switch {
-	case !isValid || r.PathValue("rendition") != media.SourceName:
-		return fmt.Errorf("%w: rendition %.64q has no part %.64q", errNotFound, r.PathValue("rendition"), name)
+	case err != nil:
+		return err
+	case !isValid:
+		return fmt.Errorf("%w: part %.64q, expected a URI from a playlist", errNotFound, name)
 	case o.options.Format.GetVersion() < 4:
 		return fmt.Errorf("part %q needs format version 4, which this server does not write yet", name)
 	}
-	location, err := o.options.Playlists.FindPart(r.Context(), shard.PartQuery{Channel: target.ID, Window: window, PartPosition: position})
+	piece, err := o.options.Playlists.FindPart(r.Context(), shard.PartQuery{Channel: target.ID, Rendition: rendition, Window: window, PartPosition: position})
 	// The channel may have been banned or deleted during the wait. A window's ID is the revision of its first object.
 	if current, lookupErr := o.findChannel(r); lookupErr != nil {
 		return lookupErr
-	} else if current.ID != target.ID || int64(window) < current.BanEndRevision || err == nil && location.Object.Revision < current.BanEndRevision {
+	} else if current.ID != target.ID || int64(window) < current.BanEndRevision || err == nil && piece.Object.Revision < current.BanEndRevision {
 		return fmt.Errorf("part precedes a ban: %w", channel.ErrGone)
 	}
-	if err == nil && location.Object.IsChained() {
-		location, err = o.findChunk(r.Context(), location)
+	if err == nil && piece.Object.IsChained() && piece.JoinSize == 0 {
+		piece, err = o.findChunk(r.Context(), piece)
 	}
 	if err != nil {
 		return err
 	}
-	return o.sendMedia(w, r, mediaResponse{refs: []object.Ref{location.Object}, offset: location.Offset, size: location.Size, tag: name})
+	return o.sendMedia(w, r, mediaResponse{refs: []object.Ref{piece.Object}, pieces: []timeline.Piece{piece}, isPart: true, tag: name})
 }
 
-// findChunk narrows a location to the one chunk that holds it, so that no segment is joined for a part.
-func (o *Origin) findChunk(ctx context.Context, location timeline.PartLocation) (timeline.PartLocation, error) {
-	last, err := o.readObject(ctx, location.Object.GetLastChunk())
+// findChunk narrows a piece to the one chunk that holds it, so that no segment is joined for a part.
+func (o *Origin) findChunk(ctx context.Context, piece timeline.Piece) (timeline.Piece, error) {
+	last, err := o.readObject(ctx, piece.Object.GetLastChunk())
 	if err != nil {
-		return location, err
+		return piece, err
 	}
 	defer last.Release()
-	chunks, err := location.Object.ListChunks(last.Bytes())
-	offset := location.Offset
+	chunks, err := piece.Object.ListChunks(last.Bytes())
+	offset := piece.Offset
 	for _, chunk := range chunks {
-		if offset >= 0 && offset+location.Size <= chunk.DataSize {
-			return timeline.PartLocation{Object: chunk.Object, Offset: offset, Size: location.Size}, nil
+		if offset >= 0 && offset+piece.Size <= chunk.DataSize {
+			return timeline.Piece{Object: chunk.Object, Offset: offset, Size: piece.Size}, nil
 		}
 		offset -= chunk.DataSize
 	}
-	return location, err
+	return piece, err
+}
+
+// parsePiecesName returns the response for a segment whose parts have several suppliers.
+func parsePiecesName(name string, id channel.ID) (response mediaResponse, isValid bool) {
+	response.pieces, isValid = hls.ParsePieces(name)
+	for _, piece := range response.pieces {
+		response.refs, isValid = append(response.refs, piece.Object), isValid && piece.Object.Channel == id
+	}
+	response.tag = strconv.FormatUint(object.ComputeChecksum([]byte(name)), 16)
+	return response, isValid
+}
+
+// joinPieces returns the concatenation of pieces, each with the preroll that it needs.
+func (o *Origin) joinPieces(ctx context.Context, pieces []timeline.Piece) (*buffer.Buffer, error) {
+	select {
+	case o.joins <- struct{}{}:
+		defer func() { <-o.joins }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	var joined []byte
+	for _, piece := range pieces {
+		stored, err := o.readObject(ctx, piece.Object)
+		if err != nil {
+			return nil, err
+		}
+		joined, err = appendPiece(joined, stored.Bytes(), piece)
+		if stored.Release(); err != nil {
+			return nil, fmt.Errorf("%w: %w", errNotFound, err)
+		}
+	}
+	return buffer.Wrap(joined), nil
+}
+
+func appendPiece(joined, content []byte, piece timeline.Piece) ([]byte, error) {
+	data := content[piece.Offset:][:piece.Size]
+	if piece.JoinSize == 0 {
+		return append(joined, data...), nil
+	}
+	first := data[:piece.JoinSize]
+	stream, err := mpegts.Demux(first)
+	if err == nil && !stream.Video[0].IsKeyframe {
+		first, err = mpegts.JoinPreroll([][]byte{content[:piece.Offset]}, first, false)
+	}
+	return slices.Concat(joined, first, data[piece.JoinSize:]), err
 }

@@ -94,12 +94,22 @@ func (o *Origin) readPlaylist(r *http.Request, query shard.Query, minSequence in
 	return text, err
 }
 
+// parseRendition returns a ladder index or timeline.SourceIndex.
+func (o *Origin) parseRendition(r *http.Request) (int, error) {
+	name := r.PathValue("rendition")
+	if name == media.SourceName {
+		return timeline.SourceIndex, nil
+	} else if index := o.options.Ladder.FindIndex(name); index >= 0 {
+		return index, nil
+	}
+	return 0, fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
+}
+
 func (o *Origin) parseQuery(r *http.Request, target channel.Channel) (shard.Query, error) {
-	query := shard.Query{Channel: target.ID, Rendition: timeline.SourceIndex, BanEndRevision: target.BanEndRevision}
-	if name := r.PathValue("rendition"); name != media.SourceName {
-		if query.Rendition = o.options.Ladder.FindIndex(name); query.Rendition < 0 {
-			return query, fmt.Errorf("%w: rendition %.64q is not in the ladder", errNotFound, name)
-		}
+	rendition, err := o.parseRendition(r)
+	query := shard.Query{Channel: target.ID, Rendition: rendition, BanEndRevision: target.BanEndRevision}
+	if err != nil {
+		return query, err
 	}
 	name := r.PathValue("playlist")
 	var isValid bool

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +39,8 @@ var (
 )
 
 func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target channel.Channel) error {
-	name, needsIDR := strings.CutPrefix(r.PathValue("segment"), hls.IDRPrefix)
-	refs, isValid := parseSegmentName(name, target.ID)
+	response, isValid := parseSegmentName(r.PathValue("segment"), target.ID)
+	refs := response.refs
 	if !isValid {
 		return fmt.Errorf("%w: channel %q has no segment %.80q", errNotFound, target.Name, r.PathValue("segment"))
 	}
@@ -50,7 +49,7 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 	}
 	// Anyone can write a URI, so its sizes count against the limits only once they are verified.
 	for _, ref := range refs {
-		if o.options.IsStored != nil && o.options.IsStored(r.Context(), ref) {
+		if o.options.IsStored != nil && !ref.IsChained() && o.options.IsStored(r.Context(), ref) {
 			continue
 		}
 		stored, err := o.readObject(r.Context(), ref)
@@ -59,27 +58,32 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request, target cha
 		}
 		stored.Release() // It stays in the cache, and a response that waits holds no memory.
 	}
-	return o.sendMedia(w, r, mediaResponse{refs: refs, needsIDR: needsIDR, tag: strconv.FormatUint(refs[len(refs)-1].Checksum, 16)})
+	return o.sendMedia(w, r, response)
 }
 
 // mediaResponse is a segment or a part whose refs are verified or committed.
 type mediaResponse struct {
 	refs     []object.Ref
 	needsIDR bool
-	// offset and size select a part. size is 0 for a segment.
-	offset, size int
-	tag          string
+	// pieces, if set, has the range of each of refs. Otherwise all but the last of refs are its preroll.
+	pieces []timeline.Piece
+	isPart bool
+	tag    string
 }
 
 func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response mediaResponse) error {
-	refs, needsIDR := response.refs, response.needsIDR
-	if err := o.options.Pacer.Wait(r.Context(), cmp.Or(response.size, sumSizes(refs))); err != nil {
+	refs, size, responseCount := response.refs, sumSizes(response.refs), o.segmentCount
+	if response.isPart {
+		size, responseCount = response.pieces[0].Size, o.partCount
+	}
+	joinsPieces := len(response.pieces) > 1 || len(response.pieces) == 1 && response.pieces[0].JoinSize > 0
+	if err := o.options.Pacer.Wait(r.Context(), size); err != nil {
 		return err
 	}
 	controller := http.NewResponseController(w) // Both HTTP versions support its deadlines.
 	_ = controller.SetWriteDeadline(time.Now().Add(segmentWriteTimeout))
 	transfers := &o.transfers
-	if len(refs) > 1 || needsIDR {
+	if len(refs) > 1 || response.needsIDR || joinsPieces {
 		transfers = &o.joinedTransfers
 	}
 	endTransfer, err := transfers.add(refs, func() { _ = controller.SetWriteDeadline(time.Now()) })
@@ -87,14 +91,19 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 		return err
 	}
 	defer endTransfer()
-	segment, err := o.readSegment(r.Context(), refs, needsIDR)
+	var segment *buffer.Buffer
+	if joinsPieces {
+		segment, err = o.joinPieces(r.Context(), response.pieces)
+	} else {
+		segment, err = o.readSegment(r.Context(), refs, response.needsIDR)
+	}
 	if err != nil {
 		return err
 	}
 	defer segment.Release()
-	data, responseCount := segment.Bytes(), o.segmentCount
-	if response.size > 0 {
-		data, responseCount = data[response.offset:][:response.size], o.partCount
+	data := segment.Bytes()
+	if len(response.pieces) == 1 && !joinsPieces {
+		data = data[response.pieces[0].Offset:][:response.pieces[0].Size]
 	}
 
 	header := w.Header()
@@ -112,17 +121,21 @@ func (o *Origin) sendMedia(w http.ResponseWriter, r *http.Request, response medi
 	return nil
 }
 
-// parseSegmentName returns the references of a segment's preroll, if it has any, and then its own.
-func parseSegmentName(name string, id channel.ID) (refs []object.Ref, isValid bool) {
+func parseSegmentName(name string, id channel.ID) (response mediaResponse, isValid bool) {
+	if strings.HasPrefix(name, hls.PiecesPrefix) {
+		return parsePiecesName(name, id)
+	}
+	name, response.needsIDR = strings.CutPrefix(name, hls.IDRPrefix)
 	tokens, hasSuffix := strings.CutSuffix(name, ".ts")
 	for token := range strings.SplitSeq(tokens, hls.PrerollSeparator) {
 		ref, err := object.ParseToken(token)
-		if err != nil || ref.Channel != id || ref.Size < 0 || ref.Size > media.MaxSegmentSize || len(refs) > timeline.MaxListedPreroll {
-			return nil, false
+		if err != nil || ref.Channel != id || ref.Size < 0 || ref.Size > media.MaxSegmentSize || len(response.refs) > timeline.MaxListedPreroll {
+			return response, false
 		}
-		refs = append(refs, ref)
+		response.refs = append(response.refs, ref)
 	}
-	return refs, hasSuffix
+	response.tag = strconv.FormatUint(response.refs[len(response.refs)-1].Checksum, 16)
+	return response, hasSuffix
 }
 
 func (o *Origin) readObject(ctx context.Context, ref object.Ref) (*buffer.Buffer, error) {

@@ -20,8 +20,8 @@ type transferSet struct {
 
 	mutex       sync.Mutex
 	usedBytes   int
-	transfers   list.List // Of *transfer, oldest first.
-	readerCount map[object.Key]int
+	transfers   list.List          // Of *transfer, oldest first.
+	readerCount map[object.Key]int // Nil if the responses share no memory.
 }
 
 type transfer struct {
@@ -64,7 +64,7 @@ func (s *transferSet) remove(t *transfer) {
 
 // countReader adds change, 1 or -1. Responses share a stored object, but not one joined with a preroll.
 func (s *transferSet) countReader(t *transfer, change int) {
-	if ref := t.refs[0]; len(t.refs) == 1 {
+	if ref := t.refs[0]; len(t.refs) == 1 && s.readerCount != nil {
 		before := s.readerCount[ref.Key]
 		if s.readerCount[ref.Key] += change; before+change == 0 {
 			delete(s.readerCount, ref.Key)

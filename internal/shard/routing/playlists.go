@@ -61,16 +61,16 @@ func (r *Router) WaitForPlaylist(ctx context.Context, query shard.Query, minSequ
 	return text, err
 }
 
-var findPart = procedure[shard.PartQuery, timeline.PartLocation]{
+var findPart = procedure[shard.PartQuery, timeline.Piece]{
 	"find-part", blockingTimeout,
 	func(query shard.PartQuery) channel.ID { return query.Channel },
-	func(ctx context.Context, m *shard.Manager, query shard.PartQuery) (timeline.PartLocation, error) {
+	func(ctx context.Context, m *shard.Manager, query shard.PartQuery) (timeline.Piece, error) {
 		return m.FindPart(ctx, query)
 	},
 }
 
 // FindPart returns where a part is stored. It waits for the part that a playlist hints at.
-func (r *Router) FindPart(ctx context.Context, query shard.PartQuery) (timeline.PartLocation, error) {
+func (r *Router) FindPart(ctx context.Context, query shard.PartQuery) (timeline.Piece, error) {
 	return findPart.call(ctx, r, query)
 }
 

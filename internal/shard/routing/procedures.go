@@ -78,6 +78,13 @@ var (
 			return confirmation.FindSource(request.Channel, request.Broadcast, request.Index)
 		},
 	}
+	acceptPartResult = procedure[job.PartResult, empty]{
+		"accept-part-result", failoverTimeout,
+		func(result job.PartResult) channel.ID { return result.ID.Channel },
+		func(_ context.Context, m *shard.Manager, result job.PartResult) (empty, error) {
+			return empty{}, m.AcceptPartResult(result)
+		},
+	}
 	describeChannel = procedure[channel.ID, timeline.Description]{
 		"describe-channel", failoverTimeout,
 		func(id channel.ID) channel.ID { return id },
@@ -104,6 +111,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 	acceptResult.register(procedures, r.manager)
 	describeChannel.register(procedures, r.manager)
 	waitForPlaylist.register(procedures, r.manager)
+	acceptPartResult.register(procedures, r.manager)
 	findPart.register(procedures, r.manager)
 	findSource.register(procedures, r.manager)
 	router.HandleFunc("GET "+callsPath, procedures.ServeHTTP)
@@ -146,6 +154,12 @@ func (r *Router) RejectInput(ctx context.Context, id job.ID) error {
 // AcceptResult returns nil once the result is committed, or an error that wraps job.ErrClosed if it never will be.
 func (r *Router) AcceptResult(ctx context.Context, result job.Result) error {
 	_, err := acceptResult.call(ctx, r, result)
+	return err
+}
+
+// AcceptPartResult returns an error that wraps job.ErrClosed if the attempt's further parts would be refused.
+func (r *Router) AcceptPartResult(ctx context.Context, result job.PartResult) error {
+	_, err := acceptPartResult.call(ctx, r, result)
 	return err
 }
 

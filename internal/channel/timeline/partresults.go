@@ -1,0 +1,304 @@
+package timeline
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// With Settings.HasPartJobs, the renditions of a segment with parts are decided part by part. One KindVariantPart commits
+// a part in every variant, so all advance together. It has a supplier for each rendition: the rendition itself if its
+// result came by the part's deadline, or else a fallback. An attempt that has missed a part is closed, because its later
+// pictures refer to that one. So a gap lasts to the end of the GOP, unless a new attempt resumes with an IDR picture.
+// The segment's entries are committed with its last part, and consist of the same bytes.
+
+// maxAttemptCount bounds the attempts of one rendition whose results wait for their parts.
+const maxAttemptCount = 4
+
+// variantParts is the state of a segment whose renditions have parts.
+type variantParts struct {
+	renditions []renditionParts // By ladder index.
+	// deadlines has one element for each saved part of the source. It is not stored.
+	deadlines []time.Duration
+}
+
+type renditionParts struct {
+	// suppliers holds, for each committed part, the ladder index or SourceIndex whose bytes are listed.
+	suppliers []int
+	// runs holds the committed results in order, each cut to the parts for which this rendition is its own supplier.
+	runs []job.PartResult
+	// accepted holds the newest result of each attempt that can still be committed. It is not stored.
+	accepted []job.PartResult
+}
+
+// partDecision is one rendition in a KindVariantPart record.
+type partDecision struct {
+	supplier int
+	// The other fields are for a result. firstResult is set if it starts a run, and then replaces the others.
+	firstResult *job.PartResult
+	object      object.Ref
+	size        int
+}
+
+func codeRun(run *job.PartResult, codec *wire.Codec) {
+	wire.Fixed(codec, &run.AttemptID)
+	wire.Int(codec, &run.FirstIndex)
+	wire.Slice(codec, &run.Sizes, codeInt)
+	run.Object.CodeFields(codec)
+	wire.Bytes(codec, &run.Pool)
+	wire.Bytes(codec, &run.Worker)
+}
+
+func codeInt(value *int, codec *wire.Codec) { wire.Int(codec, value) }
+
+func codePartDecisions(decisions *[]partDecision, codec *wire.Codec) {
+	rendition := 0
+	wire.Slice(codec, decisions, func(d *partDecision, codec *wire.Codec) {
+		if wire.Int(codec, &d.supplier); d.supplier == rendition {
+			if codeOptional(codec, &d.firstResult, codeRun); d.firstResult == nil {
+				d.object.CodeFields(codec)
+				wire.Int(codec, &d.size)
+			}
+		}
+		rendition++
+	})
+}
+
+func (v *variantParts) codeFields(codec *wire.Codec) {
+	wire.Slice(codec, &v.renditions, func(r *renditionParts, codec *wire.Codec) {
+		wire.Slice(codec, &r.suppliers, codeInt)
+		wire.Slice(codec, &r.runs, codeRun)
+	})
+}
+
+// getCount returns the number of committed parts.
+func (v *variantParts) getCount() int { return len(v.renditions[0].suppliers) }
+
+// addDeadlines dates the source's new parts. Parts that were saved together are due at 4/3 of real time, so that a
+// worker can encode them in turn.
+func (v *variantParts) addDeadlines(parts []media.Part, savedAt time.Duration) {
+	for index := len(v.deadlines); index < len(parts); index++ {
+		deadline := savedAt + PartResultTimeout
+		if index > 0 {
+			deadline = max(deadline, v.deadlines[index-1]+parts[index].Duration*3/4)
+		}
+		v.deadlines = append(v.deadlines, deadline)
+	}
+}
+
+// findOpenRun returns the run that has supplied the last committed part, or nil.
+func (r *renditionParts) findOpenRun() *job.PartResult {
+	if count := len(r.runs); count > 0 && r.runs[count-1].FirstIndex+len(r.runs[count-1].Sizes) == len(r.suppliers) {
+		return &r.runs[count-1]
+	}
+	return nil
+}
+
+// canCommit reports whether result continues the listed parts, or starts at one that is not listed.
+func (r *renditionParts) canCommit(result job.PartResult) bool {
+	run := r.findOpenRun()
+	if run == nil || run.AttemptID != result.AttemptID {
+		return result.FirstIndex >= len(r.suppliers)
+	}
+	commonCount := min(len(run.Sizes), len(result.Sizes))
+	return run.FirstIndex == result.FirstIndex && slices.Equal(run.Sizes[:commonCount], result.Sizes[:commonCount])
+}
+
+// findResult returns the decision for an accepted result of the next part. The running attempt precedes a new one.
+func (r *renditionParts) findResult(rendition int) (decision partDecision, isFound bool) {
+	index, run := len(r.suppliers), r.findOpenRun()
+	for _, result := range r.accepted {
+		switch offset := index - result.FirstIndex; {
+		case run != nil && run.AttemptID == result.AttemptID && offset < len(result.Sizes):
+			return partDecision{supplier: rendition, object: result.Object, size: result.Sizes[offset]}, true
+		case offset == 0 && !isFound:
+			result.Sizes = result.Sizes[:1:1]
+			decision, isFound = partDecision{supplier: rendition, firstResult: &result}, true
+		}
+	}
+	return decision, isFound
+}
+
+// decideNextPart returns nil while a rendition's result can still come. One that is in a gap delays no other.
+func (v *variantParts) decideNextPart(source *sourceRecord, isOverdue bool) []partDecision {
+	index, decisions := v.getCount(), make([]partDecision, len(v.renditions))
+	hasResult := make([]bool, len(v.renditions))
+	for rendition := range source.selectedCount {
+		r := &v.renditions[rendition]
+		if decisions[rendition], hasResult[rendition] = r.findResult(rendition); !hasResult[rendition] && !isOverdue && (index == 0 || r.findOpenRun() != nil) {
+			return nil
+		}
+	}
+	for rendition := range decisions {
+		// Each change of the fallback costs a preroll, so one that has a result stays.
+		if suppliers := v.renditions[rendition].suppliers; !hasResult[rendition] {
+			decisions[rendition].supplier = findNearestResult(hasResult[:source.outputCount], rendition)
+			if index > 0 && suppliers[index-1] != SourceIndex && hasResult[suppliers[index-1]] {
+				decisions[rendition].supplier = suppliers[index-1]
+			}
+		}
+	}
+	return decisions
+}
+
+// findNearestResult is findFallback for one part. hasResult covers the renditions that apply to the source.
+func findNearestResult(hasResult []bool, rendition int) int {
+	if rendition >= len(hasResult) {
+		return SourceIndex
+	}
+	for lower := rendition - 1; lower >= 0; lower-- {
+		if hasResult[lower] {
+			return lower
+		}
+	}
+	return slices.Index(hasResult, true) // Its -1 is SourceIndex.
+}
+
+// appendPart never writes to memory that a copy of v shares.
+func (v *variantParts) appendPart(decisions []partDecision) {
+	v.renditions = slices.Clone(v.renditions)
+	for rendition, d := range decisions {
+		r := &v.renditions[rendition]
+		if d.firstResult != nil {
+			r.runs = append(slices.Clip(r.runs), *d.firstResult)
+		} else if d.supplier == rendition {
+			r.runs = slices.Clone(r.runs)
+			run := r.findOpenRun()
+			run.Object, run.Sizes = d.object, append(slices.Clip(run.Sizes), d.size)
+		}
+		r.suppliers = append(slices.Clip(r.suppliers), d.supplier)
+		r.accepted = slices.DeleteFunc(slices.Clone(r.accepted), func(result job.PartResult) bool { return !r.canCommit(result) })
+	}
+}
+
+// findSourceRecord returns the open or complete segment at sequence, or nil.
+func (c *Channel) findSourceRecord(sequence int64) *sourceRecord {
+	if s := c.findSegment(sequence); s != nil {
+		return &s.sourceRecord
+	} else if c.open != nil && sequence == c.GetNextSequence() {
+		return &c.open.sourceRecord
+	}
+	return nil
+}
+
+// proposeVariantParts commits the parts that are decided, and decides the entries of a segment that has all of them.
+func (c *Channel) proposeVariantParts(records []Record, sequence int64, now time.Duration) []Record {
+	source := c.findSourceRecord(sequence)
+	if source == nil || source.variants == nil {
+		return records
+	}
+	draft := *source.variants
+	for index := draft.getCount(); index < len(source.Parts); index++ {
+		decisions := draft.decideNextPart(source, c.hasReached(draft.deadlines[index], now))
+		if decisions == nil {
+			return records
+		}
+		draft.appendPart(decisions)
+		records = append(records, Record{Kind: KindVariantPart, Channel: c.id, Sequence: sequence, partIndex: index, partDecisions: decisions})
+	}
+	if s := c.findSegment(sequence); s != nil {
+		for rendition := range s.entries {
+			if e := &s.entries[rendition]; e.state == open {
+				e.decision, e.state = draft.renditions[rendition].summarize(source, rendition), decided
+			}
+		}
+	}
+	return records
+}
+
+// summarize returns the entry of a complete rendition. It is a gap if any part is one.
+func (r *renditionParts) summarize(source *sourceRecord, rendition int) decision {
+	switch {
+	case rendition >= source.outputCount:
+		return decision{gap: GapInput}
+	case rendition >= source.selectedCount:
+		return decision{gap: GapShed}
+	case slices.ContainsFunc(r.suppliers, func(supplier int) bool { return supplier != rendition }):
+		return decision{gap: GapDeadline}
+	}
+	last := r.findOpenRun()
+	return decision{object: last.Object, pool: last.Pool, worker: last.Worker}
+}
+
+func (c *Channel) applyVariantPart(record *Record) error {
+	source := c.findSourceRecord(record.Sequence)
+	isValid := source != nil && source.variants != nil && record.partIndex == source.variants.getCount() &&
+		record.partIndex < len(source.Parts) && len(record.partDecisions) == len(c.settings.Ladder)
+	for rendition, d := range record.partDecisions {
+		isValid = isValid && d.supplier >= SourceIndex && d.supplier < len(record.partDecisions) &&
+			(d.supplier == SourceIndex || record.partDecisions[d.supplier].supplier == d.supplier) &&
+			(d.supplier != rendition || d.firstResult != nil || source.variants.renditions[rendition].findOpenRun() != nil)
+	}
+	if !isValid {
+		return fmt.Errorf("channel %s: part %d of sequence %d does not continue its variants", c.id, record.partIndex, record.Sequence)
+	}
+	source.variants.appendPart(record.partDecisions)
+	return nil
+}
+
+// GetFeed returns the state of a segment whose renditions have parts and open entries.
+func (c *Channel) GetFeed(sequence int64) (feed job.Feed, exists bool) {
+	source, isComplete := c.findSourceRecord(sequence), sequence < c.GetNextSequence()
+	if source == nil || source.variants == nil || isComplete && source.variants.getCount() == len(source.Parts) {
+		return feed, false
+	}
+	return job.Feed{
+		SegmentID: job.SegmentID{Channel: c.id, Sequence: sequence}, Source: source.Object, Info: source.Info, Parts: source.Parts, IsComplete: isComplete,
+		Outputs: c.listSelectedOutputs(source), IsProtected: source.isProtected, NextIndex: source.variants.getCount(), Deadlines: slices.Clone(source.variants.deadlines),
+	}, true
+}
+
+// ListFeeds returns the result of GetFeed for every segment. It follows Recover.
+func (c *Channel) ListFeeds() (feeds []job.Feed) {
+	for sequence := c.firstSequence; sequence <= c.GetNextSequence(); sequence++ {
+		if feed, exists := c.GetFeed(sequence); exists {
+			feeds = append(feeds, feed)
+		}
+	}
+	return feeds
+}
+
+// AcceptPartResult keeps a result until its parts are decided. It is not stored before that, so an attempt repeats its
+// latest result to a new owner. An error that wraps job.ErrClosed ends the attempt.
+func (c *Channel) AcceptPartResult(result job.PartResult) error {
+	source, size := c.findSourceRecord(result.ID.Sequence), 0
+	if source == nil || source.variants == nil || result.ID.Rendition < 0 || result.ID.Rendition >= source.selectedCount {
+		return fmt.Errorf("%w: %s has expired or takes no parts", job.ErrClosed, result.ID)
+	}
+	for _, partSize := range result.Sizes {
+		size += partSize
+	}
+	if result.FirstIndex < 0 || len(result.Sizes) == 0 || result.FirstIndex > len(source.Parts)-len(result.Sizes) || slices.Min(result.Sizes) <= 0 || size != result.Object.Size {
+		return fmt.Errorf("%w: result of %s has %d bytes and the sizes %v from part %d, and the source has %d parts",
+			job.ErrClosed, result.ID, result.Object.Size, result.Sizes, result.FirstIndex, len(source.Parts))
+	}
+	r := &source.variants.renditions[result.ID.Rendition]
+	index := slices.IndexFunc(r.accepted, func(other job.PartResult) bool { return other.AttemptID == result.AttemptID })
+	switch {
+	case !r.canCommit(result):
+		return fmt.Errorf("%w: %s has missed a part; an attempt can start at part %d", job.ErrClosed, result.ID, len(r.suppliers))
+	case index < 0 && len(r.accepted) >= maxAttemptCount:
+		return fmt.Errorf("%w: %s has %d attempts", job.ErrClosed, result.ID, maxAttemptCount)
+	case index < 0:
+		r.accepted = append(r.accepted, result)
+	case len(result.Sizes) > len(r.accepted[index].Sizes):
+		r.accepted[index] = result
+	}
+	c.wakeAt = 0
+	return nil
+}
+
+// findOldestRevision is FindOldestRevision for the results. v may be nil.
+func (v *variantParts) findOldestRevision(limit int64) int64 {
+	for index := 0; v != nil && index < len(v.renditions); index++ {
+		for _, result := range slices.Concat(v.renditions[index].runs, v.renditions[index].accepted) {
+			limit = min(limit, result.Object.Revision)
+		}
+	}
+	return limit
+}

@@ -1,0 +1,99 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pocket-arena/sparecast/internal/channel/timeline"
+	"github.com/pocket-arena/sparecast/internal/cluster"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/platform/buffer"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
+	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/shard"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// partBackend has one object for each nonce, and one segment whose parts are pieces.
+type partBackend struct {
+	*backend
+	contents [][]byte
+	pieces   []timeline.Piece
+}
+
+func (b *partBackend) FindPart(_ context.Context, query shard.PartQuery) (timeline.Piece, error) {
+	return b.pieces[query.Index], nil
+}
+
+func (b *partBackend) Read(_ context.Context, ref object.Ref) (*buffer.Buffer, error) {
+	return buffer.Wrap(b.contents[ref.Nonce]), nil
+}
+
+// addEncoding cuts 2 s of video into parts, and returns a piece for each.
+func (b *partBackend) addEncoding(t *testing.T, size string) (pieces []timeline.Piece) {
+	var segment segmenter.Segment
+	cutter, err := segmenter.New(segmenter.Options{OnPart: func(segmenter.Segment) {}, OnSegment: func(cut segmenter.Segment) error {
+		segment = cut
+		return nil
+	}})
+	require.NoError(t, err)
+	input := mpegtstest.ReadFrames(t, mpegtstest.RunFFmpeg(t, nil, "-f lavfi -i testsrc2=r=30:d=2:s="+size+" -c:v libx264 -threads 1 -preset ultrafast -g 60 -f mpegts -"))
+	for _, frame := range input.Video {
+		require.NoError(t, cutter.WriteVideo(frame))
+	}
+	require.NoError(t, cutter.Flush())
+	ref := object.Ref{Key: object.Key{Channel: 1, Nonce: uint64(len(b.contents))}, Size: len(segment.Data)}
+	b.contents = append(b.contents, segment.Data)
+	for index, part := range segment.Parts {
+		pieces = append(pieces, timeline.Piece{Object: ref, Offset: media.SumParts(segment.Parts[:index]).Size, Size: part.Size})
+	}
+	return pieces
+}
+
+func TestSegmentWithAGapInsideAGOPIsItsPartsAndDecodes(t *testing.T) {
+	b := &partBackend{backend: &backend{view: cluster.View{HasQuorum: true}}}
+	own, fallback := b.addEncoding(t, "320x180"), b.addEncoding(t, "160x90")
+	fallback[2].JoinSize = fallback[2].Size
+	b.pieces = slices.Concat(own[:2], fallback[2:])
+	o, err := New(Options{
+		Ladder: media.NewDefaultLadder(), MaxConnections: 1, MaxRequests: 1, MaxSegmentBytes: 1,
+		Registry: b, Playlists: b, Objects: b, Pacer: admission.NewPacer(1), Membership: b,
+	})
+	require.NoError(t, err)
+	mux := http.NewServeMux()
+	o.RegisterRoutes(mux)
+	fetchPath := func(path string, expectedStatus int) []byte {
+		response := httptest.NewRecorder()
+		mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/hls/live/"+path, nil))
+		require.Equal(t, expectedStatus, response.Code, path)
+		return response.Body.Bytes()
+	}
+	var parts [][]byte
+	for index := range b.pieces {
+		parts = append(parts, fetchPath(fmt.Sprintf("360p30/b5-0.%d.ts", index), http.StatusOK))
+	}
+	formatPath := func(offset, size, joinSize int) string {
+		return fmt.Sprintf("segments/pieces.%s.0.%d.0.%s.%d.%d.%d.ts", own[0].Object.AppendToken(nil), own[0].Size+own[1].Size, fallback[0].Object.AppendToken(nil), offset, size, joinSize)
+	}
+	offset, size := fallback[2].Offset, fallback[2].Size+fallback[3].Size
+	segment := fetchPath(formatPath(offset, size, fallback[2].Size), http.StatusOK)
+	require.Equal(t, bytes.Join(parts, nil), segment)
+	mpegtstest.RequireContinuousCounters(t, parts...)
+	joined, err := mpegts.Demux(parts[2])
+	require.NoError(t, err)
+	require.True(t, joined.Video[0].IsKeyframe)
+	require.Equal(t, 60+30, mpegtstest.CountDecodedFrames(t, segment), "the frames, and the preroll of the third part")
+
+	for _, path := range []string{formatPath(offset, size+1, 0), formatPath(offset, size, size+1), formatPath(offset, 0, 0), formatPath(-1, 1, 0), formatPath(offset+1, 100, 100)} {
+		fetchPath(path, http.StatusNotFound)
+	}
+}

@@ -1,0 +1,38 @@
+package job
+
+import (
+	"time"
+
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/storage/object"
+)
+
+// Feed is the state of a segment whose jobs deliver a result for each part. Each Feed of a segment replaces the previous one.
+type Feed struct {
+	SegmentID
+	// Source and Info cover the saved parts. IsComplete is set if no more will follow.
+	Source     object.Ref
+	Info       media.SegmentInfo
+	Parts      []media.Part
+	IsComplete bool
+	// Outputs holds the renditions that have a job, lowest first.
+	Outputs     []media.Output
+	IsProtected bool
+	// NextIndex is the first part that is not listed, at which a new attempt can start.
+	NextIndex int
+	// Deadlines holds, for each part, the instant on the owner's monotonic clock from which a missing result is a gap.
+	Deadlines []time.Duration
+}
+
+// PartResult is all that one attempt has stored of a rendition so far, so a later one replaces a lost or delayed one.
+// The attempt's first part starts with an IDR picture, and each has the timestamps and the layout of the source's part.
+type PartResult struct {
+	ID ID
+	// AttemptID is unique among the job's attempts. All results with one AttemptID extend the same bytes.
+	AttemptID  uint64
+	FirstIndex int
+	Sizes      []int // Of the consecutive parts in Object.
+	// Object is durable on two servers. From the second part on it is a chained Ref.
+	Object       object.Ref
+	Pool, Worker string
+}
