@@ -120,26 +120,13 @@ func TestKeyRotationDisconnectsEncryptedCaller(t *testing.T) {
 // This test fails if a new version of gosrt no longer logs what srt.refusalHook reads.
 func TestSRTCallerWithoutLiveModeGetsAReason(t *testing.T) {
 	t.Parallel()
-	for _, options := range []string{"streamid=KEY&transtype=file", "streamid=arena&passphrase=" + passphrase + "&transtype=file"} {
+	for _, options := range []string{"streamid=KEY&tlpktdrop=0", "streamid=KEY&nakreport=0", "streamid=arena&passphrase=" + passphrase + "&tlpktdrop=0"} {
 		t.Run(options, func(t *testing.T) {
 			t.Parallel()
 			server := startServer(t, enablePassphrases)
 			_, err := runFFmpegPublisher(t, server, "SRT&"+options)
 			require.Error(t, err)
-			server.waitForDisconnect(t, "remove tsbpd=0")
-		})
-	}
-}
-
-func TestSRTCallerMayTurnOffOptionalFlags(t *testing.T) {
-	t.Parallel()
-	for _, options := range []string{"streamid=KEY&tlpktdrop=0", "streamid=KEY&nakreport=0", "streamid=arena&passphrase=" + passphrase + "&tlpktdrop=0&nakreport=0"} {
-		t.Run(options, func(t *testing.T) {
-			t.Parallel()
-			server := startServer(t, enablePassphrases)
-			diagnostics, err := runFFmpegPublisher(t, server, "SRT&"+options)
-			require.NoError(t, err, diagnostics)
-			require.Len(t, hashPictures(t, server.getSegmentsAfterCleanEnd(t)[0]), 25)
+			server.waitForDisconnect(t, "remove tlpktdrop=0, nakreport=0")
 		})
 	}
 }

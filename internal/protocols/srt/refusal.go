@@ -10,7 +10,7 @@ import (
 var (
 	errUnencrypted = errors.New("SRT caller has no passphrase, which this port requires; set streamid to the channel's name and passphrase to its " +
 		"SRT passphrase, and rotate a stream key that was in the stream ID")
-	errNotLiveMode = errors.New("SRT caller has turned off an option of live mode; remove tsbpd=0 and transtype=file")
+	errNotLiveMode = errors.New("SRT caller has turned off an option of live mode; remove tlpktdrop=0, nakreport=0, tsbpd=0 and transtype=file")
 )
 
 // refusalHook reports the callers that lack a flag of live mode. gosrt refuses them as rogue peers before Accept2
@@ -25,7 +25,6 @@ func (h *refusalHook) Print(topic string, _ uint32, _ int, getMessage func() str
 	switch {
 	case topic == "handshake:recv:cif":
 		h.dumpHandshake = getMessage
-		setOptionalFlags(getMessage)
 	case topic == "handshake:recv:error" && getMessage() == "not all required flags are set":
 		_, rest, _ := strings.Cut(h.dumpHandshake(), "streamId : ")
 		streamID, _, _ := strings.Cut(rest, "\n")
