@@ -28,6 +28,8 @@ const (
 	// quickly and a distant worker still connects.
 	minHandshakeTimeout = timing.Failure
 	maxHandshakeTimeout = 8 * minHandshakeTimeout
+	// probeRoundTripCount is that of a request on a new TLS connection. A join takes at least one.
+	probeRoundTripCount = 3
 	// maxIdleTimeoutCount consecutive timeouts on a host with spare cores show that an encoder hangs. A single
 	// one may result from a pause of the worker, or from load that has just ended.
 	maxIdleTimeoutCount = 2
@@ -118,6 +120,7 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 	if !w.directory.isOwnURL(target) {
 		client = w.balancerClient
 	}
+	start := time.Now()
 	//nolint:bodyclose // Dial closes the body.
 	connection, response, err := websocket.Dial(ctx, target.url+workerproto.SessionPath,
 		&websocket.DialOptions{HTTPClient: client, HTTPHeader: header})
@@ -139,7 +142,12 @@ func (w *Worker) dialServer(ctx context.Context, target endpoint, timeout time.D
 		stream.Close()
 		return nil, nil, fmt.Errorf("read the server's welcome: %w", err)
 	}
-	return &session{worker: w, stream: stream, route: &route{endpoint: endpoint{url: target.url, name: welcome.Self.Name}}}, &welcome, nil
+	probeLimit := timing.Poll + probeRoundTripCount*time.Since(start)
+	joined := &route{
+		endpoint:    endpoint{url: target.url, name: welcome.Self.Name},
+		probeServer: func(ctx context.Context, server endpoint) error { return w.probeServer(ctx, server, probeLimit) },
+	}
+	return &session{worker: w, stream: stream, route: joined}, &welcome, nil
 }
 
 func (w *Worker) applyWelcome(source endpoint, welcome *workerproto.Welcome) error {

@@ -139,7 +139,10 @@ func (p *path) compareServers(ctx context.Context, slow endpoint, hedge func(con
 	defer p.endComparison()
 	for _, other := range others {
 		hedgeCtx, cancel := context.WithTimeout(ctx, timeout)
-		err := hedge(hedgeCtx, other)
+		err := p.route.probeServer(hedgeCtx, other)
+		if err == nil {
+			err = hedge(hedgeCtx, other)
+		}
 		if cancel(); err == nil && monotonic.Sleep(ctx, winningMargin) {
 			onFaster()
 			p.replaceServer(other)

@@ -16,6 +16,7 @@ import (
 type pathFixture struct {
 	route    *route
 	isSilent bool
+	probeErr error
 
 	mutex         sync.Mutex
 	durations     map[string]time.Duration // Of a transfer, by server.
@@ -27,6 +28,7 @@ func newPathFixture(t *testing.T, durations map[string]time.Duration) *pathFixtu
 	f := &pathFixture{durations: durations, requestCounts: map[string]int{}}
 	f.route = &route{endpoint: endpoint{name: "a"}, otherServers: []endpoint{{name: "b"}, {name: "c"}}, ctx: t.Context()}
 	f.route.paths = [directionCount]*path{newPath(f.route), newPath(f.route)}
+	f.route.probeServer = func(context.Context, endpoint) error { return f.probeErr }
 	f.route.requestReply = func() {
 		if !f.isSilent {
 			f.route.heardAt.Store(int64(monotonic.Now()))
@@ -84,11 +86,13 @@ func TestWorkersOwnSlowLinkCausesOneComparison(t *testing.T) {
 	})
 }
 
-func TestSilentServerCausesNoHedge(t *testing.T) {
+func TestSilentServerOrSlowProbeCausesNoHedge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newPathFixture(t, map[string]time.Duration{"a": 2 * time.Second})
 		f.isSilent = true
 		f.runTransfer(t, directionFetch)
-		require.Equal(t, map[string]int{"a": 1}, f.requestCounts)
+		f.isSilent, f.probeErr = false, context.DeadlineExceeded
+		f.runTransfer(t, directionFetch)
+		require.Equal(t, map[string]int{"a": 2}, f.requestCounts)
 	})
 }

@@ -51,6 +51,8 @@ type route struct {
 	// heardAt is the monotonic time of the server's latest message, and requestReply asks for another.
 	heardAt      atomic.Int64
 	requestReply func()
+	// probeServer fails unless another server answers about as fast as this one did at the join.
+	probeServer func(context.Context, endpoint) error
 }
 
 // waitForMessage reports whether the server has sent a message after since, before ctx ends. If it has failed or is
@@ -117,6 +119,26 @@ func retryTransfer[Result any](ctx context.Context, w *Worker, direction directi
 }
 
 func isFinalAnswer(err error) bool { return httpapi.GetErrorStatus(err)/100 == 4 }
+
+// probeServer fails if a request without a body takes longer than limit. The queue of a full link on the
+// worker's side shows in that time, and the bytes of a hedge would only lengthen it.
+func (w *Worker) probeServer(ctx context.Context, server endpoint, limit time.Duration) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, server.url+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set(workerproto.ServerHeader, server.name)
+	start := time.Now()
+	response, err := w.dataClient.Do(request)
+	if err != nil {
+		return err
+	}
+	_ = response.Body.Close() // Any status shows the latency.
+	if elapsed := time.Since(start); elapsed > limit {
+		return fmt.Errorf("server %s has answered after %v, expected at most %v", server.name, elapsed, limit)
+	}
+	return nil
+}
 
 func (w *Worker) fetchInput(ctx context.Context, a *attempt, index, maxSize int) (data []byte, err error) {
 	data, _, err = retryTransfer(ctx, w, directionFetch, func(ctx context.Context, server, _ endpoint) (data []byte, err error) {
