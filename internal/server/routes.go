@@ -15,6 +15,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/operations/dashboard"
 	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/wire"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
 func (s *server) newPeerHandler() http.Handler {
@@ -60,9 +61,20 @@ type workerRouter struct {
 
 func (w workerRouter) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	w.Router.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
-		w.pacer.WaitForCore(admission.ClassWorker)
+		w.pacer.WaitForCore(classifyWorkerRequest(request))
 		handler(response, request)
 	})
+}
+
+// classifyWorkerRequest does not verify the capability, which selects only a queue.
+func classifyWorkerRequest(r *http.Request) admission.Class {
+	if r.URL.Path == workerproto.SessionPath {
+		return admission.ClassWorker
+	}
+	if grant, err := workerproto.ParseCapability(httpapi.GetBearerToken(r)); err == nil && !grant.IsCheck() && grant.Bundle.Renditions.Contains(0) {
+		return admission.ClassWorker
+	}
+	return admission.ClassSheddable
 }
 
 func (s *server) registerPublicRoutes(router httpapi.Router) {

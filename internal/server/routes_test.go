@@ -3,11 +3,16 @@ package server
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/delivery/origin"
+	"github.com/pocket-arena/sparecast/internal/ingest/admission"
+	"github.com/pocket-arena/sparecast/internal/media"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
+	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 )
 
 func TestOriginSecretNeedsTLSOffLoopback(t *testing.T) {
@@ -30,4 +35,19 @@ func TestOriginSecretNeedsTLSOffLoopback(t *testing.T) {
 		s.newViewerHandler().ServeHTTP(response, request)
 		require.Equal(t, test.expectedStatus, response.Code, "%+v", test)
 	}
+}
+
+func TestLowestRenditionHasItsOwnQueueForTheCores(t *testing.T) {
+	signer, err := workerproto.NewSigner(make([]byte, 32))
+	require.NoError(t, err)
+	classifyTransfer := func(renditions job.RenditionSet) admission.Class {
+		bundle := job.Bundle{SegmentID: job.SegmentID{Channel: 1}, Renditions: renditions, Slice: media.Slice{End: 1}}
+		grant := workerproto.Grant{Bundle: bundle, Threads: 1, Outputs: slices.Repeat([]media.Output{{Width: 16, Height: 16, FrameDivisor: 1}}, renditions.Count())}
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, workerproto.ResultPath, nil)
+		request.Header.Set("Authorization", "Bearer "+signer.Sign(&grant))
+		return classifyWorkerRequest(request)
+	}
+	require.Equal(t, admission.ClassWorker, classifyTransfer(job.LowestRendition|job.NewRenditionSet(1)))
+	require.Equal(t, admission.ClassSheddable, classifyTransfer(job.NewRenditionSet(3)))
+	require.Equal(t, admission.ClassWorker, classifyWorkerRequest(httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerproto.SessionPath, nil)))
 }

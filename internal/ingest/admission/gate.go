@@ -16,7 +16,10 @@ type Class int
 // Each class starts requests at the same rate, so the sources, which have the fewest, wait the least.
 const (
 	ClassSource Class = iota
+	// ClassWorker is a join, or a transfer for the lowest rendition.
 	ClassWorker
+	// ClassSheddable is any other transfer of a worker.
+	ClassSheddable
 	// ClassStart is the first segment of a broadcast. A flood of them must not delay the live channels.
 	ClassStart
 	classViewer
@@ -57,7 +60,7 @@ func (p *Pacer) WaitForCore(class Class) {
 	g.semaphores[class] <- struct{}{}
 	runtime.Gosched()
 	<-g.semaphores[class]
-	if class <= ClassWorker {
+	if class <= ClassSheddable {
 		g.waitTime.Add(int64(monotonic.Now() - startedAt))
 		g.waitCount.Add(1)
 	}

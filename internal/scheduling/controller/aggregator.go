@@ -28,6 +28,8 @@ var errNotController = errors.New("server is not the controller, or has no metad
 type aggregator struct {
 	membership cluster.Membership
 	ladder     media.Ladder
+	// getLastStatus returns the last status that this server has received.
+	getLastStatus func() Status
 	// isClusterSaturated is from the last directive that this server has received.
 	isClusterSaturated atomic.Bool
 
@@ -51,7 +53,7 @@ func (a *aggregator) handleReport(_ context.Context, request reportRequest) (res
 	defer a.mutex.Unlock()
 	now := monotonic.Now()
 	if a.shedder == nil || now-a.lastReportTime > maxReportGap {
-		if a.shedder, err = shedding.NewController(shedding.Options{IsSaturated: a.isClusterSaturated.Load()}); err != nil {
+		if a.shedder, err = shedding.NewController(shedding.Options{IsSaturated: a.isClusterSaturated.Load(), Bottleneck: a.getLastStatus().Bottleneck}); err != nil {
 			return response, err
 		}
 		a.servers = make(map[cluster.ServerID]dispatch.Status)

@@ -88,6 +88,7 @@ func New(options Options) (*Controller, error) {
 	}
 	c := &Controller{options: options, aggregator: aggregator{membership: options.Membership, ladder: options.Ladder}}
 	c.status.Store(&receivedStatus{receiveTime: monotonic.Now()})
+	c.aggregator.getLastStatus = c.GetStatus
 	c.registerMetrics()
 	return c, nil
 }

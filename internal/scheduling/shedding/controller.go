@@ -32,6 +32,8 @@ type Options struct {
 	Tuning *Tuning
 	// IsSaturated is Directive.IsSaturated of the predecessor, whose limit then stays.
 	IsSaturated bool
+	// Bottleneck is Status.Bottleneck of the predecessor.
+	Bottleneck Bottleneck
 }
 
 // Tuning holds the policy parameters. The simulator varies them to measure each mechanism;
@@ -132,7 +134,7 @@ func NewController(options Options) (*Controller, error) {
 	if min(t.RestoreHold, t.FastRestoreHold, t.TargetBacklog, t.DrainTime) < 0 {
 		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)
 	}
-	return &Controller{tuning: t, budget: newBudgetState(t), saturation: saturationLimit{isInherited: options.IsSaturated}}, nil
+	return &Controller{tuning: t, budget: newBudgetState(t), saturation: saturationLimit{isInherited: options.IsSaturated, bottleneck: options.Bottleneck}}, nil
 }
 
 // HandleReport records a server's report and returns its directive. It decides at most twice per

@@ -95,11 +95,12 @@ func TestSaturationLimitSurvivesAChangeOfController(t *testing.T) {
 	}
 	c.advance(5 * time.Second)
 	var err error
-	c.controller, err = NewController(Options{IsSaturated: true})
+	c.controller, err = NewController(Options{IsSaturated: true, Bottleneck: BottleneckCPU})
 	require.NoError(t, err)
 	for range time.Minute / ReportInterval {
 		c.advance(ReportInterval)
 		require.InDelta(t, carriedShare-0.05, c.getAdmittedShare(), 0.11)
+		require.NotEqual(t, BottleneckWrites, c.controller.GetStatus().Bottleneck)
 	}
 	for _, server := range c.servers {
 		server.maxWork = 0
