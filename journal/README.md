@@ -55,6 +55,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [scheduling](scheduling.md): matching jobs to preemptible workers
 - [bundles-and-slices](bundles-and-slices.md): decoding once, and using slow cores
 - [bounded-matching](bounded-matching.md): a limit on the scheduler's CPU time
+- [simulated-cpu](simulated-cpu.md): showing a saturated server in the simulator
 - [scheduling-results](scheduling-results.md): the scheduler's figures before bundles
 - [shedding](shedding.md): the cut line
 - [borrowed-capacity](borrowed-capacity.md): using all of the borrowed cores

@@ -158,8 +158,13 @@ func (m *Manager) serveShard(s *shard, previousOwner cluster.ServerID, isFailove
 	if m.options.Admission != nil {
 		m.options.Admission.AddLiveChannels(now, s.appendLiveChannels(nil))
 	}
+	previous, _ := view.FindServer(previousOwner)
 	for _, state := range s.channels {
-		s.addJobs(m.options.Dispatcher, state.log.Recover(now, isFailover, m.options.Membership.GetInstantBefore))
+		jobs := state.log.Recover(now, isFailover, m.options.Membership.GetInstantBefore)
+		for index := range jobs {
+			jobs[index].IsHandedOver = !isFailover && previous.IsEligible() && previousOwner != view.Self
+		}
+		s.addJobs(m.options.Dispatcher, jobs)
 		if isFailover && previousOwner != view.Self {
 			state.log.RecordServerFailure(uint32(previousOwner), now)
 		}

@@ -71,6 +71,7 @@ func (d *Dispatcher) ApplyDirective(directive shedding.Directive) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
+	d.scheduler.AdoptPrior(directive.Prior)
 	for _, move := range directive.Moves {
 		if target, _ := view.FindServer(move.To); target.IsEligible() {
 			d.scheduler.ReleaseWorkers(now, move.To, move.Capacity)

@@ -115,6 +115,7 @@ func (s *Scheduler) adoptAttempts(g *segment) {
 		if a.segment == nil {
 			s.counters.AdoptedAttempts++
 		}
+		g.isHandedOver = false
 		s.bindAttempt(a, g)
 		s.updateWorker(a.worker)
 	}
@@ -234,6 +235,9 @@ func (s *Scheduler) RecordLowestDelivery(now time.Duration, bundle job.Bundle) (
 }
 
 func (s *Scheduler) addSlice(g *segment, bundle job.Bundle) (completed []Completion) {
+	if !slices.ContainsFunc(g.attempts, func(a *attempt) bool { return a.Bundle == bundle }) {
+		g.isHandedOver = false
+	}
 	for rendition := range (bundle.Renditions & g.open).All() {
 		t := g.tasks[rendition]
 		if !slices.Contains(t.delivered, bundle.Slice) {

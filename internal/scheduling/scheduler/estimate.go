@@ -63,6 +63,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	s.reviewPenalty(a)
 	if speed := w.getSlotSpeed(); speed > 0 {
 		s.model.learnTypicalSpeed(speed)
+		w.pool.addSample(w)
 	}
 }
 

@@ -13,7 +13,7 @@ func (s *Scheduler) exploreIdleWorker() {
 	}
 	g := s.queue[len(s.queue)-1]
 	for w := range s.available.iterateDownward(probeBucket) {
-		if len(w.attempts) == 0 && !w.isLeaving && g.deadline-s.now > s.tuning.UrgentTime && s.canAttempt(g, w) {
+		if len(w.attempts) == 0 && !w.isLeaving && !g.isHandedOver && g.deadline-s.now > s.tuning.UrgentTime && s.canAttempt(g, w) {
 			s.nextExplorationAt = s.now + s.leaseDuration
 			run := s.findMissingRun(g, job.NewRenditionSet(g.pending.GetFirst()))
 			s.startAttempt(g, assignment{Bundle: run, threads: 1}, w).isExploration = true

@@ -49,6 +49,14 @@ func (x *speedIndex) removeWorker(w *worker) {
 	x.workerCount--
 }
 
+// findFirstWorker returns the next worker to be measured, or else the fastest, or nil.
+func (x *speedIndex) findFirstWorker() *worker {
+	for w := range x.iterateDownward(probeBucket) {
+		return w
+	}
+	return nil
+}
+
 // iterateDownward yields the workers of firstBucket and below, fastest first, and then those above it.
 func (x *speedIndex) iterateDownward(firstBucket int) iter.Seq[*worker] {
 	return func(yield func(*worker) bool) {

@@ -80,6 +80,11 @@ func (s *Scheduler) setLiveness(w *worker, state liveness) {
 	if w.liveness == state {
 		return
 	}
+	if state == expired {
+		s.recordLoss(w, 1)
+	} else if w.liveness == expired {
+		s.recordLoss(w, -1)
+	}
 	w.liveness = state
 	if state == expired {
 		s.counters.ExpiredLeases += uint64(len(w.attempts))

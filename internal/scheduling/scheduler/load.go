@@ -15,6 +15,7 @@ type Load struct {
 	Capacity float64 `json:"capacity"`
 	// UnprovenCapacity is a guess for the usable workers that have no accepted result yet.
 	UnprovenCapacity float64 `json:"unproven_capacity"`
+	Losses           Losses  `json:"losses,omitzero"`
 	// Outgoing is the capacity on its way to other servers. It is not part of Capacity.
 	Outgoing map[cluster.ServerID]float64 `json:"outgoing,omitempty"`
 	// Unreachable has, for each other server, the slots of the usable workers that have failed to move to it.
@@ -30,6 +31,10 @@ type Load struct {
 	SuspendedChannels []channel.ID `json:"suspended_channels,omitempty"`
 	// SlotSpeed is the work per second of a typical slot.
 	SlotSpeed float64 `json:"slot_speed"`
+	// Efficiency is the useful share of the work that slots do. It is 0 until a worker has been measured.
+	Efficiency float64 `json:"efficiency,omitempty"`
+	// Pools has the measured pools that have usable workers.
+	Pools map[string]PoolEstimate `json:"pools,omitempty"`
 
 	WorkerCount     int `json:"worker_count"`
 	BusyWorkerCount int `json:"busy_worker_count"`
@@ -77,26 +82,32 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 	s.advanceClock(now)
 	load := Load{
 		Outgoing: map[cluster.ServerID]float64{}, AbandonedWork: s.abandonedWork, MissedWork: s.missedWork, Costs: s.model.costs, SlotSpeed: s.model.typicalSpeed,
-		OpenJobCount: s.openJobCount, Unreachable: map[cluster.ServerID]int{},
+		Pools: map[string]PoolEstimate{}, Losses: s.losses.getLosses(), OpenJobCount: s.openJobCount, Unreachable: map[cluster.ServerID]int{},
 	}
 	var total PoolStatus
 	var leavingCapacity float64
 	efficiency := s.model.getEfficiency()
+	if s.model.speedSampleCount > 0 {
+		load.Efficiency = efficiency
+	}
 	for _, w := range s.workers {
 		switch {
 		case w.destination != 0:
-			load.Outgoing[w.destination] += w.getCapacity() * efficiency
+			load.Outgoing[w.destination] += s.estimateCapacity(w)
 		case w.isLeaving:
 			leavingCapacity += w.getBusyCapacity() * efficiency
 		case w.isUsable(s.now):
 			total.addWorker(w, efficiency)
+			if w.pool.isMeasured() {
+				load.Pools[w.pool.name] = w.pool.PoolEstimate
+			}
 			if server := w.getUnreachable(s.now); server != 0 {
 				load.Unreachable[server] += w.slots
 			}
 			load.UsableSlotCount += w.getUsableSlots()
 			load.BusyWorkerCount += min(len(w.attempts), 1)
 			if w.meter.slotSeconds == 0 && !w.isOnTrial {
-				load.UnprovenCapacity += s.model.typicalSpeed * efficiency * float64(w.getUsableSlots())
+				load.UnprovenCapacity += s.estimatePoolSpeed(w.pool, 0) * efficiency * float64(w.getUsableSlots())
 			}
 		}
 	}
@@ -112,9 +123,14 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 		}
 	}
 	for _, g := range s.queue {
+		if g.isHandedOver {
+			continue
+		}
 		load.QueuedJobCount += g.pending.Count()
 		for rendition := range g.pending.All() {
-			load.Backlog += s.estimateMissingWork(g, rendition)
+			if !s.isHopeless(g, rendition) {
+				load.Backlog += s.estimateMissingWork(g, rendition)
+			}
 		}
 	}
 	return load
@@ -125,10 +141,10 @@ func (s *Scheduler) GetPools() []PoolStatus {
 	byName, efficiency := map[string]*PoolStatus{}, s.model.getEfficiency()
 	for _, w := range s.workers {
 		if w.isUsable(s.now) {
-			if byName[w.pool] == nil {
-				byName[w.pool] = &PoolStatus{Name: w.pool}
+			if byName[w.pool.name] == nil {
+				byName[w.pool.name] = &PoolStatus{Name: w.pool.name}
 			}
-			byName[w.pool].addWorker(w, efficiency)
+			byName[w.pool.name].addWorker(w, efficiency)
 		}
 	}
 	pools := make([]PoolStatus, 0, len(byName))

@@ -12,7 +12,7 @@ const maxCandidateCount = 3
 // matchJobs gives waiting jobs to available workers, in three passes:
 //
 //  1. The lowest rendition alone, where it should wait no longer.
-//  2. The jobs that planQueue has not deferred, by earliest deadline. A retry has no other priority.
+//  2. The jobs that planQueue has not deferred, by earliest deadline, or in a backlog as chooseSegments decides.
 //  3. The deferred jobs, in case the plan was pessimistic, starting with those that have the most time.
 //
 // A pass that exhausts its budget continues at the next tick. The third waits for the second, whose workers it would take.
@@ -21,8 +21,9 @@ func (s *Scheduler) matchJobs() {
 		s.startProbes()
 	}
 	isComplete := s.matchSegments(&s.budgets.urgent, earliestFirst, s.selectUrgentJobs)
+	s.chooseSegments()
 	isComplete = s.matchSegments(&s.budgets.planned, earliestFirst, func(g *segment) job.RenditionSet { return ^g.deferred }) &&
-		s.matchSegments(&s.budgets.deferred, latestFirst, func(g *segment) job.RenditionSet { return g.deferred }) && isComplete
+		s.matchSegments(&s.budgets.deferred, latestFirst, s.selectDeferredJobs) && isComplete
 	s.needsMatch = !isComplete
 }
 
@@ -30,10 +31,18 @@ func (s *Scheduler) matchJobs() {
 // than that job itself, it does not wait behind a backlog at all.
 func (s *Scheduler) selectUrgentJobs(g *segment) job.RenditionSet {
 	if g.deadline-s.now < s.tuning.UrgentTime || s.model.speedSampleCount == 0 ||
-		s.now-g.queuedAt > s.leaseDuration && g.pending.Contains(0) && g.isDecodingCheap {
+		s.now-g.queuedAt > s.leaseDuration && !g.isHandedOver && g.pending.Contains(0) && g.isDecodingCheap {
 		return job.LowestRendition
 	}
 	return 0
+}
+
+// selectDeferredJobs repeats the jobs of a previous owner only while many slots are idle.
+func (s *Scheduler) selectDeferredJobs(g *segment) job.RenditionSet {
+	if g.isHandedOver && !s.hasIdleSlots {
+		return 0
+	}
+	return g.deferred
 }
 
 // direction is the step between the indexes of a pass over the queue.
@@ -49,7 +58,7 @@ func (s *Scheduler) matchSegments(b *budget, step direction, selectJobs func(*se
 	if s.available.workerCount == 0 || len(s.queue) == 0 {
 		return true
 	}
-	if !b.refill(s.now) {
+	if !b.refill(s.now) && s.tuning.BoundedMatching {
 		return false
 	}
 	index, current, hasSized := 0, s.describeOffer(), false
@@ -60,7 +69,7 @@ func (s *Scheduler) matchSegments(b *budget, step direction, selectJobs func(*se
 		g := s.queue[index]
 		b.spendSteps(visitSteps)
 		for jobs := g.pending & selectJobs(g); s.available.workerCount > 0 && !g.mismatch.excludesJobs(jobs, current, s.now); jobs = g.pending & selectJobs(g) {
-			if b.isExhausted() && hasSized { // One sizing is certain, however many steps the visits took.
+			if b.isExhausted() && hasSized && s.tuning.BoundedMatching { // One sizing is certain, however many steps the visits took.
 				return false
 			}
 			hasSized = true
@@ -118,9 +127,11 @@ func (s *Scheduler) tryAssignment(g *segment, renditions job.RenditionSet, w *wo
 	return true
 }
 
-// canAttempt excludes a worker that has failed the segment, or is late with it, while others could try.
+// canAttempt excludes a worker that has failed the segment, or is late or has slowed down with it, while others could try.
 func (s *Scheduler) canAttempt(g *segment, w *worker) bool {
-	isLate := slices.ContainsFunc(g.attempts, func(a *attempt) bool { return a.worker == w && a.isLate })
+	isLate := slices.ContainsFunc(g.attempts, func(a *attempt) bool {
+		return a.worker == w && (a.isLate || a.isAtRisk && a.getSlowdown() > minHostSlowdown && len(s.workers) > 1)
+	})
 	couldTry := func(other *worker) bool {
 		return other.isActive(s.now) && !slices.Contains(g.failedWorkers, other.id) && !s.isExcludedByInputErrors(g, other)
 	}

@@ -58,6 +58,9 @@ func (s *Scheduler) recordMismatch(g *segment, jobs job.RenditionSet, current of
 	if jobs == job.LowestRendition {
 		delay = min(delay, s.heartbeatInterval)
 	}
+	if !s.tuning.BoundedMatching {
+		delay = min(delay, sweepInterval)
+	}
 	if g.mismatch.jobs == 0 {
 		g.mismatch.endsAt = s.now + delay
 	}

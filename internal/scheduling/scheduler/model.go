@@ -23,6 +23,8 @@ const (
 	noiseLearningRate        = 0.05
 	// costDrift is the share of their initial uncertainty that the costs regain with each sample.
 	costDrift = 1e-4
+	// minDecodeDeviation is the initial uncertainty of the decoding cost, which is most of the lowest rendition's job.
+	minDecodeDeviation = 0.08
 	// minEncodeCost keeps an outlier from making a rendition free.
 	minEncodeCost = 0.02
 
@@ -72,6 +74,9 @@ func newCostModel(costs Costs) costModel {
 	m.costs.normalize()
 	for index, cost := range m.costs {
 		deviation := max(cost/3, 0.03)
+		if index == decodeIndex {
+			deviation = max(deviation, minDecodeDeviation)
+		}
 		m.initialVariance[index], m.covariance[index][index] = deviation*deviation, deviation*deviation
 	}
 	return m

@@ -45,6 +45,8 @@ type Tuning struct {
 	UrgentTime time.Duration `yaml:"urgent_time"`
 	// MaxThreads is the largest number of slots of one attempt, 1 to MaxThreadCount.
 	MaxThreads int `yaml:"max_threads"`
+	// ChoiceCount is the number of waiting segments from which a worker chooses in a backlog. With 0 it takes the earliest.
+	ChoiceCount int `yaml:"choice_count"`
 	// Bundling lets the jobs of a segment share an attempt.
 	Bundling bool `yaml:"bundling"`
 	// Slicing divides a job among attempts by time.
@@ -55,6 +57,9 @@ type Tuning struct {
 	Hedging bool `yaml:"hedging"`
 	// Preemption cancels a higher rendition when the lowest would otherwise miss its deadline.
 	Preemption bool `yaml:"preemption"`
+	// BoundedMatching limits the CPU time of a backlog. Without it, a segment that finds no worker is sized
+	// again in each sweep, and a congestion causes hedges and shorter slices.
+	BoundedMatching bool `yaml:"bounded_matching"`
 	// CostLearning learns the costs of decoding, of each rendition and of each channel's content.
 	CostLearning bool `yaml:"cost_learning"`
 }
@@ -62,18 +67,20 @@ type Tuning struct {
 // NewDefaultTuning returns the parameters that the product uses.
 func NewDefaultTuning() Tuning {
 	return Tuning{
-		AttemptShare:   0.58,
-		DelayCost:      0.1,
-		PlanShare:      0.65,
-		DeadlineMargin: 15 * TickInterval,
-		UrgentTime:     2 * DefaultLeaseDuration,
-		MaxThreads:     MaxThreadCount,
-		Bundling:       true,
-		Slicing:        true,
-		AssignAhead:    true,
-		Hedging:        true,
-		Preemption:     true,
-		CostLearning:   true,
+		AttemptShare:    0.58,
+		DelayCost:       0.1,
+		PlanShare:       0.65,
+		DeadlineMargin:  15 * TickInterval,
+		UrgentTime:      2 * DefaultLeaseDuration,
+		MaxThreads:      MaxThreadCount,
+		ChoiceCount:     8,
+		Bundling:        true,
+		Slicing:         true,
+		AssignAhead:     true,
+		Hedging:         true,
+		Preemption:      true,
+		BoundedMatching: true,
+		CostLearning:    true,
 	}
 }
 
@@ -93,7 +100,7 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("lease duration %v is below twice the heartbeat interval %v", o.LeaseDuration, o.HeartbeatInterval)
 	}
 	switch t := o.Tuning; {
-	case min(t.DeadlineMargin, t.UrgentTime) < 0 || !(min(t.AttemptShare, t.DelayCost, t.PlanShare) >= 0):
+	case min(t.DeadlineMargin, t.UrgentTime) < 0 || t.ChoiceCount < 0 || !(min(t.AttemptShare, t.DelayCost, t.PlanShare) >= 0):
 		return fmt.Errorf("scheduler tuning %+v has a negative value", *t)
 	case t.MaxThreads < 1 || t.MaxThreads > MaxThreadCount:
 		return fmt.Errorf("max_threads is %d, expected 1 to %d", t.MaxThreads, MaxThreadCount)

@@ -39,7 +39,7 @@ func (s *Scheduler) planQueue() {
 	var renditions job.RenditionSet
 	for _, g := range s.queue {
 		slacks = append(slacks, available.interpolate(s.tuning.PlanShare*(g.deadline-s.now).Seconds()))
-		g.deferred, renditions = 0, renditions|g.pending
+		g.deferred, renditions = g.getUnplannedJobs(), renditions|g.pending
 	}
 	s.slacks = slacks
 	totalSupply := slacks[len(slacks)-1]
@@ -56,6 +56,14 @@ func (s *Scheduler) planQueue() {
 			}
 		}
 	}
+}
+
+// getUnplannedJobs returns the jobs that are deferred whatever the supply.
+func (g *segment) getUnplannedJobs() job.RenditionSet {
+	if g.isHandedOver {
+		return ^job.RenditionSet(0)
+	}
+	return 0
 }
 
 // reserveLowestDemand takes the lowest rendition of the segments that have yet to arrive from the slacks.
@@ -86,6 +94,12 @@ func (s *Scheduler) isLateStart(g *segment, start time.Duration) bool {
 	return g.deadline-start < s.tuning.UrgentTime+s.leaseDuration
 }
 
+// isHopeless reports whether a waiting job is late, and has found neither room in the plan nor a worker. It gets at most
+// a slot that would be idle, so it is no backlog: shedding new jobs for it would leave slots idle too.
+func (s *Scheduler) isHopeless(g *segment, rendition int) bool {
+	return rendition > 0 && (g.deferred | g.mismatch.jobs).Contains(rendition) && s.isLateStart(g, s.now)
+}
+
 // estimatePlannedWork adds to a job's missing work the decoding that it cannot share.
 func (s *Scheduler) estimatePlannedWork(g *segment, rendition int) float64 {
 	work := s.estimateMissingWork(g, rendition)
@@ -103,7 +117,7 @@ func (s *Scheduler) planRendition(rendition int, isSelected func(*segment) bool)
 	}
 	var taken float64
 	for index, g := range s.queue {
-		if g.pending.Contains(rendition) && isSelected(g) {
+		if g.pending.Contains(rendition) && !g.isHandedOver && isSelected(g) {
 			work := s.estimatePlannedWork(g, rendition)
 			switch {
 			case rendition == 0:
@@ -158,7 +172,7 @@ func (s *Scheduler) abandonOverdueJobs() {
 		for rendition := range g.pending.All() {
 			g.tasks[rendition].isAbandoned = true
 			s.counters.AbandonedJobs++
-			if !g.hasLostPart {
+			if !g.hasLostPart && !g.isHandedOver {
 				s.abandonedWork += s.estimateMissingWork(g, rendition)
 			}
 		}

@@ -14,6 +14,10 @@ const (
 	// initialEvidence is the time, in seconds, for which an attempt is assumed to have run at its worker's
 	// usual speed. It keeps an encoder's start-up delay from looking like a stall, and decays to minEvidence.
 	initialEvidence, minEvidence = 0.5, 0.1
+	// A start that is late by more than toleratedTransferDelay suggests a hidden queue, and is expected to take startDelayFactor times that excess more.
+	startDelayFactor = 3
+	// minHostSlowdown is the slowdown of an attempt that noise does not explain.
+	minHostSlowdown = 1.3
 	// abortLateness is the predicted lateness at which an attempt is cancelled rather than hedged.
 	abortLateness = 2 * DefaultHeartbeatInterval
 )
@@ -24,6 +28,8 @@ type prediction struct {
 	observedAt time.Duration // When fraction was last reported.
 	// stallTime is the time for which the reports have repeated a positive fraction.
 	stallTime time.Duration
+	// startDelay is the time for which the reports have had no progress yet.
+	startDelay time.Duration
 	// recentElapsed and recentExpected are decaying sums, in seconds, of the time that has passed
 	// and of the time that the progress made in it should have taken.
 	recentElapsed, recentExpected float64
@@ -69,9 +75,27 @@ func (s *Scheduler) recordProgress(a *attempt, fraction float64) {
 	if a.stallTime += s.now - a.observedAt; fraction > a.fraction || fraction == 0 {
 		a.stallTime = 0
 	}
+	if a.fraction == 0 { // The fetch or the encoder's start is late, which says nothing about the pace.
+		if a.startDelay += s.now - a.observedAt; fraction > 0 {
+			a.startDelay = 0
+		}
+		a.fraction, a.observedAt = fraction, s.now
+		return
+	}
 	a.recentElapsed = a.recentElapsed*progressDecay + (s.now - a.observedAt).Seconds()
 	a.recentExpected = a.recentExpected*progressDecay + (fraction-a.fraction)*s.estimateEncodeSeconds(a)
 	a.fraction, a.observedAt = fraction, s.now
+}
+
+// estimateSlowdown returns by how much the worker's running encodes are slower than its speed, which follows only when they end. It is at least 1.
+func (s *Scheduler) estimateSlowdown(w *worker) float64 {
+	slowdown := 1.0
+	for _, a := range w.attempts {
+		if a.phase == encoding && a.segment != nil && a.getSlowdown() > minHostSlowdown {
+			slowdown = max(slowdown, a.getSlowdown()*a.expectedSeconds*s.getSpeed(w)/a.work)
+		}
+	}
+	return slowdown
 }
 
 // predictAttempts replays the worker's queue: it sets each attempt's endsAt, and the worker's freeAt.
@@ -88,6 +112,9 @@ func (s *Scheduler) predictAttempts(w *worker) {
 		if a.phase == encoding {
 			// A stall is expected to last as long again, however little of the encode remains.
 			a.endsAt = a.observedAt + max(a.stallTime, toDuration((1-a.fraction)*s.estimateEncodeSeconds(a)*a.getSlowdown()))
+			if !s.isCongested() {
+				a.endsAt += startDelayFactor * max(0, a.startDelay-toleratedTransferDelay)
+			}
 			if a.endsAt <= s.now { // An overdue encode is expected to take as long again.
 				a.endsAt = s.now + max(s.now-a.endsAt, TickInterval)
 			}
@@ -129,6 +156,9 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 		isLate, isAtRisk := lateness > 0, lateness > -riskMargin && a.Renditions != job.LowestRendition
 		if a.phase == uploading {
 			isLate = s.now-a.endsAt > max(s.leaseDuration, 3*w.estimateUpload())
+		}
+		if s.isCongested() && (a.phase == uploading || a.fraction == 0) {
+			isLate, isAtRisk = false, false
 		}
 		switch {
 		case a.phase == waiting && isLate, a.phase != uploading && a.probeTimeout > 0 && s.now > a.probeEndsAt:

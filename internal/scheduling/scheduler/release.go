@@ -75,14 +75,14 @@ func (s *Scheduler) estimateDrain(w *worker) time.Duration {
 	return drainedAt
 }
 
-// estimateCapacity values a worker without accepted results as one typical slot.
+// estimateCapacity values a worker without accepted results by its pool.
 func (s *Scheduler) estimateCapacity(w *worker) float64 {
-	return cmp.Or(w.getCapacity(), s.model.typicalSpeed) * s.model.getEfficiency()
+	return cmp.Or(w.getCapacity(), s.estimatePoolSpeed(w.pool, 0)*float64(w.getUsableSlots())) * s.model.getEfficiency()
 }
 
 func (s *Scheduler) releaseWorker(w *worker) {
 	s.counters.ReleasedWorkers++
-	s.transfers = append(s.transfers, transfer{w.destination, w.getCapacity() * s.model.getEfficiency(), s.now + transferDuration})
+	s.transfers = append(s.transfers, transfer{w.destination, s.estimateCapacity(w), s.now + transferDuration})
 	s.actions = append(s.actions, Action{Kind: ActionRelease, Worker: w.id, Server: w.destination})
 	s.removeWorker(w)
 }

@@ -74,10 +74,13 @@ type Scheduler struct {
 	leaseClock        time.Duration // Advances with now, except while the server is stalled.
 	nextExplorationAt time.Duration
 	nextSweepAt       time.Duration
+	congestedUntil    time.Duration
 	nextDecayAt       time.Duration
 
 	workersByID map[WorkerID]*worker
 	workers     []*worker // Gives scans a deterministic order.
+	pools       map[string]*pool
+	losses      lossMeter
 	available   speedIndex
 	busy        availabilityHeap
 
@@ -130,6 +133,7 @@ func New(options Options) (*Scheduler, error) {
 		leaseDuration:     options.LeaseDuration,
 		tuning:            *options.Tuning,
 		workersByID:       map[WorkerID]*worker{},
+		pools:             map[string]*pool{},
 		segments:          map[job.SegmentID]*segment{},
 		inherited:         map[job.SegmentID][]*attempt{},
 		budgets:           budgets{plan: newBudget(), urgent: newBudget(), planned: newBudget(), deferred: newBudget()},
@@ -155,12 +159,17 @@ func (s *Scheduler) Tick(now time.Duration) {
 	// A review may remove the worker, which moves the last one to its index.
 	for index := len(s.workers) - 1; index >= 0; index-- {
 		w := s.workers[index]
-		if slotCount += w.slots; w.indexElement != nil {
+		if w.liveness != expired {
+			slotCount += w.slots
+		}
+		if w.indexElement != nil {
 			freeSlotCount += max(0, w.freeSlotCount)
 		}
 		s.reviewWorker(w)
 	}
 	s.hasIdleSlots, s.slotCount = 4*freeSlotCount > slotCount, slotCount
+	s.losses.recordSweep()
+	s.reviewCongestion()
 	s.reviewSuspensions()
 	s.planQueue()
 	s.matchJobs()

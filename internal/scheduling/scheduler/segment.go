@@ -46,7 +46,10 @@ type segment struct {
 	failedWorkers     []WorkerID
 	inputFailures     []*attempt // Ended with an input error that is not refuted.
 	hasLostPart       bool
-	isDelegated       bool
+	// isHandedOver segments are still scheduled by their previous owner. They run here too only on plentiful slots, or the lowest rendition
+	// once it is urgent. That ends when an attempt or a slice arrives, because that server then no longer has its worker.
+	isHandedOver bool
+	isDelegated  bool
 	// isDecodingCheap is set if a decode costs less than the rest of the lowest rendition's job.
 	isDecodingCheap bool
 	// suspension.go describes these.
@@ -64,7 +67,7 @@ func (s *Scheduler) AddJob(now time.Duration, j job.Job) {
 	}
 	g := s.segments[j.ID.GetSegment()]
 	if g == nil {
-		g = &segment{SegmentID: j.ID.GetSegment(), content: s.model.useContent(s.now, j.ID.Channel), isProtected: j.IsProtected, addedAt: s.now}
+		g = &segment{SegmentID: j.ID.GetSegment(), content: s.model.useContent(s.now, j.ID.Channel), isProtected: j.IsProtected, isHandedOver: j.IsHandedOver, addedAt: s.now}
 		s.segments[g.SegmentID] = g
 		s.classifySource(g, &j.Info)
 	}
@@ -179,7 +182,7 @@ func (s *Scheduler) updateSegment(g *segment) {
 func (s *Scheduler) setPending(g *segment, pending job.RenditionSet) {
 	switch {
 	case pending != 0 && g.pending == 0:
-		g.queuedAt, g.deferred = s.now, 0
+		g.queuedAt, g.deferred = s.now, g.getUnplannedJobs()
 		s.queue.insertSegment(g)
 	case pending == 0 && g.pending != 0:
 		s.queue.removeSegment(g)

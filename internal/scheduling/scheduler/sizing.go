@@ -18,6 +18,8 @@ const (
 	// fetchCost is the work that sizing charges per source pixel that is fetched twice. Workers pay nothing
 	// for it, but the servers do, so slices end at keyframes even if decoding is free.
 	fetchCost = 0.03
+	// lowestDelayFactor multiplies Tuning.DelayCost for a late or repeated lowest rendition, which is small and has no fallback but the source.
+	lowestDelayFactor = 10
 	// maxBacklogWaste is the share of extra work with which a segment may make up for its wait, while others wait too.
 	maxBacklogWaste = 0.04
 )
@@ -26,6 +28,8 @@ const (
 type assignment struct {
 	job.Bundle
 	threads int
+	// wasteShare is the extra work of running the whole run in this way, relative to its work.
+	wasteShare float64
 }
 
 // sizeAssignment returns what a worker should get of the given pending jobs: the earliest missing
@@ -70,7 +74,7 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 	s.sizingCount++
 	start, runWork := max(w.freeAt, s.now+w.fetchTime), s.estimateWork(g, run)
 	target := s.now + time.Duration(s.tuning.AttemptShare*float64(g.deadline-s.now))
-	if !w.isMeasured() && len(w.attempts) == 0 { // Its speed is a guess, and it counts as capacity only after a result.
+	if !w.isMeasured() && len(w.attempts) == 0 && !w.pool.isMeasured() { // Its speed is a guess.
 		target = s.now
 	}
 	hasBacklog := s.hasBacklog()
@@ -79,11 +83,17 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 	if hasBacklog {
 		maxWaste = s.computeMaxWaste(g, run, options, limit-g.addedAt-w.fetchTime)
 	}
-	leastCost := math.Inf(1)
+	leastCost, delayCost := math.Inf(1), s.tuning.DelayCost
+	if s.isCongested() {
+		delayCost = 0
+	} else if run.Renditions == job.LowestRendition && (g.hasLostPart || s.isLateStart(g, s.now)) {
+		delayCost *= lowestDelayFactor
+	}
 	for _, o := range options {
-		cost := o.waste + o.fetchWork + runWork*s.tuning.DelayCost*max(0, start+o.duration-target).Seconds()
+		cost := o.waste + o.fetchWork + runWork*delayCost*max(0, start+o.duration-target).Seconds()
 		if start+o.duration <= limit && o.waste <= maxWaste && cost < leastCost {
 			best, found, leastCost = o.assignment, true, cost
+			best.wasteShare = o.waste / runWork
 		}
 	}
 	return best, found
@@ -92,13 +102,17 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 // listOptions returns a slice that is valid until the next call.
 func (s *Scheduler) listOptions(g *segment, run job.Bundle, w *worker) []option {
 	options, runWork := s.optionBuffer[:0], s.estimateWork(g, run)
+	slowdown := 1.0
+	if run.Renditions == job.LowestRendition {
+		slowdown = s.estimateSlowdown(w)
+	}
 	for bundle := run; bundle.Slice.End > run.Slice.Start; bundle.Slice.End-- {
 		if bundle != run && (!s.tuning.Slicing || !g.info.IsBoundaryUsable(bundle.Slice.End)) {
 			continue
 		}
 		cutCount, repeatedPixels := measureDivision(g.info, run.Slice, bundle.Slice.End-run.Slice.Start)
 		waste := (max(s.model.costs[sliceIndex], 1)*countSlicePixels(g.info)*cutCount + s.model.costs[decodeIndex]*repeatedPixels) * g.content.factor
-		seconds := s.estimateWork(g, bundle) / s.getSpeed(w)
+		seconds := s.estimateWork(g, bundle) / s.getSpeed(w) * slowdown
 		for threads := 1; threads <= min(max(w.freeSlotCount, 1), s.tuning.MaxThreads); threads++ {
 			options = append(options, option{
 				assignment: assignment{Bundle: bundle, threads: threads}, duration: toDuration(seconds/speedups[threads]) + w.estimateUpload(),

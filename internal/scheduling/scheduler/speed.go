@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -38,7 +37,13 @@ func (e *speedEstimate) isMeasured() bool { return e.speed > 0 }
 
 func (e *speedEstimate) isSpeedCredible() bool { return e.reportedSpeed <= maxCredibleFactor*e.speed }
 
-func (s *Scheduler) getSpeed(w *worker) float64 { return cmp.Or(w.speed, s.model.typicalSpeed) }
+// getSpeed assumes that a worker which is not measured yet is one of the slower ones of its pool.
+func (s *Scheduler) getSpeed(w *worker) float64 {
+	if w.isMeasured() {
+		return w.speed
+	}
+	return s.estimatePoolSpeed(w.pool, -1)
+}
 
 func (s *Scheduler) recordSpeed(w *worker, speed, seconds float64) {
 	speed = min(max(speed, minSpeed), maxSpeed)

@@ -45,7 +45,7 @@ const (
 
 type worker struct {
 	id    WorkerID
-	pool  string
+	pool  *pool
 	slots int // As claimed.
 	// slotLimit grows with accepted results and shrinks with late ones, like a congestion window,
 	// so a false slot count captures few jobs.
@@ -133,11 +133,14 @@ func (w *worker) findAttempt(bundle job.Bundle) *attempt {
 func (s *Scheduler) AddWorker(now time.Duration, hello Worker) {
 	s.RemoveWorker(now, hello.ID)
 	w := &worker{
-		id: hello.ID, pool: hello.Pool, slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
+		id: hello.ID, pool: s.usePool(hello.Pool), slots: min(max(hello.Slots, 0), MaxSlotCount), slotLimit: initialSlotLimit,
 		lease: lease{renewedAt: s.leaseClock}, heapIndex: -1, listIndex: len(s.workers), unreachable: hello.Unreachable, addedAt: s.now,
 		heldBundles: hello.Held, isOnTrial: hello.IsOnTrial,
 	}
 	w.attempts = w.attemptStorage[:0]
+	if w.pool.isMeasured() {
+		w.fetchTime, w.uploadTime = w.pool.FetchTime, w.pool.UploadTime
+	}
 	s.workersByID[w.id] = w
 	s.workers = append(s.workers, w)
 	for _, progress := range hello.Running[:min(len(hello.Running), w.slots)] {
@@ -156,6 +159,9 @@ func (s *Scheduler) RemoveWorker(now time.Duration, id WorkerID) {
 }
 
 func (s *Scheduler) removeWorker(w *worker) {
+	if w.liveness != expired {
+		s.recordLoss(w, 1)
+	}
 	w.isRemoved = true
 	for len(w.attempts) > 0 {
 		s.endAttempt(w.attempts[0])
@@ -189,7 +195,7 @@ func (s *Scheduler) indexWorker(w *worker) {
 	acceptsJobs := w.isActive(s.now) && w.liveness == responsive && w.hasRoom()
 	availableAt := w.freeAt
 	if s.tuning.AssignAhead && w.isMeasured() {
-		availableAt -= w.fetchTime + assignAheadMargin
+		availableAt -= w.fetchTime*3/2 + assignAheadMargin // The estimate tends to the fastest fetches.
 		// One transfer per slot at a time, or short jobs would queue up on a slow link.
 		if index := len(w.attempts) - max(1, w.getUsableSlots()); index >= 0 {
 			availableAt = max(availableAt, min(w.freeAt, w.attempts[index].assignedAt+w.fetchTime))

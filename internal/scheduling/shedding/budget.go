@@ -16,6 +16,8 @@ const (
 	unstableDeadband = 0.035
 	// maxDrainShare is the largest part of the capacity that is set aside for a backlog.
 	maxDrainShare = 0.25
+	// A gain below smallGainFactor, and one step of the line, is used only once it has lasted for settlingTime.
+	smallGainFactor = 1.05
 	// settlingTime is how long the jobs that were admitted before a change can remain open.
 	settlingTime = 2 * media.TargetDuration
 )
@@ -27,21 +29,22 @@ type budgetRange struct {
 	restoreDelay time.Duration
 }
 
-// budgetState turns measured capacity into a budget. It holds no reserve unless the pool is noisy: a short queue keeps every
-// core busy, and a loss is answered by shedding. Two feedback terms correct the measurement. Idle
+// budgetState turns measured capacity into a budget. It holds no reserve unless the pool is noisy or shrinks (trend.go): a short queue
+// keeps every core busy, and a loss is answered by shedding. Two feedback terms correct the measurement. Idle
 // slots raise the budget (occupancy.go), and a standing queue lowers it.
 type budgetState struct {
-	tuning    Tuning
-	noise     noiseFilter
-	stability stabilityFilter
-	occupancy occupancyMeter
-	backlogs  history
+	tuning            Tuning
+	noise             noiseFilter
+	stability         stabilityFilter
+	occupancy         occupancyMeter
+	rise              riseMeter
+	backlogs, targets history
 }
 
 func newBudgetState(tuning Tuning) budgetState {
 	return budgetState{
 		tuning: tuning, noise: noiseFilter{speeds: history{retention: speedWindow}}, stability: newStabilityFilter(tuning), occupancy: newOccupancyMeter(),
-		backlogs: history{retention: max(tuning.RestoreHold, media.TargetDuration)},
+		rise: newRiseMeter(), backlogs: history{retention: max(tuning.RestoreHold, media.TargetDuration)}, targets: history{retention: settlingTime},
 	}
 }
 
@@ -62,6 +65,15 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 		tolerance, budget.restoreDelay = 2*unstableDeadband, settlingTime // The line would otherwise also follow each broadcast that restarts.
 	}
 	b.backlogs.addSample(now, total.backlog)
+	drainTime, drainShare := b.tuning.DrainTime, maxDrainShare
+	if total.isShrinking() {
+		backlogWindow, drainTime, drainShare = 0, min(drainTime, fallDrainTime), maxFallDrainShare
+	}
+	// New workers count at once: while much is shed, there are too few jobs to measure them.
+	if !total.hasOverdueReport {
+		total.capacity, total.unprovenCapacity = total.capacity+total.unprovenCapacity, 0
+	}
+	gain := b.rise.forecastGain(now, total.capacity)
 	excess := b.backlogs.findMinimum(now-backlogWindow) - total.capacity*b.tuning.TargetBacklog.Seconds()
 	switch smoothed := b.noise.smoothCapacity(now, total); {
 	case b.noise.isNoisy(now):
@@ -72,17 +84,21 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 	b.occupancy.addSample(now, total)
 	capacity := b.stability.estimateLastingCapacity(now, total, isLineActive)
 	target := b.tuning.Utilization * max(capacity*b.occupancy.correction, b.occupancy.estimateFromIdleWorkers(now))
+	if b.stability.followsGains(now) {
+		target += gain
+	}
+	target *= total.forecastSurvival()
 	if b.noise.isNoisy(now) {
 		target *= 1 - unstableDeadband
 	}
-	if excess > 0 && b.tuning.DrainTime > 0 {
-		target -= min(excess/b.tuning.DrainTime.Seconds(), maxDrainShare*target)
+	if excess > 0 && drainTime > 0 {
+		target -= min(excess/drainTime.Seconds(), drainShare*target)
 	}
 
 	// The line moves in steps of one channel's rendition, which is much of a small pool. It rounds to the
 	// nearest step if the queue can absorb the excess for long. Once that has ended, it rounds down for a while.
 	rounding := min(total.largestStep/2, b.tuning.Rounding*target)
-	if budget.shedAbove = math.Inf(1); total.hasBacklog() {
+	if budget.shedAbove = math.Inf(1); total.hasBacklog() && gain == 0 || total.isShrinking() {
 		budget.shedAbove = (target + total.unprovenCapacity + rounding) * (1 + tolerance)
 	}
 	if budget.target = target; total.admitted > budget.shedAbove {
@@ -90,6 +106,10 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 	} else if sinceShed > b.tuning.RestoreHold/2 {
 		budget.target += rounding
 	}
-	budget.restoreBelow = budget.target * (1 - tolerance)
+	b.targets.addSample(now, budget.target)
+	if total.admitted <= budget.shedAbove && budget.target > total.admitted && budget.target < total.admitted*smallGainFactor+total.largestStep {
+		budget.target = max(total.admitted, b.targets.findMinimum(0))
+	}
+	budget.restoreBelow = budget.target * (1 - max(deadband, tolerance/2))
 	return budget
 }

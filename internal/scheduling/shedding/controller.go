@@ -47,8 +47,8 @@ type Tuning struct {
 	RestoreHold time.Duration `yaml:"restore_hold"`
 	// FastRestoreHold applies instead while capacity has not proven unstable.
 	FastRestoreHold time.Duration `yaml:"fast_restore_hold"`
-	// Overcommit is how far from the minimum of unstable capacity toward its mean the budget lies, in [0, 1].
-	Overcommit float64 `yaml:"overcommit"`
+	// SwingBacklog is the queued work, in time at the admitted rate, that each dip of unstable capacity may cause.
+	SwingBacklog time.Duration `yaml:"swing_backlog"`
 	// TargetBacklog is the queued work, in time at full capacity, above which less is admitted.
 	TargetBacklog time.Duration `yaml:"target_backlog"`
 	// DrainTime is the time in which an excess backlog is worked off. 0 ignores the backlog.
@@ -66,7 +66,7 @@ func NewDefaultTuning() Tuning {
 		Rounding:        0.03,
 		RestoreHold:     5 * media.TargetDuration,
 		FastRestoreHold: ReportInterval,
-		Overcommit:      0.5,
+		SwingBacklog:    550 * time.Millisecond,
 		TargetBacklog:   media.TargetDuration / 10,
 		DrainTime:       3 * media.TargetDuration / 2,
 		Rebalancing:     true,
@@ -106,6 +106,7 @@ type Controller struct {
 	line       Line
 	budget     budgetState
 	saturation saturationLimit
+	projection projection
 	// soleScheduler has all workers of a small pool, and schedules the jobs of all servers. It is 0 in a divided pool.
 	soleScheduler cluster.ServerID
 
@@ -119,19 +120,20 @@ type Controller struct {
 	nextRebalanceAt                    time.Duration
 	shedAt, restoredAt, nextRestoreAt  time.Duration
 	budgetUsedAt                       time.Duration // The last decision without room for a restore.
+	restoredSupply                     float64       // At restoredAt.
 	previousSupply                     float64
 }
 
 // NewController returns a controller that continues from the lines that the servers report.
 func NewController(options Options) (*Controller, error) {
 	t := *cmp.Or(options.Tuning, new(NewDefaultTuning()))
-	if !(t.Utilization > 0 && t.Utilization <= 1 && t.Overcommit >= 0 && t.Overcommit <= 1) {
-		return nil, fmt.Errorf("utilization %v must be in (0, 1], and overcommit %v in [0, 1]", t.Utilization, t.Overcommit)
+	if !(t.Utilization > 0 && t.Utilization <= 1) {
+		return nil, fmt.Errorf("utilization %v must be in (0, 1]", t.Utilization)
 	}
 	if !(t.Rounding >= 0 && t.Rounding <= 1) {
 		return nil, fmt.Errorf("rounding %v is outside [0, 1]", t.Rounding)
 	}
-	if min(t.RestoreHold, t.FastRestoreHold, t.TargetBacklog, t.DrainTime) < 0 {
+	if min(t.RestoreHold, t.FastRestoreHold, t.SwingBacklog, t.TargetBacklog, t.DrainTime) < 0 {
 		return nil, fmt.Errorf("shedding tuning %+v has a negative duration", t)
 	}
 	return &Controller{tuning: t, budget: newBudgetState(t), saturation: saturationLimit{isInherited: options.IsSaturated, bottleneck: options.Bottleneck}}, nil
@@ -163,6 +165,9 @@ func (c *Controller) HandleReport(now time.Duration, report Report) Directive {
 	directive := Directive{Line: c.line, Moves: server.moves, IsSaturated: c.saturation.isClusterSaturated()}
 	server.moves = nil
 	c.describeAssignment(&directive, server)
+	if report.Load.Efficiency == 0 {
+		directive.Prior = slices.MaxFunc(c.servers, func(a, b *serverState) int { return cmp.Compare(a.Load.Capacity, b.Load.Capacity) }).Load.GetPrior()
+	}
 	return directive
 }
 
@@ -178,7 +183,7 @@ func (c *Controller) recordReport(now time.Duration, report Report) *serverState
 	}
 	if report.Load.Capacity >= server.Load.Capacity {
 		server.lineBeforeLoss, server.capacityBeforeLoss = report.Line, report.Load.Capacity
-	} else if report.Load.Capacity == 0 && report.Load.WorkerCount > 0 {
+	} else if report.Load.Capacity+report.Load.UnprovenCapacity == 0 && report.Load.WorkerCount > 0 {
 		c.holdLineForSilentWorkers(now, server)
 	}
 	if !found || server.Bottleneck == "" {
@@ -247,14 +252,17 @@ func (c *Controller) decide(now time.Duration) {
 		c.saturation.inheritLimit(now, total)
 	}
 	c.saturation.update(now, elapsed, c.servers, total)
-	if now >= c.holdUntil && (now >= c.silenceHoldUntil || total.capacity < c.minHeldCapacity) {
+	switch {
+	case now >= c.holdUntil && (now >= c.silenceHoldUntil || total.capacity < c.minHeldCapacity):
 		if !c.hasDecided && c.line.IsActive() {
 			c.budget.stability.inheritLimit(now, total.admitted)
 		}
-		c.hasDecided = true
+		c.hasDecided, c.projection = true, projection{}
 		c.moveLine(now, total, c.saturation.limitBudget(c.budget.computeBudget(now, now-c.shedAt, total, c.line.IsActive())))
-	} else if c.saturation.isActive { // Saturation also delays reports, and would prolong the hold for ever.
+	case c.saturation.isActive: // Saturation also delays reports, and would prolong the hold for ever.
 		c.moveLine(now, total, c.saturation.limitBudget(budgetRange{target: total.admitted, shedAbove: math.Inf(1)}))
+	case hasAllReports && len(c.servers) > 0:
+		c.moveLine(now, total, c.projection.computeBudget(c.servers, total))
 	}
 	// While workers join or leave in bulk, reports of different ages show an imbalance that is not there.
 	supply := total.capacity + total.unprovenCapacity
@@ -287,8 +295,8 @@ func (c *Controller) moveLine(now time.Duration, total totals, budget budgetRang
 		return
 	}
 	if c.line = line; !mustShed {
-		c.restoredAt = now
-	} else if c.shedAt = now; c.restoredAt > 0 && now-c.restoredAt < reversalWindow && total.admitted > total.capacity*swingFactor {
+		c.restoredAt, c.restoredSupply = now, total.capacity+total.unprovenCapacity
+	} else if c.shedAt = now; c.restoredAt > 0 && now-c.restoredAt < reversalWindow && min(total.admitted, c.restoredSupply) > (total.capacity+total.unprovenCapacity)*swingFactor {
 		c.nextRestoreAt = now + reversalHold
 	}
 }

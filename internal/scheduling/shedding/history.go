@@ -88,3 +88,27 @@ func (h *history) hasSwing(current, factor float64) bool {
 	}
 	return false
 }
+
+// findSustainedRate returns the highest rate of work, up to the mean of the capacities since the
+// given instant, at which their dips queue at most maxBacklog of it.
+func (h *history) findSustainedRate(since time.Duration, maxBacklog time.Duration) float64 {
+	const bisectionCount = 10
+	high := h.computeMean(since)
+	low := min(high, h.findMinimum(since))
+	for range bisectionCount {
+		rate, previousAt := (low+high)/2, since
+		var queued, maxQueued float64
+		for _, sample := range h.samples {
+			if sample.at >= since {
+				queued = max(0, queued+(rate-sample.value)*min(sample.at-previousAt, ReportInterval).Seconds())
+				maxQueued, previousAt = max(maxQueued, queued), sample.at
+			}
+		}
+		if maxQueued > maxBacklog.Seconds()*rate {
+			high = rate
+		} else {
+			low = rate
+		}
+	}
+	return low
+}

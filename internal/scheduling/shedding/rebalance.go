@@ -53,7 +53,11 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		if server.Draining || !server.hasWorkers() {
 			return 0
 		}
-		return max(minNeed, server.Admitted+server.assignedWork+server.Load.Backlog/backlogHorizon.Seconds())
+		admitted := server.Admitted
+		if !total.isLineApplied { // The reports are under different lines, as throughout a gradual change of the pool.
+			admitted = server.Demand * total.admitted / max(1, total.demand)
+		}
+		return max(minNeed, admitted+server.assignedWork+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	// An overloaded server measures little capacity in its workers, and misses deadlines. More workers would
 	// overload it further, and be lost to the other servers (journal/scaling.md). So its slots count anyway.
@@ -66,11 +70,14 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		totalNeed += getNeed(server)
 		totalSupply += getSupply(server)
 	}
-	if totalNeed == 0 || totalSupply == 0 || !total.isLineApplied {
+	if totalNeed == 0 || totalSupply == 0 {
 		return
 	}
 	// With spare capacity a larger imbalance is harmless, and every move costs a reconnect.
 	tolerance := min(max(minImbalance, (1-totalNeed/totalSupply)/8), 0.1)
+	if !total.isLineApplied {
+		tolerance = 0.1
+	}
 	var donors, recipients []balance
 	hasDrainingDonor := slices.ContainsFunc(c.servers, func(s *serverState) bool { return s.Draining && s.Load.WorkerCount > 0 })
 	for _, server := range c.servers {

@@ -51,6 +51,8 @@ type Directive struct {
 	Scheduler Assignment `json:"scheduler,omitzero"`
 	// SuspendedChannels are the scheduler's Load.SuspendedChannels.
 	SuspendedChannels []channel.ID `json:"suspended_channels,omitempty"`
+	// Prior is set for a server that has measured no worker yet.
+	Prior scheduler.Prior `json:"prior,omitzero"`
 	// IsSaturated is set while at least half of the servers limit the admitted work, so that moving shards cannot help.
 	IsSaturated bool `json:"saturated,omitempty"`
 }

@@ -15,6 +15,10 @@ const (
 	farFactor = 1.6
 	// maxOvercommit bounds the capacity that is assumed beyond the recent minimum.
 	maxOvercommit = 1.15
+	// maxReboundFactor is the gain that is followed right after a loss, whose retries make the measured capacity too low.
+	maxReboundFactor = 1.08
+	// maxMovingShare is the part of the capacity that may be between servers without disturbing the samples.
+	maxMovingShare = 0.03
 	// instabilityHoldCount is the number of Tuning.RestoreHold periods for which one swing keeps capacity unstable.
 	instabilityHoldCount = 3
 	// spikeDuration is how long a moving worker may be counted on two servers.
@@ -27,10 +31,13 @@ type stabilityFilter struct {
 	tuning Tuning
 	// capacities is sampled only during a shortfall. At other times idle and unmeasured workers
 	// make the capacity an underestimate.
-	capacities      history
-	recent, demands history
+	capacities history
+	// recent and earlier hold all capacities, of spikeDuration and of a segment duration.
+	recent, earlier, demands history
 	// RestoreHold applies until cautiousUntil, after a loss, and until unstableUntil, after a swing.
 	cautiousSince, cautiousUntil, unstableUntil time.Duration
+	// Until movingUntil, workers that change their server may count twice or not at all, which is no loss or swing.
+	movingUntil time.Duration
 	// swingPeak is the top of the latest swing.
 	swingPeak float64
 }
@@ -38,11 +45,15 @@ type stabilityFilter struct {
 func newStabilityFilter(tuning Tuning) stabilityFilter {
 	return stabilityFilter{
 		tuning: tuning, capacities: history{retention: tuning.RestoreHold},
-		recent: history{retention: max(spikeDuration, tuning.FastRestoreHold)}, demands: history{retention: settlingTime},
+		recent: history{retention: max(spikeDuration, tuning.FastRestoreHold)}, demands: history{retention: settlingTime}, earlier: history{retention: settlingTime / 2},
 	}
 }
 
 func (f *stabilityFilter) isUnstable(now time.Duration) bool { return now < f.unstableUntil }
+
+func (f *stabilityFilter) followsGains(now time.Duration) bool {
+	return !f.isUnstable(now) && now >= f.cautiousUntil
+}
 
 // inheritLimit makes a new controller as cautious as its predecessor may have been.
 func (f *stabilityFilter) inheritLimit(now time.Duration, admitted float64) {
@@ -52,18 +63,23 @@ func (f *stabilityFilter) inheritLimit(now time.Duration, admitted float64) {
 
 func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActive bool) {
 	f.recent.addSample(now, total.capacity)
+	f.earlier.addSample(now, total.capacity)
 	f.demands.addSample(now, total.demand)
 	// While a cluster starts, the figures change because costs and speeds are being learned.
 	isStarting := f.demands.findMinimum(now-settlingTime) < total.demand/4
 	// A new low is a loss, and what preceded it says nothing about the swings that may follow.
-	if isNewLow := total.capacity*swingFactor*swingFactor < f.capacities.findMinimum(0); isStarting || isNewLow {
+	if isNewLow := total.capacity*swingFactor*swingFactor < f.capacities.findMinimum(0); isStarting || isNewLow || total.isShrinking() {
 		f.capacities.removeBefore(now)
 		f.unstableUntil = 0
 	}
-	if isStarting {
+	if total.movingCapacity > maxMovingShare*total.capacity || total.hasOverdueReport {
+		f.movingUntil = now + spikeDuration
+	}
+	if isStarting || now < f.movingUntil {
 		return
 	}
-	if total.hasBacklog() && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor {
+	hasFallen := f.earlier.findFirst(0) > total.capacity*overloadFactor
+	if total.hasBacklog() && total.admitted > (total.capacity+total.unprovenCapacity)*overloadFactor && hasFallen {
 		if now >= f.cautiousUntil {
 			f.cautiousSince = now
 		}
@@ -94,13 +110,15 @@ func (f *stabilityFilter) estimateLastingCapacity(now time.Duration, total total
 	switch {
 	case f.isUnstable(now) && total.capacity < f.swingPeak*farFactor:
 		// The queue absorbs the excess over the minimum during a dip, and drains during the next peak.
-		mean := f.capacities.computeMean(now - f.tuning.RestoreHold)
-		return min(lowest+f.tuning.Overcommit*max(0, mean-lowest), lowest*maxOvercommit)
+		return max(lowest, min(f.capacities.findSustainedRate(now-f.tuning.RestoreHold, f.tuning.SwingBacklog), lowest*maxOvercommit))
 	case now < f.cautiousUntil && min(total.capacity, total.demand) < sinceLoss*farFactor:
-		return sinceLoss
+		return min(f.recent.findMinimum(now-f.tuning.FastRestoreHold), sinceLoss*maxReboundFactor)
 	default:
 		// After a large gain, a small dip must not bring the earlier minimum back.
 		f.cautiousUntil, f.unstableUntil = 0, 0
-		return f.recent.findMinimum(now - f.tuning.FastRestoreHold)
+		if lasting := f.recent.findMinimum(now - f.tuning.FastRestoreHold); total.capacity < lasting*farFactor {
+			return lasting
+		}
+		return total.capacity // Workers that count twice while they move cannot explain such a gain.
 	}
 }

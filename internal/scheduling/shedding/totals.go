@@ -1,20 +1,31 @@
 package shedding
 
+import (
+	"slices"
+
+	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
+)
+
 // totals sums the latest reports.
 type totals struct {
 	capacity, unprovenCapacity         float64
+	movingCapacity                     float64 // The part of capacity that is between two servers.
 	demand, admitted                   float64
 	backlog, abandonedWork, missedWork float64
 	workerCount, busyWorkerCount       float64
 	busyCapacity                       float64 // Of the slots that encode, or that waiting jobs cannot use.
 	largestStep                        float64 // The work of the highest rendition of an average channel.
 	slotSpeed                          float64 // The mean capacity of a usable slot.
-	isLineApplied                      bool    // Whether admitted was measured under the current line.
+	lossRate                           float64 // The share of the slots that has kept leaving per second.
+	// hasOverdueReport is set while a server may have failed, whose workers then also count as unproven at the others.
+	hasOverdueReport bool
+	isLineApplied    bool // Whether admitted was measured under the current line.
 }
 
 func (c *Controller) sumReports() totals {
 	total, channelCount := totals{isLineApplied: true}, 0
 	var slotCount int
+	var losses scheduler.Losses
 	for _, server := range c.servers {
 		server.incoming = 0
 	}
@@ -28,10 +39,15 @@ func (c *Controller) sumReports() totals {
 	for _, server := range c.servers {
 		total.capacity += server.Load.Capacity + server.incoming
 		if server.Load.Unreachable[c.soleScheduler] == 0 { // Otherwise its workers are idle because they get no job.
-			total.unprovenCapacity += server.Load.UnprovenCapacity
+			total.unprovenCapacity += max(0, server.Load.UnprovenCapacity-server.incoming) // A worker that has just arrived is both.
 			total.workerCount += float64(server.Load.WorkerCount)
 		}
+		total.hasOverdueReport = total.hasOverdueReport || c.decidedAt-server.reportedAt > ReportInterval*3/2
+		total.movingCapacity += server.incoming
 		total.demand += server.Demand
+		for index, share := range server.Load.Losses.Recent {
+			losses.Recent[index] += share * server.Load.Capacity
+		}
 		total.admitted += server.Admitted
 		total.backlog += server.Load.Backlog
 		total.missedWork += server.missedWork
@@ -53,6 +69,7 @@ func (c *Controller) sumReports() totals {
 		total.isLineApplied = total.isLineApplied && server.Line == c.line
 		server.abandonedWork, server.missedWork = 0, 0
 	}
+	total.lossRate = slices.Min(losses.Recent[:]) / max(1, total.capacity) / scheduler.LossInterval.Seconds()
 	total.slotSpeed /= float64(max(1, slotCount))
 	total.largestStep /= float64(max(1, channelCount))
 	return total

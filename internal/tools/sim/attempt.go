@@ -7,6 +7,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
 	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
@@ -30,10 +31,12 @@ func (w *worker) startAttempt(action scheduler.Action) {
 	inputShare := first.Info.ComputeDecodeShare(a.Slice)
 	w.home.statistics.attemptCount++
 	w.home.statistics.fetchCount += inputShare
-	requestedAt := w.home.now + w.RoundTrip + 2*w.home.drawDelay(s.model.MessageDelay)
-	w.scheduleAt(w.downlink.reserveTransfer(requestedAt, int(inputShare*float64(first.Source.Size)), w.LinkRate), func() {
-		a.isFetched = true
-		w.startEncodes()
+	w.home.runOnCPU(&w.member, s.Parameters.CPU.Fetch, func() {
+		requestedAt := w.home.now + w.RoundTrip + 2*w.home.drawDelay(s.model.MessageDelay)
+		w.scheduleAt(w.downlink.reserveTransfer(requestedAt, int(inputShare*float64(first.Source.Size)), w.LinkRate), func() {
+			a.isFetched = true
+			w.startEncodes()
+		})
 	})
 }
 
@@ -82,8 +85,11 @@ func (w *worker) deliverResults(a *attempt) {
 		if !a.Slice.IsWhole() && !receiver.policy.HasSegment(a.SegmentID) {
 			receiver = owner
 		}
+		if !a.Slice.IsWhole() {
+			w.heldSlices = append(slices.DeleteFunc(w.heldSlices, func(h heldSlice) bool { return h.guardedUntil < p.now }), heldSlice{attempt: a, guardedUntil: p.now + media.TargetDuration})
+		}
 		var complete job.RenditionSet
-		for _, completion := range receiver.usePolicy().RecordDelivery(p.now, c.id, a.Bundle, a.encodeTime) {
+		for _, completion := range receiver.policy.RecordDelivery(p.now, c.id, a.Bundle, a.encodeTime) {
 			complete |= job.NewRenditionSet(completion.Rendition)
 		}
 		if a.Slice.IsWhole() {
@@ -94,12 +100,31 @@ func (w *worker) deliverResults(a *attempt) {
 		}
 	}
 	p.scheduleAt(max(c.serverDeliveryAt, p.now+w.RoundTrip/2), func() {
-		if channel.home == p && w.home == p {
-			receive()
-		} else {
-			p.deferToBarrier(receive)
-		}
+		p.runOnCPU(nil, time.Duration(a.Renditions.Count())*w.sim.Parameters.CPU.Result, func() {
+			if channel.home == p && w.home == p {
+				receive()
+			} else {
+				p.deferToBarrier(receive)
+			}
+		})
 	})
+}
+
+// heldSlice is a delivered slice that its worker keeps, in case the server that holds it is lost.
+type heldSlice struct {
+	*attempt
+	guardedUntil time.Duration
+}
+
+// repeatSlices uploads the held slices again, after the loss of the worker's server.
+func (w *worker) repeatSlices() {
+	held := w.heldSlices
+	w.heldSlices = nil
+	for _, h := range held {
+		if h.guardedUntil >= w.home.now {
+			w.deliverResults(h.attempt)
+		}
+	}
 }
 
 // attemptStatistics count what the leases cost the servers.

@@ -24,6 +24,7 @@ type simulatedChannel struct {
 	log *timeline.Channel
 
 	uploads      []timeline.Source // Stored, and waiting for their commit.
+	uploadTimes  []time.Duration   // Of the sources that are not committed.
 	isCommitting bool
 	batchAt      time.Duration // The earliest scheduled batch.
 	// outcomes holds the segments that have unlisted entries, oldest first.
@@ -53,9 +54,11 @@ func (c *simulatedChannel) scheduleUploads(source timeline.Source, uploads []sce
 	}
 	c.scheduleEvent(uploads[0].At+c.sim.model.StoreTime, func() {
 		source.Index = uploads[0].Index
-		c.uploads = append(c.uploads, source)
-		c.requestBatch(c.home.now)
-		c.scheduleUploads(source, uploads[1:])
+		c.home.runOnCPU(&c.member, c.sim.Parameters.CPU.Source, func() {
+			c.uploads, c.uploadTimes = append(c.uploads, source), append(c.uploadTimes, uploads[0].At)
+			c.requestBatch(c.home.now)
+			c.scheduleUploads(source, uploads[1:])
+		})
 	})
 }
 
@@ -131,16 +134,16 @@ func (c *simulatedChannel) applyRecord(record *timeline.Record, commit timeline.
 	case timeline.KindSource:
 		outcome := history.SegmentOutcome{
 			Channel: c.Name, Sequence: record.Sequence, Duration: media.TargetDuration,
-			UploadedAt: commit.SentAt, SavedAt: c.home.now, ListedAt: c.home.now, Entries: make([]history.EntryOutcome, len(c.Outputs)),
+			UploadedAt: c.uploadTimes[0], SavedAt: c.home.now, ListedAt: c.home.now, Entries: make([]history.EntryOutcome, len(c.Outputs)),
 		}
 		for rendition, output := range c.Outputs {
 			outcome.Entries[rendition].Pixels = c.CountWork(rendition) + int64(float64(output.CountPixels(c.GetFrameCount()))*(s.costFactors[rendition]-1))
 		}
-		c.outcomes = append(c.outcomes, outcome)
+		c.outcomes, c.uploadTimes = append(c.outcomes, outcome), c.uploadTimes[1:]
 		c.home.statistics.segmentCount++
 		c.addJobs(c.log.GetJobs(record.Sequence))
 	case timeline.KindEntry:
-		c.getOwner().usePolicy().CloseJob(c.home.now, record.GetJobID())
+		c.getOwner().policy.CloseJob(c.home.now, record.GetJobID())
 		if record.Rendition < len(c.Outputs) {
 			c.outcomes[record.Sequence-c.outcomes[0].Sequence].Entries[record.Rendition].State = stateByGapReason[record.GetGapReason()]
 		}
@@ -152,7 +155,7 @@ func (c *simulatedChannel) applyRecord(record *timeline.Record, commit timeline.
 
 func (c *simulatedChannel) addJobs(jobs []job.Job) {
 	for _, j := range jobs {
-		c.getOwner().usePolicy().AddJob(c.home.now, j)
+		c.getOwner().policy.AddJob(c.home.now, j)
 	}
 }
 
@@ -181,9 +184,13 @@ func (c *simulatedChannel) recordListings() {
 }
 
 // recoverJobs gives the open jobs to the channel's new owner.
-func (c *simulatedChannel) recoverJobs(isFailover bool) {
+func (c *simulatedChannel) recoverJobs(isFailover, isHandedOver bool) {
 	c.home = c.getOwner().partition
-	c.addJobs(c.log.Recover(c.home.now, isFailover, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true }))
+	jobs := c.log.Recover(c.home.now, isFailover, func(revision int64) (time.Duration, bool) { return time.Duration(revision), true })
+	for index := range jobs {
+		jobs[index].IsHandedOver = isHandedOver
+	}
+	c.addJobs(jobs)
 	c.requestBatch(c.home.now)
 }
 

@@ -23,9 +23,14 @@ func (c *connection) drawDelivery(previous *time.Duration) time.Duration {
 
 // sendToServer is for the worker's current connection, whose server shares its partition.
 func (c *connection) sendToServer(deliver func(p policy, now time.Duration)) {
-	c.server.scheduleAt(c.drawDelivery(&c.serverDeliveryAt), func() {
-		if c.server.isRunning {
-			deliver(c.server.usePolicy(), c.server.now)
+	c.server.scheduleAt(c.drawDelivery(&c.serverDeliveryAt), func() { c.receiveMessage(deliver) })
+}
+
+func (c *connection) receiveMessage(deliver func(p policy, now time.Duration)) {
+	v := c.server
+	v.runOnCPU(nil, v.sim.Parameters.CPU.Message, func() {
+		if v.isRunning {
+			deliver(v.policy, v.now)
 		}
 	})
 }

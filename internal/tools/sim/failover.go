@@ -24,6 +24,7 @@ const (
 func (s *simulation) startServers() {
 	for index := range s.ServerCount {
 		s.partitions = append(s.partitions, newPartition(s.plan.Seed, index+1))
+		s.partitions[index].cpu.coreCount = s.model.ServerCores
 		s.servers = append(s.servers, s.startServer(cluster.ServerID(index+1)))
 	}
 	s.partitions[0].slowdown = s.model.ServerSlowdown
@@ -62,6 +63,7 @@ func (s *simulation) failServer(event scenario.ServerEvent) {
 			w.scheduleAtBarrier(s.barrier.now+workerDelay+s.barrier.drawOffset(maxReconnectDelay), func() {
 				if w.connection == c {
 					w.connect(nil)
+					w.repeatSlices()
 				}
 			})
 		}
@@ -114,7 +116,10 @@ func (s *simulation) moveShard(shard int, destination *server, isFailover bool) 
 	for _, c := range s.channels {
 		if c.id.GetShard(shardCount) == shard {
 			previous.tracker.ReleaseChannel(c.id)
-			c.recoverJobs(isFailover)
+			c.recoverJobs(isFailover, previous.isRunning)
+			if isFailover { // The failed server had as many publishers as channels.
+				destination.runOnCPU(nil, s.Parameters.CPU.Connection, func() {})
+			}
 		}
 	}
 }

@@ -40,6 +40,7 @@ type Options struct {
 // Parameters are the model's and the policies' adjustable values.
 type Parameters struct {
 	Model     Model            `yaml:"model"`
+	CPU       CPUCosts         `yaml:"cpu"`
 	Playlist  timeline.Timing  `yaml:"playlist"`
 	Scheduler scheduler.Tuning `yaml:"scheduler"`
 	Shedding  shedding.Tuning  `yaml:"shedding"`
@@ -58,6 +59,8 @@ type Model struct {
 	CommitTime time.Duration `yaml:"commit_time"`
 	// ServerSlowdown multiplies MessageDelay, StoreTime and CommitTime on the first server, as an overloaded machine does.
 	ServerSlowdown float64 `yaml:"server_slowdown"`
+	// ServerCores is the CPU time per second of each server, which Parameters.CPU uses up. 0 is unlimited.
+	ServerCores float64 `yaml:"server_cores"`
 	// EncodeCosts are the relative encode times of the renditions, lowest first. If empty, encode
 	// time is proportional to pixels. Otherwise the report weights pixels by their cost.
 	EncodeCosts []float64 `yaml:"encode_costs"`
@@ -83,6 +86,10 @@ func NewDefaultParameters() *Parameters {
 		Model: Model{
 			MessageDelay: 2 * time.Millisecond, StoreTime: 15 * time.Millisecond,
 			CommitInterval: 100 * time.Millisecond, CommitTime: 15 * time.Millisecond, ServerSlowdown: 1, LieFactor: 10,
+		},
+		CPU: CPUCosts{
+			Message: 28 * time.Microsecond, Connection: 2 * time.Millisecond, Source: 4300 * time.Microsecond,
+			Fetch: 150 * time.Microsecond, Result: 110 * time.Microsecond, Step: 10 * time.Nanosecond,
 		},
 		Playlist:  timeline.NewDefaultTiming(),
 		Scheduler: scheduler.NewDefaultTuning(),
@@ -124,6 +131,8 @@ func (o *Options) applyDefaults(plan *scenario.Plan) error {
 		return fmt.Errorf("model.commit_interval is %v; expected a positive multiple of %v", model.CommitInterval, resolution)
 	case !(model.ServerSlowdown >= 1 && model.ServerSlowdown <= 1000):
 		return fmt.Errorf("model.server_slowdown is %v; expected 1 to 1000", model.ServerSlowdown)
+	case !(model.ServerCores == 0 || model.ServerCores >= 0.01 && model.ServerCores <= 1024) || o.Parameters.CPU.findMinimum() < 0:
+		return fmt.Errorf("model.server_cores is %v and cpu is %+v; expected 0 or 0.01 to 1024 cores, and durations of at least 0", model.ServerCores, o.Parameters.CPU)
 	case !(model.LyingShare >= 0 && model.LyingShare <= 1 && model.LieFactor >= 1 && model.LieFactor <= scheduler.MaxSlotCount):
 		return fmt.Errorf("model %+v needs lying_share from 0 to 1 and lie_factor from 1 to %d", model, scheduler.MaxSlotCount)
 	case baseline.VisibilityTimeout <= 0 || baseline.MaxBacklog <= baseline.MinBacklog:

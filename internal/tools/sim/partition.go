@@ -3,8 +3,6 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
-
-	"github.com/pocket-arena/sparecast/internal/scheduling/scheduler"
 )
 
 // window is how far the partitions run between two barriers, and so the largest extra delay of a
@@ -17,11 +15,11 @@ const window = 50 * time.Millisecond
 // goroutine scheduling.
 type partition struct {
 	clock
+	cpu        processor
 	random     *rand.Rand
 	statistics attemptStatistics
-	slowdown   float64              // Multiplies the drawn delays.
-	deferred   []func()             // To run at the next barrier.
-	progress   []scheduler.Progress // Scratch space of deliverHeartbeat.
+	slowdown   float64  // Multiplies the drawn delays.
+	deferred   []func() // To run at the next barrier.
 }
 
 func newPartition(seed int64, index int) *partition {

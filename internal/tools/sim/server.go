@@ -35,7 +35,6 @@ type server struct {
 	// commitPhase is the offset of the transactions, which all of the server's shards share.
 	commitPhase time.Duration
 	isRunning   bool
-	hasEvents   bool
 	delegate    *server // Has received the delegated jobs.
 
 	// Exactly one of scheduler and baseline is set, and policy is that one.
@@ -64,29 +63,26 @@ func (s *simulation) startServer(id cluster.ServerID) *server {
 	return v
 }
 
-// usePolicy returns the policy, and has its actions taken at the end of the current step.
-func (v *server) usePolicy() policy {
-	v.hasEvents = true
-	return v.policy
-}
-
 func (v *server) runUntil(end time.Duration) {
 	for ; v.now < end; v.advanceStep() {
+		v.runProcessor()
 		v.runStep()
 		v.runPolicy()
 		v.runStep()
 	}
 }
 
+// runPolicy acts once per tick, as the dispatcher does.
 func (v *server) runPolicy() {
 	s := v.sim
-	if v.now%scheduler.TickInterval == 0 && v.isRunning {
-		v.usePolicy().Tick(v.now)
-	}
-	if !v.hasEvents || !v.isRunning {
+	if v.now%scheduler.TickInterval != 0 || v.now < v.cpu.nextTickAt || !v.isRunning {
 		return
 	}
-	v.hasEvents = false
+	if v.scheduler != nil {
+		previousCount := v.scheduler.CountSteps()
+		defer func() { v.chargeTick(time.Duration(v.scheduler.CountSteps()-previousCount) * s.Parameters.CPU.Step) }()
+	}
+	v.policy.Tick(v.now)
 	for _, action := range v.policy.TakeActions(v.now) {
 		switch action.Kind {
 		case scheduler.ActionAssign:
@@ -105,7 +101,7 @@ func (v *server) runPolicy() {
 	if delegate, jobs := v.delegate, v.scheduler.DelegateJobs(v.now); len(jobs) > 0 {
 		v.deferToBarrier(func() {
 			for _, j := range jobs {
-				delegate.usePolicy().AddJob(v.now, j)
+				delegate.policy.AddJob(v.now, j)
 			}
 		})
 	}
@@ -150,6 +146,7 @@ func (v *server) sendReport() {
 		}
 		directive := s.controllerServer.controller.HandleReport(v.now, report)
 		v.tracker.ApplyDirective(directive)
+		v.scheduler.AdoptPrior(directive.Prior)
 		for _, move := range directive.Moves {
 			v.scheduler.ReleaseWorkers(v.now, move.To, move.Capacity)
 		}

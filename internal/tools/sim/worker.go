@@ -26,6 +26,7 @@ type worker struct {
 	claimFactor       float64    // Of its reported slots and speed; 1 unless it lies.
 	attempts          []*attempt // Not yet encoded, in order of assignment.
 	attemptStorage    [4]*attempt
+	heldSlices        []heldSlice
 	heartbeatDueAt    time.Duration
 	heartbeatCallback func()
 	downlink, uplink  link
@@ -99,6 +100,9 @@ func (w *worker) connect(destination *server) {
 	s.connections, w.connection = append(s.connections, c), c
 	w.attempts = slices.DeleteFunc(w.attempts, func(a *attempt) bool { return !a.isEncoding })
 	hello := scheduler.Worker{ID: c.id, Pool: w.Pool, Slots: int(float64(w.Slots) * w.claimFactor), Running: w.appendProgress(nil, w.home.now)}
+	if w.home.now > 0 { // The pool of the first instant was connected before the run.
+		destination.runOnCPU(nil, s.Parameters.CPU.Connection, func() {})
+	}
 	c.sendToServer(func(p policy, now time.Duration) { p.AddWorker(now, hello) })
 }
 
@@ -132,8 +136,8 @@ func (w *worker) scheduleHeartbeat() {
 
 func (w *worker) deliverHeartbeat() {
 	if c := w.connection; c.server.isRunning {
-		w.home.progress = w.appendProgress(w.home.progress[:0], w.home.now-w.RoundTrip/2)
-		c.server.usePolicy().RecordHeartbeat(w.home.now, c.id, w.home.progress)
+		running := w.appendProgress(nil, w.home.now-w.RoundTrip/2)
+		c.receiveMessage(func(p policy, now time.Duration) { p.RecordHeartbeat(now, c.id, running) })
 	}
 	w.scheduleHeartbeat()
 }
