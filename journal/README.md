@@ -43,6 +43,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [oldest-peer](oldest-peer.md): which releases upgrade one server at a time
 - [membership-silence](membership-silence.md): measuring silence in revisions instead of seconds
 - [health-signal](health-signal.md): detecting slow and lossy servers
+- [server-state](server-state.md): one state per server, the limit on slow ones, and failed links
 - [metadata-safe-start](metadata-safe-start.md): starting an etcd member whose disk may be old
 - [metadata-dead-member](metadata-dead-member.md): restarts beside a dead member
 - [metadata-integrity](metadata-integrity.md): detecting damaged metadata
