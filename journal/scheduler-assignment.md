@@ -16,6 +16,7 @@ So "unreachable" is no state any more. A small pool is the case in which all ser
 | --- | --- |
 | A hedge must win by 50 ms | Two uploads that wait for one commit end together. |
 | No hedge unless the session's server has answered since the transfer began | A failed or starved server's workers would each open connections to all others. |
+| A probe without a body must be fast first | On a full link of the workers, the hedges themselves raised the gaps from between 0 and 2 to between 0 and 12. |
 | After a lost comparison, none for 10 to 60 s, and only beyond twice that transfer's time | The worker's own slow link then costs one comparison. |
 | A canceled or refused comparison is not lost | The first version paused after those too. Two of three runs of the divided pool then had gaps later than 14 s; afterwards none of six. |
 
@@ -25,15 +26,16 @@ In virtual time, gaps in 160p30:
 
 | Case | Before | Now |
 | --- | --- | --- |
-| Small pool, black hole or 400 ms each way | Gaps for up to 14 s, or 20 s with two such servers | None from the first second |
+| Small pool, black hole or 400 ms each way | Gaps for up to 14 s, or 20 s with two such servers | Usually none; with two such servers, which also delay the publishers, one in a fifth of the runs |
 | Divided pool, black hole | Until the server was drained | None in five of six runs, and one in the first 12 s of the sixth |
-| Four workers on a full link of 4.5 Mbit/s | 14 to 47 | 0, 6 and 8 |
+| Four workers on a full link of 4.5 Mbit/s | 14 to 47 | 0 to 5 in 30 runs |
 
 In 21 simulated scenarios at scale 0.1, `capacity_share` moved by -0.0025 to +0.0023, together with the bound on matching.
 
 ## Limits
 
 - The control stream takes no detour. With 400 ms each way, a small pool at load 0.6 sheds part of 720p60 for about 20 s, and keeps 0.87 of its measured capacity. The search moved it away instead.
+  One server of six at 300 ms each way misses 6% of all 720p60: its transfers end before a reply shows that it is alive, so they are never compared.
 - Workers of release 0.3.1 take no detour, and no longer have the search.
 - A change of scheduler still repeats the open jobs. Leaving them with the previous one would lose them if that then failed.
 - A pool is divided among all servers or none. Several schedulers for a pool of middle size, such as 300 workers on 100 servers, were not built.

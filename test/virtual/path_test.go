@@ -91,6 +91,7 @@ func TestSmallPoolLeavesADegradedPath(t *testing.T) {
 				delegate := c.FindBusiest()
 				others := slices.DeleteFunc(slices.Clone(c.Servers), func(s *Server) bool { return s == delegate })
 				degradePath(c, testCase.inbound, testCase.outbound, append(others[:testCase.serverCount-1], delegate)...)
+				time.Sleep(time.Duration(7*testCase.serverCount) * time.Second) // The publishers share the path, and a late source has less time.
 				requireLowestRendition(t, c)
 				if testCase.inbound != longPath { // A delay of the control stream costs capacity.
 					requireAllRenditions(t, c)
@@ -112,6 +113,7 @@ func TestSlowPathsToAllServersMoveNoWorker(t *testing.T) {
 				revert()
 				require.Equal(t, delegates, listDelegates(c, 90*time.Second))
 				degradePath(c, blackHole, blackHole, c.FindBusiest())
+				time.Sleep(7 * time.Second)
 				requireLowestRendition(t, c)
 			})
 		})
