@@ -19,7 +19,7 @@ const rawCodec = "rawvideo"
 
 // allocatorSettings make glibc take all memory from one heap of huge pages, and keep it until the process exits.
 // Page faults otherwise cost 6% of an encode.
-const allocatorSettings = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=1073741824"
+const allocatorSettings = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=1073741824:glibc.malloc.top_pad=4194304"
 
 // errInterrupted marks a failure that says nothing about the input.
 var errInterrupted = errors.New("FFmpeg did not run to its end")

@@ -14,7 +14,8 @@ const (
 	systemPaths = `/bin /sbin /lib /lib32 /lib64 /usr/bin /usr/sbin /usr/lib /usr/lib32 /usr/lib64 /usr/libexec /usr/share
 		/usr/local/bin /usr/local/lib /usr/local/lib64 /nix/store /gnu/store
 		/etc/ld.so.cache /etc/ld.so.preload /etc/ld-musl-x86_64.path /etc/ld-musl-aarch64.path /etc/localtime /etc/fonts
-		/dev/zero /dev/urandom /dev/random /proc/cpuinfo /proc/meminfo /proc/sys/crypto /sys/devices/system/cpu /sys/devices/system/node`
+		/dev/zero /dev/urandom /dev/random /proc/cpuinfo /proc/meminfo /proc/sys/crypto /sys/devices/system/cpu /sys/devices/system/node
+		/sys/kernel/mm/transparent_hugepage`
 	// Landlock still denies the memory, environment and descriptors of other processes under /proc.
 	hardwarePaths   = "/sys /proc /etc/drirc /etc/libva.conf /etc/OpenCL /etc/vulkan /etc/nvidia /opt/intel /opt/amdgpu* /opt/rocm* /usr/local/cuda* /usr/local/nvidia"
 	hardwareDevices = "/dev/dri /dev/nvidia* /dev/kfd /dev/dxg /dev/video* /dev/dma_heap /dev/mpp_service /dev/rga"
