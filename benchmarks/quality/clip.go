@@ -93,7 +93,7 @@ func encodeClip(path, outputDirectory, variant string) error {
 	defer e.StopIdleProcesses()   // That adds their CPU time to this process's.
 	fmt.Println(readCPUSeconds()) // A worker starts once, and does not cut segments.
 	for index := range c.outputs {
-		c.outputs[index].IsEconomy = variant == "economy"
+		c.outputs[index].Effort = variantEfforts[variant]
 	}
 	for sequence, segment := range c.segments {
 		results, err := encodeSegment(e, encoder.Request{

@@ -34,12 +34,15 @@ var (
 	repeatCount     = flag.Int("repeats", 3, "timed runs")
 	isCostOnly      = flag.Bool("cost-only", false, "do not compare pictures")
 	isUpscaled      = flag.Bool("upscale", false, "compare at the source's size, not at each rendition's")
+	hasSlowVariant  = flag.Bool("slow", false, "also measure the effort \"slow\"")
 	childVariant    = flag.String("child", "", "internal: encode CLIP into DIRECTORY as this variant")
 )
 
 // variantNames starts with the reference. "continuous" is a long-running FFmpeg with the settings of "full",
 // and "program" is "full" without the resident encoder.
 var variantNames = []string{"reference", "continuous", "program", "full", "economy"}
+
+var variantEfforts = map[string]media.Effort{"economy": media.EffortEconomy, "slow": media.EffortSlow}
 
 func main() {
 	flag.Parse()
@@ -52,6 +55,9 @@ func main() {
 			log.Fatal(err)
 		}
 		return
+	}
+	if *hasSlowVariant {
+		variantNames = append(variantNames, "slow")
 	}
 	for _, path := range flag.Args() {
 		if err := compareVariants(path); err != nil {

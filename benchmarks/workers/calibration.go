@@ -91,7 +91,7 @@ func (c *Calibration) measureFFmpeg(ctx context.Context, coreCount int) (result 
 	buildOwnCommand := func(isEconomy bool) func(string) []string {
 		outputs := append([]media.Output{}, outputs...)
 		for index := range outputs {
-			outputs[index].IsEconomy = isEconomy
+			outputs[index].Effort = media.SelectEffort(isEconomy)
 		}
 		return func(outputDirectory string) []string {
 			return e.BuildContinuousCommand(clipPath, c.Info.Format, outputs, 1, outputDirectory)

@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/libav"
 	"github.com/pocket-arena/sparecast/internal/encoding/resident"
@@ -27,7 +26,6 @@ var version = "development"
 func main() {
 	switch {
 	case C.is_job_process != 0:
-		runtime.GOMAXPROCS(1)
 		if err := runJob(bufio.NewReaderSize(os.Stdin, 64<<10), os.Stdout); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)

@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
 	"github.com/pocket-arena/sparecast/internal/scheduling/job"
+	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
 // renditionLadder gives the small inputs one rendition, at half rate from 50 fps on, and those that
@@ -26,7 +27,9 @@ var renditionLadder = media.Ladder{
 	{Name: "720p60", Width: 1280, Height: 720, FrameRate: 60, Bitrate: 3_400_000},
 }
 
-var getEncoder = sync.OnceValues(func() (*ffmpeg.Encoder, error) { return ffmpeg.New(ffmpeg.Options{KeepsPriority: true}) })
+var getEncoder = sync.OnceValues(func() (*ffmpeg.Encoder, error) {
+	return ffmpeg.New(ffmpeg.Options{KeepsPriority: true, ResidentProgram: testenv.GetResidentEncoder()})
+})
 
 // transcodeSegments takes the saved segments through the playlist's jobs and the FFmpeg encoder, and
 // returns the segments of each rendition that had a job.

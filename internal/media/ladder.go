@@ -79,8 +79,25 @@ type Output struct {
 	Bitrate       int // Video bits per second.
 	// IsFieldRate makes a frame of each field of an interlaced source. FrameDivisor is then 1.
 	IsFieldRate bool
-	// IsEconomy selects the encoder's cheaper settings, which need more bitrate for the same quality.
-	IsEconomy bool
+	Effort      Effort
+}
+
+// Effort selects how much CPU time an encoder spends on the quality of an output. Its bitrate stays.
+type Effort uint8
+
+// The efforts. Release 0.3.1 takes every value but EffortFull for EffortEconomy.
+const (
+	EffortFull    Effort = iota
+	EffortEconomy        // Cheaper settings, which need more bitrate for the same quality.
+	EffortSlow           // About four times the CPU time, for less bitrate.
+)
+
+// SelectEffort returns EffortEconomy or EffortFull.
+func SelectEffort(isEconomy bool) Effort {
+	if isEconomy {
+		return EffortEconomy
+	}
+	return EffortFull
 }
 
 // CodeFields implements wire.Message.
@@ -90,7 +107,7 @@ func (o *Output) CodeFields(c *wire.Codec) {
 	wire.Int(c, &o.FrameDivisor)
 	wire.Int(c, &o.Bitrate)
 	if c.Version() >= 2 {
-		wire.Bool(c, &o.IsEconomy)
+		wire.Int(c, &o.Effort)
 		wire.Bool(c, &o.IsFieldRate)
 	}
 }

@@ -3,6 +3,7 @@ package ffmpeg
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"testing"
@@ -258,5 +259,24 @@ func TestUnitsAfterTheLastSliceMoveNoFrame(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestMoreEffortGivesABetterPictureAtTheSameBitrate(t *testing.T) {
+	t.Parallel()
+	source := runFFmpeg(t, nil, "-f lavfi -i mandelbrot=s=480x270:r=30:end_pts=60,rotate=t -t 2 -c:v libx264 -preset veryfast -crf 12 -pix_fmt yuv420p -f mpegts -")
+	const rawArguments = "-f mpegts -i - -vf extractplanes=y -f rawvideo -"
+	expected, previousError := runFFmpeg(t, source, rawArguments), math.Inf(1)
+	for _, effort := range []media.Effort{media.EffortEconomy, media.EffortFull, media.EffortSlow} {
+		request := buildRequest(t, [][]byte{source}, 0, media.Output{Width: 480, Height: 270, FrameDivisor: 1, Bitrate: 400_000, Effort: effort})
+		result := encodeInSlices(t, request, 4)[0]
+		requireSameTransport(t, request.Describe(0), source, result)
+		require.Less(t, 8*float64(len(result))/request.Info.Duration.Seconds(), 1.25*400_000+50_000)
+		squaredError := 0.0
+		for index, value := range runFFmpeg(t, result, rawArguments) {
+			squaredError += math.Pow(float64(value)-float64(expected[index]), 2)
+		}
+		require.Less(t, squaredError, previousError, "effort %d", effort)
+		previousError = squaredError
 	}
 }

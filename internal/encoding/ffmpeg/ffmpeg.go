@@ -31,8 +31,9 @@ type pass int
 const (
 	// passFirst shows every frame, and may exceed a low bitrate for that.
 	passFirst pass = iota
-	// passBlurred and passUnlimited repeat an output that passFirst took above its bitrate; see fitBitrate.
+	// passBlurred, passCoarse and passUnlimited repeat an output that passFirst took above its bitrate; see fitBitrate.
 	passBlurred
+	passCoarse // As passBlurred, with the next higher quantizer limit.
 	passUnlimited
 	// passReference is the worst rate control that a right worker may have, for a verifier's own encode:
 	// x264 gets referenceRateShare of each output's bitrate, and no quantizer limit, which other codecs lack too.
@@ -139,7 +140,7 @@ func (e *Encoder) encodeVideos(ctx context.Context, request encoder.Request, sou
 	for index, output := range request.Outputs {
 		if count := output.SelectFrames(frames).Count(); count > 0 {
 			reorderDepth := source.selectTimestamps(frames, output).findReorderDepth()
-			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, contentHints: hints})
+			plans = append(plans, outputPlan{Output: output, source: line.format, reorderDepth: reorderDepth, frameCount: count, contentHints: hints})
 			lastCollector = &outputCollector{expectedCount: count}
 			collectors[index], writers = lastCollector, append(writers, lastCollector.writeFrame)
 		}

@@ -254,7 +254,7 @@ func TestSlicesWithoutFramesJoin(t *testing.T) {
 	t.Parallel()
 	source := runFFmpeg(t, nil, "-f lavfi -i color=s=128x72:r=30 -f lavfi -i sine -c:a aac -t 0.1 -vf "+numberedFrames+" -c:v libx264 -f mpegts -")
 	request := buildRequest(t, [][]byte{source}, 0,
-		media.Output{Width: 32, Height: 18, FrameDivisor: 2, Bitrate: 200_000, IsEconomy: true}, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 200_000})
+		media.Output{Width: 32, Height: 18, FrameDivisor: 2, Bitrate: 200_000, Effort: media.EffortEconomy}, media.Output{Width: 64, Height: 36, FrameDivisor: 1, Bitrate: 200_000})
 	for index, result := range encodeInSlices(t, request, 1, 2, 3, 4, 5, 6, 7) {
 		requireSameTransport(t, request.Describe(index), source, result)
 		require.Equal(t, [][]int{{0, 2}, {0, 1, 2}}[index], decodeFrameNumbers(t, result))

@@ -9,7 +9,6 @@ import (
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
-	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func buildFlashRequest(t *testing.T, pattern string, bitrate int) encoder.Request {
@@ -69,9 +68,9 @@ func TestFlashesOfADetailedPictureAreShown(t *testing.T) {
 
 func TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a frame of the flashes is lost", func(t *testing.T) {
-		requireFlashes(t, "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)'", 50_000)
-	})
+	const pattern = "mandelbrot=s=480x270:r=30,negate=enable='mod(n,2)'"
+	requireFlashes(t, pattern, 50_000)
+	requireBitrate(t, pattern, 50_000)
 }
 
 func TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes(t *testing.T) {

@@ -16,7 +16,7 @@ const (
 	// keptRateShare of its bitrate is the most that a first pass may need. BANDWIDTH allows 25% more.
 	keptRateShare = 1.2
 	// Above noiseRateShare the pictures are noise, which blur would not bring within the bitrate.
-	noiseRateShare = 3
+	noiseRateShare = 5
 	// The radius of the blur is the picture's longer side over blurRadiusDivisor.
 	blurRadiusDivisor = 100
 	// blurDifference is what blur may add to a verifier's maxDifference.
@@ -38,12 +38,15 @@ func (e *Encoder) fitBitrate(ctx context.Context, request encoder.Request, sourc
 	if len(runs) == 0 {
 		return video, nil
 	}
-	blurred, unlimited := *e, *e
-	blurred.pass, blurred.options.Filter = passBlurred, strings.TrimSuffix(buildBlurFilter(plan.Output, runs)+","+e.options.Filter, ",")
-	unlimited.pass = passUnlimited
-	passes := []*Encoder{&blurred, &unlimited}
-	if getRateShare() > noiseRateShare {
-		passes = passes[1:]
+	var passes []*Encoder
+	for _, next := range []pass{passBlurred, passCoarse, passUnlimited} {
+		repeated := *e
+		if repeated.pass = next; next != passUnlimited {
+			repeated.options.Filter = strings.TrimSuffix(buildBlurFilter(plan.Output, runs)+","+e.options.Filter, ",")
+		}
+		if next == passUnlimited || getRateShare() <= noiseRateShare {
+			passes = append(passes, &repeated)
+		}
 	}
 	request.Outputs, request.ReportProgress = []media.Output{plan.Output}, func(float64) {}
 	for ; len(passes) > 0 && getRateShare() > keptRateShare; passes = passes[1:] {

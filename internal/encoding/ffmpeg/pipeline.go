@@ -23,6 +23,7 @@ type outputPlan struct {
 	media.Output
 	source       media.Format
 	reorderDepth int
+	frameCount   int // The expected number of the output's frames.
 	isLowDelay   bool
 	contentHints
 }
@@ -47,6 +48,9 @@ func (e *Encoder) buildPipeline(line *timeline, plans []outputPlan, threads int)
 	return pipeline
 }
 
+// continuousSegmentCount is the length of a file for which BuildContinuousCommand has the settings of each frame.
+const continuousSegmentCount = 6
+
 // BuildContinuousCommand returns a command that encodes a whole file to HLS in one process, with the
 // settings of Encode. Benchmarks compare with it to show what division into jobs costs.
 func (e *Encoder) BuildContinuousCommand(sourcePath string, source media.Format, outputs []media.Output, threads int, outputDirectory string) []string {
@@ -55,6 +59,7 @@ func (e *Encoder) BuildContinuousCommand(sourcePath string, source media.Format,
 	for index := range outputs {
 		plan := outputPlan{Output: outputs[index], source: source, reorderDepth: maxOutputReorderDepth}
 		gopLength := int(math.Round(plan.GetFrameRate(source.FrameRate) * media.TargetDuration.Seconds()))
+		plan.frameCount = continuousSegmentCount * gopLength
 		output := e.buildOutput(plan, gopLength, divideThreads(outputs, index, threads))
 		command = slices.Concat(command, programRunner{options: &e.options}.buildOutputArguments(index, output),
 			strings.Fields(fmt.Sprintf("-map 0:a? -c:a copy -f hls -hls_time %v -hls_list_size 0", media.TargetDuration.Seconds())),
@@ -64,10 +69,10 @@ func (e *Encoder) BuildContinuousCommand(sourcePath string, source media.Format,
 }
 
 func buildDecoderOptions(outputs []media.Output, threads int) []string {
-	// Scaling hides the blocking of frames that no other refers to. That of all B-frames costs 1% of the bitrate.
+	// Scaling hides most of the blocking of B-frames. It costs 1% of the bitrate, which is worth 4% of the CPU time.
 	unfilteredFrames := "bidir"
-	if slices.ContainsFunc(outputs, func(output media.Output) bool { return !output.IsEconomy }) {
-		unfilteredFrames = "noref"
+	if slices.ContainsFunc(outputs, func(output media.Output) bool { return output.Effort != media.EffortEconomy }) {
+		unfilteredFrames = "default"
 	}
 	return []string{"-skip_loop_filter", unfilteredFrames, "-threads", strconv.Itoa(threads)}
 }

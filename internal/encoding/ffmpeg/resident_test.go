@@ -97,7 +97,7 @@ func TestBothProgramsEncodeTheSameBytes(t *testing.T) {
 	program.resident = nil
 	source := runFFmpeg(t, nil, "-f lavfi -i testsrc2=s=640x360:r=60 -f lavfi -i sine -c:a aac -t 1 -c:v libx264 -preset veryfast -f mpegts -")
 	request := buildRequest(t, [][]byte{source}, 0,
-		media.Output{Width: 284, Height: 160, FrameDivisor: 2, Bitrate: 230_000}, media.Output{Width: 480, Height: 270, FrameDivisor: 1, Bitrate: 1e6, IsEconomy: true})
+		media.Output{Width: 284, Height: 160, FrameDivisor: 2, Bitrate: 230_000}, media.Output{Width: 480, Height: 270, FrameDivisor: 1, Bitrate: 1e6, Effort: media.EffortEconomy})
 	expected, err := program.Encode(t.Context(), request)
 	require.NoError(t, err)
 	actual, err := e.Encode(t.Context(), request)

@@ -56,6 +56,7 @@ func (e *Encoder) transcodeStream(ctx context.Context, request encoder.StreamReq
 	var writers []frameWriter
 	for index, output := range request.Outputs {
 		plan := outputPlan{Output: output, source: line.format, isLowDelay: request.IsLowDelay, contentHints: estimateContent(first, request.SourceBitrate)}
+		plan.frameCount = int(output.GetFrameRate(line.format.FrameRate) * media.TargetDuration.Seconds())
 		// A single B-frame keeps the DTS increasing whatever the later timestamps are. The FFmpeg program may repeat the last
 		// picture, which can only be discarded if no B-frame refers to it.
 		if _, isResident := s.runner.(*residentRunner); isResident && float64(first.PTS-first.DTS) >= math.Floor(s.getOutputStep(output)) {

@@ -12,12 +12,8 @@ import (
 const (
 	// rateParameters apply to every preset. With stitchable, the parameter sets do not depend on the pictures.
 	rateParameters = "stitchable=1:scenecut=0:aq-mode=2:qcomp=0.5"
-	// tunedParameters turn the preset superfast into one with the picture of veryfast.
-	tunedParameters = "mbtree=1:b-adapt=0:weightp=0:weightb=0:direct=temporal:deadzone-inter=14:deadzone-intra=14:deblock=-1,-1"
 	// lowDelayParameters cost 1 to 2% of the bitrate. Frame threads would each hold back a frame.
 	lowDelayParameters = "rc-lookahead=4:sync-lookahead=0:sliced-threads=1"
-	// A wider search costs almost nothing in a small picture, and gains least in a large one.
-	smallOutputPixels, largeOutputPixels = 320 * 180, 960 * 540
 
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
 	// A still picture has most of its bitrate to spare, and viewers have time to read its text.
@@ -38,60 +34,7 @@ const (
 	// Below flashBitrate it also stops at maxVisibleQuantizer, above which it drops the mean of a block too,
 	// and has the reference frames to predict a flash from the previous one.
 	flashBitrate, maxVisibleQuantizer = 250_000, 63
-
-	// Runs of three B-frames cost a fifth more CPU than single ones. They gain nothing in fast motion,
-	// and up to 20% of the bitrate in calm pictures. Those have a keyframe of more than
-	// calmKeyframeSeconds, or a share of B-frames above calmBFrameShare in the source.
-	calmKeyframeSeconds, calmBFrameShare = 0.25, 0.73
 )
-
-// contentHints are what the source's own encoding says about its pictures. They replace a first pass.
-type contentHints struct {
-	// keyframeSeconds is how many seconds of the bitrate the first frame is expected to need.
-	keyframeSeconds float64
-	// keyframeShare is that as a share of the slice.
-	keyframeShare float64
-	bFrameShare   float64
-	// motionBitrate is the video bitrate of the source segment without one keyframe, or math.MaxInt32 if it is unknown.
-	motionBitrate int
-}
-
-func (t *track) measureContent(info media.SegmentInfo, frames media.FrameRange) contentHints {
-	keyframeSize, otherSize := measurePictureSize(t.frames[t.findKeyframe(frames.Start)]), 0
-	for _, frame := range t.listPresented(frames)[1:] {
-		if !frame.IsKeyframe {
-			otherSize += measurePictureSize(frame)
-		}
-	}
-	bFrameCount, latestPTS := 0, t.stream.Video[0].PTS
-	for _, frame := range t.stream.Video {
-		if latestPTS = max(latestPTS, frame.PTS); frame.PTS < latestPTS {
-			bFrameCount++
-		}
-	}
-	keyframeShare := float64(keyframeSize) / float64(max(1, keyframeSize+otherSize))
-	motionBitrate := math.MaxInt32
-	if info.VideoSize > 0 {
-		motionBitrate = int(8 * float64(max(0, info.VideoSize-keyframeSize)) / info.Duration.Seconds())
-	}
-	return contentHints{
-		motionBitrate:   motionBitrate,
-		keyframeSeconds: keyframeShare * media.ConvertToDuration(t.stepTicks*int64(frames.Count())).Seconds(),
-		keyframeShare:   keyframeShare,
-		bFrameShare:     float64(bFrameCount) / float64(len(t.stream.Video)),
-	}
-}
-
-// estimateContent returns the hints for a segment of which only the first frame has arrived. sourceBitrate may be 0.
-func estimateContent(first media.Sample, sourceBitrate int) contentHints {
-	if sourceBitrate <= 0 {
-		return contentHints{motionBitrate: math.MaxInt32}
-	}
-	keyframeShare := min(1, 8*float64(measurePictureSize(first))/float64(sourceBitrate)/media.TargetDuration.Seconds())
-	return contentHints{
-		keyframeShare: keyframeShare, keyframeSeconds: keyframeShare * media.TargetDuration.Seconds(), motionBitrate: int((1 - keyframeShare) * float64(sourceBitrate)),
-	}
-}
 
 // buildX264Arguments caps a constant quality, because an average bitrate starts each segment with a
 // guess, which shows as a pulse.
@@ -106,39 +49,44 @@ func buildX264Arguments(preset string, plan outputPlan, pass pass) []string {
 	bufferSeconds := max(minBufferSeconds, 2.5*creditSeconds)
 	parameters := fmt.Sprintf("%s:vbv-init=%.3f", rateParameters, 0.5+creditSeconds/bufferSeconds)
 	isReference := pass == passReference
-	if !isReference && needsQuantizerLimit(plan) {
+	switch {
+	case !isReference && needsQuantizerLimit(plan):
 		parameters += fmt.Sprint(":qpmax=", maxQuantizer)
-	} else if (pass == passFirst || pass == passBlurred) && mayLoseFlashes(plan) {
+	case (pass == passFirst || pass == passBlurred) && mayLoseFlashes(plan):
 		parameters += fmt.Sprint(":qpmax=", maxVisibleQuantizer)
+	case pass == passCoarse:
+		parameters += fmt.Sprint(":qpmax=", maxVisibleQuantizer+1)
 	}
 	switch {
-	case preset == DefaultPreset || (plan.IsEconomy && preset != presets[0]):
-		preset, parameters = "superfast", parameters+":"+tunedParameters+":"+selectAnalysis(plan)
-		if !isReference && needsAdaptiveBFrames(plan) {
-			parameters += ":b-adapt=1"
-		}
+	case plan.Effort == media.EffortSlow:
+		preset, parameters = "slow", parameters+fmt.Sprint(":rc-lookahead=", selectLookahead(plan))+limitReordering(plan)
+	case preset == DefaultPreset || (plan.Effort == media.EffortEconomy && preset != presets[0]):
+		preset, parameters = "superfast", parameters+":"+buildTunedParameters(plan, !isReference && needsAdaptiveBFrames(plan))
 		if !isReference && mayLoseFlashes(plan) {
 			parameters += ":ref=3:mixed-refs=1"
 		}
-	case plan.reorderDepth == 0:
-		parameters += ":bframes=0"
-	case plan.reorderDepth == 1:
-		parameters += ":b-pyramid=none"
+	default:
+		parameters += limitReordering(plan)
 	}
 	if plan.isLowDelay {
-		parameters += fmt.Sprintf(":%s:bframes=%d", lowDelayParameters, min(plan.reorderDepth, 1))
+		parameters += fmt.Sprintf(":%s:bframes=%d", lowDelayParameters, min(plan.reorderDepth, selectAnalysis(plan).bFrameCount, 1))
 	}
 	rateFactor, rateShare := constantRateFactor, 1.0
 	if isReference {
 		rateShare = referenceRateShare
 	}
-	if plan.keyframeSeconds > calmKeyframeSeconds {
+	if plan.classify() == contentStill {
 		rateFactor = stillRateFactor
 	}
 	return []string{
 		"-preset", preset, "-crf", strconv.Itoa(rateFactor), "-bufsize", strconv.Itoa(int(rateShare * float64(plan.Bitrate) * bufferSeconds)),
 		"-maxrate", strconv.Itoa(int(rateShare * maxRate)), "-a53cc", "0", "-x264-params", parameters,
 	}
+}
+
+// limitReordering returns the parameters that keep a preset of x264 within the depth that the timestamps allow.
+func limitReordering(plan outputPlan) string {
+	return [...]string{0: ":bframes=0", 1: ":b-pyramid=none", maxOutputReorderDepth: ""}[plan.reorderDepth]
 }
 
 // needsQuantizerLimit reports whether an output's bitrate is low, and the source's, scaled to the output, is too.
@@ -163,25 +111,4 @@ func mayLoseFlashes(plan outputPlan) bool {
 
 func getLowBitrate(output media.Output) int {
 	return max(lowBitrate, lowPixelBitrate*output.Width*output.Height)
-}
-
-func selectAnalysis(plan outputPlan) string {
-	analysis, bFrameCount, calmBFrameCount := "rc-lookahead=10:subme=2:me=hex:partitions=i8x8", 1, 3
-	isCalm := plan.keyframeSeconds > calmKeyframeSeconds || plan.bFrameShare > calmBFrameShare
-	switch pixelCount := plan.Width * plan.Height; {
-	case plan.IsEconomy && pixelCount > smallOutputPixels:
-		analysis, bFrameCount, calmBFrameCount = "rc-lookahead=4:subme=1:partitions=i8x8", 0, 1
-	case plan.IsEconomy:
-	case pixelCount <= smallOutputPixels:
-		analysis, bFrameCount = "rc-lookahead=10:subme=3:me=hex:partitions=p8x8,i8x8,i4x4", 2
-	case isCalm && pixelCount >= largeOutputPixels: // This pays for the B-frames.
-		analysis = "rc-lookahead=10:subme=1:me=hex:partitions=i8x8,i4x4"
-	}
-	if isCalm {
-		bFrameCount = calmBFrameCount
-	}
-	if plan.reorderDepth < maxOutputReorderDepth {
-		bFrameCount = min(bFrameCount, plan.reorderDepth)
-	}
-	return fmt.Sprintf("%s:bframes=%d", analysis, bFrameCount)
 }

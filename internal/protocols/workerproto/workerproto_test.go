@@ -33,7 +33,7 @@ func TestEveryBitOfCapabilityIsSigned(t *testing.T) {
 	require.NoError(t, err)
 	grant := Grant{
 		Bundle: exampleBundle, Source: object.Ref{Size: 10, Checksum: 11}, Preroll: []object.Ref{{Size: 12}},
-		Outputs: []media.Output{{Width: 284, Height: 160, FrameDivisor: 2}, {IsEconomy: true}}, Threads: 2, Holder: Identity{Pool: "pool", Name: "name", Instance: 13},
+		Outputs: []media.Output{{Width: 284, Height: 160, FrameDivisor: 2}, {Effort: media.EffortEconomy}}, Threads: 2, Holder: Identity{Pool: "pool", Name: "name", Instance: 13},
 	}
 	capability := signer.Sign(&grant)
 	verified, err := signer.Verify(capability)

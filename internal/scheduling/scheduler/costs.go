@@ -74,7 +74,7 @@ func (c *Costs) computeWork(u *usage) (work float64) {
 }
 
 func findEncodeIndex(rendition int, output media.Output) int {
-	if output.IsEconomy {
+	if output.Effort == media.EffortEconomy {
 		return economyIndex + rendition
 	}
 	return encodeIndex + rendition

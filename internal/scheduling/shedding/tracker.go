@@ -212,7 +212,7 @@ func (t *Tracker) addGroup(report *Report, members []*channelDemand) {
 func (c *channelDemand) estimateWork(work []float64, load *scheduler.Load, isEconomy bool) []float64 {
 	outputs := append(make([]media.Output, 0, media.MaxRenditionCount), c.outputs...)
 	for rendition := range outputs {
-		outputs[rendition].IsEconomy = isEconomy
+		outputs[rendition].Effort = media.SelectEffort(isEconomy)
 	}
 	work = load.Costs.EstimateWork(work, c.info, outputs)
 	for rendition := range work {
