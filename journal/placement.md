@@ -14,6 +14,8 @@ Shards were placed by count. A server with 40% of the link that it needed took a
 | A shard moves only between servers that differ by a tenth of the mean, and only if that lowers the higher one. | The best balance | In the model of `plan_test.go`, 100 starts beside 3,000 channels move nothing, and the busiest of 72 servers falls from over 1.5 to under 1.2 times the mean. |
 | Below 16 small channels per server, shards count as equal. | Always use the load | A move would gain nothing. |
 | A slow server returns with a weight of 0.05, which rises by 0.1 every 4 s; after relapses by 0.05 every 16 and 64 s. | Halve it at each slow verdict | Half is still too much for a server with 40%, so it would relapse under a large share. At a low weight a relapse moves one or two shards. |
+| A pause or a partition restarts the weight, but is no relapse. | Count every slow verdict | That was built first. Two unrelated faults within a minute then cost a server its share for five minutes. |
+| A server also lowers its weight when admission is at 90% of its limit, and the neighbors are at two thirds of that. | Only under real pressure | Admission keeps a small server from ever being overloaded, so it would refuse its shards' channels for good. |
 | A server lowers its weight only if its neighbors have room, and asks them at that moment. | Their periodic reports; the controller's verdict | Both are older than its own measurement. In the lost work, 11 of 12 servers lowered their weights after one failure. |
 | Deratings and failures together are limited to a third of the servers when they are read. | Each server limits its own | A failover is planned at once, before a derated survivor could react. |
 | Publishers are told the weight in a header. | 503 | FFmpeg's uploads do not retry. The cost is that only `push` and the load tool follow it. |

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -37,9 +38,9 @@ func (s *server) adjustWeight(ctx context.Context) {
 			published = derating
 			s.membership.SetDerating(derating)
 		}
-		if view, _ := s.membership.GetView(); view.GetSelf().IsEligible() {
-			s.steering.SetWeight(view.GetOwnEffectiveWeight(), controller.HasRelapsed())
-		}
+		// A slow server has no effective weight, but its clients return at the instant at which it does.
+		view, _ := s.membership.GetView()
+		s.steering.SetWeight(cmp.Or(view.GetOwnEffectiveWeight(), view.GetSelf().GetWeight()), controller.HasRelapsed())
 	}
 }
 
@@ -47,8 +48,10 @@ func (s *server) assessCondition(ctx context.Context) admission.Condition {
 	view, _ := s.membership.GetView()
 	pressure := s.admission.GetPressure()
 	switch self := view.GetSelf(); {
-	case !view.HasQuorum: // The heartbeats of every server are late without a quorum.
+	case !view.HasQuorum && self.Reason != cluster.ReasonIsolated: // The heartbeats of every server are late without a quorum.
 		return admission.ConditionUnknown
+	case self.IsSlow() && self.Reason != cluster.ReasonLateProbes:
+		return admission.ConditionCutOff
 	case self.IsSlow():
 		return admission.ConditionSlow
 	case !pressure.IsHigh() || !pressure.IsBottleneck(s.fetchNeighborPressures(ctx, view)):

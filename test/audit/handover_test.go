@@ -53,7 +53,8 @@ func (i *injector) restartAllServers(first *localcluster.Server) {
 func (i *injector) interruptHandover(server *localcluster.Server, interrupt func()) {
 	const minShardCount = 18
 	var initialCount int
-	waitUntil(i.t, 30*time.Second, "the server has its share of the shards", func() bool {
+	// The weight of a server that earlier faults have made slow twice takes minutes to return.
+	waitUntil(i.t, 6*time.Minute, "the server has its share of the shards", func() bool {
 		initialCount = i.countShards(server)
 		return initialCount >= minShardCount
 	})

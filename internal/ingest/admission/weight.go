@@ -36,69 +36,66 @@ const (
 	ConditionBottleneck
 	// ConditionSlow means that the server has lost its work. How much it can carry is unknown, so it starts from the minimum.
 	ConditionSlow
+	// ConditionCutOff is ConditionSlow after a pause or a partition, which says nothing about the server's capacity.
+	ConditionCutOff
 )
 
 // WeightController finds the share of the work that a server can carry, like TCP's congestion window: the weight
 // falls by a factor and rises in steps, which are slower after each relapse. It is not safe for concurrent use.
 type WeightController struct {
 	derating cluster.Derating
-	// overloadDerating is the derating at which the latest overload began.
-	overloadDerating cluster.Derating
-	// relapseCount counts the overloads that followed an increase, until the weight has clearly passed that of the latest.
-	relapseCount int
-	// slowCount counts the times that the server became slow. Its clients alone can cause that, at the lowest weight.
-	slowCount         int
-	phase             weightPhase
-	previousCondition Condition
+	// overload is the worst condition since the last healthy sample.
+	overload Condition
+	// startDerating is the derating at which the present overload began, and previousDerating that of the one before.
+	startDerating, previousDerating cluster.Derating
+	// overloadCount counts the overloads that have ended, except those with ConditionCutOff. It falls to 1 when the
+	// weight has clearly passed that of the latest, and to 0 after memoryDuration at the full weight.
+	overloadCount int
 	// decreasedAt is the latest decrease. stableSince is the latest change, or sample that was not healthy.
 	decreasedAt, stableSince time.Duration
 }
 
-type weightPhase int
-
-const (
-	phaseFull       weightPhase = iota // No overload is remembered.
-	phaseDecreasing                    // The latest change was a decrease, so another belongs to the same overload.
-	phaseIncreasing                    // The latest change was an increase, so a decrease is a relapse.
-)
-
 // AddSample returns the derating that the server should publish.
 func (w *WeightController) AddSample(now time.Duration, condition Condition) cluster.Derating {
-	increase := weightIncreases[min(w.relapseCount, len(weightIncreases)-1)]
-	if condition == ConditionSlow && w.previousCondition != ConditionSlow {
-		w.slowCount++
+	if condition == ConditionHealthy {
+		w.addHealthySample(now)
+		return w.derating
 	}
-	if condition != ConditionUnknown {
-		w.previousCondition = condition
+	if w.overload < ConditionBottleneck {
+		w.startDerating = w.derating
 	}
+	w.overload, w.stableSince = max(w.overload, condition), now
 	switch {
-	case condition == ConditionSlow:
-		w.decreaseWeight(now, cluster.MaxDerating)
-	case condition == ConditionBottleneck && (w.phase != phaseDecreasing || now-w.decreasedAt >= decreaseInterval):
-		w.decreaseWeight(now, 100-cluster.Derating(bottleneckFactor*float64(100-w.derating)))
-	case condition != ConditionHealthy:
-		w.stableSince = now
-	case w.derating == 0 && now-w.stableSince >= memoryDuration:
-		*w = WeightController{}
-	case w.derating > 0 && now-w.stableSince >= increase.interval:
-		w.derating -= min(w.derating, increase.step)
-		w.phase, w.stableSince = phaseIncreasing, now
-		if w.derating+4*increase.step <= w.overloadDerating {
-			w.relapseCount = 0
-		}
+	case condition >= ConditionSlow:
+		w.derating = cluster.MaxDerating
+	case condition == ConditionBottleneck && (w.derating == 0 || now-w.decreasedAt >= decreaseInterval):
+		w.derating, w.decreasedAt = min(cluster.MaxDerating, 100-cluster.Derating(bottleneckFactor*float64(100-w.derating))), now
 	}
 	return w.derating
 }
 
-func (w *WeightController) decreaseWeight(now time.Duration, derating cluster.Derating) {
-	if w.phase == phaseIncreasing {
-		w.relapseCount++
+func (w *WeightController) addHealthySample(now time.Duration) {
+	// A bottleneck lasts until the work has left, also if a sample hides it.
+	if w.overload == ConditionBottleneck && now-w.stableSince < decreaseInterval {
+		return
 	}
-	if w.phase != phaseDecreasing {
-		w.overloadDerating = w.derating
+	if w.overload == ConditionBottleneck || w.overload == ConditionSlow {
+		w.overloadCount, w.previousDerating = w.overloadCount+1, w.startDerating
 	}
-	w.derating, w.phase, w.decreasedAt, w.stableSince = min(derating, cluster.MaxDerating), phaseDecreasing, now, now
+	w.overload = ConditionHealthy
+	increase := weightIncreases[min(max(0, w.overloadCount-1), len(weightIncreases)-1)]
+	switch {
+	case w.derating == 0 && now-w.stableSince >= memoryDuration:
+		w.overloadCount = 0
+	case w.derating > 0 && now-w.stableSince >= increase.interval:
+		w.derating, w.stableSince = w.derating-min(w.derating, increase.step), now
+		if w.derating+4*increase.step <= w.previousDerating {
+			w.overloadCount = min(w.overloadCount, 1)
+		}
+	}
 }
 
-// HasRelapsed reports whether the overload has recurred, and so was no passing fault.
-func (w *WeightController) HasRelapsed() bool { return w.relapseCount > 0 || w.slowCount > 1 }
+// HasRelapsed reports whether an overload has recurred, and so was no passing fault.
+func (w *WeightController) HasRelapsed() bool {
+	return w.overloadCount > 1 || w.overloadCount == 1 && w.overload == ConditionSlow
+}

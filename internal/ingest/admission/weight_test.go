@@ -46,6 +46,18 @@ func TestWeightIsFullSoonAfterAPassingFault(t *testing.T) {
 	}
 }
 
+func TestPausesAndPartitionsAreNoRelapses(t *testing.T) {
+	m := weightModel{weight: 1}
+	for range 5 {
+		m.run(time.Second, 0, ConditionSlow)
+		m.run(5*time.Second, 0, ConditionCutOff)
+		m.run(10*time.Second, 1, ConditionSlow)
+	}
+	m.run(31*time.Second, 1, ConditionSlow)
+	require.InDelta(t, 1, m.weight, 0)
+	require.False(t, m.HasRelapsed())
+}
+
 func TestWeakServerIsRarelyOverloadedAndRecovers(t *testing.T) {
 	for _, overload := range []Condition{ConditionBottleneck, ConditionSlow} {
 		m := weightModel{weight: 1}
