@@ -50,7 +50,7 @@ func (s *server) assessCondition(ctx context.Context) admission.Condition {
 	switch self := view.GetSelf(); {
 	case !view.HasQuorum && self.Reason != cluster.ReasonIsolated: // The heartbeats of every server are late without a quorum.
 		return admission.ConditionUnknown
-	case self.IsSlow() && self.Reason != cluster.ReasonLateProbes:
+	case self.IsSlow() && (self.Reason != cluster.ReasonLateProbes || s.controller.IsClusterSaturated()):
 		return admission.ConditionCutOff
 	case self.IsSlow():
 		return admission.ConditionSlow

@@ -36,7 +36,8 @@ const (
 	ConditionBottleneck
 	// ConditionSlow means that the server has lost its work. How much it can carry is unknown, so it starts from the minimum.
 	ConditionSlow
-	// ConditionCutOff is ConditionSlow after a pause or a partition, which says nothing about the server's capacity.
+	// ConditionCutOff is ConditionSlow for a cause that does not show this server to be weak: a pause, a partition,
+	// or an overload of the whole cluster.
 	ConditionCutOff
 )
 
