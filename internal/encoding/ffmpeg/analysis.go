@@ -34,6 +34,8 @@ func selectAnalysis(plan outputPlan) analysis {
 		a.bFrameCount, a.bFrameSubpixelLevel, a.partitions = 2, 3, "p8x8,i8x8,i4x4"
 	case isEconomy:
 		a = analysis{subpixelLevel: 1, bFrameSubpixelLevel: 1, search: "dia", partitions: "i8x8"}
+	case kind == contentStill:
+		a.subpixelLevel = 1
 	case kind == contentDetail:
 		a.subpixelLevel = 4
 	case isLarge:

@@ -17,7 +17,7 @@ const (
 
 	// constantRateFactor is the quality at which an output stays while that needs less than its bitrate.
 	// A still picture has most of its bitrate to spare, and viewers have time to read its text.
-	constantRateFactor, stillRateFactor = 23, 19
+	constantRateFactor, stillRateFactor = 23, 16
 	minBufferSeconds                    = 0.6
 	// A keyframe gets the credit that it needs beyond refillSeconds, which x264 lends it from the next
 	// frames anyway. All are seconds of the bitrate.
