@@ -73,6 +73,8 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [votes-by-pool](votes-by-pool.md): counting votes by an identity that a worker cannot choose
 - [server-supplies-audio](server-supplies-audio.md): taking only pictures from a worker
 - [result-size-limit](result-size-limit.md): refusing results far above their bitrate
+- [resident-encoder](resident-encoder.md): a resident process that forks for each job
+- [encoder-effort](encoder-effort.md): effort by frame type and content
 - [encoder-sandbox](encoder-sandbox.md): confining the encoder without privileges
 
 ## Playback

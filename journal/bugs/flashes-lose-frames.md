@@ -1,4 +1,4 @@
-# Full-screen flashes lose frames at a low bitrate (open far below 100 kbit/s)
+# Full-screen flashes lose frames at a low bitrate
 
 - **Found by** an independent test of workers, by a model. It remains from [the quantizer limit](valid-source-quarantines-workers.md).
 - **Symptom.** Just above the bitrate below which that limit applies, some frames have the wrong color.
@@ -14,7 +14,7 @@
   | Moving fractal, inverted | 73 | 73 | 8 |
 
   Blur without a quantizer limit still lost frames at random (9 or 144 levels, for nearly equal radii). Blur adds about 6 levels, so a verifier allows 5 more where its own encode lacks bitrate. Verifiers of 0.3.1 do not.
-- **Still open.** At 60 kbit/s the moving fractal exceeds the bitrate even with blur. The ladder's cap then wins, and frames are lost.
+- **Very low bitrates.** At 50 kbit/s the moving fractal needed 3.6 times its bitrate, which had counted as noise, and 1.29 times with blur of any radius. Blur is now tried up to five times, and then again with quantizer 64: 9 levels off, at 57 kbit/s.
 - **Tried.** A limit for every source. Each one that helps flashes lets noise break the ladder's cap. At 480x270 and 134 kbit/s:
 
   | Highest quantizer | Worst frame of flashes, in levels of 255 | Noise from a source of 1.1 Mbit/s, in kbit/s |
@@ -25,4 +25,4 @@
   | 51 | 9 | 1,430 |
 
   Weighted prediction, scene cuts, a longer lookahead and no `mbtree` did not help. `b-adapt=1` for every output below 184 kbit/s made a frame of a tiny one worse, and those lose no flashes anyway.
-- **Test.** `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestCheckOfLostFlashesIsInconclusive`, `TestFlashesOfADetailedPictureAreShown`, `TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes`, and the expected failure `TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate`.
+- **Test.** `TestFlashesJustAboveTheQuantizerLimitAreShown`, `TestCheckOfLostFlashesIsInconclusive`, `TestFlashesOfADetailedPictureAreShown`, `TestNoiseKeepsTheBitrateOfAnOutputThatShowsFlashes`, and `TestFlashesOfADetailedPictureAreShownAtAVeryLowBitrate`.
