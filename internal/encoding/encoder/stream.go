@@ -28,7 +28,7 @@ type StreamRequest struct {
 	// modify a frame's Data, and may read it until EncodeStream returns.
 	Frames <-chan media.Sample
 	// WriteFrame receives each output's frames in decode order as they are encoded, with the source's timestamps and
-	// without SEI, and may retain them. Calls are serialized. An error ends the encode.
+	// without SEI, and may retain them. Calls are serialized, and must not block once ctx has ended. An error ends the encode.
 	WriteFrame func(outputIndex int, frame media.Sample) error
 }
 
