@@ -164,3 +164,23 @@ func TestSmallPoolWithAFullLinkKeepsTheLowestRendition(t *testing.T) {
 		require.LessOrEqual(t, lowest.Missed+lowest.Shed, int64(maxGapCount), "%d gaps in the lowest rendition", lowest.Missed+lowest.Shed)
 	})
 }
+
+func TestOneOfSixServersWithABadPathToTheWorkersCostsNoRendition(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{ServerCount: 6}, func(t *testing.T, c *Cluster) {
+		pool := c.Network.AddHost("pool")
+		r := c.StartLoad(Load{PayloadScale: 0.02, WorkerHost: pool, Scenario: `
+duration: 44s
+load: 0.7
+channels: [{name: streams, count: 60}]
+workers: [{name: runners, count: 100}]
+`})
+		time.Sleep(8 * time.Second)
+		inbound, outbound := blackHole, blackHole
+		inbound.From, inbound.To, outbound.From, outbound.To = pool, c.Servers[2].Host, c.Servers[2].Host, pool
+		c.Network.AddRules(inbound, outbound)
+		for name, counts := range r.WaitForResult().Renditions {
+			require.Zero(t, counts.Shed+counts.Missed, "gaps in %s", name)
+		}
+	})
+}
