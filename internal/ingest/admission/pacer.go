@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,7 @@ const (
 	// requestTokens is the cost of a request that shares its forwarding and its read of etcd with no other.
 	requestTokens = 5
 	maxBurst      = 256 * requestTokens
-	// guaranteedShare of the cores is never denied to viewers, and as much again to handshakes. It covers
+	// guaranteedShare of the cores is never denied to viewers. It covers
 	// a CDN that reads everything once.
 	guaranteedShare = 0.2
 	// Pacing starts when the machine is saturatedShare busy, and aims at targetShare.
@@ -32,7 +31,6 @@ const (
 // free any, because the client asks again at once.
 type Pacer struct {
 	viewers, handshakes cpuPacer
-	handshakeStack      stackSemaphore
 	offlineLimiter      *rate.Limiter
 	link                linkPacer
 	gate                gate
@@ -42,8 +40,7 @@ type Pacer struct {
 func NewPacer(cores float64) *Pacer {
 	minRate := guaranteedShare * cores / tokenTime.Seconds()
 	p := &Pacer{
-		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: minRate},
-		handshakeStack: stackSemaphore{freeCount: int(math.Ceil(cores)), maxWaiterCount: int(math.Ceil(cores)) * maxWaitingHandshakes},
+		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: guaranteedHandshakeShare * cores / tokenTime.Seconds()},
 		offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)},
 	}
 	p.gate.setCores(cores)
