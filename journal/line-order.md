@@ -33,8 +33,8 @@ Promise 4 lets channels differ for 2 s, and one weak server must shed nothing el
 
 - "Its demand has fallen" was the first test for moving shards. A moved channel counts until its next segment is due, so that shows too late.
 - A server whose weight is lowered, but whose shards nobody takes, keeps refusing its higher renditions. They are missed, not shed.
-- The limit rose over 8 + 24 s, beyond the 30 s in which the ladder should be back. It now takes 8 + 10 s the first time, and 8 + 20 s if saturation returns within a minute.
-  In virtual time, with links at a third of the need for 20 s, sources were on time 1 s after the end and the ladder was back after 18 s.
+- The limit rose over 8 + 24 s, beyond the 30 s in which the ladder should be back. It now takes 8 + 8 s the first time, and 8 + 16 s if saturation returns within a minute; with 20 s, one run in 21 was late.
+  In one run in virtual time with 8 + 10 s, with links far below the need for 20 s, sources were on time 1 s after the end and the ladder was back after 18 s.
 
 ## The controller's traffic
 

@@ -30,7 +30,7 @@ const (
 	// is probably near, and by the whole demand within saturationRecovery. The first rise takes half
 	// of that time, because a single saturation may have had a cause that has ended.
 	saturationHold     = settlingTime
-	saturationRecovery = 5 * saturationHold / 2
+	saturationRecovery = 2 * saturationHold
 	// saturationMemory is the time after which a saturation counts as the first again.
 	saturationMemory = timing.Housekeeping
 )

@@ -43,7 +43,7 @@ func TestSaturatedServerShedsAtOnceFromTheTopAndOnlyBriefly(t *testing.T) {
 
 func TestLadderReturnsWithin30SecondsOfEverySaturation(t *testing.T) {
 	c := newTestCluster(t, 3, 100)
-	for _, recoveryTime := range []time.Duration{19 * time.Second, 29 * time.Second} {
+	for _, recoveryTime := range []time.Duration{17 * time.Second, 25 * time.Second} {
 		c.servers[0].maxWork, c.servers[1].maxWork = 1, 1
 		c.advance(20 * time.Second)
 		require.Less(t, c.getAdmittedShare(), 0.03)
