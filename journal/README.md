@@ -57,6 +57,8 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [bundles-and-slices](bundles-and-slices.md): decoding once, and using slow cores
 - [bounded-matching](bounded-matching.md): a limit on the scheduler's CPU time
 - [simulated-cpu](simulated-cpu.md): showing a saturated server in the simulator
+- [storms](storms.md): where a gradual mass loss costs capacity, and a budget that looks ahead
+- [uneven-pools](uneven-pools.md): letting slow and fast workers choose their segments
 - [scheduling-results](scheduling-results.md): the scheduler's figures before bundles
 - [shedding](shedding.md): the cut line
 - [borrowed-capacity](borrowed-capacity.md): using all of the borrowed cores

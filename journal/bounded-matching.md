@@ -25,3 +25,10 @@ The last cell has all four buckets empty, and is the limit. Deadlines keep a rea
 
 A queue per pass, indexed by the speed that each segment needs, would make a scan logarithmic. Skipping a segment costs about 20 ns and sizing it 3 µs, so the index would save little, and every event would have to maintain it.
 A fixed window at the head of the queue would hide fresh segments behind late ones, which is the order that a backlog must not have.
+
+## Congestion
+
+The [simulated CPU](simulated-cpu.md) showed a second loop. A server that is 1.5 s behind sees every fetch and upload late, hedges them, and cuts the hedges into shorter slices: up to eleven attempts for one lowest rendition, each with its own transfers.
+While at least four attempts, and 30% of all, have a late transfer, none is hedged for that, and no slice is shortened to gain time.
+With 0.8 cores and handshakes of 5 ms, three seeds had 330, 177 and 542 gaps in 160p30 instead of 715, 602 and 2,439.
+Counting workers instead of attempts, from eight on, missed a pool of four behind one full link.

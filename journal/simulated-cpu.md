@@ -24,7 +24,7 @@ Repair and admission are not modelled, so a real survivor collapses with more he
 
 ## The result
 
-`server-loss`, seeds 1 and 2. Two servers need about 0.75 cores each. `scheduler.bounded_matching=false` restores the repeated sizing.
+`server-loss`, seeds 1 and 2, before the rule for a [congestion](bounded-matching.md#congestion). Two servers need about 0.75 cores each. `scheduler.bounded_matching=false` restores the repeated sizing.
 
 | Cores | Unbounded: slowest source 45 s after the loss, s | Gaps in 160p30 | Bounded: the same, s | Gaps in 160p30 |
 | --- | --- | --- | --- | --- |

@@ -16,15 +16,19 @@ const (
 // It leaves the workers that choose nothing to the pass by deadline.
 func (s *Scheduler) chooseSegments() {
 	b := &s.budgets.planned
-	// Half of the budget is kept for that pass.
-	for s.hasBacklog() && s.available.workerCount > 0 && b.refill(s.now) && b.steps > stepsPerTick/2 {
-		w, previousCount := s.available.findFirstWorker(), s.sizingCount
+	// Unmeasured workers go first, until one chooses nothing. Half of the budget is kept for the pass by deadline.
+	for firstBucket := probeBucket; s.hasBacklog() && s.available.workerCount > 0 && b.refill(s.now) && b.steps > stepsPerTick/2; {
+		w, previousCount := s.available.findFirstWorker(firstBucket), s.sizingCount
 		g, sized := s.chooseSegment(w, b)
 		b.spendSteps(sizingSteps * (s.sizingCount - previousCount))
-		if g == nil {
+		switch {
+		case g != nil:
+			s.startAttempt(g, sized, w)
+		case w.indexBucket == firstBucket && firstBucket == probeBucket:
+			firstBucket--
+		default:
 			return
 		}
-		s.startAttempt(g, sized, w)
 	}
 }
 

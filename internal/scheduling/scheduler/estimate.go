@@ -63,7 +63,7 @@ func (s *Scheduler) recordSuccess(a *attempt) {
 	s.reviewPenalty(a)
 	if speed := w.getSlotSpeed(); speed > 0 {
 		s.model.learnTypicalSpeed(speed)
-		w.pool.addSample(w)
+		w.pool.addSample(w, speed)
 	}
 }
 
@@ -75,7 +75,11 @@ func (s *Scheduler) recordLateAttempt(a *attempt) {
 	if a.isInherited || a.hasOversizedSource() || w.liveness != responsive {
 		return
 	}
-	if s.recordFailure(a) {
+	if !w.isMeasured() && a.phase == encoding && a.fraction > 0 { // It may never deliver, and neither may the next workers of its pool.
+		s.recordSpeed(w, min(a.work*a.fraction/(a.observedAt-a.assignedAt).Seconds(), s.getSpeed(w)), speedWindow)
+		w.pool.addSample(w, w.speed)
+		s.recordFailure(a)
+	} else if s.recordFailure(a) {
 		w.slotLimit = max(1, w.getUsableSlots()*3/4)
 		if a.phase == encoding && a.recentExpected < a.recentElapsed {
 			w.evidence = 0

@@ -29,12 +29,16 @@ type speedIndex struct {
 	buckets     [bucketCount]list.List
 	occupied    [bucketCount / 64]uint64
 	workerCount int
+	// slowCount is the part of workerCount with worker.isSlow.
+	slowCount int
 }
 
 func (x *speedIndex) insertWorker(w *worker, bucket int) {
 	w.indexBucket, w.indexElement = bucket, x.buckets[bucket].PushBack(w)
 	x.occupied[bucket/64] |= 1 << (bucket % 64)
-	x.workerCount++
+	if x.workerCount++; w.isSlow {
+		x.slowCount++
+	}
 }
 
 func (x *speedIndex) removeWorker(w *worker) {
@@ -46,12 +50,14 @@ func (x *speedIndex) removeWorker(w *worker) {
 		x.occupied[w.indexBucket/64] &^= 1 << (w.indexBucket % 64)
 	}
 	w.indexElement = nil
-	x.workerCount--
+	if x.workerCount--; w.isSlow {
+		x.slowCount--
+	}
 }
 
-// findFirstWorker returns the next worker to be measured, or else the fastest, or nil.
-func (x *speedIndex) findFirstWorker() *worker {
-	for w := range x.iterateDownward(probeBucket) {
+// findFirstWorker returns the first worker of iterateDownward, or nil.
+func (x *speedIndex) findFirstWorker(firstBucket int) *worker {
+	for w := range x.iterateDownward(firstBucket) {
 		return w
 	}
 	return nil

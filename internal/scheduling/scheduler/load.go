@@ -106,7 +106,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			}
 			load.UsableSlotCount += w.getUsableSlots()
 			load.BusyWorkerCount += min(len(w.attempts), 1)
-			if w.meter.slotSeconds == 0 && !w.isOnTrial {
+			if w.meter.slotSeconds == 0 && !w.isOnTrial && !s.isUntried(w) {
 				load.UnprovenCapacity += s.estimatePoolSpeed(w.pool, 0) * efficiency * float64(w.getUsableSlots())
 			}
 		}

@@ -28,15 +28,15 @@ type mismatch struct {
 	endsAt time.Duration
 }
 
-func (s *Scheduler) hasBacklog() bool { return len(s.queue) > s.available.workerCount }
+// hasBacklog ignores slow workers, which can be idle because they finish none of the waiting jobs.
+func (s *Scheduler) hasBacklog() bool {
+	return len(s.queue) > s.available.workerCount-s.available.slowCount
+}
 
 func (s *Scheduler) describeOffer() offer {
 	o := offer{hasBacklog: s.hasBacklog()}
-	for w := range s.available.iterateDownward(probeBucket - 1) {
-		if w.indexBucket != probeBucket {
-			o.measuredBucket = w.indexBucket
-		}
-		break
+	if w := s.available.findFirstWorker(probeBucket - 1); w != nil && w.indexBucket != probeBucket {
+		o.measuredBucket = w.indexBucket
 	}
 	o.bucket = o.measuredBucket
 	if next := s.available.buckets[probeBucket].Front(); next != nil {

@@ -17,8 +17,10 @@ const (
 	lowestWorkFactor = 1.5
 	// While the lowest rendition needs less than minReservedShare of the supply, its backlog drains in time without a reserve.
 	minReservedShare = 0.25
-	supplyStep       = timing.Report
-	supplyStepCount  = int(maxJobLifetime / supplyStep)
+	// Neither is there one while its waiting jobs take less than minWaitingShare. It would split bundles, and so cause a backlog.
+	minWaitingShare = 0.3
+	supplyStep      = timing.Report
+	supplyStepCount = int(maxJobLifetime / supplyStep)
 )
 
 // supply holds, for each step from now, the work that free slots can do until its start.
@@ -68,6 +70,9 @@ func (g *segment) getUnplannedJobs() job.RenditionSet {
 
 // reserveLowestDemand takes the lowest rendition of the segments that have yet to arrive from the slacks.
 func (s *Scheduler) reserveLowestDemand(totalSupply float64) {
+	if totalSupply-s.slacks[len(s.slacks)-1] < minWaitingShare*totalSupply {
+		return
+	}
 	demand := s.estimateLowestDemand()
 	computeReserve := func(g *segment) float64 { return demand * s.tuning.PlanShare * (g.deadline - s.now).Seconds() }
 	if computeReserve(s.queue[len(s.queue)-1]) < minReservedShare*totalSupply {

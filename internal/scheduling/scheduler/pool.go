@@ -37,10 +37,10 @@ func (s *Scheduler) usePool(name string) *pool {
 
 func (p *pool) isMeasured() bool { return p.sampleCount >= minPoolSampleCount }
 
-// addSample takes a worker that has just delivered a result.
-func (p *pool) addSample(w *worker) {
+// addSample takes a worker that has just delivered a result, or was too slow for its first one.
+func (p *pool) addSample(w *worker, speed float64) {
 	p.sampleCount++
-	rate, logError := max(poolLearningRate, 1/float64(p.sampleCount)), math.Log(w.getSlotSpeed())-p.LogSpeed
+	rate, logError := max(poolLearningRate, 1/float64(p.sampleCount)), math.Log(speed)-p.LogSpeed
 	p.LogSpeed += rate * logError
 	p.LogVariance = (1 - rate) * (p.LogVariance + rate*logError*logError)
 	p.FetchTime += time.Duration(rate * float64(w.fetchTime-p.FetchTime))
@@ -53,4 +53,10 @@ func (s *Scheduler) estimatePoolSpeed(p *pool, deviationCount float64) float64 {
 		return s.model.typicalSpeed
 	}
 	return math.Exp(p.LogSpeed + deviationCount*math.Sqrt(p.LogVariance))
+}
+
+// isUntried reports whether a worker is from a pool of unknown speed, beside measured pools that can do the work.
+// Such a worker is no capacity, and has one attempt at a time.
+func (s *Scheduler) isUntried(w *worker) bool {
+	return !w.isMeasured() && !w.pool.isMeasured() && s.hasMeasuredPool
 }

@@ -153,7 +153,8 @@ func (s *Scheduler) reviewAttempts(w *worker) {
 			continue
 		}
 		lateness := a.predictDelivery() - a.segment.deadline
-		isLate, isAtRisk := lateness > 0, lateness > -riskMargin && a.Renditions != job.LowestRendition
+		// The results must also be stored in time.
+		isLate, isAtRisk := lateness > -s.tuning.DeadlineMargin/3, lateness > -riskMargin && a.Renditions != job.LowestRendition
 		if a.phase == uploading {
 			isLate = s.now-a.endsAt > max(s.leaseDuration, 3*w.estimateUpload())
 		}

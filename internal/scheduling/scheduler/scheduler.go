@@ -60,7 +60,8 @@ const (
 	maxLeaseClockStep = 5 * TickInterval
 	// expiryDelay is how long a job outlives its deadline if the caller does not close it. A result
 	// that was accepted in time is reported only after its commit.
-	expiryDelay = media.TargetDuration / 2
+	expiryDelay    = media.TargetDuration / 2
+	slowSpeedShare = 0.4
 	// staleAge is the idle time after which a worker is measured again, and a channel's cost is forgotten.
 	staleAge = 3 * media.TargetDuration
 )
@@ -96,11 +97,15 @@ type Scheduler struct {
 	needsMatch bool
 	// isLowestOverloaded is set while the waiting jobs of the lowest rendition alone need most of the supply.
 	isLowestOverloaded bool
-	// hasIdleSlots is set if more than a quarter of the slots were free at the last sweep.
+	// hasIdleSlots is set if more than a quarter of the capacity was free at the last sweep.
 	hasIdleSlots bool
 	slotCount    int // At the last sweep.
 
 	reportedSegments []*segment // With an input error and open jobs.
+
+	// slowSpeed is slowSpeedShare of the speed at which the average unit of work runs.
+	slowSpeed       float64
+	hasMeasuredPool bool // Among the workers of the last sweep.
 
 	completions       completionHistory
 	oversizedSegments []*segment // Whose lowest rendition is undecided.
@@ -155,19 +160,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 		s.model.forgetPast(s.now)
 		s.completions.startPeriod()
 	}
-	var freeSlotCount, slotCount int
-	// A review may remove the worker, which moves the last one to its index.
-	for index := len(s.workers) - 1; index >= 0; index-- {
-		w := s.workers[index]
-		if w.liveness != expired {
-			slotCount += w.slots
-		}
-		if w.indexElement != nil {
-			freeSlotCount += max(0, w.freeSlotCount)
-		}
-		s.reviewWorker(w)
-	}
-	s.hasIdleSlots, s.slotCount = 4*freeSlotCount > slotCount, slotCount
+	s.reviewWorkers()
 	s.losses.recordSweep()
 	s.reviewCongestion()
 	s.reviewSuspensions()
@@ -175,6 +168,26 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.matchJobs()
 	s.preemptForLowestRendition()
 	s.exploreIdleWorker()
+}
+
+// reviewWorkers applies the passage of time to all workers, and summarizes them.
+func (s *Scheduler) reviewWorkers() {
+	var freeCapacity, capacity, squaredSpeeds float64
+	slotCount, hasMeasuredPool := 0, false
+	// A review may remove the worker, which moves the last one to its index.
+	for index := len(s.workers) - 1; index >= 0; index-- {
+		w := s.workers[index]
+		if speed := s.getSpeed(w); w.liveness != expired {
+			hasMeasuredPool = hasMeasuredPool || w.pool.isMeasured()
+			slotCount, capacity, squaredSpeeds = slotCount+w.slots, capacity+speed*float64(w.slots), squaredSpeeds+speed*speed*float64(w.slots)
+			if w.indexElement != nil {
+				freeCapacity += speed * float64(max(0, w.freeSlotCount))
+			}
+		}
+		s.reviewWorker(w)
+	}
+	s.hasMeasuredPool = hasMeasuredPool
+	s.hasIdleSlots, s.slotCount, s.slowSpeed = 4*freeCapacity > capacity, slotCount, slowSpeedShare*squaredSpeeds/max(capacity, 1)
 }
 
 // TakeActions matches waiting jobs with available workers, and returns the actions that have

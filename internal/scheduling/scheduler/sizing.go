@@ -20,6 +20,8 @@ const (
 	fetchCost = 0.03
 	// lowestDelayFactor multiplies Tuning.DelayCost for a late or repeated lowest rendition, which is small and has no fallback but the source.
 	lowestDelayFactor = 10
+	// maxImposedShare is the extra work that a slow worker may cause others, relative to its useful work. It admits a quarter of a whole ladder.
+	maxImposedShare = 0.4
 	// maxBacklogWaste is the share of extra work with which a segment may make up for its wait, while others wait too.
 	maxBacklogWaste = 0.04
 )
@@ -91,12 +93,29 @@ func (s *Scheduler) sizeSlice(g *segment, run job.Bundle, w *worker) (best assig
 	}
 	for _, o := range options {
 		cost := o.waste + o.fetchWork + runWork*delayCost*max(0, start+o.duration-target).Seconds()
-		if start+o.duration <= limit && o.waste <= maxWaste && cost < leastCost {
+		if start+o.duration <= limit && o.waste <= maxWaste && cost < leastCost && s.isWorthwhile(g, o.Bundle, w) {
 			best, found, leastCost = o.assignment, true, cost
 			best.wasteShare = o.waste / runWork
 		}
 	}
 	return best, found
+}
+
+// isWorthwhile reports whether a slow worker's bundle saves the others much more than it costs them: they decode again
+// the frames before its end, and all of its frames for the jobs that it leaves out. An urgent lowest rendition is always worthwhile.
+func (s *Scheduler) isWorthwhile(g *segment, bundle job.Bundle, w *worker) bool {
+	if !w.isSlow || bundle.Renditions&^s.selectUrgentJobs(g) == 0 {
+		return true
+	}
+	var repeatedShare, cutWork float64
+	if rest := (media.Slice{Start: bundle.Slice.End, End: g.tasks[bundle.Renditions.GetFirst()].missing.findRunEnd(bundle.Slice.End)}); rest.End > rest.Start {
+		repeatedShare = float64(g.info.FindDecodedFrames(rest).Count()-g.info.FindFrames(rest).Count()) / float64(g.info.FrameCount)
+		cutWork = s.model.costs[sliceIndex] * countSlicePixels(g.info)
+	}
+	if s.findMissingRun(g, g.pending).Renditions&^bundle.Renditions != 0 {
+		repeatedShare += g.info.ComputeDecodeShare(bundle.Slice)
+	}
+	return cutWork+repeatedShare*s.model.costs[decodeIndex]*countSourcePixels(g.info) <= maxImposedShare*s.model.estimateUsefulWork(g, bundle.Renditions, bundle.Slice)
 }
 
 // listOptions returns a slice that is valid until the next call.

@@ -84,6 +84,7 @@ type worker struct {
 
 	// A worker is in at most one of Scheduler.available and Scheduler.busy.
 	indexElement *list.Element
+	isSlow       bool // As of its insertion into Scheduler.available.
 	indexBucket  int
 	heapIndex    int
 	listIndex    int
@@ -192,7 +193,7 @@ func (s *Scheduler) updateWorker(w *worker) {
 }
 
 func (s *Scheduler) indexWorker(w *worker) {
-	acceptsJobs := w.isActive(s.now) && w.liveness == responsive && w.hasRoom()
+	acceptsJobs := w.isActive(s.now) && w.liveness == responsive && w.hasRoom() && (len(w.attempts) == 0 || !s.isUntried(w))
 	availableAt := w.freeAt
 	if s.tuning.AssignAhead && w.isMeasured() {
 		availableAt -= w.fetchTime*3/2 + assignAheadMargin // The estimate tends to the fastest fetches.
@@ -225,10 +226,12 @@ func (s *Scheduler) indexWorker(w *worker) {
 		// A stall of this server makes the transfers of all its workers look too slow for any job.
 		w.fetchTime, w.uploadTime = min(w.fetchTime, s.leaseDuration), min(w.uploadTime, s.leaseDuration)
 	}
-	if !isAvailable || bucket != w.indexBucket {
+	isSlow := s.getSpeed(w) < s.slowSpeed
+	if !isAvailable || bucket != w.indexBucket || isSlow != w.isSlow {
 		s.available.removeWorker(w)
 	}
 	if isAvailable && w.indexElement == nil {
+		w.isSlow = isSlow
 		s.available.insertWorker(w, bucket)
 		s.needsMatch = true
 	}

@@ -176,3 +176,50 @@ func TestCancellationEndsTheRun(t *testing.T) {
 	_, err := Run(ctx, loadPlan(t, "smoke", 1, 0), Options{})
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func TestStormsAndUnevenPoolsKeepTheWorkersBusy(t *testing.T) {
+	for _, target := range []struct {
+		name                             string
+		minCapacityShare, maxMissedShare float64
+	}{
+		{name: "storm", minCapacityShare: 0.92, maxMissedShare: 0.035},
+		{name: "uneven-pool", minCapacityShare: 0.94, maxMissedShare: 0.012},
+		{name: "uneven/far", minCapacityShare: 0.93, maxMissedShare: 0.01},
+	} {
+		t.Run(target.name, func(t *testing.T) {
+			t.Parallel()
+			result := runPlan(t, loadPlan(t, target.name, 0.1, 0), Options{})
+			require.Empty(t, result.Violations)
+			require.GreaterOrEqual(t, result.CapacityShare, target.minCapacityShare)
+			require.LessOrEqual(t, result.MissedShare, target.maxMissedShare)
+		})
+	}
+}
+
+// The slots have the same speed in both runs, because the load refers to the initial workers.
+func TestSlowWorkersLowerNoRenditionsShare(t *testing.T) {
+	const pool = `
+duration: 70s
+load: 1.3
+decode_cost: 0.15
+channels: [{name: streams, count: 130}, {name: long_gop, count: 70, keyframe_interval: 4s}]
+workers: [{name: runners, count: 300, speed: [0.8, 1.2]}, {name: slow, count: 1, slots: 4, speed: %v, link_mbps: 100}]
+events: [%s]
+`
+	for _, speed := range []float64{0.03, 0.15, 0.4} {
+		t.Run(fmt.Sprint("speed ", speed), func(t *testing.T) {
+			t.Parallel()
+			run := func(events string) *report.Report {
+				parsed, err := scenario.Parse(fmt.Appendf(nil, pool, speed, events))
+				require.NoError(t, err)
+				plan, err := scenario.Expand(parsed, scenario.Options{Scale: 1})
+				require.NoError(t, err)
+				return runPlan(t, plan, Options{})
+			}
+			before, after := run(""), run("{at: 25s, action: add, target: slow, fraction: 100, ramp: 5s}")
+			for name, rendition := range before.Renditions {
+				require.GreaterOrEqual(t, after.Renditions[name].Published, rendition.Published, name)
+			}
+		})
+	}
+}

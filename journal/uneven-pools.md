@@ -1,0 +1,46 @@
+# Uneven pools
+
+Cells are `capacity_share` from `sparecast sim --scale 0.2`, seed 1, unless marked.
+
+## The problem
+
+`uneven-pool` had 0.92, and pools with many slow workers less. A trace of every attempt divided the lost points of `uneven-pool`:
+
+| Slices and repeated decoding | Idle | Cancelled attempts | On lost workers | Other |
+| --- | --- | --- | --- | --- |
+| 4.3 | 1.9 | 0.7 | 0.5 | 0.4 |
+
+1. **Every worker took the earliest deadline.** A slow one cut a long GOP or a whole ladder into quarters, while a fast one took a shed ladder that anybody finishes whole.
+2. **A new or moved worker was assumed to be typical.** A slow one got a bundle twice too long, and its first slice was an eighth that made the rest decode twice.
+3. **A late fetch read as a slow encode**, because the attempt's clock began at the predicted start. Thin links had 5 to 6% of their time cancelled.
+
+## Each change
+
+Each column adds one change. The pools are in `scenarios/uneven/`.
+
+| Pool | Before | An estimate per pool | A late start is no slowdown | Choice among 8 segments | The same, by comparative advantage |
+| --- | --- | --- | --- | --- | --- |
+| `uneven-pool` | 0.920 | 0.930 | 0.937 | 0.951 | 0.950 |
+| `wide` | 0.957 | 0.956 | 0.956 | 0.976 | 0.981 |
+| `bimodal` | 0.865 | 0.885 | 0.887 | 0.919 | 0.908 |
+| `thin-links` | 0.945 | 0.948 | 0.969 | 0.976 | 0.975 |
+| `very-slow` | 0.903 | 0.904 | 0.903 | 0.921 | 0.929 |
+| `slow-joins` | 0.965 | 0.984 | 0.988 | 0.989 | 0.989 |
+| `mixed-gops` | 0.945 | 0.950 | 0.951 | 0.979 | 0.978 |
+| `deep-shortfall` | 0.930 | 0.927 | 0.944 | 0.981 | 0.975 |
+| `far` | 0.892 | 0.893 | 0.935 | 0.948 | 0.948 |
+
+The last column subtracts the waste that a typical worker would have, so that fast workers prefer hard segments. It doubles the sizings and gains nothing in sum, so it was dropped.
+The [budget's changes](storms.md) add 1.5 points in `uneven-pool`. Assigning 1.5 fetch times ahead instead of one, with a larger margin, took `far` from 0.943 to 0.954 (scale 0.1); only the factor was kept.
+
+Without gain: 16 candidates; half the `delay_cost`; adding the cost of delay to a candidate's waste, which lost a point.
+
+## What went wrong
+
+- Ignoring a late start altogether let workers with false slots hide the lowest rendition in their queues: 3 gaps in each of three runs. A start that is over 0.5 s late is now expected to take three times that excess more.
+- That rule made a pool behind one full link repeat its fetches: 25 to 50 gaps in 160p30 instead of about 8. A [congestion](bounded-matching.md#congestion) now suspends it.
+
+## The limit
+
+`bimodal` and `very-slow` stay under 0.95. Their slow cores finish a quarter of a ladder before the deadline, or less, and with keyframes every 2 s each such slice decodes another quarter again: a fifth more work.
+In `bimodal` those cores are 40% of the capacity, so about 0.92 is the most that this deadline allows. A longer one would delay every viewer.
