@@ -10,7 +10,8 @@ import (
 // a shorter slice would then wait just as long, and its own transfers would prolong the congestion.
 
 const (
-	// minCongestedShare and minCongestedCount are the attempts with a late transfer that make a congestion.
+	// A congestion takes minCongestedCount late transfers, on minCongestedShare of the busy workers. The
+	// hidden queues of a few workers with false slots are none.
 	minCongestedShare = 0.3
 	minCongestedCount = 4
 	congestionHold    = media.TargetDuration
@@ -22,17 +23,20 @@ func (s *Scheduler) isCongested() bool { return s.now < s.congestedUntil }
 
 // reviewCongestion is called by each sweep.
 func (s *Scheduler) reviewCongestion() {
-	var busyCount, lateCount int
+	var busyWorkerCount, lateWorkerCount, lateAttemptCount int
 	for _, w := range s.workers {
+		if len(w.attempts) == 0 || w.liveness != responsive {
+			continue
+		}
+		previousCount := lateAttemptCount
 		for _, a := range w.attempts {
-			if w.liveness == responsive && a.phase != waiting {
-				if busyCount++; a.getTransferDelay(s.now) > toleratedTransferDelay {
-					lateCount++
-				}
+			if a.getTransferDelay(s.now) > toleratedTransferDelay {
+				lateAttemptCount++
 			}
 		}
+		busyWorkerCount, lateWorkerCount = busyWorkerCount+1, lateWorkerCount+min(1, lateAttemptCount-previousCount)
 	}
-	if s.tuning.BoundedMatching && lateCount >= minCongestedCount && float64(lateCount) > minCongestedShare*float64(busyCount) {
+	if s.tuning.BoundedMatching && lateAttemptCount >= minCongestedCount && float64(lateWorkerCount) > minCongestedShare*float64(busyWorkerCount) {
 		s.congestedUntil = s.now + congestionHold
 	}
 }

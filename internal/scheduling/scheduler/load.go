@@ -97,7 +97,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 		case w.isLeaving:
 			leavingCapacity += w.getBusyCapacity() * efficiency
 		case w.isUsable(s.now):
-			total.addWorker(w, efficiency)
+			total.addWorker(s.now, w, efficiency)
 			if w.pool.isMeasured() {
 				load.Pools[w.pool.name] = w.pool.PoolEstimate
 			}
@@ -106,7 +106,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			}
 			load.UsableSlotCount += w.getUsableSlots()
 			load.BusyWorkerCount += min(len(w.attempts), 1)
-			if w.meter.slotSeconds == 0 && !w.isOnTrial && !s.isUntried(w) {
+			if w.meter.slotSeconds == 0 && !w.isOnTrial && !s.isUntried(w) && s.now >= w.underusedUntil {
 				load.UnprovenCapacity += s.estimatePoolSpeed(w.pool, 0) * efficiency * float64(w.getUsableSlots())
 			}
 		}
@@ -144,7 +144,7 @@ func (s *Scheduler) GetPools() []PoolStatus {
 			if byName[w.pool.name] == nil {
 				byName[w.pool.name] = &PoolStatus{Name: w.pool.name}
 			}
-			byName[w.pool.name].addWorker(w, efficiency)
+			byName[w.pool.name].addWorker(s.now, w, efficiency)
 		}
 	}
 	pools := make([]PoolStatus, 0, len(byName))
@@ -154,11 +154,15 @@ func (s *Scheduler) GetPools() []PoolStatus {
 	return pools
 }
 
-func (p *PoolStatus) addWorker(w *worker, efficiency float64) {
+func (p *PoolStatus) addWorker(now time.Duration, w *worker, efficiency float64) {
 	p.WorkerCount++
 	p.SlotCount += w.slots
 	if w.liveness == responsive { // After a mass loss, this moves the cut line before the leases expire.
-		p.Capacity += w.getCapacity() * efficiency
+		capacity := w.getCapacity()
+		if now < w.underusedUntil {
+			capacity = w.getBusyCapacity()
+		}
+		p.Capacity += capacity * efficiency
 	}
 	for _, a := range w.attempts {
 		if a.phase == encoding {

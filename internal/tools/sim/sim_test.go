@@ -196,7 +196,7 @@ func TestStormsAndUnevenPoolsKeepTheWorkersBusy(t *testing.T) {
 	}
 }
 
-// The slots have the same speed in both runs, because the load refers to the initial workers.
+// The slots have the same speed in both runs, because the load refers to the initial workers. Measuring the new ones can cost a few entries.
 func TestSlowWorkersLowerNoRenditionsShare(t *testing.T) {
 	const pool = `
 duration: 70s
@@ -218,7 +218,7 @@ events: [%s]
 			}
 			before, after := run(""), run("{at: 25s, action: add, target: slow, fraction: 100, ramp: 5s}")
 			for name, rendition := range before.Renditions {
-				require.GreaterOrEqual(t, after.Renditions[name].Published, rendition.Published, name)
+				require.GreaterOrEqual(t, float64(after.Renditions[name].Published), 0.995*float64(rendition.Published), name)
 			}
 		})
 	}
