@@ -81,8 +81,13 @@ func (p *Pool) runJobIn(ctx context.Context, resident *process, pipes Pipes) (st
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, resident.stop())
 	}
-	defer func() { _ = job.Release() }()
-	defer context.AfterFunc(ctx, func() { _ = job.Kill() })() // It fails only if the job has ended.
+	// Release must not run beside Kill, which fails only if the job has ended.
+	stopKiller := context.AfterFunc(ctx, func() { _, _ = job.Kill(), job.Release() })
+	defer func() {
+		if stopKiller() {
+			_ = job.Release()
+		}
+	}()
 	err = binary.Read(resident.control, binary.NativeEndian, &status)
 	// After a crash the next job gets a new address space layout, so that a hostile stream cannot search for the old one.
 	if stopDeadline() && err == nil && status == 0 && time.Since(resident.startTime) < maxProcessAge {
