@@ -35,7 +35,7 @@ In 21 simulated scenarios at scale 0.1, `capacity_share` moved by -0.0025 to +0.
 ## Limits
 
 - The control stream takes no detour. With 400 ms each way, a small pool at load 0.6 sheds part of 720p60 for about 20 s, and keeps 0.87 of its measured capacity. The search moved it away instead.
-  One server of six at 300 ms each way misses 6% of all 720p60: its transfers end before a reply shows that it is alive, so they are never compared.
+  Transfers on such a path can end before a reply shows that the server is alive, and are then never compared. One server of six at 300 ms each way missed 6% of all 720p60 with the scheduler of 0.3.1, and none in two runs with today's. A trigger for that case gained nothing more.
 - Workers of release 0.3.1 take no detour, and no longer have the search.
 - A change of scheduler still repeats the open jobs. Leaving them with the previous one would lose them if that then failed.
 - A pool is divided among all servers or none. Several schedulers for a pool of middle size, such as 300 workers on 100 servers, were not built.

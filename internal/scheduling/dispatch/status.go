@@ -67,10 +67,14 @@ func (d *Dispatcher) ApplyDirective(directive shedding.Directive) {
 	view, _ := d.options.Membership.GetView()
 	d.trackerMutex.Lock()
 	d.tracker.ApplyDirective(directive)
+	isRecovering := d.tracker.IsRecovering(monotonic.Now())
 	d.trackerMutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := monotonic.Now()
+	if isRecovering {
+		d.scheduler.ResetSaturatedEstimates(now)
+	}
 	d.scheduler.AdoptPrior(directive.Prior)
 	for _, move := range directive.Moves {
 		if target, _ := view.FindServer(move.To); target.IsEligible() {

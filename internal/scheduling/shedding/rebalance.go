@@ -35,7 +35,7 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		server  *serverState
 		surplus float64
 	}
-	// A server with few shards may receive more at any time, so it gets some of the spare workers.
+	// A server with few shards may receive more at any time, so it gets some of the spare workers, by its weight.
 	minNeed := min(standbyShare*total.admitted, max(0, total.capacity-total.admitted)) / float64(len(c.servers))
 	// A share below one worker would move one back and forth, and lose its measurements each time.
 	if minNeed*total.workerCount < total.admitted+minNeed*float64(len(c.servers)-1) {
@@ -57,7 +57,7 @@ func (c *Controller) planMoves(now time.Duration, total totals) {
 		if !total.isLineApplied { // The reports are under different lines, as throughout a gradual change of the pool.
 			admitted = server.Demand * total.admitted / max(1, total.demand)
 		}
-		return max(minNeed, admitted+server.assignedWork+server.Load.Backlog/backlogHorizon.Seconds())
+		return max(minNeed*server.getWeight(), admitted+server.assignedWork+server.Load.Backlog/backlogHorizon.Seconds())
 	}
 	// An overloaded server measures little capacity in its workers, and misses deadlines. More workers would
 	// overload it further, and be lost to the other servers (journal/scaling.md). So its slots count anyway.

@@ -37,6 +37,7 @@ const (
 
 // localSaturation is one server's response to its own saturation, until its shards have moved or the controller's line has followed.
 type localSaturation struct {
+	isSaturated bool // In the latest report.
 	// line is zero unless the server is within localShedDuration of startedAt.
 	line      Line
 	startedAt time.Duration
@@ -46,7 +47,7 @@ type localSaturation struct {
 
 // update takes each report of the server. The line only advances, and stays for the whole localShedDuration.
 func (s *localSaturation) update(now time.Duration, report *Report) {
-	if report.Bottleneck != "" {
+	if s.isSaturated = report.Bottleneck != ""; s.isSaturated {
 		if now >= s.nextStartAt {
 			s.startedAt = now
 		}
@@ -55,7 +56,7 @@ func (s *localSaturation) update(now time.Duration, report *Report) {
 	elapsed := now - s.startedAt
 	if s.nextStartAt == 0 || elapsed >= localShedDuration {
 		s.line = Line{}
-	} else if line := report.findLine(report.Admitted * math.Exp2(-1-elapsed.Seconds()/localHalfLife.Seconds())); report.Bottleneck != "" && line.isBeyond(s.line) {
+	} else if line := report.findLine(report.Admitted * math.Exp2(-1-elapsed.Seconds()/localHalfLife.Seconds())); s.isSaturated && line.isBeyond(s.line) {
 		s.line = line
 	}
 }

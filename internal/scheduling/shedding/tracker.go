@@ -52,6 +52,7 @@ type Tracker struct {
 	load         scheduler.Load // Of the latest report.
 	// suspendedByScheduler is Directive.SuspendedChannels.
 	suspendedByScheduler []channel.ID
+	isClusterSaturated   bool // Directive.IsSaturated.
 	// unansweredCount is the number of reports since the last directive.
 	unansweredCount int
 }
@@ -74,6 +75,11 @@ func (t *Tracker) GetLine() Line {
 // It does once the line has reached them, or if giving up the others has not ended the saturation.
 func (t *Tracker) GivesUpProtectedJobs(now time.Duration) bool {
 	return t.GetLine().Rank.IsProtected || now < t.saturation.nextStartAt && now-t.saturation.startedAt > saturationHold
+}
+
+// IsRecovering reports whether this server keeps up, but its recent jobs may have waited for its own or the cluster's saturation.
+func (t *Tracker) IsRecovering(now time.Duration) bool {
+	return !t.saturation.isSaturated && (now < t.saturation.nextStartAt || t.isClusterSaturated)
 }
 
 // GetScheduler returns the latest Directive.Scheduler.
@@ -137,7 +143,7 @@ func (t *Tracker) ReleaseChannel(id channel.ID) {
 // ApplyDirective adopts the controller's line and assignment. The caller passes the moves to the scheduler.
 func (t *Tracker) ApplyDirective(directive Directive) {
 	t.line, t.scheduler, t.unansweredCount = directive.Line, directive.Scheduler, 0
-	t.suspendedByScheduler = directive.SuspendedChannels
+	t.suspendedByScheduler, t.isClusterSaturated = directive.SuspendedChannels, directive.IsSaturated
 }
 
 // BuildReport summarizes the server's state. The caller calls it every ReportInterval, also while
