@@ -187,8 +187,14 @@ func (p PartPlaylist) ComparePart(awaited PartPosition) (isListed, isTooFar bool
 }
 
 // FindPart returns where a part of a rendition, or of SourceIndex, is stored. Only the part that a playlist hints at gets ErrPartPending.
+//
+// Shaka reports an error if a hinted part is not found. So the one after a sealed segment's last is the next segment's
+// first, as in a blocking reload. No playlist lists it under that name.
 func (c *Channel) FindPart(rendition int, position PartPosition) (Piece, error) {
 	p := c.GetPartPlaylist(rendition, 0)
+	if s := c.findSegment(position.Sequence); s != nil && position.Index > 0 && position.Index == len(s.Parts) && position.Index == len(p.ListParts(s.sequence)) {
+		position = PartPosition{Sequence: s.sequence + 1}
+	}
 	switch {
 	case position.Index >= 0 && position.Index < len(p.ListParts(position.Sequence)):
 		return p.findSource(position.Sequence).locatePart(rendition, position.Index), nil

@@ -137,7 +137,10 @@ func TestOpenSegmentIsSealedBeforeItsBroadcastEnds(t *testing.T) {
 				entry := c.GetListedEntry(1, SourceIndex)
 				require.Equal(t, []any{expected, 3, 1500 * time.Millisecond}, []any{*entry.Object, len(c.findSegment(1).Parts), entry.Duration})
 				require.Equal(t, []int{4, 90}, []int{c.findSegment(1).selectedCount, c.findSegment(1).Info.FrameCount})
-				_, err := c.FindPart(SourceIndex, PartPosition{Sequence: 1, Index: 3})
+				hinted, hintedErr := c.FindPart(SourceIndex, PartPosition{Sequence: 1, Index: 3})
+				next, nextErr := c.FindPart(SourceIndex, PartPosition{Sequence: 2})
+				require.Equal(t, []any{next, nextErr}, []any{hinted, hintedErr})
+				_, err := c.FindPart(SourceIndex, PartPosition{Sequence: 1, Index: 4})
 				require.ErrorIs(t, err, ErrPartNotFound)
 			}
 		})
