@@ -1,3 +1,75 @@
 # Parts
 
-To be completed with the measurements.
+## Problem
+
+Viewers were 12 to 19 s behind. Low-latency HLS lists a segment in parts while it grows, and the four promises must hold for each part.
+Parts of 0.5 s mean eight times the writes, commits and requests, and a segment must not be stored a second time.
+
+Built: the source's parts from every protocol, and the renditions' parts in the timeline, the log, the playlists and the origin. Not built: [jobs that are fed parts](#what-remains).
+A low-latency source beside ordinary renditions stalls players at a switch. So until then only the source's playlists without `bN-` have parts, and `master.m3u8` refers to none of them.
+
+## Decisions
+
+Only the chosen options were built; the others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How is a segment named that was stored in pieces? | Each stored **chunk** ends with the references of the earlier ones. The last one, with the size and checksum of all bytes, is a **chained reference** (`object/chain.go`). The store joins it like any read, so jobs, URLs, the floor and repair are unchanged. | A manifest object is a ninth write, and the owner would have to write it when a publisher dies. Eight references per segment in the log and the URL make both about eight times larger. |
+| Is a part an object? | No, a range of bytes. One write and one commit take all parts that are waiting, so a slow cluster falls back to one write per segment. | One object per part has a backlog for ever once a save takes over 0.5 s. |
+| How does a part's URL find its bytes? | The origin asks the owner. A committed part never changes, so only a negative answer needs a confirmed epoch. | A reference in the URL does not exist when the hint is listed. |
+| What starts a broadcast? | A whole segment, as before, listed with its parts. Sessions, standbys and takeovers are unchanged. | A first part would start a channel 3.5 s earlier, but players wait for 4 s of hold-back anyway, and it would evict for a stream that is then refused. |
+| A publisher fails inside a segment | The owner **seals** the open segment at its last part, before the next broadcast or the end. `push` repeats a segment that was sealed in its absence. | Dropping it withdraws listed parts. Sealing after a timeout would disconnect a stream that only stalls. |
+| Where does a segment end? | At a keyframe, if the next one is not expected in time. An overlong GOP turns parts off for a minute. | The segmenter's rule, back to the last keyframe once 4.5 s have passed, would move listed parts. |
+| How long is a part? | From 0.493 s, before a frame that ends a run of B-frames, and at most `PART-TARGET`, 0.58 s. HLS wants 85% of the target, and that range holds a frame boundary from 10 fps. | A target of 0.5 s is exceeded at 29.97 fps. |
+| How does `push` send parts? | `PUT` with `parts`, `first_part` and `open`, to any server. A server that did not save the previous request reads the segment so far. The owner compares the checksum that each request extends. | A stream would tie `push` to one server. |
+| How do workers of 0.3.1 get a chained input? | Its 16 extra bytes follow the holder's name in the capability, which they do not read. | A new layout would make them refuse the job. |
+
+Deviations from HLS: a part before a pause of the video can be under 85% of the target, and one that holds a gap inside a run of B-frames can exceed it. A playlist loses its part tags when its input does.
+
+## Cost
+
+Bytes in etcd for one channel with four renditions (`TestPartsAddLittleToTheLog`), and what 3,000 such channels write. Records share each shard's one put per commit, so the number of transactions and puts does not grow.
+
+| Mode | Log per segment | Snapshot | Log of 3,000 channels | Durable copies per segment |
+| --- | --- | --- | --- | --- |
+| Standard | 471 | 3,455 | 0.35 MB/s | 10 |
+| Source parts | 1,168 | 3,940 | 0.88 MB/s | 24 |
+| All five variants | 3,362 | 6,657 | 2.5 MB/s | 80 (computed) |
+
+The last row would be 60,000 copies a second, at the same bytes. That needs a part's renditions in one write, which makes it 32 per segment.
+
+COST_TABLE
+
+## Delay
+
+The meter of issue 35, on loopback: 720p30 by RTMP, three runs with keyframes every 1, 2 and 4 s and 0, 1 and 3 B-frames. No viewer stalled.
+
+| Player, on `source/filled.m3u8` | Direct | nginx | HAProxy | First picture after the start; after a join |
+| --- | --- | --- | --- | --- |
+| hls.js | 4.5 to 5.0 s | 4.8 to 5.0 s | 4.8 to 5.2 s | 4.5 to 5.1 s; 0.3 to 0.5 s |
+| Shaka | 4.0 to 4.6 s | 4.2 to 4.5 s | 4.4 to 4.6 s | 5.0 to 5.4 s; 0.3 to 0.6 s |
+
+An earlier series, in which a port conflict left one route per run, had up to 5.4 and 4.7 s. With four viewers, the publisher and the cluster on three busy cores, it was 5.1 to 6.9 s.
+
+- A pause of 6 s and then a crash of the two servers without the publisher stalled nobody behind either proxy, in one run with nginx and two with HAProxy. I did not record which of them was the owner.
+- A crash of the publisher's server with a standby stalled nobody in two runs, but the delay rose to 7.1 and 9.8 s and stayed there. The standby begins with its newest complete segment, which repeats media, and stock players do not catch up.
+- In the first of those runs Shaka reported error 1001 for the hinted part that the seal had outdated. That URL now has the next segment's first part.
+
+## Renditions
+
+One record commits a part in all variants (`timeline/partresults.go`), when every running job has delivered it or 1.5 s after its save. A rendition without a result lists the nearest one with a result, with a preroll where that is inside a GOP.
+Its attempt is then closed, so the gap lasts to the segment's end unless a new attempt resumes with an IDR picture. A segment with several suppliers has the URL `segments/pieces.…ts`, whose bytes are those of its parts.
+A result is cumulative and is not stored before its part's commit, so it needs no acknowledgement, and repeating the latest one restores all of them after a failover.
+
+VARIANT_RESULTS
+
+## What remains
+
+`shard.PartDispatcher` is the switch: with one, new broadcasts in low latency mode get a `job.Feed` instead of jobs, and `master.m3u8` has parts in every variant.
+
+1. **Leases.** Lease a rendition's job at the first `Feed`, and send the worker each new part. `Feed.Deadlines` has the deadlines, and `Router.AcceptPartResult` takes the results. After a takeover the attempts must repeat their latest result within 0.5 s.
+2. **Results.** The receiving server muxes each part with the layout and the audio of the source's part, repeats the SPS and PPS, and extends the attempt's `object.Chain`. With lookahead, a part is complete only once the next source part is fed, which costs 0.5 s.
+3. **Resuming.** After a worker's death, a new attempt decodes from the keyframe and starts at `Feed.NextIndex` or later. The other candidate, one slice per GOP, fits the same records as one attempt per GOP, but needs a deadline and a hold-back that are one GOP longer.
+4. **Shedding and admission** see the `SegmentInfo` of a segment's first part, and do not count the cost of parts.
+5. **The checker** reports any part of a rendition as a violation, and needs the rules for gaps per part. `sim` ignores `latency_mode`. Picture verification samples only whole objects.
+6. **The holds** and Chromium's playlists stay for standard mode. Playlists with parts have none. The watch page plays `master.m3u8`, so it still has the standard delay.
