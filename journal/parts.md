@@ -38,7 +38,16 @@ Bytes in etcd for one channel with four renditions (`TestPartsAddLittleToTheLog`
 
 The last row would be 60,000 copies a second, at the same bytes. That needs a part's renditions in one write, which makes it 32 per segment.
 
-COST_TABLE
+`bench` on three servers with six cores in all, `steady.yaml` at `--scale 0.2 --payload-scale 0.01` for 44 s, one run each on a busy machine. None had a violation or a stall.
+
+| Channels in low latency | Server CPU per segment | Copies per second | `capacity_share` | `viewer_delay_ms_p50` |
+| --- | --- | --- | --- | --- |
+| None | 6.8 ms | 1,510 | 0.998 | 13,694 |
+| The 10% most watched | 9.0 ms | 1,724 | 1.000 | 4,718 |
+| All | 18.5 ms | 3,609 | 1.000 | 4,694 |
+
+**Standard channels.** Alternating runs of the commit that added parts and its parent were unusable: 13.0 against 11.4 ms, and at half the size 21.8, 25.6 and 14.6 against 13.5, 12.0 and 10.5 ms, with violations in the first two. In the one that I examined, other jobs delayed the load tool's timers by 1.5 s.
+Run at the same time on the same cores, they took 16.1, 29.4 and 18.3 against 16.8, 28.9 and 19.2 ms. In virtual time, also side by side, the new commit took 1% more CPU time. An idle machine should confirm that.
 
 ## Delay
 
@@ -61,7 +70,12 @@ One record commits a part in all variants (`timeline/partresults.go`), when ever
 Its attempt is then closed, so the gap lasts to the segment's end unless a new attempt resumes with an IDR picture. A segment with several suppliers has the URL `segments/pieces.…ts`, whose bytes are those of its parts.
 A result is cumulative and is not stored before its part's commit, so it needs no acknowledgement, and repeating the latest one restores all of them after a failover.
 
-VARIANT_RESULTS
+To check the playlists with real players, I fed `EncodeStream` from a throw-away dispatcher inside the owner, without leases or workers. One run each, on `master.m3u8`, with no stall:
+
+| Case | hls.js | Shaka | Note |
+| --- | --- | --- | --- |
+| No fault; 480p and automatic | 5.5 to 5.6 s | 4.9 to 5.1 s | First picture 6.0 s after the start |
+| A third of the attempts end at a random part; 480p, 360p and automatic | 5.7 to 5.8 s | 5.1 to 5.5 s | Viewers of a rendition had jumps of 1.6 to 9.5 s in all, at a constant delay. That is probably the preroll's older picture, which shows for one frame. |
 
 ## What remains
 

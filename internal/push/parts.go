@@ -72,10 +72,10 @@ func (p *Publisher) PublishParts(ctx context.Context, open Segment) error {
 }
 
 // skipSealedSegment reports whether err says that the cluster has completed the segment with the parts that it had, as
-// it does when the reconnect window ends. The whole segment then gets the next index, so that none of it is lost.
+// it does when the reconnect window ends. That includes a part whose receipt was lost. The whole segment then gets the next index, so that none of it is lost.
 func (p *Publisher) skipSealedSegment(err error) bool {
 	refusal, isRefused := errors.AsType[*RefusedError](err)
-	if p.savedPartCount == 0 || !isRefused || !p.isSavedWithOtherBytes(err) && !strings.HasSuffix(refusal.Message, timeline.ErrIndexExpired.Error()) {
+	if !isRefused || !p.isSavedWithOtherBytes(err) && !strings.HasSuffix(refusal.Message, timeline.ErrIndexExpired.Error()) {
 		return false
 	}
 	p.nextIndex, p.savedPartCount = p.nextIndex+1, 0

@@ -210,7 +210,7 @@ func (p *Publisher) GetNextIndex() int64 { return p.nextIndex }
 // with a *RefusedError or because ctx has ended; the index then stays the same. segment.Data may be
 // reused when Publish returns. segment must be complete.
 func (p *Publisher) Publish(ctx context.Context, segment Segment) (sequence int64, err error) {
-	if sequence, err = p.uploadSegment(ctx, segment); p.skipSealedSegment(err) {
+	if sequence, err = p.uploadSegment(ctx, segment); p.savedPartCount > 0 && p.skipSealedSegment(err) {
 		sequence, err = p.uploadSegment(ctx, segment)
 	}
 	if err == nil {

@@ -139,3 +139,36 @@ func TestNumberedPartsAreValidatedAndIdempotent(t *testing.T) {
 		require.True(t, segment == newPart(1, 100)+newPart(2, 100)+newPart(3, 100), "the segment is not its parts")
 	})
 }
+
+// heldResponses forwards each request, and calls onResponse before it returns the response.
+type heldResponses struct {
+	http.RoundTripper
+	onResponse func(*http.Request) error
+}
+
+func (h heldResponses) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := h.RoundTripper.RoundTrip(request)
+	if lossErr := h.onResponse(request); err == nil && lossErr != nil {
+		response.Body.Close()
+		return nil, lossErr
+	}
+	return response, err
+}
+
+// The receipt of a segment's first part is lost, and so is every response until that part has left the playlists.
+func TestPushRepeatsASegmentWhoseFirstPartExpiredUnacknowledged(t *testing.T) {
+	t.Parallel()
+	Test(t, Options{}, func(t *testing.T, c *Cluster) {
+		outageEnd := time.Now().Add(70 * time.Second)
+		result := startLivePush(c, &http.Client{Transport: heldResponses{c.HTTPClient.Transport, func(request *http.Request) error {
+			if strings.HasSuffix(request.URL.Path, "/2") && time.Now().Before(outageEnd) {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		}}}, 72*time.Second)
+		require.NoError(t, <-result)
+		resumed := fetchListedSegments(c, c.Servers[0])
+		require.Len(t, resumed, 16)
+		require.Equal(t, []int{240, 120}, []int{resumed[0].frameIndex, resumed[0].frameCount})
+	})
+}

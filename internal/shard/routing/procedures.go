@@ -16,6 +16,9 @@ import (
 
 type empty = struct{}
 
+// errPartsNeedFormat keeps parts from an owner of release 0.3, which would take them for a whole segment. Another server may accept them.
+var errPartsNeedFormat = fmt.Errorf("parts need format version %d, which this server does not write yet", timeline.SessionVersion)
+
 type endRequest struct {
 	Channel   channel.ID
 	Broadcast string
@@ -122,7 +125,7 @@ func (r *Router) RegisterPeerRoutes(router httpapi.Router) {
 // channel.ErrGone leave the outcome unknown; a retry is safe.
 func (r *Router) AppendSource(ctx context.Context, source timeline.Source) (timeline.Receipt, error) {
 	if source.Object.IsChained() && r.manager.GetFormatVersion() < timeline.SessionVersion {
-		return timeline.Receipt{}, timeline.ErrPartRefused // An owner of release 0.3 would take it for a whole segment.
+		return timeline.Receipt{}, errPartsNeedFormat
 	}
 	return appendSource.call(ctx, r, source)
 }
@@ -166,7 +169,7 @@ func (r *Router) AcceptPartResult(ctx context.Context, result job.PartResult) er
 // FindSource returns what is saved of one index of a broadcast. Below format version 4 it has no parts, and the owner may lack the call.
 func (r *Router) FindSource(ctx context.Context, id channel.ID, broadcast string, index int64) (timeline.SavedSource, error) {
 	if r.manager.GetFormatVersion() < timeline.SessionVersion {
-		return timeline.SavedSource{}, fmt.Errorf("parts need format version %d, which this server does not write yet", timeline.SessionVersion)
+		return timeline.SavedSource{}, errPartsNeedFormat
 	}
 	return findSource.call(ctx, r, sourceRequest{id, broadcast, index})
 }
