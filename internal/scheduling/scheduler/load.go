@@ -9,6 +9,9 @@ import (
 	"github.com/pocket-arena/sparecast/internal/cluster"
 )
 
+// slotSpeedTolerance is how far Load.SlotSpeed may exceed the mean of the slots.
+const slotSpeedTolerance = 1.1
+
 // Load is what shedding needs to know about one server's scheduler.
 type Load struct {
 	// Capacity is the work per second of the usable workers, as proven by accepted results.
@@ -85,7 +88,7 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 		Pools: map[string]PoolEstimate{}, Losses: s.losses.getLosses(), OpenJobCount: s.openJobCount, Unreachable: map[cluster.ServerID]int{},
 	}
 	var total PoolStatus
-	var leavingCapacity float64
+	var leavingCapacity, measuredSpeeds, measuredSlotCount float64
 	efficiency := s.model.getEfficiency()
 	if s.model.speedSampleCount > 0 {
 		load.Efficiency = efficiency
@@ -98,18 +101,29 @@ func (s *Scheduler) GetLoad(now time.Duration) Load {
 			leavingCapacity += w.getBusyCapacity() * efficiency
 		case w.isUsable(s.now):
 			total.addWorker(s.now, w, efficiency)
+			if speed := w.getSlotSpeed(); speed > 0 {
+				measuredSpeeds, measuredSlotCount = measuredSpeeds+speed*float64(w.getUsableSlots()), measuredSlotCount+float64(w.getUsableSlots())
+			}
 			if w.pool.isMeasured() {
 				load.Pools[w.pool.name] = w.pool.PoolEstimate
 			}
 			if server := w.getUnreachable(s.now); server != 0 {
 				load.Unreachable[server] += w.slots
 			}
-			load.UsableSlotCount += w.getUsableSlots()
+			if s.isVerySlow(w) { // Its idle slots are no sign of spare capacity.
+				load.UsableSlotCount += min(w.countOccupiedSlots(), w.getUsableSlots())
+			} else {
+				load.UsableSlotCount += w.getUsableSlots()
+			}
 			load.BusyWorkerCount += min(len(w.attempts), 1)
 			if w.meter.slotSeconds == 0 && !w.isOnTrial && !s.isUntried(w) && s.now >= w.underusedUntil {
 				load.UnprovenCapacity += s.estimatePoolSpeed(w.pool, 0) * efficiency * float64(w.getUsableSlots())
 			}
 		}
+	}
+	// The typical speed follows the deliveries. It would shorten the deadlines once slow workers get no jobs, and keep them idle.
+	if measuredSlotCount > 0 {
+		load.SlotSpeed = min(load.SlotSpeed, slotSpeedTolerance*measuredSpeeds/measuredSlotCount)
 	}
 	load.Capacity, load.WorkerCount, load.SlotCount, load.BusySlotCount = total.Capacity, total.WorkerCount, total.SlotCount, total.BusySlotCount
 	load.Capacity += min(leavingCapacity, maxLeavingShare*total.Capacity)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,33 @@ func TestLossesCountOnlyWorkersThatVanish(t *testing.T) {
 	f.RecordHeartbeat(f.time, 3, nil)
 	f.ReleaseWorkers(f.time, 7, AllCapacity)
 	require.InDelta(t, 0.01, f.GetLoad(f.time).Losses.Total, 0.001)
+}
+
+func TestReleaseKeepsTheProportionOfSlowWorkers(t *testing.T) {
+	f := newLadderFixture(t, NewPixelCosts(), 1, slices.Concat(slices.Repeat([]time.Duration{20 * time.Second}, 40), slices.Repeat([]time.Duration{2 * time.Second}, 8))...)
+	for _, w := range f.workers {
+		w.meter.deliveredSpeed, w.meter.provenSlotCount = w.speed, 1
+	}
+	f.advance(2 * sweepInterval)
+	f.ReleaseWorkers(f.time, 7, f.GetLoad(f.time).Capacity/2)
+	var slowCount, fastCount int
+	for _, action := range f.advance(2 * sweepInterval) {
+		if action.Worker <= 40 {
+			slowCount++
+		} else {
+			fastCount++
+		}
+	}
+	require.Equal(t, []int{20, 4}, []int{slowCount, fastCount})
+}
+
+func TestIdleSlowWorkersHideNoBacklog(t *testing.T) {
+	f := newLadderFixture(t, NewCodecCosts(), 1, 2*time.Second, time.Hour, time.Hour, time.Hour)
+	f.nextExplorationAt = time.Minute
+	f.advance(3 * DefaultHeartbeatInterval)
+	f.addLadder(120, ladderTimeout, false)
+	f.addLadder(120, ladderTimeout, false)
+	require.True(t, f.hasBacklog())
+	require.NotEmpty(t, f.advance(2*sweepInterval))
+	require.False(t, f.hasIdleSlots, "three of four slots are idle, but nearly no capacity")
 }

@@ -49,14 +49,29 @@ func (s *Scheduler) ReleaseWorkers(now time.Duration, destination cluster.Server
 	slices.SortStableFunc(candidates, func(a, b *worker) int {
 		return cmp.Or(cmp.Compare(a.penaltyDuration, b.penaltyDuration), cmp.Compare(s.estimateDrain(a), s.estimateDrain(b)))
 	})
+	// Slow and fast workers move in their proportion. Otherwise a server would be left with only slow ones, which need the fast ones for late jobs.
+	var slowCapacity, totalCapacity float64
+	for _, w := range candidates {
+		if totalCapacity += s.estimateCapacity(w); s.getSpeed(w) < s.slowSpeed {
+			slowCapacity += s.estimateCapacity(w)
+		}
+	}
+	slowQuota := capacity * slowCapacity / max(totalCapacity, 1)
+	slowQuota += s.drainWorkers(candidates, destination, capacity-slowQuota, func(w *worker) bool { return s.getSpeed(w) >= s.slowSpeed })
+	s.drainWorkers(candidates, destination, slowQuota, func(w *worker) bool { return s.getSpeed(w) < s.slowSpeed })
+}
+
+// drainWorkers gives a destination to the first selected candidates that have about the given capacity, and returns the remainder.
+func (s *Scheduler) drainWorkers(candidates []*worker, destination cluster.ServerID, capacity float64, isSelected func(*worker) bool) float64 {
 	for _, w := range candidates {
 		// A worker of twice the remainder would only reverse the imbalance, and be moved back.
-		if workerCapacity := s.estimateCapacity(w); workerCapacity < 1.5*capacity {
+		if workerCapacity := s.estimateCapacity(w); isSelected(w) && workerCapacity < 1.5*capacity {
 			capacity -= workerCapacity
 			w.destination = destination
 			s.updateWorker(w)
 		}
 	}
+	return capacity
 }
 
 // getUnreachable returns the server to which the worker must not be moved, or 0.

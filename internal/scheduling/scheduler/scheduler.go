@@ -181,11 +181,14 @@ func (s *Scheduler) reviewWorkers() {
 			hasMeasuredPool = hasMeasuredPool || w.pool.isMeasured()
 			slotCount, capacity, squaredSpeeds = slotCount+w.slots, capacity+speed*float64(w.slots), squaredSpeeds+speed*speed*float64(w.slots)
 			if w.indexElement != nil {
-				if w.isSlow && w.freeSlotCount > 0 && s.now-max(w.lastAssignedAt, w.meter.endedAt) > s.leaseDuration && s.hasBacklog() {
+				if s.isVerySlow(w) && w.freeSlotCount > 0 && s.now-max(w.lastAssignedAt, w.meter.endedAt) > s.leaseDuration && s.hasBacklog() {
 					w.underusedUntil = s.now + staleAge
 				}
 				freeCapacity += speed * float64(max(0, w.freeSlotCount))
 			}
+		}
+		if w.indexElement != nil && w.isSlow != (s.getSpeed(w) < s.slowSpeed) {
+			s.indexWorker(w)
 		}
 		s.reviewWorker(w)
 	}

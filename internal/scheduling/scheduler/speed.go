@@ -45,6 +45,9 @@ func (s *Scheduler) getSpeed(w *worker) float64 {
 	return s.estimatePoolSpeed(w.pool, -1)
 }
 
+// isVerySlow reports whether a worker can take only few of the jobs that the others can.
+func (s *Scheduler) isVerySlow(w *worker) bool { return s.getSpeed(w) < s.slowSpeed/2 }
+
 func (s *Scheduler) recordSpeed(w *worker, speed, seconds float64) {
 	speed = min(max(speed, minSpeed), maxSpeed)
 	if w.isMeasured() && math.Abs(math.Log(speed/w.reportedSpeed)) > maxLogError {

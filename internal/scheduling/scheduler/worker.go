@@ -77,7 +77,7 @@ type worker struct {
 	unreachable    cluster.ServerID // As in Worker.
 	addedAt        time.Duration
 
-	// Until underusedUntil, only the busy slots are capacity, because the worker was too slow for the waiting jobs.
+	// Until underusedUntil, only the busy slots are capacity, because a very slow worker was idle beside a backlog.
 	underusedUntil time.Duration
 	lastAssignedAt time.Duration
 	freeAt         time.Duration // When the next slot is predicted to be free.

@@ -14,6 +14,8 @@ const (
 	// maxCorrection bounds what workers gain by claiming slots that they lack.
 	maxCorrection = 1.15
 	minCorrection = 0.3
+	// missGain is the correction that is withdrawn per second of the capacity that has been missed.
+	missGain = 0.5
 	// maxBusyShare is the share of busy workers up to which the idle ones count as capacity. Above
 	// it, the idle workers may be those that are too slow for any job.
 	maxBusyShare = 0.6
@@ -54,6 +56,9 @@ func (m *occupancyMeter) addSample(now time.Duration, total totals) {
 	}
 	if total.abandonedWork > 0 || m.validAfter == 0 {
 		m.validAfter = now + m.admitted.retention
+	}
+	if m.correction > 1 { // Idle slots have justified it, and missed work contradicts them.
+		m.correction = max(1, m.correction-missGain*total.missedWork/max(total.capacity, 1))
 	}
 	since, weight := now-occupancyWindow, min(1, float64(now-m.sampledAt)/float64(media.TargetDuration))
 	m.sampledAt = now

@@ -51,3 +51,12 @@ func TestIdleWorkersCountAsCapacity(t *testing.T) {
 	require.Zero(t, observe(ReportInterval, totals{admitted: 100, workerCount: 5, busyWorkerCount: 1, abandonedWork: 1}))
 	require.Zero(t, observe(2*idleWindow, totals{admitted: 100, workerCount: 5, busyWorkerCount: 4}))
 }
+
+func TestMissesWithdrawTheCreditForIdleSlots(t *testing.T) {
+	meter := newOccupancyMeter()
+	meter.correction = 1.1
+	meter.addSample(time.Minute, totals{capacity: 100, missedWork: 10})
+	require.InDelta(t, 1.05, meter.correction, 0.001)
+	meter.addSample(time.Minute+ReportInterval, totals{capacity: 100, missedWork: 100})
+	require.Equal(t, 1.0, meter.correction)
+}
