@@ -41,7 +41,7 @@ func TestEdgeForwardsThePartOfABlockingReload(t *testing.T) {
 		_, _ = io.WriteString(w, "playlist")
 	})
 	for query, expected := range map[string]string{
-		"_HLS_msn=3&_HLS_part=1": "_HLS_msn=3&_HLS_part=1", "_HLS_part=2&_HLS_msn=3&other=1": "_HLS_msn=3&_HLS_part=2", "_HLS_part=2": "_HLS_msn=invalid",
+		"_HLS_msn=3&_HLS_part=1": "_HLS_msn=3&_HLS_part=1", "_HLS_part=2&_HLS_msn=3&other=1": "_HLS_msn=3&_HLS_part=2", "_HLS_msn=3&_HLS_part=x": "_HLS_msn=invalid",
 	} {
 		getText(playlistPath + "?" + query)
 		_, isForwarded := queries.Load(expected)
