@@ -27,6 +27,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [repair-by-holder](repair-by-holder.md): which copies a change of view concerns
 - [write-priority](write-priority.md): strict priority at disks and peers
 - [data-plane](data-plane.md): where the CPU time of a stored byte goes
+- [server-cost](server-cost.md): the roofline, and the targets of 0.4.0
 - [server-cpu](server-cpu.md): CPU time per segment
 - [tls-cost](tls-cost.md): the roofline with TLS, and why its target was missed
 - [fix-cost](fix-cost.md): what the fixes of 0.3.1 cost
