@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log"
@@ -113,10 +114,14 @@ func compareVariants(path string) error {
 	return nil
 }
 
-// measureCosts runs the variants side by side, so that all meet the same neighbors on a shared machine.
+// measureCosts runs the variants in turns, so that all meet the same neighbors on a shared machine, but share no cache.
 // It returns each variant's core-seconds per segment in each run, and leaves the output in its subdirectory.
 func measureCosts(c *clip, directory string) ([][]float64, error) {
 	e, err := newEncoder("")
+	if err != nil {
+		return nil, err
+	}
+	turns, err := newRotation()
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +138,9 @@ func measureCosts(c *clip, directory string) ([][]float64, error) {
 				command = e.BuildContinuousCommand(c.path, c.format, c.outputs, *threadCount, outputDirectory)
 			}
 			group.Go(func() error {
-				seconds, err := runCommand(command, outputDirectory)
+				seconds, err := runSupervised(command, outputDirectory, func(processID int) func() {
+					return turns.joinProcess(processID, cmp.Or(variantSliceCounts[name], 2))
+				})
 				costs[index] = append(costs[index], seconds*media.TargetDuration.Seconds()/c.duration.Seconds())
 				return err
 			})
@@ -147,15 +154,26 @@ func measureCosts(c *clip, directory string) ([][]float64, error) {
 
 // runCommand returns the CPU seconds of a command and its children, less the number that it prints.
 func runCommand(arguments []string, outputDirectory string) (float64, error) {
+	return runSupervised(arguments, outputDirectory, func(int) func() { return func() {} })
+}
+
+// runSupervised is runCommand, and calls supervise after the start and its result after the exit.
+func runSupervised(arguments []string, outputDirectory string, supervise func(processID int) (end func())) (float64, error) {
 	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 		return 0, err
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
-	output, err := command.CombinedOutput()
-	if err != nil {
-		return 0, fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, output)
+	var output strings.Builder
+	command.Stdout, command.Stderr = &output, &output
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // An orphaned group with a stopped member gets SIGHUP.
+	if err := command.Start(); err != nil {
+		return 0, err
 	}
-	preparationSeconds, _ := strconv.ParseFloat(strings.TrimSpace(string(output)), 64) // FFmpeg prints none.
+	defer supervise(command.Process.Pid)()
+	if err := command.Wait(); err != nil {
+		return 0, fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, &output)
+	}
+	preparationSeconds, _ := strconv.ParseFloat(strings.TrimSpace(output.String()), 64) // FFmpeg prints none.
 	return (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds() - preparationSeconds, nil
 }
 
