@@ -56,4 +56,17 @@ Those four took 219, 223, 227 and 201 MiB of anonymous memory.
 
 ## The effort `slow`
 
-It is x264's preset with our rate control and that lookahead. Nothing assigns it yet.
+It is x264's preset with our rate control and a lookahead of 14. On the held-out gameplay it took 2.8 times the reference's CPU time in one run, for -12 to -19% of the bitrate. Nothing assigns it yet.
+
+## Result
+
+Channels per core against the reference on the held-out clips, in three runs with the variants taking turns of 0.4 s on one core. The machine was loaded throughout.
+
+| Clip | 0.3.1 | The FFmpeg program | Resident | Economy | Target; with economy |
+| --- | --- | --- | --- | --- | --- |
+| Gameplay | 1.57-1.58 | 1.62-1.67 | 1.66-1.70 | 1.93-2.08 | 2.0; 2.6, **missed** |
+| High detail | 1.38-1.39 | 1.44-1.49 | 1.46-1.52 | 1.65-1.69 | 1.8, **missed** |
+| Desktop | 1.15-1.16 | 1.28-1.32 | 1.29-1.37 | 1.38-1.47 | 1.8, **missed** |
+
+The held-out gameplay has 7 points of bitrate to spare, and the tuning clip has one. Choosing row 3 where the content allows would save about a tenth; that needs a measure of motion, which the source's frame sizes at a constant bitrate do not give.
+Running the variants one after another was useless: equal work varied by 25%.

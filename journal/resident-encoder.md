@@ -44,7 +44,7 @@ All variants ran at once, and changed cores every 0.3 s; two copies of one agree
 | Also with `-flags2 +fast` | 7.25 |
 
 The huge pages did nothing at first: glibc reads their mode from `/sys`, which the sandbox denied.
-**The gain is 5%, where a prototype had suggested 18%.** That had AVX-512, no isolation between jobs, and no muxing.
+**The gain is 5% here, and 2 to 4% over the program's best on other clips, where a prototype had suggested 18%.** That had AVX-512, no isolation between jobs, and no muxing.
 What remains is x264 (60%), the decoder (23%), zimg (8%) and the kernel (5%, mostly zeroing pages). A scaler of our own might save 5%, but only on this path.
 
 ## Streams
