@@ -45,6 +45,7 @@ Each file in `bugs/` records one bug: who found it, its cause, its fix and its t
 - [membership-silence](membership-silence.md): measuring silence in revisions instead of seconds
 - [health-signal](health-signal.md): detecting slow and lossy servers
 - [server-state](server-state.md): one state per server, the limit on slow ones, and failed links
+- [heartbeats-and-failover](heartbeats-and-failover.md): linear heartbeats, the parts of a failover, and a lost zone
 - [metadata-safe-start](metadata-safe-start.md): starting an etcd member whose disk may be old
 - [metadata-dead-member](metadata-dead-member.md): restarts beside a dead member
 - [metadata-integrity](metadata-integrity.md): detecting damaged metadata

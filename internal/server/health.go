@@ -104,6 +104,11 @@ func (s *server) isCutOff() bool {
 	return !view.GetSelf().CanSaveSegments()
 }
 
+func (s *server) hasFailedLink() bool {
+	view, _ := s.membership.GetView()
+	return view.GetSelf().Reason == cluster.ReasonFailedLink
+}
+
 // refusesPublishers is false without a quorum, because no other server may be able to take them.
 func (s *server) refusesPublishers() bool {
 	view, _ := s.membership.GetView()

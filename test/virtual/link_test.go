@@ -152,3 +152,27 @@ func TestServerThatOpensNoNewConnectionServesAllChannelsOrNone(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bugs/brief-link-failure.md.
+func TestOnlyALastingLinkFailureDisconnectsStreams(t *testing.T) {
+	t.Parallel()
+	for duration, expectsDisconnection := range map[time.Duration]bool{2 * time.Second: false, 15 * time.Second: true} {
+		Test(t, Options{}, func(t *testing.T, c *Cluster) {
+			ends := slices.DeleteFunc(slices.Clone(c.Servers), func(s *Server) bool { return s == c.FindLeader() })
+			streams := map[*Server][]stream{}
+			for index := range 40 {
+				name, s := fmt.Sprint("channel-", index), ends[index%2]
+				streams[s] = append(streams[s], startStream(c, s, name, createChannel(c, name), 10))
+			}
+			time.Sleep(11 * time.Second)
+			revert := c.Network.AddRules(nettest.Rule{From: ends[0].Host, To: ends[1].Host, LossShare: 1})
+			time.Sleep(duration)
+			ready, unready := requireOneEndUnready(t, c, ends[0], ends[1])
+			revert()
+			time.Sleep(10 * time.Second)
+			hasEnded := func(s stream) bool { return len(s.answer) > 0 }
+			require.False(t, slices.ContainsFunc(streams[ready], hasEnded))
+			require.Equal(t, expectsDisconnection, slices.ContainsFunc(streams[unready], hasEnded), "after a failure of %v", duration)
+		})
+	}
+}
