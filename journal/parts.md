@@ -18,7 +18,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 | Is a part an object? | No, a range of bytes. One write and one commit take all parts that are waiting, so a slow cluster falls back to one write per segment. | One object per part has a backlog for ever once a save takes over 0.5 s. |
 | How does a part's URL find its bytes? | The origin asks the owner. A committed part never changes, so only a negative answer needs a confirmed epoch. | A reference in the URL does not exist when the hint is listed. |
 | What starts a broadcast? | A whole segment, as before, listed with its parts. Sessions, standbys and takeovers are unchanged. | A first part would start a channel 3.5 s earlier, but players wait for 4 s of hold-back anyway, and it would evict for a stream that is then refused. |
-| A publisher fails inside a segment | The owner **seals** the open segment at its last part, before the next broadcast or the end. `push` repeats a segment that was sealed in its absence. | Dropping it withdraws listed parts. Sealing after a timeout would disconnect a stream that only stalls. |
+| A publisher fails inside a segment | The owner **seals** the open segment at its last part, before the next broadcast or the end. A publisher that returns repeats the whole segment. | Dropping it withdraws listed parts. Sealing after a timeout would disconnect a stream that only stalls. |
 | Where does a segment end? | At a keyframe, if the next one is not expected in time. An overlong GOP turns parts off for a minute. | The segmenter's rule, back to the last keyframe once 4.5 s have passed, would move listed parts. |
 | How long is a part? | From 0.493 s, before a frame that ends a run of B-frames, and at most `PART-TARGET`, 0.58 s. HLS wants 85% of the target, and that range holds a frame boundary from 10 fps. | A target of 0.5 s is exceeded at 29.97 fps. |
 | How does `push` send parts? | `PUT` with `parts`, `first_part` and `open`, to any server. A server that did not save the previous request reads the segment so far. The owner compares the checksum that each request extends. | A stream would tie `push` to one server. |

@@ -51,10 +51,23 @@ func (s *session) saveParts() error {
 		return nil //nolint:nilerr // A rate may be within the limit for the complete segment, which is checked too.
 	}
 	_, err := s.commitSegment(newest)
-	if s.parts.isRefused = errors.Is(err, timeline.ErrPartRefused) || errors.Is(err, timeline.ErrPrerollExpired); s.parts.isRefused {
+	if s.parts.isRefused = s.skipSealedSegment(err) || errors.Is(err, timeline.ErrPartRefused) || errors.Is(err, timeline.ErrPrerollExpired); s.parts.isRefused {
 		return nil
 	}
 	return err
+}
+
+// skipSealedSegment reports whether err says that the owner has completed the segment with the parts that it had, as it
+// does when the reconnect window ends. The whole segment then gets the next index, so that none of it is lost.
+func (s *session) skipSealedSegment(err error) bool {
+	conflict, isConflict := errors.AsType[*timeline.IndexConflictError](err)
+	isSealed := isConflict && conflict.ExpectedIndex == conflict.Index+1 || errors.Is(err, timeline.ErrIndexExpired)
+	if !isSealed || s.parts.chain.GetRef().Size == 0 {
+		return false
+	}
+	s.savedCount.Add(1)
+	s.parts.chain, s.parts.savedChecksum = object.Chain{}, 0
+	return true
 }
 
 // finishParts follows the save of a complete segment.

@@ -97,6 +97,9 @@ func (s *session) saveSegment(segment *queuedSegment) error {
 	}
 	segment.shiftTimestamps(s.shiftTicks)
 	receipt, err := s.commitSegment(segment)
+	if s.skipSealedSegment(err) {
+		receipt, err = s.commitSegment(segment)
+	}
 	if !errors.Is(err, timeline.ErrChannelBusy) {
 		s.parts.finishParts(segment)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -296,4 +297,38 @@ events:
 		require.Positive(t, result.Coverage.PartCount)
 		require.Less(t, result.ViewerDelayMsP50, int64(8000))
 	})
+}
+
+// stallingWriter sleeps before one write.
+type stallingWriter struct {
+	io.Writer
+	remainingCount int
+	stallDuration  time.Duration
+}
+
+func (w *stallingWriter) Write(data []byte) (int, error) {
+	if w.remainingCount--; w.remainingCount == 0 {
+		time.Sleep(w.stallDuration)
+	}
+	return w.Writer.Write(data)
+}
+
+func TestStreamRepeatsASegmentThatWasSealedDuringItsStall(t *testing.T) {
+	t.Parallel()
+	// The third segment has writes 41 to 60. After the later stall, its next part is its last.
+	for _, writeCount := range []int{50, 60} {
+		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+			t.Parallel()
+			Test(t, Options{Configure: func(c *config.Config) { c.ReconnectWindow = 5 * time.Second }}, func(t *testing.T, c *Cluster) {
+				upload := startStream(c, c.Servers[0], "news", setLatencyMode(c, channel.LatencyLow), 0)
+				primaryEncoder.writeFrames(t.Context(), &stallingWriter{upload.writer, writeCount, 13 * time.Second}, 22*time.Second)
+				require.Empty(t, upload.answer)
+				segments := fetchListedSegments(c, c.Servers[1])
+				require.GreaterOrEqual(t, len(segments), 3)
+				for index, segment := range segments[len(segments)-3:] {
+					require.Equal(t, []int{240 + 120*index, 120}, []int{segment.frameIndex, segment.frameCount})
+				}
+			})
+		})
+	}
 }
