@@ -42,7 +42,7 @@ func TestPlaylistsWaitBrieflyForAFailedServer(t *testing.T) {
 			t.Run(fault.Name+"/"+role, func(t *testing.T) {
 				t.Parallel()
 				Test(t, Options{}, func(t *testing.T, c *Cluster) {
-					r := c.StartLoad(Load{Duration: 25 * time.Second})
+					r := c.StartLoad(Load{Duration: 21 * time.Second, ChannelCount: 48}) // So that every server owns some.
 					page, err := c.Admin.ListChannels(t.Context(), admin.ChannelQuery{})
 					require.NoError(t, err)
 					revert := impairPeerLinks(c, nettest.Rule{Delay: 200 * time.Millisecond}, c.Servers...)

@@ -62,7 +62,7 @@ func TestOneEndOfAFailedLinkHandsOverItsWork(t *testing.T) {
 func TestDistantServersNoticeAFailedLinkAtItsFirstUse(t *testing.T) {
 	t.Parallel()
 	Test(t, Options{ServerCount: 7}, func(t *testing.T, c *Cluster) {
-		const channelCount = 40
+		const channelCount = 120 // So that every server owns some.
 		for index := range channelCount {
 			createChannel(c, fmt.Sprint("c", index))
 		}
@@ -160,7 +160,7 @@ func TestOnlyALastingLinkFailureDisconnectsStreams(t *testing.T) {
 		Test(t, Options{}, func(t *testing.T, c *Cluster) {
 			ends := slices.DeleteFunc(slices.Clone(c.Servers), func(s *Server) bool { return s == c.FindLeader() })
 			streams := map[*Server][]stream{}
-			for index := range 40 {
+			for index := range 80 {
 				name, s := fmt.Sprint("channel-", index), ends[index%2]
 				streams[s] = append(streams[s], startStream(c, s, name, createChannel(c, name), 10))
 			}
