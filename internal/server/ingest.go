@@ -71,7 +71,7 @@ func (s *server) admitBroadcast(ctx context.Context, target channel.Channel, isS
 }
 
 func (s *server) serveRTMP(name, address string, tlsConfig *tls.Config) error {
-	listener, err := s.openListener(name, address, tlsConfig != nil)
+	listener, err := s.openListener(name, address)
 	if listener == nil {
 		return err
 	}

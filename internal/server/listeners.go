@@ -80,8 +80,8 @@ func limitHeader(next http.Handler) http.Handler {
 	})
 }
 
-// openListener returns nil for an empty address. Only the peers' handshakes are never delayed.
-func (s *server) openListener(name, address string, usesTLS bool) (net.Listener, error) {
+// openListener returns nil for an empty address.
+func (s *server) openListener(name, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, nil
 	}
@@ -93,14 +93,11 @@ func (s *server) openListener(name, address string, usesTLS bool) (net.Listener,
 	if err != nil {
 		return nil, fmt.Errorf("listen.%s: %w", name, err)
 	}
-	if usesTLS && name != "peer" {
-		listener = s.pacer.PaceHandshakes(listener, limit/2)
-	}
 	return listener, nil
 }
 
 func (s *server) serveHTTP(name, address string, tlsConfig *tls.Config, maxStreams int, handler http.Handler) error {
-	listener, err := s.openListener(name, address, tlsConfig != nil)
+	listener, err := s.openListener(name, address)
 	if listener == nil {
 		return err
 	}

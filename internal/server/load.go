@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"runtime/debug"
 	"runtime/metrics"
@@ -66,6 +67,11 @@ func (s *server) buildAdmission() (err error) {
 	c.connections = min(limits.Connections, int(c.heapBytes/heapPerConnection))
 	c.viewerConnections = max(1, int(min(descriptors.Cur/3, uint64(c.connections/2))))
 	s.pacer, s.steering = admission.NewPacer(s.environment.Machine.GetCores()), admission.NewSteering()
+	if s.tls.public != nil { // The hook runs before the key exchange and the signature. Peers are never delayed.
+		s.tls.public.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, s.pacer.WaitForHandshake(hello.Context())
+		}
+	}
 	s.admission, err = admission.NewController(admission.Options{
 		MaxChannels: limits.Channels, MaxUtilization: limits.Utilization,
 		EstimateUsage: func(segmentSize int) admission.Usage {

@@ -50,5 +50,20 @@ A mass start on too few cores does not recover while the load lasts: `zombies --
 admission measures what others take only after 12 s, and a live channel is never dropped.
 The other cases still have late appends. RTMP and SRT streams do not pass the queues, and shards are still placed by count.
 
+**Second attempt,** with `benchmarks/recovery/run.sh` and the test's load. The host was shared and busy, and these are single runs.
+
+In every profile after the loops, TLS handshakes took 20 to 30% of the cores. In one run 10,000 of them stood in the queue for the cores, for longer than the clients' timeout, so no reader connected again.
+
+| Handshakes | Ten cores, flood and loops | Three cores with the load tool, scale 0.6: sources saved from 20 to 24 s, of 270 live |
+| --- | --- | --- |
+| As before | Passed once; once on time after 12 s, with a relapse; once not within 36 s | 280; release 0.3.1 had 320 |
+| Also skipping abandoned ones | Never recovered | |
+| Newest first, at most 2,048 waiting (ba4229b) | Never, twice. Refusals beyond that limit took more than the handshakes. | |
+| Newest first in the listener, 40% of the cores (db4934f) | Never. Saves resumed at once, but readers were 30 s late. | 79; 89 |
+| The same with 20% | | 200; 113 beside stray busy loops |
+
+None helped, and the last two hurt the flood itself, so they are reverted. What stays: workers reuse their connections for joins, and the lowest rendition has its own queue. Neither was measured alone.
+In the last run on ten cores, about 30 slow verdicts went round the saturated servers in 35 s. Each makes a third of the clients connect again; I infer that this sustains the overload. That is the next thing to try.
+
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.
 `TestFloodedServersRecoverFromCPUStarvation`, in `make test-overload`, is expected to fail. With six loops per core, sources that were saved 8 s or more after the loops had ended took up to 12 to 25 s, in each of four runs.

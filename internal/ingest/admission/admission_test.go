@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -172,6 +174,39 @@ func TestPacerLeavesIdleTimeAndTheGuaranteedShare(t *testing.T) {
 			require.NoError(t, p.Wait(t.Context(), 0))
 		}
 		require.InDelta(t, 0.5-guaranteedShare, p.AddSample(time.Second, 0.9), 1e-9)
+	})
+}
+
+func TestSaturatedServerPacesHandshakesWithoutAQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const floorRate, burstCount = 200, maxBurst / handshakeTokens
+		p := NewPacer(1)
+		startHandshakes := func(count int) (completedCount int64) {
+			var completed atomic.Int64
+			var group sync.WaitGroup
+			for range count {
+				group.Go(func() {
+					if p.WaitForHandshake(t.Context()) == nil {
+						completed.Add(1)
+					}
+				})
+			}
+			group.Wait()
+			return completed.Load()
+		}
+		require.EqualValues(t, 1000, startHandshakes(1000))
+		p.AddSample(time.Second, 0.9)
+		require.EqualValues(t, floorRate+1, startHandshakes(floorRate+1))
+		p.AddSample(time.Second, 1)
+
+		start := time.Now()
+		require.InDelta(t, burstCount+floorRate, startHandshakes(5000), 1)
+		require.Equal(t, time.Second, time.Since(start))
+		require.NoError(t, p.Wait(t.Context(), 0))
+		require.False(t, p.IsActive())
+		// The refused handshakes have left no debt.
+		require.EqualValues(t, 1, startHandshakes(1))
+		require.LessOrEqual(t, time.Since(start), 1200*time.Millisecond)
 	})
 }
 

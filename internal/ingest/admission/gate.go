@@ -13,10 +13,7 @@ import (
 // Class is a kind of clients' work that has its own queue for the cores.
 type Class int
 
-// viewersPerYield allows for the ten requests of viewers that follow each source.
-const viewersPerYield = 3
-
-// The other classes start requests at one rate, so the sources, which have the fewest, wait the least.
+// Each class starts requests at the same rate, so the sources, which have the fewest, wait the least.
 const (
 	ClassSource Class = iota
 	// ClassWorker is a join, or a transfer for the lowest rendition.
@@ -26,6 +23,7 @@ const (
 	// ClassStart is the first segment of a broadcast. A flood of them must not delay the live channels.
 	ClassStart
 	classViewer
+	classHandshake
 	classCount
 )
 
@@ -33,7 +31,6 @@ const (
 // heartbeat, a probe or a commit would wait behind all of it, and the server would lose its quorum.
 type gate struct {
 	semaphores [classCount]chan struct{}
-	coreCount  int
 	// activeUntil is a monotonic instant. A server with idle cores saves the cost of yielding.
 	activeUntil atomic.Int64
 	// The waits of sources and workers since the last sample.
@@ -41,11 +38,9 @@ type gate struct {
 }
 
 func (g *gate) setCores(cores float64) {
-	g.coreCount = int(math.Ceil(cores))
 	for class := range g.semaphores {
-		g.semaphores[class] = make(chan struct{}, g.coreCount)
+		g.semaphores[class] = make(chan struct{}, int(math.Ceil(cores)))
 	}
-	g.semaphores[classViewer] = make(chan struct{}, viewersPerYield*g.coreCount)
 }
 
 func (g *gate) addSample(busyShare float64) {
@@ -54,18 +49,11 @@ func (g *gate) addSample(busyShare float64) {
 	}
 }
 
-func (g *gate) isActive() bool { return int64(monotonic.Now()) < g.activeUntil.Load() }
-
-// hasViewerQueue reports whether a viewer's request would wait for another's.
-func (g *gate) hasViewerQueue() bool {
-	return len(g.semaphores[classViewer]) == cap(g.semaphores[classViewer])
-}
-
 // WaitForCore returns when a request may start. It must yield to the runnable goroutines first, and
 // one request per class and core does so at a time. So the longer the run queue is, the fewer start.
 func (p *Pacer) WaitForCore(class Class) {
 	g, startedAt := &p.gate, monotonic.Now()
-	if !g.isActive() {
+	if int64(startedAt) >= g.activeUntil.Load() {
 		return
 	}
 	g.semaphores[class] <- struct{}{}

@@ -27,5 +27,5 @@ func newOfflineLimiter(cores float64) *rate.Limiter {
 // WaitWhileOffline returns when a request for a channel's playlist may proceed: as soon as isLive
 // reports true, or within the rate for offline channels. No other request waits behind it.
 func (p *Pacer) WaitWhileOffline(ctx context.Context, isLive func() bool) error {
-	return waitUntil(ctx, maxOfflineWait, errOfflineRate, func() bool { return isLive() || !p.gate.hasViewerQueue() && p.offlineLimiter.Allow() })
+	return waitUntil(ctx, maxOfflineWait, errOfflineRate, func() bool { return isLive() || p.offlineLimiter.Allow() })
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -17,14 +18,18 @@ const (
 	bytesPerToken = 64 << 10
 	// requestTokens is the cost of a request that shares its forwarding and its read of etcd with no other.
 	requestTokens = 5
-	maxBurst      = 256 * requestTokens
-	// guaranteedShare of the cores is never denied to viewers. It covers
+	// handshakeTokens is the cost of a new connection with TLS.
+	handshakeTokens = 25
+	maxBurst        = 256 * requestTokens
+	// guaranteedShare of the cores is never denied to viewers, and as much again to handshakes. It covers
 	// a CDN that reads everything once.
 	guaranteedShare = 0.2
 	// Pacing starts when the machine is saturatedShare busy, and aims at targetShare.
 	saturatedShare, targetShare = 0.92, 0.85
 	maxGrowthFactor             = 1.25
 )
+
+var errHandshakeRate = errors.New("server is saturated, and has its limit of TLS handshakes")
 
 // Pacer delays viewers' requests and new connections while the machine is saturated. Goroutines have no
 // priorities, so ingest and etcd are on time only if there is idle CPU time. A quick refusal would not
@@ -40,7 +45,7 @@ type Pacer struct {
 func NewPacer(cores float64) *Pacer {
 	minRate := guaranteedShare * cores / tokenTime.Seconds()
 	p := &Pacer{
-		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: guaranteedHandshakeShare * cores / tokenTime.Seconds()},
+		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: minRate},
 		offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)},
 	}
 	p.gate.setCores(cores)
@@ -64,6 +69,21 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 	p.viewers.tokenCount.Add(int64(tokens))
 	p.WaitForCore(classViewer)
 	return nil
+}
+
+// WaitForHandshake returns when a client's TLS handshake may proceed. A client whose request is late
+// opens another connection, so without this limit a short overload would sustain itself. The handshakes
+// form no queue: its head would belong to clients that have given up.
+func (p *Pacer) WaitForHandshake(ctx context.Context) error {
+	err := waitUntil(ctx, timing.Failure, errHandshakeRate, func() bool {
+		limiter := p.handshakes.limiter.Load()
+		return limiter == nil || limiter.AllowN(time.Now(), handshakeTokens)
+	})
+	if err == nil {
+		p.handshakes.tokenCount.Add(handshakeTokens)
+		p.WaitForCore(classHandshake)
+	}
+	return err
 }
 
 // waitUntil polls isMet, and returns timeoutErr if it is still false after timeout.

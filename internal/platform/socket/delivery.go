@@ -51,12 +51,6 @@ func MeasureSilence(r *http.Request) (silence time.Duration, isKnown bool) {
 	return 0, false
 }
 
-// IsClosedByPeer reports whether the peer of a TCP connection has closed or reset it, also if its data is still unread.
-func IsClosedByPeer(conn net.Conn) bool {
-	info := readTCPInfo(conn)
-	return info != nil && info.State != unix.BPF_TCP_ESTABLISHED
-}
-
 // readTCPInfo returns nil for a connection that is closed or has no socket.
 func readTCPInfo(conn net.Conn) (info *unix.TCPInfo) {
 	switch conn := conn.(type) {
