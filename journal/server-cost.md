@@ -45,3 +45,13 @@ On a 32 vCPU VM whose disk could not take 460 MB/s, with commit a4f1e02. Its hos
 
 A store on tmpfs is no way around a slow disk: its page faults were a third of the servers' time. Side by side on it, with the load tool short of cores, 5d09251 took 51 and 59 ms at `capacity_share` 1.03 and 0.92,
 and the new code 51 and 59 ms at 0.65 and 0.76. I did not trace why it shed more; alone on more cores it shed nothing.
+
+**The CPU target is not shown.** The last series alternated the two on a loop device in memory, on four cores of a machine with a load of 80. That disk's size admitted 99 of the 160 channels in every run, and none had a violation.
+
+| Commit | ms per segment | Sources' p99, ms |
+| --- | --- | --- |
+| 5d09251 | 48.0, 82.1, 115.2 | 735, 988, 1,302 |
+| 0d0af44 | 53.5, 51.9, 48.3 | 281, 741, 249 |
+
+The ratio of the medians, 0.63, only reflects the noise in the old runs; that of the best runs is 1.0. The single gains above add up to about 0.8. It needs an idle machine with a disk of 500 MB/s.
+Two smaller series were stopped: on one busy core the old commit had 67 violations, and on two the new one had 77.
