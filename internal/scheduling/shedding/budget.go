@@ -16,7 +16,7 @@ const (
 	unstableDeadband = 0.035
 	// maxDrainShare is the largest part of the capacity that is set aside for a backlog.
 	maxDrainShare = 0.25
-	// A gain below smallGainFactor, and one step of the line, is used only once it has lasted for settlingTime.
+	// Soon after a shed, a gain below smallGainFactor, and one step of the line, is used only once it has lasted for settlingTime.
 	smallGainFactor = 1.05
 	// settlingTime is how long the jobs that were admitted before a change can remain open.
 	settlingTime = 2 * media.TargetDuration
@@ -107,7 +107,7 @@ func (b *budgetState) computeBudget(now, sinceShed time.Duration, total totals, 
 		budget.target += rounding
 	}
 	b.targets.addSample(now, budget.target)
-	if total.admitted <= budget.shedAbove && budget.target > total.admitted && budget.target < total.admitted*smallGainFactor+total.largestStep {
+	if sinceShed < 2*b.tuning.RestoreHold && total.admitted <= budget.shedAbove && budget.target > total.admitted && budget.target < total.admitted*smallGainFactor+total.largestStep {
 		budget.target = max(total.admitted, b.targets.findMinimum(0))
 	}
 	budget.restoreBelow = budget.target * (1 - max(deadband, tolerance/2))

@@ -16,6 +16,8 @@ const (
 	riseHorizon       = 2500 * time.Millisecond
 	riseInterval      = 2 * ReportInterval
 	riseIntervalCount = 3
+	// A rise that lasts for intervals of slowRiseFactor times that length counts from the same change per interval.
+	slowRiseFactor = 4
 	// While the pool shrinks, a backlog will not drain by itself. It counts at once, and these replace Tuning.DrainTime and maxDrainShare.
 	fallDrainTime     = 3 * time.Second
 	maxFallDrainShare = 0.5
@@ -33,18 +35,20 @@ func (t *totals) forecastSurvival() float64 {
 type riseMeter struct{ capacities history }
 
 func newRiseMeter() riseMeter {
-	return riseMeter{history{retention: (riseIntervalCount + 1) * riseInterval}}
+	return riseMeter{history{retention: (riseIntervalCount*slowRiseFactor + 1) * riseInterval}}
 }
 
 // forecastGain records a capacity, and returns what it will gain within riseHorizon, or 0.
 func (m *riseMeter) forecastGain(now time.Duration, capacity float64) float64 {
 	m.capacities.addSample(now, capacity)
-	rate := math.Inf(1)
-	for end := now; end > now-riseIntervalCount*riseInterval; end -= riseInterval {
-		rate = min(rate, (m.capacities.findFirst(end)-m.capacities.findFirst(end-riseInterval))/riseInterval.Seconds())
+	for _, interval := range [...]time.Duration{riseInterval, slowRiseFactor * riseInterval} {
+		leastRise := math.Inf(1)
+		for end := now; end > now-riseIntervalCount*interval; end -= interval {
+			leastRise = min(leastRise, m.capacities.findFirst(end)-m.capacities.findFirst(end-interval))
+		}
+		if leastRise > minTrend*riseInterval.Seconds()*capacity {
+			return leastRise * float64(riseHorizon) / float64(interval)
+		}
 	}
-	if rate < minTrend*capacity {
-		return 0
-	}
-	return rate * riseHorizon.Seconds()
+	return 0
 }
