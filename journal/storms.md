@@ -32,9 +32,24 @@ The simulator also gained the workers' repeat of held slices, which real ones al
 - **The other design**, built at the same time, took the trend from the controller's history of slots and ended a hold on a backlog. Without the changes to the scheduler it had 0.911 / 0.026.
 - **Every bad run was a false alarm.** Workers that move count twice or not at all for a moment. That looked like a loss or a swing, and kept the line for 8 to 60 s while the capacity doubled: 0.89 instead of 0.95.
 - **A small gain waits 8 s.** Counting new workers made the line follow the churn: `preempt-800` had 0.037 transitions per minute instead of 0.030, and now 0.025 (scale 0.1).
-- **A swing's budget** is the highest rate at which its dips queue `swing_backlog`. In `noisy-capacity`, 550 ms gave 0.999 with 0.080 transitions, and 400 ms 0.992 with 0.043; release 0.3.1 has 0.970 and 0.053 (scale 0.1, seeds 3 to 5).
+- **A swing's budget** is the highest rate at which its dips queue `swing_backlog`. In `noisy-capacity`, 550 ms gave 0.999 with 0.080 transitions, and 400 ms 0.992 with 0.043; release 0.3.1 has 0.970 and 0.053 (scale 0.1, seeds 3 to 5). Six seeds at scale 0.2 chose 440 ms.
+- **A slow gain** is followed from intervals of 2 s: `decline` went from 0.980 to 0.987.
 
 Without gain: shorter slices while workers are being lost, and a longer assignment ahead.
+
+## Real servers
+
+| Build and run | Result |
+| --- | --- |
+| Bounded matching only, full counts, TLS, 10 shared vCPUs | Invalid: the load tool and the servers never got through their start. |
+| The same at scale 0.25, one vCPU per server at 77% | Collapsed after the server's loss, with over 25,000 violations. |
+| With the changes above, scale 0.25, TLS, six vCPUs on a saturated host, profiled | 0.873 / 0.096, sources up to 4.9 s, and stalls |
+| The same at scale 0.06, TLS, two vCPUs for everything | Invalid: out of CPU time from second 97. |
+| The same without TLS | 0.902 / 0.042 |
+| With the next change | 0.933 / 0.019, sources up to 0.55 s, no violation or stall |
+
+Real servers missed 360p30 and 480p30 beside a short queue. The plan reserved supply for the lowest rendition, which is 70% of the work there, so it deferred the others out of their bundles, and they had to decode again.
+The reserve now applies only once the lowest rendition's waiting jobs take 30% of the supply. Without any reserve the simulated storm misses less still (0.008 against 0.014), but a mass loss leaves 104 gaps in 160p30 instead of 5, over 60 seeds.
 
 ## What remains
 

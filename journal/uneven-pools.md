@@ -40,7 +40,18 @@ Without gain: 16 candidates; half the `delay_cost`; adding the cost of delay to 
 - Ignoring a late start altogether let workers with false slots hide the lowest rendition in their queues: 3 gaps in each of three runs. A start that is over 0.5 s late is now expected to take three times that excess more.
 - That rule made a pool behind one full link repeat its fetches: 25 to 50 gaps in 160p30 instead of about 8. A [congestion](bounded-matching.md#congestion) now suspends it.
 
+## Slow workers that did harm
+
+Adding 400 slots of speed 0.03 or 0.15 to 300 of speed 1 made 2 to 15% of the entries miss for long after.
+
+- **Idle slow workers hid the backlog**, which lifted the limit on waste, and made every lowest rendition look worth a hedge. Both now go by capacity.
+- **A pool of unknown speed counted as typical.** It is now no capacity, its workers get one attempt each, and an aborted attempt measures it.
+- **A slow worker's slice can cost the others more than it saves.** It may now cause at most 0.4 of its useful work: `very-slow` went from 0.927 to 0.937, and `bimodal` from 0.913 to 0.931 (scale 0.1). At 0.25 `bimodal` fell to 0.77.
+- **Moves sorted the workers**, because idle ones drain first. A server with only slow ones cannot take a late job. Moving both kinds in proportion took three bad seeds of `bimodal` from 0.89 to 0.93.
+
+Over three seeds, 720p60 then had 3,498 segments without the slow workers, and 3,507, 3,810 and 5,647 with speeds of 0.03, 0.15 and 0.4. The lower renditions lost up to 5 of 6,287 entries.
+
 ## The limit
 
-`bimodal` and `very-slow` stay under 0.95. Their slow cores finish a quarter of a ladder before the deadline, or less, and with keyframes every 2 s each such slice decodes another quarter again: a fifth more work.
-In `bimodal` those cores are 40% of the capacity, so about 0.92 is the most that this deadline allows. A longer one would delay every viewer.
+`bimodal` and `very-slow` stay at 0.93 to 0.94. Their slow cores finish a quarter of a ladder before the deadline, or less, and with keyframes every 2 s most such slices decode frames again.
+A longer deadline would delay every viewer.

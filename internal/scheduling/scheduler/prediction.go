@@ -140,7 +140,7 @@ func (s *Scheduler) predictAttempts(w *worker) {
 // reviewAttempts hedges the worker's attempts that are predicted late, and aborts those that cannot finish in time.
 func (s *Scheduler) reviewAttempts(w *worker) {
 	s.predictAttempts(w)
-	attemptCount, riskMargin := len(w.attempts), s.leaseDuration/4
+	attemptCount, riskMargin := len(w.attempts), s.leaseDuration/4+min(w.estimateUpload(), s.leaseDuration/2) // A large result can take twice the usual upload time.
 	// Idle slots deliver the lowest rendition early enough for it to be sent again through another server.
 	if s.hasIdleSlots && !s.model.isSlicingWasteful() {
 		riskMargin = s.tuning.UrgentTime
