@@ -32,7 +32,8 @@ The simulator also gained the workers' repeat of held slices, which real ones al
 - **The other design**, built at the same time, took the trend from the controller's history of slots and ended a hold on a backlog. Without the changes to the scheduler it had 0.911 / 0.026.
 - **Every bad run was a false alarm.** Workers that move count twice or not at all for a moment. That looked like a loss or a swing, and kept the line for 8 to 60 s while the capacity doubled: 0.89 instead of 0.95.
 - **A small gain waits 8 s.** Counting new workers made the line follow the churn: `preempt-800` had 0.037 transitions per minute instead of 0.030, and now 0.025 (scale 0.1).
-- **A swing's budget** is the highest rate at which its dips queue `swing_backlog`. In `noisy-capacity`, 550 ms gave 0.999 with 0.080 transitions, and 400 ms 0.992 with 0.043; release 0.3.1 has 0.970 and 0.053 (scale 0.1, seeds 3 to 5). Six seeds at scale 0.2 chose 440 ms.
+- **A swing's budget** is the highest rate at which its dips queue `swing_backlog`. In `noisy-capacity`, 550 ms gave 0.999 with 0.080 transitions, and 400 ms 0.992 with 0.043; release 0.3.1 has 0.970 and 0.053 (scale 0.1, seeds 3 to 5).
+  The cause of that flapping was the samples that were left out while workers moved. With them, 550 ms has 0.977 to 1.007 and at most 0.056 over six seeds at scale 0.2.
 - **A slow gain** is followed from intervals of 2 s: `decline` went from 0.980 to 0.987.
 
 Without gain: shorter slices while workers are being lost, and a longer assignment ahead.

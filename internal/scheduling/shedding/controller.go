@@ -66,7 +66,7 @@ func NewDefaultTuning() Tuning {
 		Rounding:        0.03,
 		RestoreHold:     5 * media.TargetDuration,
 		FastRestoreHold: ReportInterval,
-		SwingBacklog:    440 * time.Millisecond,
+		SwingBacklog:    550 * time.Millisecond,
 		TargetBacklog:   media.TargetDuration / 10,
 		DrainTime:       3 * media.TargetDuration / 2,
 		Rebalancing:     true,

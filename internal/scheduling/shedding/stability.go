@@ -75,7 +75,7 @@ func (f *stabilityFilter) addSample(now time.Duration, total totals, isLineActiv
 	if total.movingCapacity > maxMovingShare*total.capacity || total.hasOverdueReport {
 		f.movingUntil = now + spikeDuration
 	}
-	if isStarting || now < f.movingUntil {
+	if isStarting || now < f.movingUntil && !f.isUnstable(now) { // A swing's budget needs all of its dips and peaks.
 		return
 	}
 	hasFallen := f.earlier.findFirst(0) > total.capacity*overloadFactor
