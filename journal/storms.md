@@ -48,6 +48,7 @@ Without gain: shorter slices while workers are being lost, and a longer assignme
 | The same at scale 0.06, TLS, two vCPUs for everything | Invalid: out of CPU time from second 97. |
 | The same without TLS | 0.902 / 0.042 |
 | With the next change | 0.933 / 0.019, sources up to 0.55 s, no violation or stall |
+| The final design, scale 0.2, TLS, six vCPUs, seed 21 | 0.945 / 0.007, sources up to 0.84 s, no violation or stall |
 
 Real servers missed 360p30 and 480p30 beside a short queue. The plan reserved supply for the lowest rendition, which is 70% of the work there, so it deferred the others out of their bundles, and they had to decode again.
 The reserve now applies only once the lowest rendition's waiting jobs take 30% of the supply. Without any reserve the simulated storm misses less still (0.008 against 0.014), but a mass loss leaves 104 gaps in 160p30 instead of 5, over 60 seeds.

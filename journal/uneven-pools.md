@@ -53,5 +53,7 @@ Over three seeds, 720p60 then had 3,498 segments without the slow workers, and 3
 
 ## The limit
 
+On real servers `uneven-pool` had 0.933 / 0.013, in one run at scale 0.06 without TLS, on two vCPUs. The difference from the simulator was not traced.
+
 `bimodal` and `very-slow` stay at 0.93 to 0.94. Their slow cores finish a quarter of a ladder before the deadline, or less, and with keyframes every 2 s most such slices decode frames again.
 A longer deadline would delay every viewer.
