@@ -32,6 +32,8 @@ One point of bitrate is worth about 4% of the CPU time, so **twice the reference
 
 Zones also make the lookahead cheap, which runs with the last frame's settings. x264 copies their text into an SEI message and charges it to the first frame: 4 KB took 9% from 160p30, which therefore has none.
 
+With two threads the lookahead has its own, which keeps the dearer settings: 3.57 and +2.7. Zones for the P-frames instead gave 3.28 and +4.3 there, but with one thread saved 1 to 2% and cost a detailed clip 2 points. Not taken; it may pay for threaded outputs alone.
+
 Economy gained one point for nothing (2.86, +15.3). `partitions=none` (2.84, +20) and `subme=0` with B-frames (2.97, +15.8) gained nothing: decoding and scaling are half of it.
 
 ## Other content
