@@ -30,6 +30,8 @@ One server lost power at second 80, before the stores held a whole retention, an
 The target of ten in ten is missed. The passing runs also had up to 753 gaps in 160p30.
 The collapse was not traced. It was one of two runs in which a survivor lowered its weight; the other passed.
 
+`TestSurvivorsCarryTheHighestAdmittedLoad` ran once, at 0d0af44, on a machine that other work kept busy and that admitted only about 610 channels. It collapsed too, with 2,137 late sources.
+
 ## Open
 
 - The first 8 s after the takeover decide. Shedding at the takeover itself, from the predicted load, was not tried.
