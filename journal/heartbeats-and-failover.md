@@ -38,7 +38,10 @@ A peer that has answered no probe and sent none for 0.6 s is now accused whateve
 | Pause of a follower | 0.58 | | 0.69 | 0.74 |
 | Pause of the leader | 0.60 | 0.67 | 0.93 | 1.03 |
 | Partition of the leader | 0.64 | | 0.98 | 1.44 |
+| After, 600 channels: partition of a follower | 0.55 | | 1.23 | **1.35**, above the target of 1.2 |
+| Pause of the leader | 0.56 | 0.57 | 1.02 | 1.06 |
 
+In the last run, real-time processes first took a quarter of the servers' CPU time for 17 s, in bursts of up to 40 ms. No server became slow. Claiming and loading the shards is now the larger part of the slower cases.
 The loads differ, so the table shows the parts, and not the gain. A publisher on the failed server adds its own 1 s.
 In virtual time with no clean link (`TestPlaylistsWaitBrieflyForAFailedServer`), reads wait 0.58 to 0.64 s, or up to 0.88 s for a leader.
 
