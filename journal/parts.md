@@ -47,6 +47,7 @@ The last row would be 60,000 copies a second, at the same bytes. That needs a pa
 | All | 18.5 ms | 3,609 | 1.000 | 4,694 |
 
 **Server faults on real processes are unproven.** `scenarios/low-latency.yaml` failed at `--scale 0.3` and 0.05, with 6,615 and 1,855 late listings and with stalls. No answer was wrong or lost, and the load tool's own timers were 4.0 and 5.6 s late, on a machine with a load average of 70.
+A repeat at scale 0.3 for 160 s had 386 and stalls, the first before any fault, with timers 1124 ms late.
 A shorter run beside a cluster without parts, on the same cores, had 390 and 483 late listings, and the same `source_publish_ms_p99` of 7.35 s. That points at the machine, but is no trace.
 In virtual time, 40 channels with 8 in low latency had no violation and no stall through a crash, a pause, a partition and a restart, in two runs.
 
