@@ -63,6 +63,8 @@ In every profile after the loops, TLS handshakes took 20 to 30% of the cores. In
 | The same with 20% | | 200; 113 beside stray busy loops |
 
 None helped, and the last two hurt the flood itself, so they are reverted. What stays: workers reuse their connections for joins, and the lowest rendition has its own queue. Neither was measured alone.
+Without a flood, on the three cores, today's code had sources on time 2 s after the loops and the ladder back after 26 s. Another run, beside builds on the same cores, never recovered.
+The listener's stack had 4 and 17 s, and release 0.3.1 had 8 and 37 s.
 In the last run on ten cores, about 30 slow verdicts went round the saturated servers in 35 s. Each makes a third of the clients connect again; I infer that this sustains the overload. That is the next thing to try.
 
 **Tests.** `TestBacklogStaysOutOfTheRunQueue`, `TestStandingCPUQueueRefusesAndSheds`, `TestStarvedServerFailsProbesAndAccusesNoBusyPeer` and `TestServerWithoutSpareCPUTakesOnlyOrphanedShards`.
