@@ -16,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 // encodeNoise returns a stream in which every audio frame is unique.
@@ -131,12 +132,22 @@ func requireOrderedRenditions(t *testing.T, server *testServer) {
 	require.Len(t, hashPictures(t, slices.Concat(renditions[0]...)), len(actual))
 }
 
+func requirePicturesOfDividedRuns(t *testing.T, rateOptions string) {
+	const ramp = ",geq=lum=T*12:cb=128:cr=128 "
+	for _, options := range []string{"-g 4 -bf 1" + omitVideo(8.6, 14.1), "-g 8 -bf 2" + omitVideo(8.6, 12.8)} {
+		requireSourcePictures(t, publishOver(t, "mpegts", encodeNoise(t, 2, 18, options+ramp+rateOptions))["mpegts"])
+	}
+}
+
 func TestRenditionsOfADividedBFrameRunShowTheirOwnPictures(t *testing.T) {
 	t.Parallel()
-	const ramp = ",geq=lum=T*12:cb=128:cr=128 -crf -1 -b:v 200k -maxrate 200k -bufsize 200k -nal-hrd cbr"
-	for _, options := range []string{"-g 4 -bf 1" + omitVideo(8.6, 14.1), "-g 8 -bf 2" + omitVideo(8.6, 12.8)} {
-		requireSourcePictures(t, publishOver(t, "mpegts", encodeNoise(t, 2, 18, options+ramp))["mpegts"])
-	}
+	requirePicturesOfDividedRuns(t, "-crf -1 -b:v 200k -maxrate 200k -bufsize 200k -nal-hrd cbr")
+}
+
+// See journal/bugs/still-picture-at-low-bitrate.md.
+func TestRenditionsOfADividedBFrameRunKeepTheirLumaAtALowBitrate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `allowed is 2, but difference was`, func(t *testing.T) { requirePicturesOfDividedRuns(t, "") })
 }
 
 // requireSourcePictures requires each frame of a rendition to have the mean luma of the source frame with its PTS.

@@ -17,6 +17,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/ingest/segmenter"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts"
 	"github.com/pocket-arena/sparecast/internal/protocols/mpegts/mpegtstest"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 )
 
 func omitAudio(start, end float64) string {
@@ -268,6 +269,14 @@ func TestSoundBeforeADropoutIsKept(t *testing.T) {
 	require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
 	input = encodeNoise(t, 10, 12, "-g 20"+omitAudio(3, 8))
 	require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
+}
+
+func TestSoundBeforeALongDropoutIsKept(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "seconds of sound are missing", func(t *testing.T) {
+		input := encodeNoise(t, 10, 34, "-g 20"+omitAudio(7, 30))
+		require.Zero(t, requireSameMedia(t, input, publishOver(t, "mpegts", input)["mpegts"]), "seconds of sound are missing")
+	})
 }
 
 // FFmpeg sends that group when the dropout ends, over 10 s after its video. Until then the bytes are those of a

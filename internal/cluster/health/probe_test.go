@@ -73,7 +73,9 @@ func testLargePacketLoss(t *testing.T, isNeighbor bool) {
 			FindDistantPeer: func(id cluster.ServerID) string { return peerURLs[id] },
 		})
 		go m.Run(t.Context())
-		m.ReportLate(faulty)
+		if !isNeighbor {
+			m.ReportLate(faulty)
+		}
 		time.Sleep(3 * time.Second)
 		for range 100 {
 			require.Equal(t, []cluster.ServerID{faulty}, latest.Load().FailedLinks)

@@ -122,6 +122,27 @@ func TestSegmentsContinueThroughAStillScreenInsideARunOfBFrames(t *testing.T) {
 	}
 }
 
+// A lookahead frame is presented for 1 ms near the start of the still screen. See journal/still-b-frames.md.
+func TestStillScreenInsideARunOfBFramesShowsNoLaterPicture(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "PTS of the frame captured at", func(t *testing.T) {
+		lateEnd := newReorderedModel(74, 20*second)
+		for index, frame := range lateEnd {
+			if !frame.isAudio && frame.sendTime > 20*second {
+				lateEnd[index].sendTime = max(frame.sendTime, 30*second)
+			}
+		}
+		models := [][]modelFrame{lateEnd, newReorderedModel(lastIndexOfRun-2, 25*second)}
+		for stillIndex := int64(lastIndexOfRun - 3); stillIndex < lastIndexOfRun; stillIndex++ {
+			models = append(models, newReorderedModel(stillIndex, 70*second))
+		}
+		for _, frames := range models {
+			checked, _ := sendInRealTime(t, frames)
+			requirePictureOrder(t, checked, frames)
+		}
+	})
+}
+
 // The run may start a segment or a GOP. checkedSegmenter verifies the segments.
 func TestStillScreenAtAnyFrameKeepsEveryFrame(t *testing.T) {
 	t.Parallel()
@@ -204,15 +225,14 @@ func TestSegmentsOfSparseVideoContinueThroughAnAudioDropout(t *testing.T) {
 	}
 }
 
-// requireShortPrerolls sends a GOP of gopSize bytes and a still screen. The owner refuses a segment whose preroll exceeds MaxPrerollDuration.
-func requireShortPrerolls(t *testing.T, gopSize int) {
-	const frameCount = 400
+// requireShortPrerolls sends a GOP of frameCount frames and a still screen. The owner refuses a segment whose preroll exceeds MaxPrerollDuration.
+func requireShortPrerolls(t *testing.T, frameCount int64, frameSize, audioSize int) {
 	checked := newCheckedSegmenter(t)
 	for pts := int64(0); pts < 40*second; pts += mpegtstest.AudioFrameTicks {
 		if pts < frameCount*mpegtstest.AudioFrameTicks {
-			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(pts, pts, pts == 0, gopSize/frameCount-1000)))
+			require.NoError(t, checked.WriteVideo(mpegtstest.NewVideoFrame(pts, pts, pts == 0, frameSize)))
 		}
-		require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, 1500)))
+		require.NoError(t, checked.WriteAudio(mpegtstest.NewAudioFrame(t, pts, audioSize)))
 	}
 	require.NoError(t, checked.Flush())
 	for index, segment := range checked.segments {
@@ -222,10 +242,11 @@ func requireShortPrerolls(t *testing.T, gopSize int) {
 
 func TestLargeGOPOutlastsAStillScreen(t *testing.T) {
 	t.Parallel()
-	requireShortPrerolls(t, 28<<20)
+	requireShortPrerolls(t, 200, 20<<20/200, 20)
+	requireShortPrerolls(t, 400, 28<<20/400-1000, 1500)
 }
 
 func TestGOPLargerThanASegmentOutlastsAStillScreen(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "preroll of segment", func(t *testing.T) { requireShortPrerolls(t, 40<<20) })
+	knownbug.ExpectFailure(t, "preroll of segment", func(t *testing.T) { requireShortPrerolls(t, 400, 40<<20/400-1000, 1500) })
 }

@@ -242,6 +242,7 @@ func TestRandomPublishersStayInSync(t *testing.T) {
 	t.Parallel()
 	const exact, twoFrames = 0, 2 * second / 10 // At the lowest frame rate.
 	const oneGap = 21 * second / 10             // No timestamp says how much of a step in a still period is a jump.
+	const strictSeedCount = 20                  // These seeds keep the margin of twoFrames in every case.
 	keepFrames := func(*modelFrame, modelFault) bool { return true }
 	getJump := func(fault modelFault, _ int64) int64 { return fault.jump }
 	getSmallJump := func(fault modelFault, _ int64) int64 { return fault.smallJump }
@@ -310,7 +311,7 @@ func TestRandomPublishersStayInSync(t *testing.T) {
 				}
 				expected, actual := getExpectedSyncError(kept), measureSyncError(t, kept)
 				followed, margin := getLastStepDifference(kept), min(c.maxError, twoFrames)
-				if c.isVariable && c.maxError == oneGap && max(followed, -followed) > maxTrackSkew {
+				if seed >= strictSeedCount && c.isVariable && c.maxError == oneGap && max(followed, -followed) > maxTrackSkew {
 					margin += measureGapAtFault(kept)
 				}
 				// The audio's latency can take a followed jump beyond maxTrackSkew. That audio is dated by its arrival.
