@@ -275,3 +275,44 @@ It judged from the diffs, except where a run is named. Nobody else has read its 
 
 A further reading by a second model covered the changes after 10fc85b. The audit's checker now requires that a ban hides earlier segments for good, and excuses no other 410; the reading tightened three of its rules.
 `TestRandomPublishersStayInSync` stays weaker in one more case: where the audio's latency takes a forward video jump beyond 10 s, it accepts any error up to about 1.3 s. With `-seeds 100`, its bound on the error's sign fails for 7 seeds of "video jumps, variable frame rate", with errors of up to 1.9 s, which is within the video's gap.
+
+## After 1de5603
+
+A model that had written none of them read the changed and removed lines of the tests, harnesses, checker, report, load tool and simulator up to b1fa34d. It judged from the diffs, except where a run is named. Nobody else has read its repairs.
+No scenario file changed. The checker and the report only gained rules and figures for parts. The simulator dates a source from its upload, which is stricter.
+
+### Restored
+
+| Test | What had been lost |
+| --- | --- |
+| `TestRandomPublishersStayInSync` | The margin of 0.2 s for a jump of the video alone. The 20 default seeds pass it, and have it again. |
+| `TestDistantServersNoticeAFailedLinkAtItsFirstUse` | The limit of 1.5 s had become 1.7 s. It passed 500 of 500 runs at 1.5 s, and 110 of 150 at 1.45 s. |
+| `TestLinkThatDropsOnlyLargePacketsFails` | A neighbor's failed link must be found without a late request. |
+| `TestLargeGOPOutlastsAStillScreen` | The input of the expected failure, 20 MiB in 200 frames. It passes. |
+| `make smoke` | `bench` now fetches from a segment's holder by default, which spares the reads between servers. The fault, overload and virtual tests never did. |
+
+### Kept as expected failures
+
+| Test | What had changed |
+| --- | --- |
+| `TestRenditionsOfADividedBFrameRunKeepTheirLumaAtALowBitrate` | The test's input was padded to 200 kbit/s after it failed. The original input shows a [regression](bugs/still-picture-at-low-bitrate.md). |
+| `TestStillScreenInsideARunOfBFramesShowsNoLaterPicture` | It has the inputs of one ordinary test and three expected failures, all of which fail. Their successors let [two lookahead frames](still-b-frames.md) move, and compare decoded pictures only in the middle of each frame interval. |
+| `TestSoundBeforeALongDropoutIsKept` | It had become a test that allows the loss of 0.4 s. The loss is unchanged. |
+
+### Weaker than before
+
+| Test | Why it stays so |
+| --- | --- |
+| `TestDividedPoolLeavesADegradedPath`, `TestSmallPoolWithAFullLinkKeepsTheLowestRendition` | They run once, where a fix had to pass 10 and 8 runs. At b1fa34d the first failed 1 of 50 runs, with one gap, so the product neither passes nor fails it reliably. The second passed 200 of 200, but a loop would multiply any rare failure. |
+| The tests of a failed link | Removed with the relays: one end is unready, where both had served all channels. A distant link's 1.5 s count from its first use instead of its failure. |
+| The audit's `interruptHandover` | A server has 6 minutes instead of 30 s to regain its shards, because its weight returns gradually. The audit was not run with either limit. |
+| `TestRandomPublishersStayInSync` | From seed 20 on, the margin for a video jump of over 10 s at a variable frame rate grows by the adjacent gap. Without that, 7 of 100 seeds fail, as before. |
+| `requireSameMedia`, `requirePresentationOrder` | A lookahead frame counts at the PTS of its copy. A video without gaps must still have no added frame. |
+| `TestClockErrsTowardThePast` | The revision may lag by three heartbeats, since a server no longer receives the others'. The equality failed 30 of 30 runs. The bounds on the times are the same. |
+| `TestOverloadedServerDoesNotAttractTheOthersWorkers`, `TestWorkersMoveToTheOnlyServerThatMissesDeadlines` | Removed with the demand weights: a server that misses deadlines gets no further workers. |
+| `TestServerWithoutWorkersGetsASchedulerAndOneWorkerAtOnce` | Such a server gets one worker and another server's scheduler at once, instead of its whole share. |
+| `TestLineFollowsSaturatedServersButNotOneThatGivesShardsAway` | One saturated server moves no line only if its weight is lower. Another test demands the opposite for equal weights. |
+| `TestLoadKeepsItsProcessorsLongerThanAPeak`, `TestAccusationLastsLongerAfterEachRelapse`, `TestOnlyTheFirstAccusedServersAreSlow` | They test new policies with exact values: a single peak keeps processors for 1 s, a backoff resets a minute later, and a tenth of the servers may be slow. |
+
+`TestSmallPoolLeavesADegradedPath` is stricter, and passed 50 of 50 runs. `TestSourcesAreTimelyAfterACrashBesideASmallDisk` has a new workload, and its original remains an expected failure under another name, as does HAProxy's part of the interrupted segment.
+`startPublishers` also accepts a refusal for `write_rate`, which only one new test can cause. The other former expected failures have the same workloads and limits.

@@ -80,7 +80,7 @@ func TestDistantServersNoticeAFailedLinkAtItsFirstUse(t *testing.T) {
 		for index := range channelCount {
 			go c.FetchURL(fmt.Sprint(first.URL, "/hls/c", index, "/source/index.m3u8"), time.Second)
 		}
-		time.Sleep(1700 * time.Millisecond)
+		time.Sleep(1500 * time.Millisecond)
 		ready, _ := requireOneEndUnready(t, c, first, other)
 		requireOwnersAnswer(ready)
 	})
