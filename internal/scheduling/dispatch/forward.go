@@ -134,12 +134,13 @@ func (d *Dispatcher) waitForOtherTarget(ctx context.Context, target cluster.Serv
 
 // serveForwardedResults treats an upload that took a detour as one from the worker. Any other is not forwarded again.
 func (d *Dispatcher) serveForwardedResults(w http.ResponseWriter, r *http.Request) {
-	handle := d.receiveResults
+	handle, capability := d.receiveResults, r.Header.Get(capabilityHeader)
 	if r.Header.Get(workerproto.SessionServerHeader) != "" {
+		r.Header.Set("Authorization", "Bearer "+capability) // It has the peer's token, and forwardResults expects the worker's.
 		r.Header.Del(workerproto.SessionServerHeader)
 		handle = d.routeResults
 	}
-	d.answerResults(w, r, r.Header.Get(capabilityHeader), handle)
+	d.answerResults(w, r, capability, handle)
 }
 
 // findScheduler returns the server that probably schedules a channel's jobs, or the zero Server.

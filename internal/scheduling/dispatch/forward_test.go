@@ -13,6 +13,8 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/cluster"
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
+	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/scheduling/dispatch"
 	"github.com/pocket-arena/sparecast/internal/worker"
@@ -117,4 +119,27 @@ func TestUploadIsNotForwardedToAFailedServer(t *testing.T) {
 	c.startWorker("one", &testWorker{}, c.misrouteTransfers)
 	c.requireResult(c.addJob(c.servers[0]), "one")
 	require.Zero(t, c.servers[0].writeCount.Load())
+}
+
+// peerTransport replaces the worker's bearer token, as the transport between servers does.
+type peerTransport struct{}
+
+func (peerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", "Bearer peer-token")
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestSliceOnADetourIsForwardedFromTheSessionsServerToItsScheduler(t *testing.T) {
+	c := startCluster(t, func(o *dispatch.Options) { o.PeerClient = &http.Client{Transport: peerTransport{}} })
+	owner, session, detour := c.servers[0], c.servers[1], c.servers[2]
+	jobs := c.addJobs(owner, 1)
+	grant := buildGrant("one", media.Slice{End: 4}, jobs...)
+	result := synthetic.GenerateAll(grant.BuildRequest(), 0)[0]
+	header := buildTransferHeader(signGrant(t, clusterSecret, grant), result)
+	header.Set(workerproto.SessionServerHeader, session.identity.Name)
+	status, text := detour.sendRequest(t, http.MethodPut, workerproto.ResultPath, header, result)
+	require.Equal(t, http.StatusOK, status, text)
+	owner.uploadSlice(t, jobs, media.Slice{Start: 4, End: 8}, 0)
+	c.requireResult(jobs[0], "one")
 }
