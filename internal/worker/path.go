@@ -9,6 +9,7 @@ import (
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
 	"github.com/pocket-arena/sparecast/internal/platform/timing"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 // A capability works on any server, so a degraded path to the session's server need not carry a transfer. Only a comparison
@@ -17,6 +18,9 @@ import (
 const (
 	// minHedgeDelay leaves a bundle the time for a second fetch and a second upload.
 	minHedgeDelay = timing.Failure / 2
+	// degradedHedgeDelay replaces minHedgeDelay on a direct path that was slower than a detour lately. One fast transfer
+	// does not show that it has recovered: a small body passes an MTU black hole, and any body may avoid a packet loss.
+	degradedHedgeDelay = timing.Poll
 	// maxHedgeCount is the number of servers that one comparison tries, in sequence.
 	maxHedgeCount = 2
 	// winningMargin distinguishes a faster path from two requests that have waited for the same commit.
@@ -41,10 +45,13 @@ type path struct {
 	// detourEndsAt applies while current is not the session's server.
 	detourEndsAt time.Duration
 	// suggestion is a detour that has ended, or that the other direction takes. The next transfer is hedged there at once.
-	suggestion  endpoint
-	isComparing bool
-	nextHedgeAt time.Duration
-	backoff     time.Duration
+	suggestion endpoint
+	// lastSuggestion is the first server to compare, and degradedHedgeDelay applies until degradedUntil.
+	lastSuggestion endpoint
+	degradedUntil  time.Duration
+	isComparing    bool
+	nextHedgeAt    time.Duration
+	backoff        time.Duration
 	// usualTime is the duration of a transfer that no other server has made faster, and lastTime that of the latest one.
 	usualTime, lastTime time.Duration
 }
@@ -85,7 +92,7 @@ func runHedged[Result any](ctx context.Context, p *path, transfer func(context.C
 		return <-hedged, nil
 	}
 	if !isCanceled {
-		p.recordTransfer(server, elapsed, wasHedged && hedgeDelay > 0, err)
+		p.recordTransfer(server, elapsed, wasHedged && hedgeDelay > 0 && elapsed >= minHedgeDelay, err)
 	}
 	return result, err
 }
@@ -94,19 +101,29 @@ func (p *path) selectServer() (server endpoint, ctx context.Context, hedgeDelay 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.current != p.route.endpoint && monotonic.Now() >= p.detourEndsAt {
-		p.current, p.suggestion = p.route.endpoint, p.current
+		p.setSuggestion(p.current)
+		p.current = p.route.endpoint
 	}
-	if p.suggestion != (endpoint{}) {
+	switch {
+	case p.suggestion != (endpoint{}):
 		return p.current, p.ctx, 0
+	case p.current == p.route.endpoint && monotonic.Now() < p.degradedUntil:
+		return p.current, p.ctx, max(degradedHedgeDelay, 2*p.usualTime)
 	}
 	return p.current, p.ctx, max(minHedgeDelay, 2*p.usualTime)
+}
+
+// setSuggestion requires the mutex. The path counts as degraded for longer than any detour of the other direction lasts.
+func (p *path) setSuggestion(server endpoint) {
+	p.suggestion, p.lastSuggestion, p.degradedUntil = server, server, monotonic.Now()+2*detourDuration
 }
 
 func (p *path) suggestDetour(server endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.current == p.route.endpoint && server != p.current {
-		p.suggestion, p.nextHedgeAt = server, 0
+		p.setSuggestion(server)
+		p.nextHedgeAt = 0
 	}
 }
 
@@ -137,6 +154,7 @@ func (p *path) compareServers(ctx context.Context, slow endpoint, hedge func(con
 		}
 	}
 	defer p.endComparison()
+	isRefused := false
 	for _, other := range others {
 		hedgeCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := p.route.probeServer(hedgeCtx, other)
@@ -153,6 +171,10 @@ func (p *path) compareServers(ctx context.Context, slow endpoint, hedge func(con
 		} else if ctx.Err() != nil || isFinalAnswer(err) {
 			return
 		}
+		isRefused = isRefused || httpapi.GetErrorStatus(err) != 0
+	}
+	if isRefused { // An error response has arrived before the response of slow, so the comparison is not lost.
+		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -168,7 +190,7 @@ func (p *path) startComparison(slow endpoint) (others []endpoint, timeout time.D
 	}
 	shuffled := slices.Clone(p.route.otherServers)
 	shuffleEndpoints(shuffled)
-	for _, server := range append([]endpoint{p.suggestion, p.route.endpoint}, shuffled...) {
+	for _, server := range append([]endpoint{p.lastSuggestion, p.route.endpoint}, shuffled...) {
 		if server != (endpoint{}) && server != slow && len(others) < maxHedgeCount && !slices.Contains(others, server) {
 			others = append(others, server)
 		}
@@ -188,14 +210,15 @@ func (p *path) replaceServer(faster endpoint) {
 	defer p.mutex.Unlock()
 	p.cancel()
 	p.ctx, p.cancel = context.WithCancel(p.route.ctx)
-	p.current, p.suggestion, p.backoff, p.usualTime = faster, endpoint{}, 0, 0
+	p.current, p.suggestion, p.lastSuggestion, p.backoff, p.usualTime = faster, endpoint{}, endpoint{}, 0, 0
 	p.detourEndsAt = monotonic.Now() + detourDuration/2 + rand.N(detourDuration)
 }
 
 // postponeHedges follows a slow transfer that no other server has made faster. It requires the mutex.
 func (p *path) postponeHedges() {
 	if now := monotonic.Now(); now >= p.nextHedgeAt {
-		p.suggestion, p.backoff = endpoint{}, min(max(2*p.backoff, minHedgeBackoff), maxHedgeBackoff)
+		p.suggestion, p.lastSuggestion, p.degradedUntil = endpoint{}, endpoint{}, 0
+		p.backoff = min(max(2*p.backoff, minHedgeBackoff), maxHedgeBackoff)
 		p.nextHedgeAt = now + p.backoff/2 + rand.N(p.backoff/2)
 	}
 }

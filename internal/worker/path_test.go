@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 )
 
 // pathFixture has a session with server a, and the other servers b and c.
@@ -72,6 +74,63 @@ func TestTransfersTakeTheFasterPathUntilTheDirectOneRecovers(t *testing.T) {
 			server, _ = f.runTransfer(t, directionFetch)
 			require.Equal(t, "a", server)
 		}
+	})
+}
+
+// A small body passes an MTU black hole, and the next one does not.
+func TestOneFastTransferOnADegradedPathDelaysNoHedge(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		direction direction
+		idleTime  time.Duration
+	}{
+		"other direction": {direction: directionUpload},
+		"end of a detour": {direction: directionFetch, idleTime: 2 * detourDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newPathFixture(t, map[string]time.Duration{"a": time.Hour, "b": time.Hour, "c": 10 * time.Millisecond})
+				f.runTransfer(t, directionFetch)
+				time.Sleep(testCase.idleTime)
+				f.durations["a"] = time.Millisecond
+				server, _ := f.runTransfer(t, testCase.direction)
+				require.Equal(t, "a", server)
+				f.durations["a"] = time.Hour
+				server, elapsed := f.runTransfer(t, testCase.direction)
+				require.Equal(t, "c", server)
+				require.Less(t, elapsed, 200*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestHedgesEndAfterADegradedPathHasRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPathFixture(t, map[string]time.Duration{"a": time.Hour, "b": 300 * time.Millisecond, "c": 300 * time.Millisecond})
+		f.runTransfer(t, directionFetch)
+		f.durations["a"] = 300 * time.Millisecond
+		f.runTransfer(t, directionUpload)
+		time.Sleep(2 * detourDuration)
+		clear(f.requestCounts)
+		f.runTransfer(t, directionUpload)
+		require.Equal(t, map[string]int{"a": 1}, f.requestCounts)
+	})
+}
+
+func TestRefusedHedgePostponesNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPathFixture(t, map[string]time.Duration{"a": time.Hour})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := runHedged(ctx, f.route.paths[directionUpload], func(ctx context.Context, server endpoint) (string, error) {
+			if server.name != "a" {
+				return "", &httpapi.ResponseError{Status: http.StatusServiceUnavailable}
+			}
+			<-ctx.Done()
+			return "", ctx.Err()
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		_, elapsed := f.runTransfer(t, directionUpload)
+		require.Less(t, elapsed, time.Second)
 	})
 }
 
