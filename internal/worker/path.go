@@ -134,6 +134,9 @@ func (p *path) recordTransfer(server endpoint, elapsed time.Duration, wasHedged 
 	case server != p.current:
 	case err != nil && !isFinalAnswer(err):
 		p.current = p.route.endpoint
+		if wasHedged && httpapi.GetErrorStatus(err) != 0 { // The path works, and the servers may be overloaded.
+			p.postponeHedges()
+		}
 	case err != nil:
 	case wasHedged:
 		p.usualTime, p.lastTime = elapsed, elapsed

@@ -134,6 +134,23 @@ func TestRefusedHedgePostponesNoLaterOne(t *testing.T) {
 	})
 }
 
+func TestServersThatAllRefuseCauseOneComparison(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPathFixture(t, map[string]time.Duration{"a": time.Second})
+		for range 4 {
+			_, err := runHedged(t.Context(), f.route.paths[directionUpload], func(ctx context.Context, server endpoint) (string, error) {
+				f.mutex.Lock()
+				f.requestCounts[server.name]++
+				f.mutex.Unlock()
+				monotonic.Sleep(ctx, f.durations[server.name])
+				return "", &httpapi.ResponseError{Status: http.StatusServiceUnavailable}
+			})
+			require.Error(t, err)
+		}
+		require.Equal(t, map[string]int{"a": 4, "b": 1, "c": 1}, f.requestCounts)
+	})
+}
+
 func TestWorkersOwnSlowLinkCausesOneComparison(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newPathFixture(t, map[string]time.Duration{"a": 2 * time.Second, "b": 2 * time.Second, "c": 2 * time.Second})
