@@ -30,6 +30,9 @@ const (
 	// For minHedgePeriod from the first attempt, or twice the previous segment's latency, such an
 	// attempt is marked as a hedge. A congested server refuses it, because it would be no faster.
 	minHedgePeriod = 6 * time.Second
+	// A refused hedge closes its connection, so each repetition costs the congested server a TLS handshake. The
+	// delay doubles from minHedgeRetryDelay, and later segments wait up to maxCongestedTimeout for their first hedge.
+	minHedgeRetryDelay, maxCongestedTimeout = progressTimeout / 2, minHedgePeriod / 2
 	// attemptTimeout ends an attempt that has made no progress, so that its server can be tried again.
 	attemptTimeout = 10 * time.Second
 	minRetryDelay  = 25 * time.Millisecond
@@ -147,6 +150,8 @@ type Publisher struct {
 	acceptsParts   atomic.Bool
 	serverIndex    int
 	latency        time.Duration // Of the attempt that was last answered.
+	// isCongested is set by a refused hedge, until a segment's latency is normal or another server saves it.
+	isCongested bool
 	// startRevision is the value of httpapi.StartRevisionHeader, or empty.
 	startRevision string
 	endTicks      *int64    // Of the latest timeline.
@@ -262,6 +267,9 @@ func (p *Publisher) getProgressTimeout() time.Duration {
 	if p.options.Servers[0] == p.options.Servers[1] {
 		return max(progressTimeout, 2*p.latency)
 	}
+	if p.isCongested {
+		return min(max(progressTimeout, 2*p.latency), maxCongestedTimeout)
+	}
 	return progressTimeout
 }
 
@@ -289,6 +297,7 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 
 	hedgePeriodEnd := time.Now().Add(max(minHedgePeriod, 2*p.latency))
 	var lastFailure error
+	hedgeRetryDelay := minHedgeRetryDelay
 	attemptCount, nextServer, retryDelay := 0, p.serverIndex, minRetryDelay
 	var newest *bodyReader // Of the latest attempt, while it runs.
 	timer := time.NewTimer(0)
@@ -342,13 +351,16 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 			receive(attempt)
 			if _, isRefused := errors.AsType[*RefusedError](attempt.Err); isRefused || attempt.Err == nil {
 				p.latency = attempt.EndTime.Sub(attempt.StartTime)
+				p.isCongested = p.isCongested && attempt.Number == 0 && 2*p.latency > progressTimeout
 				p.selectNextServer(attempt)
 				return attempt, attempt.Err
 			}
 			if parent.Err() == nil {
 				lastFailure = attempt.Err
 			}
-			if isNewest {
+			isRefusedHedge := attempt.isHedge && attempt.Status == http.StatusServiceUnavailable && len(running) > 0
+			p.isCongested = p.isCongested || isRefusedHedge
+			if isNewest || len(running) == 0 {
 				newest = nil
 				switch {
 				case errors.Is(attempt.Err, channel.ErrOverloaded):
@@ -363,6 +375,9 @@ func (p *Publisher) sendUntilAnswered(parent context.Context, r request) (Attemp
 					timer.Reset(standbyRetryDelay)
 				case attemptCount < min(serverCount, maxImmediateAttempts):
 					timer.Reset(0)
+				case isRefusedHedge:
+					timer.Reset(min(hedgeRetryDelay, time.Until(hedgePeriodEnd)))
+					hedgeRetryDelay *= 2
 				default:
 					timer.Reset(retryDelay)
 					retryDelay = min(2*retryDelay, maxRetryDelay)

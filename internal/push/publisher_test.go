@@ -211,3 +211,33 @@ func TestCongestedServersGetOneUploadUnlessTheFirstStaysSilent(t *testing.T) {
 		})
 	}
 }
+
+// Each refused hedge costs the server a TLS handshake.
+func TestRefusedHedgesBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := healthyServer
+		first.delay = 2800 * time.Millisecond
+		cluster := fakeCluster{"a": first, "b": healthyServer}
+		broadcast, log := newPublisher(t, congestedCluster{cluster})
+		for _, delay := range []time.Duration{first.delay, first.delay, 0, 1200 * time.Millisecond} {
+			first.delay = delay
+			cluster["a"] = first
+			_, err := broadcast.Publish(t.Context(), push.Segment{Data: []byte("bytes")})
+			require.NoError(t, err)
+		}
+		require.Equal(t, []string{
+			"PUT 0 b 1s-1s 503", "PUT 0 b 1.5s-1.5s 503", "PUT 0 b 2.5s-2.5s 503", "PUT 0 a 0s-2.8s 201",
+			"PUT 1 a 2.8s-5.6s 201", "PUT 2 a 5.6s-5.6s 201", "PUT 3 b 6.6s-6.6s 503", "PUT 3 a 5.6s-6.8s 201",
+		}, *log)
+	})
+}
+
+func TestFailureOfTheFirstAttemptEndsTheHedgeBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broadcast, log := newPublisher(t, congestedCluster{fakeCluster{"a": {delay: 2600 * time.Millisecond}, "b": healthyServer}})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, _ = broadcast.Publish(ctx, push.Segment{Data: []byte("bytes")})
+		require.Regexp(t, `PUT 0 a 0s-2.6s 0,PUT 0 . 2.625s-`, strings.Join(*log, ","))
+	})
+}

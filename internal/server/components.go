@@ -130,7 +130,7 @@ func (s *server) buildScheduling() (err error) {
 			settings, _ := s.registry.GetChannel(id)
 			return settings.Protected
 		},
-		GetBottleneck: s.getBottleneck, Logger: s.logger, Registerer: s.metrics,
+		GetBottleneck: s.getBottleneck, ForbidsHedges: s.forbidsWorkerHedges.Load, Logger: s.logger, Registerer: s.metrics,
 	})
 	if err != nil {
 		return err

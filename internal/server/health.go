@@ -27,10 +27,27 @@ func (s *server) buildHealth() error {
 			return view.IsDown(id)
 		},
 		IsStarved: s.newStarvationCheck(),
-		OnReport:  func(report health.Report) { s.membership.SetHealth(report) },
+		OnReport:  s.newReportHandler(),
 		Logger:    s.logger,
 	})
 	return nil
+}
+
+// newReportHandler returns health.Options.OnReport. The clients of a failed peer arrive before any sample shows their load, and
+// a long run queue silences the probes too. So a loaded server orders its requests from its first accusation on, and does not
+// give up its quorum early, which would cost all its workers and shards (journal/survivors.md).
+func (s *server) newReportHandler() func(health.Report) {
+	var burstEndsAt time.Duration
+	return func(report health.Report) {
+		if view, _ := s.membership.GetView(); view.HasQuorum && s.isStarted.Load() {
+			if len(report.Accusations[view.Self]) > 0 && s.admission.IsLoaded() {
+				burstEndsAt = monotonic.Now() + timing.Failover
+				s.pacer.ActivateGate()
+			}
+			report.IsIsolated = report.IsIsolated && monotonic.Now() >= burstEndsAt && !s.admission.LacksCPUHeadroom()
+		}
+		s.membership.SetHealth(report)
+	}
 }
 
 // newStarvationCheck returns health.Options.IsStarved. A server keeps its work if another has just given up its

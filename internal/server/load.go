@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/operations/config"
 	"github.com/pocket-arena/sparecast/internal/platform/monotonic"
+	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 	"github.com/pocket-arena/sparecast/internal/storage/replica"
 )
 
@@ -69,7 +71,7 @@ func (s *server) buildAdmission() (err error) {
 	s.pacer, s.steering = admission.NewPacer(s.environment.Machine.GetCores()), admission.NewSteering()
 	if s.tls.public != nil { // The hook runs before the key exchange and the signature. Peers are never delayed.
 		s.tls.public.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, s.pacer.WaitForHandshake(hello.Context())
+			return nil, s.pacer.WaitForHandshake(hello.Context(), slices.Contains(hello.SupportedProtos, workerproto.ALPNMarker))
 		}
 	}
 	s.admission, err = admission.NewController(admission.Options{
@@ -158,6 +160,7 @@ func (s *server) measureLoad(ctx context.Context) {
 			Usage: usage, ViewerCPU: viewerCPU, ForeignCPU: load.ForeignShare, Channels: s.shards.ListLiveChannels(),
 			Layout: s.describeCapacityLayout(view), IsOutOfService: !view.HasQuorum || view.GetSelf().IsSlow(),
 		})
+		s.updateWorkerHedges(view)
 		s.pacer.AddLinkSample(elapsed, s.admission.IsCongested(), writeRate)
 		previous, previousTime = storage, now
 	}

@@ -71,12 +71,13 @@ type server struct {
 	outcomes   outcomes.Log
 	webhooks   *webhook.Sender // Nil without a webhook URL.
 
-	isStarted  atomic.Bool
-	startEnded chan struct{} // Closed when start returns.
-	wasReady   atomic.Bool
-	drain      drainState
-	clients    sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
-	capacity   capacity
+	isStarted           atomic.Bool
+	forbidsWorkerHedges atomic.Bool   // See updateWorkerHedges.
+	startEnded          chan struct{} // Closed when start returns.
+	wasReady            atomic.Bool
+	drain               drainState
+	clients             sync.Map // Maps each open net.Conn of the HTTP listeners to its *connUse.
+	capacity            capacity
 
 	neighbors     neighborReports
 	conflicts     conflictingKeys

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -15,10 +16,15 @@ import (
 
 const pressureTimeout = timing.Failure
 
+var errPendingTakeover = errors.New("server's pressure is unknown until the pending takeover has ended")
+
 // getPressure fails on a server of an earlier release.
 var getPressure = peer.Method[struct{}, admission.Pressure]("/peer/v1/server/pressure")
 
 func (s *server) getPressure(context.Context, struct{}) (admission.Pressure, error) {
+	if s.shards.HasPendingTakeover() { // The survivor that has loaded its shards first would take itself for a bottleneck.
+		return admission.Pressure{}, errPendingTakeover
+	}
 	return s.admission.GetPressure(), nil
 }
 

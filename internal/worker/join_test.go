@@ -1,13 +1,18 @@
 package worker
 
 import (
+	"crypto/tls"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pocket-arena/sparecast/internal/encoding/encoder"
 	"github.com/pocket-arena/sparecast/internal/encoding/synthetic"
+	"github.com/pocket-arena/sparecast/internal/protocols/httpapi"
 	"github.com/pocket-arena/sparecast/internal/protocols/workerproto"
 )
 
@@ -38,4 +43,23 @@ func TestSelfTestIsRepeatedWhileTheHostIsBusy(t *testing.T) {
 			require.Len(t, test.slotsAtFailures, failureCount)
 		})
 	}
+}
+
+func TestHandshakesHaveTheWorkerMarker(t *testing.T) {
+	offers := make(chan []string, 1)
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		offers <- hello.SupportedProtos
+		return nil, nil
+	}}
+	server.StartTLS()
+	defer server.Close()
+	w, err := New(Options{
+		Servers: []string{server.URL}, JoinToken: "token", Name: "one", Slots: 1, NewEncoder: synthetic.NewFromSettings,
+		TLSConfig: server.Client().Transport.(*http.Transport).TLSClientConfig,
+	})
+	require.NoError(t, err)
+	_, _, err = w.dialServer(t.Context(), endpoint{url: server.URL}, time.Minute)
+	require.Equal(t, http.StatusNotFound, httpapi.GetErrorStatus(err))
+	require.Equal(t, []string{"http/1.1", workerproto.ALPNMarker}, <-offers)
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/pocket-arena/sparecast/internal/channel"
@@ -82,11 +84,16 @@ func (o *Options) validate() error {
 func (o *Options) newTransport() *http.Transport {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	tlsConfig := cmp.Or(o.TLSConfig.Clone(), &tls.Config{})
+	if len(tlsConfig.NextProtos) == 0 { // A server refuses a list without a protocol that it speaks.
+		tlsConfig.NextProtos = []string{"http/1.1"}
+	}
+	tlsConfig.NextProtos = append(slices.Clip(tlsConfig.NextProtos), workerproto.ALPNMarker)
 	return &http.Transport{
 		Protocols:             &protocols,
 		Proxy:                 o.Proxy,
 		DialContext:           o.DialContext,
-		TLSClientConfig:       o.TLSConfig.Clone(),
+		TLSClientConfig:       tlsConfig,
 		TLSHandshakeTimeout:   workerproto.TransferTimeout,
 		ExpectContinueTimeout: workerproto.TransferTimeout,
 		DisableCompression:    true,

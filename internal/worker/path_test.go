@@ -172,3 +172,14 @@ func TestSilentServerOrSlowProbeCausesNoHedge(t *testing.T) {
 		require.Equal(t, map[string]int{"a": 2}, f.requestCounts)
 	})
 }
+
+func TestHedgeWaitsUntilTheServerAllowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPathFixture(t, map[string]time.Duration{"a": time.Hour, "b": time.Millisecond, "c": time.Millisecond})
+		f.route.forbidsHedges.Store(true)
+		time.AfterFunc(3*time.Second, func() { f.route.forbidsHedges.Store(false) })
+		server, elapsed := f.runTransfer(t, directionFetch)
+		require.NotEqual(t, "a", server)
+		require.InDelta(t, 3.1, elapsed.Seconds(), 0.1)
+	})
+}

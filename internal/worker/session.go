@@ -73,6 +73,7 @@ func (s *session) receiveUpdates(ctx context.Context) error {
 			return err
 		}
 		s.silentTicks.Store(0)
+		s.route.forbidsHedges.Store(update.ForbidsHedges)
 		s.route.heardAt.Store(int64(monotonic.Now()))
 		for _, bundle := range update.Cancellations {
 			w.cancelAttempt(bundle)

@@ -51,14 +51,16 @@ type route struct {
 	// heardAt is the monotonic time of the server's latest message, and requestReply asks for another.
 	heardAt      atomic.Int64
 	requestReply func()
+	// forbidsHedges is workerproto.Update.ForbidsHedges of that message.
+	forbidsHedges atomic.Bool
 	// probeServer fails unless another server answers about as fast as this one did at the join.
 	probeServer func(context.Context, endpoint) error
 }
 
-// waitForMessage reports whether the server has sent a message after since, before ctx ends. If it has failed or is
+// waitForMessage reports whether the server has sent a message after since that allows hedges, before ctx ends. If it has failed or is
 // starved, its workers must not add connections to the others: the end of the session moves their transfers.
 func (r *route) waitForMessage(ctx context.Context, since time.Duration) bool {
-	for isRequested := false; time.Duration(r.heardAt.Load()) < since; isRequested = true {
+	for isRequested := false; time.Duration(r.heardAt.Load()) < since || r.forbidsHedges.Load(); isRequested = true {
 		if !isRequested {
 			r.requestReply()
 		}

@@ -186,7 +186,7 @@ func TestSaturatedServerPacesHandshakesWithoutAQueue(t *testing.T) {
 			var group sync.WaitGroup
 			for range count {
 				group.Go(func() {
-					if p.WaitForHandshake(t.Context()) == nil {
+					if p.WaitForHandshake(t.Context(), false) == nil {
 						completed.Add(1)
 					}
 				})

@@ -41,7 +41,13 @@ func (c *Controller) RefusesHedges(areAllServersEligible bool) bool {
 // CPUQueue or WriteLatency. A write's own steps also wait for a core, so a standing CPU queue explains its latency.
 func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
 	// A burst passes only if there is CPU time to work it off. The survivors of a failure have little, and their clients'
-	// retries would use that up within SaturationDuration.
+	// retries would use that up within SaturationDuration. Sources pass the other queues, so their wait stays short for longer.
+	isCPUFull := c.holdsForDuration(writelatency.CongestionDuration, func(m measurement) bool {
+		return m.computeCPUShare() > saturatedShare && m.usage[WriteLatency]+m.usage[CPUQueue] > ComputeLatencyShare(writelatency.Queued/2)
+	})
+	if isCPUFull && c.hasUnusedWeight() && c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom {
+		return CPUQueue, true
+	}
 	if !c.IsCongested() || !c.hasLatencyAbove(writelatency.Congested, writelatency.SaturationDuration) && c.GetPressure().PredictedCPUShare <= maxCPUShareWithRoom {
 		return 0, false
 	}
@@ -49,6 +55,13 @@ func (c *Controller) FindBottleneck() (resource Resource, isSaturated bool) {
 		return CPUQueue, true
 	}
 	return WriteLatency, true
+}
+
+// hasUnusedWeight reports whether this server carries part of another's share.
+func (c *Controller) hasUnusedWeight() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.layout.UnusedWeight > 0
 }
 
 func (c *Controller) hasLatencyAbove(threshold, duration time.Duration) bool {

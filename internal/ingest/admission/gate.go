@@ -13,7 +13,7 @@ import (
 // Class is a kind of clients' work that has its own queue for the cores.
 type Class int
 
-// Each class starts requests at the same rate, so the sources, which have the fewest, wait the least.
+// The classes. See yieldCounts for their rates.
 const (
 	ClassSource Class = iota
 	// ClassWorker is a join, or a transfer for the lowest rendition.
@@ -24,8 +24,16 @@ const (
 	ClassStart
 	classViewer
 	classHandshake
+	classWorkerHandshake
 	classCount
 )
+
+// yieldCounts holds the rounds of the Go scheduler that a request of each class waits at the head of its queue. The
+// class's rate on a saturated server is inversely proportional. At equal rates, sources got a sixth of the starts
+// and queued for seconds (journal/survivors.md). A round costs nothing if no other goroutine is runnable.
+var yieldCounts = [classCount]int{
+	ClassSource: 1, ClassWorker: 3, ClassSheddable: 12, ClassStart: 12, classViewer: 2, classHandshake: 3, classWorkerHandshake: 8,
+}
 
 // gate keeps the backlog of a busy server out of the Go scheduler's run queue. There, each step of a
 // heartbeat, a probe or a commit would wait behind all of it, and the server would lose its quorum.
@@ -43,26 +51,35 @@ func (g *gate) setCores(cores float64) {
 	}
 }
 
-func (g *gate) addSample(busyShare float64) {
-	if busyShare > targetShare {
-		g.activeUntil.Store(int64(monotonic.Now() + timing.Session))
-	}
+// ActivateGate makes WaitForCore take effect for timing.Session.
+func (p *Pacer) ActivateGate() {
+	p.gate.activeUntil.Store(int64(monotonic.Now() + timing.Session))
 }
 
 // WaitForCore returns when a request may start. It must yield to the runnable goroutines first, and
 // one request per class and core does so at a time. So the longer the run queue is, the fewer start.
-func (p *Pacer) WaitForCore(class Class) {
-	g, startedAt := &p.gate, monotonic.Now()
+func (p *Pacer) WaitForCore(class Class) { p.gate.waitForCore(class, nil) }
+
+// waitForCore returns false if timeout fires before the request is at the head of its queue.
+func (g *gate) waitForCore(class Class, timeout <-chan time.Time) bool {
+	startedAt := monotonic.Now()
 	if int64(startedAt) >= g.activeUntil.Load() {
-		return
+		return true
 	}
-	g.semaphores[class] <- struct{}{}
-	runtime.Gosched()
+	select {
+	case g.semaphores[class] <- struct{}{}:
+	case <-timeout:
+		return false
+	}
+	for range yieldCounts[class] {
+		runtime.Gosched()
+	}
 	<-g.semaphores[class]
 	if class <= ClassSheddable {
 		g.waitTime.Add(int64(monotonic.Now() - startedAt))
 		g.waitCount.Add(1)
 	}
+	return true
 }
 
 // TakeCoreWait returns the mean wait of the sources and workers since the previous call.

@@ -21,7 +21,7 @@ const (
 	// handshakeTokens is the cost of a new connection with TLS.
 	handshakeTokens = 25
 	maxBurst        = 256 * requestTokens
-	// guaranteedShare of the cores is never denied to viewers, and as much again to handshakes. It covers
+	// guaranteedShare of the cores is never denied to viewers, and as much again to each kind of handshake. It covers
 	// a CDN that reads everything once.
 	guaranteedShare = 0.2
 	// Pacing starts when the machine is saturatedShare busy, and aims at targetShare.
@@ -35,17 +35,17 @@ var errHandshakeRate = errors.New("server is saturated, and has its limit of TLS
 // priorities, so ingest and etcd are on time only if there is idle CPU time. A quick refusal would not
 // free any, because the client asks again at once.
 type Pacer struct {
-	viewers, handshakes cpuPacer
-	offlineLimiter      *rate.Limiter
-	link                linkPacer
-	gate                gate
+	viewers, handshakes, workerHandshakes cpuPacer
+	offlineLimiter                        *rate.Limiter
+	link                                  linkPacer
+	gate                                  gate
 }
 
 // NewPacer returns a pacer for a machine with the given number of cores.
 func NewPacer(cores float64) *Pacer {
 	minRate := guaranteedShare * cores / tokenTime.Seconds()
 	p := &Pacer{
-		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: minRate},
+		viewers: cpuPacer{minRate: minRate}, handshakes: cpuPacer{minRate: minRate}, workerHandshakes: cpuPacer{minRate: minRate},
 		offlineLimiter: newOfflineLimiter(cores), link: linkPacer{semaphore: make(chan struct{}, 1)},
 	}
 	p.gate.setCores(cores)
@@ -72,18 +72,26 @@ func (p *Pacer) Wait(ctx context.Context, size int) error {
 }
 
 // WaitForHandshake returns when a client's TLS handshake may proceed. A client whose request is late
-// opens another connection, so without this limit a short overload would sustain itself. The handshakes
-// form no queue: its head would belong to clients that have given up.
-func (p *Pacer) WaitForHandshake(ctx context.Context) error {
+// opens another connection, so without this limit a short overload would sustain itself. Handshakes
+// time out: the head of a long queue would belong to clients that have given up. Workers have
+// their own rate and queue, so that the publishers of a failed server do not wait behind its workers.
+func (p *Pacer) WaitForHandshake(ctx context.Context, isWorker bool) error {
+	handshakes, class := &p.handshakes, classHandshake
+	if isWorker {
+		handshakes, class = &p.workerHandshakes, classWorkerHandshake
+	}
 	err := waitUntil(ctx, timing.Failure, errHandshakeRate, func() bool {
-		limiter := p.handshakes.limiter.Load()
+		limiter := handshakes.limiter.Load()
 		return limiter == nil || limiter.AllowN(time.Now(), handshakeTokens)
 	})
-	if err == nil {
-		p.handshakes.tokenCount.Add(handshakeTokens)
-		p.WaitForCore(classHandshake)
+	if err != nil {
+		return err
 	}
-	return err
+	handshakes.tokenCount.Add(handshakeTokens)
+	if !p.gate.waitForCore(class, time.After(timing.Failure)) {
+		return errHandshakeRate
+	}
+	return nil
 }
 
 // waitUntil polls isMet, and returns timeoutErr if it is still false after timeout.
@@ -107,8 +115,11 @@ func (p *Pacer) IsActive() bool {
 // AddSample adapts the rates to the busy share of the machine's cores. It returns an upper bound on the
 // cores that pacing could take back from viewers. Their guaranteed share is part of the channels' cost.
 func (p *Pacer) AddSample(elapsed time.Duration, busyShare float64) (viewerCores float64) {
-	p.gate.addSample(busyShare)
+	if busyShare > targetShare {
+		p.ActivateGate()
+	}
 	p.handshakes.addSample(elapsed, busyShare)
+	p.workerHandshakes.addSample(elapsed, busyShare)
 	return max(0, p.viewers.addSample(elapsed, busyShare)-p.viewers.minRate) * tokenTime.Seconds()
 }
 

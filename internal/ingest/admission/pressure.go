@@ -67,6 +67,16 @@ func (c *Controller) IsCPUBusy() bool {
 	return c.model.listSamples(SampleInterval)[0].computeCPUShare() > targetShare
 }
 
+// IsLoaded reports whether the channels use so much CPU time that the clients of a failed peer would queue for it.
+func (c *Controller) IsLoaded() bool {
+	return c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom/2
+}
+
+// LacksCPUHeadroom reports whether the cores are busy, or the channels leave too little of them for a burst.
+func (c *Controller) LacksCPUHeadroom() bool {
+	return c.IsCPUBusy() || c.GetPressure().PredictedCPUShare > maxCPUShareWithRoom
+}
+
 // IsHigh reports whether the server may be a bottleneck.
 func (p Pressure) IsHigh() bool {
 	return p.Latency > writelatency.Queued || p.CPUShare > targetShare || p.Fullness > highFullness

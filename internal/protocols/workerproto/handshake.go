@@ -20,6 +20,9 @@ const (
 	ResultPath = "/v1/worker/result"
 )
 
+// ALPNMarker is an ALPN value that no server selects. A worker offers it, so that a saturated server can do publishers' handshakes first.
+const ALPNMarker = "sparecast-worker"
+
 // Request and response headers.
 const (
 	// ProtocolHeader holds the worker's VersionRange in the request, and the selected version in the response.
@@ -60,7 +63,7 @@ const (
 type VersionRange struct{ Min, Max byte }
 
 // SupportedVersions are the protocol versions of this build.
-var SupportedVersions = VersionRange{Min: 2, Max: 2}
+var SupportedVersions = VersionRange{Min: 2, Max: 3}
 
 func (r VersionRange) String() string { return fmt.Sprintf("%d-%d", r.Min, r.Max) }
 

@@ -40,6 +40,8 @@ type Update struct {
 	Assignments []string
 	// MoveTo, unless its name is empty, ends the session and names the worker's next server.
 	MoveTo Server
+	// ForbidsHedges, from version 3 on, says that transfers are slow because all servers lack CPU time. It holds until the next Update.
+	ForbidsHedges bool
 }
 
 // CodeFields implements wire.Message.
@@ -47,6 +49,9 @@ func (u *Update) CodeFields(c *wire.Codec) {
 	wire.Slice(c, &u.Cancellations, (*job.Bundle).CodeFields)
 	wire.Slice(c, &u.Assignments, func(capability *string, c *wire.Codec) { wire.Bytes(c, capability) })
 	u.MoveTo.CodeFields(c)
+	if c.Version() >= 3 {
+		wire.Bool(c, &u.ForbidsHedges)
+	}
 }
 
 // State is the stage of an attempt. It only increases.

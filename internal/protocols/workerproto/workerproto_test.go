@@ -67,6 +67,14 @@ func TestVersion2LayoutIsStable(t *testing.T) {
 	require.Equal(t, "\x02\x02"+jobBytes+"\x02\x02c\x02n\x02u", string(wire.Append(nil, 2, &update)))
 }
 
+func TestForbidsHedgesNeedsVersion3(t *testing.T) {
+	for version, expected := range map[byte]bool{2: false, 3: true} {
+		var update Update
+		require.NoError(t, wire.Decode(wire.Append(nil, version, &Update{ForbidsHedges: true}), version, &update))
+		require.Equal(t, expected, update.ForbidsHedges)
+	}
+}
+
 func TestLargestHeartbeatFitsSizeLimit(t *testing.T) {
 	heartbeat := Heartbeat{Slots: MaxSlots, GracePeriod: time.Hour}
 	for range MaxAttempts {

@@ -47,11 +47,12 @@ func (d *Dispatcher) serveSession(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s := &session{
-		identity:  identity,
-		joinToken: httpapi.GetBearerToken(r),
-		stream:    workerproto.NewStream(connection, version, workerproto.MaxHeartbeatSize),
-		signer:    d.signer,
-		isNew:     r.Header.Get(workerproto.NewWorkerHeader) != "",
+		identity:      identity,
+		joinToken:     httpapi.GetBearerToken(r),
+		stream:        workerproto.NewStream(connection, version, workerproto.MaxHeartbeatSize),
+		signer:        d.signer,
+		forbidsHedges: d.options.ForbidsHedges,
+		isNew:         r.Header.Get(workerproto.NewWorkerHeader) != "",
 	}
 	for _, server := range view.Servers {
 		if server.Name == r.Header.Get(workerproto.UnreachableHeader) && server.ID != view.Self {

@@ -70,6 +70,8 @@ type Options struct {
 	HasEconomy func() bool
 	// GetBottleneck names what saturates this server, if anything. The server then sheds, and gives up running jobs.
 	GetBottleneck func() shedding.Bottleneck
+	// ForbidsHedges, if set, returns workerproto.Update.ForbidsHedges. It is called for each message.
+	ForbidsHedges func() bool
 	// IsProtected reports whether a channel, of any owner, is shed after the others.
 	IsProtected func(channel.ID) bool
 	// HasClusterStatus reports whether a server that has just started knows the quarantines, and may admit workers.

@@ -14,12 +14,13 @@ import (
 // session is the control stream of one worker. It has one goroutine, which reads; another exists
 // only while queued messages are being written.
 type session struct {
-	identity    workerproto.Identity
-	joinToken   string
-	unreachable cluster.ServerID // As in scheduler.Worker.
-	isNew       bool             // The worker has sent workerproto.NewWorkerHeader.
-	stream      *workerproto.Stream
-	signer      *workerproto.Signer
+	identity      workerproto.Identity
+	joinToken     string
+	unreachable   cluster.ServerID // As in scheduler.Worker.
+	isNew         bool             // The worker has sent workerproto.NewWorkerHeader.
+	stream        *workerproto.Stream
+	signer        *workerproto.Signer
+	forbidsHedges func() bool // Options.ForbidsHedges.
 
 	// Dispatcher.mutex guards these fields.
 	id        scheduler.WorkerID
@@ -109,7 +110,7 @@ func (s *session) flushOutbox() {
 		if !next.isDue {
 			return
 		}
-		update := workerproto.Update{Cancellations: next.cancellations, MoveTo: next.moveTo}
+		update := workerproto.Update{Cancellations: next.cancellations, MoveTo: next.moveTo, ForbidsHedges: s.forbidsHedges != nil && s.forbidsHedges()}
 		for index := range next.grants {
 			update.Assignments = append(update.Assignments, s.signer.Sign(&next.grants[index]))
 		}
