@@ -19,6 +19,7 @@ import (
 	"github.com/pocket-arena/sparecast/internal/media"
 	"github.com/pocket-arena/sparecast/internal/platform/host"
 	"github.com/pocket-arena/sparecast/internal/platform/sandbox"
+	"github.com/pocket-arena/sparecast/internal/tools/knownbug"
 	"github.com/pocket-arena/sparecast/internal/tools/testenv"
 )
 
@@ -199,6 +200,23 @@ func TestFFmpegReplacesAResidentEncoderThatStopsWorking(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, DefaultProgram, e.GetProgram())
 	require.ErrorIs(t, e.GetFallbackReason(), resident.ErrUnavailable)
+}
+
+// A server cancels each job long before the encoder's own timeout.
+func TestFFmpegReplacesAResidentEncoderThatAlwaysHangs(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the hanging program still encodes", func(t *testing.T) {
+		e := newResidentEncoder(t, Options{KeepsPriority: true})
+		request := buildRequest(t, [][]byte{sample}, 0, media.Output{Width: 284, Height: 160, FrameDivisor: 1, Bitrate: 230_000})
+		require.NoError(t, os.Remove(e.options.ResidentProgram))
+		require.NoError(t, os.WriteFile(e.options.ResidentProgram, []byte("#!/bin/sh\nexec sleep 1000\n"), 0o700))
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, _ = e.Encode(ctx, request) // Only the program that remains matters.
+			cancel()
+		}
+		require.Equal(t, DefaultProgram, e.GetProgram(), "the hanging program still encodes")
+	})
 }
 
 func TestFFmpegReplacesAnUnusableResidentEncoder(t *testing.T) {
